@@ -77,9 +77,7 @@ std::optional<Page> read_page(const Target& target) {
 RollPtr roll_of(const ledger::Tables& tables, bool with_retired = false) {
   Roll roll{tables.revision, with_retired, tables.plant, tables.sorted_chains()};
   if (with_retired) {
-    tables.retired.for_each([&](const ChainPtr& chain) {
-      if (chain) roll.chains.push_back(chain);
-    });
+    std::ranges::move(tables.retired_chains(), std::back_inserter(roll.chains));
     std::ranges::sort(roll.chains, {}, &Chain::id);
   }
   return std::make_shared<const Roll>(std::move(roll));

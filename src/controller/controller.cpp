@@ -124,6 +124,7 @@ class Controller::Parts {
       deliveries.work();
       free_drained();
       proposer.flush();
+      core.out.chores = core.ledger->take_chores();
     }
     hub.flush();
     core.out.tasks = core.picture.take_tasks();

@@ -41,6 +41,7 @@ struct Outbox {
   std::optional<Compact> compact;
   // Large things that the controller no longer needs, to be let go of off this thread.
   std::vector<std::shared_ptr<const void>> garbage;
+  std::vector<ledger::Chore> chores;  // off this thread too
 };
 
 }  // namespace hollowmere::controller

@@ -22,8 +22,8 @@ ChainStore::ChainStore(const Tables& tables, std::size_t remembered)
     }
   }
   for (std::size_t position = tables.retired.begin_position(); position < tables.retired.end_position(); ++position) {
-    if (const ChainPtr& chain = tables.retired[position])
-      places_[shard_of(chain->id())][chain->id()] = {position, true};
+    if (const std::string& id = tables.retired.label(position); !id.empty())
+      places_[shard_of(id)][id] = {position, true};
   }
 }
 
@@ -31,7 +31,8 @@ ChainPtr ChainStore::find(const Tables& tables, std::string_view id) const {
   const Places& places = places_[shard_of(id)];
   const auto found = places.find(key_of(id));
   if (found == places.end()) return nullptr;
-  return (found->second.retired ? tables.retired : tables.chains)[found->second.position];
+  const Place place = found->second;
+  return place.retired ? tables.retired.item(place.position) : tables.chains[place.position];
 }
 
 std::vector<const Chain*> ChainStore::prefetch(const Tables& tables, std::span<const std::string_view> ids) const {
@@ -56,7 +57,7 @@ void ChainStore::store(Tables& tables, const ChainPtr& chain) {
   const auto [found, is_new] = places_[shard_of(chain->id())].try_emplace(chain->id(), Place{0, false});
   Place& place = found->second;
   const bool was_live = !is_new && !place.retired;
-  if (place.retired) tables.retired.edit(place.position) = nullptr;
+  if (place.retired) tables.retired.relabel(place.position, {});
   if (finished) {
     if (was_live) {
       tables.chains.edit(place.position) = nullptr;
@@ -64,7 +65,7 @@ void ChainStore::store(Tables& tables, const ChainPtr& chain) {
       gaps_.push_back(place.position);
     }
     place = {tables.retired.end_position(), true};
-    tables.retired.push_back(chain);
+    tables.retired.push_back(chain->id(), chain);
     if (tables.retired.size() > remembered_) forget_oldest(tables);
     return;
   }
@@ -107,9 +108,8 @@ void ChainStore::note_links(const Plant& plant, std::size_t position, const Chai
 }
 
 void ChainStore::forget_oldest(Tables& tables) {
-  if (const ChainPtr& oldest = tables.retired[tables.retired.begin_position()]) {
-    places_[shard_of(oldest->id())].erase(oldest->id());
-  }
+  const std::string& oldest = tables.retired.label(tables.retired.begin_position());
+  if (!oldest.empty()) places_[shard_of(oldest)].erase(oldest);
   tables.retired.pop_front();
 }
 

@@ -31,7 +31,7 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
     if (const Micros expiry = first_expiry(*chain); expiry != kNever) expiries_.emplace(expiry, chain->id());
   });
   for (std::size_t at = tables_.decisions.begin_position(); at < tables_.decisions.end_position(); ++at) {
-    const Claim& claim = tables_.decisions[at].claim;
+    const Claim& claim = tables_.decisions.label(at);
     shard(claim)[{claim.key_high, claim.key_low}] = at;
   }
 }
@@ -79,8 +79,8 @@ Outcome Ledger::apply(const Command& command) {
   if (command.claim) {
     const auto& decided = shard(*command.claim);
     if (const auto found = decided.find(Key{command.claim->key_high, command.claim->key_low}); found != decided.end()) {
-      const Decision& first = tables_.decisions[found->second];
-      if (first.claim.request == command.claim->request) return first.outcome;
+      const std::size_t first = found->second;
+      if (tables_.decisions.label(first).request == command.claim->request) return tables_.decisions.item(first);
       return {.revision = tables_.revision,
               .refusal = make_refusal(Reason::key_reused, "this Idempotency-Key was first used for another request")};
     }
@@ -176,9 +176,9 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
 
 void Ledger::remember(const Claim& claim, const Outcome& outcome) {
   shard(claim)[{claim.key_high, claim.key_low}] = tables_.decisions.end_position();
-  tables_.decisions.push_back({claim, outcome});
+  tables_.decisions.push_back(claim, outcome);
   if (tables_.decisions.size() <= remembered_) return;
-  const Claim oldest = tables_.decisions[tables_.decisions.begin_position()].claim;
+  const Claim oldest = tables_.decisions.label(tables_.decisions.begin_position());
   shard(oldest).erase(Key{oldest.key_high, oldest.key_low});
   tables_.decisions.pop_front();
 }

@@ -36,6 +36,7 @@ class Ledger {
   void prefetch(std::span<const Command> commands) const;
   // Every revision since the last call, in order.
   [[nodiscard]] std::vector<Change> take_changes() { return std::exchange(changes_, {}); }
+  [[nodiscard]] std::vector<Chore> take_chores() { return tables_.take_chores(); }
 
   [[nodiscard]] const Tables& tables() const { return tables_; }
   [[nodiscard]] const Plant& plant() const { return *tables_.plant; }

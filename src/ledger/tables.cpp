@@ -9,6 +9,7 @@ namespace hollowmere::ledger {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::size_t kPieceBytes = 1 << 20;
 
 template <class Self>
 auto counters_of(Self& tables) {
@@ -37,6 +38,11 @@ ChainPtr read_chain(Decoder& in) {
   return chain;
 }
 
+// Keeps a ledger that is being read small.
+void do_chores(Tables& tables) {
+  for (const Chore& chore : tables.take_chores()) chore();
+}
+
 }  // namespace
 
 void Tables::set_health(PartIndex part, const Health& value) {
@@ -62,6 +68,21 @@ std::vector<ChainPtr> Tables::sorted_chains() const {
   return sorted;
 }
 
+std::vector<ChainPtr> Tables::retired_chains() const {
+  std::vector<ChainPtr> found;
+  for (std::size_t position = retired.begin_position(); position < retired.end_position(); ++position) {
+    if (!retired.label(position).empty()) found.push_back(retired.item(position));
+  }
+  return found;
+}
+
+std::vector<Chore> Tables::take_chores() {
+  std::vector<Chore> chores;
+  retired.take_chores(chores);
+  decisions.take_chores(chores);
+  return chores;
+}
+
 Tables genesis(PlantPtr plant, std::uint64_t epoch, bool without_agents) {
   Tables tables{.epoch = epoch, .plant = std::move(plant)};
   tables.health.grow(tables.plant->part_bound());
@@ -77,15 +98,18 @@ void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor) {
   tables.revision = std::max(tables.revision, floor);
   tables.next_grant = std::max(tables.next_grant, floor);
   // A client may hold a later revision of a chain from the old history. Its status must not seem to go backwards.
-  const auto renumber = [&](SharedVector<ChainPtr>& chains, std::size_t position) {
-    auto chain = std::make_shared<Chain>(*chains[position]);
+  const auto renumbered = [&](const ChainPtr& before) {
+    auto chain = std::make_shared<Chain>(*before);
     chain->revision = ++tables.revision;
-    chains.edit(position) = std::move(chain);
+    return chain;
   };
-  for (SharedVector<ChainPtr>* chains : {&tables.retired, &tables.chains}) {
-    for (std::size_t position = chains->begin_position(); position < chains->end_position(); ++position) {
-      if ((*chains)[position]) renumber(*chains, position);
-    }
+  const auto retired = std::exchange(tables.retired, {});
+  for (std::size_t position = retired.begin_position(); position < retired.end_position(); ++position) {
+    const std::string& id = retired.label(position);
+    tables.retired.push_back(id, id.empty() ? retired.item(position) : renumbered(retired.item(position)));
+  }
+  for (std::size_t position = 0; position < tables.chains.end_position(); ++position) {
+    if (const ChainPtr chain = tables.chains[position]) tables.chains.edit(position) = renumbered(chain);
   }
 }
 
@@ -94,20 +118,39 @@ std::string encode_tables(const Tables& tables) {
   constexpr std::size_t kRoomyStatus = 1024;
   std::string bytes;
   bytes.reserve((tables.chains.size() + tables.decisions.size()) * kRoomyStatus);
-  Encoder out(bytes);
+  encode_tables(tables, [&](std::string_view piece) { bytes += piece; });
+  return bytes;
+}
+
+void encode_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece) {
+  std::string piece;
+  Encoder out(piece);
+  const auto put_each = [&](std::size_t begin, std::size_t end, const auto& put_one) {
+    out.put(end - begin);
+    for (std::size_t position = begin; position < end; ++position) {
+      put_one(position);
+      if (piece.size() < kPieceBytes) continue;
+      take_piece(piece);
+      piece.clear();
+    }
+  };
   out.put(kFormatVersion);
   std::apply([&](const auto&... counter) { (out.put(counter), ...); }, counters_of(tables));
   out.put(tables.plant->layout());
   put_all(out, tables.health);
   put_all(out, tables.addresses);
-  out.put(tables.sorted_chains());
-  out.put(tables.retired.size());
-  tables.retired.for_each([&](const ChainPtr& chain) {
-    out.put(chain != nullptr);
-    if (chain) out.put(chain);
+  const std::vector<ChainPtr> chains = tables.sorted_chains();
+  put_each(0, chains.size(), [&](std::size_t position) { out.put(chains[position]); });
+  put_each(tables.retired.begin_position(), tables.retired.end_position(), [&](std::size_t position) {
+    const bool stands = !tables.retired.label(position).empty();
+    out.put(stands);
+    if (stands) tables.retired.write_item(position, piece);
   });
-  put_all(out, tables.decisions);
-  return bytes;
+  put_each(tables.decisions.begin_position(), tables.decisions.end_position(), [&](std::size_t position) {
+    out.put(tables.decisions.label(position));
+    tables.decisions.write_item(position, piece);
+  });
+  take_piece(piece);
 }
 
 Tables decode_tables(std::string_view bytes) {
@@ -128,8 +171,17 @@ Tables decode_tables(std::string_view bytes) {
   });
   read_all(in, [&] { tables.addresses.push_back(in.get<std::string>()); });
   read_all(in, [&] { tables.chains.push_back(read_chain(in)); });
-  read_all(in, [&] { tables.retired.push_back(in.get<bool>() ? read_chain(in) : nullptr); });
-  read_all(in, [&] { tables.decisions.push_back(in.get<Decision>()); });
+  const auto blank = std::make_shared<const Chain>(Chain{std::make_shared<const Spec>()});
+  read_all(in, [&] {
+    const ChainPtr chain = in.get<bool>() ? read_chain(in) : blank;
+    tables.retired.push_back(chain->id(), chain);
+    do_chores(tables);
+  });
+  read_all(in, [&] {
+    const auto claim = in.get<Claim>();
+    tables.decisions.push_back(claim, in.get<Outcome>());
+    do_chores(tables);
+  });
   if (!in.done() || tables.health.size() != tables.plant->part_bound() ||
       tables.addresses.size() != tables.plant->nodes().size()) {
     throw DecodeError("the ledger's tables do not match its plant");

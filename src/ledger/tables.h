@@ -1,19 +1,16 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/shared_vector.h"
+#include "ledger/archive.h"
 #include "ledger/command.h"
 
 namespace hollowmere::ledger {
-
-struct Decision {
-  Claim claim;
-  Outcome outcome;
-};
 
 // All of the ledger's state. Whatever else a Ledger holds is an index over this.
 struct Tables {
@@ -24,11 +21,11 @@ struct Tables {
   std::uint64_t plant_version = 1;
   std::uint64_t openings = 0;  // counts the changes after which a refused chain might fit
   PlantPtr plant;
-  SharedVector<ChainPtr> chains;        // all but the retired ones that hold nothing; in no order, with null gaps
-  SharedVector<ChainPtr> retired;       // oldest first
-  SharedVector<Decision> decisions;     // oldest first
-  SharedVector<Health> health;          // by part
-  SharedVector<std::string> addresses;  // by node, for the nodes that agents named
+  SharedVector<ChainPtr> chains;           // all but the retired ones that hold nothing; in no order, with null gaps
+  Archive<std::string, ChainPtr> retired;  // oldest first, with their ids; the id is empty once it is in use again
+  Archive<Claim, Outcome> decisions;       // oldest first
+  SharedVector<Health> health;             // by part
+  SharedVector<std::string> addresses;     // by node, for the nodes that agents named
 
   std::size_t closed_parts = 0;  // how many take no grants; usually none, which saves looking at each
 
@@ -36,6 +33,9 @@ struct Tables {
   [[nodiscard]] bool takes_grant(const Grant& grant) const;
   // The chains without the gaps, sorted by id.
   [[nodiscard]] std::vector<ChainPtr> sorted_chains() const;
+  // Oldest first.
+  [[nodiscard]] std::vector<ChainPtr> retired_chains() const;
+  [[nodiscard]] std::vector<Chore> take_chores();
 };
 
 // The ledger at one revision. Any thread may read it.
@@ -50,6 +50,8 @@ void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor);
 
 // The form of snapshots and backups, with a format version. Equal ledgers give equal bytes.
 std::string encode_tables(const Tables& tables);
+// The same bytes, a piece at a time.
+void encode_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece);
 // Throws DecodeError.
 Tables decode_tables(std::string_view bytes);
 

@@ -100,6 +100,7 @@ void Controllers::turn(Member member) {
     if (!outbox.tasks[planner].empty()) plan(member, planner, std::move(outbox.tasks[planner]));
   }
   publish(member, outbox);
+  for (const ledger::Chore& chore : outbox.chores) chore();
   if (outbox.compact) {
     host.process.give_after(world_.spread(100, 20 * kMillisecond), [&host, compact = std::move(*outbox.compact)] {
       host.replica->compact(compact.index, bytes_of(ledger::encode_tables(*compact.view)));

@@ -52,7 +52,7 @@ void Record::restore(const ledger::Tables& tables) {
     note(status);
     book(*status, 1);
   };
-  ledger_.tables().retired.for_each(keep);
+  std::ranges::for_each(ledger_.tables().retired_chains(), keep);
   ledger_.tables().chains.for_each(keep);
 }
 
