@@ -15,6 +15,9 @@ option(WARNINGS_AS_ERRORS "Stop at any warning" ON)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers
                     "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>"
                     $<$<BOOL:${WARNINGS_AS_ERRORS}>:-Werror>)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  add_compile_options(-mprfchw)  # otherwise a prefetch for writing is one for reading; every x86-64 accepts it
+endif()
 if(SANITIZE)
   # With ASan and UBSan, -O1 takes twice as long to compile.
   add_compile_options(-Og -fsanitize=${SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer

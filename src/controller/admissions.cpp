@@ -54,18 +54,33 @@ bool Admissions::has_work() const {
 
 void Admissions::work() {
   const bool crowded = !busy_.empty() && (ready_.size() > kCrowd || std::ranges::max(busy_) > 0);
-  for (std::size_t left = crowded ? kJobsAtOnce : kPlansAtOnce; left > 0 && has_work(); --left) {
+  for (std::size_t left = crowded ? kJobsAtOnce : kPlansAtOnce, fetched = 0; left > 0 && has_work(); --left) {
+    if (fetched-- == 0) fetched = prefetch_ready() - 1;
     const auto request = pending_.find(ready_.front());
     ready_.pop_front();
     if (request != pending_.end()) start(request, crowded);
   }
 }
 
+// The first few, and says how many.
+std::size_t Admissions::prefetch_ready() const {
+  const std::size_t count = std::min(ready_.size(), kWave);
+  ledger::Wave::List<const Decide*> decides;
+  for (const RequestId id : ready_ | std::views::take(count)) {
+    const auto request = pending_.find(id);
+    const Decide* decide =
+        request == pending_.end() ? nullptr : std::get_if<Decide>(&request->second.write.command.action);
+    if (decide != nullptr) prefetch(decides.emplace_back(decide)->steps.data());
+  }
+  core_.ledger->prefetch(ledger::wave_of(decides).ids);
+  return count;
+}
+
 // Chains from nearby sources compete for the same slots, so they go to the same worker, which sees its own plans.
 std::optional<std::uint32_t> Admissions::idle_worker(const Decide& decide) const {
   const Put* put = decide.steps.empty() ? nullptr : std::get_if<Put>(&decide.steps.back());
   if (busy_.empty() || (put == nullptr && decide.steps.size() <= 1)) return std::nullopt;
-  const std::size_t zone = put != nullptr ? std::hash<std::string>{}(core_.plant().nodes()[put->spec->source].zone) : 0;
+  const std::size_t zone = put != nullptr ? core_.plant().zone_of(put->spec->source) : 0;
   const std::size_t usual = zone % busy_.size();
   const std::size_t idlest = std::ranges::min_element(busy_) - busy_.begin();
   return busy_[usual] < busy_[idlest] + kJobsPerWorker / 4 ? usual : idlest;
@@ -126,7 +141,20 @@ void Admissions::restart_alterations(const Chain* chain) {
   });
 }
 
-void Admissions::on_planned(std::uint32_t worker, Job job) {
+void Admissions::on_planned(std::uint32_t worker, std::vector<Job> jobs) {
+  in_waves(jobs, [&](std::span<Job> some) {
+    ledger::Wave::List<const Decide*> decides;
+    for (const Job& job : some) {
+      if (job.era == core_.picture.era()) prefetch(decides.emplace_back(&job.decide)->steps.data());
+    }
+    const ledger::Wave wave = ledger::wave_of(decides);
+    core_.ledger->prefetch(wave.ids);
+    core_.picture.prefetch(wave.grants);
+    for (Job& job : some) take_plan(worker, std::move(job));
+  });
+}
+
+void Admissions::take_plan(std::uint32_t worker, Job job) {
   busy_[worker] -= weight_of(job);
   const auto request = pending_.find(job.ticket);
   const bool current = job.era == core_.picture.era();

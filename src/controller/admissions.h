@@ -16,7 +16,7 @@ class Admissions {
   Admissions(Core& core, Proposer& proposer) : core_(core), proposer_(proposer), busy_(core.settings.workers) {}
 
   void add(RequestId id, Write write);
-  void on_planned(std::uint32_t worker, Job job);
+  void on_planned(std::uint32_t worker, std::vector<Job> jobs);
   void on_change(const ChainPtr& chain);
   // After a snapshot, which skips changes.
   void recheck_waiters();
@@ -52,6 +52,8 @@ class Admissions {
     std::size_t step = 0;
   };
 
+  [[nodiscard]] std::size_t prefetch_ready() const;
+  void take_plan(std::uint32_t worker, Job job);
   void start(Iterator request, bool crowded);
   [[nodiscard]] std::optional<std::uint32_t> idle_worker(const ledger::Decide& decide) const;
   bool must_let_frames_pass(Iterator request);

@@ -43,7 +43,7 @@ void AgentHub::on_frame(SessionId id, std::string_view bytes) {
       session.heard = core_.now;
       std::visit(
           Overloaded{[](const protocol::Hello&) {}, [&](protocol::Pulse& pulse) { hear(session, std::move(pulse)); },
-                     [&](protocol::Started& started) { hear(session, std::move(started)); },
+                     [&](protocol::Started& started) { starts_.emplace_back(id, std::move(started)); },
                      [&](protocol::Tallies& tallies) {
                        listeners_.tallies({session.report.boot, std::move(tallies), session.report.nodes});
                      }},
@@ -107,12 +107,24 @@ void AgentHub::hear(Session& session, protocol::Pulse pulse) {
   listeners_.pulse(session.report);
 }
 
-void AgentHub::hear(const Session& session, protocol::Started started) {
-  const ChainPtr chain = core_.serving() ? core_.ledger->find(started.chain) : nullptr;
+void AgentHub::propose_starts() {
+  if (!core_.serving()) starts_.clear();
+  in_waves(starts_, [&](std::span<std::pair<SessionId, protocol::Started>> some) {
+    ledger::Wave wave;
+    for (const auto& [id, started] : some) wave.ids.push_back(started.chain);
+    core_.ledger->prefetch(wave.ids);
+    for (auto& [id, started] : some) propose_start(id, std::move(started));
+  });
+  starts_.clear();
+}
+
+void AgentHub::propose_start(SessionId id, protocol::Started started) {
+  const ChainPtr chain = core_.ledger->find(started.chain);
   if (!chain || !is_instant(started.first_release_us)) return;
   const auto holding = std::ranges::find(chain->grants, started.grant, &Holding::id);
   if (holding == chain->grants.end() || holding->phase != Phase::installing) return;
-  if (owners_[holding->spec->source] != &session) return;
+  const Session* source = owners_[holding->spec->source];
+  if (source == nullptr || source->id != id) return;
   proposer_.propose({ledger::Started{std::move(started.chain), started.grant, started.first_release_us}});
 }
 

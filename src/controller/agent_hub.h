@@ -25,6 +25,8 @@ class AgentHub {
 
   void on_frame(SessionId id, std::string_view bytes);
   void on_closed(SessionId id);
+  // Those that sources have reported since the last call.
+  void propose_starts();
 
   void on_change(const ledger::Change& change);
   void on_registered(const std::vector<NodeIndex>& nodes);
@@ -58,7 +60,7 @@ class AgentHub {
 
   void greet(SessionId id, const protocol::Hello& hello);
   void hear(Session& session, protocol::Pulse pulse);
-  void hear(const Session& session, protocol::Started started);
+  void propose_start(SessionId id, protocol::Started started);
   void join();
   void dismiss(SessionId id, const protocol::ToAgent& farewell);
   void disown(Session& session);
@@ -73,6 +75,7 @@ class AgentHub {
   std::map<SessionId, Session> sessions_;
   std::vector<Session*> owners_;  // by node
   std::size_t owned_ = 0;
+  std::vector<std::pair<SessionId, protocol::Started>> starts_;
   std::vector<SessionId> joining_;
   std::vector<SessionId> unsent_;
   std::vector<SessionId> old_slices_;

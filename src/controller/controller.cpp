@@ -117,6 +117,7 @@ class Controller::Parts {
   Outbox poll() {
     if (core.now >= next_chores_) do_chores();
     if (core.ledger) {
+      hub.propose_starts();
       lookout.work();
       if (repairs.has_work()) repairs.work(lookout.doubted());
       if (!repairs.is_urgent()) admissions.work();
@@ -264,9 +265,9 @@ void Controller::on_agent_closed(SessionId session, Micros now) {
   parts_->hub.on_closed(session);
 }
 
-void Controller::on_planned(std::uint32_t worker, Job job, Micros now) {
+void Controller::on_planned(std::uint32_t worker, std::vector<Job> jobs, Micros now) {
   parts_->core.now = now;
-  parts_->admissions.on_planned(worker, std::move(job));
+  parts_->admissions.on_planned(worker, std::move(jobs));
 }
 
 Outbox Controller::poll(Micros now) {

@@ -34,7 +34,7 @@ class Controller {
   // One frame. A session begins with its first frame; one that makes no sense is closed.
   void on_agent(SessionId session, std::string_view bytes, Micros now);
   void on_agent_closed(SessionId session, Micros now);
-  void on_planned(std::uint32_t worker, Job job, Micros now);
+  void on_planned(std::uint32_t worker, std::vector<Job> jobs, Micros now);
 
   [[nodiscard]] Outbox poll(Micros now);
   // When to poll again if nothing happens. Not after `now` while work is left over.

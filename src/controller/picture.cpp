@@ -1,34 +1,18 @@
 #include "controller/picture.h"
 
-#include "ledger/prefetch.h"
+#include "base/check.h"
 
 namespace hollowmere::controller {
 
 void Picture::reset(const ledger::View& view) {
   planner_ = planner_for(*view);
+  updates_.clear();
+  followed_ = 0;
   for (std::uint32_t worker = 0; worker < tasks_.size(); ++worker) give(worker, Reset{view});
   ++era_;
 }
 
-void Picture::book(const GrantPtr& grant) {
-  planner_->book(*grant);
-  tell_all(Book{grant});
-}
-
-void Picture::release(const GrantPtr& grant) {
-  planner_->release(*grant);
-  tell_all(Release{grant});
-}
-
-void Picture::set_open(PartIndex part, bool open) {
-  planner_->set_open(part, open);
-  tell_all(SetOpen{part, open});
-}
-
 void Picture::follow(const std::vector<ledger::Change>& changes, std::vector<GrantPtr> held) {
-  for (const auto& [before, after] : changes) {
-    for_each_only_in(before, after, [&](const Holding& holding) { planner_->prefetch(*holding.grant); });
-  }
   // Grants are usually taken as they were proposed, and in that order. Then there is nothing to do.
   auto next = held.begin();
   for (const auto& [before, after] : changes) {
@@ -44,16 +28,28 @@ void Picture::follow(const std::vector<ledger::Change>& changes, std::vector<Gra
   std::for_each(next, held.end(), [&](const GrantPtr& grant) { release(grant); });
 }
 
-void Picture::prefetch(std::span<const ledger::Command> commands) const {
-  ledger::for_each_grant(commands, [this](const Grant& grant) { planner_->prefetch(grant); });
+void Picture::prefetch(std::span<const Grant* const> grants) {
+  prefetch_hops(grants);
+  planner().prefetch(grants);
+}
+
+planner::Planner& Picture::planner() {
+  catch_up();
+  return *planner_;
+}
+
+void Picture::catch_up() {
+  controller::follow(*planner_, std::span(updates_).subspan(std::exchange(followed_, updates_.size())));
 }
 
 void Picture::share(const std::vector<GrantPtr>& booked) {
-  for (const GrantPtr& grant : booked) tell_all(Book{grant});
+  CHECK(followed_ == updates_.size());
+  for (const GrantPtr& grant : booked) book(grant);
+  followed_ = updates_.size();
 }
 
 std::vector<GrantPtr> Picture::plan(Job& job) {
-  std::vector<GrantPtr> booked = plan_job(*planner_, job);
+  std::vector<GrantPtr> booked = plan_job(planner(), job);
   share(booked);
   return booked;
 }
@@ -68,15 +64,14 @@ std::vector<std::vector<Task>> Picture::take_tasks() {
   // With no job waiting, a worker is woken only once it is worth the wake-up.
   constexpr std::size_t kWorthWaking = 256;
   if (updates_.size() >= kWorthWaking) hand_out_updates();
+  if (planner_) catch_up();
   return std::exchange(tasks_, std::vector<std::vector<Task>>(tasks_.size()));
-}
-
-void Picture::tell_all(Updates::value_type update) {
-  if (!tasks_.empty()) updates_.push_back(std::move(update));
 }
 
 void Picture::hand_out_updates() {
   if (updates_.empty()) return;
+  catch_up();
+  followed_ = 0;
   const auto shared = std::make_shared<const Updates>(std::exchange(updates_, {}));
   for (std::vector<Task>& tasks : tasks_) tasks.emplace_back(shared);
 }

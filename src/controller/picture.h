@@ -8,7 +8,8 @@
 namespace hollowmere::controller {
 
 // What this controller's planners take to be booked: the ledger, and the proposals that are on their way into it.
-// The controller's own planner is always up to date. Workers get each change as a task, and run a little behind.
+// The controller's own planner catches up before it is used, since changes are cheaper in bulk. Workers get each change
+// as a task, and run a little behind.
 class Picture {
  public:
   explicit Picture(std::uint32_t workers) : tasks_(workers) {}
@@ -17,17 +18,17 @@ class Picture {
   // Counts the resets. A job from before one is worthless.
   [[nodiscard]] std::uint64_t era() const { return era_; }
 
-  void book(const GrantPtr& grant);
-  void release(const GrantPtr& grant);
-  void set_open(PartIndex part, bool open);
+  void book(const GrantPtr& grant) { updates_.emplace_back(Book{grant}); }
+  void release(const GrantPtr& grant) { updates_.emplace_back(Release{grant}); }
+  void set_open(PartIndex part, bool open) { updates_.emplace_back(SetOpen{part, open}); }
   // Takes in what the ledger did with a command whose grants were `held` for it.
   void follow(const std::vector<ledger::Change>& changes, std::vector<GrantPtr> held);
 
   // Before their grants are booked.
-  void prefetch(std::span<const ledger::Command> commands) const;
+  void prefetch(std::span<const Grant* const> grants);
 
   // Whoever leaves grants booked in it tells `share` of them.
-  [[nodiscard]] planner::Planner& planner() { return *planner_; }
+  [[nodiscard]] planner::Planner& planner();
   void share(const std::vector<GrantPtr>& booked);
   // plan_job on the controller's own planner.
   std::vector<GrantPtr> plan(Job& job);
@@ -36,12 +37,13 @@ class Picture {
   std::vector<std::vector<Task>> take_tasks();
 
  private:
-  void tell_all(Updates::value_type update);
+  void catch_up();
   void hand_out_updates();
 
   std::optional<planner::Planner> planner_;
   std::vector<std::vector<Task>> tasks_;
-  Updates updates_;  // not yet among the tasks
+  Updates updates_;           // not yet among the tasks
+  std::size_t followed_ = 0;  // by its own planner
   std::uint64_t era_ = 0;
 };
 

@@ -58,9 +58,14 @@ void Proposer::on_proposal(Proposal proposal) {
   last = batch.sequence;
   if (batch.origin != core_.settings.boot) {
     Flight flight{batch.origin, batch.sequence, proposal.term};
-    core_.ledger->prefetch(batch.commands);
-    core_.picture.prefetch(batch.commands);
-    for (ledger::Command& command : batch.commands) flight.pledges.push_back({hold(command)});
+    flight.pledges.reserve(batch.commands.size());
+    in_waves(batch.commands, [&](std::span<ledger::Command> commands) {
+      ledger::Wave wave;
+      for (const ledger::Command& command : commands) wave.add(command);
+      core_.ledger->prefetch(wave.ids);
+      core_.picture.prefetch(wave.grants);
+      for (ledger::Command& command : commands) flight.pledges.push_back({hold(command)});
+    });
     flights_.push_back(std::move(flight));
   }
   entry_.push_back(std::move(batch));
@@ -134,13 +139,15 @@ void Proposer::on_batch(const Batch& batch, const Apply& apply) {
   }
   flight.pledges.resize(batch.commands.size());
   applying_ = &flight.pledges;
-  core_.ledger->prefetch(batch.commands);
-  if (flight.sequence == 0) core_.picture.prefetch(batch.commands);
-  for (std::size_t index = 0; index < batch.commands.size(); ++index) {
-    Pledge& pledge = flight.pledges[index];
-    ledger::Outcome outcome = apply(batch.commands[index], std::exchange(pledge.held, {}));
-    if (pledge.done) pledge.done({Fate::applied, std::move(outcome)});
-  }
+  auto pledge = flight.pledges.begin();
+  in_waves(batch.commands, [&](std::span<const ledger::Command> commands) {
+    core_.ledger->prefetch(commands);
+    for (const ledger::Command& command : commands) {
+      ledger::Outcome outcome = apply(command, std::exchange(pledge->held, {}));
+      if (pledge->done) pledge->done({Fate::applied, std::move(outcome)});
+      ++pledge;
+    }
+  });
   applying_ = nullptr;
   for (const auto& done : flight.barriers) done();
 }

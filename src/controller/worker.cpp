@@ -95,7 +95,7 @@ std::vector<Job> Worker::run(std::vector<Task> tasks) {
   std::vector<Job> done;
   for (Task& task : tasks) {
     std::visit(Overloaded{[&](const Reset& reset) { planner_ = planner_for(*reset.view); },
-                          [&](const std::shared_ptr<const Updates>& updates) { follow(*updates); },
+                          [&](const std::shared_ptr<const Updates>& updates) { follow(*planner_, *updates); },
                           [&](const Release& release) { planner_->release(*release.grant); },
                           [&](Job& job) {
                             job.booked = plan_job(*planner_, job);
@@ -106,25 +106,22 @@ std::vector<Job> Worker::run(std::vector<Task> tasks) {
   return done;
 }
 
-void Worker::follow(const Updates& updates) {
-  // Another thread wrote the grants, so each is asked for a few steps before its hops, and those before their use.
-  constexpr std::size_t kAhead = 2;
-  const auto grant_at = [&](std::size_t at) -> const Grant* {
-    if (at >= updates.size()) return nullptr;
-    return std::visit(Overloaded{[](const SetOpen&) -> const Grant* { return nullptr; },
-                                 [](const auto& update) { return update.grant.get(); }},
-                      updates[at]);
-  };
-  for (std::size_t at = 0; at < updates.size(); ++at) {
-    __builtin_prefetch(grant_at(at + 3 * kAhead));
-    if (const Grant* next = grant_at(at + 2 * kAhead))
-      ledger::prefetch(next->hops.data(), next->hops.size() * sizeof(Hop));
-    if (const Grant* next = grant_at(at + kAhead)) planner_->prefetch(*next);
-    std::visit(Overloaded{[&](const Book& book) { planner_->book(*book.grant); },
-                          [&](const Release& release) { planner_->release(*release.grant); },
-                          [&](const SetOpen& set) { planner_->set_open(set.part, set.open); }},
-               updates[at]);
-  }
+void follow(planner::Planner& planner, std::span<const Update> updates) {
+  in_waves(updates, [&](std::span<const Update> wave) {
+    ledger::Wave::List<const Grant*> grants;
+    for (const Update& update : wave) {
+      std::visit(Overloaded{[](const SetOpen&) {}, [&](const auto& change) { grants.push_back(change.grant.get()); }},
+                 update);
+    }
+    prefetch_hops(grants);
+    planner.prefetch(grants);
+    for (const Update& update : wave) {
+      std::visit(Overloaded{[&](const Book& book) { planner.book(*book.grant); },
+                            [&](const Release& release) { planner.release(*release.grant); },
+                            [&](const SetOpen& set) { planner.set_open(set.part, set.open); }},
+                 update);
+    }
+  });
 }
 
 planner::Planner planner_for(const ledger::Tables& tables, planner::Strategy strategy) {

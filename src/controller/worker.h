@@ -44,7 +44,11 @@ struct SetOpen {
 };
 
 // Changes to the picture. Every worker reads the same list, so handing it out costs the controller's thread little.
-using Updates = std::vector<std::variant<Book, Release, SetOpen>>;
+using Update = std::variant<Book, Release, SetOpen>;
+using Updates = std::vector<Update>;
+
+void follow(planner::Planner& planner, std::span<const Update> updates);
+
 using Task = std::variant<Reset, std::shared_ptr<const Updates>, Release, Job>;
 
 // A planner that follows the controller's picture of the plant, for a thread of its own.
@@ -54,8 +58,6 @@ class Worker {
   std::vector<Job> run(std::vector<Task> tasks);
 
  private:
-  void follow(const Updates& updates);
-
   std::optional<planner::Planner> planner_;
 };
 

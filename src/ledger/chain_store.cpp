@@ -2,20 +2,29 @@
 
 #include <algorithm>
 
-#include "ledger/prefetch.h"
-
 namespace hollowmere::ledger {
 namespace {
 
 absl::string_view key_of(std::string_view id) { return {id.data(), id.size()}; }
 
+bool has_same_links(const Chain& one, const Chain& other) {
+  const auto serves_duty = [](const Chain& chain) {
+    return !chain.duty || std::ranges::count(chain.grants, chain.duty->generation, &Holding::generation) > 0;
+  };
+  return serves_duty(one) && serves_duty(other) &&
+         std::ranges::is_permutation(one.grants, other.grants, {}, &Holding::id, &Holding::id);
+}
+
 }  // namespace
+
+ChainStore::Name::Name(const Tables* in, std::string_view name)
+    : tables(in), id(name), hash(static_cast<std::uint32_t>(absl::Hash<absl::string_view>{}(key_of(name)))) {}
 
 ChainStore::ChainStore(const Tables& tables, std::size_t remembered)
     : remembered_(remembered), links_(tables.chains.end_position()) {
-  for (std::size_t position = 0; position < tables.chains.end_position(); ++position) {
+  for (std::uint32_t position = 0; position < tables.chains.end_position(); ++position) {
     if (const ChainPtr& chain = tables.chains[position]) {
-      places_[shard_of(chain->id())][chain->id()] = {position, false};
+      live_.insert(Place{Name(&tables, chain->id()).hash, position});
       note_links(*tables.plant, position, *chain);
     } else {
       gaps_.push_back(position);
@@ -23,63 +32,71 @@ ChainStore::ChainStore(const Tables& tables, std::size_t remembered)
   }
   for (std::size_t position = tables.retired.begin_position(); position < tables.retired.end_position(); ++position) {
     if (const std::string& id = tables.retired.label(position); !id.empty())
-      places_[shard_of(id)][id] = {position, true};
+      retired_[shard_of({&tables, id})][id] = position;
   }
 }
 
 ChainPtr ChainStore::find(const Tables& tables, std::string_view id) const {
-  const Places& places = places_[shard_of(id)];
-  const auto found = places.find(key_of(id));
-  if (found == places.end()) return nullptr;
-  const Place place = found->second;
-  return place.retired ? tables.retired.item(place.position) : tables.chains[place.position];
+  const Name name(&tables, id);
+  if (const auto live = live_.find(name); live != live_.end()) return tables.chains[live->position];
+  const auto& retired = retired_[shard_of(name)];
+  const auto found = retired.find(key_of(id));
+  return found == retired.end() ? nullptr : tables.retired.item(found->second);
 }
 
-std::vector<const Chain*> ChainStore::prefetch(const Tables& tables, std::span<const std::string_view> ids) const {
-  for (const std::string_view id : ids) places_[shard_of(id)].prefetch(key_of(id));
-  std::vector<const ChainPtr*> cells;
-  cells.reserve(ids.size());
-  for (const std::string_view id : ids) {
-    const Places& places = places_[shard_of(id)];
-    const auto found = places.find(key_of(id));
-    if (found == places.end() || found->second.retired) continue;
-    __builtin_prefetch(cells.emplace_back(&tables.chains[found->second.position]));
-    __builtin_prefetch(&links_[found->second.position]);
+Wave::List<const Chain*> ChainStore::prefetch(const Tables& tables, std::span<const std::string_view> ids) const {
+  Wave::List<Name> names;
+  for (const std::string_view id : ids) live_.prefetch(names.emplace_back(nullptr, id));
+  Wave::List<const ChainPtr*> cells;
+  for (const Name& name : names) {
+    if (const auto found = live_.find(name); found != live_.end()) {
+      hollowmere::prefetch(cells.emplace_back(&tables.chains[found->position]));
+      hollowmere::prefetch(&links_[found->position]);
+    } else {
+      retired_[shard_of(name)].prefetch(key_of(name.id));
+    }
   }
-  std::vector<const Chain*> chains(cells.size());
-  std::ranges::transform(cells, chains.begin(), [](const ChainPtr* cell) { return cell->get(); });
+  Wave::List<const Chain*> chains;
+  for (const ChainPtr* cell : cells) chains.push_back(cell->get());
   prefetch_chains(chains);
   return chains;
 }
 
 void ChainStore::store(Tables& tables, const ChainPtr& chain) {
-  const bool finished = chain->state == State::retired && chain->grants.empty();
-  const auto [found, is_new] = places_[shard_of(chain->id())].try_emplace(chain->id(), Place{0, false});
-  Place& place = found->second;
-  const bool was_live = !is_new && !place.retired;
-  if (place.retired) tables.retired.relabel(place.position, {});
-  if (finished) {
-    if (was_live) {
-      tables.chains.edit(place.position) = nullptr;
-      links_[place.position].clear();
-      gaps_.push_back(place.position);
-    }
-    place = {tables.retired.end_position(), true};
-    tables.retired.push_back(chain->id(), chain);
-    if (tables.retired.size() > remembered_) forget_oldest(tables);
+  const Name name(&tables, chain->id());
+  const auto live = live_.find(name);
+  auto& retired = retired_[shard_of(name)];
+  if (const auto old = live == live_.end() ? retired.find(chain->id()) : retired.end(); old != retired.end()) {
+    tables.retired.relabel(old->second, {});
+    retired.erase(old);
+  }
+  if (chain->state != State::retired || !chain->grants.empty()) {
+    const std::uint32_t position = live != live_.end() ? live->position : make_live(tables, name);
+    const ChainPtr before = std::exchange(tables.chains.edit(position), chain);
+    if (!before || !has_same_links(*before, *chain)) note_links(*tables.plant, position, *chain);
     return;
   }
-  if (!was_live) {
-    if (gaps_.empty()) {
-      gaps_.push_back(links_.size());
-      tables.chains.push_back(nullptr);
-      links_.emplace_back();
-    }
-    place = {gaps_.back(), false};
-    gaps_.pop_back();
+  if (live != live_.end()) {
+    gaps_.push_back(live->position);
+    live_.erase(live);
+    tables.chains.edit(gaps_.back()) = nullptr;
+    links_[gaps_.back()].clear();
   }
-  tables.chains.edit(place.position) = chain;
-  note_links(*tables.plant, place.position, *chain);
+  retired[chain->id()] = tables.retired.end_position();
+  tables.retired.push_back(chain->id(), chain);
+  if (tables.retired.size() > remembered_) forget_oldest(tables);
+}
+
+std::uint32_t ChainStore::make_live(Tables& tables, const Name& name) {
+  if (gaps_.empty()) {
+    gaps_.push_back(links_.size());
+    tables.chains.push_back(nullptr);
+    links_.emplace_back();
+  }
+  const std::uint32_t position = gaps_.back();
+  gaps_.pop_back();
+  live_.insert(Place{name.hash, position});
+  return position;
 }
 
 std::vector<ChainPtr> ChainStore::on_links(const Tables& tables, const std::vector<bool>& marked) const {
@@ -109,7 +126,7 @@ void ChainStore::note_links(const Plant& plant, std::size_t position, const Chai
 
 void ChainStore::forget_oldest(Tables& tables) {
   const std::string& oldest = tables.retired.label(tables.retired.begin_position());
-  if (!oldest.empty()) places_[shard_of(oldest)].erase(oldest);
+  if (!oldest.empty()) retired_[shard_of({&tables, oldest})].erase(oldest);
   tables.retired.pop_front();
 }
 

@@ -47,32 +47,28 @@ void Ledger::advance(Micros now) {
 
 // Some of the chains that are due, and says how many.
 std::size_t Ledger::prefetch_expiries() const {
-  constexpr std::size_t kAtOnce = 32;
-  absl::InlinedVector<std::string_view, kAtOnce> ids;
+  Wave wave;
   for (const auto& [expiry, id] : expiries_) {
-    if (expiry > tables_.time_us || ids.size() == kAtOnce) break;
-    ids.push_back(id);
+    if (expiry > tables_.time_us || wave.ids.size() == kWave) break;
+    wave.ids.push_back(id);
   }
-  for (const Chain* chain : store_.prefetch(tables_, ids)) {
-    for (const Holding& holding : chain->grants) {
-      if (holding.phase == Phase::draining) occupancy_.prefetch(*holding.grant);
-    }
+  for (const Chain* chain : store_.prefetch(tables_, wave.ids)) {
+    for (const Holding& holding : chain->grants) wave.grants.push_back(holding.grant.get());
   }
-  return ids.size();
+  prefetch_hops(wave.grants);
+  occupancy_.prefetch(wave.grants);
+  return wave.ids.size();
 }
 
 void Ledger::prefetch(std::span<const Command> commands) const {
-  if (commands.size() < 2) return;
-  std::vector<std::string_view> ids;
-  ids.reserve(commands.size());
+  Wave wave;
   for (const Command& command : commands) {
     if (command.claim) shard(*command.claim).prefetch(Key{command.claim->key_high, command.claim->key_low});
-    if (const auto* started = std::get_if<Started>(&command.action)) ids.push_back(started->id);
-    const auto* decide = std::get_if<Decide>(&command.action);
-    if (decide != nullptr && decide->steps.size() == 1) ids.push_back(id_of(decide->steps.front()));
+    wave.add(command);
   }
-  store_.prefetch(tables_, ids);
-  for_each_grant(commands, [this](const Grant& grant) { occupancy_.prefetch(grant); });
+  prefetch(wave.ids);
+  prefetch_hops(wave.grants);
+  occupancy_.prefetch(wave.grants);
 }
 
 Outcome Ledger::apply(const Command& command) {

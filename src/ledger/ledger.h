@@ -32,8 +32,9 @@ class Ledger {
   // Moves plant time forward, which frees the grants that have drained. An earlier time changes nothing.
   void advance(Micros now);
   Outcome apply(const Command& command);
-  // Loads what these commands will touch into the cache.
+  // Load into the cache what a wave of commands will touch, or the statuses of a wave of ids.
   void prefetch(std::span<const Command> commands) const;
+  void prefetch(std::span<const std::string_view> ids) const { store_.prefetch(tables_, ids); }
   // Every revision since the last call, in order.
   [[nodiscard]] std::vector<Change> take_changes() { return std::exchange(changes_, {}); }
   [[nodiscard]] std::vector<Chore> take_chores() { return tables_.take_chores(); }

@@ -1,36 +1,42 @@
 #include "ledger/prefetch.h"
 
 namespace hollowmere::ledger {
-namespace {
 
-// make_shared puts the reference counts just before the object.
-template <class T>
-void prefetch_shared(const T* object) {
-  constexpr std::size_t kCounts = 16;
-  prefetch(reinterpret_cast<const char*>(object) - kCounts, kCounts + sizeof(T));
+void Wave::add(const Decide& decide) {
+  if (decide.steps.size() != 1) return;
+  ids.push_back(id_of(decide.steps.front()));
+  const Put* put = std::get_if<Put>(decide.steps.data());
+  if (put != nullptr && !put->grants.empty()) grants.push_back(put->grants.front().get());
 }
 
-template <class T>
-void prefetch_items(const std::vector<T>& items) {
-  if (!items.empty()) prefetch(items.data(), items.size() * sizeof(T));
+void Wave::add(const Command& command) {
+  if (const auto* started = std::get_if<Started>(&command.action)) ids.push_back(started->id);
+  if (const auto* decide = std::get_if<Decide>(&command.action)) add(*decide);
 }
 
-}  // namespace
+Wave wave_of(std::span<const Decide* const> decides) {
+  for (const Decide* decide : decides) {
+    const Put* put = decide->steps.size() == 1 ? std::get_if<Put>(decide->steps.data()) : nullptr;
+    if (put == nullptr) continue;
+    prefetch_shared(put->spec.get());
+    prefetch(put->grants.data(), put->grants.size());
+  }
+  Wave wave;
+  for (const Decide* decide : decides) wave.add(*decide);
+  return wave;
+}
 
 void prefetch_chains(std::span<const Chain* const> chains) {
   for (const Chain* chain : chains) prefetch_shared(chain);
   for (const Chain* chain : chains) {
     prefetch_shared(chain->spec.get());
-    prefetch_items(chain->grants);
+    prefetch(chain->grants.data(), chain->grants.size());
   }
   for (const Chain* chain : chains) {
     for (const Holding& holding : chain->grants) {
       prefetch_shared(holding.grant.get());
-      prefetch_shared(holding.spec.get());
+      if (holding.spec != chain->spec) prefetch_shared(holding.spec.get());
     }
-  }
-  for (const Chain* chain : chains) {
-    for (const Holding& holding : chain->grants) prefetch_items(holding.grant->hops);
   }
 }
 

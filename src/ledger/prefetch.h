@@ -1,32 +1,30 @@
 #pragma once
 
-// On a large plant most of the time of applying a command goes to cache misses, one after another along a chain's
-// pointers. Asking for the same step of many chains at once lets the misses overlap. None of this changes a result.
+#include <absl/container/inlined_vector.h>
+#include <string_view>
 
-#include <span>
-
+#include "base/prefetch.h"
 #include "ledger/command.h"
 
 namespace hollowmere::ledger {
 
-inline void prefetch(const void* start, std::size_t bytes) {
-  constexpr std::size_t kLine = 64;
-  asm volatile("");  // otherwise GCC takes a function that only prefetches for one without effect, and drops its calls
-  for (std::size_t at = 0; at < bytes + kLine - 1; at += kLine)
-    __builtin_prefetch(static_cast<const char*>(start) + at);
-}
+// What a wave of work is going to touch.
+struct Wave {
+  template <class T>
+  using List = absl::InlinedVector<T, 2 * kWave>;
 
-// The planned grants of the single requests among these commands.
-template <class Visit>
-void for_each_grant(std::span<const Command> commands, Visit visit) {
-  for (const Command& command : commands) {
-    const Decide* decide = std::get_if<Decide>(&command.action);
-    const Put* put = decide != nullptr && decide->steps.size() == 1 ? std::get_if<Put>(decide->steps.data()) : nullptr;
-    if (put != nullptr && !put->grants.empty()) visit(*put->grants.front());
-  }
-}
+  List<std::string_view> ids;
+  List<const Grant*> grants;
 
-// Their specs and grants, down to the hops.
+  // Only a single request is worth looking into.
+  void add(const Decide& decide);
+  void add(const Command& command);
+};
+
+// For requests that another thread has written.
+Wave wave_of(std::span<const Decide* const> decides);
+
+// Each as far as copying it needs.
 void prefetch_chains(std::span<const Chain* const> chains);
 
 }  // namespace hollowmere::ledger

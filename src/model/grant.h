@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "model/plant.h"
 
 namespace hollowmere {
@@ -33,6 +34,11 @@ struct Grant {
 };
 
 using GrantPtr = std::shared_ptr<const Grant>;
+
+inline void prefetch_hops(std::span<const Grant* const> grants) {
+  for (const Grant* grant : grants) prefetch_shared(grant);
+  for (const Grant* grant : grants) prefetch(grant->hops.data(), grant->hops.size());
+}
 
 // Whether `test` holds for any link or node of the path, the source and the sink included.
 template <class Test>

@@ -20,13 +20,27 @@ std::span<const std::int32_t> Occupancy::row(ResourceIndex resource) const {
   return {amounts, amounts != nullptr ? static_cast<std::size_t>(plant_->timing().slots()) : 0};
 }
 
-// On a large plant each run is a cache miss. Asked for together, they cost little more than one.
-void Occupancy::prefetch(const Grant& grant) const {
-  const std::int32_t period = grant.period_us / plant_->timing().slot_us;
-  for (const Hop& hop : grant.hops) {
-    const std::int32_t* row = rows_[hop.resource].amounts.get();
-    if (row == nullptr) continue;
-    for (const Run& run : hop.runs) __builtin_prefetch(row + run.first % period, 1);
+void Occupancy::prefetch(std::span<const Grant* const> grants) const {
+  for (const Grant* grant : grants) {
+    for (const Hop& hop : grant->hops) {
+      hollowmere::prefetch(&rows_[hop.resource]);
+      hollowmere::prefetch(hop.runs.data());
+    }
+  }
+  // A long run is read in order, which the processor notices by itself.
+  constexpr std::int32_t kMostSlots = 64;
+  for (const Grant* grant : grants) {
+    const std::int32_t period = grant->period_us / plant_->timing().slot_us;
+    for (const Hop& hop : grant->hops) {
+      const std::int32_t* row = rows_[hop.resource].amounts.get();
+      if (row == nullptr) continue;
+      for (const Run& run : hop.runs) {
+        const std::int32_t first = run.first % period;
+        const std::int32_t count = std::min(run.count, kMostSlots);
+        hollowmere::prefetch<Access::write>(row + first, std::min(count, period - first));
+        if (first + count > period) hollowmere::prefetch<Access::write>(row, first + count - period);
+      }
+    }
   }
 }
 

@@ -20,8 +20,8 @@ class Occupancy {
   // Books even past the capacity, and says whether every slot that it touched is still within it.
   bool book(const Grant& grant);
   void release(const Grant& grant);
-  // Starts fetching from memory what booking or releasing the grant will touch.
-  void prefetch(const Grant& grant) const;
+  // Starts fetching from memory what booking or releasing a wave of grants will touch.
+  void prefetch(std::span<const Grant* const> grants) const;
 
   // One amount for each slot; empty if nothing was ever booked there.
   [[nodiscard]] std::span<const std::int32_t> row(ResourceIndex resource) const;

@@ -27,14 +27,17 @@ Plant::Plant(Layout layout)
     : layout_(std::move(layout)), ports_(nodes().size()), capacity_(3 * std::max(nodes().size(), links().size())) {
   node_by_id_.reserve(nodes().size());
   link_by_id_.reserve(links().size());
+  absl::flat_hash_map<std::string_view, std::uint32_t> zones;
   for (NodeIndex index = 0; index < nodes().size(); ++index) {
     const Node& node = nodes()[index];
+    zones_.push_back(zones.try_emplace(node.zone, zones.size()).first->second);
     if (node.removed) continue;
     node_by_id_.emplace(node.id, index);
     capacity_[node_resource(index)] = node.lanes;
   }
   for (LinkIndex index = 0; index < links().size(); ++index) {
     const Link& link = links()[index];
+    ends_.push_back({link.a, link.b});
     if (link.removed) continue;
     link_by_id_.emplace(link.id, index);
     const ResourceIndex forth = link_resource(index, false);
@@ -58,18 +61,6 @@ bool Plant::has_part(PartIndex part) const {
 
 const std::string& Plant::part_id(PartIndex part) const {
   return is_link_part(part) ? links()[index_of_part(part)].id : nodes()[index_of_part(part)].id;
-}
-
-NodeIndex Plant::from(ResourceIndex resource) const {
-  const std::uint32_t index = index_of_resource(resource);
-  if (!is_link_resource(resource)) return index;
-  return resource == link_resource(index, true) ? links()[index].b : links()[index].a;
-}
-
-NodeIndex Plant::to(ResourceIndex resource) const {
-  const std::uint32_t index = index_of_resource(resource);
-  if (!is_link_resource(resource)) return index;
-  return resource == link_resource(index, true) ? links()[index].a : links()[index].b;
 }
 
 NodeIndex Plant::home(NodeIndex node) const {

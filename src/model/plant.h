@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -132,8 +133,10 @@ class Plant {
   // Bytes or lanes in each slot.
   [[nodiscard]] std::int32_t capacity(ResourceIndex resource) const { return capacity_[resource]; }
   // Where a message is before and after it uses a resource. Both are the node itself for an edge node's lanes.
-  [[nodiscard]] NodeIndex from(ResourceIndex resource) const;
-  [[nodiscard]] NodeIndex to(ResourceIndex resource) const;
+  [[nodiscard]] NodeIndex from(ResourceIndex resource) const { return end_of(resource, resource % 3 - 1); }
+  [[nodiscard]] NodeIndex to(ResourceIndex resource) const { return end_of(resource, 2 - resource % 3); }
+  // The same number for nodes of the same zone.
+  [[nodiscard]] std::uint32_t zone_of(NodeIndex node) const { return zones_[node]; }
 
   // The node whose agent hosts this one: a device's first switch, or else its first edge node; otherwise the node
   // itself.
@@ -144,7 +147,13 @@ class Plant {
   [[nodiscard]] std::optional<LinkIndex> find_link(std::string_view id) const;
 
  private:
+  [[nodiscard]] NodeIndex end_of(ResourceIndex resource, std::uint32_t end) const {
+    return is_link_resource(resource) ? ends_[index_of_resource(resource)][end] : index_of_resource(resource);
+  }
+
   Layout layout_;
+  std::vector<std::array<NodeIndex, 2>> ends_;  // of each link, apart from the rest so that they stay in the cache
+  std::vector<std::uint32_t> zones_;
   std::vector<std::vector<Port>> ports_;
   std::vector<std::int32_t> capacity_;
   absl::flat_hash_map<std::string_view, NodeIndex> node_by_id_;

@@ -60,14 +60,20 @@ Bookings::Bookings(const PlantPtr& plant, const Topology& topology)
       occupancy_(plant),
       slots_(plant->timing().slots()),
       traffic_(2 * plant->links().size()),
-      link_loads_(traffic_.size()),
+      meters_(plant->resource_bound()),
       edges_(topology.edge_count()),
       versions_(edges_.size(), 1),
       districts_(topology.district_count(), {.price = price_at(0)}) {
   for (NodeIndex node = 0; node < plant->nodes().size(); ++node) {
-    for (const Plant::Port& port : plant->ports(node)) meter_link(port.out, 0);
+    for (const Plant::Port& port : plant->ports(node)) {
+      meters_[port.out] = {0, plant->capacity(port.out), topology.number_of(port.out)};
+      meter_link(port.out, 0);
+    }
     if (plant->nodes()[node].kind != NodeKind::edge) continue;
-    const double capacity = static_cast<double>(plant->capacity(node_resource(node))) * slots_;
+    const ResourceIndex lanes = node_resource(node);
+    meters_[lanes] = {0, plant->capacity(lanes), topology.number_of(lanes)};
+    edges_[meters_[lanes].number].district = topology.district_of(node);
+    const double capacity = static_cast<double>(plant->capacity(lanes)) * slots_;
     districts_[topology.district_of(node)].capacity += capacity;
     lane_slots_ += capacity;
   }
@@ -84,15 +90,13 @@ void Bookings::release(const Grant& grant) {
 }
 
 void Bookings::meter(const Grant& grant, std::int32_t sign) {
-  const Plant& plant = topology_.plant();
-  const std::int32_t period = grant.period_us / plant.timing().slot_us;
-  periods_[period] += sign;
-  if (periods_[period] == 0) periods_.erase(period);
+  const std::int32_t period = grant.period_us / topology_.plant().timing().slot_us;
+  if ((periods_[period] += sign) == 0) periods_.erase(period);
   const std::int64_t repeats = sign * (slots_ / period);
   const bool captive = has_ladder(grant);
   for (const Hop& hop : grant.hops) {
     // A grant that is still on its way out can lie on a part that has been removed.
-    if (plant.capacity(hop.resource) == 0) continue;
+    if (meters_[hop.resource].capacity == 0) continue;
     const std::int64_t load = total_of(hop) * repeats;
     if (is_link_resource(hop.resource)) {
       meter_link(hop.resource, load);
@@ -106,11 +110,11 @@ void Bookings::meter(const Grant& grant, std::int32_t sign) {
 }
 
 void Bookings::meter_link(ResourceIndex resource, std::int64_t load) {
-  const std::uint32_t number = topology_.number_of(resource);
-  const std::int64_t capacity = std::int64_t{topology_.plant().capacity(resource)} * slots_;
-  Traffic& traffic = traffic_[number];
-  link_value_ -= traffic.price * static_cast<double>(link_loads_[number]);
-  const std::int64_t total = link_loads_[number] += load;
+  Meter& meter = meters_[resource];
+  const std::int64_t capacity = std::int64_t{meter.capacity} * slots_;
+  Traffic& traffic = traffic_[meter.number];
+  link_value_ -= traffic.price * static_cast<double>(meter.load);
+  const std::int64_t total = meter.load += load;
   traffic = {price_at(static_cast<float>(total) / static_cast<float>(std::max<std::int64_t>(capacity, 1))),
              static_cast<float>(std::max<std::int64_t>(capacity - total, 0)) / static_cast<float>(slots_)};
   link_value_ += traffic.price * static_cast<double>(total);
@@ -118,13 +122,13 @@ void Bookings::meter_link(ResourceIndex resource, std::int64_t load) {
 }
 
 void Bookings::meter_node(ResourceIndex resource, std::int64_t load, std::int32_t period, bool captive) {
-  const std::uint32_t number = topology_.number_of(resource);
-  Edge& edge = edges_[number];
-  if (edge.load == 0) edge.home_period = period;
-  edge.load += load;
-  if (edge.load == 0) edge.home_period = 0;
-  ++versions_[number];
-  District& district = districts_[topology_.district_of(index_of_resource(resource))];
+  Meter& meter = meters_[resource];
+  Edge& edge = edges_[meter.number];
+  if (meter.load == 0) edge.home_period = period;
+  meter.load += load;
+  if (meter.load == 0) edge.home_period = 0;
+  ++versions_[meter.number];
+  District& district = districts_[edge.district];
   district.load += load;
   district.captive += captive ? load : 0;
   // Where tight chains have come, more will, and they cannot go elsewhere. So their load counts twice.
@@ -151,22 +155,26 @@ void Bookings::focus(std::int32_t period) {
 }
 
 void Bookings::prefetch(ResourceIndex resource) const {
-  constexpr std::size_t kSlotsInALine = 16;
+  constexpr std::size_t kMostSlots = 128;
   const std::span<const std::int32_t> row = occupancy_.row(resource);
-  for (std::size_t slot = 0; slot < std::min(row.size(), 8 * kSlotsInALine); slot += kSlotsInALine) {
-    __builtin_prefetch(&row[slot]);
-  }
+  hollowmere::prefetch(row.data(), std::min(row.size(), kMostSlots));
 }
 
-void Bookings::prefetch(const Grant& grant) const {
-  for (const Hop& hop : grant.hops) {
-    if (const std::span<const std::int32_t> row = occupancy_.row(hop.resource); !row.empty()) {
-      for (const Run& run : hop.runs) __builtin_prefetch(&row[run.first % slots_], 1);
+void Bookings::prefetch(std::span<const Grant* const> grants) const {
+  for (const Grant* grant : grants) {
+    for (const Hop& hop : grant->hops) hollowmere::prefetch<Access::write>(&meters_[hop.resource]);
+  }
+  occupancy_.prefetch(grants);
+  for (const Grant* grant : grants) {
+    for (const Hop& hop : grant->hops) {
+      const std::uint32_t number = meters_[hop.resource].number;
+      if (is_link_resource(hop.resource)) {
+        hollowmere::prefetch<Access::write>(&traffic_[number]);
+      } else {
+        hollowmere::prefetch<Access::write>(&edges_[number]);
+        hollowmere::prefetch<Access::write>(&versions_[number]);
+      }
     }
-    const std::uint32_t number = topology_.number_of(hop.resource);
-    if (!is_link_resource(hop.resource)) continue;
-    __builtin_prefetch(&traffic_[number], 1);
-    __builtin_prefetch(&link_loads_[number], 1);
   }
 }
 
@@ -183,7 +191,7 @@ void Bookings::read_free(ResourceIndex resource, std::span<std::int32_t> free, E
 void Bookings::survey(NodeIndex edge, Effort& effort) {
   const std::uint32_t number = topology_.number_of(node_resource(edge));
   Vacancy& vacancy = (*vacancies_)[number];
-  if (edges_[number].load == 0) {
+  if (meters_[node_resource(edge)].load == 0) {
     const std::int32_t lanes = topology_.plant().capacity(node_resource(edge));
     vacancy.gaps.assign(1, {Gap::kAnywhere, std::min(lanes, (1 << 30) / period_) * period_});
   } else {

@@ -44,7 +44,7 @@ class Bookings {
   void read_free(ResourceIndex resource, std::span<std::int32_t> free, Effort& effort) const;
   // Starts fetching that from memory.
   void prefetch(ResourceIndex resource) const;
-  void prefetch(const Grant& grant) const;
+  void prefetch(std::span<const Grant* const> grants) const;
   // By Topology::number_of.
   [[nodiscard]] const Traffic& traffic(std::uint32_t number) const { return traffic_[number]; }
   // Worked out again only if the node has changed since it was last asked for.
@@ -68,8 +68,13 @@ class Bookings {
 
  private:
   // Loads are over the hyperperiod.
-  struct Edge {
+  struct Meter {
     std::int64_t load = 0;
+    std::int32_t capacity = 0;  // the plant's and the topology's, kept here to save two cache misses
+    std::uint32_t number = 0;
+  };
+  struct Edge {
+    std::uint32_t district = 0;
     std::int32_t home_period = 0;
   };
   struct District {
@@ -93,7 +98,7 @@ class Bookings {
   Occupancy occupancy_;
   std::int32_t slots_;
   std::vector<Traffic> traffic_;
-  std::vector<std::int64_t> link_loads_;
+  std::vector<Meter> meters_;  // by resource
   std::vector<Edge> edges_;
   std::vector<std::uint32_t> versions_;
   std::vector<District> districts_;

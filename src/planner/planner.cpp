@@ -104,7 +104,7 @@ bool Planner::book(const Grant& grant) { return search_->finder().bookings().boo
 
 void Planner::release(const Grant& grant) { search_->finder().bookings().release(grant); }
 
-void Planner::prefetch(const Grant& grant) const { search_->finder().bookings().prefetch(grant); }
+void Planner::prefetch(std::span<const Grant* const> grants) const { search_->finder().bookings().prefetch(grants); }
 
 void Planner::set_open(PartIndex part, bool open) { search_->finder().marks().set(part, kClosed, !open); }
 

@@ -42,8 +42,8 @@ class Planner {
   // Books even past the capacity, as happens while two plans race, and says whether the grant fitted.
   bool book(const Grant& grant);
   void release(const Grant& grant);
-  // Starts fetching from memory what booking or releasing the grant will touch.
-  void prefetch(const Grant& grant) const;
+  // Starts fetching from memory what booking or releasing a wave of grants will touch.
+  void prefetch(std::span<const Grant* const> grants) const;
 
   // A closed part gets no new grant. All start open.
   void set_open(PartIndex part, bool open);

@@ -110,7 +110,7 @@ void ControllerHost::plan(std::uint32_t planner, std::vector<controller::Task> t
     std::vector<controller::Job> jobs = planners_[planner].worker.run(std::move(tasks));
     if (jobs.empty()) return;
     thread_.post([this, planner, jobs = std::move(jobs)]() mutable {
-      for (controller::Job& job : jobs) core_.on_planned(planner, std::move(job), monotonic_now());
+      core_.on_planned(planner, std::move(jobs), monotonic_now());
     });
   });
 }

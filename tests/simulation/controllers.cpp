@@ -142,7 +142,7 @@ void Controllers::plan(Member member, std::uint32_t number, std::vector<controll
   world_.count("plans on worker threads", jobs.size());
   planner.busy_until = std::max(planner.busy_until, world_.now()) + world_.spread(50, 10 * kMillisecond);
   group[member].process.give_after(planner.busy_until - world_.now(), [this, member, number, jobs = std::move(jobs)] {
-    for (const controller::Job& job : jobs) shells_[member].core->on_planned(number, job, group[member].process.now());
+    shells_[member].core->on_planned(number, jobs, group[member].process.now());
   });
 }
 
