@@ -117,7 +117,7 @@ class Trio {
     }
     while (!stop.stop_requested()) {
       for (const auto& host : hosts_)
-        host->compact(host->status().commit_index, filler(load.snapshots ? kSnapshotBytes : 1));
+        host->compact(host->status().commit_index, replica::source_of(filler(load.snapshots ? kSnapshotBytes : 1)));
       std::this_thread::sleep_for(std::chrono::seconds(1));
     }
   }

@@ -26,14 +26,14 @@ class Design {
   virtual ~Design() = default;
   virtual void append(const Entry& entry) = 0;
   // From a second thread.
-  virtual void save(const Snapshot& snapshot) = 0;
+  virtual void save(const SnapshotWrite& snapshot) = 0;
 };
 
 class Shipped : public Design {
  public:
   explicit Shipped(const fs::path& directory) : store_(directory, 3) { store_.write({.join = Lineage{1, 1}}); }
   void append(const Entry& entry) override { store_.write({.entries = {entry}}); }
-  void save(const Snapshot& snapshot) override { store_.save(snapshot); }
+  void save(const SnapshotWrite& snapshot) override { store_.save(snapshot); }
 
  private:
   Store store_;
@@ -52,9 +52,9 @@ class GrowingFile : public Design {
     end_ += frame.size();
   }
 
-  void save(const Snapshot& snapshot) override {
+  void save(const SnapshotWrite& snapshot) override {
     File file(directory_ / "new", O_WRONLY | O_CREAT);
-    file.write(0, *snapshot.data);
+    (*snapshot.state)([&](std::string_view whole) { file.write(0, whole); });
     file.sync_data();
     file.rename(directory_ / "snapshot");
   }
@@ -107,7 +107,7 @@ void measure(const char* name, Design& design, const Load& load) {
   std::atomic<Index> appended = 0;
   std::atomic<bool> saved = false;
   const std::jthread saver([&] {
-    for (int i = 0; i < load.snapshots; ++i) design.save({appended, 1, state});
+    for (int i = 0; i < load.snapshots; ++i) design.save({appended, 1, source_of(state)});
     saved = true;
   });
   std::vector<Micros> times;

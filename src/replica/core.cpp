@@ -46,22 +46,22 @@ Core::Core(const Options& options, Stored stored, std::uint64_t seed, Micros now
       random_(seed),
       boot_(random_() | 1),
       now_(now),
-      snapshot_(std::move(stored.snapshot)),
-      log_(snapshot_.index, snapshot_.term),
-      writes_(stored.ballot, snapshot_.index),
-      handed_out_(snapshot_.index),
+      snapshot_index_(stored.snapshot.index),
+      log_(snapshot_index_, stored.snapshot.term),
+      writes_(stored.ballot, snapshot_index_),
+      handed_out_(snapshot_index_),
       damaged_(stored.ballot.damaged),
       founder_(stored.ballot.founder),
       peers_(options.members) {
   CHECK(options.members == 1 || options.members == 3 || options.members == 5);
   CHECK(options.self < options.members && options.piece_bytes <= kMaxMessageBytes / 2);
   announce_role();
-  if (snapshot_.data) output_.notices.emplace_back(snapshot_);
+  if (snapshot_index_ > 0) output_.notices.emplace_back(stored.snapshot);
   for (Entry& entry : stored.entries) log_.put(std::move(entry));
-  if (lineage_.cluster == 0 || (options.members == 1 && !snapshot_.data)) return;
+  if (lineage_.cluster == 0 || (options.members == 1 && snapshot_index_ == 0)) return;
 
   // A snapshot is saved beside the log, so it can reach the disk before the term in which it came.
-  if (snapshot_.term > stored.ballot.term) stored.ballot = {.term = snapshot_.term};
+  if (stored.snapshot.term > stored.ballot.term) stored.ballot = {.term = stored.snapshot.term};
   consensus_.emplace(options.self, options.members, stored.ballot, log_);
   wait_for_election();
   if (consensus_->leads()) take_office();
@@ -185,6 +185,7 @@ Output Core::flush(Micros now) {
     run_timers();
     hand_out();
     send_round();
+    supply_snapshot();
     writes_.start(ballot(), now_, output_);
   } else if (joining_ && !joining_->writing) {
     joining_->writing = writes_.start_join(joining_->lineage, {.damaged = joining_->damaged}, now_, output_);
@@ -224,7 +225,7 @@ void Core::send_round() {
     const bool due = clock_ >= peer.pulse_at;
     if (due) peer.pulse_at = clock_ + options_.heartbeat;
     bodies_.clear();
-    if (leads() && alive(peer)) peer.feed->pump(log_, snapshot_, consensus_->commit(), due, bodies_);
+    if (leads() && alive(peer)) peer.feed->pump(log_, read_back_, consensus_->commit(), due, bodies_);
     if (due && std::ranges::all_of(bodies_, is_bulk)) bodies_.emplace_back(Pulse{});
     for (const Body& body : bodies_) send(member, alive(peer) ? peer.boot : 0, body);
   }
@@ -258,7 +259,7 @@ Micros Core::deadline() const {
 }
 
 Status Core::status() const {
-  return {lineage_, *announced_, log_.last(), handed_out_, snapshot_.index, waiting_for(), snapshots_installed_};
+  return {lineage_, *announced_, log_.last(), handed_out_, snapshot_index_, waiting_for(), snapshots_installed_};
 }
 
 std::string Core::waiting_for() const {

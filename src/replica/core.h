@@ -28,8 +28,9 @@ class Core {
   // Returns the core that takes over, if the write began another lineage.
   [[nodiscard]] std::unique_ptr<Core> log_written(Micros now);
   void snapshot_written(Micros now);
+  void snapshot_read(Snapshot snapshot, Micros now);
   void submit(Term term, Bytes data);
-  void compact(Index index, Bytes state);
+  void compact(Index index, Source state);
   [[nodiscard]] Output flush(Micros now);
   [[nodiscard]] Micros deadline() const;
   [[nodiscard]] Status status() const;
@@ -76,6 +77,7 @@ class Core {
   void enter_term();
   void follow(Member leader);
   void lose_leader();
+  void step_down(std::string_view why);
   void run_timers();
   void wait_for_election();
   void open_poll(const VoteRequest& request);
@@ -95,8 +97,9 @@ class Core {
   void on(const Header& header, const Append& append);
   void on(const Header& header, const Piece& piece);
   void hand_out();
-  void adopt(Snapshot snapshot);
-  void install(Snapshot snapshot);
+  void adopt(const Snapshot& snapshot);
+  void install(const Snapshot& snapshot);
+  void supply_snapshot();
 
   const Options options_;
   const Lineage lineage_;
@@ -105,7 +108,9 @@ class Core {
   Micros now_;
   Micros clock_ = 0;  // time during which this member was awake; all timers run on it
 
-  Snapshot snapshot_;
+  Index snapshot_index_;  // 0 if there is none
+  Snapshot read_back_;    // from the disk, and kept only while it is being sent
+  Index unreadable_ = 0;  // the snapshot that could not be read back
   Log log_;
   Writes writes_;
   std::optional<Consensus> consensus_;  // none without a lineage, or while joining another

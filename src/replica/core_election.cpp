@@ -50,15 +50,16 @@ void Core::wait_for_election() {
   election_at_ = clock_ + wait;
 }
 
+void Core::step_down(std::string_view why) {
+  output_.remarks.push_back(fmt::format("giving up the lead of term {}: {}", consensus_->term(), why));
+  consensus_->step_down();
+  for (Peer& peer : peers_) peer.feed.reset();
+  lose_leader();
+}
+
 void Core::run_timers() {
   if (leads()) {
-    if (fit_to_lead()) return;
-    output_.remarks.push_back(
-        fmt::format("giving up the lead of term {}: {}", consensus_->term(),
-                    writes_.busy_for(now_) < kStuckDisk ? "no majority follows" : "the disk is stuck"));
-    consensus_->step_down();
-    for (Peer& peer : peers_) peer.feed.reset();
-    lose_leader();
+    if (!fit_to_lead()) step_down(writes_.busy_for(now_) < kStuckDisk ? "no majority follows" : "the disk is stuck");
   } else if (clock_ >= election_at_) {
     leader_.reset();
     const auto request = fit_to_campaign() ? consensus_->campaign() : std::nullopt;
@@ -71,7 +72,7 @@ void Core::run_timers() {
 bool Core::fit_to_campaign() const {
   const auto settled =
       std::ranges::count_if(peers_, [&](const Peer& peer) { return alive(peer) && !peer.standing.quarantined; });
-  return snapshot_.data && vote_is_durable() && !(quarantined_ && settled > options_.members / 2);
+  return snapshot_index_ > 0 && vote_is_durable() && !(quarantined_ && settled > options_.members / 2);
 }
 
 bool Core::fit_to_lead() const {

@@ -52,7 +52,7 @@ void Core::on(const Header& header, const Append& append) {
     return;
   }
   if (fit.verdict == Consensus::Fit::misfit) {
-    const Index index = std::max(log_.last_not_after(append.previous_index, append.previous_term), snapshot_.index);
+    const Index index = std::max(log_.last_not_after(append.previous_index, append.previous_term), snapshot_index_);
     letters_.push_back({header.from, header.from_boot, Reject{append.round, index, log_.term_at(index)}});
     return;
   }
@@ -66,7 +66,7 @@ void Core::on(const Header& header, const Append& append) {
 void Core::on(const Header& header, const Piece& piece) {
   if (leader_ != header.from) return;
   const Parcel& parcel = piece.parcel;
-  if (parcel.index <= snapshot_.index || log_.term_at(parcel.index) == parcel.term) {
+  if (parcel.index <= snapshot_index_ || log_.term_at(parcel.index) == parcel.term) {
     return on(
         header,
         Append{.round = piece.round, .previous_index = parcel.index, .previous_term = parcel.term, .heartbeat = true});
@@ -75,7 +75,7 @@ void Core::on(const Header& header, const Piece& piece) {
   Bytes whole = assembly_.take();
   if (!whole) return;
   if (parcel.snapshot) {
-    writes_.add(Snapshot{parcel.index, parcel.term, std::move(whole)});
+    writes_.add({parcel.index, parcel.term, whole}, source_of(whole), output_.garbage);
   } else {
     on(header, Append{.round = piece.round,
                       .previous_index = parcel.index - 1,
@@ -92,51 +92,74 @@ void Core::hand_out() {
   output_.remarks.push_back(fmt::format("caught up at entry {}", handed_out_));
 }
 
-void Core::compact(Index index, Bytes state) {
-  if (!consensus_ || index <= snapshot_.index || index > handed_out_) return;
-  writes_.add(Snapshot{index, log_.term_at(index), std::move(state)});
+void Core::compact(Index index, Source state) {
+  if (!consensus_ || index <= snapshot_index_ || index > handed_out_)
+    return output_.garbage.push_back(std::move(state));
+  writes_.add({index, log_.term_at(index)}, std::move(state), output_.garbage);
 }
 
 // A snapshot takes effect only once it is durable. Until then the member goes on with its log, and votes by it.
 void Core::snapshot_written(Micros now) {
   advance(now);
-  Snapshot snapshot = writes_.finish_snapshot();
+  const Snapshot snapshot = writes_.finish_snapshot();
   if (!consensus_) return;
   hand_out();
   if (snapshot.index <= handed_out_) {
-    adopt(std::move(snapshot));
+    adopt(snapshot);
   } else if (log_.term_at(snapshot.index) != snapshot.term) {
-    install(std::move(snapshot));
+    install(snapshot);
   }
 }
 
-void Core::adopt(Snapshot snapshot) {
-  output_.garbage.push_back(std::exchange(snapshot_, std::move(snapshot)).data);
-  consensus_->compacted(snapshot_.index, snapshot_.term);
+void Core::adopt(const Snapshot& snapshot) {
+  snapshot_index_ = snapshot.index;
+  consensus_->compacted(snapshot.index, snapshot.term);
   // A follower that is still catching up gets a longer trail. Otherwise it could need one snapshot after another.
-  Index needed = snapshot_.index;
+  Index needed = snapshot.index;
   for (const Peer& peer : peers_) {
     if (peer.feed && alive(peer)) needed = std::min(needed, peer.feed->next() - 1);
   }
-  const std::size_t lag = snapshot_.index - needed;
-  log_.trim(snapshot_.index, std::max(options_.trail_entries, lag),
-            options_.trail_bytes + (lag > 0 ? 2 * snapshot_.data->size() : 0), output_.garbage);
+  const std::size_t lag = snapshot.index - needed;
+  log_.trim(snapshot.index, std::max(options_.trail_entries, lag),
+            options_.trail_bytes + (lag > 0 ? options_.catch_up_bytes : 0), output_.garbage);
 }
 
 // Nothing of the log is worth keeping: it ends before the snapshot, or has branched off from what was committed.
-void Core::install(Snapshot snapshot) {
-  CHECK(!leads());
-  output_.garbage.push_back(std::exchange(snapshot_, std::move(snapshot)).data);
-  log_ = Log(snapshot_.index, snapshot_.term);
+void Core::install(const Snapshot& snapshot) {
+  CHECK(!leads() && snapshot.data);
+  log_ = Log(snapshot.index, snapshot.term);
   writes_.forget_waiting_entries();
   consensus_ = Consensus(options_.self, options_.members, ballot(), log_);
   poll_.reset();
-  handed_out_ = snapshot_.index;
+  handed_out_ = snapshot_index_ = snapshot.index;
   ++snapshots_installed_;
-  if (leader_) letters_.push_back({*leader_, peers_[*leader_].boot, Confirm{snapshot_.index}});
-  output_.notices.emplace_back(snapshot_);
+  if (leader_) letters_.push_back({*leader_, peers_[*leader_].boot, Confirm{snapshot.index}});
+  output_.notices.emplace_back(snapshot);
   output_.remarks.push_back(
-      fmt::format("installed a snapshot of {} bytes at entry {}", snapshot_.data->size(), snapshot_.index));
+      fmt::format("installed a snapshot of {} bytes at entry {}", snapshot.data->size(), snapshot.index));
+}
+
+// A snapshot is as large as the state itself, so it is in memory only while a follower needs it.
+void Core::supply_snapshot() {
+  bool sending = false;
+  for (const Peer& peer : peers_) {
+    if (!peer.feed) continue;
+    sending |= peer.feed->sends_snapshot();
+    if (alive(peer) && peer.feed->awaits_snapshot(log_) && unreadable_ != snapshot_index_)
+      writes_.start_reading(output_);
+  }
+  if (!sending && read_back_.data) output_.garbage.push_back(std::exchange(read_back_, {}).data);
+}
+
+void Core::snapshot_read(Snapshot snapshot, Micros now) {
+  advance(now);
+  writes_.finish_reading();
+  if (snapshot.data) return output_.garbage.push_back(std::exchange(read_back_, std::move(snapshot)).data);
+  unreadable_ = snapshot_index_;
+  if (!leads()) return;
+  // Another member may have a whole one. If this one is elected again, the follower waits for its next snapshot.
+  step_down("a follower needs its snapshot, which is missing or fails its checksum");
+  election_at_ += 2 * options_.election_timeout;
 }
 
 }  // namespace hollowmere::replica

@@ -41,14 +41,15 @@ void Feed::on(const Receipt& receipt) {
 }
 
 void Feed::pump(const Log& log, const Snapshot& snapshot, Index commit, bool heartbeat, std::vector<Body>& out) {
-  if (next_ <= log.base() && !(transfer_ && transfer_->parcel.snapshot)) {
+  if (awaits_snapshot(log)) {
+    if (!snapshot.data || snapshot.index < log.base()) return;
     start_transfer({.snapshot = true, .index = snapshot.index, .term = snapshot.term}, snapshot.data);
     next_ = snapshot.index + 1;
   }
   send_pieces(out);
   send_entries(log, commit, out);
   if (heartbeat && transfer_) out.emplace_back(Piece{round_, transfer_->parcel, transfer_->sent});
-  if (transfer_ && transfer_->parcel.snapshot) return;
+  if (sends_snapshot()) return;
   // Every member answers clients from its own state, so news of a commit cannot wait for the next heartbeat.
   if (heartbeat || told_commit_ < std::min(commit, next_ - 1)) {
     Append append = next_append(log, commit);

@@ -23,11 +23,15 @@ class Feed {
   // The first entry that it has yet to send.
   [[nodiscard]] Index next() const { return next_; }
 
+  [[nodiscard]] bool sends_snapshot() const { return transfer_ && transfer_->parcel.snapshot; }
+  [[nodiscard]] bool awaits_snapshot(const Log& log) const { return next_ <= log.base() && !sends_snapshot(); }
+
   void on(const Confirm& confirm);
   void on(const Reject& reject, const Log& log);
   void on(const Receipt& receipt);
 
   // Adds what should go out now. A piece points into the log or the snapshot, so encode it before they change.
+  // The snapshot may be empty.
   void pump(const Log& log, const Snapshot& snapshot, Index commit, bool heartbeat, std::vector<Body>& out);
 
  private:

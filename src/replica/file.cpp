@@ -57,9 +57,12 @@ void File::write(std::uint64_t offset, std::string_view bytes) const {
 
 void File::write_gently(std::uint64_t offset, std::string_view bytes) const {
   constexpr std::size_t kStep = 1 << 20;
-  for (std::size_t done = 0; done < bytes.size(); done += kStep) {
-    write(offset + done, bytes.substr(done, kStep));
-    sync_data();
+  while (!bytes.empty()) {
+    const std::string_view part = bytes.substr(0, kStep - offset % kStep);
+    write(offset, part);
+    bytes.remove_prefix(part.size());
+    offset += part.size();
+    if (offset % kStep == 0) sync_data();
   }
 }
 

@@ -25,6 +25,11 @@ std::uint64_t hash_of(const FrameHeader& header, Place place) {
   return XXH3_64bits(words.data(), sizeof words);
 }
 
+std::string sealed(FrameHeader header, Place place) {
+  header.hash = hash_of(header, place);
+  return {reinterpret_cast<const char*>(&header), sizeof header};
+}
+
 }  // namespace
 
 std::string segment_name(std::uint64_t number) { return fmt::format("{}{:010}", kSegmentPrefix, number); }
@@ -37,9 +42,19 @@ std::optional<std::uint64_t> segment_number(std::string_view name) {
 }
 
 std::string frame_header(Place place, std::string_view payload) {
-  FrameHeader header{payload.size(), XXH3_64bits(payload.data(), payload.size())};
-  header.hash = hash_of(header, place);
-  return {reinterpret_cast<const char*>(&header), sizeof header};
+  return sealed({payload.size(), XXH3_64bits(payload.data(), payload.size())}, place);
+}
+
+std::string frame_header(Place place, const Source& payload, const Sink& write) {
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash(XXH3_createState(), XXH3_freeState);
+  XXH3_64bits_reset(hash.get());
+  std::uint64_t bytes = 0;
+  (*payload)([&](std::string_view piece) {
+    XXH3_64bits_update(hash.get(), piece.data(), piece.size());
+    bytes += piece.size();
+    write(piece);
+  });
+  return sealed({bytes, XXH3_64bits_digest(hash.get())}, place);
 }
 
 std::optional<std::string_view> read_frame(std::string_view bytes, Place place) {

@@ -67,6 +67,8 @@ inline constexpr std::size_t kFrameAlignment = 8;
   return kFrameHeaderBytes + (payload_bytes + kFrameAlignment - 1) / kFrameAlignment * kFrameAlignment;
 }
 [[nodiscard]] std::string frame_header(Place place, std::string_view payload);
+// The same for a payload that is written a piece at a time.
+[[nodiscard]] std::string frame_header(Place place, const Source& payload, const Sink& write);
 // The payload of the frame at that place in a file's bytes, if it is whole.
 [[nodiscard]] std::optional<std::string_view> read_frame(std::string_view bytes, Place place);
 

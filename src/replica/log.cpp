@@ -29,7 +29,7 @@ void Log::put(Entry entry) {
   entries_.push_back(std::move(entry));
 }
 
-void Log::trim(Index index, std::size_t trail_entries, std::size_t trail_bytes, std::vector<Bytes>& garbage) {
+void Log::trim(Index index, std::size_t trail_entries, std::size_t trail_bytes, Garbage& garbage) {
   for (; index > base_ && trail_entries > 0 && at(index).data->size() <= trail_bytes; --index, --trail_entries) {
     trail_bytes -= at(index).data->size();
   }

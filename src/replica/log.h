@@ -26,7 +26,7 @@ class Log {
   // Replaces everything from the entry's index on.
   void put(Entry entry);
   // Forgets the entries up to `index`, but for a trail within both limits.
-  void trim(Index index, std::size_t trail_entries, std::size_t trail_bytes, std::vector<Bytes>& garbage);
+  void trim(Index index, std::size_t trail_entries, std::size_t trail_bytes, Garbage& garbage);
 
  private:
   Index base_;

@@ -28,6 +28,7 @@ struct Options {
   std::size_t window_bytes = 4 << 20;  // sent to one peer and not yet confirmed; a larger entry goes alone
   std::size_t trail_entries = 20'000;  // kept in memory behind a snapshot, for followers that lag
   std::size_t trail_bytes = 32 << 20;
+  std::size_t catch_up_bytes = 256 << 20;  // more, while a follower needs them
 };
 
 // The transport may lose, repeat or reorder messages, though each costs time. It must not change one.
@@ -41,9 +42,10 @@ struct Output {
   std::vector<Outgoing> messages;
   std::vector<Notice> notices;
   // At most one write of each kind is under way. The two kinds may overlap, so give each its own thread.
-  std::optional<LogWrite> log_write;       // for Store::write, and then Replica::log_written
-  std::optional<Snapshot> snapshot_write;  // for Store::save, and then Replica::snapshot_written
-  std::vector<Bytes> garbage;  // old snapshots and entries, which take milliseconds to free: do that on another thread
+  std::optional<LogWrite> log_write;            // for Store::write, and then Replica::log_written
+  std::optional<SnapshotWrite> snapshot_write;  // for Store::save, and then Replica::snapshot_written
+  bool snapshot_read = false;        // a follower needs it: Store::read_snapshot, and then Replica::snapshot_read
+  Garbage garbage;                   // for another thread to free
   std::vector<std::string> remarks;  // rare events, as sentences for the operator's log
 };
 
@@ -73,11 +75,12 @@ class Replica {
   void receive(std::string_view message, Micros now);
   void log_written(Micros now);
   void snapshot_written(Micros now);
+  void snapshot_read(Snapshot snapshot, Micros now);
 
   // Dropped unless this member leads in exactly that term. The data is not empty.
   void submit(Term term, Bytes data);
   // The state machine as of an entry that it was handed. A stale one is dropped.
-  void compact(Index index, Bytes state);
+  void compact(Index index, Source state);
 
   // Timers fire only here, so read the sockets first.
   [[nodiscard]] Output flush(Micros now);

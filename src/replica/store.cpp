@@ -65,6 +65,8 @@ class Directory {
   Directory(const fs::path& path, std::uint32_t members)
       : path_(make_directory(path)), directory_(lock_directory(path)), members_(members) {}
 
+  [[nodiscard]] const fs::path& path() const { return path_; }
+
   Loaded open() {
     Survey found = survey(path_);
     const Stored& stored = found.loaded.stored;
@@ -110,13 +112,16 @@ class Directory {
     note_synced(record, end);
   }
 
-  void save(const Snapshot& snapshot) {
+  void save(const SnapshotWrite& snapshot) {
     std::string head;
     add_frame(head, {}, Versioned<SnapshotHead>{.head = {lineage_, snapshot.index, snapshot.term}});
-    head += frame_header({0, head.size()}, *snapshot.data);
     File file(path_ / "snapshot.new", kCreate);
+    std::uint64_t end = head.size() + kFrameHeaderBytes;
+    head += frame_header({0, head.size()}, snapshot.state, [&](std::string_view piece) {
+      file.write_gently(end, piece);
+      end += piece.size();
+    });
     file.write(0, head);
-    file.write_gently(head.size(), *snapshot.data);
     std::optional<File> replaced;
     if (fs::exists(path_ / kSnapshotName)) replaced.emplace(path_ / kSnapshotName, O_WRONLY);
     publish(file, kSnapshotName);
@@ -238,8 +243,12 @@ void Store::write(const LogWrite& write) {
   });
 }
 
-void Store::save(const Snapshot& snapshot) {
+void Store::save(const SnapshotWrite& snapshot) {
   with_store_errors([&] { files_->directory.save(snapshot); });
+}
+
+Snapshot Store::read_snapshot() const {
+  return with_store_errors([&] { return survey_snapshot(files_->directory.path()); });
 }
 
 void seed(const fs::path& directory, const Seed& seed) {
@@ -253,7 +262,7 @@ void seed(const fs::path& directory, const Seed& seed) {
     std::random_device entropy;
     if (lineage.origin == 0) lineage.origin = std::uniform_int_distribution<std::uint64_t>(1)(entropy);
     target.begin(lineage);
-    target.save({kGenesisIndex, kGenesisTerm, seed.state});
+    target.save({kGenesisIndex, kGenesisTerm, source_of(seed.state)});
     target.append({{.term = kGenesisTerm, .founder = seed.founder}, kGenesisIndex});
   });
 }

@@ -37,7 +37,9 @@ class Store {
 
   // Each returns once its data is durable. One thread may write while another saves.
   void write(const LogWrite& write);
-  void save(const Snapshot& snapshot);
+  void save(const SnapshotWrite& snapshot);
+  // For the thread that saves. Its data is null if the file is missing or damaged.
+  [[nodiscard]] Snapshot read_snapshot() const;
 
  private:
   class Files;

@@ -40,6 +40,11 @@ class Surveyor {
     return std::move(found_);
   }
 
+  Snapshot only_snapshot() && {
+    read_snapshot();
+    return std::move(stored().snapshot);
+  }
+
  private:
   Stored& stored() { return found_.loaded.stored; }
 
@@ -196,5 +201,7 @@ Survey survey(const fs::path& directory) {
     throw StoreError(fmt::format("{} holds a record that cannot be read: {}", directory.string(), error.what()));
   }
 }
+
+Snapshot survey_snapshot(const fs::path& directory) { return Surveyor(directory).only_snapshot(); }
 
 }  // namespace hollowmere::replica

@@ -27,5 +27,7 @@ struct Survey {
 // The store's own files in a directory.
 [[nodiscard]] std::vector<std::filesystem::path> store_files(const std::filesystem::path& directory);
 [[nodiscard]] Survey survey(const std::filesystem::path& directory);
+// Only the snapshot. Its data is null if the file is missing or damaged.
+[[nodiscard]] Snapshot survey_snapshot(const std::filesystem::path& directory);
 
 }  // namespace hollowmere::replica

@@ -3,9 +3,11 @@
 // What a replica exchanges with its state machine and with its store.
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <variant>
 #include <vector>
 
@@ -15,6 +17,9 @@ using Member = std::uint32_t;  // counts from 0
 using Term = std::uint64_t;
 using Index = std::uint64_t;
 using Bytes = std::shared_ptr<const std::string>;
+
+// Large things that take milliseconds to free.
+using Garbage = std::vector<std::shared_ptr<const void>>;
 
 // Every history begins with a snapshot at this place.
 inline constexpr Index kGenesisIndex = 1;
@@ -31,6 +36,20 @@ struct Snapshot {
   Index index = 0;
   Term term = 0;
   Bytes data;
+};
+
+// Gives a state's bytes a piece at a time, so that they are never in memory all at once.
+using Sink = std::function<void(std::string_view piece)>;
+using Source = std::shared_ptr<const std::function<void(const Sink&)>>;
+
+inline Source source_of(Bytes state) {
+  return std::make_shared<Source::element_type>([state = std::move(state)](const Sink& sink) { sink(*state); });
+}
+
+struct SnapshotWrite {
+  Index index = 0;
+  Term term = 0;
+  Source state;
 };
 
 struct Role {

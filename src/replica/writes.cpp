@@ -14,10 +14,14 @@ void Writes::add(const Entry& entry, Term previous_term) {
   entries.push_back(entry);
 }
 
-void Writes::add(Snapshot snapshot) {
+void Writes::add(Snapshot snapshot, Source state, Garbage& garbage) {
   const Index newest =
       std::max({saved_, saving_ ? saving_->index : 0, waiting_snapshot_ ? waiting_snapshot_->index : 0});
-  if (snapshot.index > newest) waiting_snapshot_ = std::move(snapshot);
+  if (snapshot.index > newest) {
+    waiting_snapshot_ = std::move(snapshot);
+    waiting_state_.swap(state);
+  }
+  if (state) garbage.push_back(std::move(state));
 }
 
 void Writes::start(const Ballot& ballot, Micros now, Output& output) {
@@ -27,11 +31,13 @@ void Writes::start(const Ballot& ballot, Micros now, Output& output) {
     waiting_.covered = saved_;
     output.log_write = std::exchange(waiting_, {});
   }
-  if (!saving_ && waiting_snapshot_) output.snapshot_write = saving_ = std::exchange(waiting_snapshot_, std::nullopt);
+  if (saving_ || !waiting_snapshot_) return;
+  saving_ = std::exchange(waiting_snapshot_, std::nullopt);
+  output.snapshot_write = {saving_->index, saving_->term, std::move(waiting_state_)};
 }
 
 bool Writes::start_join(const Lineage& lineage, const Ballot& ballot, Micros now, Output& output) {
-  if (writing_ || saving_) return false;
+  if (writing_ || saving_ || reading_) return false;
   writing_ = Writing{ballot, {}, now};
   output.log_write = LogWrite{.join = lineage, .ballot = ballot};
   return true;

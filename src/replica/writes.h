@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/time.h"
 #include "replica/replica.h"
@@ -21,12 +22,14 @@ class Writes {
   // The entry replaces everything from its index on.
   void add(const Entry& entry, Term previous_term);
   void forget_waiting_entries() { waiting_.entries.clear(); }
-  // Dropped unless it is newer than every snapshot before it.
-  void add(Snapshot snapshot);
+  // Dropped unless it is newer than every snapshot before it. Only one from the leader has its data already.
+  void add(Snapshot snapshot, Source state, Garbage& garbage);
 
   // Starts each kind of write that is needed and not under way.
   void start(const Ballot& ballot, Micros now, Output& output);
-  // Starts the write that begins another lineage, once no other is under way. Returns whether it did.
+  void start_reading(Output& output) { output.snapshot_read |= !std::exchange(reading_, true); }
+  void finish_reading() { reading_ = false; }
+  // Starts the write that begins another lineage, once nothing else is under way. Returns whether it did.
   bool start_join(const Lineage& lineage, const Ballot& ballot, Micros now, Output& output);
 
   // Returns the last entry that was written, or one of index 0.
@@ -47,7 +50,9 @@ class Writes {
 
   Index saved_;
   std::optional<Snapshot> waiting_snapshot_;
+  Source waiting_state_;
   std::optional<Snapshot> saving_;
+  bool reading_ = false;
 };
 
 }  // namespace hollowmere::replica

@@ -26,13 +26,11 @@ ControllerHost::~ControllerHost() {
   thread_.stop();
   sessions_.stop();
   for (Planner& planner : planners_) planner.thread.stop();
-  snapshotter_.stop();
   sweeper_.stop();
 }
 
 void ControllerHost::start(const OnFatal& on_fatal) {
   for (Planner& planner : planners_) planner.thread.start("planner", on_fatal);
-  snapshotter_.start("snapshotter", on_fatal);
   sweeper_.start("sweeper", on_fatal);
   sessions_.start(on_fatal);
   thread_.start("controller", on_fatal, [this] { return round(); });
@@ -132,17 +130,21 @@ void ControllerHost::publish(controller::Outbox& outbox) {
   if (news) wake_watchers_();
 }
 
+// A view keeps old statuses alive, so no second one waits for a slow disk.
 void ControllerHost::take_snapshot(controller::Outbox::Compact compact) {
-  const bool busy = snapshotting_.exchange(true);
-  if (busy) return sweeper_.post([dropped = std::move(compact)] {});
-  snapshotter_.post([this, compact = std::move(compact)] {
+  if (!saving_.expired()) return sweeper_.post([dropped = std::move(compact)] {});
+  const replica::Index index = compact.index;
+  auto state = std::make_shared<replica::Source::element_type>([index, view = std::move(compact.view)](auto& sink) {
     const Micros began = monotonic_now();
-    const auto state = std::make_shared<const std::string>(ledger::encode_tables(*compact.view));
-    replica_.compact(compact.index, state);
-    log(Level::info, "snapshot_taken",
-        {{"index", compact.index}, {"bytes", state->size()}, {"took_us", monotonic_now() - began}});
-    snapshotting_ = false;
+    std::size_t bytes = 0;
+    ledger::encode_tables(*view, [&](std::string_view piece) {
+      sink(piece);
+      bytes += piece.size();
+    });
+    log(Level::info, "snapshot_taken", {{"index", index}, {"bytes", bytes}, {"took_us", monotonic_now() - began}});
   });
+  saving_ = state;
+  replica_.compact(index, std::move(state));
 }
 
 void ControllerHost::hear(const Sessions::Arrival& arrival) {

@@ -57,7 +57,6 @@ class ControllerHost final : public Service {
   void hear(const Sessions::Arrival& arrival);
 
   LoopThread thread_;
-  LoopThread snapshotter_;
   LoopThread sweeper_;
   std::deque<Planner> planners_;
   Cuts cuts_;
@@ -66,10 +65,10 @@ class ControllerHost final : public Service {
   Sessions sessions_;
   History history_{ledger::kRemembered};
   std::function<void()> wake_watchers_ = [] {};
-  std::atomic<bool> snapshotting_ = false;
 
   // For the controller's thread alone.
   controller::Controller core_;
+  replica::Source::weak_type saving_;
   controller::RequestId next_request_ = 1;
   absl::flat_hash_map<controller::RequestId, std::function<void(controller::Reply)>> waiting_;
 

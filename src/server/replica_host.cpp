@@ -46,7 +46,7 @@ void ReplicaHost::submit(replica::Term term, replica::Bytes entry) {
   thread_.post([this, term, entry = std::move(entry)] { replica_.submit(term, entry); });
 }
 
-void ReplicaHost::compact(replica::Index index, replica::Bytes state) {
+void ReplicaHost::compact(replica::Index index, replica::Source state) {
   thread_.post([this, index, state = std::move(state)] { replica_.compact(index, state); });
 }
 
@@ -86,6 +86,11 @@ void ReplicaHost::store(replica::Output& output) {
     snapshot_writer_.post([this, snapshot = std::move(*output.snapshot_write)] {
       store_.save(snapshot);
       thread_.post([this] { replica_.snapshot_written(monotonic_now()); });
+    });
+  }
+  if (output.snapshot_read) {
+    snapshot_writer_.post([this] {
+      thread_.post([this, snapshot = store_.read_snapshot()] { replica_.snapshot_read(snapshot, monotonic_now()); });
     });
   }
   if (!output.garbage.empty()) snapshot_writer_.post([garbage = std::move(output.garbage)] {});

@@ -25,7 +25,7 @@ class ReplicaHost {
   void stop();
 
   void submit(replica::Term term, replica::Bytes entry);
-  void compact(replica::Index index, replica::Bytes state);
+  void compact(replica::Index index, replica::Source state);
   [[nodiscard]] replica::Status status() const;
   [[nodiscard]] net::Route route(net::Channel channel);
 

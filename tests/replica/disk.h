@@ -26,8 +26,10 @@ class Disk {
     drop_covered();
   }
 
-  void save(const replica::Snapshot& snapshot) {
-    stored_.snapshot = snapshot;
+  void save(const replica::SnapshotWrite& snapshot) {
+    const auto state = std::make_shared<std::string>();
+    (*snapshot.state)([&](std::string_view piece) { *state += piece; });
+    stored_.snapshot = {snapshot.index, snapshot.term, state};
     drop_covered();
   }
 
@@ -37,6 +39,7 @@ class Disk {
     return stored;
   }
 
+  [[nodiscard]] const replica::Snapshot& snapshot() const { return stored_.snapshot; }
   [[nodiscard]] std::uint64_t epoch() const { return stored_.lineage.epoch; }
   [[nodiscard]] const replica::Ballot& ballot() const { return stored_.ballot; }
   [[nodiscard]] bool holds(const replica::Entry& entry) const {

@@ -121,6 +121,11 @@ void Group::start_writes(Host& host, replica::Output& output) {
       host.replica->snapshot_written(host.process.now());
     });
   }
+  if (output.snapshot_read) {
+    const replica::Snapshot found = host.snapshot_decayed ? replica::Snapshot{} : host.disk.snapshot();
+    host.process.give_after(host.sync_time + world_.spread(100, 10 * kMillisecond),
+                            [&host, found] { host.replica->snapshot_read(found, host.process.now()); });
+  }
 }
 
 void Group::check(Member member, const replica::Entry& entry) {

@@ -54,7 +54,8 @@ class Group {
     Micros written_at = 0;   // when the last write of the log ends
     bool lost_data = false;  // and has not caught up since
     std::optional<replica::LogWrite> writing;
-    std::optional<replica::Snapshot> saving;
+    std::optional<replica::SnapshotWrite> saving;
+    bool snapshot_decayed = false;
 
     std::vector<bool> cut_to;
     std::vector<Micros> last_arrival;

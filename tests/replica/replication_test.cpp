@@ -54,6 +54,17 @@ TEST(Replication, AFollowerBehindTheTrailGetsASnapshot) {
   EXPECT_EQ(run.group[2].replica->status().snapshots_installed, before + 1);
 }
 
+TEST(Replication, ALeaderWhoseSnapshotHasDecayedLetsAnotherSendOne) {
+  Running run({.members = 3, .trail_entries = 5});
+  run.group.isolate(2);
+  for (int i = 0; i < 500; ++i) ASSERT_TRUE(run.tally.commit(std::to_string(i)));
+  ASSERT_EQ(run.group.leader(), 0);
+  run.group[0].snapshot_decayed = true;
+  run.group.mend_network();
+  EXPECT_TRUE(run.tally.settle());
+  EXPECT_EQ(run.group.leader(), 1);
+}
+
 TEST(Replication, MalformedMessagesChangeNothing) {
   Running run({.members = 3});
   const replica::Role role = run.group[1].role;

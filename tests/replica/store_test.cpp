@@ -91,8 +91,9 @@ TEST_F(Stores, LoadWhatTheSimulatedDiskDoes) {
       store.write(write);
       disk.write(write);
     } else {
-      const Snapshot snapshot = kept > 0 && world.percent(60) ? Snapshot{last.index, last.term, bytes_of("own")}
-                                                              : Snapshot{last.index + 1, term, bytes_of("leader's")};
+      const SnapshotWrite snapshot = kept > 0 && world.percent(60)
+                                         ? SnapshotWrite{last.index, last.term, source_of(bytes_of("own"))}
+                                         : SnapshotWrite{last.index + 1, term, source_of(bytes_of("leader's"))};
       store.save(snapshot);
       disk.save(snapshot);
     }
@@ -103,7 +104,7 @@ TEST_F(Stores, StayFlatUnderSnapshots) {
   Store store(directory, 3);
   for (Index index = 2; index < 100; ++index) {
     store.write(entry_write(index, 1 << 20));
-    if (index % 10 == 0) store.save({index, 2, bytes_of("state")});
+    if (index % 10 == 0) store.save({index, 2, source_of(bytes_of("state"))});
   }
   std::uintmax_t bytes = 0;
   for (const fs::path& file : store_files(directory)) bytes += fs::file_size(file);
@@ -156,6 +157,18 @@ TEST_F(Stores, ABadSnapshotIsNeverLoaded) {
   EXPECT_EQ(load().stored.snapshot.data, nullptr);
 }
 
+TEST_F(Stores, ASnapshotSavedInPiecesIsReadBackWholeOrNotAtAll) {
+  const std::string piece = std::string(700'001, 'x') + "end";
+  Store store(directory, 3);
+  store.save({4, 2, std::make_shared<Source::element_type>([&](const Sink& sink) {
+                for (int i = 0; i < 3; ++i) sink(piece);
+              })});
+  EXPECT_EQ(store.read_snapshot().index, 4);
+  EXPECT_TRUE(*store.read_snapshot().data == piece + piece + piece);
+  spoil(directory / kSnapshotName, 2'000'000);
+  EXPECT_EQ(store.read_snapshot().data, nullptr);
+}
+
 TEST_F(Stores, AMissingSnapshotIsDamage) {
   fill(5);
   fs::remove(directory / kSnapshotName);
@@ -164,7 +177,7 @@ TEST_F(Stores, AMissingSnapshotIsDamage) {
 
 TEST_F(Stores, DamageThatASnapshotCoversCostsNothing) {
   fill(6, 1);
-  Store(directory, 1).save({4, 2, bytes_of("state")});
+  Store(directory, 1).save({4, 2, source_of(bytes_of("state"))});
   spoil(newest_segment(), find(newest_segment(), "<entry 3>"));
   const Loaded loaded = load(1);
   EXPECT_EQ(loaded.damage.size(), 1);
@@ -240,7 +253,7 @@ TEST_F(Stores, AFullDiskThrowsAndLosesNothingEarlier) {
     const auto handler = std::signal(SIGXFSZ, SIG_IGN);
     setrlimit(RLIMIT_FSIZE, &small);
     EXPECT_THROW(store.write(entry_write(5, 8192)), StoreError);
-    EXPECT_THROW(store.save({4, 2, bytes_of(std::string(8192, 'x'))}), StoreError);
+    EXPECT_THROW(store.save({4, 2, source_of(bytes_of(std::string(8192, 'x')))}), StoreError);
     setrlimit(RLIMIT_FSIZE, &usual);
     std::signal(SIGXFSZ, handler);
   }

@@ -61,7 +61,8 @@ class Tally final : public Tenant {
     committed_.insert(*entry->data);
     // Long, so that a snapshot takes several pieces.
     state = std::string(600, '-') + std::to_string(std::hash<std::string>{}(state + *entry->data));
-    if (world_.below(snapshot_every_) == 0) group[member].replica->compact(entry->index, bytes_of(state));
+    if (world_.below(snapshot_every_) == 0)
+      group[member].replica->compact(entry->index, replica::source_of(bytes_of(state)));
   }
 
   Group group;

@@ -103,7 +103,7 @@ void Controllers::turn(Member member) {
   for (const ledger::Chore& chore : outbox.chores) chore();
   if (outbox.compact) {
     host.process.give_after(world_.spread(100, 20 * kMillisecond), [&host, compact = std::move(*outbox.compact)] {
-      host.replica->compact(compact.index, bytes_of(ledger::encode_tables(*compact.view)));
+      host.replica->compact(compact.index, replica::source_of(bytes_of(ledger::encode_tables(*compact.view))));
     });
   }
   host.process.wake(shells_[member].core->next_poll() - host.process.now());
