@@ -1,6 +1,6 @@
 """Checks a record (see record.py) against the promises. It needs no cluster, and exits 1 on a violation.
 
-    python3 check.py [--timed] record.jsonl [faults.jsonl]
+    python3 check.py [--timed] [--faults faults.txt] record.jsonl
 """
 import argparse
 import sys
@@ -10,6 +10,7 @@ from math import ceil
 import check_calls
 import check_ledger
 import check_service
+import fault_times
 from history import History, mark
 from record import load
 
@@ -27,7 +28,7 @@ def coverage(history):
     counts.update(f"answers {call['code'] or 'missing'}" for call in history.entries["call"] if call["code"] != 0)
     counts.update(f"streams opened: {watch['code']}" for watch in history.entries["watch"])
     for fault in history.entries["fault"]:
-        counts.update(["faults", f"faults: {fault['how']} of {'controllers' if fault['controllers'] else 'agents'}"])
+        counts.update(["faults", f"faults: {fault['how']}{' of controllers' * bool(fault['controllers'])}"])
     counts.update(f"chains {status['state']}" for before, status in history.transitions()
                   if not before or before["state"] != status["state"])
     for change in history.changes:
@@ -68,10 +69,13 @@ def main():
     parser.add_argument("records", nargs="+")
     parser.add_argument("--timed", action="store_true", help="also check repair times, and that healthy chains lose "
                         "nothing; the records must list every fault")
+    parser.add_argument("--faults", help="a plain list of the faults that others caused: see fault_times.py")
     options = parser.parse_args()
-    history = History(load(*options.records))
+    history = History(load(*options.records) + (fault_times.load(options.faults) if options.faults else []))
     found = violations(history, options.timed)
-    print(tabulate(coverage(history)), describe(found), sep="\n")
+    print(tabulate(coverage(history)))
+    print("until a chain runs again or is revoked:", spread(time for _, time in check_service.repair_times(history)))
+    print(describe(found))
     return bool(found)
 
 

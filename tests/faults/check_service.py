@@ -10,6 +10,8 @@ REPAIR_S = 2
 AFTERMATH_S = 15
 # The last delivery report may trail the sinks by this much.
 REPORT_LAG_S = 3
+# Under these a controller or a node may work or not, so they excuse a repair and demand none.
+PARTIAL = ("partial cut", "slow disk", "lossy")
 
 
 def _controller_faults(history):
@@ -24,6 +26,11 @@ def _parts(fault):
     return fault["nodes"] + fault["links"]
 
 
+def _begun(fault):
+    """The earliest moment at which it can have taken hold."""
+    return fault.get("begun", fault["start"])
+
+
 def nothing_went_wrong(history):
     for trouble in history.entries["trouble"]:
         yield Violation("recovers", trouble["message"])
@@ -32,7 +39,7 @@ def nothing_went_wrong(history):
 def no_grant_without_quorum(history):
     """The controllers of one cut still reach each other, and none of the rest."""
     everyone = set(range(history.begin["controllers"]))
-    faults = [fault for fault in _controller_faults(history) if fault["how"] != "partial cut"]
+    faults = [fault for fault in _controller_faults(history) if fault["how"] not in PARTIAL]
     for change in history.changes:
         operation = change.operation
         if not (change.spec and change.accepted) or operation.dry_run:
@@ -55,7 +62,7 @@ def _outages(history):
     for fault in _controller_faults(history):
         for index in fault["controllers"]:
             first = bisect_right(reads[index], fault["end"], key=lambda call: call["start"])
-            yield index, fault["start"], reads[index][first]["end"] if first < len(reads[index]) else inf
+            yield index, _begun(fault), reads[index][first]["end"] if first < len(reads[index]) else inf
 
 
 def _lasting_faults(history):
@@ -63,8 +70,9 @@ def _lasting_faults(history):
     outages = list(_outages(history))
     for fault in _plant_faults(history):
         start = fault["start"]
-        down = {index for index, since, until in outages if since < start + REPAIR_S and start < until}
-        if fault["end"] - start > REPAIR_S and 2 * len(down) < history.begin["controllers"]:
+        down = {index for index, since, until in outages if since < start + REPAIR_S and _begun(fault) < until}
+        lasted = fault["end"] - start > REPAIR_S and fault["how"] not in PARTIAL
+        if lasted and 2 * len(down) < history.begin["controllers"]:
             yield fault
 
 
@@ -81,15 +89,25 @@ class Paths:
                                     or all(self.touches(grant, parts) for grant in status["grants"]))
 
 
+def _first_hit(history, paths, chain_id, fault):
+    """Its first status with no way round the fault. It may have been granted before anyone could know of that."""
+    revision = history.revision_at(_begun(fault))
+    status = history.status_at(chain_id, revision) or history.next_status(chain_id, revision)
+    while status and history.told_at.get(status["revision"], 0) < _begun(fault) + REPAIR_S:
+        if is_live(status) and all(paths.touches(grant, _parts(fault)) for grant in status["grants"]):
+            return status
+        status = history.next_status(chain_id, status["revision"])
+    return None
+
+
 def repair_times(history):
     """For each chain that a lasting fault hit: its name, and how long it took until it ran again or was over."""
     paths = Paths(history.plant)
     for fault in _lasting_faults(history):
-        start, parts = fault["start"], _parts(fault)
+        start, parts = _begun(fault), _parts(fault)
         revision = history.revision_at(start)
         for chain_id in history.chains:
-            status = history.status_at(chain_id, revision)
-            if not is_live(status) or not all(paths.touches(grant, parts) for grant in status["grants"]):
+            if not (status := _first_hit(history, paths, chain_id, fault)):
                 continue
             while status and paths.is_stranded(status, parts):
                 status = history.next_status(chain_id, status["revision"])
@@ -129,7 +147,7 @@ def _was_only_a_rescue(history, grant, status):
 def healthy_chains_keep_their_grants(history):
     """Only a fault on its path may take a chain's grant. A drain may too, but never revokes."""
     paths = Paths(history.plant)
-    faults = [(fault["start"] - 1, fault["end"], _parts(fault)) for fault in _plant_faults(history)]
+    faults = [(_begun(fault) - 1, fault["end"], _parts(fault)) for fault in _plant_faults(history)]
     drains = [(begun.start, ended.answer["end"] if ended else inf, begun.body["nodes"])
               for begun, ended in history.maintenance() if begun.body["action"] == "drain"]
     for before, status in history.transitions():

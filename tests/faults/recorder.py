@@ -3,12 +3,14 @@
     HOLLOWMERE_TOKEN=... python3 recorder.py --seconds 60 --out record.jsonl URL URL URL
     python3 check.py record.jsonl
 
-Every fault must be healed by the end. The run retires its chains, so another can follow on the same cluster.
+SIGTERM ends the load early. Every fault must be healed by the end.
+The run retires its chains, so another can follow on the same cluster.
 """
 import argparse
 import itertools
 import os
 import secrets
+import signal
 import threading
 import time
 from collections import Counter
@@ -132,7 +134,8 @@ class Recorder:
         self._measure_delivery([status["id"] for status in ledger["chains"] if status["state"] == "running"])
         for status in ledger["chains"]:
             if status["id"].startswith(self.prefix) and status["state"] != "retired":
-                self._admin.insist("DELETE", f"/v1/chains/{status['id']}")
+                if self._admin.insist("DELETE", f"/v1/chains/{status['id']}").code != 200:
+                    return self.record.add("trouble", message=f"{status['id']} could not be retired at the end")
         if not (ledger := self._await_rest()):
             return
         for index in range(len(self.access.urls)):
@@ -162,8 +165,9 @@ def main():
     parser.add_argument("--ca", help="the certificate that signs the controllers', for https")
     options = parser.parse_args()
     access = Access(options.urls, os.environ["HOLLOWMERE_TOKEN"], options.ca)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
     with Record(options.out) as record, Recorder(access, record, options.seed, options.racers, options.ballast):
-        time.sleep(options.seconds)
+        signal.sigtimedwait([signal.SIGTERM], options.seconds)
 
 
 if __name__ == "__main__":

@@ -1,9 +1,11 @@
 """The checker passes a good history, and names the broken promise in each doctored one."""
 import copy
+import tempfile
 import unittest
 
 import arena
 import check
+import fault_times
 from history import History
 
 
@@ -230,6 +232,23 @@ class DoctoredHistories(unittest.TestCase):
             self.script.fault("kill", 5, nodes=["west"])
             self.script.fault("kill", 1, controllers=away)
             self.script.time += 1.2
+            self.script.tell(A, "revoked", [], reason="failed", message="Why.")
+            self.assert_breaks(*broken)
+
+    def test_a_chain_that_was_granted_a_dead_node_before_that_was_known_and_stays_there(self):
+        self.script.retire(A)
+        self.script.fault("kill", 5, nodes=["west"])
+        self.script.put(B, 1)
+        self.assert_breaks("two seconds")
+
+    def test_a_list_of_faults_times_a_repair_from_the_earliest_moment(self):
+        for line, broken in [("power-loss west 2.1 3.5 9", ["two seconds"]), ("power-loss west 3.1 3.5 9", []),
+                             ("lossy west 2.1 3.5 9", [])]:
+            self.setUp()
+            with tempfile.NamedTemporaryFile("w") as listed:
+                print(f"since 1  # a comment\n\n{line}", file=listed, flush=True)
+                self.script.entries += fault_times.load(listed.name)
+            self.script.time += 1.5
             self.script.tell(A, "revoked", [], reason="failed", message="Why.")
             self.assert_breaks(*broken)
 
