@@ -33,6 +33,7 @@ void prefetch_chains(std::span<const Chain* const> chains) {
     prefetch(chain->grants.data(), chain->grants.size());
   }
   for (const Chain* chain : chains) {
+    prefetch(chain->id().data());
     for (const Holding& holding : chain->grants) {
       prefetch_shared(holding.grant.get());
       if (holding.spec != chain->spec) prefetch_shared(holding.spec.get());
