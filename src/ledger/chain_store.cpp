@@ -44,7 +44,9 @@ ChainPtr ChainStore::find(const Tables& tables, std::string_view id) const {
   return found == retired.end() ? nullptr : tables.retired.item(found->second);
 }
 
-Wave::List<const Chain*> ChainStore::prefetch(const Tables& tables, std::span<const std::string_view> ids) const {
+// Flattened, since GCC drops a call to a container's prefetch that it has not inlined.
+[[gnu::flatten]] Wave::List<const Chain*> ChainStore::prefetch(const Tables& tables,
+                                                               std::span<const std::string_view> ids) const {
   Wave::List<Name> names;
   for (const std::string_view id : ids) live_.prefetch(names.emplace_back(nullptr, id));
   Wave::List<const ChainPtr*> cells;

@@ -60,7 +60,7 @@ std::size_t Ledger::prefetch_expiries() const {
   return wave.ids.size();
 }
 
-void Ledger::prefetch(std::span<const Command> commands) const {
+[[gnu::flatten]] void Ledger::prefetch(std::span<const Command> commands) const {
   Wave wave;
   for (const Command& command : commands) {
     if (command.claim) shard(*command.claim).prefetch(Key{command.claim->key_high, command.claim->key_low});

@@ -184,7 +184,8 @@ void settle(const Tables& tables, Chain& chain) {
     keep_present_grants(roster, tables.time_us, grants);
   }
   keep_leaving_grants(tables, chain, grants);
-  std::ranges::stable_partition(grants, [](const Holding& holding) { return holding.phase != Phase::draining; });
+  const auto stays = [](const Holding& holding) { return holding.phase != Phase::draining; };
+  if (!std::ranges::is_partitioned(grants, stays)) std::ranges::stable_partition(grants, stays);
   chain.grants = std::move(grants);
 }
 
