@@ -85,6 +85,7 @@ class Agent::Parts {
       return;
     }
     const Overloaded take{[&](const protocol::Alive& alive) { watch_.hear(*neighbour, alive, now_); },
+                          [&](const protocol::AllAlive& alive) { watch_.hear(*neighbour, alive, now_); },
                           [&](const protocol::Frame& frame) { carrier.receive(*neighbour, frame, now_); },
                           [&](const protocol::Probe& probe) { starter.receive(probe, now_); },
                           [](const protocol::Resend&) {}};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "simulator/physics.h"
 
 namespace hollowmere::agent {
@@ -41,22 +42,14 @@ void hold(Route& route, const std::optional<Route::Held>& held) {
   if (held && route.held.size() < kMaxHeld) route.held.push_back(*held);
 }
 
-// GCC drops a call to a function that only prefetches.
-template <class T>
-[[gnu::always_inline]] inline void prefetch(std::span<const T> items) {
-  constexpr std::size_t kCacheLine = 64;
-  const std::span<const std::byte> bytes = std::as_bytes(items);
-  for (std::size_t at = 0; at < bytes.size(); at += kCacheLine) __builtin_prefetch(&bytes[at]);
-}
-
 // Each stage uses only what the stage before it has fetched, one route earlier.
-[[gnu::always_inline]] inline void prefetch_after(const std::vector<Route*>& routes, std::size_t index) {
+void prefetch_after(const std::vector<Route*>& routes, std::size_t index) {
   if (index + 3 >= routes.size()) return;
-  prefetch(std::span<const Route>(routes[index + 3], 1));
+  prefetch(routes[index + 3]);
   const Route& second = *routes[index + 2];
-  prefetch(std::span(second.held));
-  prefetch(std::span(second.runs));
-  prefetch(std::span(second.steps));
+  prefetch(second.held.data(), second.held.size());
+  prefetch(second.runs.data(), second.runs.size());
+  prefetch(second.steps.data(), second.steps.size());
 }
 
 }  // namespace

@@ -14,7 +14,9 @@ constexpr Micros kKeepSent = kMaxLag / 2;
 }  // namespace
 
 void Neighbour::send(const protocol::Record& record, Micros now) {
-  if (open_.size() + kMaxRecordBytes > protocol::kMaxDatagramBytes) seal(now);
+  const auto* list = std::get_if<protocol::AllAlive>(&record);
+  if (open_.size() + kMaxRecordBytes + (list != nullptr ? list->links.size() : 0) > protocol::kMaxDatagramBytes)
+    seal(now);
   if (open_.empty()) {
     open_.reserve(kUsualDatagramBytes);
     Encoder(open_).put(protocol::Header{protocol::kVersion, stream_, ++number_});

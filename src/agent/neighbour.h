@@ -8,9 +8,18 @@
 #include <vector>
 
 #include "agent/agent.h"
+#include "agent/clocks.h"
 #include "protocol/neighbour.h"
 
 namespace hollowmere::agent {
+
+// All the links to one process. While nothing is wrong they are watched as one, since a look at each is a cache miss.
+struct Bundle {
+  std::string links;  // as in an AllAlive; empty if they are too many for one
+  Moment heard;       // all of them
+  Micros far_stalls_us = 0;
+  bool ports_behind = false;  // their Ports do not show that yet
+};
 
 // The datagrams to and from one neighbouring agent. Each is taken at most once, since a repeated frame would spend
 // its slots twice, and one that is missed is asked for again.
@@ -28,6 +37,8 @@ class Neighbour {
 
   // Returns how many datagrams were skipped before this one. Throws DecodeError.
   std::uint64_t receive(std::string_view bytes, Micros now, absl::FunctionRef<void(const protocol::Record&)> take);
+
+  Bundle bundle;
 
  private:
   static constexpr std::size_t kWindow = 1024;

@@ -14,6 +14,7 @@ namespace {
 
 // A neighbour whose address is news may still be starting, or waiting to be told this agent's address.
 constexpr Micros kNewcomerGrace = kSecond;
+constexpr std::size_t kMostBundleBytes = protocol::kMaxDatagramBytes - 100;
 
 ResourceIndex way_out(const protocol::Slice::Port& port) { return link_resource(port.index, port.node != port.link.a); }
 
@@ -52,11 +53,14 @@ std::vector<Part*> named(const std::vector<Part*>& parts, const std::vector<std:
 
 void Site::set(const protocol::Slice& slice, const Moment& now) {
   check(slice);
+  catch_up_ports();
   timing_ = slice.timing;
   profiles_.assign(1, Jitter{});
   profiles_.insert(profiles_.end(), slice.profiles.begin(), slice.profiles.end());
   set_hosts(slice);
   set_ports(slice, now);
+  list_bundles();
+  look_for_faults();
 }
 
 void Site::set_hosts(const protocol::Slice& slice) {
@@ -97,6 +101,35 @@ void Site::set_ports(const protocol::Slice& slice, const Moment& now) {
   }
 }
 
+void Site::list_bundles() {
+  for (auto& [address, neighbour] : neighbours_) neighbour.bundle.links.clear();
+  std::vector<Port*> ascending = port_order_;
+  std::ranges::sort(ascending, {}, &Port::index);
+  for (const Port* port : ascending) {
+    if (port->neighbour != nullptr) Encoder(port->neighbour->bundle.links).put(port->index);
+  }
+  for (auto& [address, neighbour] : neighbours_) {
+    if (neighbour.bundle.links.size() > kMostBundleBytes) neighbour.bundle.links.clear();
+  }
+}
+
+void Site::catch_up_ports() {
+  for (Port* port : port_order_) {
+    const Bundle* bundle = port->neighbour != nullptr ? &port->neighbour->bundle : nullptr;
+    if (port->twin != nullptr) bundle = &inner_;
+    if (bundle == nullptr || !bundle->ports_behind || bundle->heard.local < port->heard.local) continue;
+    port->heard = bundle->heard;
+    port->far_stalls_us = bundle->far_stalls_us;
+  }
+  inner_.ports_behind = false;
+  for (auto& [address, neighbour] : neighbours_) neighbour.bundle.ports_behind = false;
+}
+
+void Site::look_for_faults() {
+  faultless_ = std::ranges::none_of(port_order_, &Port::silent) &&
+               std::ranges::none_of(host_order_, [](const Host* host) { return host->silent || host->skew_us != 0; });
+}
+
 Neighbour* Site::neighbour(std::string_view address) {
   const auto found = neighbours_.find(address);
   return found == neighbours_.end() ? nullptr : &found->second;
@@ -110,7 +143,7 @@ void Site::apply(const Fault& fault) {
   if (fault.kind == Fault::Kind::skew) {
     if (!plausible(fault.offset_us)) throw InputError("the clock's offset is too large", "offset_us");
     for (Host* node : nodes) node->skew_us = fault.offset_us;
-    return;
+    return look_for_faults();
   }
   const bool silence = fault.kind == Fault::Kind::silence;
   for (Port* link : links) link->silent = silence;
@@ -119,12 +152,14 @@ void Site::apply(const Fault& fault) {
     node->silent |= silence;
     if (!silence) node->skew_us = 0;
   }
+  look_for_faults();
 }
 
 void Site::wake() {
   for (Host* node : host_order_) {
     if (std::exchange(node->waking, false)) node->silent = false;
   }
+  look_for_faults();
 }
 
 }  // namespace hollowmere::agent

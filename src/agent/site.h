@@ -101,8 +101,15 @@ class Site {
   [[nodiscard]] Neighbour* neighbour(std::string_view address);
 
   [[nodiscard]] const std::vector<Host*>& hosts() const { return host_order_; }
-  [[nodiscard]] const std::vector<Port*>& ports() const { return port_order_; }
+  [[nodiscard]] const std::vector<Port*>& ports() {
+    catch_up_ports();
+    return port_order_;
+  }
   [[nodiscard]] auto& neighbours() { return neighbours_; }
+  // The links with both ends here.
+  [[nodiscard]] Bundle& inner() { return inner_; }
+  // No node or link here is silent, and no clock is skewed.
+  [[nodiscard]] bool faultless() const { return faultless_; }
 
  private:
   template <class T>
@@ -113,8 +120,13 @@ class Site {
 
   void set_hosts(const protocol::Slice& slice);
   void set_ports(const protocol::Slice& slice, const Moment& now);
+  void list_bundles();
+  void catch_up_ports();
+  void look_for_faults();
 
   std::uint32_t streams_;
+  bool faultless_ = true;
+  Bundle inner_;
   Timing timing_;
   std::vector<Jitter> profiles_;  // no jitter comes first
   absl::node_hash_map<NodeIndex, Host> hosts_;

@@ -20,12 +20,14 @@ void Starter::follow(Route& route, const Moment& now) {
   const GrantId id = route.holding.id;
   const bool is_source = route.steps.front().host != nullptr;
   if (route.holding.phase != Phase::installing) {
-    launches_.erase(id);
+    if (const auto launch = launches_.extract(id)) repeats_.erase({launch.mapped().next_local, id});
     if (is_source) route.start(route.release_from(std::max(now.plant + 1, route.holding.start_us)));
     return;
   }
-  expected_.insert(id);
-  expected_until_ = now.local + kExpectFor;
+  if (!route.in_flood) {
+    expected_.insert(id);
+    expected_until_ = now.local + kExpectFor;
+  }
   if (is_source) repeat(route, launches_[id], now);
   for (auto early = early_.lower_bound({id, 0}); early != early_.end() && early->first == id;) {
     const Probe probe{id, early->second};
@@ -34,11 +36,16 @@ void Starter::follow(Route& route, const Moment& now) {
   }
 }
 
+void Starter::schedule(GrantId grant, Launch& launch, Micros at_local) {
+  repeats_.erase({std::exchange(launch.next_local, at_local), grant});
+  repeats_.emplace(at_local, grant);
+}
+
 void Starter::repeat(Route& route, Launch& launch, const Moment& now) {
   const auto first_release_us = launch.first_release_us;
-  launch.pause_us = first_release_us ? kReportEvery : std::clamp(2 * launch.pause_us, kFirstPause, kLongestPause);
-  launch.next_local = now.local + launch.pause_us;
-  timers_.emplace(launch.next_local, route.holding.id, 0);
+  const Micros least = route.in_flood ? kLongestPause : kFirstPause;
+  launch.pause_us = first_release_us ? kReportEvery : std::clamp(2 * launch.pause_us, least, kLongestPause);
+  schedule(route.holding.id, launch, now.local + launch.pause_us);
   if (first_release_us) {
     session_.send(protocol::Started{route.holding.spec->id, route.holding.id, *first_release_us});
   } else {
@@ -72,7 +79,7 @@ void Starter::pass(Route& route, Probe probe, const Moment& now) {
     if (!crossed.is_link) {
       const Micros ready_local = route.installed_local + crossed.startup_us;
       if (probe.answer || ready_local <= now.local) continue;
-      timers_.emplace(ready_local, probe.grant, place);
+      startups_.emplace(ready_local, probe.grant, place);
       return;
     }
     const Port* port = probe.answer ? step.entry : step.port;
@@ -80,7 +87,7 @@ void Starter::pass(Route& route, Probe probe, const Moment& now) {
     if (port->twin != nullptr) continue;
     if (port->neighbour != nullptr) {
       port->neighbour->send(probe, now.local);
-      port->neighbour->hurry();
+      if (!route.in_flood) port->neighbour->hurry();
     }
     const auto is_here = [](const Route::Step& earlier) { return earlier.host != nullptr; };
     if (probe.answer && std::ranges::none_of(std::span(route.steps).first(place), is_here))
@@ -97,22 +104,22 @@ void Starter::start(Route& route, const Moment& now) {
   launch.first_release_us = route.release_from(now.plant);
   route.start(*launch.first_release_us);
   // The report goes out at this poll.
-  launch.next_local = now.local;
-  timers_.emplace(now.local, route.holding.id, 0);
+  schedule(route.holding.id, launch, now.local);
 }
 
 void Starter::poll(const Moment& now) {
   if (now.local > expected_until_ && !expected_.empty()) expected_.clear();
   while (next_poll() <= now.local) {
-    const auto [at_local, grant, place] = *timers_.begin();
-    timers_.erase(timers_.begin());
+    const auto [at_local, grant, place] = startups_.extract(startups_.begin()).value();
+    if (Route* route = routes_.find(grant)) pass(*route, Probe{grant, place}, now);
+  }
+  while (!repeats_.empty() && repeats_.begin()->first <= now.local) {
+    const GrantId grant = repeats_.extract(repeats_.begin()).value().second;
     Route* route = routes_.find(grant);
     if (route == nullptr || route->removed()) {
       launches_.erase(grant);
-    } else if (place > 0) {
-      pass(*route, Probe{grant, place}, now);
-    } else if (const auto found = launches_.find(grant); found != launches_.end()) {
-      if (found->second.next_local == at_local) repeat(*route, found->second, now);
+    } else {
+      repeat(*route, launches_.at(grant), now);
     }
   }
 }

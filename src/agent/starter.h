@@ -23,7 +23,7 @@ class Starter {
   void receive(const protocol::Probe& probe, const Moment& now);
 
   void poll(const Moment& now);
-  [[nodiscard]] Micros next_poll() const { return timers_.empty() ? kNever : std::get<0>(*timers_.begin()); }
+  [[nodiscard]] Micros next_poll() const { return startups_.empty() ? kNever : std::get<0>(*startups_.begin()); }
   [[nodiscard]] bool expects_probe() const { return !expected_.empty(); }
 
  private:
@@ -34,6 +34,7 @@ class Starter {
     std::optional<Micros> first_release_us;
   };
 
+  void schedule(GrantId grant, Launch& launch, Micros at_local);
   void repeat(Route& route, Launch& launch, const Moment& now);
   void pass(Route& route, protocol::Probe probe, const Moment& now);
   void start(Route& route, const Moment& now);
@@ -41,8 +42,10 @@ class Starter {
   Routes& routes_;
   Session& session_;
   absl::btree_map<GrantId, Launch> launches_;
-  // Local time, grant and place: a launch at place 0, and elsewhere a probe that waits for its stage's start-up.
-  absl::btree_set<std::tuple<Micros, GrantId, std::uint32_t>> timers_;
+  // By local time. Most launches are over by then, so these wait for the next poll and cause none.
+  absl::btree_set<std::pair<Micros, GrantId>> repeats_;
+  // The local time, grant and place of each probe that waits for its stage's start-up.
+  absl::btree_set<std::tuple<Micros, GrantId, std::uint32_t>> startups_;
   // Probes that came before their grant. The oldest go first, since ids ascend.
   absl::btree_set<std::pair<GrantId, std::uint32_t>> early_;
   absl::flat_hash_set<GrantId> expected_;

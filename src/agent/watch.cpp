@@ -4,6 +4,8 @@
 #include <cstdlib>
 #include <utility>
 
+#include "base/codec.h"
+
 namespace hollowmere::agent {
 namespace {
 
@@ -24,14 +26,26 @@ void Watch::note_lateness(Micros late_us) {
   stalls_us_[0] = std::max(stalls_us_[0], late_us);
 }
 
+bool Watch::is_recent(const Moment& heard, const Moment& now) const {
+  return now.awake - heard.awake <= settings_.silent_ticks * settings_.tick_us;
+}
+
 bool Watch::is_overdue(const Port& port, const Moment& now) const {
-  if (now.awake - port.heard.awake <= settings_.silent_ticks * settings_.tick_us) return false;
+  if (is_recent(port.heard, now)) return false;
   const Micros stalls = port.twin != nullptr ? 0 : std::max(stalls_us(), port.far_stalls_us);
   return now.local - port.heard.local > std::min(kMostPatience, settings_.tick_us + kStallMargin * stalls);
 }
 
 void Watch::send_keep_alives(const Moment& now) {
   const auto stalls_ms = static_cast<std::uint8_t>(stalls_us() / kMillisecond);
+  const auto is_listed = [](const auto& entry) { return !entry.second.bundle.links.empty(); };
+  if (calm() && std::ranges::all_of(site_.neighbours(), is_listed)) {
+    site_.inner() = {.heard = now, .ports_behind = true};
+    for (auto& [address, neighbour] : site_.neighbours()) {
+      neighbour.send(protocol::AllAlive{neighbour.bundle.links, stalls_ms}, now.local);
+    }
+    return;
+  }
   for (Port* port : site_.ports()) {
     if (!port->works()) continue;
     if (port->twin != nullptr) hear(*port->twin, port->host->skew_us, now);
@@ -48,6 +62,18 @@ void Watch::hear(const Neighbour& from, const protocol::Alive& alive, const Mome
   hear(*port, alive.skew_us, now);
 }
 
+void Watch::hear(Neighbour& from, const protocol::AllAlive& alive, const Moment& now) {
+  if (calm() && !alive.links.empty() && alive.links == from.bundle.links) {
+    from.bundle.heard = now;
+    from.bundle.far_stalls_us = alive.stalls_ms * kMillisecond;
+    from.bundle.ports_behind = true;
+    return;
+  }
+  for (Decoder links(alive.links); !links.done();) {
+    hear(from, protocol::Alive{links.get<LinkIndex>(), 0, alive.stalls_ms}, now);
+  }
+}
+
 void Watch::hear(Port& port, Micros far_skew_us, const Moment& now) {
   if (port.silent || std::abs(far_skew_us - port.host->skew_us) > site_.timing().clock_error_us) return;
   port.heard = now;
@@ -55,10 +81,14 @@ void Watch::hear(Port& port, Micros far_skew_us, const Moment& now) {
 }
 
 bool Watch::judge(const Moment& now) {
+  const auto is_heard = [&](const auto& entry) { return is_recent(entry.second.bundle.heard, now); };
+  if (calm() && std::ranges::all_of(site_.neighbours(), is_heard)) return false;
+  accusing_ = false;
   for (Port* port : site_.ports()) {
     const bool watched = !port->host->silent && (port->twin != nullptr || port->neighbour != nullptr);
     // Only a keep-alive takes an accusation back, not more patience.
     const bool accused = watched && (port->accused || is_overdue(*port, now));
+    accusing_ |= accused;
     if (std::exchange(port->accused, accused) == accused) continue;
     changed_ = true;
     if (accused) ++counters_.accusations;
@@ -68,6 +98,7 @@ bool Watch::judge(const Moment& now) {
 
 protocol::Pulse Watch::pulse(const Moment& now) const {
   protocol::Pulse pulse{.local_us = now.local, .plant_us = now.plant};
+  if (calm()) return pulse;
   for (const Port* port : site_.ports()) {
     if (port->accused) pulse.silences.push_back({port->index, port->host->index, port->heard.plant});
   }

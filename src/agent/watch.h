@@ -22,19 +22,24 @@ class Watch {
 
   void send_keep_alives(const Moment& now);
   void hear(const Neighbour& from, const protocol::Alive& alive, const Moment& now);
+  void hear(Neighbour& from, const protocol::AllAlive& alive, const Moment& now);
   // Returns whether the evidence has changed.
   bool judge(const Moment& now);
   [[nodiscard]] protocol::Pulse pulse(const Moment& now) const;
 
  private:
   void hear(Port& port, Micros far_skew_us, const Moment& now);
+  [[nodiscard]] bool is_recent(const Moment& heard, const Moment& now) const;
   [[nodiscard]] bool is_overdue(const Port& port, const Moment& now) const;
+  // Whether it is enough to look at the bundles.
+  [[nodiscard]] bool calm() const { return site_.faultless() && !accusing_; }
 
   const Settings& settings_;
   Site& site_;
   Counters& counters_;
   std::array<Micros, 2> stalls_us_{};  // the two longest, fading
   bool changed_ = false;
+  bool accusing_ = false;  // at the last tick
 };
 
 }  // namespace hollowmere::agent

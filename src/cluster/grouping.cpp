@@ -6,10 +6,11 @@
 #include "base/machine.h"
 
 namespace hollowmere::cluster {
+namespace {
 
-// Depth first, finishing a zone and its leaves before crossing the backbone.
-std::vector<std::string> hosts_of(const Plant& plant) {
-  std::vector<std::string> hosts;
+// Finishes a zone and its leaves before crossing the backbone.
+std::vector<NodeIndex> depth_first(const Plant& plant) {
+  std::vector<NodeIndex> hosts;
   std::vector<bool> seen(plant.nodes().size());
   std::vector<NodeIndex> stack;
   for (auto node = static_cast<NodeIndex>(plant.nodes().size()); node-- > 0;) stack.push_back(node);
@@ -18,7 +19,7 @@ std::vector<std::string> hosts_of(const Plant& plant) {
     stack.pop_back();
     if (seen[node] || plant.nodes()[node].removed || plant.home(node) != node) continue;
     seen[node] = true;
-    hosts.push_back(plant.nodes()[node].id);
+    hosts.push_back(node);
     if (plant.nodes()[node].kind != NodeKind::network_switch) continue;
     const auto first_new = static_cast<std::ptrdiff_t>(stack.size());
     for (const Plant::Port& port : plant.ports(node)) stack.push_back(port.to);
@@ -26,6 +27,34 @@ std::vector<std::string> hosts_of(const Plant& plant) {
       return std::tuple(plant.nodes()[next].zone != plant.nodes()[node].zone, plant.ports(next).size(), next);
     });
   }
+  return hosts;
+}
+
+}  // namespace
+
+// An agent's cost goes with the number of other agents that it has links to. So an edge node's switches stay together,
+// and the other switches go with the first of them that they touch, which also spreads a backbone over many agents.
+std::vector<std::string> hosts_of(const Plant& plant) {
+  std::vector<std::string> hosts;
+  std::vector<bool> placed(plant.nodes().size());
+  const auto place = [&](NodeIndex node) {
+    if (!placed[node]) hosts.push_back(plant.nodes()[node].id);
+    placed[node] = true;
+  };
+  const auto place_around = [&](NodeIndex node, NodeKind kind) {
+    for (const Plant::Port& port : plant.ports(node)) {
+      if (plant.nodes()[port.to].kind == kind) place(port.to);
+    }
+  };
+  const std::vector<NodeIndex> order = depth_first(plant);
+  for (const NodeIndex node : order) {
+    if (placed[node] || plant.nodes()[node].kind != NodeKind::edge) continue;
+    place_around(node, NodeKind::network_switch);
+    for (const NodeKind kind : {NodeKind::network_switch, NodeKind::edge}) {
+      for (const Plant::Port& uplink : plant.ports(node)) place_around(uplink.to, kind);
+    }
+  }
+  std::ranges::for_each(order, place);
   return hosts;
 }
 

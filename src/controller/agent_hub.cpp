@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "base/prefetch.h"
 #include "controller/agent_view.h"
 #include "controller/evidence.h"
 #include "ledger/lifecycle.h"
@@ -186,17 +187,26 @@ void AgentHub::join() {
   next_join_ = core_.now + kJoinEvery + static_cast<Micros>(core_.tables().chains.size() / kChainsPerMicroOfPause);
 }
 
+// The message waits for at most `hold`, and goes sooner if a later one does.
 template <class Make>
-void AgentHub::tell_hosts(std::span<const NodeIndex> nodes, Make make, bool hurry) {
+void AgentHub::tell_hosts(std::span<const NodeIndex> nodes, Make make, Micros hold) {
   absl::InlinedVector<Session*, 16> told;
-  std::string bytes;
   for (const NodeIndex node : nodes) {
     Session* session = owners_[node];
     if (session == nullptr || std::ranges::find(told, session) != told.end()) continue;
-    if (told.empty()) bytes = encode(protocol::ToAgent(make()));
     told.push_back(session);
-    if (hurry && !std::exchange(session->unsent, true)) unsent_.push_back(session->id);
-    session->out += bytes;
+    prefetch<Access::write>(&session->out);
+  }
+  if (told.empty()) return;
+  message_.clear();
+  Encoder(message_).put(protocol::ToAgent(make()));
+  for (Session* session : told) {
+    session->out += message_;
+    if (hold == 0) {
+      if (!std::exchange(session->unsent, true)) unsent_.push_back(session->id);
+    } else if (hold != kNever && session->held_until == kNever) {
+      held_.emplace_back(session->held_until = core_.now + hold, session->id);
+    }
   }
 }
 
@@ -204,34 +214,35 @@ void AgentHub::on_change(const ledger::Change& change) {
   if (owned_ == 0) return;
   const ChainPtr& before = change.before;
   const Chain& after = *change.after;
+  const bool rescue = after.state == State::displaced;
+  const bool was_out = before && before->state == State::displaced;
+  const Micros hold = rescue || was_out ? 0 : flood_.hold(sessions_.size(), core_.now);
   // What is freed goes first, since what is added may take its slots.
   for_each_only_in(before, change.after, [&](const Holding& holding) {
     // A grant that has drained carries nothing, so that news is not worth waking an agent: it goes with the next.
     const bool drained = holding.phase == Phase::draining && ledger::drained_at(holding) <= after.changed_us;
     const auto remove = [&] { return protocol::Remove{holding.id, after.changed_us}; };
-    tell_hosts(path_of(core_.plant(), *holding.grant), remove, !drained);
+    tell_hosts(path_of(core_.plant(), *holding.grant), remove, drained ? kNever : hold);
   });
   for_each_only_in(change.after, before, [&](const Holding& holding) {
     const std::vector<NodeIndex> path = path_of(core_.plant(), *holding.grant);
-    tell_hosts(path, [&] {
-      return protocol::Install{holding, path, after.changed_us, after.state == State::displaced};
-    });
+    const bool in_flood = hold >= FloodGauge::kLongHold;
+    const auto install = [&] { return protocol::Install{holding, path, after.changed_us, rescue, in_flood}; };
+    tell_hosts(path, install, hold);
+    if (!rescue) flood_.count_grant(core_.now);
   });
   if (!before) return;
   for (const Holding& holding : after.grants) {
     const auto was = std::ranges::find(before->grants, holding.id, &Holding::id);
     if (was == before->grants.end() || was->phase == holding.phase) continue;
-    tell_hosts(std::array{holding.spec->source, holding.spec->sink}, [&] {
-      return protocol::Update{holding.id, holding.phase, holding.start_us, holding.stop_us};
-    });
+    const auto update = [&] { return protocol::Update{holding.id, holding.phase, holding.start_us, holding.stop_us}; };
+    tell_hosts(std::array{holding.spec->source, holding.spec->sink}, update, hold);
   }
   if (before->duty == after.duty) return;
-  if (before->duty) {
-    tell_hosts({&before->duty->sink, 1}, [&] {
-      return protocol::EndDuty{after.id(), before->duty->generation, end_of_duty(change)};
-    });
-  }
-  if (after.duty) tell_hosts({&after.duty->sink, 1}, [&] { return protocol::BeginDuty{after.id(), *after.duty}; });
+  const auto end = [&] { return protocol::EndDuty{after.id(), before->duty->generation, end_of_duty(change)}; };
+  const auto begin = [&] { return protocol::BeginDuty{after.id(), *after.duty}; };
+  if (before->duty) tell_hosts({&before->duty->sink, 1}, end, hold);
+  if (after.duty) tell_hosts({&after.duty->sink, 1}, begin, hold);
 }
 
 void AgentHub::on_registered(const std::vector<NodeIndex>& nodes) {
@@ -300,11 +311,19 @@ void AgentHub::flush() {
   }
   for (const SessionId id : unsent_) {
     const auto found = sessions_.find(id);
-    if (found == sessions_.end()) continue;
-    found->second.unsent = false;
-    core_.out.to_agents.emplace_back(id, std::exchange(found->second.out, {}));
+    if (found != sessions_.end()) release(found->second);
   }
   unsent_.clear();
+  for (; next_flush() <= core_.now; held_.pop_front()) {
+    const auto found = sessions_.find(held_.front().second);
+    if (found != sessions_.end() && found->second.held_until == held_.front().first) release(found->second);
+  }
+}
+
+void AgentHub::release(Session& session) {
+  session.unsent = false;
+  session.held_until = kNever;
+  core_.out.to_agents.emplace_back(session.id, std::exchange(session.out, {}));
 }
 
 std::vector<Report> AgentHub::reports() const {

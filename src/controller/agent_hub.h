@@ -1,11 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "controller/flood_gauge.h"
 #include "controller/proposer.h"
 #include "controller/sink_book.h"
 
@@ -38,6 +40,7 @@ class AgentHub {
   // Drops silent agents, and sends away those that another controller would serve better.
   void tend();
   void flush();
+  [[nodiscard]] Micros next_flush() const { return held_.empty() ? kNever : held_.front().first; }
   void dismiss_all();
   [[nodiscard]] bool is_joining() const { return !joining_.empty(); }
 
@@ -54,7 +57,8 @@ class AgentHub {
     bool has_pulsed = false;
     bool slice_is_old = false;
     Micros heard = 0;
-    bool unsent = false;  // it is listed for the next flush
+    bool unsent = false;         // it is listed for the next flush
+    Micros held_until = kNever;  // or for this one
     std::string out;
   };
 
@@ -66,7 +70,8 @@ class AgentHub {
   void disown(Session& session);
   void tell(Session& session, const protocol::ToAgent& message);
   template <class Make>
-  void tell_hosts(std::span<const NodeIndex> nodes, Make make, bool hurry = true);
+  void tell_hosts(std::span<const NodeIndex> nodes, Make make, Micros hold);
+  void release(Session& session);
 
   Core& core_;
   Proposer& proposer_;
@@ -78,9 +83,12 @@ class AgentHub {
   std::vector<std::pair<SessionId, protocol::Started>> starts_;
   std::vector<SessionId> joining_;
   std::vector<SessionId> unsent_;
+  std::deque<std::pair<Micros, SessionId>> held_;  // some may have been flushed since
   std::vector<SessionId> old_slices_;
   std::set<std::uint64_t> sent_away_;  // boot numbers, since the leader last changed
   Micros next_join_ = 0;
+  FloodGauge flood_;
+  std::string message_;  // kept for its memory
 };
 
 }  // namespace hollowmere::controller

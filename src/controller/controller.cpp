@@ -275,7 +275,7 @@ Outbox Controller::poll(Micros now) {
   return parts_->poll();
 }
 
-Micros Controller::next_poll() const { return parts_->next_poll(); }
+Micros Controller::next_poll() const { return std::min(parts_->next_poll(), parts_->hub.next_flush()); }
 
 const ledger::Ledger* Controller::ledger() const { return parts_->core.ledger.get(); }
 

@@ -14,7 +14,7 @@
 
 namespace hollowmere::protocol {
 
-inline constexpr std::uint32_t kVersion = 1;
+inline constexpr std::uint32_t kVersion = 2;
 // An agent sends a Pulse this often, and at once when its evidence changes. Each is answered with a Clock.
 inline constexpr Micros kPulseEvery = 100 * kMillisecond;
 
@@ -99,8 +99,9 @@ struct Slice {
 struct Install {
   Holding holding;
   std::vector<NodeIndex> path;
-  Micros at_us = 0;     // the budget may have been another's until then, so nothing is released earlier
-  bool rescue = false;  // its chain is displaced, so the source releases without waiting for the probe's answer
+  Micros at_us = 0;       // the budget may have been another's until then, so nothing is released earlier
+  bool rescue = false;    // its chain is displaced, so the source releases without waiting for the probe's answer
+  bool in_flood = false;  // one of so many that its probe wakes nobody, and moves on at each agent's tick
 };
 
 // Sent to the agents of the source and the sink.

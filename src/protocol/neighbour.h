@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 #include <variant>
 
 #include "model/chain.h"
@@ -29,6 +30,12 @@ struct Alive {
   std::uint8_t stalls_ms = 0;  // how late its host has made it of late
 };
 
+// Stands for an Alive with no skew from each of many links.
+struct AllAlive {
+  std::string_view links;  // their indexes, ascending, each encoded by itself
+  std::uint8_t stalls_ms = 0;
+};
+
 // An instance on its way to `hop`, or to the sink after the last one. Once dropped, it carries only the news.
 struct Frame {
   GrantId grant = 0;
@@ -51,6 +58,6 @@ struct Resend {
   std::uint64_t count = 0;
 };
 
-using Record = std::variant<Alive, Frame, Probe, Resend>;
+using Record = std::variant<Alive, Frame, Probe, Resend, AllAlive>;
 
 }  // namespace hollowmere::protocol

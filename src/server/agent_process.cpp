@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -32,6 +33,12 @@ void ask_for_short_slices() {
     std::uint64_t runtime_ns, deadline_ns, period_ns;
   } attributes{.size = sizeof attributes, .nice = getpriority(PRIO_PROCESS, 0), .runtime_ns = 300'000};
   if (sched_getscheduler(0) == SCHED_OTHER) syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+// Agents on one machine then share timer interrupts, and find the kernel's code still in the cache.
+void allow_late_timers() {
+  constexpr unsigned long kSlackNs = 1'000'000;
+  prctl(PR_SET_TIMERSLACK, kSlackNs);
 }
 
 std::vector<std::string> names_in(const format::Fields& fields, std::string_view key) {
@@ -153,6 +160,7 @@ void run_agent(const AgentOptions& options) {
   credentials.require_safe(options.listen);
   for (const net::Address& controller : options.controllers) credentials.require_safe(controller);
   ask_for_short_slices();
+  allow_late_timers();
   AgentProcess(options, std::move(credentials)).run();
 }
 

@@ -49,6 +49,25 @@ TEST_P(Frames, AProbeDoesNotWaitForTicksAndNothingIsReleasedInThePast) {
   EXPECT_EQ(first % kPeriod, 2500);
 }
 
+TEST(Flood, AProbeRidesOnTheTicksAndNoCycleIsLost) {
+  Rig rig;
+  rig.run(50 * kMs);
+  int datagrams = 0;
+  rig.copies = [&](Datagram&) { return ++datagrams, 1; };
+  rig.run(100 * kMs);
+  const int when_idle = std::exchange(datagrams, 0);
+  Install install = Way{}.install(rig.plant_time());
+  install.in_flood = true;
+  rig.send(install);
+  rig.run(100 * kMs);
+  EXPECT_EQ(datagrams, when_idle);
+  ASSERT_EQ(rig.started.size(), 1);
+  rig.send(Way{}.duty(rig.started.front().first_release_us));
+  rig.run(kSecond);
+  EXPECT_GT(rig.delivery().on_time, 90);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
 TEST_P(Frames, ASourceWaitsForStartUpAndForItsBudget) {
   const Micros installed = rig.plant_time();
   const Micros first = rig.start({.startup_us = 700 * kMs});

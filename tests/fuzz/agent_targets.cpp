@@ -56,6 +56,7 @@ std::vector<std::string> agent_seeds() {
                                                       ToAgent(Table{}),
                                                       ToAgent(Install{holding, {0, 1, 2, 2, 1, 3}}),
                                                       Record(Alive{1}),
+                                                      Record(AllAlive{"\x01"}),
                                                       Record(Probe{7, 4}),
                                                       Record(Probe{7, 1, true}),
                                                       tick,
