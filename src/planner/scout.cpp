@@ -150,6 +150,8 @@ bool Scout::no_later(const Label& one, const Label& other) const {
 }
 
 Scout::ShapeIndex Scout::extended(ShapeIndex shape, TransitId id, bool to_sink) {
+  // A way that can prove nothing stays so, and may have no risks to carry on.
+  if (shapes_[shape].safe >= kForever) return shape;
   if (view_ == hopeful) id = topology_.mildest_like(id);
   effort_.spend(15);
   const auto [entry, fresh] = extensions_.try_emplace({shape, id, to_sink}, shapes_.size());

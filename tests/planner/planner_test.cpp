@@ -167,6 +167,16 @@ TEST(Planner, WhatNoPlantCouldCarryNamesItsField) {
   }
 }
 
+TEST(Planner, ANodeBehindALinkThatCanProveNothingIsPassedOver) {
+  Cell cell;
+  const NodeIndex behind = cell.sketch.edge(1, {}, cell.sketch.table({{100, 0}}));
+  cell.sketch.link(cell.hub, behind, 1'000, cell.sketch.table({{50, 1e-3}}));
+  Desk desk(cell.sketch.plant());
+  const Refusal refusal = desk.refuse(chain(cell.camera, cell.plc, 800, {500}));
+  EXPECT_EQ(refusal.reason, Reason::impossible);
+  desk.admit(chain(cell.camera, cell.plc, refusal.best_deadline_us.value(), {500}));
+}
+
 TEST(Planner, AClosedPartIsNamedAndADoubtedOneIsALastResort) {
   const Cell cell(2);
   Desk desk(cell.sketch.plant());
