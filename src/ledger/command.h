@@ -109,6 +109,8 @@ struct Command {
 };
 
 struct Outcome {
+  static constexpr std::uint32_t kNoStep = UINT32_MAX;
+
   bool again = false;  // it lost a race: nothing is decided, and it may be planned again
   Revision revision = 0;
   std::optional<RefusalPtr> refusal;

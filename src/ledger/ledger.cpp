@@ -76,7 +76,7 @@ Outcome Ledger::apply(const Command& command) {
     const auto& decided = shard(*command.claim);
     if (const auto found = decided.find(Key{command.claim->key_high, command.claim->key_low}); found != decided.end()) {
       const std::size_t first = found->second;
-      if (tables_.decisions.label(first).request == command.claim->request) return tables_.decisions.item(first);
+      if (tables_.decisions.label(first).request == command.claim->request) return tables_.outcome_at(first);
       return {.revision = tables_.revision,
               .refusal = make_refusal(Reason::key_reused, "this Idempotency-Key was first used for another request")};
     }
@@ -91,7 +91,8 @@ View Ledger::view() {
   return std::make_shared<const Tables>(
       Tables{tables_.epoch, tables_.revision, tables_.time_us, tables_.next_grant, tables_.plant_version,
              tables_.openings, tables_.plant, tables_.chains.freeze(), tables_.retired.freeze(),
-             tables_.decisions.freeze(), tables_.health.freeze(), tables_.addresses.freeze(), tables_.closed_parts});
+             tables_.decisions.freeze(), tables_.health.freeze(), tables_.addresses.freeze(), tables_.closed_parts,
+             tables_.changeovers.freeze(), tables_.changeover_statuses});
 }
 
 std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) const {
@@ -172,11 +173,12 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
 
 void Ledger::remember(const Claim& claim, const Outcome& outcome) {
   shard(claim)[{claim.key_high, claim.key_low}] = tables_.decisions.end_position();
-  tables_.decisions.push_back(claim, outcome);
+  tables_.add_decision(claim, outcome);
+  while (tables_.changeover_statuses > remembered_ && tables_.changeovers.size() > 1) tables_.forget_changeover();
   if (tables_.decisions.size() <= remembered_) return;
   const Claim oldest = tables_.decisions.label(tables_.decisions.begin_position());
   shard(oldest).erase(Key{oldest.key_high, oldest.key_low});
-  tables_.decisions.pop_front();
+  tables_.forget_decision();
 }
 
 }  // namespace hollowmere::ledger

@@ -14,7 +14,7 @@
 
 namespace hollowmere::ledger {
 
-// How many idempotency keys and retired statuses are remembered.
+// How many idempotency keys, retired statuses and results of changeovers are remembered.
 inline constexpr std::size_t kRemembered = 250'000;
 
 struct Change {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <ranges>
 
 #include "base/codec.h"
 
@@ -38,12 +39,48 @@ ChainPtr read_chain(Decoder& in) {
   return chain;
 }
 
+// Null if the decision is no changeover, or its results are forgotten.
+const Outcome* changeover_at(const Tables& tables, std::size_t position) {
+  const auto& kept = tables.changeovers;
+  const std::size_t at = *std::ranges::partition_point(std::views::iota(kept.begin_position(), kept.end_position()),
+                                                       [&](std::size_t one) { return kept[one].position < position; });
+  return at < kept.end_position() && kept[at].position == position ? kept[at].outcome.get() : nullptr;
+}
+
 // Keeps a ledger that is being read small.
 void do_chores(Tables& tables) {
   for (const Chore& chore : tables.take_chores()) chore();
 }
 
 }  // namespace
+
+void Tables::add_decision(const Claim& claim, Outcome outcome) {
+  if (outcome.statuses.size() < 2) return decisions.push_back(claim, std::move(outcome));
+  const Revision made = outcome.revision;
+  changeover_statuses += outcome.statuses.size();
+  changeovers.push_back({decisions.end_position(), std::make_shared<const Outcome>(std::move(outcome))});
+  const RefusalPtr forgotten =
+      make_refusal(Reason::history_gone,
+                   fmt::format("this changeover was made at revision {}; its results are no longer kept", made));
+  decisions.push_back(claim, {.revision = made, .refusal = forgotten, .refused_step = Outcome::kNoStep});
+}
+
+Outcome Tables::outcome_at(std::size_t position) const {
+  const Outcome* whole = changeover_at(*this, position);
+  return whole != nullptr ? *whole : decisions.item(position);
+}
+
+void Tables::forget_decision() {
+  if (changeovers.size() > 0 && changeovers[changeovers.begin_position()].position == decisions.begin_position()) {
+    forget_changeover();
+  }
+  decisions.pop_front();
+}
+
+void Tables::forget_changeover() {
+  changeover_statuses -= changeovers[changeovers.begin_position()].outcome->statuses.size();
+  changeovers.pop_front();
+}
 
 void Tables::set_health(PartIndex part, const Health& value) {
   closed_parts -= health[part].takes_grants() ? 0 : 1;
@@ -148,7 +185,8 @@ void encode_tables(const Tables& tables, const std::function<void(std::string_vi
   });
   put_each(tables.decisions.begin_position(), tables.decisions.end_position(), [&](std::size_t position) {
     out.put(tables.decisions.label(position));
-    tables.decisions.write_item(position, piece);
+    const Outcome* whole = changeover_at(tables, position);
+    whole != nullptr ? out.put(*whole) : tables.decisions.write_item(position, piece);
   });
   take_piece(piece);
 }
@@ -179,7 +217,7 @@ Tables decode_tables(std::string_view bytes) {
   });
   read_all(in, [&] {
     const auto claim = in.get<Claim>();
-    tables.decisions.push_back(claim, in.get<Outcome>());
+    tables.add_decision(claim, in.get<Outcome>());
     do_chores(tables);
   });
   if (!in.done() || tables.health.size() != tables.plant->part_bound() ||

@@ -12,6 +12,13 @@
 
 namespace hollowmere::ledger {
 
+// One key can stand for thousands of statuses, and every snapshot repeats them. So they are forgotten sooner than the
+// key, which then only keeps the changeover from being made twice.
+struct KeptChangeover {
+  std::size_t position = 0;  // of its key
+  std::shared_ptr<const Outcome> outcome;
+};
+
 // All of the ledger's state. Whatever else a Ledger holds is an index over this.
 struct Tables {
   std::uint64_t epoch = 0;
@@ -27,7 +34,15 @@ struct Tables {
   SharedVector<Health> health;             // by part
   SharedVector<std::string> addresses;     // by node, for the nodes that agents named
 
-  std::size_t closed_parts = 0;  // how many take no grants; usually none, which saves looking at each
+  std::size_t closed_parts = 0;              // how many take no grants; usually none, which saves looking at each
+  SharedVector<KeptChangeover> changeovers;  // oldest first; `decisions` has only their revisions
+  std::size_t changeover_statuses = 0;
+
+  void add_decision(const Claim& claim, Outcome outcome);
+  [[nodiscard]] Outcome outcome_at(std::size_t position) const;
+  // Each forgets the oldest.
+  void forget_decision();
+  void forget_changeover();
 
   void set_health(PartIndex part, const Health& value);
   [[nodiscard]] bool takes_grant(const Grant& grant) const;

@@ -126,6 +126,32 @@ TEST_F(Admission, OnlyTheOldestRetiredStatusesAreForgotten) {
   EXPECT_EQ(state("1"), State::retired);
 }
 
+TEST_F(Admission, AnOldChangeoverKeepsItsKeyButNotItsStatuses) {
+  const auto changeover = [](int key) {
+    return Command{Decide{{put_on("a", kEdgeA), put_on("b", kEdgeB)}, true, {}, 1},
+                   make_claim(std::to_string(key), "both")};
+  };
+  const Revision made = apply(changeover(0)).revision;
+  apply(changeover(1));
+  Ledger copy(decode_tables(encode_tables(ledger.tables())), kKept);
+
+  for (Ledger* replica : {&ledger, &copy}) {
+    replica->apply(changeover(2));
+    replica->apply(request(Retire{"a"}));
+    EXPECT_EQ(replica->apply(changeover(1)).statuses.size(), 2U);
+    const Outcome oldest = replica->apply(changeover(0));
+    EXPECT_EQ(oldest.revision, made);
+    ASSERT_TRUE(oldest.statuses.empty());
+    EXPECT_EQ(oldest.refusal.value()->reason, Reason::history_gone);
+    EXPECT_EQ(replica->find("a")->state, State::retired);
+    for (int key = 3; key < 10; ++key) replica->apply({Refuse{*oldest.refusal}, make_claim(std::to_string(key), "")});
+    replica->apply(changeover(10));
+    replica->apply(changeover(11));
+    EXPECT_EQ(replica->apply(changeover(10)).statuses.size(), 2U);
+  }
+  EXPECT_EQ(encode_tables(copy.tables()), encode_tables(ledger.tables()));
+}
+
 TEST_F(Admission, ALedgerFromASnapshotGoesOnAsTheOriginalDoes) {
   run("retired", kEdgeC);
   run("moving", kEdgeA);
