@@ -72,23 +72,26 @@ Changeover::Changeover(client::Client& client, PlantPtr plant, client::Changes c
   std::vector<std::string> ids(changes.list.size());
   std::ranges::transform(changes.list, ids.begin(), &client::Change::id);
   std::vector<json::value> statuses = client::fetch_statuses(client, ids);
-  absl::flat_hash_map<std::string_view, bool> live;
+  absl::flat_hash_map<std::string_view, Item*> latest;
+  items_.reserve(ids.size());
   for (std::size_t i = 0; i < ids.size(); ++i) {
     const std::string state = text_of(statuses[i], "state");
     const bool puts = changes.list[i].spec != nullptr;
     // A revoked chain is over, but is listed until it is retired.
     const bool listed = !state.empty() && state != "retired" && !(puts && state == "revoked");
-    const bool was_live = std::exchange(live.try_emplace(ids[i], listed).first->second, puts);
-    items_.push_back({std::move(changes.list[i]), std::move(statuses[i]), was_live});
+    Item& item = items_.emplace_back(Item{std::move(changes.list[i]), std::move(statuses[i])});
+    item.earlier = std::exchange(latest[ids[i]], &item);
+    item.was_live = item.earlier != nullptr ? item.earlier->change.spec != nullptr : listed;
   }
-  for (std::size_t i = items_.size(); i-- > 0;) items_[i].last = live.erase(ids[i]) > 0;
+  for (const auto& [id, item] : latest) item->last = true;
 }
 
 void Changeover::require_fresh() const {
   json::array stale;
   for (const Item& item : items_) {
     const auto now = static_cast<Revision>(integer_of(item.before, "revision"));
-    if (item.change.if_match.value_or(now) != now) stale.emplace_back(item.change.id);
+    const bool as_good_as_new = item.change.if_match == 0 && text_of(item.before, "state") == "retired";
+    if (item.change.if_match.value_or(now) != now && !as_good_as_new) stale.emplace_back(item.change.id);
   }
   if (stale.empty()) return;
   const std::string message = fmt::format("the plan is stale: {} changed since. Nothing was applied; plan again",
@@ -129,8 +132,6 @@ void Changeover::send(std::span<Item* const> items, bool atomic) {
   revision_ = integer_of(body, "revision");
   for (std::size_t i = 0; i < items.size(); ++i) {
     items[i]->result = client::list_of(body, "results").at(i);
-    items[i]->same = integer_of(items[i]->result, "revision") == integer_of(items[i]->before, "revision") ||
-                     field_of(items[i]->result, "spec") == field_of(items[i]->before, "spec");
   }
 }
 
@@ -205,12 +206,22 @@ std::string Changeover::pinned() const {
   return client::write_changeover(changes, atomic_, *plant_);
 }
 
+const json::value& Changeover::status_before(const Item& item) {
+  for (const Item* earlier = item.earlier; earlier != nullptr; earlier = earlier->earlier) {
+    if (field_of(earlier->result, "state").is_string()) return earlier->result;
+  }
+  return item.before;
+}
+
 Effect Changeover::effect_of(const Item& item) {
   if (item.result.is_null()) return Effect::absent;
   if (field_of(item.result, "state").is_null()) return Effect::refused;
   if (!item.change.spec) return Effect::retired;
-  if (!item.was_live) return Effect::added;
-  return item.same ? Effect::unchanged : Effect::moved;
+  const json::value& before = status_before(item);
+  if (!item.was_live || before.is_null()) return Effect::added;
+  const bool same = integer_of(item.result, "revision") == integer_of(before, "revision") ||
+                    field_of(item.result, "spec") == field_of(before, "spec");
+  return same ? Effect::unchanged : Effect::moved;
 }
 
 std::size_t Changeover::count(Effect effect) const { return std::ranges::count(items_, effect, effect_of); }
@@ -241,8 +252,8 @@ void Changeover::print_table() const {
     const std::string state = text_of(shown, "state");
     const bool of_note = effect == Effect::refused || (!dry_run_ && item.change.spec && state == "revoked");
     if ((items_.size() > kMostRows && !of_note) || ++rows > kMostRows) continue;
-    const std::string detail = effect == Effect::moved && item.before.is_object()
-                                   ? differences(field_of(item.before, "spec"), field_of(item.result, "spec"))
+    const std::string detail = effect == Effect::moved
+                                   ? differences(field_of(status_before(item), "spec"), field_of(item.result, "spec"))
                                    : "";
     table.add({item.change.id, word_for(effect, dry_run_), state.empty() ? "-" : state,
                edge_nodes_of(effect == Effect::refused ? item.before : item.result),

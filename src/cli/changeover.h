@@ -13,6 +13,8 @@ class Changeover {
  public:
   // Reads the present status of each chain that the changes name.
   Changeover(client::Client& client, PlantPtr plant, client::Changes changes);
+  Changeover(const Changeover&) = delete;
+  Changeover& operator=(const Changeover&) = delete;
 
   // Throws an ApiError like the controller's if some change's if_match is not its chain's revision.
   void require_fresh() const;
@@ -38,11 +40,11 @@ class Changeover {
  private:
   struct Item {
     client::Change change;
-    boost::json::value before;  // null if there was no such chain
-    bool was_live = false;      // when this change's turn comes
-    bool last = false;          // no later change names its chain
-    bool same = false;          // it already has this spec
-    boost::json::value result;  // null if it was not sent
+    boost::json::value before;      // null if there was no such chain
+    bool was_live = false;          // when this change's turn comes
+    bool last = false;              // no later change names its chain
+    const Item* earlier = nullptr;  // the last change before it that names its chain
+    boost::json::value result;      // null if it was not sent
   };
 
   using Test = bool (*)(const boost::json::value& result);
@@ -50,6 +52,7 @@ class Changeover {
   void send_in_chunks(const std::vector<Item*>& items);
   void send(std::span<Item* const> items, bool atomic);
   [[nodiscard]] std::vector<Item*> to_send();
+  [[nodiscard]] static const boost::json::value& status_before(const Item& item);
   [[nodiscard]] static Effect effect_of(const Item& item);
   // Of the last changes of their chains, those whose results pass.
   [[nodiscard]] std::vector<Item*> select(Test test);

@@ -15,7 +15,8 @@ namespace hollowmere::cli {
 namespace {
 
 // In the order in which a newcomer needs them.
-constexpr std::array<std::string_view, 5> kGroups{"On this machine", "Chains", "Plant", "Controllers", "Offline"};
+constexpr std::array<std::string_view, 6> kGroups{"On this machine", "Chains",  "Plant",
+                                                  "Controllers",     "Offline", "Real machines"};
 
 // To CLI11 "[a,b]" is a list and "++", "%%" and "{}" are marks, but an id may look like that. None has this character.
 constexpr char kShield = '\x01';

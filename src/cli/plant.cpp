@@ -61,7 +61,7 @@ void print_difference(const json::value& result, bool dry_run) {
       if (!ids.empty()) table.add({fmt::format("{} {}", counted(ids.size(), kind), change), some_of(ids)});
     }
   }
-  table.print();
+  table.empty() ? say("Only the name, the timing or jitter profiles differ.") : table.print();
   dry_run ? say("This would change version {} of the plant, and break no grant.", text_of(result, "version"))
           : say("The plant is now at version {}.", text_of(result, "version"));
 }
@@ -82,6 +82,7 @@ int change(const Arguments& arguments, const Target& target, client::Client& cli
 }
 
 int plant(const Arguments& arguments) {
+  if (arguments.has("--file") && arguments.has("--zone")) throw InputError("-f takes a whole plant, so drop --zone");
   const Target target = target_of(arguments);
   client::Client client(target.settings);
   if (arguments.has("--file")) return change(arguments, target, client);

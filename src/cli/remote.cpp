@@ -100,6 +100,13 @@ std::string edge_nodes_of(const boost::json::value& status) {
   return paths.empty() ? "-" : fmt::format("{}", fmt::join(paths, ", "));
 }
 
+std::string note_on(const boost::json::value& status) {
+  if (field_of(status, "reason").is_string()) {
+    return fmt::format("{}: {}", text_of(status, "reason"), text_of(status, "message"));
+  }
+  return client::flag_of(status, "standby_missing") ? "has no standby" : "";
+}
+
 std::string part_name(const boost::json::value& object) {
   return field_of(object, "link").is_string() ? "link " + text_of(object, "link") : "node " + text_of(object, "node");
 }

@@ -27,6 +27,9 @@ inline client::Settings settings_of(const Arguments& arguments) { return target_
 bool is_old_grant(const boost::json::value& grant);
 // Such as "edge-1, edge-7": where a status's present grants compute.
 std::string edge_nodes_of(const boost::json::value& status);
+// Why a status needs attention, or nothing.
+std::string note_on(const boost::json::value& status);
+
 // Such as "node edge-1" or "link l7".
 std::string part_name(const boost::json::value& object);
 

@@ -3,8 +3,6 @@
 
 #include "cli/remote.h"
 #include "cli/terminal.h"
-#include "net/credentials.h"
-#include "server/backup.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -143,27 +141,9 @@ int status(const Arguments& arguments) {
   return problems.empty() ? kOk : kFaultOrChanges;
 }
 
-int backup(const Arguments& arguments) {
-  const client::Response response = client::Client(settings_of(arguments)).call({.target = "/v1/backup"});
-  if (response.status != 200) throw client::ApiError(response);
-  const server::Backup checked = server::decode_backup(response.body);
-  const std::string file = arguments.text("FILE");
-  net::write_private(file, response.body);
-  if (arguments.json()) {
-    print_json({{"file", file}, {"revision", checked.tables.revision}, {"bytes", response.body.size()}});
-  } else {
-    say("Saved revision {} to {} ({} bytes). `init --backup` and `up --backup` restore it.", checked.tables.revision,
-        file, response.body.size());
-  }
-  return kOk;
-}
-
 const Registration kStatus({"Controllers", "status",
                             "Show the health of controllers, agents and chains; exit 1 if any needs attention",
                             with_connection({}), status});
-
-const Registration kBackup({"Controllers", "backup", "Save the plant and the ledger, at one revision, to a file",
-                            with_connection({{"FILE", "Only its owner can read it", Option::required}}), backup});
 
 }  // namespace
 }  // namespace hollowmere::cli

@@ -59,13 +59,6 @@ void write_value(std::string& out, const json::value& value) {
   }
 }
 
-void write_out(const std::string& text) {
-  if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0) return;
-  // The reader, such as `head`, has seen enough.
-  if (errno == EPIPE) throw client::Interrupted();
-  throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
-}
-
 void write_error(const std::string& text) { std::fputs(text.c_str(), stderr); }
 
 std::size_t width_of(const std::string& text) {
@@ -80,7 +73,14 @@ std::string harmless(std::string_view text) {
   return absl::StrReplaceAll(quoted.substr(1, quoted.size() - 2), {{R"(\")", R"(")"}, {R"(\\)", R"(\)"}});
 }
 
-void print_line(std::string_view line) { write_out(harmless(line) + '\n'); }
+void print_bytes(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0) return;
+  // The reader, such as `head`, has seen enough.
+  if (errno == EPIPE) throw client::Interrupted();
+  throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+}
+
+void print_line(std::string_view line) { print_bytes(harmless(line) + '\n'); }
 
 std::string json_text(const json::value& value) {
   std::string text;
@@ -88,7 +88,7 @@ std::string json_text(const json::value& value) {
   return text;
 }
 
-void print_json(const json::value& value) { write_out(json_text(value) + '\n'); }
+void print_json(const json::value& value) { print_bytes(json_text(value) + '\n'); }
 
 void remark(const std::string& line) { write_error(harmless(line) + '\n'); }
 
@@ -141,7 +141,7 @@ void Table::print(std::string_view indent) const {
     for (std::size_t i = 0; i < row.size(); ++i) line += fmt::format("{:<{}}", row[i], widths[i] + 3);
     text.append(line, 0, line.find_last_not_of(' ') + 1) += '\n';
   }
-  write_out(text);
+  print_bytes(text);
 }
 
 }  // namespace hollowmere::cli

@@ -16,6 +16,9 @@ namespace hollowmere::cli {
 // Escapes control characters, line breaks among them.
 std::string harmless(std::string_view text);
 
+// The one way past that, for output that is no text or is harmless already.
+void print_bytes(std::string_view text);
+
 void print_line(std::string_view line);
 template <class... Values>
 void say(fmt::format_string<Values...> pattern, Values&&... values) {
@@ -51,6 +54,7 @@ class Table {
   explicit Table(std::vector<std::string> headings = {});
 
   void add(std::vector<std::string> row);
+  [[nodiscard]] bool empty() const { return rows_.empty(); }
   void print(std::string_view indent = "") const;
 
  private:

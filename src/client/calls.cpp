@@ -35,8 +35,7 @@ ApiError::ApiError(const Response& response, json::object body)
       body_(std::move(body)) {}
 
 json::value body_of(const Response& response) {
-  json::error_code not_json;
-  json::value body = json::parse(response.body, not_json, json::make_shared_resource<json::monotonic_resource>());
+  json::value body = format::parse_reply(response.body);
   if (response.status != 200 || !body.is_object()) throw ApiError(response);
   return body;
 }

@@ -16,6 +16,9 @@ namespace hollowmere::format {
 
 // A key that appears twice in one object is an error. `first_line` is the number that errors give the first line.
 boost::json::value parse_json(std::string_view text, boost::json::storage_ptr storage = {}, std::size_t first_line = 1);
+// A controller's reply, which may have any number of values. Null if it is not JSON.
+boost::json::value parse_reply(std::string_view text);
+
 // Hands the items of the list that the root object has under `key` to `take`, one by one, and returns the rest with
 // that list empty. So a long list never is in memory as a whole.
 using TakeItem = absl::FunctionRef<void(const boost::json::value&)>;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/json/basic_parser_impl.hpp>
+#include <boost/json/monotonic_resource.hpp>
 #include <charconv>
 #include <optional>
 #include <vector>
@@ -26,7 +27,10 @@ class Builder {
   static constexpr std::size_t max_key_size = kMaxTextBytes;
   static constexpr std::size_t max_string_size = kMaxTextBytes;
 
-  explicit Builder(json::storage_ptr storage) : storage_(std::move(storage)) { stack_.reserve(40); }
+  Builder(json::storage_ptr storage, std::size_t most_values)
+      : storage_(std::move(storage)), most_values_(most_values) {
+    stack_.reserve(40);
+  }
   Builder(std::string_view list_key, TakeItem take) : list_key_(list_key), take_(take) {}
 
   json::value release() { return std::move(stack_.back()); }
@@ -107,8 +111,8 @@ class Builder {
 
   template <class Value>
   bool push(Value&& value, json::error_code& error) {
-    if (++values_ > kMaxValues) {
-      return stop(fmt::format("there are more than {} values", kMaxValues), json::error::array_too_large, error);
+    if (++values_ > most_values_) {
+      return stop(fmt::format("there are more than {} values", most_values_), json::error::array_too_large, error);
     }
     stack_.emplace_back(std::forward<Value>(value), storage_);
     parts_.clear();
@@ -127,6 +131,7 @@ class Builder {
   }
 
   json::storage_ptr storage_;
+  std::size_t most_values_ = kMaxValues;
   std::vector<json::value> stack_;
   std::string parts_;
   std::string fault_;
@@ -189,7 +194,13 @@ json::value parse(std::string_view text, std::size_t first_line, Arguments... fo
 }  // namespace
 
 json::value parse_json(std::string_view text, json::storage_ptr storage, std::size_t first_line) {
-  return parse(text, first_line, std::move(storage));
+  return parse(text, first_line, std::move(storage), kMaxValues);
+}
+
+json::value parse_reply(std::string_view text) try {
+  return parse(text, 1, json::make_shared_resource<json::monotonic_resource>(), SIZE_MAX);
+} catch (const InputError&) {
+  return nullptr;
 }
 
 json::value parse_json_items(std::string_view text, std::string_view key, TakeItem take) {

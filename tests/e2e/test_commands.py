@@ -103,6 +103,29 @@ class ChangeoverTest(harness.TestCase):
         self.apply(chain("other"))
         self.assertEqual(changes(self.cluster.cli_json("apply", "-f", saved)), ["moved", "moved"])
 
+    def test_if_match_zero_takes_a_retired_id_and_no_live_one(self):
+        only_if_new = {"op": "put", "chain": chain("a"), "if_match": 0}
+        self.apply(only_if_new)
+        self.apply(only_if_new, expect=3)
+        self.cluster.cli("retire", "a")
+        self.assertEqual(changes(self.apply_json(only_if_new)), ["added"])
+
+    def test_a_later_change_of_one_id_is_told_against_the_earlier(self):
+        first, second = chain("a"), chain("a", deadline_us=30_000)
+        self.assertEqual(changes(self.apply_json([first, first])), ["added", "unchanged"])
+        self.assertRegex(self.apply([second, first]).stdout, r"moved .*20000 -> 30000\n.*moved .*30000 -> 20000")
+
+    def test_what_is_printed_reads_back_to_the_last_bit(self):
+        layout = harness.plant(edges=2, lanes=1, jitter={"j": {"table": [[i, 10 ** (-i / 30)] for i in range(300)]}})
+        self.cluster.cli("plant", "-f", self.write("plant.json", layout))
+        self.assertEqual(self.cluster.cli_json("plant")["jitter"], layout["jitter"])
+        specs = [chain(f"c{i}", wcet_us=100, max_miss=1 / (70_001 + i)) for i in range(10, 40)]
+        self.apply(specs)
+        self.assertEqual([status["spec"] for status in self.cluster.cli_json("get")["chains"]], specs)
+        watched = self.cluster.cli("watch", "--after", 0, "--count", len(specs), "-o", "json").stdout
+        for line in watched.splitlines():
+            self.assertIn(json.loads(line)["spec"], specs)
+
     def test_long_work_shows_progress_and_can_be_left(self):
         slow = chain("slow", stages=[{"wcet_us": 100, "out_bytes": 1, "startup_us": 600_000_000}])
         waited = self.apply(slow, "--timeout", "2s", expect=5)
@@ -134,6 +157,20 @@ class ChangeoverTest(harness.TestCase):
         self.addCleanup(run, "down", "--dir", self.folder / "new")
         restored = run("get", "a", "--dir", self.folder / "new", "-o", "json")
         self.assertEqual(json.loads(restored.stdout)["spec"], chain("a"))
+
+    def test_a_backup_replaces_no_link_or_pipe(self):
+        link, pipe = self.folder / "latest", self.folder / "pipe"
+        link.symlink_to("monday")
+        self.cluster.cli("backup", link)
+        self.assertTrue(link.is_symlink())
+        self.assertEqual(stat.S_IMODE(link.stat().st_mode), 0o600)
+        os.mkfifo(pipe)
+        with open(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
+            self.cluster.cli("backup", pipe)
+            self.assertTrue(reader.read().startswith(b"hollowmere backup"))
+        piped = subprocess.check_output([harness.BINARY, "backup", "-", "--dir", self.cluster.dir], cwd=self.folder)
+        subprocess.run([harness.BINARY, "init", "--backup", "-", "--data-dir", self.folder / "new"], input=piped,
+                       stdout=subprocess.DEVNULL, check=True)
 
     def test_finds_the_cluster_through_the_environment(self):
         by_dir = {**os.environ, "HOLLOWMERE_DIR": str(self.cluster.dir)}

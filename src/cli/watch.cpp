@@ -1,0 +1,90 @@
+#include "client/watch.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/error.h"
+#include "cli/remote.h"
+#include "cli/terminal.h"
+#include "format/document.h"
+
+namespace hollowmere::cli {
+namespace {
+
+namespace json = boost::json;
+using client::text_of;
+
+class Watcher {
+ public:
+  explicit Watcher(const Arguments& arguments)
+      : settings_(settings_of(arguments)),
+        ids_(arguments.list("CHAIN").begin(), arguments.list("CHAIN").end()),
+        as_json_(arguments.json()),
+        left_(arguments.has("--count") ? arguments.integer("--count", 1, INT64_MAX) : INT64_MAX) {}
+
+  void run(const Arguments& arguments) {
+    client::Client client(settings_);
+    Revision after = client::integer_of(client::get(client, "/v1/chains?limit=1"), "revision");
+    if (arguments.has("--after")) after = arguments.integer("--after", 0, INT64_MAX);
+    if (!as_json_) say("{:<10} {:<24} {:<10} {}", "REVISION", "CHAIN", "STATE", "DETAIL");
+    if (arguments.has("--list")) after = list();
+    const auto on_gap = [this] {
+      remark("The controllers do not have the revisions that come next, so here is every chain as it is now.");
+      return list();
+    };
+    const auto on_trouble = [](const std::string& trouble) {
+      remark(trouble.empty() ? "Resumed, with nothing missed."
+                             : fmt::format("Lost the stream ({}); resuming.", trouble));
+    };
+    // The watch's own quick reading can be a bit off in a long decimal.
+    const auto on_status = [this](const json::value&, std::string_view line) { show(format::parse_reply(line)); };
+    const client::Watch watch(client, after, {on_status, on_gap, on_trouble});
+    client.loop().run_until([this] { return left_ == 0; });
+  }
+
+ private:
+  Revision list() {
+    client::Client client(settings_);
+    const json::value ledger = client::get(client, "/v1/ledger");
+    for (const json::value& status : client::list_of(ledger, "chains")) show(status);
+    return client::integer_of(ledger, "revision");
+  }
+
+  void show(const json::value& status) {
+    if (left_ == 0 || (!ids_.empty() && !ids_.contains(text_of(status, "id")))) return;
+    --left_;
+    if (as_json_) return print_json(status);
+    std::string detail = note_on(status);
+    if (detail.empty() && edge_nodes_of(status) != "-") detail = "on " + edge_nodes_of(status);
+    const auto draining = [](const json::value& grant) { return text_of(grant, "phase") == "draining"; };
+    if (std::ranges::any_of(client::list_of(status, "grants"), draining)) {
+      detail += detail.empty() ? "its last frames are on their way" : "; an old grant drains";
+    }
+    say("{:<10} {:<24} {:<10} {}", text_of(status, "revision"), text_of(status, "id"), text_of(status, "state"),
+        detail);
+  }
+
+  client::Settings settings_;
+  absl::flat_hash_set<std::string> ids_;
+  bool as_json_;
+  std::int64_t left_;
+};
+
+int watch(const Arguments& arguments) {
+  if (arguments.has("--after") && arguments.has("--list")) throw InputError("give --after or --list, not both");
+  Watcher(arguments).run(arguments);
+  return kOk;
+}
+
+const Registration kWatch({
+    "Chains",
+    "watch",
+    "Print every change of a chain's status as it happens, whichever controllers come and go",
+    with_connection({{"CHAIN", "Only these ids", Option::list},
+                     {"--after", "Start after this revision [default: now]"},
+                     {"--list", "Start with every chain's present status", Option::flag},
+                     {"--count", "Stop after this many lines"}}),
+    watch,
+});
+
+}  // namespace
+}  // namespace hollowmere::cli
