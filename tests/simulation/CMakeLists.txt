@@ -18,6 +18,11 @@ add_test(NAME simulation.promises
                  "chains checked two seconds after their path failed" "cycles checked on healthy paths"
                  "unsynced writes dropped" "fault: old disk" "fault: empty disk" "atomic changeovers")
 set_tests_properties(simulation.promises PROPERTIES PROCESSORS 2)
+add_test(NAME simulation.two_seconds
+         COMMAND simulation --drills --runs ${runs} --threads 2 --reach "fault: agents' machine stalled"
+                 "fault: agents starved" "fault: controller cut off from agents" "fault: one-way partition"
+                 "chains revoked" "chains checked two seconds after their path failed")
+set_tests_properties(simulation.two_seconds PROPERTIES PROCESSORS 2)
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1)
 add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice)
 

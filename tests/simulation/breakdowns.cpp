@@ -34,7 +34,7 @@ Breakdowns::Breakdowns(World& world, Record& record, Controllers& controllers, A
 void Breakdowns::rage(Micros mean_gap) {
   world_.after(world_.between(0, 2 * mean_gap), [this, mean_gap] {
     if (healed_) return;
-    strike();
+    strike(false);
     rage(mean_gap);
   });
 }
@@ -44,7 +44,18 @@ void Breakdowns::heal() {
   for (Breakdown& breakdown : breakdowns_) mend(breakdown);
 }
 
-void Breakdowns::strike() {
+void Breakdowns::stall(Agents::Host& host, Micros duration) {
+  stalled_ = true;
+  host.process.pause();
+  world_.after(duration, [this, &host] {
+    const auto is_paused = [&](const Breakdown& each) {
+      return each.host == &host && !each.mended && each.kind == Kind::pause;
+    };
+    if (std::ranges::none_of(breakdowns_, is_paused)) host.process.resume();
+  });
+}
+
+void Breakdowns::strike(bool lasting) {
   constexpr std::array kNames = {"agent killed", "agent paused",        "node silent",
                                  "link silent",  "node's clock skewed", "agent cut off from controllers"};
   const auto kind = static_cast<Kind>(world_.below(kNames.size()));
@@ -85,8 +96,9 @@ void Breakdowns::strike() {
     excuse_if_hit(*chain);
     if (chain->state == State::running && crosses(chain->grants.front(), kept.parts)) hit.push_back(chain);
   }
-  world_.after(kPromise, [this, &kept, struck_at = world_.now(), hit] { check_two_seconds(kept, struck_at, hit); });
-  const Micros lasts = world_.percent(50) ? kPromise + kWatchEvery : world_.spread(10 * kMillisecond, kPromise);
+  check_two_seconds(kept, world_.now(), std::move(hit));
+  const Micros lasts =
+      lasting || world_.percent(50) ? kPromise + kWatchEvery : world_.spread(10 * kMillisecond, kPromise);
   world_.after(lasts, [this, &kept] { mend(kept); });
 }
 
@@ -153,24 +165,36 @@ void Breakdowns::note(const ledger::Change& change) {
 }
 
 // Only for a breakdown that stands alone: with a second one, a replacement may fail in turn, or no witness be left.
-void Breakdowns::check_two_seconds(const Breakdown& breakdown, Micros struck_at, const std::vector<ChainPtr>& hit) {
+bool Breakdowns::is_promised(const Breakdown& breakdown, Micros struck_at) const {
   const bool alone = std::ranges::all_of(
       breakdowns_, [&](const Breakdown& other) { return &other == &breakdown || other.over_at < struck_at; });
-  if (breakdown.mended || !alone || no_majority_at_ >= struck_at || time_was_bent()) return;
-  for (const ChainPtr& before : hit) {
-    const ChainPtr chain = record_.status_at(before->id(), record_.revision());
-    if (chain->generation != before->generation || chain->state == State::retired) continue;
-    const bool runs = chain->state == State::running && std::ranges::any_of(chain->grants, [&](const Holding& holding) {
-                        return holding.phase == Phase::active && !crosses(holding, breakdown.parts);
-                      });
-    world_.require(runs || chain->state == State::revoked, "{} is {} on a failed path after two seconds", chain->id(),
-                   name_of(chain->state));
-    world_.count("chains checked two seconds after their path failed");
+  return !breakdown.mended && alone && no_majority_at_ < struck_at && !time_was_bent();
+}
+
+bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) const {
+  const ChainPtr chain = record_.status_at(before.id(), record_.revision());
+  if (chain->generation != before.generation || chain->over()) return true;
+  return chain->state == State::running && std::ranges::any_of(chain->grants, [&](const Holding& holding) {
+           return holding.phase == Phase::active && !crosses(holding, breakdown.parts);
+         });
+}
+
+void Breakdowns::check_two_seconds(const Breakdown& breakdown, Micros struck_at, std::vector<ChainPtr> hit) {
+  const Micros age = world_.now() - struck_at;
+  if (!is_promised(breakdown, struck_at)) return void(took_ = 0);
+  const auto waiting =
+      std::ranges::find_if(hit, [&](const ChainPtr& chain) { return !is_dealt_with(*chain, breakdown); });
+  if (waiting != hit.end()) {
+    world_.require(age < kPromise, "{} is on a failed path after two seconds", (*waiting)->id());
+    took_ = age + kWatchEvery;
   }
+  if (age >= kPromise) return world_.count("chains checked two seconds after their path failed", hit.size());
+  world_.after(kWatchEvery,
+               [this, &breakdown, struck_at, hit = std::move(hit)] { check_two_seconds(breakdown, struck_at, hit); });
 }
 
 void Breakdowns::require_no_lost_cycle() {
-  if (time_was_bent()) return;
+  if (time_was_bent() || stalled_) return;
   for (const Delivery& delivery : agents_.deliveries()) {
     if (excused_.contains(delivery.id)) continue;
     world_.require(delivery.on_time == delivery.cycles(),

@@ -17,7 +17,13 @@ class Breakdowns {
   Breakdowns(World& world, Record& record, Controllers& controllers, Agents& agents);
 
   void rage(Micros mean_gap);
+  // One breakdown, which outlasts the two seconds.
+  void strike_for_good() { strike(true); }
+  // Until the last breakdown that was checked had been dealt with.
+  [[nodiscard]] Micros took() const { return took_; }
   void heal();
+  // Stops an agent for a while. Its chains are healthy, but may lose cycles.
+  void stall(Agents::Host& host, Micros duration);
 
   // The client has accepted a gap in this chain's frames.
   void excuse(const std::string& id) { excused_.insert(id); }
@@ -34,13 +40,15 @@ class Breakdowns {
     Micros over_at = kNever;  // a little after its agent serves again
   };
 
-  void strike();
+  void strike(bool lasting);
   void mend(Breakdown& breakdown);
   void watch();
   void note(const ledger::Change& change);
   void excuse_if_hit(const Chain& chain);
   [[nodiscard]] bool crosses(const Holding& holding, const std::vector<PartIndex>& parts) const;
-  void check_two_seconds(const Breakdown& breakdown, Micros struck_at, const std::vector<ChainPtr>& hit);
+  [[nodiscard]] bool is_promised(const Breakdown& breakdown, Micros struck_at) const;
+  [[nodiscard]] bool is_dealt_with(const Chain& before, const Breakdown& breakdown) const;
+  void check_two_seconds(const Breakdown& breakdown, Micros struck_at, std::vector<ChainPtr> hit);
   [[nodiscard]] bool time_was_bent() const { return world_.counts().contains("fault: clock step"); }
 
   World& world_;
@@ -52,7 +60,9 @@ class Breakdowns {
   std::map<GrantId, Holding> holdings_;  // all that there ever were
   std::set<std::string> excused_;
   Micros no_majority_at_ = 0;  // the last time
+  Micros took_ = 0;
   bool healed_ = false;
+  bool stalled_ = false;
 };
 
 }  // namespace hollowmere::simulation

@@ -37,6 +37,10 @@ void Clients::rage(Micros mean_gap) {
   });
 }
 
+void Clients::change_plant() {
+  if (const auto command = plant_change()) attempt(begin(Write{*command}));
+}
+
 Clients::Call& Clients::begin(controller::Request request) {
   Call& call = calls_.emplace_back(Call{std::move(request), record_.revision()});
   auto* write = std::get_if<Write>(&call.request);

@@ -17,6 +17,7 @@ class Clients {
   // Chains that no client touches again, so that whatever happens to them is the cluster's doing.
   void admit_steady_chains();
   void rage(Micros mean_gap);
+  void change_plant();
   // No new request is made. Those with a key go on until they have an answer.
   void stop() { stopped_ = true; }
   [[nodiscard]] bool idle() const;

@@ -64,13 +64,30 @@ Controllers::Session Controllers::connect(Member member, OnFrame on_frame) {
   return {member, process.life(), ++numbers_};
 }
 
+bool Controllers::passes(Member member, controller::SessionId session) {
+  Shell& shell = shells_[member];
+  if (shell.cut) shell.broken.insert(session);
+  return !shell.broken.contains(session);
+}
+
+void Controllers::cut_from_agents(Member member, bool cut) {
+  Shell& shell = shells_[member];
+  shell.cut = cut;
+  if (cut) return;
+  for (const controller::SessionId id : std::exchange(shell.broken, {})) {
+    if (!shell.sessions.contains(id)) continue;
+    world_.after(kHop, [on_frame = shell.sessions.at(id)] { on_frame(std::nullopt); });
+    hang_up({member, group[member].process.life(), id});
+  }
+}
+
 template <class Input>
 void Controllers::to_session(const Session& session, Input input) {
   Process& process = group[session.member].process;
   if (process.life() != session.life) return;
   process.give_after(kHop, [this, session, &process, input = std::move(input)] {
     Shell& shell = shells_[session.member];
-    if (shell.sessions.contains(session.id)) input(shell, process.now());
+    if (shell.sessions.contains(session.id) && passes(session.member, session.id)) input(shell, process.now());
   });
 }
 
@@ -124,13 +141,13 @@ void Controllers::publish(Member member, controller::Outbox& outbox) {
   }
   const auto tell = [&](controller::SessionId id, std::optional<std::string> frame) {
     const auto found = shell.sessions.find(id);
-    if (found == shell.sessions.end()) return;
+    if (found == shell.sessions.end() || !passes(member, id)) return;
     world_.after(kHop, [on_frame = found->second, frame = std::move(frame)]() mutable { on_frame(std::move(frame)); });
   };
   for (auto& [id, frame] : outbox.to_agents) tell(id, std::move(frame));
   for (const controller::SessionId id : outbox.close) {
     tell(id, std::nullopt);
-    shell.sessions.erase(id);
+    if (passes(member, id)) shell.sessions.erase(id);
   }
 }
 
@@ -153,7 +170,8 @@ bool Controllers::majority_works() const {
     for (Member member = 0; works && member < group.size(); ++member) {
       if ((set >> member & 1) == 0) continue;
       const Group::Host& host = group[member];
-      works = host.process.running() && !host.role.quarantined && !host.disk_is_slow(world_.now());
+      works =
+          host.process.running() && !host.role.quarantined && !host.disk_is_slow(world_.now()) && !shells_[member].cut;
       for (Member other = 0; other < group.size(); ++other)
         works &= (set >> other & 1) == 0 || other == member || !host.cut_to[other];
     }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "controller/controller.h"
@@ -33,6 +34,9 @@ class Controllers final : public Tenant {
   void send(const Session& session, std::string frame);
   void hang_up(const Session& session);
 
+  // While it lasts nothing passes, not even a close. A session that has missed something ends afterwards.
+  void cut_from_agents(Member member, bool cut);
+
   // Whether a majority is up, caught up, connected in fair weather and on good disks.
   [[nodiscard]] bool majority_works() const;
   [[nodiscard]] bool all_answered() const;
@@ -57,10 +61,13 @@ class Controllers final : public Tenant {
     std::vector<Planner> planners;
     std::map<controller::RequestId, OnReply> calls;
     std::map<controller::SessionId, OnFrame> sessions;
+    bool cut = false;
+    std::set<controller::SessionId> broken;
     bool powered = true;  // otherwise no socket closes, and no connection is refused
     Revision told = 0;    // to watchers
   };
 
+  bool passes(Member member, controller::SessionId session);
   template <class Input>
   void to_session(const Session& session, Input input);
   void publish(Member member, controller::Outbox& outbox);

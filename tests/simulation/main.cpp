@@ -23,6 +23,7 @@ struct Plan {
   std::uint64_t runs = 1;
   std::vector<std::uint32_t> controllers{3, 5};
   unsigned threads = 1;
+  bool drills = false;
   bool trace = false;
   bool twice = false;
   std::string expect;
@@ -55,20 +56,21 @@ class Campaign {
       world.count(fmt::format("runs on {} controllers", members));
       world.count("simulated milliseconds", world.now() / kMillisecond);
       const std::lock_guard lock(mutex_);
-      for (const auto& [what, times] : world.counts()) counts_[what] += times;
+      for (const auto& [what, number] : world.counts())
+        counts_[what] = what.starts_with("longest") ? std::max(counts_[what], number) : counts_[what] + number;
       if (violation.empty()) continue;
       ++violations_;
-      fmt::print("--seed {} --controllers {}: {}\n", seed, members, violation);
+      fmt::print("--seed {} --controllers {}{}: {}\n", seed, members, plan_.drills ? " --drills" : "", violation);
       if (!plan_.expect.empty() && violation.find(plan_.expect) != std::string::npos) caught_ = true;
     }
   }
 
   std::string attempt(World& world, std::uint64_t seed, std::uint32_t members) const {
     try {
-      run_cluster(world, members);
+      run_cluster(world, members, plan_.drills);
       if (!plan_.twice) return {};
       World again(seed);
-      run_cluster(again, members);
+      run_cluster(again, members, plan_.drills);
       return again.counts() == world.counts() && again.bits() == world.bits() ? ""
                                                                               : "the seed gives two different runs";
     } catch (const std::exception& error) {
@@ -95,6 +97,7 @@ int main(int count, char** arguments) {
   app.add_option("--runs", plan.runs, "How many seeds");
   app.add_option("--controllers", plan.controllers, "Sizes of cluster, taken in turn")->check(CLI::IsMember({1, 3, 5}));
   app.add_option("--threads", plan.threads)->check(CLI::PositiveNumber);
+  app.add_flag("--drills", plan.drills, "Instead of a storm: one breakdown, with other faults timed around it");
   app.add_flag("--trace", plan.trace, "Print every fault, role, verdict and revision");
   app.add_flag("--twice", plan.twice, "Require each seed to repeat its run");
   app.add_option("--reach", plan.reach, "Counts that must not be zero");

@@ -3,6 +3,7 @@
 #include "replica/havoc.h"
 #include "replica/tally.h"
 #include "simulation/clients.h"
+#include "simulation/drill.h"
 #include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
@@ -12,7 +13,10 @@ constexpr Micros kStorm = 5 * kSecond;
 
 class Run {
  public:
-  Run(World& world, std::uint32_t members) : world_(world), members_(members) {}
+  Run(World& world, std::uint32_t members, unsigned second_link_percent)
+      : world_(world),
+        members_(members),
+        plant_(std::make_shared<const Plant>(small_plant(world, second_link_percent))) {}
 
   void start() {
     controllers_.group.start_all();
@@ -28,6 +32,12 @@ class Run {
     if (world_.percent(70)) breakdowns_.rage(world_.spread(500 * kMillisecond, 2 * kSecond));
     world_.after(world_.between(0, kStorm), [this] { backup_ = ledger::encode_tables(record_.tables()); });
     world_.run_for(kStorm);
+  }
+
+  void drill() {
+    clients_.admit_steady_chains();
+    if (world_.percent(30)) clients_.rage(world_.spread(60 * kMillisecond, 240 * kMillisecond));
+    drill_.run();
   }
 
   void heal() {
@@ -118,25 +128,27 @@ class Run {
   World& world_;
   std::uint32_t members_;
   std::string backup_;
-  PlantPtr plant_ = std::make_shared<const Plant>(small_plant(world_));
+  PlantPtr plant_;
   Record record_{world_, plant_};
   Controllers controllers_{world_, members_, plant_, record_};
   Agents agents_{world_, plant_, controllers_};
   Havoc havoc_{world_, controllers_.group};
   Breakdowns breakdowns_{world_, record_, controllers_, agents_};
   Clients clients_{world_, record_, controllers_, breakdowns_};
+  Drill drill_{world_, controllers_, agents_, breakdowns_, clients_};
 };
 
 }  // namespace
 
-void run_cluster(World& world, std::uint32_t members) {
-  Run run(world, members);
+void run_cluster(World& world, std::uint32_t members, bool drill) {
+  // A node with one link has one witness, whose word must get through.
+  Run run(world, members, drill && world.percent(50) ? 10 : 70);
   run.start();
-  run.storm();
+  drill ? run.drill() : run.storm();
   run.heal();
   run.make_progress();
   run.check_whole_history();
-  if (world.percent(15)) {
+  if (!drill && world.percent(15)) {
     run.restore();
     run.make_progress();
   }

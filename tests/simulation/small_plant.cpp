@@ -14,7 +14,7 @@ constexpr double kSerialStep = 1e-10;
 
 }  // namespace
 
-Layout small_plant(World& world) {
+Layout small_plant(World& world, unsigned second_link_percent) {
   Layout layout{.name = "small", .timing = {kCycle, kSlot, 2 * kCycle, 1}};
   const auto connect = [&](NodeIndex a, NodeIndex b, double mbps) {
     layout.links.push_back({fmt::format("l{}", layout.links.size()), a, b, mbps, 1,
@@ -29,7 +29,7 @@ Layout small_plant(World& world) {
     connect(switch_of(cell), switch_of(cell + 1), 20);
     for (const NodeIndex node : {edge_of(cell), camera_of(cell), plc_of(cell)}) {
       connect(switch_of(cell), node, 100);
-      if (world.percent(70)) connect(switch_of(cell + 1), node, 50);
+      if (world.percent(second_link_percent)) connect(switch_of(cell + 1), node, 50);
     }
   }
   return layout;

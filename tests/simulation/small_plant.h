@@ -17,7 +17,7 @@ constexpr NodeIndex camera_of(NodeIndex cell) { return switch_of(cell) + 2; }
 constexpr NodeIndex plc_of(NodeIndex cell) { return switch_of(cell) + 3; }
 
 // Without jitter, so that every missed cycle needs another excuse.
-Layout small_plant(World& world);
+Layout small_plant(World& world, unsigned second_link_percent);
 
 // The serial number goes into max_miss, which changes nothing here and tells each request's spec from all others.
 SpecPtr random_spec(World& world, std::string id, std::uint32_t serial);
