@@ -116,12 +116,12 @@ class Agent::Parts {
     const bool tick = tick_.due(now_.local);
     if (tick) {
       now_.awake += settings.tick_us;
-      watch_.note_lateness(late_us);
+      watch_.note_lateness(late_us, now_);
       counters.usual_stall_us = watch_.stalls_us();
     }
     if (serving()) serve(tick);
     has_news_ |= pulse_.due(now_.local);
-    if (std::exchange(has_news_, false)) session.send(watch_.pulse(now_));
+    if (std::exchange(has_news_, false)) session.report(watch_.pulse(now_));
     if (sweep_.due(now_.local)) {
       routes.sweep(now_);
       sinks.sweep(now_.plant);
@@ -179,6 +179,7 @@ class Agent::Parts {
     output_.remarks.push_back(fmt::format("Plant time has stepped by {} ms.", (now_.plant - before) / kMillisecond));
     carrier.restart(now_);
     sinks.step(before, now_.plant);
+    watch_.step(now_.plant - before);
   }
 
   void take(const protocol::Slice& slice) {

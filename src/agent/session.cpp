@@ -73,6 +73,13 @@ void Session::send(const protocol::ToController& message) {
   if (current()) Encoder(outgoing_).put(message);
 }
 
+void Session::report(protocol::Pulse pulse) {
+  accusation_.clear();
+  if (pulse.silences.empty()) return send(std::move(pulse));
+  accusation_ = encode(protocol::ToController(std::move(pulse)));
+  if (open()) outgoing_ += accusation_;
+}
+
 // When every controller is slow, the cause is load or a very large table, and giving up early would only add to it.
 // The same goes once its own controller has fallen silent: the others then have a crowd to greet.
 Micros Session::patience() const {
@@ -96,6 +103,7 @@ void Session::poll(const Moment& now, std::optional<Micros> plant_us, Output& ou
                                                               .boot = settings_.boot,
                                                               .insist = failures_ >= settings_.controllers,
                                                               .plant_us = plant_us}));
+    outgoing_ += accusation_;
   }
   output.to_controller = std::exchange(outgoing_, {});
 }

@@ -31,6 +31,8 @@ class Session {
 
   // Dropped unless the session is current.
   void send(const protocol::ToController& message);
+  // One that accuses does not wait for a table. It also goes with each Hello, even if that is then turned away.
+  void report(protocol::Pulse pulse);
   void poll(const Moment& now, std::optional<Micros> plant_us, Output& output);
   [[nodiscard]] Micros next_poll() const { return state_ == State::idle && !cut_ ? retry_local_ : kNever; }
 
@@ -50,6 +52,7 @@ class Session {
   Micros retry_local_ = -kNever;
   Micros heard_awake_ = 0;
   std::string outgoing_;
+  std::string accusation_;  // the latest Pulse, encoded, if it accuses
 };
 
 }  // namespace hollowmere::agent

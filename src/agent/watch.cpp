@@ -18,7 +18,15 @@ constexpr Micros kMostPatience = 400 * kMillisecond;
 
 }  // namespace
 
-void Watch::note_lateness(Micros late_us) {
+void Watch::step(Micros by_us) {
+  for (Port* port : site_.ports()) port->heard.plant += by_us;
+}
+
+void Watch::note_lateness(Micros late_us, const Moment& now) {
+  // What has just been read may have waited in the socket all that time, and its sender have stopped since.
+  if (late_us > settings_.tick_us) {
+    for (Port* port : site_.ports()) port->heard.plant = std::min(port->heard.plant, now.plant - late_us);
+  }
   for (Micros& stall : stalls_us_) stall -= stall * settings_.tick_us / kStallsFade;
   // A stall that loses frames is a fault like any other, and no reason to be slow in finding the next.
   if (late_us > kMaxLag) return;
@@ -89,9 +97,15 @@ bool Watch::judge(const Moment& now) {
     // Only a keep-alive takes an accusation back, not more patience.
     const bool accused = watched && (port->accused || is_overdue(*port, now));
     accusing_ |= accused;
+    // The verdict should not wait for the next beat.
+    const Micros beyond = now.plant - port->heard.plant - protocol::kFailAfter;
+    changed_ |= accused && beyond >= 0 && beyond < 2 * settings_.tick_us;
     if (std::exchange(port->accused, accused) == accused) continue;
     changed_ = true;
-    if (accused) ++counters_.accusations;
+    if (!accused) continue;
+    ++counters_.accusations;
+    // A witness that has slept through most of a silence has to keep up its accusation for the rest of the time.
+    port->heard.plant = std::max(port->heard.plant, now.plant - kMostPatience);
   }
   return std::exchange(changed_, false);
 }

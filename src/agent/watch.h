@@ -16,7 +16,9 @@ class Watch {
       : settings_(settings), site_(site), counters_(counters) {}
 
   // Call it at each tick.
-  void note_lateness(Micros late_us);
+  void note_lateness(Micros late_us, const Moment& now);
+  // Plant time has stepped by so much.
+  void step(Micros by_us);
   // The second longest of the recent stalls: a single one says little of the host.
   [[nodiscard]] Micros stalls_us() const { return stalls_us_[1]; }
 

@@ -50,6 +50,8 @@ void AgentHub::on_frame(SessionId id, std::string_view bytes) {
                      }},
           message);
     }
+    if (const auto found = sessions_.find(id); found != sessions_.end() && found->second.unwelcome)
+      dismiss(id, protocol::TryElsewhere{});
   } catch (const DecodeError&) {
     dismiss(id, protocol::TryElsewhere{});
   }
@@ -61,17 +63,20 @@ void AgentHub::greet(SessionId id, const protocol::Hello& hello) {
                                                       hello.version, protocol::kVersion)});
   }
   if (hello.plant_us && is_instant(*hello.plant_us)) core_.clock.hint(*hello.plant_us, core_.now);
-  if (!core_.serving() || (!hello.insist && listeners_.fair_share() == 0)) {
-    return dismiss(id, protocol::TryElsewhere{});
-  }
   // After an outage every agent insists. Only one that insists again when sent away has nowhere else to go.
   const bool insists = hello.insist && sent_away_.contains(hello.boot);
-  sessions_.emplace(id, Session{.id = id, .report = {.boot = hello.boot}, .insists = insists, .heard = core_.now});
+  const bool unwelcome = !core_.serving() || listeners_.is_cut_off() || (!hello.insist && listeners_.fair_share() == 0);
+  sessions_.emplace(id, Session{.id = id,
+                                .report = {homes_named(hello), hello.boot},
+                                .insists = insists,
+                                .unwelcome = unwelcome,
+                                .heard = core_.now});
+  if (unwelcome) return;
   // Only after the barrier is this controller's plant surely the present one.
   proposer_.barrier([this, id, hello] {
     const auto found = sessions_.find(id);
     if (found == sessions_.end()) return;
-    std::vector<NodeIndex>& nodes = found->second.report.nodes;
+    std::vector<NodeIndex>& nodes = found->second.report.nodes = homes_named(hello);
     std::string unknown = "(none named)";
     for (const std::string& name : hello.nodes) {
       const std::optional<NodeIndex> node = core_.plant().find_node(name);
@@ -79,12 +84,10 @@ void AgentHub::greet(SessionId id, const protocol::Hello& hello) {
       const std::vector<Node>& ever = core_.plant().nodes();
       if (!node && !hello.plant_us && std::ranges::find(ever, name, &Node::id) == ever.end())
         return dismiss(id, protocol::Rejected{fmt::format("the plant has no node {}", name)});
-      if (node && core_.plant().home(*node) == *node) nodes.push_back(*node);
       unknown = name;
     }
     if (nodes.empty() && !hello.plant_us)
       return dismiss(id, protocol::Rejected{fmt::format("the plant has no switch or edge node {}", unknown)});
-    std::ranges::sort(nodes);
     found->second.lacks_nodes = nodes.size() < hello.nodes.size();
     if (std::ranges::any_of(nodes, [&](NodeIndex node) { return core_.tables().addresses[node] != hello.address; })) {
       proposer_.propose({ledger::Register{nodes, hello.address}}, {.done = [this, id](const Fate& fate) {
@@ -97,10 +100,23 @@ void AgentHub::greet(SessionId id, const protocol::Hello& hello) {
   });
 }
 
+std::vector<NodeIndex> AgentHub::homes_named(const protocol::Hello& hello) const {
+  std::vector<NodeIndex> nodes;
+  for (const std::string& name : hello.nodes) {
+    const std::optional<NodeIndex> node = core_.ledger ? core_.plant().find_node(name) : std::nullopt;
+    if (node && core_.plant().home(*node) == *node) nodes.push_back(*node);
+  }
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
 void AgentHub::hear(Session& session, protocol::Pulse pulse) {
   if (is_instant(pulse.plant_us)) core_.clock.hint(pulse.plant_us, core_.now);
-  tell(session, protocol::Clock{pulse.local_us, core_.plant_now()});
-  if (session.hosted.empty()) return;
+  if (!session.hosted.empty()) {
+    tell(session, protocol::Clock{pulse.local_us, core_.plant_now()});
+  } else if (pulse.silences.empty() || session.report.nodes.empty()) {
+    return;
+  }
   Report report{session.report.nodes, session.report.boot, core_.plant_now(), std::move(pulse)};
   if (!is_own_word(core_.plant(), report)) return;
   session.report = std::move(report);
@@ -279,7 +295,8 @@ void AgentHub::ask_tallies(std::uint64_t query) {
 
 void AgentHub::tend() {
   const Micros in_role = core_.now - core_.role_since;
-  const bool useless = !core_.serving() && (core_.role.quarantined || in_role > kLeaderlessFor);
+  const bool useless =
+      listeners_.is_cut_off() || (!core_.serving() && (core_.role.quarantined || in_role > kLeaderlessFor));
   const std::size_t surplus = sessions_.size() - std::min(sessions_.size(), listeners_.fair_share());
   const bool calm = core_.serving() && in_role > kShedAfter && !is_joining();
   auto shed = calm ? std::min<std::ptrdiff_t>(surplus, core_.leading() ? kShedAtOnce : kSharedOutAtOnce) : 0;

@@ -20,6 +20,7 @@ class AgentHub {
     std::function<void(const Report&)> pulse;
     std::function<void(AgentTallies)> tallies;
     std::function<std::size_t()> fair_share;  // the most agents that this controller should serve
+    std::function<bool()> is_cut_off;
   };
 
   AgentHub(Core& core, Proposer& proposer, const SinkBook& sink_book, Listeners listeners)
@@ -53,6 +54,7 @@ class AgentHub {
     Report report;
     std::vector<NodeIndex> hosted;  // empty until it has its table
     bool insists = false;
+    bool unwelcome = false;    // it is sent away once its first frame has been heard
     bool lacks_nodes = false;  // it named some that the plant did not have
     bool has_pulsed = false;
     bool slice_is_old = false;
@@ -63,6 +65,7 @@ class AgentHub {
   };
 
   void greet(SessionId id, const protocol::Hello& hello);
+  [[nodiscard]] std::vector<NodeIndex> homes_named(const protocol::Hello& hello) const;
   void hear(Session& session, protocol::Pulse pulse);
   void propose_start(SessionId id, protocol::Started started);
   void join();

@@ -90,6 +90,7 @@ class Controller::Parts {
   void on_gossip(replica::Member from, Gossip gossip) {
     std::visit(Overloaded{[&](Proposal& proposal) { proposer.on_proposal(std::move(proposal)); },
                           [&](Census& census) { lookout.on_census(from, std::move(census)); },
+                          [&](const Unheard& unheard) { lookout.on_unheard(unheard); },
                           [&](const AskDelivery& ask) { deliveries.on_ask(from, ask); },
                           [&](const AgentTallies& tallies) { deliveries.on_tallies(tallies); },
                           [&](const SinkRecord& record) { sink_book.adopt(record); }},
@@ -152,7 +153,7 @@ class Controller::Parts {
                   deliveries.on_tallies(tallies);
                   core.send_to_all(std::move(tallies));
                 },
-                [this] { return lookout.fair_share(); }}};
+                [this] { return lookout.fair_share(); }, [this] { return lookout.is_cut_off(); }}};
   Admissions admissions{core, proposer};
   Reads reads{core, proposer, deliveries};
   RepairQueue repairs{core, proposer};

@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace hollowmere::controller {
+namespace {
+
+std::ptrdiff_t failures_in(const protocol::Pulse& pulse) {
+  return std::ranges::count_if(pulse.silences, [&](const protocol::Silence& silence) {
+    return pulse.plant_us - silence.since_us >= protocol::kFailAfter;
+  });
+}
+
+}  // namespace
 
 bool Evidence::take(Report report, replica::Member controller) {
   const auto [found, is_new] = witnesses_.try_emplace(report.nodes.front());
@@ -12,18 +21,8 @@ bool Evidence::take(Report report, replica::Member controller) {
   if (!is_new && (restarted ? report.heard_us < last.heard_us : report.pulse.local_us < last.pulse.local_us))
     return false;
   if (restarted) witness = {.first_heard_us = report.heard_us};
-  const bool changed = last.pulse.silences != report.pulse.silences || last.pulse.mute != report.pulse.mute;
-  if (changed) {
-    std::map<std::tuple<LinkIndex, NodeIndex, Micros>, Micros> told;
-    for (const auto& [silence, first] : witness.accusations)
-      told[{silence.link, silence.witness, silence.since_us}] = first;
-    witness.accusations.clear();
-    for (const protocol::Silence& silence : report.pulse.silences) {
-      const auto first =
-          told.try_emplace({silence.link, silence.witness, silence.since_us}, report.pulse.local_us).first;
-      witness.accusations.push_back({silence, first->second});
-    }
-  }
+  const bool changed = last.pulse.silences != report.pulse.silences || last.pulse.mute != report.pulse.mute ||
+                       failures_in(last.pulse) != failures_in(report.pulse);
   witness.report = std::move(report);
   witness.controller = controller;
   return changed;
@@ -43,8 +42,9 @@ bool is_own_word(const Plant& plant, const Report& report) {
     const Link& link = plant.links()[silence.link];
     return (link.a == silence.witness || link.b == silence.witness) && is_instant(silence.since_us);
   };
-  return !report.nodes.empty() && is_instant(report.pulse.local_us) && std::ranges::all_of(report.nodes, exists) &&
-         std::ranges::all_of(report.pulse.mute, hosts) && std::ranges::all_of(report.pulse.silences, witnessed);
+  return !report.nodes.empty() && is_instant(report.pulse.local_us) && is_instant(report.pulse.plant_us) &&
+         std::ranges::all_of(report.nodes, exists) && std::ranges::all_of(report.pulse.mute, hosts) &&
+         std::ranges::all_of(report.pulse.silences, witnessed);
 }
 
 }  // namespace hollowmere::controller

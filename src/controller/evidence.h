@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "controller/gossip.h"
 
@@ -10,16 +9,10 @@ namespace hollowmere::controller {
 // The latest that each agent has said to any controller. All instants are plant time.
 class Evidence {
  public:
-  struct Accusation {
-    protocol::Silence silence;
-    Micros first_told_us = 0;  // by the agent's own clock
-  };
-
   struct Witness {
     Report report;
     replica::Member controller = 0;
     Micros first_heard_us = 0;  // since it last started
-    std::vector<Accusation> accusations;
 
     // An older report neither accuses nor vouches.
     [[nodiscard]] bool is_fresh(Micros now) const { return now - report.heard_us < 4 * protocol::kPulseEvery; }

@@ -65,7 +65,12 @@ struct SinkRecord {
   std::vector<Unseen> unseen;  // by generation
 };
 
-using Gossip = std::variant<Proposal, Census, AskDelivery, AgentTallies, SinkRecord>;
+// From the leader, to a controller whose Census does not reach it.
+struct Unheard {
+  replica::Term term = 0;
+};
+
+using Gossip = std::variant<Proposal, Census, AskDelivery, AgentTallies, SinkRecord, Unheard>;
 
 struct Envelope {
   std::uint64_t epoch = 0;  // of the sender's ledger

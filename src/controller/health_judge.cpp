@@ -5,9 +5,6 @@
 namespace hollowmere::controller {
 namespace {
 
-constexpr Micros kFailAfter = 900 * kMillisecond;
-// A witness that wakes from a long stall reports an old silence at once. It has to keep that up for a while.
-constexpr Micros kFailAfterTold = 500 * kMillisecond;
 constexpr Micros kUnreachableAfter = kSecond;
 // A new leader waits less for a node that its neighbours have given up too, or an election would restart the 2 s.
 constexpr Micros kCutOffAfterElection = 300 * kMillisecond;
@@ -96,14 +93,14 @@ class HealthJudge::Hearing {
 
   void hear(const Evidence::Witness& witness) {
     for (const NodeIndex node : witness.report.pulse.mute) mute_[node] = true;
-    for (const auto& [silence, first_told_us] : witness.accusations) {
+    for (const protocol::Silence& silence : witness.report.pulse.silences) {
       if (!speaks(silence.witness)) continue;
       Charge& charge = charges_[silence.link];
       charge.since_us = std::min(charge.since_us, silence.since_us);
-      charge.upheld |= witness.report.heard_us - silence.since_us >= kFailAfter &&
-                       witness.report.pulse.local_us - first_told_us >= kFailAfterTold;
-      // Whatever the witness's own clock says, a suspicion that it still holds is not left open for longer.
-      charge.upheld |= witness.report.heard_us - suspect_since(silence.link) >= kFailAfter;
+      // Only the witness's own dates count, so it does not matter who has heard it before, or how late. One that has
+      // restarted, and so begun again, does not keep a suspicion open for longer.
+      charge.upheld |= witness.report.pulse.plant_us - std::min(silence.since_us, suspect_since(silence.link)) >=
+                       protocol::kFailAfter;
       const Link& link = plant_.links()[silence.link];
       const NodeIndex accused = link.a == silence.witness ? link.b : link.a;
       if (!heard_after(accused, silence.since_us + 3 * kNoticeWithin / 10))
@@ -197,6 +194,20 @@ class HealthJudge::Hearing {
     if (tables_.health[part].condition == condition || !plant_.has_part(part)) return;
     if (is_link_part(part)) links_[index_of_part(part)] = condition;
     verdicts_.verdicts.push_back({part, condition, since_us});
+    judge_.grounds_.push_back({plant_.part_id(part), is_link_part(part), condition});
+    if (!is_link_part(part)) return cite(index_of_part(part), std::nullopt);
+    const Link& link = plant_.links()[index_of_part(part)];
+    for (const NodeIndex end : {link.a, link.b}) cite(end, index_of_part(part));
+  }
+
+  void cite(NodeIndex node, std::optional<LinkIndex> link) {
+    if (speaker(node) == nullptr) return;
+    const Report& report = speaker(node)->report;
+    Grounds::Word word{plant_.nodes()[node].id, speaker(node)->controller, now_ - report.heard_us};
+    for (const protocol::Silence& silence : report.pulse.silences) {
+      if (silence.link == link && silence.witness == node) word.silent_us = report.pulse.plant_us - silence.since_us;
+    }
+    judge_.grounds_.back().words.push_back(std::move(word));
   }
 
   HealthJudge& judge_;
@@ -220,6 +231,7 @@ ledger::SetHealth HealthJudge::judge(const ledger::Tables& tables, const Evidenc
     for (NodeIndex node = 0; node < homes_.size(); ++node) homes_[node] = plant_->home(node);
   }
   doubted_.clear();
+  grounds_.clear();
   ledger::SetHealth verdicts = Hearing(*this, tables, evidence, now, in_office_since).verdicts();
   std::ranges::sort(doubted_);
   doubted_.erase(std::unique(doubted_.begin(), doubted_.end()), doubted_.end());

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "controller/evidence.h"
+#include "controller/grounds.h"
 
 namespace hollowmere::controller {
 
@@ -21,6 +22,9 @@ class HealthJudge {
   // reported too, so repairs keep away from them.
   [[nodiscard]] const std::vector<PartIndex>& doubted() const { return doubted_; }
 
+  // For each of the last hearing's verdicts.
+  std::vector<Grounds> take_grounds() { return std::move(grounds_); }
+
   // Keeps count of the links that flap.
   void on_suspicion(LinkIndex link, Micros now);
 
@@ -36,6 +40,7 @@ class HealthJudge {
   PlantPtr plant_;
   std::vector<NodeIndex> homes_;
   std::vector<PartIndex> doubted_;
+  std::vector<Grounds> grounds_;
   std::map<LinkIndex, std::vector<Micros>> suspicions_;  // the last few of each link
 };
 

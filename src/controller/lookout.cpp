@@ -5,6 +5,11 @@ namespace {
 
 constexpr Micros kHearingEvery = 50 * kMillisecond;
 constexpr Micros kPeerSilentAfter = 300 * kMillisecond;
+// Counted in each side's own rounds, so that a stall of either does not send a crowd of agents away.
+constexpr std::uint64_t kMissedRounds = 3;
+constexpr std::uint64_t kUnheardRounds = 2;
+// All followers give up a dead leader within this time of each other.
+constexpr Micros kElectionSpread = 150 * kMillisecond;
 // After all controllers restart, agents that kept running have this long to tell the leader what time it is.
 constexpr Micros kWaitForTime = 400 * kMillisecond;
 constexpr std::size_t kAgentsWorthSharing = 32;
@@ -47,8 +52,17 @@ void Lookout::on_verdicts(const ledger::SetHealth& set) {
 
 void Lookout::send_census(std::vector<Report> reports, std::size_t agents) {
   agents_ = agents;
-  core_.send_to_all(Census{own_state(), core_.serving(), core_.clock.read(core_.now), std::move(reports)});
+  tell_all(std::move(reports));
   evidence_.forget_before(core_.plant_now() - kKeepReportsFor);
+  unheard_rounds_ = std::exchange(told_unheard_, false) ? unheard_rounds_ + 1 : 0;
+  for (replica::Member member = 0; member < peers_.size(); ++member) {
+    if (member != core_.settings.self && ++peers_[member].missed_rounds >= kMissedRounds && core_.leading())
+      core_.send(member, Unheard{core_.role.term});
+  }
+}
+
+void Lookout::tell_all(std::vector<Report> reports) {
+  core_.send_to_all(Census{own_state(), core_.serving(), core_.clock.read(core_.now), std::move(reports)});
 }
 
 void Lookout::keep_time() {
@@ -61,7 +75,7 @@ void Lookout::work() {
   keep_time();
   // Followers can serve only once they have the leader's time.
   const bool new_term = core_.leading() && std::exchange(announced_term_, core_.role.term) != core_.role.term;
-  if (!news_.empty() || new_term) send_census(std::exchange(news_, {}), agents_);
+  if (!news_.empty() || new_term) tell_all(std::exchange(news_, {}));
 
   // A controller that was stalled has missed reports, and must not blame the agents.
   if (!core_.leading() || core_.now - last_work_ > kPeerSilentAfter) attentive_since_ = core_.now;
@@ -71,12 +85,29 @@ void Lookout::work() {
   next_hearing_ = core_.now + kHearingEvery;
   const Micros now = core_.plant_now();
   ledger::SetHealth verdicts = judge_.judge(core_.tables(), evidence_, now, now - (core_.now - attentive_since_));
-  if (verdicts.verdicts.empty()) return;
+  if (!verdicts.verdicts.empty()) rule(std::move(verdicts));
+}
+
+void Lookout::rule(ledger::SetHealth verdicts) {
   ruling_ = true;
-  proposer_.propose({std::move(verdicts)}, {.done = [this](const Fate& /*fate*/) { ruling_ = false; }});
+  auto done = [this, all = judge_.take_grounds(), heard = core_.now](const Fate& fate) mutable {
+    ruling_ = false;
+    if (fate.kind != Fate::applied) return;
+    for (Grounds& grounds : all) core_.out.verdicts.emplace_back(std::move(grounds)).commit_us = core_.now - heard;
+  };
+  proposer_.propose({std::move(verdicts)}, {.done = std::move(done)});
 }
 
 bool Lookout::is_heard(const Peer& peer) const { return core_.now - peer.heard < kPeerSilentAfter; }
+
+bool Lookout::is_cut_off() const {
+  if (core_.role.leader) return unheard_rounds_ >= kUnheardRounds;
+  const auto heard = std::ranges::count_if(peers_, [&](const Peer& peer) { return is_heard(peer); });
+  const auto has_a_leader = [&](const Peer& peer) {
+    return peer.serving && peer.heard - core_.role_since > kElectionSpread;
+  };
+  return heard < std::ssize(peers_) / 2 || std::ranges::any_of(peers_, has_a_leader);
+}
 
 std::size_t Lookout::fair_share() const {
   std::size_t others = 0;

@@ -15,10 +15,12 @@ class Lookout {
 
   void on_pulse(const Report& report);
   void on_census(replica::Member from, Census census);
+  void on_unheard(const Unheard& unheard) { told_unheard_ |= unheard.term == core_.role.term; }
   // Before the ledger applies it.
   void on_verdicts(const ledger::SetHealth& set);
   void forget_evidence() { evidence_ = {}; }
 
+  // One round, of which there are ten a second.
   void send_census(std::vector<Report> reports, std::size_t agents);
   void work();
 
@@ -26,6 +28,9 @@ class Lookout {
   [[nodiscard]] const std::vector<PartIndex>& doubted() const { return judge_.doubted(); }
   // The most agents that this controller should serve: none as the leader, unless it is alone.
   [[nodiscard]] std::size_t fair_share() const;
+  // Whether no election will put it in touch with a leader. Its agents must then go, since their evidence and their
+  // reports of starts would end here.
+  [[nodiscard]] bool is_cut_off() const;
   [[nodiscard]] Cluster describe() const;
 
  private:
@@ -33,11 +38,14 @@ class Lookout {
     Cluster::Member member;
     bool serving = false;
     Micros heard = -kNever;
+    std::uint64_t missed_rounds = 0;
   };
 
   [[nodiscard]] Cluster::Member own_state() const;
   [[nodiscard]] bool is_heard(const Peer& peer) const;
+  void tell_all(std::vector<Report> reports);
   void keep_time();
+  void rule(ledger::SetHealth verdicts);
 
   Core& core_;
   Proposer& proposer_;
@@ -46,6 +54,8 @@ class Lookout {
   std::vector<Peer> peers_;
   std::size_t agents_ = 0;
   std::vector<Report> news_;
+  bool told_unheard_ = false;  // in this round
+  std::uint64_t unheard_rounds_ = 0;
   bool evidence_changed_ = false;
   bool ruling_ = false;  // verdicts are on their way into the log
   Micros next_hearing_ = 0;

@@ -17,6 +17,8 @@ namespace hollowmere::protocol {
 inline constexpr std::uint32_t kVersion = 2;
 // An agent sends a Pulse this often, and at once when its evidence changes. Each is answered with a Clock.
 inline constexpr Micros kPulseEvery = 100 * kMillisecond;
+// A link has failed once a Pulse shows it silent for this long.
+inline constexpr Micros kFailAfter = 900 * kMillisecond;
 
 // The first message. The answer is TryElsewhere, Rejected, or a Clock, a Slice and a Table that is at least as new as
 // anything committed before the Hello. So an agent never goes back, whichever controller it turns to.
@@ -33,11 +35,12 @@ struct Hello {
 struct Silence {
   LinkIndex link = 0;
   NodeIndex witness = 0;
-  Micros since_us = 0;  // when it was last heard
+  Micros since_us = 0;  // when it was last heard, but at most 400 ms before the witness noticed
   bool operator==(const Silence&) const = default;
 };
 
-// All of the agent's present evidence. A link that it does not list is vouched for. The first follows the Table.
+// All of the agent's present evidence. A link that it does not list is vouched for. The first follows the Table,
+// unless it has a Silence: that may come with the Hello, and is not answered until the Table has been sent.
 struct Pulse {
   Micros local_us = 0;  // its monotonic clock, which also orders its pulses
   std::vector<Silence> silences;

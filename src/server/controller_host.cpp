@@ -85,6 +85,11 @@ Micros ControllerHost::round() {
   }
   sessions_.send(std::move(outbox.to_agents), outbox.close);
   if (outbox.compact) take_snapshot(std::move(*outbox.compact));
+  if (!outbox.verdicts.empty()) {
+    sweeper_.post([verdicts = std::move(outbox.verdicts)] {
+      for (const controller::Grounds& grounds : verdicts) log(Level::info, "verdict", describe(grounds));
+    });
+  }
   if (!outbox.garbage.empty()) sweeper_.post([garbage = std::move(outbox.garbage)] {});
   for (ledger::Chore& chore : outbox.chores) sweeper_.post(std::move(chore));
   return std::min(core_.next_poll(), peers_.redial(monotonic_now()));

@@ -116,6 +116,29 @@ TEST(Witness, IsNoSlowerAfterASingleStallOrAfterFaults) {
   EXPECT_LT(time_to_notice(rig, kEdge1), 60 * kMs);
 }
 
+// The last keep-alives wait in the socket, so a witness that went by when it read them would be late by its stall.
+TEST(Witness, DatesASilenceThatItSleptThroughAsEarlyAsLeavesTheAccusedHalfASecond) {
+  Rig rig;
+  rig.run(50 * kMs);
+  rig.at(kSw1).paused = true;
+  rig.run(20 * kMs);
+  rig.at(kEdge1).paused = true;
+  stall(rig, kSw1, 700 * kMs);
+  ASSERT_EQ(rig.at(kSw1).pulse.silences.size(), 1);
+  const Micros noticed = rig.plant_time() - 55 * kMs;
+  EXPECT_NEAR(rig.at(kSw1).pulse.silences[0].since_us + protocol::kFailAfter, noticed + 500 * kMs, 15 * kMs);
+}
+
+TEST(Witness, AccusesBeforeAControllerHasTakenItOn) {
+  Rig rig;
+  rig.run(50 * kMs);
+  rig.answers = [](auto, const protocol::Hello& hello) { return hello.nodes[0] != "sw1"; };
+  rig.at(kSw1).frames.push_back(encode(protocol::ToAgent(protocol::TryElsewhere{})));
+  rig.at(kEdge1).paused = true;
+  rig.run(60 * kMs);
+  EXPECT_EQ(rig.silences(), (Names{"sw1:l1", "sw2:l2"}));
+}
+
 TEST(Start, NothingIsSentBeforeTheFirstTableAndANewNeighbourGetsTime) {
   Rig rig;
   rig.answers = [](auto, const protocol::Hello& hello) { return hello.nodes[0] != "edge1"; };

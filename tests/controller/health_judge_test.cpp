@@ -18,7 +18,7 @@ class Verdicts : public ::testing::Test {
   void pass(Micros time) {
     for (const Micros end = now + time; now < end; now += 50 * kMillisecond) {
       for (const NodeIndex node : {kSwitch, kEdgeA, kEdgeB, kEdgeC}) {
-        if (!unheard.contains(node)) evidence.take({{node}, boots[node], now, {now, silences[node]}}, 0);
+        if (!unheard.contains(node)) evidence.take({{node}, boots[node], now, {now, silences[node], {}, now}}, 0);
       }
       ledger.apply({judge.judge(ledger.tables(), evidence, now, 0)});
     }
@@ -95,9 +95,21 @@ TEST_F(Verdicts, ASuspicionWhoseWitnessFallsSilentStaysUndecided) {
   EXPECT_EQ(link(kEdgeA), Condition::suspect);
 }
 
-TEST_F(Verdicts, AnOldSilenceFromAWitnessThatJustWokeIsNotAFailure) {
-  silences[kSwitch].push_back({link_to(kEdgeA), kSwitch, now - 2 * kSecond});
-  pass(300 * kMillisecond);
+TEST_F(Verdicts, ALeaderThatHearsOfASilenceLateDoesNotWaitAgain) {
+  silences[kSwitch].push_back({link_to(kEdgeA), kSwitch, now - protocol::kFailAfter});
+  pass(50 * kMillisecond);
+  EXPECT_EQ(link(kEdgeA), Condition::failed);
+  const Grounds grounds = judge.take_grounds().front();
+  EXPECT_EQ(grounds.part, ledger.plant().links()[link_to(kEdgeA)].id);
+  EXPECT_EQ(std::ranges::count(grounds.words, protocol::kFailAfter, &Grounds::Word::silent_us), 1);
+}
+
+TEST_F(Verdicts, AnAccusationThatAControllerReadsLateIsNoOlderForThat) {
+  const protocol::Pulse pulse{now, {{link_to(kEdgeA), kSwitch, now - 50 * kMillisecond}}, {}, now};
+  unheard = {kSwitch};
+  pass(kSecond);
+  evidence.take({{kSwitch}, 0, now, pulse}, 1);
+  pass(100 * kMillisecond);
   EXPECT_EQ(link(kEdgeA), Condition::suspect);
 }
 
