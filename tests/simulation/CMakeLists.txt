@@ -1,10 +1,10 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(simulation_parts OBJECT EXCLUDE_FROM_ALL ${sources} ../replica/group.cpp ../replica/havoc.cpp)
 target_include_directories(simulation_parts PUBLIC ..)
-target_link_libraries(simulation_parts PUBLIC hm_all allocator)
+target_link_libraries(simulation_parts PUBLIC hm_all)
 
 add_executable(simulation EXCLUDE_FROM_ALL)
-target_link_libraries(simulation PRIVATE simulation_parts)
+target_link_libraries(simulation PRIVATE simulation_parts allocator)
 add_dependencies(tests simulation)
 
 if(SANITIZE)
@@ -35,7 +35,7 @@ function(plant_bug name file right wrong symptom)
                      COMMAND ${CMAKE_COMMAND} -DSOURCE=${source} -DCOPY=${copy} "-DRIGHT=${right}" "-DWRONG=${wrong}"
                              -P ${CMAKE_CURRENT_SOURCE_DIR}/plant_bug.cmake)
   add_executable(planted_${name} EXCLUDE_FROM_ALL ${copy})
-  target_link_libraries(planted_${name} PRIVATE simulation_parts)
+  target_link_libraries(planted_${name} PRIVATE simulation_parts allocator)
   add_dependencies(tests planted_${name})
   add_test(NAME simulation.catches_${name} COMMAND planted_${name} --runs 3000 --expect ${symptom})
 endfunction()
