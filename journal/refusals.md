@@ -46,3 +46,16 @@ call took about 0.1 s on a busy machine, since a refusal asks up to six question
 The allowance was at first the same for every chain. End to end along 50 switches with 25 µs slots, the planner then gave up
 at 74 ms where 42 ms could be proven, and along 200 switches at 446 ms where 155 ms could. It now grows with the shortest way
 from source to sink, and both are settled, in up to 62 ms of planning. Along 3,000 switches it still often gives up.
+
+## No room, for a second
+
+One live load in four refused 3 of the 3,000 reference chains, which `schedule` admits. We suspected the racing planners,
+or the order in which they finish. Both guesses were wrong: 240 shuffled loads in one process and 72 live loads with two
+agents refused nothing. The record of the bad load had the answer. It ran on a busy host with 524 agents, and 453 of its
+first 6,000 revisions were displacements by false alarms. The three chains had the largest frames of the two busiest
+cells. An alarm closes a link and gives each chain on it a second grant, so the cell's other uplink is briefly full.
+
+A request already waited if *only* a doubted part could carry it. Now it also waits, up to the same 1.2 s, if it finds no room
+within 1.2 s of an alarm in the zone of its source or sink. Waiting on any alarm in the plant would be simpler, but would make
+every refusal on a large, full plant slow. The first version failed its test: the leader plans a lost race again on the
+spot, and logged that refusal itself. It now hands such a request back to the controller that holds it.

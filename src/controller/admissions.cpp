@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "agent/settings.h"
-#include "ledger/lifecycle.h"
 
 namespace hollowmere::controller {
 namespace {
@@ -20,20 +19,10 @@ constexpr std::size_t kCrowd = 4;
 // of repairs, so a flood has to wait here instead. This many are some tens of milliseconds of work.
 constexpr std::size_t kMostProposed = 768;
 constexpr int kMostRaces = 16;
-constexpr Micros kWaitForRoom = 1'200 * kMillisecond;
 constexpr Micros kWaitForFrames = agent::kMaxLag + 10 * kMillisecond;
-constexpr Micros kWaitForRunning = 30 * kSecond;
 
 // Counted by its steps, so that single requests do not queue behind a changeover.
 std::size_t weight_of(const Job& job) { return std::max<std::size_t>(job.decide.steps.size(), 1); }
-
-bool is_refused(const ledger::Step& step) { return std::holds_alternative<Put>(step) && std::get<Put>(step).refusal; }
-
-bool is_in_doubt(const Health& health) {
-  return health.condition == Condition::suspect || health.condition == Condition::unreachable;
-}
-
-bool is_starting(const Chain& chain) { return chain.state == State::admitted || chain.state == State::displaced; }
 
 }  // namespace
 
@@ -88,7 +77,9 @@ std::optional<std::uint32_t> Admissions::idle_worker(const Decide& decide) const
 
 void Admissions::start(Iterator request, bool crowded) {
   Pending& pending = request->second;
-  if (must_let_frames_pass(request)) return;
+  auto* change = std::get_if<ledger::SetPlant>(&pending.write.command.action);
+  if (change != nullptr && alterations_.must_wait(request->first, *core_.ledger, *change))
+    return parked_.push_back({request->first, {core_.now + kWaitForFrames}});
   const Decide* decide = std::get_if<Decide>(&pending.write.command.action);
   if (decide == nullptr) return propose(request, pending.write.command, {});
   Job job = job_for(*core_.ledger, *decide);
@@ -106,39 +97,6 @@ void Admissions::start(Iterator request, bool crowded) {
   }
   busy_[*worker] += weight_of(job);
   core_.picture.give(*worker, std::move(job));
-}
-
-// A budget is freed by plant time, but an agent that lags may still hold its last frames. So a change of the plant
-// waits out the most that an agent may lag, and starts again if it might break a grant that is made meanwhile.
-bool Admissions::must_let_frames_pass(Iterator request) {
-  auto* change = std::get_if<ledger::SetPlant>(&request->second.write.command.action);
-  if (change == nullptr) return false;
-  if (alterations_.erase(request->first) > 0) {
-    change->proven_below = core_.tables().next_grant;
-    return false;
-  }
-  if (change->plant_version != core_.tables().plant_version) return false;
-  Alteration alteration(core_.plant(), *change);
-  if (alteration.parts().empty()) return false;
-  const std::vector<ChainPtr> chains = core_.ledger->chains_on(alteration.parts());
-  alterations_.emplace(request->first, std::move(alteration));
-  parked_.push_back({request->first, core_.now + kWaitForFrames});
-  for (const ChainPtr& chain : chains) restart_alterations(chain.get());
-  return true;
-}
-
-// Those that do not spare the chain; all of them if it is null.
-void Admissions::restart_alterations(const Chain* chain) {
-  std::erase_if(alterations_, [&](const auto& alteration) {
-    const auto request = pending_.find(alteration.first);
-    if (request == pending_.end()) return true;
-    auto& change = std::get<ledger::SetPlant>(request->second.write.command.action);
-    const bool current = chain != nullptr && change.plant_version == core_.tables().plant_version;
-    if (current && alteration.second.spares(core_.plant(), *chain)) return false;
-    // No plant has this version. The answer then comes from the log, and not from a ledger that may be behind.
-    change.plant_version = 0;
-    return true;
-  });
 }
 
 void Admissions::on_planned(std::uint32_t worker, std::vector<Job> jobs) {
@@ -169,35 +127,13 @@ void Admissions::take_plan(std::uint32_t worker, Job job) {
 }
 
 void Admissions::plan_here(Iterator request, Job job) {
-  const bool refused = std::ranges::any_of(job.decide.steps, is_refused);
+  const bool refused = ledger::first_refused(job.decide) != nullptr;
   if (!refused && !job.booked.empty()) job = job_for(*core_.ledger, std::move(job.decide));
   std::vector<GrantPtr> held = refused ? std::vector<GrantPtr>() : core_.picture.plan(job);
   if (job.dry_run) return finish(request, preview(job));
-  if (const auto wait = held.empty() ? worth_waiting(request, job.decide) : std::nullopt)
-    return parked_.push_back(*wait);
+  if (const auto respite = respite_for(core_, job.decide, request->second.arrived))
+    return parked_.push_back({request->first, *respite});
   propose(request, {std::move(job.decide), request->second.write.command.claim}, std::move(held));
-}
-
-// A refusal is put off for a moment if its cause is about to pass: the chain's own old grant is draining, or the
-// part in the way is only in doubt.
-std::optional<Admissions::Parked> Admissions::worth_waiting(Iterator request, const Decide& decide) const {
-  const Micros until = request->second.arrived + kWaitForRoom;
-  const auto refused = std::ranges::find_if(decide.steps, is_refused);
-  if (refused == decide.steps.end() || core_.now >= until) return std::nullopt;
-  const Put& put = std::get<Put>(*refused);
-  const Refusal& refusal = **put.refusal;
-  if (refusal.reason == Reason::path_unhealthy && refusal.part) {
-    const Health& health = core_.tables().health[*refusal.part];
-    if (!is_in_doubt(health) || core_.plant_now() - health.since_us >= 2 * kWaitForRoom) return std::nullopt;
-    return Parked{request->first, until, refusal.part};
-  }
-  const ChainPtr chain = core_.ledger->find(put.spec->id);
-  if (refusal.reason == Reason::impossible || !chain) return std::nullopt;
-  for (const Holding& holding : chain->grants) {
-    const Micros drained = ledger::drained_at(holding) - core_.plant_now() + core_.now;
-    if (holding.phase == Phase::draining && drained < until) return Parked{request->first, drained};
-  }
-  return std::nullopt;
 }
 
 Reply Admissions::preview(const Job& job) const {
@@ -259,70 +195,39 @@ void Admissions::answer(Iterator request, ledger::Outcome outcome) {
     reply.results.resize(decide->steps.size());
   if (reply.refusal && outcome.refused_step < reply.results.size())
     reply.results[outcome.refused_step].refusal = reply.refusal;
-  for (std::size_t step = 0; step < outcome.statuses.size() && step < reply.results.size(); ++step) {
-    ChainPtr& status = reply.results[step].status = std::move(outcome.statuses[step]);
-    if (!pending.write.wait_running || !is_starting(*status)) continue;
-    // The decision may be an old one, repeated for its key.
-    const ChainPtr present = core_.ledger->find(status->id());
-    if (!present || present->generation != status->generation) continue;
-    status = present;
-    if (!is_starting(*present)) continue;
-    waiters_[status->id()].push_back({request->first, step});
-    ++pending.starting;
-    pending.patience = std::max(pending.patience, kWaitForRunning + startup_of(*status->spec));
-  }
-  if (pending.starting == 0) return finish(request, std::move(reply));
-  pending.reply = std::move(reply);
+  for (std::size_t step = 0; step < outcome.statuses.size() && step < reply.results.size(); ++step)
+    reply.results[step].status = std::move(outcome.statuses[step]);
+  if (!pending.write.wait_running) return finish(request, std::move(reply));
+  starts_.hold(request->first, std::move(reply), pending.arrived);
+  pending_.erase(request);
 }
 
 void Admissions::on_change(const ChainPtr& chain) {
-  restart_alterations(chain.get());
-  const auto found = waiters_.find(chain->id());
-  if (found == waiters_.end()) return;
-  std::erase_if(found->second, [&](const Waiter& waiter) {
-    const auto request = pending_.find(waiter.request);
-    if (request == pending_.end()) return true;
-    Reply& reply = *request->second.reply;
-    ChainPtr& status = reply.results[waiter.step].status;
-    // A put that another has superseded gets the last status of its own spec, which is not `running`.
-    if (chain->generation == status->generation) status = chain;
-    if (status == chain && is_starting(*chain)) return false;
-    reply.revision = core_.tables().revision;
-    if (--request->second.starting == 0) finish(request, std::move(reply));
-    return true;
-  });
-  if (found->second.empty()) waiters_.erase(found);
+  alterations_.on_change(core_.tables(), *chain);
+  starts_.on_change(chain);
 }
 
-void Admissions::recheck_waiters() {
-  restart_alterations(nullptr);
-  std::vector<ChainPtr> chains;
-  for (const auto& [id, waiters] : waiters_) chains.push_back(core_.ledger->find(id));
-  for (const ChainPtr& chain : chains) {
-    if (chain) on_change(chain);
-  }
+void Admissions::on_snapshot() {
+  alterations_.spoil_all();
+  starts_.recheck();
 }
 
 void Admissions::expire() {
   std::erase_if(parked_, [&](const Parked& parked) {
-    const bool known = parked.doubted && *parked.doubted < core_.tables().health.size();
-    const bool waits = core_.now < parked.until && (!known || is_in_doubt(core_.tables().health[*parked.doubted]));
-    if (!waits) ready_.push_front(parked.request);
-    return !waits;
+    const bool over = parked.respite.is_over(core_);
+    if (over) ready_.push_front(parked.request);
+    return over;
   });
   for (auto next = pending_.begin(); next != pending_.end();) {
     const auto request = next++;
-    const Pending& pending = request->second;
-    if (!pending.reply) {
-      if (RefusalPtr refusal = core_.overdue(pending.arrived)) finish(request, {std::move(refusal)});
-    } else if (core_.now - pending.arrived > pending.patience) {
-      finish(request, {make_refusal(Reason::timed_out, "it is admitted, but not running yet; its status says why")});
-    }
+    if (RefusalPtr refusal = core_.overdue(request->second.arrived)) finish(request, {std::move(refusal)});
   }
+  starts_.expire();
   if (!core_.serving()) std::erase_if(ready_, [&](RequestId id) { return !pending_.contains(id); });
 }
 
 void Admissions::finish(Iterator request, Reply reply) {
+  alterations_.forget(request->first);
   core_.reply(request->first, std::move(reply));
   pending_.erase(request);
 }

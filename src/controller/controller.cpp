@@ -64,7 +64,7 @@ class Controller::Parts {
     log_bytes_ = log_entries_ = 0;
     displaced_at_.clear();
     on_new_plant();
-    admissions.recheck_waiters();
+    admissions.on_snapshot();
     repairs.consider_all();
   }
 
@@ -163,6 +163,7 @@ class Controller::Parts {
     std::vector<PartIndex> parts;
     if (const auto* set = std::get_if<ledger::SetHealth>(&command.action)) {
       lookout.on_verdicts(*set);
+      note_alarms(core, *set);
       sink_book.on_verdicts(*set, core.plant());
       for (const auto& verdict : set->verdicts) parts.push_back(verdict.part);
     } else if (const auto* modes = std::get_if<ledger::SetMode>(&command.action)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <memory>
 
 #include "controller/controller.h"
@@ -22,6 +23,7 @@ struct Core {
   replica::Term applied_term = 0;
   std::unique_ptr<ledger::Ledger> ledger;
   Picture picture;
+  absl::flat_hash_map<std::uint32_t, Micros> alarmed_at;  // by zone: when a link there was last suspected
   Counters counters;
   Outbox out;
 

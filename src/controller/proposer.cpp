@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "controller/respite.h"
 
 namespace hollowmere::controller {
 namespace {
@@ -31,17 +32,22 @@ void Proposer::propose(ledger::Command command, Pledge pledge) {
 // that would lose its race is made again here, where it cannot lose. Nobody starves, however hot a link is.
 std::vector<GrantPtr> Proposer::hold(ledger::Command& command) {
   auto* decide = std::get_if<ledger::Decide>(&command.action);
-  if (decide == nullptr) return {};
+  if (decide == nullptr || ledger::first_refused(*decide) != nullptr) return {};
   std::vector<GrantPtr> proposed;
   for (const ledger::Step& step : decide->steps) {
     const auto* put = std::get_if<ledger::Put>(&step);
-    if (put != nullptr && put->refusal) return {};
     if (put != nullptr) proposed.insert(proposed.end(), put->grants.begin(), put->grants.end());
   }
   if (proposed.empty() || decide->plant_version > core_.tables().plant_version) return {};
   Job job = job_for(*core_.ledger, std::move(*decide));
   std::vector<GrantPtr> held = core_.picture.plan(job);
   *decide = std::move(job.decide);
+  // Without its refusal it loses the race, and goes back to the controller that can wait.
+  if (respite_for(core_, *decide, core_.now)) {
+    for (ledger::Step& step : decide->steps) {
+      if (auto* put = std::get_if<ledger::Put>(&step)) put->refusal.reset();
+    }
+  }
   if (held != proposed) ++core_.counters.replanned_by_leader;
   return held;
 }

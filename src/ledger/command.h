@@ -42,6 +42,9 @@ struct Decide {
   std::optional<std::uint64_t> basis;  // a refusal stands only if Tables::openings still has this value
 };
 
+// Null if the planner has refused none of its puts.
+const Put* first_refused(const Decide& decide);
+
 // A source is releasing on a grant.
 struct Started {
   std::string id;

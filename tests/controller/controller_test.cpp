@@ -161,6 +161,24 @@ TEST_F(Controllers, APlantChangeGoesAheadUnlessAGrantMadeMeanwhileWouldBreak) {
   EXPECT_EQ(ledger().tables().plant_version, 2U);
 }
 
+TEST_F(Controllers, ARequestThatAFalseAlarmLeavesNoRoomForIsAdmittedAfterIt) {
+  const auto judge = [&](Condition condition) {
+    const ledger::SetHealth set{{{link_part(link_to(kEdgeA)), condition}}};
+    commit(std::make_shared<const std::string>(encode(LogEntry{0, {{.commands = {{set}}}}})));
+  };
+  judge(Condition::suspect);
+  const std::vector requests{put(0, "a"), put(1, "b"), put(2, "c")};
+  pass(100 * kMillisecond);
+  EXPECT_EQ(replies.size(), 2U);
+  judge(Condition::healthy);
+  pass(300 * kMillisecond);
+  for (const RequestId request : requests) EXPECT_EQ(refusal(request), std::nullopt);
+
+  const RequestId too_many = put(1, "d");
+  pass(1'300 * kMillisecond);
+  EXPECT_EQ(refusal(too_many), Reason::no_room);
+}
+
 TEST_F(Controllers, ADryRunReservesNothing) {
   for (int trial = 0; trial < 5; ++trial) {
     const RequestId request = change(1, ledger::Put{share(chain_spec("c"))}, true);

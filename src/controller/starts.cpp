@@ -1,0 +1,69 @@
+#include "controller/starts.h"
+
+#include <algorithm>
+
+namespace hollowmere::controller {
+namespace {
+
+constexpr Micros kWaitForRunning = 30 * kSecond;
+
+bool is_starting(const Chain& chain) { return chain.state == State::admitted || chain.state == State::displaced; }
+
+}  // namespace
+
+void Starts::hold(RequestId id, Reply reply, Micros arrived) {
+  Held held{std::move(reply)};
+  for (std::size_t step = 0; step < held.reply.results.size(); ++step) {
+    ChainPtr& status = held.reply.results[step].status;
+    if (!status || !is_starting(*status)) continue;
+    // The decision may be an old one, repeated for its key.
+    const ChainPtr present = core_.ledger->find(status->id());
+    if (!present || present->generation != status->generation) continue;
+    status = present;
+    if (!is_starting(*present)) continue;
+    waiters_[status->id()].push_back({id, step});
+    ++held.starting;
+    held.until = std::max(held.until, arrived + kWaitForRunning + startup_of(*status->spec));
+  }
+  if (held.starting == 0) return core_.reply(id, std::move(held.reply));
+  held_.emplace(id, std::move(held));
+}
+
+void Starts::on_change(const ChainPtr& chain) {
+  const auto found = waiters_.find(chain->id());
+  if (found == waiters_.end()) return;
+  std::erase_if(found->second, [&](const Waiter& waiter) {
+    const auto held = held_.find(waiter.request);
+    if (held == held_.end()) return true;
+    Reply& reply = held->second.reply;
+    ChainPtr& status = reply.results[waiter.step].status;
+    // A put that another has superseded gets the last status of its own spec, which is not `running`.
+    if (chain->generation == status->generation) status = chain;
+    if (status == chain && is_starting(*chain)) return false;
+    reply.revision = core_.tables().revision;
+    if (--held->second.starting > 0) return true;
+    core_.reply(waiter.request, std::move(reply));
+    held_.erase(held);
+    return true;
+  });
+  if (found->second.empty()) waiters_.erase(found);
+}
+
+void Starts::recheck() {
+  std::vector<ChainPtr> chains;
+  for (const auto& [id, waiters] : waiters_) chains.push_back(core_.ledger->find(id));
+  for (const ChainPtr& chain : chains) {
+    if (chain) on_change(chain);
+  }
+}
+
+void Starts::expire() {
+  std::erase_if(held_, [&](const auto& held) {
+    if (core_.now <= held.second.until) return false;
+    core_.reply(held.first,
+                {make_refusal(Reason::timed_out, "it is admitted, but not running yet; its status says why")});
+    return true;
+  });
+}
+
+}  // namespace hollowmere::controller

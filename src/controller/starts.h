@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "controller/core.h"
+
+namespace hollowmere::controller {
+
+// Replies that are held back until their chains run, or have been replaced or ended.
+class Starts {
+ public:
+  explicit Starts(Core& core) : core_(core) {}
+
+  // Sends it at once if none of its chains is starting.
+  void hold(RequestId id, Reply reply, Micros arrived);
+  void on_change(const ChainPtr& chain);
+  // After a snapshot, which skips changes.
+  void recheck();
+  void expire();
+  [[nodiscard]] std::size_t size() const { return held_.size(); }
+
+ private:
+  struct Held {
+    Reply reply;
+    std::size_t starting = 0;
+    Micros until = 0;
+  };
+  struct Waiter {
+    RequestId request = 0;
+    std::size_t step = 0;
+  };
+
+  Core& core_;
+  std::map<RequestId, Held> held_;
+  absl::btree_map<std::string, std::vector<Waiter>> waiters_;
+};
+
+}  // namespace hollowmere::controller
