@@ -64,6 +64,7 @@ struct Port {
 
   Host* host = nullptr;
   Moment heard;
+  Micros told_deaf_awake = -kNever;  // when the far end last said that it does not hear this one
   Micros far_stalls_us = 0;
   bool accused = false;
 

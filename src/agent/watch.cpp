@@ -44,10 +44,24 @@ bool Watch::is_overdue(const Port& port, const Moment& now) const {
   return now.local - port.heard.local > std::min(kMostPatience, settings_.tick_us + kStallMargin * stalls);
 }
 
+bool Watch::hears_all(const Moment& now) const {
+  return calm() && std::ranges::all_of(site_.neighbours(),
+                                       [&](const auto& entry) { return is_recent(entry.second.bundle.heard, now); });
+}
+
+std::uint16_t Watch::deaf_ms(const Port& port, const Moment& now) const {
+  // To be told of the other end's deafness is to hear, or two ends that had both gone deaf would never recover.
+  if (is_recent({.awake = port.told_deaf_awake}, now) || !(port.accused || is_overdue(port, now))) return 0;
+  return std::clamp<Micros>((now.plant - port.heard.plant) / kMillisecond, 1, UINT16_MAX);
+}
+
 void Watch::send_keep_alives(const Moment& now) {
   const auto stalls_ms = static_cast<std::uint8_t>(stalls_us() / kMillisecond);
   const auto is_listed = [](const auto& entry) { return !entry.second.bundle.links.empty(); };
-  if (calm() && std::ranges::all_of(site_.neighbours(), is_listed)) {
+  const auto is_deaf = [&](const Port* port) { return port->neighbour != nullptr && deaf_ms(*port, now) > 0; };
+  // A neighbour that sends link by link leaves its bundle behind, and must not make this one do the same.
+  const bool all_well = hears_all(now) || (calm() && std::ranges::none_of(site_.ports(), is_deaf));
+  if (all_well && std::ranges::all_of(site_.neighbours(), is_listed)) {
     site_.inner() = {.heard = now, .ports_behind = true};
     for (auto& [address, neighbour] : site_.neighbours()) {
       neighbour.send(protocol::AllAlive{neighbour.bundle.links, stalls_ms}, now.local);
@@ -57,8 +71,8 @@ void Watch::send_keep_alives(const Moment& now) {
   for (Port* port : site_.ports()) {
     if (!port->works()) continue;
     if (port->twin != nullptr) hear(*port->twin, port->host->skew_us, now);
-    if (port->neighbour != nullptr)
-      port->neighbour->send(protocol::Alive{port->index, port->host->skew_us, stalls_ms}, now.local);
+    if (port->neighbour == nullptr) continue;
+    port->neighbour->send(protocol::Alive{port->index, port->host->skew_us, stalls_ms, deaf_ms(*port, now)}, now.local);
   }
 }
 
@@ -67,7 +81,10 @@ void Watch::hear(const Neighbour& from, const protocol::Alive& alive, const Mome
   if (port == nullptr) port = site_.port(link_resource(alive.link, true));
   if (port == nullptr || port->neighbour != &from || !plausible(alive.skew_us)) return;
   port->far_stalls_us = alive.stalls_ms * kMillisecond;
-  hear(*port, alive.skew_us, now);
+  if (alive.deaf_ms == 0) return hear(*port, alive.skew_us, now);
+  if (port->silent) return;
+  port->told_deaf_awake = now.awake;
+  if (!port->accused) port->heard.plant = std::min(port->heard.plant, now.plant - alive.deaf_ms * kMillisecond);
 }
 
 void Watch::hear(Neighbour& from, const protocol::AllAlive& alive, const Moment& now) {
@@ -89,8 +106,7 @@ void Watch::hear(Port& port, Micros far_skew_us, const Moment& now) {
 }
 
 bool Watch::judge(const Moment& now) {
-  const auto is_heard = [&](const auto& entry) { return is_recent(entry.second.bundle.heard, now); };
-  if (calm() && std::ranges::all_of(site_.neighbours(), is_heard)) return false;
+  if (hears_all(now)) return false;
   accusing_ = false;
   for (Port* port : site_.ports()) {
     const bool watched = !port->host->silent && (port->twin != nullptr || port->neighbour != nullptr);

@@ -33,6 +33,8 @@ class Watch {
   void hear(Port& port, Micros far_skew_us, const Moment& now);
   [[nodiscard]] bool is_recent(const Moment& heard, const Moment& now) const;
   [[nodiscard]] bool is_overdue(const Port& port, const Moment& now) const;
+  [[nodiscard]] bool hears_all(const Moment& now) const;
+  [[nodiscard]] std::uint16_t deaf_ms(const Port& port, const Moment& now) const;
   // Whether it is enough to look at the bundles.
   [[nodiscard]] bool calm() const { return site_.faultless() && !accusing_; }
 

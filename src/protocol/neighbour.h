@@ -28,6 +28,9 @@ struct Alive {
   LinkIndex link = 0;
   Micros skew_us = 0;          // how far the sending node's simulated clock is ahead
   std::uint8_t stalls_ms = 0;  // how late its host has made it of late
+  // For how long nothing has arrived at the sender's end, once that is overdue. It may be unable to tell a controller,
+  // so the other end must.
+  std::uint16_t deaf_ms = 0;
 };
 
 // Stands for an Alive with no skew from each of many links.

@@ -81,6 +81,18 @@ TEST(Witness, OneThatKeepsStallingStillAccuses) {
   EXPECT_EQ(rig.silences(), (Names{"sw1:l1", "sw2:l2"}));
 }
 
+TEST(Witness, BothEndsReportALinkThatCarriesOneWayOnly) {
+  Rig rig;
+  rig.run(50 * kMs);
+  const auto usual = std::exchange(
+      rig.copies, [&](const Datagram& datagram) { return &rig.at(std::stoi(datagram.to)) == &rig.at(kEdge1) ? 0 : 1; });
+  rig.run(120 * kMs);
+  EXPECT_EQ(rig.silences(), (Names{"edge1:l1", "edge1:l2", "sw1:l1", "sw2:l2"}));
+  rig.copies = usual;
+  rig.run(40 * kMs);
+  EXPECT_EQ(rig.silences(), Names{});
+}
+
 void stall(Rig& rig, NodeIndex node, Micros duration) {
   rig.at(node).paused = true;
   rig.run(duration);

@@ -9,8 +9,10 @@ add_dependencies(tests simulation)
 
 if(SANITIZE)
   set(runs 100)
+  set(drills 100)
 else()
   set(runs 1500)
+  set(drills 1000)
 endif()
 add_test(NAME simulation.promises
          COMMAND simulation --runs ${runs} --threads 2 --reach "races lost in the log" "snapshots installed"
@@ -19,8 +21,8 @@ add_test(NAME simulation.promises
                  "unsynced writes dropped" "fault: old disk" "fault: empty disk" "atomic changeovers")
 set_tests_properties(simulation.promises PROPERTIES PROCESSORS 2)
 add_test(NAME simulation.two_seconds
-         COMMAND simulation --drills --runs ${runs} --threads 2 --reach "fault: agents' machine stalled"
-                 "fault: agents starved" "fault: controller cut off from agents" "fault: one-way partition"
+         COMMAND simulation --drills --runs ${drills} --threads 2 --reach "fault: agents' machine stalled"
+                 "fault: agents starved" "fault: agent deaf" "fault: controller cut off from agents" "fault: one-way partition"
                  "chains revoked" "chains checked two seconds after their path failed")
 set_tests_properties(simulation.two_seconds PROPERTIES PROCESSORS 2)
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1)

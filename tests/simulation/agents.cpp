@@ -69,7 +69,7 @@ void Agents::turn(std::size_t number) {
   if (!output.to_controller.empty() && host.session) controllers_.send(*host.session, std::move(output.to_controller));
   for (agent::Datagram& datagram : output.datagrams) {
     Host& neighbour = hosts_.at(std::stoul(datagram.to));
-    if (!neighbour.process.up() || neighbour.socket.size() == kSocketDatagrams) continue;
+    if (!neighbour.process.up() || neighbour.deaf || neighbour.socket.size() == kSocketDatagrams) continue;
     neighbour.socket.emplace_back(number, std::move(datagram.bytes));
     if (neighbour.core->expects_probe()) neighbour.process.wake(world_.between(50, 300));
   }

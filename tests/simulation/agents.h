@@ -21,6 +21,7 @@ class Agents {
     std::unique_ptr<agent::Agent> core;
     std::optional<Controllers::Session> session;
     std::uint64_t connections = 0;
+    bool deaf = false;                                        // it sends, and no datagram reaches it
     std::vector<std::pair<std::size_t, std::string>> socket;  // datagrams that wait for the next turn, by sender
   };
 

@@ -57,13 +57,15 @@ void Breakdowns::stall(Agents::Host& host, Micros duration) {
 
 void Breakdowns::strike(bool lasting) {
   constexpr std::array kNames = {"agent killed", "agent paused",        "node silent",
-                                 "link silent",  "node's clock skewed", "agent cut off from controllers"};
+                                 "link silent",  "node's clock skewed", "agent cut off from controllers",
+                                 "agent deaf"};
+  // A deaf switch still serves the chains between its own devices, so only edge nodes go deaf.
   const auto kind = static_cast<Kind>(world_.below(kNames.size()));
   const LinkIndex link = world_.below(plant_->links().size());
   const NodeIndex cell = world_.below(kCells);
-  const NodeIndex node = kind == Kind::silence_link ? plant_->links()[link].a
-                         : world_.percent(70)       ? edge_of(cell)
-                                                    : switch_of(cell);
+  const NodeIndex node = kind == Kind::silence_link                 ? plant_->links()[link].a
+                         : world_.percent(70) || kind == Kind::deaf ? edge_of(cell)
+                                                                    : switch_of(cell);
   Breakdown breakdown{kind, &agents_.host_of(node), {.nodes = {plant_->nodes()[node].id}}, {node_part(node)}};
   Agents::Host& host = *breakdown.host;
   if (std::ranges::any_of(breakdowns_, [&](const Breakdown& other) { return other.host == &host && !other.mended; }))
@@ -78,7 +80,9 @@ void Breakdowns::strike(bool lasting) {
     if (kind == Kind::silence_link) breakdown = {kind, &host, {.links = {plant_->links()[link].id}}, {link_part(link)}};
     if (kind == Kind::skew) breakdown.fault = {Fault::Kind::skew, breakdown.fault.nodes, {}, world_.between(2, 5000)};
     if (kind == Kind::cut_management) breakdown = {kind, &host, {Fault::Kind::cut, breakdown.fault.nodes}};
+    if (kind == Kind::deaf) breakdown.fault.kind = Fault::Kind::cut;
     if (!agents_.inject(host, breakdown.fault)) return;
+    host.deaf = kind == Kind::deaf;
   }
   world_.count(fmt::format("fault: {}", kNames[static_cast<std::size_t>(kind)]));
   world_.trace("{}: {} {}", kNames[static_cast<std::size_t>(kind)], plant_->nodes()[node].id,
@@ -107,6 +111,7 @@ void Breakdowns::mend(Breakdown& breakdown) {
   world_.trace("mended: {}", plant_->nodes()[breakdown.host->node].id);
   agents_.start(*breakdown.host);
   breakdown.host->process.resume();
+  breakdown.host->deaf = false;
   breakdown.fault.kind = Fault::Kind::restore;
   if (breakdown.kind != Kind::kill && breakdown.kind != Kind::pause) agents_.inject(*breakdown.host, breakdown.fault);
 }

@@ -30,7 +30,7 @@ class Breakdowns {
   void require_no_lost_cycle();
 
  private:
-  enum class Kind : std::uint8_t { kill, pause, silence_node, silence_link, skew, cut_management };
+  enum class Kind : std::uint8_t { kill, pause, silence_node, silence_link, skew, cut_management, deaf };
   struct Breakdown {
     Kind kind = Kind::kill;
     Agents::Host* host = nullptr;
