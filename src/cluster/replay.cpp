@@ -2,14 +2,14 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
-#include <array>
-#include <boost/json/monotonic_resource.hpp>
-#include <boost/json/parse.hpp>
 #include <cmath>
+#include <deque>
 #include <thread>
 
 #include "base/error.h"
+#include "base/machine.h"
 #include "client/calls.h"
+#include "cluster/lane.h"
 
 namespace hollowmere::cluster {
 namespace {
@@ -18,7 +18,9 @@ namespace json = boost::json;
 
 constexpr std::size_t kChunk = 200;
 constexpr std::size_t kChunksPerController = 2;
-constexpr std::size_t kBurst = 5'000;               // timed events
+constexpr std::size_t kBurst = 5'000;  // timed events
+constexpr double kEventsPerLaneSecond = 7'000;
+constexpr std::size_t kMostLanes = 4;
 constexpr Micros kStall = 15 * kSecond;             // without a new revision, after which chains are not waited for
 constexpr Micros kAftermath = 2500 * kMillisecond;  // by then a fault's repairs show at the sinks
 constexpr Micros kTallyLead = 500 * kMillisecond;
@@ -38,7 +40,7 @@ class Player {
       injector_->check(event);
     }
     const auto timed = [](const Event& event) { return event.at_ms > 0 || !is_request(event); };
-    next_ = recording_.initial = std::ranges::find_if(events, timed) - events.begin();
+    recording_.initial = std::ranges::find_if(events, timed) - events.begin();
   }
   ~Player() { stop_ = true; }
   Player(const Player&) = delete;
@@ -50,20 +52,24 @@ class Player {
     ask_tally();
     await_answers();
     load();
-    if (events_.size() - next_ >= kBurst) client_.warm_up();
-    recording_.started = next_progress_ = monotonic_now();
-    next_progress_ += kProgressEvery;
-    for (std::size_t i = next_; i < events_.size(); ++i) {
+    open_lanes();
+    recording_.started = monotonic_now();
+    for (std::size_t i = recording_.initial; i < events_.size(); ++i) {
       recording_.outcomes[i].due = recording_.started + std::llround(events_[i].at_ms * kMillisecond);
     }
-    if (injector_) faults_ = std::async(std::launch::async, [this] { inject_faults(); });
+    if (injector_) threads_.push_back(std::async(std::launch::async, [this] { inject_faults(); }));
+    for (Lane& lane : lanes_) threads_.push_back(std::async(std::launch::async, [this, &lane] { lane.play(stop_); }));
     plan_tallies();
-    send_due();
-    client_.loop().run_until([this] { return faults_done() && next_ == events_.size() && open_ == 0; });
-    recording_.ended = monotonic_now();
+    tell_progress();
+    client_.loop().run_until([this] { return threads_done() && open_ == 0; });
+    recording_.ended = recording_.started;
+    for (const Recording::Outcome& outcome : recording_.outcomes) {
+      recording_.ended = std::max(recording_.ended, outcome.done);
+    }
     wind_down();
     recording_.false_alarms = std::max<std::int64_t>(false_alarms() - alarms_before, 0);
     recording_.retries = client_.retries();
+    for (Lane& lane : lanes_) recording_.retries += lane.client().retries();
     return std::move(recording_);
   }
 
@@ -97,63 +103,39 @@ class Player {
       const json::value body = client::body_of(response);
       for (std::size_t i = first; i < end; ++i) {
         recording_.outcomes[i].due = recording_.began;
-        note(i, client::list_of(body, "results").at(i - first));
+        note_result(recording_.outcomes[i], client::list_of(body, "results").at(i - first));
+        if (events_[i].op == Event::Op::put && recording_.outcomes[i].revision == 0) ++refused_;
       }
     });
   }
 
-  void note(std::size_t index, const json::value& result) {
-    Recording::Outcome& outcome = recording_.outcomes[index];
-    outcome.done = monotonic_now();
-    const std::string state = client::text_of(result, "state");
-    if (state.empty()) {
-      outcome.reason = client::text_of(result, "reason");
-      refused_ += events_[index].op == Event::Op::put ? 1 : 0;
-      return;
+  // One thread cannot keep up with a burst, and the waits would then be its own.
+  void open_lanes() {
+    const auto timed = events_.subspan(recording_.initial);
+    if (timed.empty()) return;
+    const bool burst = timed.size() >= kBurst;
+    const double per_second = 1000.0 * static_cast<double>(timed.size()) / std::max(timed.back().at_ms, 1.0);
+    const auto wanted = static_cast<std::size_t>(burst ? std::ceil(per_second / kEventsPerLaneSecond) : 1);
+    while (lanes_.size() < std::min({wanted, kMostLanes, usable_cores()})) {
+      Lane& lane = lanes_.emplace_back(client_.settings(), recording_);
+      if (burst) lane.client().warm_up();
     }
-    outcome.running = state == "running";
-    outcome.revision = client::integer_of(result, "revision");
-    newest_ = std::max(newest_, outcome.revision);
+    for (std::size_t i = recording_.initial; i < events_.size(); ++i) {
+      if (is_request(events_[i])) lanes_[std::hash<std::string>()(events_[i].id) % lanes_.size()].add(i);
+    }
   }
 
-  // Never waits for a reply, except that a chain's own events go one after another.
-  void send_due() {
-    const Micros now = monotonic_now();
-    for (; next_ < events_.size() && recording_.outcomes[next_].due <= now; ++next_) {
-      if (!is_request(events_[next_])) continue;
-      ++open_;
-      const auto [line, first] = lines_.try_emplace(events_[next_].id);
-      first ? send(next_, false) : line->second.push_back(next_);
-    }
-    if (next_ < events_.size()) client_.loop().at(recording_.outcomes[next_].due, [this] { send_due(); });
-    if (now < next_progress_) return;
-    next_progress_ = now + kProgressEvery;
-    progress_(fmt::format("{:5.1f} s  {} of {} events played", static_cast<double>(now - recording_.started) / kSecond,
-                          next_ - recording_.initial, events_.size() - recording_.initial));
-  }
-
-  void send(std::size_t index, bool overdue) {
-    client::Request request = client::request_for(events_[index], *recording_.plant);
-    request.overdue = overdue;
-    client_.send(request, [this, index](const client::Response& reply) {
-      answered(index, reply);
-      --open_;
-      const auto line = lines_.find(events_[index].id);
-      if (line->second.empty()) return lines_.erase(line);
-      send(line->second.front(), true);
-      line->second.erase(line->second.begin());
+  void tell_progress() {
+    client_.loop().at(monotonic_now() + kProgressEvery, [this] {
+      const Micros now = monotonic_now();
+      const auto timed = std::span(recording_.outcomes).subspan(recording_.initial);
+      const auto next = std::ranges::upper_bound(timed, now, {}, &Recording::Outcome::due);
+      if (next == timed.end()) return;
+      progress_(fmt::format("{:5.1f} s  {} of {} events played",
+                            static_cast<double>(now - recording_.started) / kSecond, next - timed.begin(),
+                            timed.size()));
+      tell_progress();
     });
-  }
-
-  void answered(std::size_t index, const client::Response& response) {
-    if (response.status == 401 || response.status == 403) throw client::ApiError(response);
-    if (response.status != 200) {
-      recording_.outcomes[index].unknown = response.status == 0 || response.status >= 500;
-      return note(index, json::object{{"reason", client::ApiError(response).body().at("reason")}});
-    }
-    std::array<unsigned char, 32 << 10> scratch;
-    json::monotonic_resource memory(scratch.data(), scratch.size());
-    note(index, json::parse(response.body, &memory));
   }
 
   // On its own thread, since starting processes and asking for the leader must not hold requests up.
@@ -173,9 +155,12 @@ class Player {
     }
   }
 
-  bool faults_done() {
-    if (faults_.valid() && faults_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) faults_.get();
-    return !faults_.valid();
+  // Throws what one of them has thrown.
+  bool threads_done() {
+    std::erase_if(threads_, [](std::future<void>& thread) {
+      return thread.wait_for(std::chrono::seconds(0)) == std::future_status::ready && (thread.get(), true);
+    });
+    return threads_.empty();
   }
 
   // A sink keeps only its longest gap, so the counts are read before each fault to tell one outage from another.
@@ -207,9 +192,11 @@ class Player {
       if (!event.chain) continue;
       for (const Stage& stage : event.chain->stages) startup = std::max<Micros>(startup, stage.startup_us);
     }
+    Revision newest = 0;
+    for (const Recording::Outcome& outcome : recording_.outcomes) newest = std::max(newest, outcome.revision);
     for (Micros moved_at = monotonic_now(); monotonic_now() - moved_at < kStall + startup;) {
       const History::Position before = std::exchange(recording_.last, history_->position());
-      if (recording_.last.revision >= newest_ && recording_.last.unsettled == 0) return;
+      if (recording_.last.revision >= newest && recording_.last.unsettled == 0) return;
       if (recording_.last.revision != before.revision) moved_at = monotonic_now();
       client_.loop().run_for(2 * kMillisecond);
     }
@@ -256,16 +243,13 @@ class Player {
   Recording recording_;
   std::optional<FaultInjector> injector_;
   std::optional<History> history_;
-  absl::flat_hash_map<std::string_view, std::vector<std::size_t>> lines_;  // events behind a chain's open request
+  std::deque<Lane> lanes_;
   std::map<Micros, client::Response> raw_tallies_;
-  std::size_t next_ = 0;
   std::size_t open_ = 0;
   std::size_t refused_ = 0;
-  Revision newest_ = 0;
-  Micros next_progress_ = 0;
   Micros last_fault_ = 0;
   std::atomic<bool> stop_{false};
-  std::future<void> faults_;
+  std::vector<std::future<void>> threads_;
 };
 
 }  // namespace
