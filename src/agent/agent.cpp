@@ -61,6 +61,12 @@ class Agent::Parts {
     return now_;
   }
 
+  // For all but datagrams, which come in runs.
+  const Moment& catch_up(Micros local) {
+    carrier.take_in(now_);
+    return advance(local);
+  }
+
   [[nodiscard]] bool serving() const { return has_table_ && now_.local >= stale_until_; }
 
   void on_controller(std::string_view bytes) {
@@ -268,11 +274,11 @@ Agent::Agent(Settings settings, Micros now) : parts_(std::make_unique<Parts>(std
 Agent::~Agent() = default;
 
 void Agent::on_controller(std::string_view bytes, Micros now) {
-  parts_->advance(now);
+  parts_->catch_up(now);
   parts_->on_controller(bytes);
 }
 
-void Agent::on_controller_closed(Micros now) { parts_->session.failed(parts_->advance(now)); }
+void Agent::on_controller_closed(Micros now) { parts_->session.failed(parts_->catch_up(now)); }
 
 void Agent::on_datagram(std::string_view from, std::string_view bytes, Micros now) {
   parts_->advance(now);
@@ -280,12 +286,12 @@ void Agent::on_datagram(std::string_view from, std::string_view bytes, Micros no
 }
 
 void Agent::on_fault(const Fault& fault, Micros now) {
-  parts_->advance(now);
+  parts_->catch_up(now);
   parts_->on_fault(fault);
 }
 
 Output Agent::poll(Micros now) {
-  parts_->advance(now);
+  parts_->catch_up(now);
   return parts_->poll();
 }
 
@@ -293,7 +299,7 @@ Micros Agent::next_poll() const { return parts_->next_poll(); }
 bool Agent::expects_probe() const { return parts_->starter.expects_probe(); }
 bool Agent::serving() const { return parts_->serving(); }
 std::vector<GrantId> Agent::grants() const { return parts_->routes.ids(); }
-std::vector<Delivery> Agent::tallies(Micros now) { return parts_->sinks.tallies(parts_->advance(now).plant); }
+std::vector<Delivery> Agent::tallies(Micros now) { return parts_->sinks.tallies(parts_->catch_up(now).plant); }
 const Counters& Agent::counters() const { return parts_->counters; }
 
 }  // namespace hollowmere::agent

@@ -42,17 +42,32 @@ void hold(Route& route, const std::optional<Route::Held>& held) {
   if (held && route.held.size() < kMaxHeld) route.held.push_back(*held);
 }
 
-// Each stage uses only what the stage before it has fetched, one route earlier.
-void prefetch_after(const std::vector<Route*>& routes, std::size_t index) {
-  if (index + 3 >= routes.size()) return;
-  prefetch(routes[index + 3]);
-  const Route& second = *routes[index + 2];
-  prefetch(second.held.data(), second.held.size());
-  prefetch(second.runs.data(), second.runs.size());
-  prefetch(second.steps.data(), second.steps.size());
+void prefetch_parts(const Route::Step& step) {
+  if (step.host == nullptr) return;
+  prefetch(step.host);
+  if (step.port != nullptr) prefetch(step.port);
 }
 
 }  // namespace
+
+// Each stage uses only what the stage before it has fetched, two routes earlier.
+void Carrier::prefetch_after(std::size_t index) const {
+  const std::vector<Route*>& routes = routes_.carried();
+  // At the start nothing is on its way yet, so each stage has some to catch up on.
+  const auto ahead = [&](std::size_t by) {
+    const std::size_t end = std::min(index + by + 1, routes.size());
+    const std::size_t first = std::min(index == 0 ? 0 : index + by, end);
+    return std::span(routes).subspan(first, end - first);
+  };
+  for (const Route* route : ahead(6)) prefetch(route);
+  for (const Route* route : ahead(4)) {
+    prefetch(route->held.data(), route->held.size());
+    prefetch(route->runs.data(), route->runs.size());
+    prefetch(route->steps.data(), route->steps.size());
+    if (route->ends_here) sinks_.prefetch(route->holding.generation);
+  }
+  for (const Route* route : ahead(2)) std::ranges::for_each(route->steps, prefetch_parts);
+}
 
 void Carrier::restart(const Moment& now) {
   for (Route* route : routes_.carried()) {
@@ -64,7 +79,7 @@ void Carrier::restart(const Moment& now) {
 void Carrier::tick(const Moment& now) {
   const std::vector<Route*>& routes = routes_.carried();
   for (std::size_t index = 0; index < routes.size(); ++index) {
-    prefetch_after(routes, index);
+    prefetch_after(index);
     Route& route = *routes[index];
     if (route.next_release_us <= now.plant) release(route, now);
     std::erase_if(route.held, [&](const Route::Held& held) {
@@ -79,9 +94,9 @@ void Carrier::tick(const Moment& now) {
 void Carrier::line_up(Route& route, const Route::Held& held) {
   line_.emplace_back(&route, held);
   const Route::Step& step = route.steps[held.frame.hop];
-  if (step.host == nullptr) return;
-  const std::int64_t last_slot = held.due_us / site_.timing().slot_us - 1;
-  (step.is_link ? step.port->bytes : step.host->lanes).prefetch(last_slot);
+  if (step.host == nullptr || step.runs.empty()) return;
+  const std::int64_t end = held.due_us / site_.timing().slot_us;
+  step.is_link ? step.port->bytes.prefetch(end, step.runs.front().count) : step.host->lanes.prefetch(end, step.work);
 }
 
 void Carrier::serve_line(std::size_t left, const Moment& now) {
@@ -112,11 +127,37 @@ void Carrier::release(Route& route, const Moment& now) {
 }
 
 void Carrier::receive(const Neighbour& from, const Frame& frame, const Moment& now) {
-  Route* route = routes_.find(frame.grant);
-  if (route == nullptr || !route->carried || frame.hop > route->hops() || frame.fate > Fate::on_time) return;
   if (!plausible(frame.release_us) || !plausible(frame.age_us) || frame.release_us > now.plant + kSecond) return;
-  const Port* entry = route->steps[frame.hop].entry;
-  if (entry != nullptr && entry->neighbour == &from && !entry->silent) hold(*route, arrive(*route, frame, now));
+  if (frame.fate > Fate::on_time) return;
+  routes_.prefetch(frame.grant);
+  incoming_.push_back({&from, frame});
+  if (incoming_.size() == kWave) take_in(now);
+}
+
+void Carrier::take_in(const Moment& now) {
+  for (Incoming& one : incoming_) {
+    one.route = routes_.find(one.frame.grant);
+    if (one.route != nullptr) prefetch(one.route);
+  }
+  std::erase_if(incoming_, [](const Incoming& one) {
+    return one.route == nullptr || !one.route->carried || one.frame.hop > one.route->hops();
+  });
+  for (const auto& [from, frame, route] : incoming_) {
+    prefetch(&route->steps[frame.hop]);
+    prefetch<Access::write>(route->held.data() + route->held.size(), route->held.capacity() > 0 ? 1 : 0);
+  }
+  for (const auto& [from, frame, route] : incoming_) {
+    const Route::Step& step = route->steps[frame.hop];
+    if (step.entry == nullptr) continue;
+    prefetch(step.entry);
+    prefetch(step.runs.data(), step.runs.size());
+    prefetch_parts(step);
+  }
+  for (const auto& [from, frame, route] : incoming_) {
+    const Port* entry = route->steps[frame.hop].entry;
+    if (entry != nullptr && entry->neighbour == from && !entry->silent) hold(*route, arrive(*route, frame, now));
+  }
+  incoming_.clear();
 }
 
 // Returns the frame with its place in the hop's budget, unless its way ends here.

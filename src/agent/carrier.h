@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "agent/routes.h"
 
@@ -15,7 +16,9 @@ class Carrier {
   Carrier(const Settings& settings, Site& site, Routes& routes, Sinks& sinks, Counters& counters)
       : site_(site), routes_(routes), sinks_(sinks), counters_(counters), draws_(settings.boot) {}
 
+  // Frames are gathered, so that their memory can be fetched together. Call `take_in` before anything else happens.
   void receive(const Neighbour& from, const protocol::Frame& frame, const Moment& now);
+  void take_in(const Moment& now);
   // Releases and passes on all whose time has come.
   void tick(const Moment& now);
 
@@ -25,6 +28,13 @@ class Carrier {
   void restart(const Moment& now);
 
  private:
+  struct Incoming {
+    const Neighbour* from;
+    protocol::Frame frame;
+    Route* route = nullptr;
+  };
+
+  void prefetch_after(std::size_t index) const;
   void release(Route& route, const Moment& now);
   void line_up(Route& route, const Route::Held& held);
   void serve_line(std::size_t left, const Moment& now);
@@ -39,6 +49,7 @@ class Carrier {
   Sinks& sinks_;
   Counters& counters_;
   std::uint64_t draws_;
+  std::vector<Incoming> incoming_;
   // Within a tick, frames that are due wait here for a few others while the memory of their slots is fetched.
   std::deque<std::pair<Route*, Route::Held>> line_;
 };

@@ -45,7 +45,7 @@ Route& Routes::install(protocol::Install message, const Moment& now) {
     }
     erase(*known);
   }
-  Route& route = routes_[message.holding.id];
+  Route& route = *(routes_[message.holding.id] = std::make_unique<Route>());
   route.holding = std::move(message.holding);
   route.path = std::move(message.path);
   route.from_us = message.at_us;
@@ -63,7 +63,7 @@ Route& Routes::install(protocol::Install message, const Moment& now) {
 }
 
 void Routes::resolve(const Moment& now) {
-  for (auto& [id, route] : routes_) resolve(route, now);
+  for (auto& [id, route] : routes_) resolve(*route, now);
 }
 
 void Routes::resolve(Route& route, const Moment& now) {
@@ -127,7 +127,7 @@ void Routes::erase(const Route& route) {
 std::vector<GrantId> Routes::ids() const {
   std::vector<GrantId> ids;
   for (const auto& [id, route] : routes_) {
-    if (!route.removed()) ids.push_back(id);
+    if (!route->removed()) ids.push_back(id);
   }
   std::ranges::sort(ids);
   return ids;

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <span>
 #include <utility>
@@ -81,8 +82,9 @@ class Routes {
 
   [[nodiscard]] Route* find(GrantId grant) {
     const auto found = routes_.find(grant);
-    return found == routes_.end() ? nullptr : &found->second;
+    return found == routes_.end() ? nullptr : found->second.get();
   }
+  void prefetch(GrantId grant) const { routes_.prefetch(grant); }
   // Ascending, without those that were removed.
   [[nodiscard]] std::vector<GrantId> ids() const;
   [[nodiscard]] const std::vector<Route*>& carried() const { return carried_; }
@@ -94,7 +96,7 @@ class Routes {
   const Settings& settings_;
   Site& site_;
   Sinks& sinks_;
-  absl::node_hash_map<GrantId, Route> routes_;
+  absl::flat_hash_map<GrantId, std::unique_ptr<Route>> routes_;  // finding one does not touch it
   std::vector<Route*> carried_;
   std::deque<std::pair<Micros, GrantId>> removed_;  // by local time
 };

@@ -18,6 +18,7 @@ class Sinks {
   void expect(Revision generation, Micros now);
   void unexpect(Revision generation);
   void arrive(Revision generation, Micros release_us, protocol::Fate fate, Micros now);
+  void prefetch(Revision generation) const { accounts_.prefetch(generation); }
 
   void begin(const protocol::BeginDuty& message, Micros now);
   void end(const protocol::EndDuty& message);

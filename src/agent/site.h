@@ -9,6 +9,7 @@
 
 #include "agent/clocks.h"
 #include "agent/neighbour.h"
+#include "base/prefetch.h"
 
 namespace hollowmere::agent {
 
@@ -29,8 +30,12 @@ class SlotMeter {
     return true;
   }
 
-  [[gnu::always_inline]] void prefetch(std::int64_t slot) const {
-    if (!ring_.empty()) __builtin_prefetch(&ring_[static_cast<std::uint32_t>(slot) % kSlots], 1);
+  // So many slots before `end`.
+  void prefetch(std::int64_t end, std::size_t count) const {
+    if (ring_.empty()) return;
+    const std::size_t after = static_cast<std::uint32_t>(end - 1) % kSlots + 1;
+    count = std::min(count, after);
+    hollowmere::prefetch<Access::write>(ring_.data() + after - count, count);
   }
 
  private:
