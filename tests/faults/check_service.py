@@ -125,6 +125,18 @@ def failed_parts_get_no_grant(history):
                                     f"revision {status['revision']} grants {_parts(fault)}, long after its failure")
 
 
+def no_chain_returns_to_a_failed_path(history):
+    """A repair in time is worth nothing if it is undone while the fault lasts."""
+    paths = Paths(history.plant)
+    for fault in _lasting_faults(history):
+        revisions = range(history.revision_at(fault["start"] + REPAIR_S), history.revision_at(fault["end"]) + 1)
+        statuses = [history.status_at(chain_id, revisions[0]) for chain_id in history.chains]
+        for status in filter(None, statuses + [history.events.get(revision) for revision in revisions[1:]]):
+            if status["state"] == "running" and paths.is_stranded(status, _parts(fault)):
+                yield Violation("two seconds", f"{status['id']} is running at revision {status['revision']} on "
+                                f"{_parts(fault)} alone, long after the {fault['how']}")
+
+
 def repairs_take_two_seconds(history):
     for name, seconds in repair_times(history):
         if seconds > REPAIR_S:
@@ -219,5 +231,5 @@ def healthy_chains_lose_no_cycle(history):
 
 CHECKS = [nothing_went_wrong, no_grant_without_quorum, running_chains_deliver]
 # These assume that the record has every fault, and that the machine gave each process its time.
-TIMED_CHECKS = [repairs_take_two_seconds, failed_parts_get_no_grant, healthy_chains_keep_their_grants,
-                healthy_chains_lose_no_cycle, healed_chains_lose_no_cycle]
+TIMED_CHECKS = [repairs_take_two_seconds, no_chain_returns_to_a_failed_path, failed_parts_get_no_grant,
+                healthy_chains_keep_their_grants, healthy_chains_lose_no_cycle, healed_chains_lose_no_cycle]

@@ -5,6 +5,7 @@ import unittest
 
 import arena
 import check
+import check_service
 import fault_times
 from history import History
 
@@ -251,6 +252,16 @@ class DoctoredHistories(unittest.TestCase):
             self.script.time += 1.5
             self.script.tell(A, "revoked", [], reason="failed", message="Why.")
             self.assert_breaks(*broken)
+
+    def test_a_chain_that_is_called_running_again_while_its_path_is_still_dead(self):
+        for seconds, broken in [(2.5, []), (10, ["two seconds"])]:
+            self.setUp()
+            self.script.fault("deaf", seconds, nodes=["west"])
+            self.script.tell(A, "displaced", [0], reason="suspect", message="Why.")
+            self.script.time += 2
+            self.script.tell(A, "running", [0])
+            found = check_service.no_chain_returns_to_a_failed_path(History(self.script.entries))
+            self.assertEqual([violation.promise for violation in found], broken)
 
     def test_a_grant_on_a_node_that_failed_long_ago(self):
         self.script.fault("kill", 10, nodes=["west"])
