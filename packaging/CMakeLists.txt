@@ -16,7 +16,7 @@ install_completion(zsh _hollowmere share/zsh/vendor-completions)
 
 # These are compiled into the binary. Debian's copyright files refer to the common licences for the full texts.
 foreach(package libraft-dev libuv1-dev liblz4-dev libboost1.81-dev libyaml-cpp-dev libxxhash-dev
-                libssl-dev libabsl-dev libfmt-dev libcli11-dev rapidjson-dev libjemalloc-dev libstdc++-12-dev)
+                libssl-dev libabsl-dev libfmt-dev libcli11-dev libjemalloc-dev libstdc++-12-dev)
   file(REAL_PATH /usr/share/doc/${package}/copyright copyright)
   string(REGEX REPLACE "-dev$" ".txt" name ${package})
   install(FILES ${copyright} DESTINATION ${documents}/licences RENAME ${name})
