@@ -89,6 +89,8 @@ std::vector<Event> parse_scenario(std::string_view text, const Plant& plant) {
   std::array<unsigned char, 4096> room;
   Lines lines(text);
   while (const auto line = lines.next()) {
+    if (trimmed(*line) == "{")
+      lines.blame([] { throw InputError("an event must be on one line, or all in one list"); });
     boost::json::monotonic_resource storage(room.data(), room.size());
     const boost::json::value value = parse_json(*line, &storage, lines.number());
     lines.blame([&] { append_event(events, Field(value), plant); });

@@ -3,27 +3,21 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/locale/utf.hpp>
 #include <cmath>
 
 namespace hollowmere::format {
 namespace {
 
+namespace utf = boost::locale::utf;
+
 unsigned char byte_at(std::string_view text, std::size_t at) { return static_cast<unsigned char>(text[at]); }
 
 // The length of the character that `text` starts with, or 0 if it is not well-formed UTF-8.
 std::size_t character_size(std::string_view text) {
-  const unsigned char lead = byte_at(text, 0);
-  if (lead < 0x80) return 1;
-  const std::size_t size = lead >= 0xf0 ? 4 : lead >= 0xe0 ? 3 : 2;
-  if (lead < 0xc2 || lead > 0xf4 || text.size() < size) return 0;
-  // The second byte's range rules out overlong forms, surrogates and anything past U+10FFFF.
-  const unsigned char least = lead == 0xe0 ? 0xa0 : lead == 0xf0 ? 0x90 : 0x80;
-  const unsigned char most = lead == 0xed ? 0x9f : lead == 0xf4 ? 0x8f : 0xbf;
-  if (byte_at(text, 1) < least || byte_at(text, 1) > most) return 0;
-  for (std::size_t at = 2; at < size; ++at) {
-    if ((byte_at(text, at) & 0xc0) != 0x80) return 0;
-  }
-  return size;
+  const char* end = text.data();
+  const utf::code_point character = utf::utf_traits<char>::decode(end, text.data() + text.size());
+  return utf::is_valid_codepoint(character) ? end - text.data() : 0;
 }
 
 // C0, DEL or C1. In each case the code point equals the character's last byte.

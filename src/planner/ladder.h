@@ -25,8 +25,8 @@ struct Richness {
 // Moving a hop and all that follow to a later slot, or serving a chance sooner, keeps the proof.
 struct Ladder {
   struct Rung {
-    Slots lead =
-        0;  // from the end of the first chance on the hop before, or from the release, to the first chance here
+    // From the end of the first chance on the hop before, or from the release, to the first chance here.
+    Slots lead = 0;
     absl::InlinedVector<std::int32_t, 8> offsets{0};  // of the chances from the first, ascending
   };
 

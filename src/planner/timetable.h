@@ -20,8 +20,7 @@ class Timetable {
 
   // Each of these takes a rung's chances, the first from `ready` on, and appends them to empty `runs`. It returns when
   // the first is done, taking all to be as slow as the slowest; or kForever, with nothing taken. A pace spreads a
-  // message evenly
-  // over at least so many slots.
+  // message evenly over at least so many slots.
   Slots send(const Leg& leg, const Ladder::Rung& rung, Slots ready, Slots pace, std::vector<std::int32_t>& scratch,
              Runs& runs);
   Slots compute(const Leg& leg, const Ladder::Rung& rung, Slots ready, Runs& runs);

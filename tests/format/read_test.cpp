@@ -113,6 +113,7 @@ TEST(ScenarioFile, EachMistakeNamesItsLine) {
            {R"({"at_ms": 5, "op": "fail", "how": "melt"})", "line 3: how: must be one of kill, pause"},
            {R"({"at_ms": 5, "op": "restore", "links": ["l9"]})", "line 3: links[0]: the plant has no link"},
            {R"({"at_ms": 5, "op": "cut", "controllers": ["boss"]})", "line 3: controllers[0]: must be leader"},
+           {"{", "line 3: an event must be on one line"},
            {R"({"at_ms": 5, "op")", "line 3, column 18: the JSON ends too early"}}) {
     const std::string text = "{\"at_ms\": 5, \"op\": \"restore\"}\r\n\r\n" + line;
     EXPECT_THAT(complaint([&text] { parse_scenario(text, sample_plant()); }), StartsWith(message));
