@@ -17,7 +17,7 @@ namespace hollowmere::agent {
 struct Bundle {
   std::string links;  // as in an AllAlive; empty if they are too many for one
   Moment heard;       // all of them
-  Micros far_stalls_us = 0;
+  protocol::Pace far;
   bool ports_behind = false;  // their Ports do not show that yet
 };
 

@@ -119,7 +119,7 @@ void Site::catch_up_ports() {
     if (port->twin != nullptr) bundle = &inner_;
     if (bundle == nullptr || !bundle->ports_behind || bundle->heard.local < port->heard.local) continue;
     port->heard = bundle->heard;
-    port->far_stalls_us = bundle->far_stalls_us;
+    port->far = bundle->far;
   }
   inner_.ports_behind = false;
   for (auto& [address, neighbour] : neighbours_) neighbour.bundle.ports_behind = false;

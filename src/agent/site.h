@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/node_hash_map.h>
+#include <array>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -70,8 +71,10 @@ struct Port {
   Host* host = nullptr;
   Moment heard;
   Micros told_deaf_awake = -kNever;  // when the far end last said that it does not hear this one
-  Micros far_stalls_us = 0;
+  protocol::Pace far;
   bool accused = false;
+  bool lossy = false;  // keep-alives have gone missing, and not just come late, since it was last heard
+  std::array<Micros, 3> outages_local{-kNever, -kNever, -kNever};  // the ends of the latest, oldest first
 
   [[nodiscard]] bool works() const { return !silent && !host->silent; }
 

@@ -15,6 +15,12 @@ constexpr Micros kStallsFade = 5 * kSecond;
 constexpr Micros kStallMargin = 4;
 // Leaves the verdict and the repair their share of the two seconds.
 constexpr Micros kMostPatience = 400 * kMillisecond;
+constexpr Micros kFlapWindow = 30 * kSecond;
+
+bool flaps(const Port& port, const Moment& now) {
+  return now.local - port.outages_local.front() < kFlapWindow &&
+         now.local - port.outages_local.back() < protocol::kHoldFor;
+}
 
 }  // namespace
 
@@ -40,7 +46,7 @@ bool Watch::is_recent(const Moment& heard, const Moment& now) const {
 
 bool Watch::is_overdue(const Port& port, const Moment& now) const {
   if (is_recent(port.heard, now)) return false;
-  const Micros stalls = port.twin != nullptr ? 0 : std::max(stalls_us(), port.far_stalls_us);
+  const Micros stalls = port.twin != nullptr ? 0 : std::max(stalls_us(), port.far.stalls_ms * kMillisecond);
   return now.local - port.heard.local > std::min(kMostPatience, settings_.tick_us + kStallMargin * stalls);
 }
 
@@ -56,7 +62,8 @@ std::uint16_t Watch::deaf_ms(const Port& port, const Moment& now) const {
 }
 
 void Watch::send_keep_alives(const Moment& now) {
-  const auto stalls_ms = static_cast<std::uint8_t>(stalls_us() / kMillisecond);
+  const protocol::Pace pace{static_cast<std::uint8_t>(now.awake / settings_.tick_us),
+                            static_cast<std::uint8_t>(stalls_us() / kMillisecond)};
   const auto is_listed = [](const auto& entry) { return !entry.second.bundle.links.empty(); };
   const auto is_deaf = [&](const Port* port) { return port->neighbour != nullptr && deaf_ms(*port, now) > 0; };
   // A neighbour that sends link by link leaves its bundle behind, and must not make this one do the same.
@@ -64,7 +71,7 @@ void Watch::send_keep_alives(const Moment& now) {
   if (all_well && std::ranges::all_of(site_.neighbours(), is_listed)) {
     site_.inner() = {.heard = now, .ports_behind = true};
     for (auto& [address, neighbour] : site_.neighbours()) {
-      neighbour.send(protocol::AllAlive{neighbour.bundle.links, stalls_ms}, now.local);
+      neighbour.send(protocol::AllAlive{neighbour.bundle.links, pace}, now.local);
     }
     return;
   }
@@ -72,17 +79,17 @@ void Watch::send_keep_alives(const Moment& now) {
     if (!port->works()) continue;
     if (port->twin != nullptr) hear(*port->twin, port->host->skew_us, now);
     if (port->neighbour == nullptr) continue;
-    port->neighbour->send(protocol::Alive{port->index, port->host->skew_us, stalls_ms, deaf_ms(*port, now)}, now.local);
+    port->neighbour->send(protocol::Alive{port->index, port->host->skew_us, pace, deaf_ms(*port, now)}, now.local);
   }
 }
 
 void Watch::hear(const Neighbour& from, const protocol::Alive& alive, const Moment& now) {
   Port* port = site_.port(link_resource(alive.link, false));
   if (port == nullptr) port = site_.port(link_resource(alive.link, true));
-  if (port == nullptr || port->neighbour != &from || !plausible(alive.skew_us)) return;
-  port->far_stalls_us = alive.stalls_ms * kMillisecond;
+  if (port == nullptr || port->silent || port->neighbour != &from || !plausible(alive.skew_us)) return;
+  const auto ticks = static_cast<std::uint8_t>(alive.pace.ticks - std::exchange(port->far, alive.pace).ticks);
+  port->lossy |= port->accused && ticks >= settings_.silent_ticks;
   if (alive.deaf_ms == 0) return hear(*port, alive.skew_us, now);
-  if (port->silent) return;
   port->told_deaf_awake = now.awake;
   if (!port->accused) port->heard.plant = std::min(port->heard.plant, now.plant - alive.deaf_ms * kMillisecond);
 }
@@ -90,19 +97,32 @@ void Watch::hear(const Neighbour& from, const protocol::Alive& alive, const Mome
 void Watch::hear(Neighbour& from, const protocol::AllAlive& alive, const Moment& now) {
   if (calm() && !alive.links.empty() && alive.links == from.bundle.links) {
     from.bundle.heard = now;
-    from.bundle.far_stalls_us = alive.stalls_ms * kMillisecond;
+    from.bundle.far = alive.pace;
     from.bundle.ports_behind = true;
     return;
   }
   for (Decoder links(alive.links); !links.done();) {
-    hear(from, protocol::Alive{links.get<LinkIndex>(), 0, alive.stalls_ms}, now);
+    hear(from, protocol::Alive{links.get<LinkIndex>(), 0, alive.pace}, now);
   }
 }
 
 void Watch::hear(Port& port, Micros far_skew_us, const Moment& now) {
-  if (port.silent || std::abs(far_skew_us - port.host->skew_us) > site_.timing().clock_error_us) return;
+  if (port.silent || std::abs(far_skew_us - port.host->skew_us) > site_.timing().clock_error_us) {
+    port.lossy |= port.accused;
+    return;
+  }
+  if (port.accused) acquit(port, now);
   port.heard = now;
-  changed_ |= std::exchange(port.accused, false);
+}
+
+// A host that has only stalled sends its frames late, and none is lost. Its chains have no reason to leave it.
+void Watch::acquit(Port& port, const Moment& now) {
+  port.accused = false;
+  changed_ = true;
+  if (!std::exchange(port.lossy, false) && port.twin == nullptr && now.awake - port.heard.awake <= kMaxLag) return;
+  std::ranges::rotate(port.outages_local, port.outages_local.begin() + 1);
+  port.outages_local.back() = now.local;
+  if (flaps(port, now)) flapping_until_ = now.local + protocol::kHoldFor;
 }
 
 bool Watch::judge(const Moment& now) {
@@ -128,9 +148,10 @@ bool Watch::judge(const Moment& now) {
 
 protocol::Pulse Watch::pulse(const Moment& now) const {
   protocol::Pulse pulse{.local_us = now.local, .plant_us = now.plant};
-  if (calm()) return pulse;
+  if (calm() && now.local >= flapping_until_) return pulse;
   for (const Port* port : site_.ports()) {
     if (port->accused) pulse.silences.push_back({port->index, port->host->index, port->heard.plant});
+    if (flaps(*port, now)) pulse.flapping.push_back(port->index);
   }
   for (const Host* host : site_.hosts()) {
     if (host->silent) pulse.mute.push_back(host->index);

@@ -31,6 +31,7 @@ class Watch {
 
  private:
   void hear(Port& port, Micros far_skew_us, const Moment& now);
+  void acquit(Port& port, const Moment& now);
   [[nodiscard]] bool is_recent(const Moment& heard, const Moment& now) const;
   [[nodiscard]] bool is_overdue(const Port& port, const Moment& now) const;
   [[nodiscard]] bool hears_all(const Moment& now) const;
@@ -42,6 +43,7 @@ class Watch {
   Site& site_;
   Counters& counters_;
   std::array<Micros, 2> stalls_us_{};  // the two longest, fading
+  Micros flapping_until_ = -kNever;    // some link here, by the local clock
   bool changed_ = false;
   bool accusing_ = false;  // at the last tick
 };

@@ -11,9 +11,6 @@ constexpr Micros kCutOffAfterElection = 300 * kMillisecond;
 // How long after a link fell silent its witness has surely noticed.
 constexpr Micros kNoticeWithin = 100 * kMillisecond;
 constexpr Micros kSettledAfter = 2 * kSecond;
-constexpr std::size_t kFlaps = 3;
-constexpr Micros kFlapWindow = 30 * kSecond;
-constexpr Micros kHoldFor = 5 * kSecond;
 
 bool is_down(Condition condition) { return condition >= Condition::suspect; }
 
@@ -86,9 +83,9 @@ class HealthJudge::Hearing {
     const auto found = judge_.suspicions_.find(link);
     const Health& health = tables_.health[link_part(link)];
     // After a snapshot the last suspicion on record may be an earlier one.
-    const bool current = health.condition == Condition::suspect && found != judge_.suspicions_.end() &&
-                         found->second.back() >= health.since_us;
-    return current ? found->second.back() : kNever;
+    const bool current =
+        health.condition == Condition::suspect && found != judge_.suspicions_.end() && found->second >= health.since_us;
+    return current ? found->second : kNever;
   }
 
   void hear(const Evidence::Witness& witness) {
@@ -111,7 +108,7 @@ class HealthJudge::Hearing {
   // Nobody accuses the link now. That clears it only if a witness is there who would have.
   void review(LinkIndex index, const Health& health) {
     if (health.condition == Condition::held) {
-      if (now_ - health.since_us >= kHoldFor) rule(link_part(index), Condition::healthy, now_);
+      if (now_ - health.since_us >= protocol::kHoldFor) rule(link_part(index), Condition::healthy, now_);
       return;
     }
     const Link& link = plant_.links()[index];
@@ -123,7 +120,10 @@ class HealthJudge::Hearing {
     };
     if ((heard_after(link.a, after) && heard_after(link.b, after)) || vouches_alone(link.a, link.b) ||
         vouches_alone(link.b, link.a)) {
-      rule(link_part(index), judge_.flaps(index, now_) ? Condition::held : Condition::healthy, now_);
+      const auto sees_it_flap = [&](NodeIndex end) {
+        return speaks(end) && std::ranges::count(speaker(end)->report.pulse.flapping, index) > 0;
+      };
+      rule(link_part(index), sees_it_flap(link.a) || sees_it_flap(link.b) ? Condition::held : Condition::healthy, now_);
     }
   }
 
@@ -236,17 +236,6 @@ ledger::SetHealth HealthJudge::judge(const ledger::Tables& tables, const Evidenc
   std::ranges::sort(doubted_);
   doubted_.erase(std::unique(doubted_.begin(), doubted_.end()), doubted_.end());
   return verdicts;
-}
-
-void HealthJudge::on_suspicion(LinkIndex link, Micros now) {
-  std::vector<Micros>& times = suspicions_[link];
-  times.push_back(now);
-  if (times.size() > kFlaps) times.erase(times.begin());
-}
-
-bool HealthJudge::flaps(LinkIndex link, Micros now) const {
-  const auto found = suspicions_.find(link);
-  return found != suspicions_.end() && found->second.size() == kFlaps && now - found->second.front() < kFlapWindow;
 }
 
 }  // namespace hollowmere::controller

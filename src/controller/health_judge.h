@@ -25,8 +25,8 @@ class HealthJudge {
   // For each of the last hearing's verdicts.
   std::vector<Grounds> take_grounds() { return std::move(grounds_); }
 
-  // Keeps count of the links that flap.
-  void on_suspicion(LinkIndex link, Micros now);
+  // The ledger has taken the link for suspect.
+  void on_suspicion(LinkIndex link, Micros now) { suspicions_[link] = now; }
 
  private:
   struct Charge {
@@ -35,13 +35,11 @@ class HealthJudge {
   };
   class Hearing;
 
-  [[nodiscard]] bool flaps(LinkIndex link, Micros now) const;
-
   PlantPtr plant_;
   std::vector<NodeIndex> homes_;
   std::vector<PartIndex> doubted_;
   std::vector<Grounds> grounds_;
-  std::map<LinkIndex, std::vector<Micros>> suspicions_;  // the last few of each link
+  std::map<LinkIndex, Micros> suspicions_;  // the last of each link
 };
 
 }  // namespace hollowmere::controller

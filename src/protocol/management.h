@@ -19,6 +19,8 @@ inline constexpr std::uint32_t kVersion = 2;
 inline constexpr Micros kPulseEvery = 100 * kMillisecond;
 // A link has failed once a Pulse shows it silent for this long.
 inline constexpr Micros kFailAfter = 900 * kMillisecond;
+// A link that flaps takes no new grant for this long.
+inline constexpr Micros kHoldFor = 5 * kSecond;
 
 // The first message. The answer is TryElsewhere, Rejected, or a Clock, a Slice and a Table that is at least as new as
 // anything committed before the Hello. So an agent never goes back, whichever controller it turns to.
@@ -44,8 +46,9 @@ struct Silence {
 struct Pulse {
   Micros local_us = 0;  // its monotonic clock, which also orders its pulses
   std::vector<Silence> silences;
-  std::vector<NodeIndex> mute;  // its nodes that a simulated fault has stopped: they neither accuse nor vouch
-  Micros plant_us = 0;          // as in the Hello, which a stalled controller may have read late
+  std::vector<NodeIndex> mute;      // its nodes that a simulated fault has stopped: they neither accuse nor vouch
+  Micros plant_us = 0;              // as in the Hello, which a stalled controller may have read late
+  std::vector<LinkIndex> flapping;  // they have just lost frames for the third time in 30 s
 };
 
 // Sent by the source's agent, and again after each Table and every half second until the grant is active or removed.

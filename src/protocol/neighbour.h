@@ -23,11 +23,17 @@ struct Header {
   std::uint64_t number = 0;  // counts up from 1
 };
 
+// What every keep-alive tells of its sender.
+struct Pace {
+  std::uint8_t ticks = 0;      // that it has run, so that keep-alives that were lost are told from late ones
+  std::uint8_t stalls_ms = 0;  // how late its host has made it of late
+};
+
 // A keep-alive from one end of a link.
 struct Alive {
   LinkIndex link = 0;
-  Micros skew_us = 0;          // how far the sending node's simulated clock is ahead
-  std::uint8_t stalls_ms = 0;  // how late its host has made it of late
+  Micros skew_us = 0;  // how far the sending node's simulated clock is ahead
+  Pace pace;
   // For how long nothing has arrived at the sender's end, once that is overdue. It may be unable to tell a controller,
   // so the other end must.
   std::uint16_t deaf_ms = 0;
@@ -36,7 +42,7 @@ struct Alive {
 // Stands for an Alive with no skew from each of many links.
 struct AllAlive {
   std::string_view links;  // their indexes, ascending, each encoded by itself
-  std::uint8_t stalls_ms = 0;
+  Pace pace;
 };
 
 // An instance on its way to `hop`, or to the sink after the last one. Once dropped, it carries only the news.

@@ -121,6 +121,31 @@ TEST(Witness, GivesAnUnsteadyHostMoreTimeWithinABoundUntilItIsSteadyAgain) {
   EXPECT_LT(time_to_notice(rig, kEdge1), 60 * kMs);
 }
 
+TEST(Witness, SeesNoFlapInStallsThatLoseNoFrame) {
+  Rig rig;
+  for (int i = 0; i < 5; ++i) {
+    rig.run(50 * kMs);
+    stall(rig, kEdge1, i < 2 ? 60 * kMs : 240 * kMs);
+    EXPECT_TRUE(rig.at(kSw1).pulse.flapping.empty());
+  }
+  EXPECT_GE(rig.at(kSw1).agent->counters().accusations, 3);
+  for (int i = 0; i < 3; ++i) stall(rig, kEdge2, 300 * kMs);
+  EXPECT_EQ(rig.at(kSw1).pulse.flapping, std::vector<LinkIndex>{3});
+}
+
+TEST_P(Detection, ALinkFlapsForAWhileAfterItsThirdOutage) {
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_TRUE(rig.at(kEdge1).pulse.flapping.empty());
+    rig.fault(kSw1, {Fault::Kind::silence, {}, {"l1"}});
+    rig.run(70 * kMs);
+    rig.fault(kSw1, {Fault::Kind::restore, {}, {"l1"}});
+    rig.run(100 * kMs);
+  }
+  for (const NodeIndex end : {kSw1, kEdge1}) EXPECT_GE(std::ranges::count(rig.at(end).pulse.flapping, 1), 1);
+  rig.run(protocol::kHoldFor);
+  EXPECT_TRUE(rig.at(kSw1).pulse.flapping.empty());
+}
+
 TEST(Witness, IsNoSlowerAfterASingleStallOrAfterFaults) {
   Rig rig;
   rig.run(50 * kMs);

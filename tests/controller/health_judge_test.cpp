@@ -18,7 +18,8 @@ class Verdicts : public ::testing::Test {
   void pass(Micros time) {
     for (const Micros end = now + time; now < end; now += 50 * kMillisecond) {
       for (const NodeIndex node : {kSwitch, kEdgeA, kEdgeB, kEdgeC}) {
-        if (!unheard.contains(node)) evidence.take({{node}, boots[node], now, {now, silences[node], {}, now}}, 0);
+        if (!unheard.contains(node))
+          evidence.take({{node}, boots[node], now, {now, silences[node], {}, now, flapping}}, 0);
       }
       ledger.apply({judge.judge(ledger.tables(), evidence, now, 0)});
     }
@@ -34,6 +35,7 @@ class Verdicts : public ::testing::Test {
   Micros now = 0;
   std::set<NodeIndex> unheard;
   std::map<NodeIndex, std::vector<protocol::Silence>> silences;
+  std::vector<LinkIndex> flapping;
   std::map<NodeIndex, std::uint64_t> boots;
 };
 
@@ -135,13 +137,14 @@ TEST_F(Verdicts, AWitnessThatJustRestartedDoesNotClearADeadNeighbour) {
   EXPECT_EQ(link(kEdgeA), Condition::failed);
 }
 
-TEST_F(Verdicts, AFlappingLinkIsHeldBackForAWhile) {
-  for (int flap = 0; flap < 3; ++flap) {
+TEST_F(Verdicts, OnlyALinkThatAWitnessSeesFlapIsHeldBackForAWhile) {
+  for (int flap = 0; flap < 5; ++flap) {
     EXPECT_EQ(link(kEdgeA), Condition::healthy);
     miss(kSwitch, kEdgeA);
     judge.on_suspicion(link_to(kEdgeA), now);
     pass(200 * kMillisecond);
     silences.clear();
+    if (flap == 4) flapping = {link_to(kEdgeA)};
     pass(200 * kMillisecond);
   }
   EXPECT_EQ(link(kEdgeA), Condition::held);
