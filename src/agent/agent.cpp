@@ -177,7 +177,7 @@ class Agent::Parts {
   }
 
   void take(const protocol::Clock& message) {
-    require(plausible(message.plant_us) && plausible(message.echo_local_us.value_or(0)), "the time is out of range");
+    require(is_instant(message.plant_us) && is_instant(message.echo_local_us.value_or(0)), "the time is out of range");
     const Micros before = now_.plant;
     const bool stepped = clock_.correct(message, now_.local);
     now_.plant = clock_.at(now_.local);
@@ -195,7 +195,7 @@ class Agent::Parts {
 
   void take(protocol::Table table) {
     require(site.known() && clock_.known(), "the table came before the clock or the plant");
-    require(plausible(table.at_us), "the time is out of range");
+    require(is_instant(table.at_us), "the time is out of range");
     session.got_table();
     absl::flat_hash_set<GrantId> kept;
     for (const protocol::Install& install : table.grants) kept.insert(install.holding.id);
@@ -226,7 +226,7 @@ class Agent::Parts {
   }
 
   void take(const protocol::Update& update) {
-    require(update.phase <= Phase::draining && plausible(update.start_us), "a grant is not consistent");
+    require(update.phase <= Phase::draining && is_instant(update.start_us), "a grant is not consistent");
     Route* route = routes.find(update.grant);
     if (route == nullptr || route->removed()) return;
     route->holding.phase = update.phase;
@@ -238,12 +238,12 @@ class Agent::Parts {
   void take(const protocol::Remove& remove) { routes.remove(remove.grant, remove.at_us, now_); }
 
   void take(const protocol::BeginDuty& begin) {
-    require(begin.duty.period_us > 0 && plausible(begin.duty.from_us), "a duty is not consistent");
+    require(begin.duty.period_us > 0 && is_instant(begin.duty.from_us), "a duty is not consistent");
     if (carries_frames(begin.chain, settings.traffic)) sinks.begin(begin, now_.plant);
   }
 
   void take(const protocol::EndDuty& end) {
-    require(plausible(end.until_us), "the time is out of range");
+    require(is_instant(end.until_us), "the time is out of range");
     sinks.end(end);
   }
 

@@ -127,7 +127,7 @@ void Carrier::release(Route& route, const Moment& now) {
 }
 
 void Carrier::receive(const Neighbour& from, const Frame& frame, const Moment& now) {
-  if (!plausible(frame.release_us) || !plausible(frame.age_us) || frame.release_us > now.plant + kSecond) return;
+  if (!is_instant(frame.release_us) || !is_instant(frame.age_us) || frame.release_us > now.plant + kSecond) return;
   if (frame.fate > Fate::on_time) return;
   routes_.prefetch(frame.grant);
   incoming_.push_back({&from, frame});
@@ -226,7 +226,7 @@ bool Carrier::lags(Micros due_us, const Moment& now) {
 void Carrier::add_jitter(Frame& frame, JitterIndex profile) {
   if (profile == kNoJitter) return;
   const Micros delay = simulator::draw_jitter(site_.jitter(profile), simulator::uniform(simulator::mix(++draws_)));
-  if (plausible(delay)) {
+  if (is_instant(delay)) {
     frame.age_us += delay;
   } else {
     frame.fate = Fate::jitter;

@@ -47,7 +47,4 @@ class PlantClock {
   Micros latest_ = 0;
 };
 
-// Far beyond any real instant or duration, and small enough that sums of a few cannot overflow.
-constexpr bool plausible(Micros time) { return time > -kNever / 4 && time < kNever / 4; }
-
 }  // namespace hollowmere::agent

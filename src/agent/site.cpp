@@ -141,7 +141,7 @@ void Site::apply(const Fault& fault) {
   const std::vector<Host*> nodes = named(host_order_, fault.nodes, node_id, "node");
   const std::vector<Port*> links = named(port_order_, fault.links, link_id, "link");
   if (fault.kind == Fault::Kind::skew) {
-    if (!plausible(fault.offset_us)) throw InputError("the clock's offset is too large", "offset_us");
+    if (!is_instant(fault.offset_us)) throw InputError("the clock's offset is too large", "offset_us");
     for (Host* node : nodes) node->skew_us = fault.offset_us;
     return look_for_faults();
   }

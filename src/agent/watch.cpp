@@ -86,7 +86,7 @@ void Watch::send_keep_alives(const Moment& now) {
 void Watch::hear(const Neighbour& from, const protocol::Alive& alive, const Moment& now) {
   Port* port = site_.port(link_resource(alive.link, false));
   if (port == nullptr) port = site_.port(link_resource(alive.link, true));
-  if (port == nullptr || port->silent || port->neighbour != &from || !plausible(alive.skew_us)) return;
+  if (port == nullptr || port->silent || port->neighbour != &from || !is_instant(alive.skew_us)) return;
   const auto ticks = static_cast<std::uint8_t>(alive.pace.ticks - std::exchange(port->far, alive.pace).ticks);
   port->lossy |= port->accused && ticks >= settings_.silent_ticks;
   if (alive.deaf_ms == 0) return hear(*port, alive.skew_us, now);

@@ -108,7 +108,7 @@ void Client::begin(const CallPtr& call, bool first) {
 }
 
 void Client::warm_up() {
-  std::size_t open = settings_.endpoints.front().tls ? kPromptHandshakes * peers_.size() : 0;
+  std::size_t open = kPromptHandshakes * peers_.size();
   const auto left = std::make_shared<std::size_t>(open);
   for (; open > 0; --open) send({.target = "/healthz"}, [left](const Response& /*reply*/) { --*left; });
   loop_->run_until([&] { return *left == 0; });

@@ -51,7 +51,7 @@ class Client {
   // `done` gets the first final reply, or the most telling failure once patience has run out.
   void send(const Request& request, Done done);
   Response call(const Request& request);
-  // Opens TLS connections ahead of a burst, so that its first requests do not wait for handshakes.
+  // Opens connections ahead of a burst, so that its first requests do not wait for handshakes.
   void warm_up();
   // One attempt, with no time limit: `done` is told why the stream ended, and the caller resumes it.
   void stream(const std::string& target, OnLine on_line, Done done);

@@ -1,6 +1,8 @@
 #include "net/loop.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
@@ -52,6 +54,9 @@ void raise_open_file_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // Once there are threads, each doubling of the table of descriptors stops all that open one for about 20 ms.
+  constexpr rlim_t kReadyFor = 16'384;
+  close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(std::min(limit.rlim_cur, kReadyFor) - 1)));
 }
 
 }  // namespace hollowmere::net

@@ -40,7 +40,7 @@ class Loop {
   std::unique_ptr<State> state_;
 };
 
-// Raises the limit on open files as far as this user may.
+// Raises the limit on open files as far as this user may. Call it before any thread is started.
 void raise_open_file_limit();
 
 }  // namespace hollowmere::net

@@ -63,8 +63,10 @@ class Authenticator {
   std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> context_{nullptr, EVP_MAC_CTX_free};
 };
 
-udp::endpoint resolved(const net::Address& address) {
+udp::endpoint resolved(const net::Address& address) try {
   return {asio::ip::make_address(net::resolve(address.host)), address.port};
+} catch (const InputError& error) {
+  throw std::runtime_error(error.what());  // the name service may be back for the next start
 }
 
 // Never looks a name up, which would block.
@@ -161,7 +163,7 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
     }
     return socket;
   } catch (const boost::system::system_error& error) {
-    throw InputError(fmt::format("cannot listen on {}: {}", listen.text(), error.code().message()));
+    throw std::runtime_error(fmt::format("cannot listen on {}: {}", listen.text(), error.code().message()));
   }
 
   // One that cannot be sent is skipped, so that an unreachable neighbour does not silence the others.

@@ -17,7 +17,7 @@ namespace hollowmere::server {
 // It wakes the loop only when asked to: a busy switch would otherwise wake for each of thousands of datagrams a second.
 class AgentSocket {
  public:
-  // Throws InputError if the address cannot be bound, or is of no use to a neighbour.
+  // Throws InputError if the address is of no use to a neighbour, and std::runtime_error if it cannot be had just now.
   AgentSocket(net::Loop& loop, const net::Address& listen, const std::optional<net::Address>& advertise,
               std::string_view secret);
   ~AgentSocket();
