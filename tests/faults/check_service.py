@@ -66,14 +66,22 @@ def _outages(history):
 
 
 def _lasting_faults(history):
-    """The faults in the plant that lasted two seconds, in all of which a majority of controllers worked."""
+    """The faults in the plant that lasted two seconds, in all of which a majority of controllers worked.
+
+    One that came while the majority was away counts from its return.
+    """
     outages = list(_outages(history))
+
+    def majority_works(begun, start):
+        down = {index for index, since, until in outages if since < start + REPAIR_S and begun < until}
+        return 2 * len(down) < history.begin["controllers"]
+
     for fault in _plant_faults(history):
-        start = fault["start"]
-        down = {index for index, since, until in outages if since < start + REPAIR_S and _begun(fault) < until}
-        lasted = fault["end"] - start > REPAIR_S and fault["how"] not in PARTIAL
-        if lasted and 2 * len(down) < history.begin["controllers"]:
-            yield fault
+        returns = sorted((until, max(until, fault["start"])) for _, _, until in outages if until > _begun(fault))
+        for begun, start in [(_begun(fault), fault["start"]), *returns]:
+            if fault["how"] not in PARTIAL and fault["end"] - start > REPAIR_S and majority_works(begun, start):
+                yield {**fault, "begun": begun, "start": start}
+                break
 
 
 class Paths:

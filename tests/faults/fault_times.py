@@ -7,7 +7,8 @@
 
 Times are seconds on the recorder's clock, after the Unix time of the last `since` line. A fault takes hold at some
 moment between its first two times, and each check takes whichever is harder on the cluster or certain to be true.
-Numbers are controllers and names are nodes; "-" is for a fault that excuses nothing, such as a step of a wall clock.
+Numbers are controllers, and names are nodes or links. "-" is for a fault that excuses nothing, such as a step of a
+wall clock.
 
 Any word may name a fault, and it then means that its targets are down. These are the exceptions:
 

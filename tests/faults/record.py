@@ -9,6 +9,7 @@ fault    how, controllers, nodes, links, start, end: it was in force at least fr
 trouble  message: the cluster did not come back, or a process died by itself
 end      at: the clients have stopped, and the calls that follow see the cluster at rest
 """
+import gc
 import json
 import threading
 import time
@@ -39,8 +40,11 @@ class Record:
 
 
 def load(*paths):
+    gc.disable()  # Its passes over millions of new objects, none of them garbage, took most of a check's time.
     entries = []
     for path in paths:
         with open(path, encoding="utf-8") as lines:
             entries.extend(map(json.loads, lines))
+    gc.freeze()
+    gc.enable()
     return entries

@@ -236,6 +236,17 @@ class DoctoredHistories(unittest.TestCase):
             self.script.tell(A, "revoked", [], reason="failed", message="Why.")
             self.assert_breaks(*broken)
 
+    def test_a_fault_that_came_while_the_majority_was_away_counts_from_its_return(self):
+        for wait, broken in [(0, []), (1.5, ["two seconds"])]:
+            self.setUp()
+            self.script.fault("kill", 20, nodes=["west"])
+            self.script.fault("kill", 5, controllers=[0, 1])
+            self.script.time += 5
+            self.script.get(self.running)
+            self.script.time += wait
+            self.script.tell(A, "revoked", [], reason="failed", message="Why.")
+            self.assert_breaks(*broken)
+
     def test_a_chain_that_was_granted_a_dead_node_before_that_was_known_and_stays_there(self):
         self.script.retire(A)
         self.script.fault("kill", 5, nodes=["west"])
