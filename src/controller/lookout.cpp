@@ -17,10 +17,16 @@ constexpr Micros kKeepReportsFor = 60 * kSecond;
 
 }  // namespace
 
-void Lookout::on_pulse(const Report& report) {
-  const bool changed = evidence_.take(report, core_.settings.self);
+bool Lookout::take(Report report, replica::Member from) {
+  const bool accuses = !report.pulse.silences.empty();
+  const bool changed = evidence_.take(std::move(report), from);
   evidence_changed_ |= changed;
-  if (changed || !report.pulse.silences.empty()) news_.push_back(report);
+  core_.out.hurry |= changed && accuses && !core_.leading();
+  return changed || accuses;
+}
+
+void Lookout::on_pulse(const Report& report) {
+  if (take(report, core_.settings.self)) news_.push_back(report);
 }
 
 void Lookout::on_census(replica::Member from, Census census) {
@@ -33,8 +39,7 @@ void Lookout::on_census(replica::Member from, Census census) {
     }
   }
   for (Report& report : census.reports) {
-    if (is_instant(report.heard_us) && is_own_word(core_.plant(), report))
-      evidence_changed_ |= evidence_.take(std::move(report), from);
+    if (is_instant(report.heard_us) && is_own_word(core_.plant(), report)) take(std::move(report), from);
   }
 }
 

@@ -43,6 +43,8 @@ class Lookout {
 
   [[nodiscard]] Cluster::Member own_state() const;
   [[nodiscard]] bool is_heard(const Peer& peer) const;
+  // Says whether it is news that should not wait for the next round.
+  bool take(Report report, replica::Member from);
   void tell_all(std::vector<Report> reports);
   void keep_time();
   void rule(ledger::SetHealth verdicts);

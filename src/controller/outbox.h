@@ -28,6 +28,7 @@ struct Outbox {
   };
 
   std::vector<Submit> submits;                                    // to the replica, in order
+  bool hurry = false;                                             // for Replica::hurry: chains are out
   std::vector<std::pair<replica::Member, std::string>> to_peers;  // may be lost, repeated or reordered
   std::vector<std::pair<SessionId, std::string>> to_agents;       // in order, or the session must be closed
   std::vector<SessionId> close;                                   // after their last bytes are sent

@@ -31,6 +31,7 @@ class Core {
   void snapshot_read(Snapshot snapshot, Micros now);
   void submit(Term term, Bytes data);
   void compact(Index index, Source state);
+  void hurry(Micros now);
   [[nodiscard]] Output flush(Micros now);
   [[nodiscard]] Micros deadline() const;
   [[nodiscard]] Status status() const;
@@ -76,6 +77,8 @@ class Core {
   // core_election.cpp
   void enter_term();
   void follow(Member leader);
+  void wait_for_leader();
+  [[nodiscard]] Micros patience() const;
   void lose_leader();
   void step_down(std::string_view why);
   void run_timers();
@@ -125,6 +128,8 @@ class Core {
   std::vector<Peer> peers_;  // by member; this member's own place is unused
   std::optional<Member> leader_;
   Micros leader_heard_at_ = 0;
+  Micros leader_silence_ = 0;  // the longest of late, fading
+  Micros hurried_until_ = 0;
   bool leader_hears_ = false;
   Micros election_at_ = 0;
   unsigned leaderless_terms_ = 0;

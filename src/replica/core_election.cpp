@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "replica/core.h"
 
@@ -9,6 +10,8 @@ namespace {
 
 // A leader can commit on its followers' disks alone, but meanwhile its own entries pile up in memory.
 constexpr Micros kStuckDisk = 5 * kSecond;
+constexpr Micros kHurryFor = kSecond;
+constexpr Micros kSilencesFade = 5 * kSecond;  // to about a third
 constexpr unsigned kMaxDoublings = 4;
 
 }  // namespace
@@ -26,14 +29,31 @@ void Core::enter_term() {
   wait_for_election();
 }
 
-// Followers give up on a leader one after another, in the order of their numbers, so that votes rarely split.
 void Core::follow(Member leader) {
+  const Micros silence = clock_ - std::exchange(leader_heard_at_, clock_);
+  leader_silence_ -= leader_silence_ * std::min(silence, kSilencesFade) / kSilencesFade;
+  if (leader_ == leader) leader_silence_ = std::max(leader_silence_, silence);
   leader_ = leader;
-  leader_heard_at_ = clock_;
   leaderless_terms_ = 0;
   poll_.reset();
-  const Micros rank = (options_.self + options_.members - leader - 1) % options_.members;
-  election_at_ = clock_ + options_.election_timeout + rank * options_.heartbeat;
+  wait_for_leader();
+}
+
+// Followers give up on a leader one after another, in the order of their numbers, so that votes rarely split.
+void Core::wait_for_leader() {
+  const Micros rank = (options_.self + options_.members - *leader_ - 1) % options_.members;
+  election_at_ = leader_heard_at_ + patience() + rank * options_.heartbeat;
+}
+
+Micros Core::patience() const {
+  if (clock_ >= hurried_until_) return options_.election_timeout;
+  return std::min(3 * std::max(leader_silence_, options_.heartbeat), options_.election_timeout);
+}
+
+void Core::hurry(Micros now) {
+  advance(now);
+  hurried_until_ = clock_ + kHurryFor;
+  if (leader_ && !leads()) wait_for_leader();
 }
 
 void Core::lose_leader() {
@@ -95,7 +115,7 @@ void Core::open_poll(const VoteRequest& request) {
 void Core::on(const Header& header, const VoteRequest& request) {
   if (request.term != consensus_->term() + (request.trial ? 1 : 0)) return;
   // Somewhat less than the timeout, since the candidate may have heard the leader's last words earlier.
-  if (leads() || (leader_ && clock_ - leader_heard_at_ < options_.election_timeout * 2 / 3)) return;
+  if (leads() || (leader_ && clock_ - leader_heard_at_ < patience() * 2 / 3)) return;
   // Not even for the same candidate: it may have led this term in an earlier boot, and forgotten.
   if (!request.trial && consensus_->vote()) return;
   if (!consensus_->grants(header.from, request)) return;

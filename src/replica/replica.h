@@ -82,6 +82,10 @@ class Replica {
   // The state machine as of an entry that it was handed. A stale one is dropped.
   void compact(Index index, Source state);
 
+  // Something cannot wait for a leader that may be dead. For the next second, one that has been steady is given up
+  // after three of its longest recent silences, if a majority is in the same hurry.
+  void hurry(Micros now);
+
   // Timers fire only here, so read the sockets first.
   [[nodiscard]] Output flush(Micros now);
   [[nodiscard]] Micros deadline() const;

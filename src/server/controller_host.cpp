@@ -78,6 +78,7 @@ Micros ControllerHost::round() {
   take_calls(monotonic_now());
   controller::Outbox outbox = core_.poll(monotonic_now());
   for (controller::Outbox::Submit& submit : outbox.submits) replica_.submit(submit.term, std::move(submit.entry));
+  if (outbox.hurry) replica_.hurry();
   for (const auto& [peer, bytes] : outbox.to_peers) peers_.send(peer, bytes);
   publish(outbox);
   for (std::uint32_t planner = 0; planner < outbox.tasks.size(); ++planner) {

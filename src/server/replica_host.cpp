@@ -46,6 +46,10 @@ void ReplicaHost::submit(replica::Term term, replica::Bytes entry) {
   thread_.post([this, term, entry = std::move(entry)] { replica_.submit(term, entry); });
 }
 
+void ReplicaHost::hurry() {
+  thread_.post([this] { replica_.hurry(monotonic_now()); });
+}
+
 void ReplicaHost::compact(replica::Index index, replica::Source state) {
   thread_.post([this, index, state = std::move(state)] { replica_.compact(index, state); });
 }

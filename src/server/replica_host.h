@@ -25,6 +25,7 @@ class ReplicaHost {
   void stop();
 
   void submit(replica::Term term, replica::Bytes entry);
+  void hurry();
   void compact(replica::Index index, replica::Source state);
   [[nodiscard]] replica::Status status() const;
   [[nodiscard]] net::Route route(net::Channel channel);

@@ -37,6 +37,31 @@ TEST(Replication, AProposalForAnotherTermIsDropped) {
   for (Member member = 0; member < 3; ++member) EXPECT_EQ(run.group[member].replica->status().last_index, last);
 }
 
+// Whether the followers replace a leader that stops for so long.
+bool replaces(Running& run, Micros pause, bool hurried) {
+  const replica::Term term = run.term();
+  Process& leader = run.group[*run.group.leader()].process;
+  for (Member member = 0; hurried && member < run.group.size(); ++member) {
+    Group::Host& host = run.group[member];
+    host.process.give([&] { host.replica->hurry(host.process.now()); });
+  }
+  leader.pause();
+  run.world.run_for(pause);
+  leader.resume();
+  run.world.run_for(200 * kMillisecond);
+  return run.term() != term;
+}
+
+TEST(Replication, InAHurryOnlyALeaderThatHasBeenSteadyIsGivenUpSooner) {
+  Running run({.members = 3});
+  EXPECT_FALSE(replaces(run, 30 * kMillisecond, true));
+  run.world.run_for(kSecond);
+  EXPECT_FALSE(replaces(run, 100 * kMillisecond, false));
+  EXPECT_FALSE(replaces(run, 100 * kMillisecond, true));
+  run.world.run_for(15 * kSecond);
+  EXPECT_TRUE(replaces(run, 70 * kMillisecond, true));
+}
+
 TEST(Replication, AHugeEntryTravelsInPieces) {
   Running run({.members = 3});
   const replica::Term term = run.term();
