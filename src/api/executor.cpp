@@ -14,11 +14,18 @@ namespace hollowmere::api {
 
 namespace asio = boost::asio;
 
+namespace {
+
+thread_local const Executor* running = nullptr;
+
+}  // namespace
+
 Executor::Executor(const char* name, unsigned threads, bool spins)
     : context_(std::make_unique<asio::io_context>(static_cast<int>(threads))) {
   for (unsigned index = 0; index < threads; ++index) {
     threads_.emplace_back([this, name, spins, work = asio::make_work_guard(*context_)] {
       pthread_setname_np(pthread_self(), name);
+      running = this;
       if (!spins) context_->run();
       while (context_->run_one() > 0) {
         while (net::spin(*context_, monotonic_now() + net::kSpinFor)) {
@@ -34,6 +41,8 @@ void Executor::post(Task task) {
   const std::lock_guard lock(mutex_);
   if (!halted_) asio::post(*context_, std::move(task));
 }
+
+bool Executor::runs_this_thread() const { return running == this; }
 
 void Executor::post_after(Micros delay, Task task) {
   const std::lock_guard lock(mutex_);

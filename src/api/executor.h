@@ -26,6 +26,7 @@ class Executor {
   Executor& operator=(const Executor&) = delete;
 
   void post(Task task);
+  [[nodiscard]] bool runs_this_thread() const;
   void post_after(Micros delay, Task task);
 
   // Waits for the running tasks. The others are kept, so that several executors can halt before any is emptied.

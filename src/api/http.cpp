@@ -280,6 +280,10 @@ void Exchange::on_connection(Step step) const {
 }
 
 void Exchange::respond(Response response) const {
+  if (loop_->runs_this_thread()) {
+    if (const auto connection = connection_.lock()) connection->respond(std::move(response));
+    return;
+  }
   on_connection([response = std::move(response)](Connection& to) mutable { to.respond(std::move(response)); });
 }
 

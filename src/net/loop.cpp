@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
+#include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
@@ -19,14 +20,14 @@ struct Loop::State {
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> busy = asio::make_work_guard(context);
   std::optional<asio::signal_set> signals;
-  Micros awake_until = 0;
+  std::atomic<Micros> awake_until = 0;
 };
 
 Loop::Loop() : state_(std::make_unique<State>()) {}
 Loop::~Loop() = default;
 
 void Loop::turn(Micros until) {
-  if (!spin(context(), std::min(until, state_->awake_until))) {
+  if (!spin(context(), std::min(until, state_->awake_until.load()))) {
     const Micros wait = std::min(until - monotonic_now(), 3600 * kSecond);
     if (wait > 0) context().run_one_for(std::chrono::microseconds(wait));
   }
@@ -36,6 +37,14 @@ void Loop::turn(Micros until) {
   for (int handled = 1; context().poll_one() > 0; ++handled) {
     if (handled >= kLeastHandlers && monotonic_now() >= enough) return;
   }
+}
+
+// A loop that is woken needs no second call for a while. One that would otherwise doze off soon gets another.
+void Loop::rouse() {
+  const Micros now = monotonic_now();
+  if (!may_spin() || state_->awake_until > now + kSpinFor / 2) return;
+  state_->awake_until = now + kSpinFor;
+  post([] {});
 }
 
 void Loop::stay_awake() { state_->awake_until = monotonic_now() + kSpinFor; }

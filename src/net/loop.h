@@ -24,7 +24,8 @@ class Loop {
   // More work is likely soon: see net/spin.h.
   void stay_awake();
 
-  // These three are safe from any thread.
+  // These four are safe from any thread. The first is stay_awake, and wakes the loop ahead of its work.
+  void rouse();
   void post(std::function<void()> task);
   void stop();
   [[nodiscard]] bool stopped() const;

@@ -1,5 +1,6 @@
 #include "net/spin.h"
 
+#include <sched.h>
 #include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <fstream>
@@ -17,9 +18,12 @@ std::atomic<bool> allowed = false;
 
 }  // namespace
 
+bool may_spin() { return allowed.load(std::memory_order_relaxed); }
+
 bool spin(boost::asio::io_context& context, Micros until) {
-  while (allowed.load(std::memory_order_relaxed) && monotonic_now() < until && !context.stopped()) {
+  while (may_spin() && monotonic_now() < until && !context.stopped()) {
     if (context.poll_one() > 0) return true;
+    sched_yield();  // whatever wakes on this core, such as the kernel's end of a write, would wait for milliseconds
   }
   return false;
 }

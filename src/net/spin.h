@@ -15,6 +15,8 @@ namespace hollowmere::net {
 
 inline constexpr Micros kSpinFor = 2 * kMillisecond;
 
+[[nodiscard]] bool may_spin();
+
 // Looks for a ready handler until `until`, and says whether it ran one. It gives up at once unless spinning is allowed.
 bool spin(boost::asio::io_context& context, Micros until);
 

@@ -99,6 +99,7 @@ class Core {
   void on(const Header& header, const Confirm& confirm);
   void on(const Header& header, const Append& append);
   void on(const Header& header, const Piece& piece);
+  void commit_with_leader();
   void hand_out();
   void adopt(const Snapshot& snapshot);
   void install(const Snapshot& snapshot);
@@ -139,6 +140,7 @@ class Core {
   Assembly assembly_;
   Index confirmed_ = 0;  // what the leader was last told
   bool confirm_again_ = false;
+  Index leader_stored_ = 0;  // in this term, as the leader last told its followers
 
   std::vector<Letter> letters_;  // held until the term and vote are durable
   std::vector<Body> bodies_;

@@ -38,6 +38,7 @@ void Core::attend(const Header& header) {
 }
 
 void Core::on(const Header& header, const Confirm& confirm) {
+  if (leader_ == header.from && !header.standing.quarantined) leader_stored_ = std::max(leader_stored_, confirm.index);
   if (!leads() || confirm.index > log_.last()) return;
   Peer& peer = peers_[header.from];
   peer.feed->on(confirm);
@@ -82,6 +83,17 @@ void Core::on(const Header& header, const Piece& piece) {
                       .previous_term = parcel.previous_term,
                       .entries = {{parcel.index, parcel.term, std::move(whole)}}});
   }
+}
+
+// Of three members, a follower and its leader are a majority. So the follower need not wait for the leader to count
+// them. It counts as the leader would: only an entry of this term, and only if its own confirmation would count.
+void Core::commit_with_leader() {
+  if (options_.members != 3 || !leader_ || leads() || quarantined_ || !vote_is_durable()) return;
+  const Index both = std::min(leader_stored_, consensus_->matched());
+  const Term term = consensus_->term();
+  if (both <= consensus_->commit() || log_.term_at(both) != term) return;
+  const Append news{.previous_index = both, .previous_term = term, .commit = both};
+  CHECK(consensus_->append(*leader_, news).verdict == Consensus::Fit::fits);
 }
 
 void Core::hand_out() {

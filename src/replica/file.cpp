@@ -32,17 +32,29 @@ File& File::operator=(File&& other) noexcept {
   return *this;
 }
 
-std::string File::read_all() const {
-  struct stat status {};
-  if (::fstat(descriptor_, &status) != 0) fail("read");
-  std::string bytes(status.st_size, '\0');
+std::optional<File> File::reopen(int flags) const {
+  try {
+    return File(path_, flags);
+  } catch (const StoreError&) {
+    return std::nullopt;
+  }
+}
+
+std::string File::read(std::uint64_t offset, std::size_t size) const {
+  std::string bytes(size, '\0');
   for (std::size_t done = 0; done < bytes.size();) {
-    const ssize_t count = ::pread(descriptor_, bytes.data() + done, bytes.size() - done, static_cast<off_t>(done));
+    const ssize_t count = ::pread(descriptor_, bytes.data() + done, size - done, static_cast<off_t>(offset + done));
     if (count < 0 && errno != EINTR) fail("read");
     if (count == 0) bytes.resize(done);
     if (count > 0) done += count;
   }
   return bytes;
+}
+
+std::string File::read_all() const {
+  struct stat status {};
+  if (::fstat(descriptor_, &status) != 0) fail("read");
+  return read(0, status.st_size);
 }
 
 void File::write(std::uint64_t offset, std::string_view bytes) const {
@@ -101,8 +113,8 @@ void File::lock() const {
   throw StoreError(fmt::format("{} is in use by another process", path_.string()));
 }
 
-void File::fail(std::string_view action) const {
-  const std::string cause = std::generic_category().message(errno);
+void File::fail(std::string_view action, int error) const {
+  const std::string cause = std::generic_category().message(error);
   throw StoreError(fmt::format("cannot {} {}: {}", action, path_.string(), cause));
 }
 

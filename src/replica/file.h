@@ -1,7 +1,9 @@
 #pragma once
 
+#include <cerrno>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -15,6 +17,12 @@ class File {
   File(File&& other) noexcept;
   File& operator=(File&& other) noexcept;
 
+  // Nothing if it cannot be opened that way.
+  [[nodiscard]] std::optional<File> reopen(int flags) const;
+  [[nodiscard]] int descriptor() const { return descriptor_; }
+
+  // Fewer bytes if the file ends first.
+  [[nodiscard]] std::string read(std::uint64_t offset, std::size_t size) const;
   [[nodiscard]] std::string read_all() const;
   void write(std::uint64_t offset, std::string_view bytes) const;
   // Pushes the bytes to the disk as it goes, so that other files' syncs never queue behind much of it.
@@ -28,9 +36,9 @@ class File {
   // Holds until the file is closed, or the process ends in any way.
   void lock() const;
 
- private:
-  [[noreturn]] void fail(std::string_view action) const;
+  [[noreturn]] void fail(std::string_view action, int error = errno) const;
 
+ private:
   std::filesystem::path path_;
   int descriptor_;
 };

@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "replica/direct_writer.h"
 #include "replica/file.h"
 #include "replica/survey.h"
 
@@ -22,7 +23,7 @@ namespace fs = std::filesystem;
 constexpr std::uint64_t kSegmentBytes = 16 << 20;
 // A sync that need not also record a new file size is about twice as fast, so small records go into zeros laid ahead.
 constexpr std::uint64_t kZerosAhead = 128 << 10;
-constexpr int kCreate = O_WRONLY | O_CREAT | O_TRUNC;
+constexpr int kCreate = O_RDWR | O_CREAT | O_TRUNC;
 
 // Adds a frame to bytes that will be written at `start`.
 template <class T>
@@ -100,15 +101,20 @@ class Directory {
     closed_.clear();
   }
 
-  void append(const Record& record) {
+  void append(const Record& record, Wait wait = Wait::asleep) {
     if (!log_ || current_.bytes >= kSegmentBytes) return start_segment(record);
     buffer_.clear();
     add_frame(buffer_, {current_.number, current_.bytes}, record);
     const std::uint64_t end = current_.bytes + buffer_.size();
-    if (end > file_bytes_ && buffer_.size() < kZerosAhead / 4) buffer_.resize(buffer_.size() + kZerosAhead);
-    file_bytes_ = std::max(file_bytes_, current_.bytes + buffer_.size());
-    log_->write(current_.bytes, buffer_);
-    log_->sync_data();
+    const bool small = buffer_.size() <= DirectWriter::kMostBytes;
+    const bool fits = end + DirectWriter::kBlock <= file_bytes_;
+    if (!(wait == Wait::polling && small && fits && direct_.append(*log_, current_.bytes, buffer_))) {
+      if (small && !fits) buffer_.resize(buffer_.size() + kZerosAhead);
+      file_bytes_ = std::max(file_bytes_, current_.bytes + buffer_.size());
+      direct_.forget();
+      log_->write(current_.bytes, buffer_);
+      log_->sync_data();
+    }
     note_synced(record, end);
   }
 
@@ -139,7 +145,7 @@ class Directory {
   void resume(const Survey& found) {
     closed_.assign(found.segments.begin(), found.segments.end() - 1);
     current_ = found.segments.back();
-    log_.emplace(path_ / segment_name(current_.number), O_WRONLY);
+    log_.emplace(path_ / segment_name(current_.number), O_RDWR);
     log_->truncate(file_bytes_ = current_.bytes);
     log_->sync_all();
     directory_.sync_all();
@@ -162,6 +168,7 @@ class Directory {
     buffer_.clear();
     add_frame(buffer_, {current_.number, 0}, Versioned<SegmentHead>{.head = {lineage_, members_, before.bytes}});
     add_frame(buffer_, {current_.number, 0}, record);
+    direct_.forget();
     log_.emplace(path_ / "log.new", kCreate);
     log_->write(0, buffer_);
     publish(*log_, segment_name(current_.number));
@@ -204,6 +211,7 @@ class Directory {
     directory_.sync_all();
   }
 
+  DirectWriter direct_;
   const fs::path path_;
   const File directory_;
   const std::uint32_t members_;
@@ -236,10 +244,10 @@ Store::~Store() = default;
 
 Loaded Store::take_loaded() { return std::exchange(files_->loaded, {}); }
 
-void Store::write(const LogWrite& write) {
+void Store::write(const LogWrite& write, Wait wait) {
   with_store_errors([&] {
     if (write.join) files_->directory.begin(*write.join);
-    files_->directory.append({write.ballot, write.covered, write.previous_term, write.entries});
+    files_->directory.append({write.ballot, write.covered, write.previous_term, write.entries}, wait);
   });
 }
 

@@ -23,6 +23,9 @@ struct Loaded {
   std::vector<std::string> damage;  // what was found damaged and left out, as sentences for the operator
 };
 
+// Polling is quicker, and keeps a core busy.
+enum class Wait : std::uint8_t { asleep, polling };
+
 class Store {
  public:
   // Makes the directory if there is none, locks it and loads it. A member of a larger cluster sets damaged files
@@ -36,7 +39,7 @@ class Store {
   [[nodiscard]] Loaded take_loaded();
 
   // Each returns once its data is durable. One thread may write while another saves.
-  void write(const LogWrite& write);
+  void write(const LogWrite& write, Wait wait = Wait::asleep);
   void save(const SnapshotWrite& snapshot);
   // For the thread that saves. Its data is null if the file is missing or damaged.
   [[nodiscard]] Snapshot read_snapshot() const;

@@ -61,7 +61,7 @@ struct Append {
   std::vector<Entry> entries;
 };
 
-// The sender's disk holds the leader's log up to here.
+// The sender's disk holds the leader's log up to here. The leader of three members says so too.
 struct Confirm {
   Index index = 0;
 };

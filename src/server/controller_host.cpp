@@ -54,11 +54,13 @@ void ControllerHost::simulate(std::string_view fault) {
 }
 
 void ControllerHost::call(controller::Request request, std::function<void(controller::Reply)> done) {
+  const bool needs_log = !std::holds_alternative<controller::ReadCluster>(request);
   std::unique_lock lock(calls_mutex_);
   calls_.push_back({std::move(request), std::move(done)});
   if (calls_.size() > 1) return;
   lock.unlock();
   thread_.post([] {});
+  if (needs_log) replica_.rouse();
 }
 
 PlantPtr ControllerHost::plant() const {

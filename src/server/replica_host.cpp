@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "net/spin.h"
 
 namespace hollowmere::server {
 namespace {
@@ -42,8 +43,14 @@ void ReplicaHost::stop() {
   snapshot_writer_.stop();
 }
 
+void ReplicaHost::rouse() {
+  thread_.loop().rouse();
+  log_writer_.loop().rouse();
+}
+
 void ReplicaHost::submit(replica::Term term, replica::Bytes entry) {
   thread_.post([this, term, entry = std::move(entry)] { replica_.submit(term, entry); });
+  log_writer_.loop().rouse();
 }
 
 void ReplicaHost::hurry() {
@@ -81,7 +88,7 @@ void ReplicaHost::store(replica::Output& output) {
   if (output.log_write) {
     thread_.loop().stay_awake();
     log_writer_.post([this, write = std::move(*output.log_write)] {
-      store_.write(write);
+      store_.write(write, net::may_spin() ? replica::Wait::polling : replica::Wait::asleep);
       thread_.post([this] { replica_.log_written(monotonic_now()); });
       log_writer_.loop().stay_awake();
     });

@@ -24,6 +24,8 @@ class ReplicaHost {
   void start(OnNotices on_notices, const OnFatal& on_fatal);
   void stop();
 
+  // An entry is on its way: the threads that it will pass wake up side by side, and not one after another.
+  void rouse();
   void submit(replica::Term term, replica::Bytes entry);
   void hurry();
   void compact(replica::Index index, replica::Source state);

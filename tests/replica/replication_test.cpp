@@ -28,6 +28,16 @@ TEST(Replication, EveryMemberAppliesAnEntryAfterOneSyncAndThreeHops) {
   EXPECT_LE(run.world.now() - start, run.group[0].sync_time + 3 * run.group.weather().delay + 200);
 }
 
+TEST(Replication, OfThreeAFollowerAppliesAnEntryAfterOneSyncAndOneHop) {
+  Running run({.members = 3});
+  run.group.weather().delay = 5 * kMillisecond;
+  const Micros start = run.world.now();
+  const replica::Index before = run.group[1].applied;
+  run.tally.submit(0, "entry");
+  ASSERT_TRUE(run.world.run_until(kSecond, [&] { return run.group[1].applied > before; }));
+  EXPECT_LE(run.world.now() - start, run.group[0].sync_time + run.group.weather().delay + 200);
+}
+
 TEST(Replication, AProposalForAnotherTermIsDropped) {
   Running run({.members = 3});
   const replica::Index last = run.group[0].replica->status().last_index;

@@ -100,6 +100,24 @@ TEST_F(Stores, LoadWhatTheSimulatedDiskDoes) {
   }
 }
 
+TEST_F(Stores, PolledAndOrdinaryWritesMixFreely) {
+  simulation::World world(1);
+  simulation::Disk disk(load().stored);
+  for (Index index = 2; index < 1'500;) {
+    Store store(directory, 3);
+    const Loaded loaded = store.take_loaded();
+    ASSERT_THAT(loaded.damage, IsEmpty());
+    ASSERT_TRUE(text_of(loaded.stored) == text_of(disk.load())) << index;
+    for (const Index end = index + world.between(1, 200); index < end; ++index) {
+      const LogWrite write = entry_write(index, world.percent(2) ? 700'000 : world.spread(1, 40'000));
+      store.write(write, world.percent(90) ? Wait::polling : Wait::asleep);
+      disk.write(write);
+    }
+  }
+  EXPECT_GT(survey(directory).segments.size(), 1);
+  EXPECT_TRUE(text_of(load().stored) == text_of(disk.load()));
+}
+
 TEST_F(Stores, StayFlatUnderSnapshots) {
   Store store(directory, 3);
   for (Index index = 2; index < 100; ++index) {
