@@ -8,9 +8,9 @@
 #include <csignal>
 
 #include "base/error.h"
-#include "base/machine.h"
 #include "client/calls.h"
 #include "client/interrupt.h"
+#include "cluster/crowd.h"
 #include "cluster/grouping.h"
 #include "cluster/members.h"
 #include "cluster/ports.h"
@@ -112,6 +112,7 @@ class Launch {
       start_missing(manifest_.controllers, started_controllers_);
       if (!fresh_) follow_plant(end);
       await_controllers(manifest_, end, true);
+      divide_cores(manifest_);
     } catch (...) {
       undo();
       throw;
@@ -194,8 +195,7 @@ class Launch {
       start(process);
       started.push_back(process);
     }
-    constexpr std::size_t kCrowdPerCore = 8;
-    if (manifest_.agents.size() > kCrowdPerCore * usable_cores()) std::ranges::for_each(manifest_.controllers, favour);
+    favour_controllers(manifest_);
     manifest_.save();
   }
 

@@ -119,11 +119,6 @@ void run_to_end(Process process) {
   if (status != 0) throw std::runtime_error(obituary(process));
 }
 
-void favour(const Process& process) {
-  constexpr int kNice = -15;
-  if (is_running(process)) std::ofstream(fmt::format("/proc/{}/autogroup", process.pid)) << kNice;
-}
-
 bool is_running(const Process& process) {
   if (process.pid <= 0) return false;
   const std::string seen = signature(process.pid);

@@ -26,9 +26,6 @@ const std::string& own_program();
 // descriptor `input`, if there is one.
 void start(Process& process, int input = -1);
 
-// Linux shares the cores equally between sessions, so beside a thousand agents all of a controller's threads together
-// get the share of one agent. This gives its session more, which takes root; for anyone else it does nothing.
-void favour(const Process& process);
 // Throws std::runtime_error, with the end of its log, unless it exits with 0.
 void run_to_end(Process process);
 

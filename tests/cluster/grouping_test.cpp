@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 #include <map>
+#include <set>
 
+#include "cluster/crowd.h"
 #include "workload/generate.h"
 
 namespace hollowmere::cluster {
@@ -24,6 +26,35 @@ TEST(Grouping, HostsEachNodeOnceAndKeepsNeighboursTogether) {
     // Shared out at random, more than two links in five would cross.
     EXPECT_LT(std::ranges::count_if(plant->links(), crosses) * 6, plant->links().size()) << topology;
   }
+}
+
+TEST(Grouping, AnAgentOfALargePlantHasFewNeighbours) {
+  const PlantPtr plant = workload::generate({.edge_nodes = 4'000, .chains = 0, .seconds = 0}).plant;
+  const auto groups = share_out(hosts_of(*plant), 400);
+  std::map<NodeIndex, std::size_t> agent_of;
+  for (std::size_t agent = 0; agent < groups.size(); ++agent) {
+    for (const std::string& id : groups[agent]) agent_of[*plant->find_node(id)] = agent;
+  }
+  std::set<std::pair<std::size_t, std::size_t>> pairs;
+  for (const Link& link : plant->links()) {
+    const std::size_t a = agent_of.at(plant->home(link.a));
+    const std::size_t b = agent_of.at(plant->home(link.b));
+    if (a != b) pairs.emplace(std::minmax(a, b));
+  }
+  EXPECT_LT(pairs.size(), 7 * groups.size() / 4);
+}
+
+TEST(Crowd, AgentsGiveUpCoresOnlyIfTheyAreVeryManyAndCanSpareThem) {
+  const auto given = [](std::size_t agents, double traffic, std::size_t cores) {
+    Manifest manifest{.traffic = traffic};
+    manifest.controllers.resize(3);
+    manifest.agents.assign(agents, Process{.nodes = std::vector<std::string>(13)});
+    return cores_for_controllers(manifest, cores);
+  };
+  EXPECT_EQ(given(1000, 0.01, 32), 14);
+  EXPECT_EQ(given(1000, 1, 32), 0);
+  EXPECT_EQ(given(1000, 0.01, 16), 0);
+  EXPECT_EQ(given(524, 0.01, 32), 0);
 }
 
 }  // namespace
