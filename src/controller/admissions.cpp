@@ -18,6 +18,7 @@ constexpr std::size_t kCrowd = 4;
 // For all controllers together. Whatever is proposed queues on each controller's thread in front of agents' pulses and
 // of repairs, so a flood has to wait here instead. This many are some tens of milliseconds of work.
 constexpr std::size_t kMostProposed = 768;
+constexpr int kUncheckedRaces = 3;
 constexpr int kMostRaces = 16;
 constexpr Micros kWaitForFrames = agent::kMaxLag + 10 * kMillisecond;
 
@@ -42,7 +43,7 @@ bool Admissions::has_work() const {
 }
 
 void Admissions::work() {
-  const bool crowded = !busy_.empty() && (ready_.size() > kCrowd || std::ranges::max(busy_) > 0);
+  const bool crowded = !busy_.empty() && (ready_.size() > kCrowd || std::ranges::max(busy_) > 0 || proposed_ > kWave);
   for (std::size_t left = crowded ? kJobsAtOnce : kPlansAtOnce, fetched = 0; left > 0 && has_work(); --left) {
     if (fetched-- == 0) fetched = prefetch_ready() - 1;
     const auto request = pending_.find(ready_.front());
@@ -106,8 +107,11 @@ void Admissions::on_planned(std::uint32_t worker, std::vector<Job> jobs) {
       if (job.era == core_.picture.era()) prefetch(decides.emplace_back(&job.decide)->steps.data());
     }
     const ledger::Wave wave = ledger::wave_of(decides);
-    core_.ledger->prefetch(wave.ids);
-    core_.picture.prefetch(wave.grants);
+    prefetch_hops(wave.grants);
+    if (races_.wants_checks(core_.now)) {
+      core_.ledger->prefetch(wave.ids);
+      core_.picture.prefetch(wave.grants);
+    }
     for (Job& job : some) take_plan(worker, std::move(job));
   });
 }
@@ -116,20 +120,28 @@ void Admissions::take_plan(std::uint32_t worker, Job job) {
   busy_[worker] -= weight_of(job);
   const auto request = pending_.find(job.ticket);
   const bool current = job.era == core_.picture.era();
-  for (GrantPtr& grant : job.booked) {
-    if (current) core_.picture.give(worker, Release{std::move(grant)});
+  for (const GrantPtr& grant : job.booked) {
+    if (current) core_.picture.give(worker, Release{grant});
   }
   if (request == pending_.end()) return;
   if (!current || !core_.serving()) return ready_.push_front(job.ticket);
   if (job.dry_run) return finish(request, preview(job));
-  // The worker's picture was a little old, and blind to the other workers. Its grants are kept if they still fit.
-  plan_here(request, std::move(job));
+  // The worker's picture was a little old, and blind to the other workers. Where that seldom matters, it is left to the
+  // log to find out. Otherwise the grants are kept if they still fit.
+  const bool single = job.decide.steps.size() == 1 && !job.booked.empty();
+  if (!single || request->second.races >= kUncheckedRaces || races_.wants_checks(core_.now))
+    return plan_here(request, std::move(job));
+  for (const GrantPtr& grant : job.booked) core_.picture.book(grant);
+  request->second.unchecked = true;
+  propose(request, {std::move(job.decide), request->second.write.command.claim}, std::move(job.booked));
 }
 
 void Admissions::plan_here(Iterator request, Job job) {
   const bool refused = ledger::first_refused(job.decide) != nullptr;
+  const bool puts =
+      std::ranges::any_of(job.decide.steps, [](const auto& step) { return std::holds_alternative<Put>(step); });
   if (!refused && !job.booked.empty()) job = job_for(*core_.ledger, std::move(job.decide));
-  std::vector<GrantPtr> held = refused ? std::vector<GrantPtr>() : core_.picture.plan(job);
+  std::vector<GrantPtr> held = refused || !puts ? std::vector<GrantPtr>() : core_.picture.plan(job);
   if (job.dry_run) return finish(request, preview(job));
   if (const auto respite = respite_for(core_, job.decide, request->second.arrived))
     return parked_.push_back({request->first, *respite});
@@ -160,8 +172,9 @@ Reply Admissions::preview(const Job& job) const {
 
 void Admissions::propose(Iterator request, ledger::Command command, std::vector<GrantPtr> held) {
   ++proposed_;
+  const bool check = !held.empty() && !request->second.unchecked;
   proposer_.propose(std::move(command),
-                    {std::move(held), [this, id = request->first](Fate fate) { on_fate(id, std::move(fate)); }});
+                    {std::move(held), [this, id = request->first](Fate fate) { on_fate(id, std::move(fate)); }, check});
 }
 
 void Admissions::on_fate(RequestId id, Fate fate) {
@@ -169,6 +182,7 @@ void Admissions::on_fate(RequestId id, Fate fate) {
   const auto request = pending_.find(id);
   if (request == pending_.end()) return;
   Pending& pending = request->second;
+  if (std::exchange(pending.unchecked, false)) races_.note_unchecked(fate.outcome.again, core_.now);
   if (fate.kind == Fate::applied && (!fate.outcome.again || fate.outcome.refusal)) {
     return answer(request, std::move(fate.outcome));
   }

@@ -6,6 +6,7 @@
 
 #include "controller/alterations.h"
 #include "controller/proposer.h"
+#include "controller/race_gauge.h"
 #include "controller/respite.h"
 #include "controller/starts.h"
 
@@ -33,6 +34,7 @@ class Admissions {
     Micros arrived = 0;
     bool caught_up = false;  // the ledger here is known to be newer than the request
     int races = 0;
+    bool unchecked = false;  // its plan is on its way as a worker made it
   };
   using Iterator = std::map<RequestId, Pending>::iterator;
 
@@ -57,6 +59,7 @@ class Admissions {
   std::map<RequestId, Pending> pending_;
   std::deque<RequestId> ready_;
   std::vector<Parked> parked_;
+  RaceGauge races_;
   Alterations alterations_;
   Starts starts_{core_};
   std::size_t proposed_ = 0;

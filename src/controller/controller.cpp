@@ -129,7 +129,7 @@ class Controller::Parts {
       core.out.chores = core.ledger->take_chores();
     }
     hub.flush();
-    core.out.tasks = core.picture.take_tasks();
+    core.out.tasks = core.picture.take_tasks(core.out.chores);
     return std::exchange(core.out, {});
   }
 

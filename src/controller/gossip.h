@@ -15,6 +15,7 @@ namespace hollowmere::controller {
 struct Proposal {
   replica::Term term = 0;
   Batch batch;
+  bool check = true;  // the leader is to plan again what no longer fits
 };
 
 // An agent's latest pulse.

@@ -5,7 +5,7 @@
 namespace hollowmere::controller {
 
 void Picture::reset(const ledger::View& view) {
-  planner_ = planner_for(*view);
+  own_ = std::make_shared<Backlog>(planner_for(*view));
   updates_.clear();
   followed_ = 0;
   for (std::uint32_t worker = 0; worker < tasks_.size(); ++worker) give(worker, Reset{view});
@@ -34,12 +34,19 @@ void Picture::prefetch(std::span<const Grant* const> grants) {
 }
 
 planner::Planner& Picture::planner() {
-  catch_up();
-  return *planner_;
+  since_use_ = 0;
+  return catch_up();
 }
 
-void Picture::catch_up() {
-  controller::follow(*planner_, std::span(updates_).subspan(std::exchange(followed_, updates_.size())));
+bool Picture::is_unused() const {
+  constexpr std::size_t kLongUnused = 256;
+  return !tasks_.empty() && since_use_ >= kLongUnused;
+}
+
+planner::Planner& Picture::catch_up() {
+  planner::Planner& planner = own_->settle();
+  controller::follow(planner, std::span(updates_).subspan(std::exchange(followed_, updates_.size())));
+  return planner;
 }
 
 void Picture::share(const std::vector<GrantPtr>& booked) {
@@ -60,19 +67,25 @@ void Picture::give(std::uint32_t worker, Task task) {
   tasks_[worker].push_back(std::move(task));
 }
 
-std::vector<std::vector<Task>> Picture::take_tasks() {
+std::vector<std::vector<Task>> Picture::take_tasks(std::vector<ledger::Chore>& chores) {
   // With no job waiting, a worker is woken only once it is worth the wake-up.
   constexpr std::size_t kWorthWaking = 256;
   if (updates_.size() >= kWorthWaking) hand_out_updates();
-  if (planner_) catch_up();
+  if (own_ && !is_unused()) catch_up();
+  if (std::exchange(wants_chore_, false)) chores.emplace_back([own = own_] { own->work_off(); });
   return std::exchange(tasks_, std::vector<std::vector<Task>>(tasks_.size()));
 }
 
 void Picture::hand_out_updates() {
   if (updates_.empty()) return;
-  catch_up();
-  followed_ = 0;
+  const bool unused = is_unused();
+  if (!unused) catch_up();
+  since_use_ += updates_.size();
   const auto shared = std::make_shared<const Updates>(std::exchange(updates_, {}));
+  updates_.reserve(shared->size());
+  if (unused) own_->add(shared, followed_);
+  wants_chore_ |= unused;
+  followed_ = 0;
   for (std::vector<Task>& tasks : tasks_) tasks.emplace_back(shared);
 }
 

@@ -1,15 +1,15 @@
 #pragma once
 
-#include <optional>
+#include <memory>
 #include <vector>
 
-#include "controller/worker.h"
+#include "controller/backlog.h"
 
 namespace hollowmere::controller {
 
 // What this controller's planners take to be booked: the ledger, and the proposals that are on their way into it.
 // The controller's own planner catches up before it is used, since changes are cheaper in bulk. Workers get each change
-// as a task, and run a little behind.
+// as a task, and run a little behind. While the workers do all the planning, chores keep the own planner up to date.
 class Picture {
  public:
   explicit Picture(std::uint32_t workers) : tasks_(workers) {}
@@ -34,13 +34,17 @@ class Picture {
   std::vector<GrantPtr> plan(Job& job);
 
   void give(std::uint32_t worker, Task task);
-  std::vector<std::vector<Task>> take_tasks();
+  // Adds its own chore, if it has one.
+  std::vector<std::vector<Task>> take_tasks(std::vector<ledger::Chore>& chores);
 
  private:
-  void catch_up();
+  [[nodiscard]] bool is_unused() const;
+  planner::Planner& catch_up();
   void hand_out_updates();
 
-  std::optional<planner::Planner> planner_;
+  std::shared_ptr<Backlog> own_;
+  std::size_t since_use_ = 0;  // updates
+  bool wants_chore_ = false;
   std::vector<std::vector<Task>> tasks_;
   Updates updates_;           // not yet among the tasks
   std::size_t followed_ = 0;  // by its own planner

@@ -30,7 +30,7 @@ void Proposer::propose(ledger::Command command, Pledge pledge) {
 
 // A follower plans without seeing what the others have in flight. The leader sees all of it in log order, so a plan
 // that would lose its race is made again here, where it cannot lose. Nobody starves, however hot a link is.
-std::vector<GrantPtr> Proposer::hold(ledger::Command& command) {
+std::vector<GrantPtr> Proposer::hold(ledger::Command& command, bool check) {
   auto* decide = std::get_if<ledger::Decide>(&command.action);
   if (decide == nullptr || ledger::first_refused(*decide) != nullptr) return {};
   std::vector<GrantPtr> proposed;
@@ -39,6 +39,10 @@ std::vector<GrantPtr> Proposer::hold(ledger::Command& command) {
     if (put != nullptr) proposed.insert(proposed.end(), put->grants.begin(), put->grants.end());
   }
   if (proposed.empty() || decide->plant_version > core_.tables().plant_version) return {};
+  if (!check && decide->plant_version == core_.tables().plant_version) {
+    for (const GrantPtr& grant : proposed) core_.picture.book(grant);
+    return proposed;
+  }
   Job job = job_for(*core_.ledger, std::move(*decide));
   std::vector<GrantPtr> held = core_.picture.plan(job);
   *decide = std::move(job.decide);
@@ -50,6 +54,19 @@ std::vector<GrantPtr> Proposer::hold(ledger::Command& command) {
   }
   if (held != proposed) ++core_.counters.replanned_by_leader;
   return held;
+}
+
+void Proposer::hold_all(Proposal& proposal, std::vector<Pledge>& pledges) {
+  pledges.reserve(proposal.batch.commands.size());
+  in_waves(proposal.batch.commands, [&](std::span<ledger::Command> commands) {
+    if (proposal.check) {
+      ledger::Wave wave;
+      for (const ledger::Command& command : commands) wave.add(command);
+      core_.ledger->prefetch(wave.ids);
+      core_.picture.prefetch(wave.grants);
+    }
+    for (ledger::Command& command : commands) pledges.push_back({hold(command, proposal.check)});
+  });
 }
 
 void Proposer::on_proposal(Proposal proposal) {
@@ -64,14 +81,7 @@ void Proposer::on_proposal(Proposal proposal) {
   last = batch.sequence;
   if (batch.origin != core_.settings.boot) {
     Flight flight{batch.origin, batch.sequence, proposal.term};
-    flight.pledges.reserve(batch.commands.size());
-    in_waves(batch.commands, [&](std::span<ledger::Command> commands) {
-      ledger::Wave wave;
-      for (const ledger::Command& command : commands) wave.add(command);
-      core_.ledger->prefetch(wave.ids);
-      core_.picture.prefetch(wave.grants);
-      for (ledger::Command& command : commands) flight.pledges.push_back({hold(command)});
-    });
+    hold_all(proposal, flight.pledges);
     flights_.push_back(std::move(flight));
   }
   entry_.push_back(std::move(batch));
@@ -88,7 +98,9 @@ void Proposer::flush() {
     open_.origin = core_.settings.boot;
     open_.sequence = ++sequence_;
     open_.term = core_.role.term;
-    Proposal proposal{open_.term, {open_.origin, open_.sequence, std::exchange(commands_, {})}};
+    Proposal proposal{open_.term,
+                      {open_.origin, open_.sequence, std::exchange(commands_, {})},
+                      std::ranges::any_of(open_.pledges, &Pledge::check)};
     if (core_.leading()) {
       on_proposal(std::move(proposal));
     } else {

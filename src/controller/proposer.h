@@ -33,6 +33,7 @@ class Proposer {
   struct Pledge {
     std::vector<GrantPtr> held;  // booked in the picture until then
     Done done;                   // may be empty
+    bool check;                  // as in Proposal
   };
 
   explicit Proposer(Core& core) : core_(core) {}
@@ -71,7 +72,8 @@ class Proposer {
 
   Flight take_first();
   void give_up(Flight flight, Fate::Kind kind);
-  std::vector<GrantPtr> hold(ledger::Command& command);
+  void hold_all(Proposal& proposal, std::vector<Pledge>& pledges);
+  std::vector<GrantPtr> hold(ledger::Command& command, bool check);
 
   Core& core_;
   std::vector<ledger::Command> commands_;
