@@ -23,7 +23,7 @@ Chain read_status(const boost::json::value& value, const Plant& plant);
 
 // The same for a part of a larger document, so that an error gives the whole path.
 Layout read_layout(const Field& field);
-// A spec that was `admitted` earlier may allow nodes that have been removed since.
+// A spec that was `admitted` earlier may allow nodes that have been removed since, or are now of another kind.
 Spec read_spec(const Field& field, const Plant& plant, std::string_view id = {}, bool admitted = false);
 Chain read_status(const Field& field, const Plant& plant);
 Event read_event(const Field& field, const Plant& plant);

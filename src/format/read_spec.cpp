@@ -19,6 +19,11 @@ NodeIndex read_node_of_kind(const Field& field, const Plant& plant, NodeKind kin
   return node;
 }
 
+bool is_edge_node(const Plant& plant, std::string_view id) {
+  const std::optional<NodeIndex> node = plant.find_node(id);
+  return node && plant.nodes()[*node].kind == NodeKind::edge;
+}
+
 Stage read_stage(const Field& field, const Plant& plant, bool admitted) {
   const Fields fields(field, {"wcet_us", "out_bytes", "needs", "on", "startup_us"});
   Stage stage;
@@ -31,11 +36,12 @@ Stage read_stage(const Field& field, const Plant& plant, bool admitted) {
     stage.needs = read_labels(*needs);
   if (const auto on = fields.find("on")) {
     for (const Field node : on->items(kMaxNodes)) {
-      if (admitted && !plant.find_node(node.text())) continue;
+      if (admitted && !is_edge_node(plant, node.text())) continue;
       stage.on.push_back(read_node_of_kind(node, plant, NodeKind::edge, "an edge node"));
     }
     if (stage.on.empty())
-      on->fail(admitted ? "names no node of the plant" : "is empty, which allows no node; leave it out to allow any");
+      on->fail(admitted ? "names no edge node of the plant"
+                        : "is empty, which allows no node; leave it out to allow any");
   }
   return stage;
 }

@@ -120,5 +120,11 @@ TEST(ScenarioFile, EachMistakeNamesItsLine) {
   }
 }
 
+TEST(Statuses, MayAllowNodesThatAreGoneOrAreNoLongerEdgeNodes) {
+  const boost::json::object status{
+      {"id", "c1"}, {"state", "running"}, {"spec", edited(kSpec, "/stages/0/on", R"(["gone", "sw", "edge"])")}};
+  EXPECT_EQ(read_status(status, sample_plant()).spec->stages[0].on, std::vector{*sample_plant().find_node("edge")});
+}
+
 }  // namespace
 }  // namespace hollowmere::format
