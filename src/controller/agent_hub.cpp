@@ -232,7 +232,8 @@ void AgentHub::on_change(const ledger::Change& change) {
   const Chain& after = *change.after;
   const bool rescue = after.state == State::displaced;
   const bool was_out = before && before->state == State::displaced;
-  const Micros hold = rescue || was_out ? 0 : flood_.hold(sessions_.size(), core_.now);
+  const Micros usual_hold = std::max(core_.settings.least_hold_us, flood_.hold(sessions_.size(), core_.now));
+  const Micros hold = rescue || was_out ? 0 : usual_hold;
   // What is freed goes first, since what is added may take its slots.
   for_each_only_in(before, change.after, [&](const Holding& holding) {
     // A grant that has drained carries nothing, so that news is not worth waking an agent: it goes with the next.

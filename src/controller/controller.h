@@ -17,6 +17,7 @@ struct Settings {
   std::size_t remembered = ledger::kRemembered;  // the same on every member
   std::size_t snapshot_bytes = 48 << 20;         // of log between snapshots
   std::size_t snapshot_entries = 100'000;
+  Micros least_hold_us = 0;  // lets a small plant's agents be fed as in a flood
 };
 
 // One controller's logic, without I/O. Feed it whatever has happened, then poll it. `now` is the host's monotonic

@@ -16,7 +16,8 @@ Controllers::Controllers(World& world, std::uint32_t members, const PlantPtr& pl
       settings_{.members = members,
                 .workers = world.below(3),
                 .max_waiting = world.percent(20) ? 6U : 1000U,
-                .snapshot_entries = static_cast<std::size_t>(world.spread(40, 400))},
+                .snapshot_entries = static_cast<std::size_t>(world.spread(40, 400)),
+                .least_hold_us = world.percent(25) ? 60 * kMillisecond : 0},
       shells_(members) {
   group.seed(0, Tally::kLineage, bytes_of(ledger::encode_tables(ledger::genesis(plant, Tally::kLineage.epoch))));
 }
