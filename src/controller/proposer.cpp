@@ -11,9 +11,10 @@ namespace {
 // A lost batch shows only when a later one is applied, so an empty one follows a batch that is slow.
 constexpr Micros kProbeAfter = 25 * kMillisecond;
 constexpr std::size_t kMostFlights = 4'096;
-// A write that is under way delays the next request by up to a sync. So just after a request, reports of starts wait to
-// share the next one's entry.
-constexpr Micros kHoldStartsFor = kMillisecond;
+// A write that is under way delays the next request by up to a sync. So while requests follow each other closely,
+// reports of starts wait to share the next one's entry. A client that waits for `running` never makes such a streak.
+constexpr Micros kHoldStartsFor = 3 * kMillisecond;
+constexpr std::size_t kStreak = 4;
 
 bool only_reports_starts(const Batch& batch) {
   return !batch.commands.empty() && std::ranges::all_of(batch.commands, [](const ledger::Command& command) {
@@ -111,9 +112,12 @@ void Proposer::flush() {
   }
   if (entry_.empty()) return;
   if (!std::ranges::all_of(entry_, only_reports_starts)) {
+    streak_ = core_.now < hold_until_ ? streak_ + 1 : 0;
     hold_until_ = core_.now + kHoldStartsFor;
-  } else if (core_.now < hold_until_) {
+  } else if (streak_ >= kStreak && core_.now < hold_until_) {
     return;
+  } else {
+    streak_ = 0;
   }
   LogEntry entry{core_.plant_now(), std::exchange(entry_, {})};
   core_.out.submits.push_back({entry_term_, std::make_shared<const std::string>(encode(entry))});

@@ -87,6 +87,7 @@ class Proposer {
   std::vector<Batch> entry_;
   replica::Term entry_term_ = 0;
   Micros hold_until_ = 0;
+  std::size_t streak_ = 0;  // entries with requests, each soon after the last
   std::deque<std::pair<replica::Bytes, LogEntry>> submitted_;
   std::map<std::uint64_t, std::uint64_t> appended_;  // the last sequence of each origin, in entry_term_
 };

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "base/prefetch.h"
+
 namespace hollowmere::format {
 namespace {
 
@@ -99,6 +101,18 @@ void write_hop(std::string& out, const Hop& hop, const Plant& plant) {
     out += ']';
   });
   out += '}';
+}
+
+// On a large plant, each name is a cache miss.
+void prefetch_names(const Chain& chain, const Plant& plant) {
+  prefetch(&plant.nodes()[chain.spec->sink].id);
+  for (const Holding& holding : chain.grants) prefetch(holding.grant->hops.data(), holding.grant->hops.size());
+  for (const Holding& holding : chain.grants) {
+    for (const Hop& hop : holding.grant->hops) {
+      if (is_link_resource(hop.resource)) prefetch(&plant.links()[index_of_resource(hop.resource)].id);
+      prefetch(&plant.nodes()[plant.from(hop.resource)].id);
+    }
+  }
 }
 
 void open_grant(std::string& out, const Grant& grant, const Plant& plant) {
@@ -238,6 +252,7 @@ void write_event(std::string& out, const Event& event, const Plant& plant) {
 }
 
 void write_status(std::string& out, const Chain& chain, const Plant& plant) {
+  prefetch_names(chain, plant);
   put(out, R"({"id":)", chain.id());
   put(out, R"(,"state":)", name_of(chain.state));
   put(out, R"(,"revision":)", chain.revision);

@@ -22,7 +22,9 @@ namespace fs = std::filesystem;
 
 constexpr std::uint64_t kSegmentBytes = 16 << 20;
 // A sync that need not also record a new file size is about twice as fast, so small records go into zeros laid ahead.
-constexpr std::uint64_t kZerosAhead = 128 << 10;
+// The write that lays them is slow, so it comes less often as the file grows.
+constexpr std::uint64_t kFewestZeros = 128 << 10;
+constexpr std::uint64_t kMostZeros = 1 << 20;
 constexpr int kCreate = O_RDWR | O_CREAT | O_TRUNC;
 
 // Adds a frame to bytes that will be written at `start`.
@@ -109,7 +111,7 @@ class Directory {
     const bool small = buffer_.size() <= DirectWriter::kMostBytes;
     const bool fits = end + DirectWriter::kBlock <= file_bytes_;
     if (!(wait == Wait::polling && small && fits && direct_.append(*log_, current_.bytes, buffer_))) {
-      if (small && !fits) buffer_.resize(buffer_.size() + kZerosAhead);
+      if (small && !fits) buffer_.resize(buffer_.size() + std::clamp(end, kFewestZeros, kMostZeros));
       file_bytes_ = std::max(file_bytes_, current_.bytes + buffer_.size());
       direct_.forget();
       log_->write(current_.bytes, buffer_);

@@ -30,7 +30,9 @@ class History {
 
  private:
   static constexpr std::size_t kChunk = 1024;
-  using Chunk = std::array<ChainPtr, kChunk>;
+  struct Chunk : std::array<ChainPtr, kChunk> {
+    ~Chunk();
+  };
 
   std::size_t kept_;
   mutable std::mutex mutex_;

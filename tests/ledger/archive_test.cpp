@@ -8,8 +8,8 @@ namespace hollowmere::ledger {
 namespace {
 
 TEST(Archive, AFrozenCopyReadsTheSameWhileItsPagesArePackedAndDropped) {
-  Archive<std::size_t, std::string> archive;
-  const auto add = [&] { archive.push_back(archive.end_position(), std::to_string(archive.end_position())); };
+  Archive<Revision, Outcome> archive;
+  const auto add = [&] { archive.push_back(archive.end_position(), {.revision = archive.end_position()}); };
   while (archive.size() < 5'000) add();
   const auto frozen = archive.freeze();
   std::vector<Chore> chores;
@@ -20,13 +20,13 @@ TEST(Archive, AFrozenCopyReadsTheSameWhileItsPagesArePackedAndDropped) {
     for (std::size_t position = 0; position < 5'000; ++position) {
       std::string bytes;
       frozen.write_item(position, bytes);
-      EXPECT_EQ(bytes, encode(std::to_string(position)));
-      EXPECT_EQ(frozen.item(position), std::to_string(frozen.label(position)));
+      EXPECT_EQ(bytes, encode(Outcome{.revision = position}));
+      EXPECT_EQ(frozen.item(position).revision, frozen.label(position));
     }
   });
   for (; archive.begin_position() < 7'000; archive.pop_front()) {
     add();
-    EXPECT_EQ(archive.item(archive.begin_position()), std::to_string(archive.begin_position()));
+    EXPECT_EQ(archive.item(archive.begin_position()).revision, archive.begin_position());
     archive.relabel(archive.begin_position(), 0);
   }
 }
