@@ -79,6 +79,18 @@ def cpu_percent(members: list[Controller], seconds: float) -> dict[str, list[flo
     return {name: share for name, share in shares.items() if max(share) > 0}
 
 
+def agents_cores(cluster: harness.Cluster, seconds: float) -> float:
+    files = [Path(f"/proc/{agent['pid']}/schedstat") for agent in cluster.manifest["agents"]]
+
+    def used() -> float:
+        return sum(int(file.read_text().split()[0]) for file in files) / 1e9
+
+    began, before = time.monotonic(), used()
+    time.sleep(seconds)
+    took = time.monotonic() - began
+    return (used() - before) / took
+
+
 def controllers_in(manifest_file: Path) -> list[Controller]:
     manifest = json.loads(manifest_file.read_text())
     return [Controller(entry, manifest["token"]) for entry in manifest["controllers"]]

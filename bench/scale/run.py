@@ -23,7 +23,7 @@ from pathlib import Path
 from typing import Any
 
 import etcd
-from rig import Json, Workload, bench, controllers_in, cpu_percent, harness, rate_of
+from rig import Json, Workload, agents_cores, bench, controllers_in, cpu_percent, harness, rate_of
 
 Figures = Iterator[Json]
 CLIENTS = 1024
@@ -96,6 +96,21 @@ class Rows:
         edges = [node["id"] for node in self.site.plant()["nodes"] if node["kind"] == "edge"]
         yield from self.replay_site([{"at_ms": 4000, "op": "fail", "how": "pause", "controllers": ["leader"],
                                       "nodes": random.Random(1).sample(edges, 100)}])
+
+    def frames(self) -> Figures:
+        """What the agents spend with no chain, and then on each frame."""
+        for name, workload, agents, traffic in (("works", self.works, None, 1.0),
+                                                ("site", self.site, self.arguments.agents, 0.3)):
+            with harness.Cluster(self.folder / f"frames-{name}", workload.plant_file, 3, agents, traffic) as cluster:
+                time.sleep(3)
+                idle = agents_cores(cluster, 3)
+                cluster.replay([event for event in workload.events() if event["at_ms"] == 0])
+                busy = agents_cores(cluster, 3)
+                periods = {chain["id"]: chain["spec"].get("period_us", 10_000) for chain in cluster.verify()["chains"]}
+                frames = sum(1e6 / periods[chain] for chain in cluster.delivery())
+                yield {"plant": name, "agents": len(cluster.manifest["agents"]), "traffic": traffic,
+                       "idle_cores": round(idle, 2), "cores": round(busy, 2), "frames_per_second": round(frames),
+                       "us_per_frame": round(1e6 * (busy - idle) / frames, 2)}
 
     def hot_link(self) -> Figures:
         """The same chains, either all over one backbone link or spread over sixteen."""
@@ -252,8 +267,8 @@ def backbones(folder: Path, used: int) -> Workload:
 
 
 def main() -> None:
-    names = ["one-client", "saturation", "threads", "controllers", "burst", "burst-with-faults", "hot-link", "restart",
-             "soak", "stalls", "agents", "commands"]
+    names = ["one-client", "saturation", "threads", "controllers", "burst", "burst-with-faults", "frames", "hot-link",
+             "restart", "soak", "stalls", "agents", "commands"]
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("rows", nargs="+", choices=names)
     parser.add_argument("--works", type=Path, help="a folder with plant.json and scenario.jsonl (default: generated)")

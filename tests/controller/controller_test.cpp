@@ -20,7 +20,8 @@ class Controllers : public ::testing::Test {
     const auto seed =
         std::make_shared<const std::string>(ledger::encode_tables(ledger::genesis(small_plant(), 1, true)));
     for (replica::Member member = 0; member < 3; ++member) {
-      members.push_back(std::make_unique<Controller>(Settings{.self = member, .boot = member + 1, .max_waiting = 8}));
+      members.push_back(std::make_unique<Controller>(
+          Settings{.self = member, .boot = member + 1, .max_waiting = 8, .least_hold_us = 60 * kMillisecond}));
       members.back()->on_notice(replica::Snapshot{1, 1, seed}, now);
     }
     elect(0);
@@ -49,6 +50,12 @@ class Controllers : public ::testing::Test {
 
   void carry(replica::Member from, Outbox& outbox) {
     for (auto& [id, reply] : outbox.replies) EXPECT_TRUE(replies.emplace(id, std::move(reply)).second);
+    for (const auto& [session, frame] : outbox.to_agents) {
+      for (Decoder in(frame); !in.done();) {
+        const auto message = in.get<protocol::ToAgent>();
+        if (const auto* install = std::get_if<protocol::Install>(&message)) installs.push_back(*install);
+      }
+    }
     for (const Outbox::Submit& submit : outbox.submits) {
       if (submit.term == term) commit(submit.entry);
     }
@@ -85,6 +92,7 @@ class Controllers : public ::testing::Test {
 
   std::vector<std::unique_ptr<Controller>> members;
   std::map<RequestId, Reply> replies;
+  std::vector<protocol::Install> installs;
   Micros now = kSecond;
   replica::Term term = 1;
   replica::Index index = 1;
@@ -177,6 +185,23 @@ TEST_F(Controllers, ARequestThatAFalseAlarmLeavesNoRoomForIsAdmittedAfterIt) {
   const RequestId too_many = put(1, "d");
   pass(1'300 * kMillisecond);
   EXPECT_NE(refusal(too_many), std::nullopt);
+}
+
+TEST_F(Controllers, InAFloodANewGrantWaitsForItsAgentsNextWriteButARepairDoesNot) {
+  members[1]->on_agent(1, encode(protocol::ToController(protocol::Hello{.nodes = {"sw"}, .address = "here"})), now);
+  pass(20 * kMillisecond);
+  put(1, "c");
+  pass(50 * kMillisecond);
+  EXPECT_TRUE(installs.empty());
+  pass(20 * kMillisecond);
+  ASSERT_EQ(installs.size(), 1U);
+  EXPECT_TRUE(installs.back().in_flood);
+
+  const ledger::SetHealth set{{{node_part(edge_of(installs.back().holding)), Condition::failed}}};
+  commit(std::make_shared<const std::string>(encode(LogEntry{0, {{.commands = {{set}}}}})));
+  pass(5 * kMillisecond);
+  ASSERT_EQ(installs.size(), 2U);
+  EXPECT_FALSE(installs.back().in_flood);
 }
 
 TEST_F(Controllers, ADryRunReservesNothing) {
