@@ -15,6 +15,7 @@ constexpr Micros kStallsFade = 5 * kSecond;
 constexpr Micros kStallMargin = 4;
 // Leaves the verdict and the repair their share of the two seconds.
 constexpr Micros kMostPatience = 400 * kMillisecond;
+static_assert(protocol::kLossAfter > kMaxLag);
 constexpr Micros kFlapWindow = 30 * kSecond;
 
 bool flaps(const Port& port, const Moment& now) {
@@ -133,9 +134,11 @@ bool Watch::judge(const Moment& now) {
     // Only a keep-alive takes an accusation back, not more patience.
     const bool accused = watched && (port->accused || is_overdue(*port, now));
     accusing_ |= accused;
-    // The verdict should not wait for the next beat.
-    const Micros beyond = now.plant - port->heard.plant - protocol::kFailAfter;
-    changed_ |= accused && beyond >= 0 && beyond < 2 * settings_.tick_us;
+    // A verdict should not wait for the next beat.
+    for (const Micros mark : {protocol::kLossAfter, protocol::kFailAfter}) {
+      const Micros beyond = now.plant - port->heard.plant - mark;
+      changed_ |= accused && beyond >= 0 && beyond < 2 * settings_.tick_us;
+    }
     if (std::exchange(port->accused, accused) == accused) continue;
     changed_ = true;
     if (!accused) continue;

@@ -119,8 +119,8 @@ class Controller::Parts {
     if (core.now >= next_chores_) do_chores();
     if (core.ledger) {
       hub.propose_starts();
-      lookout.work();
-      if (repairs.has_work()) repairs.work(lookout.doubted());
+      lookout.work(repairs.is_short_of_room());
+      repairs.work(lookout.doubts());
       if (!repairs.is_urgent()) admissions.work();
       reads.work();
       deliveries.work();

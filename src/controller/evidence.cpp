@@ -5,10 +5,13 @@
 namespace hollowmere::controller {
 namespace {
 
-std::ptrdiff_t failures_in(const protocol::Pulse& pulse) {
-  return std::ranges::count_if(pulse.silences, [&](const protocol::Silence& silence) {
-    return pulse.plant_us - silence.since_us >= protocol::kFailAfter;
-  });
+std::size_t marks_passed(const protocol::Pulse& pulse) {
+  std::size_t marks = 0;
+  for (const protocol::Silence& silence : pulse.silences) {
+    for (const Micros mark : {protocol::kLossAfter, protocol::kFailAfter})
+      marks += pulse.plant_us - silence.since_us >= mark ? 1 : 0;
+  }
+  return marks;
 }
 
 }  // namespace
@@ -22,7 +25,7 @@ bool Evidence::take(Report report, replica::Member controller) {
     return false;
   if (restarted) witness = {.first_heard_us = report.heard_us};
   const bool changed = last.pulse.silences != report.pulse.silences || last.pulse.mute != report.pulse.mute ||
-                       failures_in(last.pulse) != failures_in(report.pulse);
+                       marks_passed(last.pulse) != marks_passed(report.pulse);
   witness.report = std::move(report);
   witness.controller = controller;
   return changed;

@@ -5,6 +5,10 @@
 namespace hollowmere::controller {
 namespace {
 
+// An alarm that came later is from hosts that are stalling. Many such end by themselves, so they get their full time.
+constexpr Micros kPromptWithin = 300 * kMillisecond;
+// An early verdict waits so long for a witness that is between two controllers.
+constexpr Micros kFinalAfter = 1'500 * kMillisecond;
 constexpr Micros kUnreachableAfter = kSecond;
 // A new leader waits less for a node that its neighbours have given up too, or an election would restart the 2 s.
 constexpr Micros kCutOffAfterElection = 300 * kMillisecond;
@@ -42,15 +46,18 @@ class HealthJudge::Hearing {
     }
   }
 
-  ledger::SetHealth verdicts() && {
+  ledger::SetHealth verdicts(bool short_of_room) && {
     if (all_is_well()) return {};
     for (LinkIndex link = 0; link < links_.size(); ++link) {
       const Health& health = tables_.health[link_part(link)];
       links_[link] = health.condition;
-      if (health.condition != Condition::healthy && !charges_.contains(link)) review(link, health);
+      if (health.condition == Condition::healthy || charges_.contains(link)) continue;
+      review(link, health);
+      if (health.condition == Condition::failed && now_ - health.since_us < kFinalAfter) note_early(link);
     }
     for (const auto& [link, charge] : charges_) {
-      const bool failed = charge.upheld || links_[link] == Condition::failed;
+      const bool failed = charge.upheld || (charge.lossy && short_of_room) || links_[link] == Condition::failed;
+      if (failed && !charge.upheld) note_early(link);
       rule(link_part(link), failed ? Condition::failed : Condition::suspect, charge.since_us);
     }
     const std::vector<bool> cut_off = find_cut_off();
@@ -88,20 +95,32 @@ class HealthJudge::Hearing {
     return current ? found->second : kNever;
   }
 
+  // Only the witness's own dates count, so it does not matter who has heard it before, or how late.
+  void weigh(const protocol::Silence& silence, Micros told_us) {
+    const Health& health = tables_.health[link_part(silence.link)];
+    const Micros on_record = health.condition == Condition::failed ? health.since_us : suspect_since(silence.link);
+    // A witness that has restarted, and so begun again, does not keep the case open for longer.
+    const Micros since_us = std::min(silence.since_us, on_record);
+    Charge& charge = charges_[silence.link];
+    charge.since_us = std::min(charge.since_us, since_us);
+    charge.upheld |= told_us - since_us >= protocol::kFailAfter;
+    charge.lossy |= told_us - since_us >= protocol::kLossAfter && on_record - since_us < kPromptWithin;
+  }
+
+  void note_early(LinkIndex index) {
+    const Link& link = plant_.links()[index];
+    judge_.doubts_.early.insert(judge_.doubts_.early.end(), {link_part(index), node_part(link.a), node_part(link.b)});
+  }
+
   void hear(const Evidence::Witness& witness) {
     for (const NodeIndex node : witness.report.pulse.mute) mute_[node] = true;
     for (const protocol::Silence& silence : witness.report.pulse.silences) {
       if (!speaks(silence.witness)) continue;
-      Charge& charge = charges_[silence.link];
-      charge.since_us = std::min(charge.since_us, silence.since_us);
-      // Only the witness's own dates count, so it does not matter who has heard it before, or how late. One that has
-      // restarted, and so begun again, does not keep a suspicion open for longer.
-      charge.upheld |= witness.report.pulse.plant_us - std::min(silence.since_us, suspect_since(silence.link)) >=
-                       protocol::kFailAfter;
+      weigh(silence, witness.report.pulse.plant_us);
       const Link& link = plant_.links()[silence.link];
       const NodeIndex accused = link.a == silence.witness ? link.b : link.a;
       if (!heard_after(accused, silence.since_us + 3 * kNoticeWithin / 10))
-        judge_.doubted_.push_back(node_part(accused));
+        judge_.doubts_.avoid.push_back(node_part(accused));
     }
   }
 
@@ -148,7 +167,7 @@ class HealthJudge::Hearing {
           if (speaks(port.to)) {
             ++borders;
             // An earlier verdict is not enough: the witness may be the one that had failed, and be back.
-            failed += links_[port.link] == Condition::failed && charges_.contains(port.link) ? 1 : 0;
+            failed += charges_.contains(port.link) && charges_.at(port.link).upheld ? 1 : 0;
           } else if (!seen[port.to]) {
             seen[port.to] = true;
             region.push_back(port.to);
@@ -224,17 +243,19 @@ class HealthJudge::Hearing {
 };
 
 ledger::SetHealth HealthJudge::judge(const ledger::Tables& tables, const Evidence& evidence, Micros now,
-                                     Micros in_office_since) {
+                                     Micros in_office_since, bool short_of_room) {
   if (plant_ != tables.plant) {
     plant_ = tables.plant;
     homes_.resize(plant_->nodes().size());
     for (NodeIndex node = 0; node < homes_.size(); ++node) homes_[node] = plant_->home(node);
   }
-  doubted_.clear();
+  doubts_ = {};
   grounds_.clear();
-  ledger::SetHealth verdicts = Hearing(*this, tables, evidence, now, in_office_since).verdicts();
-  std::ranges::sort(doubted_);
-  doubted_.erase(std::unique(doubted_.begin(), doubted_.end()), doubted_.end());
+  ledger::SetHealth verdicts = Hearing(*this, tables, evidence, now, in_office_since).verdicts(short_of_room);
+  for (std::vector<PartIndex>* parts : {&doubts_.avoid, &doubts_.early}) {
+    std::ranges::sort(*parts);
+    parts->erase(std::unique(parts->begin(), parts->end()), parts->end());
+  }
   return verdicts;
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "controller/doubts.h"
 #include "controller/evidence.h"
 #include "controller/grounds.h"
 
@@ -16,11 +17,14 @@ class HealthJudge {
  public:
   // The verdicts that differ from the ledger's. Silence before `in_office_since` is no evidence: the reports may have
   // gone to a controller that is gone.
-  ledger::SetHealth judge(const ledger::Tables& tables, const Evidence& evidence, Micros now, Micros in_office_since);
+  //
+  // While displaced chains are `short_of_room`, a link fails as soon as it has surely lost frames, which frees its
+  // grants.
+  ledger::SetHealth judge(const ledger::Tables& tables, const Evidence& evidence, Micros now, Micros in_office_since,
+                          bool short_of_room = false);
 
-  // Nodes that some neighbour misses and that have not been heard since. Their other links are probably about to be
-  // reported too, so repairs keep away from them.
-  [[nodiscard]] const std::vector<PartIndex>& doubted() const { return doubted_; }
+  // As of the last hearing.
+  [[nodiscard]] const Doubts& doubts() const { return doubts_; }
 
   // For each of the last hearing's verdicts.
   std::vector<Grounds> take_grounds() { return std::move(grounds_); }
@@ -32,12 +36,13 @@ class HealthJudge {
   struct Charge {
     Micros since_us = kNever;
     bool upheld = false;  // it has lasted long enough for the link to have failed
+    bool lossy = false;   // long enough to fail it early
   };
   class Hearing;
 
   PlantPtr plant_;
   std::vector<NodeIndex> homes_;
-  std::vector<PartIndex> doubted_;
+  Doubts doubts_;
   std::vector<Grounds> grounds_;
   std::map<LinkIndex, Micros> suspicions_;  // the last of each link
 };

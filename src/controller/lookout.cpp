@@ -76,7 +76,7 @@ void Lookout::keep_time() {
   if (known || core_.now - core_.role_since >= kWaitForTime) core_.clock.lead(core_.tables().time_us, core_.now);
 }
 
-void Lookout::work() {
+void Lookout::work(bool short_of_room) {
   keep_time();
   // Followers can serve only once they have the leader's time.
   const bool new_term = core_.leading() && std::exchange(announced_term_, core_.role.term) != core_.role.term;
@@ -89,7 +89,8 @@ void Lookout::work() {
   evidence_changed_ = false;
   next_hearing_ = core_.now + kHearingEvery;
   const Micros now = core_.plant_now();
-  ledger::SetHealth verdicts = judge_.judge(core_.tables(), evidence_, now, now - (core_.now - attentive_since_));
+  ledger::SetHealth verdicts =
+      judge_.judge(core_.tables(), evidence_, now, now - (core_.now - attentive_since_), short_of_room);
   if (!verdicts.verdicts.empty()) rule(std::move(verdicts));
 }
 

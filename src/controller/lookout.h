@@ -22,10 +22,10 @@ class Lookout {
 
   // One round, of which there are ten a second.
   void send_census(std::vector<Report> reports, std::size_t agents);
-  void work();
+  void work(bool short_of_room);
 
   [[nodiscard]] const Evidence& evidence() const { return evidence_; }
-  [[nodiscard]] const std::vector<PartIndex>& doubted() const { return judge_.doubted(); }
+  [[nodiscard]] const Doubts& doubts() const { return judge_.doubts(); }
   // The most agents that this controller should serve: none as the leader, unless it is alone.
   [[nodiscard]] std::size_t fair_share() const;
   // Whether no election will put it in touch with a leader. Its agents must then go, since their evidence and their

@@ -20,6 +20,7 @@ void RepairQueue::consider(const Chain& chain) {
   if (const auto known = needy_.find(chain.id()); known != needy_.end()) {
     if (known->second.proposed) return;  // it is considered again when its round is over
     due_.erase(known->second.urgency);
+    short_of_room_.erase(chain.id());
     needy_.erase(known);
   }
   if (!need) return;
@@ -31,6 +32,7 @@ void RepairQueue::consider(const Chain& chain) {
 void RepairQueue::consider_all() {
   needy_.clear();
   due_.clear();
+  short_of_room_.clear();
   core_.tables().chains.for_each([&](const ChainPtr& chain) {
     if (chain) consider(*chain);
   });
@@ -62,8 +64,19 @@ bool RepairQueue::foresee(const std::vector<PartIndex>& doubted) {
   return !unjudged.empty();
 }
 
-void RepairQueue::work(const std::vector<PartIndex>& doubted) {
-  const bool foreseeing = foresee(doubted);
+void RepairQueue::work(const Doubts& doubts) {
+  if (doubts.early != early_) {
+    // The ledger does not show when an early verdict becomes final.
+    std::vector<PartIndex> settled;
+    std::ranges::set_difference(std::exchange(early_, doubts.early), doubts.early, std::back_inserter(settled));
+    std::erase_if(settled, [&](PartIndex part) { return !is_link_part(part) || !core_.plant().has_part(part); });
+    for (const ChainPtr& chain : core_.ledger->chains_on(settled)) consider(*chain);
+  }
+  if (has_work()) plan_round(doubts);
+}
+
+void RepairQueue::plan_round(const Doubts& doubts) {
+  const bool foreseeing = foresee(doubts.avoid);
   std::vector<ChainPtr> chains;
   const std::size_t most = is_urgent() ? kUrgentRound : kBackgroundRound;
   const auto kind = std::get<0>(*due_.begin());
@@ -77,7 +90,9 @@ void RepairQueue::work(const std::vector<PartIndex>& doubted) {
     due_.erase(due_.begin());
   }
   for (const ChainPtr& chain : chains) earmarks_.remove(*chain);
-  Round round = plan_repairs(core_.tables(), core_.picture.planner(), chains, doubted, false, &earmarks_);
+  Round round = plan_repairs(core_.tables(), core_.picture.planner(), chains, doubts, false, &earmarks_);
+  for (const ChainPtr& chain : chains) short_of_room_.erase(chain->id());
+  short_of_room_.insert(round.short_of_room.begin(), round.short_of_room.end());
   if (round.repair.items.empty()) return;
   core_.picture.share(round.booked);
   std::vector<std::string> ids;

@@ -20,11 +20,13 @@ class RepairQueue {
 
   // Puts chains that found no place back in line, if room may have come free.
   void retry();
-  // Plans one round.
-  void work(const std::vector<PartIndex>& doubted);
+  // Plans one round, if there is work.
+  void work(const Doubts& doubts);
   [[nodiscard]] bool has_work() const { return core_.leading() && !due_.empty(); }
   // Whether new requests have to wait.
   [[nodiscard]] bool is_urgent() const { return has_work() && std::get<0>(*due_.begin()) == ledger::Need::path; }
+  // Whether a displaced chain has a way, and waits for room on it.
+  [[nodiscard]] bool is_short_of_room() const { return !short_of_room_.empty(); }
 
  private:
   struct Entry {
@@ -35,12 +37,15 @@ class RepairQueue {
   };
 
   bool foresee(const std::vector<PartIndex>& doubted);
+  void plan_round(const Doubts& doubts);
   void on_round(const std::vector<std::string>& ids);
 
   Core& core_;
   Proposer& proposer_;
   absl::btree_map<std::string, Entry> needy_;
   absl::btree_set<Urgency> due_;
+  absl::btree_set<std::string> short_of_room_;
+  std::vector<PartIndex> early_;  // as in the last Doubts
   Earmarks earmarks_;
 };
 

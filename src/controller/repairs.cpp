@@ -41,6 +41,21 @@ void plan_last_resort(const ledger::Tables& tables, planner::Planner& planner, c
   for (const GrantPtr& grant : own) planner.book(*grant);
 }
 
+// Whether a chain on its last chance may be revoked now. One that has given up its dead grant for a new one, which is
+// now in doubt as well, waits for that verdict.
+bool is_final(const ledger::Tables& tables, const Chain& chain, const Doubts& doubts) {
+  bool open = false;
+  const auto has_failed_for_good = [&](PartIndex part) {
+    const Condition condition = tables.health[part].condition;
+    open |= condition >= Condition::suspect;
+    return condition == Condition::failed && !std::ranges::binary_search(doubts.early, part);
+  };
+  const auto is_lost = [&](const Holding& holding) {
+    return any_part(*tables.plant, *holding.grant, has_failed_for_good);
+  };
+  return std::ranges::any_of(chain.grants, is_lost) || !open;
+}
+
 RefusalPtr revocation_of(const Chain& chain, Refusal refusal) {
   const Refusal& cause = **chain.trouble;
   refusal.message = fmt::format("{}, and there is no other place: {}", cause.message, refusal.message);
@@ -68,16 +83,22 @@ std::vector<ChainPtr> most_urgent_first(const ledger::Tables& tables, std::span<
 }
 
 Round plan_repairs(const ledger::Tables& tables, planner::Planner& planner, std::span<const ChainPtr> chains,
-                   const std::vector<PartIndex>& doubted, bool explain, Earmarks* earmarks) {
+                   const Doubts& doubts, bool explain, Earmarks* earmarks) {
   std::vector<std::optional<Need>> needs;
-  std::vector<GrantPtr> dead;
+  std::vector<bool> final;
+  std::vector<GrantPtr> freed;
+  const auto free_dead = [&](const Chain& chain) {
+    for (const Holding& holding : chain.grants) {
+      if (ledger::is_dead(tables, holding)) planner.release(*freed.emplace_back(holding.grant));
+    }
+  };
+  const auto take_back = [&](std::size_t but) {
+    for (; freed.size() > but; freed.pop_back()) planner.book(*freed.back());
+  };
   for (const ChainPtr& chain : chains) {
     const auto& need = needs.emplace_back(ledger::need_of(tables, *chain));
-    for (const Holding& holding : chain->grants) {
-      if (need && need->last_chance && ledger::is_dead(tables, holding)) dead.push_back(holding.grant);
-    }
+    if (final.emplace_back(need && need->last_chance && is_final(tables, *chain, doubts))) free_dead(*chain);
   }
-  for (const GrantPtr& grant : dead) planner.release(*grant);
   std::optional<std::vector<PartIndex>> held;
 
   Round round{.repair = {.plant_version = tables.plant_version}, .refusals = std::vector<RefusalPtr>(chains.size())};
@@ -87,29 +108,34 @@ Round plan_repairs(const ledger::Tables& tables, planner::Planner& planner, std:
     const Need& need = *needs[index];
     ledger::Repair::Item item{.id = chain.id(), .generation = chain.generation, .frees_dead = need.last_chance};
     if (earmarks != nullptr)
-      earmarks->book_above(need.kind == Need::path ? chain.spec->priority : -1, planner, doubted);
-    planner::Plan plan = plan_for(planner, chain, need, {.avoid = doubted, .explain = explain || need.last_chance});
-    if (need.last_chance && std::holds_alternative<Refusal>(plan)) {
+      earmarks->book_above(need.kind == Need::path ? chain.spec->priority : -1, planner, doubts.avoid);
+    const std::size_t freed_before = freed.size();
+    if (need.last_chance && !final[index]) free_dead(chain);
+    planner::Plan plan = plan_for(planner, chain, need, {.avoid = doubts.avoid, .explain = explain || final[index]});
+    if (final[index] && std::holds_alternative<Refusal>(plan)) {
       if (!held) held = last_resorts(tables);
       plan_last_resort(tables, planner, chain, need, *held, plan);
     }
-    if (Refusal* refusal = std::get_if<Refusal>(&plan)) {
-      const bool waits = need.kind == Need::path && !need.last_chance && refusal->reason != Reason::path_unhealthy;
-      if (waits && earmarks != nullptr) earmarks->add(chains[index]);
-      round.refusals[index] = need.last_chance ? revocation_of(chain, std::move(*refusal))
-                                               : std::make_shared<const Refusal>(std::move(*refusal));
-      if (!need.last_chance) continue;
-      item.revocation = round.refusals[index];
-    } else {
+    if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal == nullptr) {
       item.grants = std::move(std::get<std::vector<GrantPtr>>(plan));
       if (need.kind == Need::standby) item.twin = need.best->id;
       for (const GrantPtr& grant : item.grants) planner.book(*round.booked.emplace_back(grant));
+    } else if (final[index]) {
+      item.revocation = round.refusals[index] = revocation_of(chain, std::move(*refusal));
+    } else {
+      take_back(freed_before);
+      if (need.kind == Need::path && refusal->reason != Reason::path_unhealthy) {
+        round.short_of_room.push_back(chain.id());
+        if (earmarks != nullptr) earmarks->add(chains[index]);
+      }
+      round.refusals[index] = std::make_shared<const Refusal>(std::move(*refusal));
+      continue;
     }
     round.repair.items.push_back(std::move(item));
   }
 
   if (earmarks != nullptr) earmarks->release(planner);
-  for (const GrantPtr& grant : dead) planner.book(*grant);
+  take_back(0);
   return round;
 }
 

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <vector>
 
+#include "controller/doubts.h"
 #include "controller/earmarks.h"
 #include "ledger/lifecycle.h"
 #include "planner/planner.h"
@@ -23,12 +24,14 @@ struct Round {
   std::vector<GrantPtr> booked;  // left booked in the planner
   // Beside the chains given: why each got no grant, or null.
   std::vector<RefusalPtr> refusals;
+  std::vector<std::string> short_of_room;  // displaced chains that were left out, though they have a way
 };
 
 // Plans for the chains in the order given. One whose path has failed for good is re-placed or revoked; any other that
-// finds no place is left out of the command. `explain` asks for the numbers in their refusals too.
+// finds no place is left out of the command, and keeps the grants that it has.
+// `explain` asks for the numbers in their refusals too.
 // With `earmarks`, none takes the room that a waiting chain of a higher priority will need.
 Round plan_repairs(const ledger::Tables& tables, planner::Planner& planner, std::span<const ChainPtr> chains,
-                   const std::vector<PartIndex>& doubted = {}, bool explain = false, Earmarks* earmarks = nullptr);
+                   const Doubts& doubts = {}, bool explain = false, Earmarks* earmarks = nullptr);
 
 }  // namespace hollowmere::controller

@@ -19,6 +19,8 @@ inline constexpr std::uint32_t kVersion = 2;
 inline constexpr Micros kPulseEvery = 100 * kMillisecond;
 // A link has failed once a Pulse shows it silent for this long.
 inline constexpr Micros kFailAfter = 900 * kMillisecond;
+// By now it has lost frames, even if it turns out that a host has only stalled.
+inline constexpr Micros kLossAfter = 270 * kMillisecond;
 // A link that flaps takes no new grant for this long.
 inline constexpr Micros kHoldFor = 5 * kSecond;
 

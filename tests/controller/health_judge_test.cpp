@@ -21,7 +21,7 @@ class Verdicts : public ::testing::Test {
         if (!unheard.contains(node))
           evidence.take({{node}, boots[node], now, {now, silences[node], {}, now, flapping}}, 0);
       }
-      ledger.apply({judge.judge(ledger.tables(), evidence, now, 0)});
+      ledger.apply({judge.judge(ledger.tables(), evidence, now, 0, short_of_room)});
     }
   }
 
@@ -33,6 +33,7 @@ class Verdicts : public ::testing::Test {
   Evidence evidence;
   HealthJudge judge;
   Micros now = 0;
+  bool short_of_room = false;
   std::set<NodeIndex> unheard;
   std::map<NodeIndex, std::vector<protocol::Silence>> silences;
   std::vector<LinkIndex> flapping;
@@ -45,7 +46,7 @@ TEST_F(Verdicts, ASilentNodeIsSuspectAtOnceAndFailsAfterASecond) {
   miss(kSwitch, kEdgeA);
   pass(800 * kMillisecond);
   EXPECT_EQ(node(kEdgeA), Condition::suspect);
-  EXPECT_EQ(judge.doubted(), std::vector{node_part(kEdgeA)});
+  EXPECT_EQ(judge.doubts().avoid, std::vector{node_part(kEdgeA)});
   pass(200 * kMillisecond);
   EXPECT_EQ(node(kEdgeA), Condition::failed);
   EXPECT_EQ(ledger.tables().closed_parts, 2U);
@@ -54,6 +55,23 @@ TEST_F(Verdicts, ASilentNodeIsSuspectAtOnceAndFailsAfterASecond) {
   silences.clear();
   pass(100 * kMillisecond);
   EXPECT_EQ(ledger.tables().closed_parts, 0U);
+}
+
+TEST_F(Verdicts, WhenRoomIsShortALinkFailsOnceItHasLostFramesButNotForGood) {
+  short_of_room = true;
+  unheard = {kEdgeA, kEdgeB};
+  miss(kSwitch, kEdgeA);
+  silences[kSwitch].push_back({link_to(kEdgeB), kSwitch, now - 400 * kMillisecond});  // its witness had stalled too
+  for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge.on_suspicion(link_to(edge), now);
+  pass(300 * kMillisecond);
+  EXPECT_EQ(link(kEdgeA), Condition::suspect);
+  pass(50 * kMillisecond);
+  EXPECT_EQ(link(kEdgeA), Condition::failed);
+  EXPECT_EQ(link(kEdgeB), Condition::suspect);
+  pass(550 * kMillisecond);
+  EXPECT_EQ(std::ranges::count(judge.doubts().early, link_part(link_to(kEdgeA))), 1);
+  pass(50 * kMillisecond);
+  EXPECT_TRUE(judge.doubts().early.empty());
 }
 
 TEST_F(Verdicts, LosingTheManagementNetworkFailsNothing) {

@@ -26,9 +26,10 @@ class Repairs : public LedgerTest {
     planner::Planner planner = planner_for(ledger.tables());
     const std::array chains{ledger.find(id)};
     earmarks.remove(*chains[0]);
-    apply({plan_repairs(ledger.tables(), planner, chains, {node_part(kEdgeA)}, false, &earmarks).repair});
+    apply({plan_repairs(ledger.tables(), planner, chains, doubts, false, &earmarks).repair});
   }
 
+  Doubts doubts{{node_part(kEdgeA)}};
   Earmarks earmarks;
 };
 
@@ -50,6 +51,8 @@ TEST_F(Repairs, RoomIsKeptForAHigherPriorityOnANodeThatIsAboutToBeReported) {
   run_on(kEdgeB, "low", 0);
   judge(kEdgeB, Condition::suspect);
   Core core{Settings{}};
+  core.role = {.leader = 0, .quarantined = false};
+  core.clock.lead(0, 0);
   core.ledger = std::make_unique<Ledger>(decode_tables(encode_tables(ledger.tables())));
   core.picture.reset(core.ledger->view());
   Proposer proposer(core);
@@ -57,7 +60,7 @@ TEST_F(Repairs, RoomIsKeptForAHigherPriorityOnANodeThatIsAboutToBeReported) {
   const auto has_room = [&] { return !std::holds_alternative<Refusal>(core.picture.planner().plan(chain_spec("x"))); };
 
   queue.consider_all();
-  queue.work({node_part(kEdgeA)});
+  queue.work(doubts);
   EXPECT_TRUE(has_room());
   queue.consider_all();
   queue.work({});  // the doubt has passed
@@ -71,6 +74,29 @@ TEST_F(Repairs, RoomIsKeptOnlyFromLowerPriorities) {
   judge(kEdgeB, Condition::suspect);
   mend("peer");
   EXPECT_EQ(grants("peer").front(), std::pair(kEdgeC, Phase::installing));
+}
+
+TEST_F(Repairs, AnEarlyVerdictFreesAChainsOwnRoomButRevokesNobody) {
+  run_on(kEdgeA, "large", 5, 700'000);
+  run_on(kEdgeB, "stuck", 5);
+  for (const NodeIndex edge : {kEdgeA, kEdgeB}) {
+    judge(edge, Condition::failed);
+    doubts.early.insert(doubts.early.end(), {node_part(edge), link_part(link_to(edge))});
+  }
+  std::ranges::sort(doubts.early);
+  mend("large");
+  mend("stuck");
+  EXPECT_EQ(grants("large"), (Grants{{kEdgeC, Phase::installing}}));
+  EXPECT_EQ(grants("stuck"), (Grants{{kEdgeB, Phase::active}}));
+
+  judge(kEdgeB, Condition::healthy);
+  EXPECT_EQ(state("stuck"), State::running);
+  judge(kEdgeC, Condition::suspect);
+  mend("large");
+  EXPECT_EQ(state("large"), State::displaced);
+  judge(kEdgeC, Condition::failed);
+  mend("large");
+  EXPECT_EQ(state("large"), State::revoked);
 }
 
 TEST_F(Repairs, AHeldLinkIsUsedOnlyInsteadOfARevocation) {

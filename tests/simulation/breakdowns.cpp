@@ -10,6 +10,8 @@ namespace {
 using agent::Fault;
 
 constexpr Micros kPromise = 2 * kSecond;
+// A silence dates from the last keep-alive, which on a starved host may be well before the fault.
+constexpr Micros kSoonestRevocation = 750 * kMillisecond;
 constexpr Micros kWatchEvery = 10 * kMillisecond;
 // A mended part may still be blamed for this long: evidence, and the frames that it held, are on their way.
 constexpr Micros kAftermath = 500 * kMillisecond;
@@ -100,7 +102,8 @@ void Breakdowns::strike(bool lasting) {
     excuse_if_hit(*chain);
     if (chain->state == State::running && crosses(chain->grants.front(), kept.parts)) hit.push_back(chain);
   }
-  check_two_seconds(kept, world_.now(), std::move(hit));
+  kept.struck_at = world_.now();
+  check_two_seconds(kept, std::move(hit));
   const Micros lasts =
       lasting || world_.percent(50) ? kPromise + kWatchEvery : world_.spread(10 * kMillisecond, kPromise);
   world_.after(lasts, [this, &kept] { mend(kept); });
@@ -167,13 +170,16 @@ void Breakdowns::note(const ledger::Change& change) {
   }
   world_.require(after.state != State::revoked || excused_.contains(after.id()) || time_was_bent(),
                  "{} is revoked, though its path is healthy", after.id());
+  if (after.state != State::revoked || change.before->state == State::revoked || time_was_bent()) return;
+  world_.require(!breakdowns_.empty() && world_.now() - breakdowns_.front().struck_at > kSoonestRevocation,
+                 "{} is revoked before its path has had time to come back", after.id());
 }
 
 // Only for a breakdown that stands alone: with a second one, a replacement may fail in turn, or no witness be left.
-bool Breakdowns::is_promised(const Breakdown& breakdown, Micros struck_at) const {
+bool Breakdowns::is_promised(const Breakdown& breakdown) const {
   const bool alone = std::ranges::all_of(
-      breakdowns_, [&](const Breakdown& other) { return &other == &breakdown || other.over_at < struck_at; });
-  return !breakdown.mended && alone && no_majority_at_ < struck_at && !time_was_bent();
+      breakdowns_, [&](const Breakdown& other) { return &other == &breakdown || other.over_at < breakdown.struck_at; });
+  return !breakdown.mended && alone && no_majority_at_ < breakdown.struck_at && !time_was_bent();
 }
 
 bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) const {
@@ -184,9 +190,9 @@ bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) 
          });
 }
 
-void Breakdowns::check_two_seconds(const Breakdown& breakdown, Micros struck_at, std::vector<ChainPtr> hit) {
-  const Micros age = world_.now() - struck_at;
-  if (!is_promised(breakdown, struck_at)) return void(took_ = 0);
+void Breakdowns::check_two_seconds(const Breakdown& breakdown, std::vector<ChainPtr> hit) {
+  const Micros age = world_.now() - breakdown.struck_at;
+  if (!is_promised(breakdown)) return void(took_ = 0);
   const auto waiting =
       std::ranges::find_if(hit, [&](const ChainPtr& chain) { return !is_dealt_with(*chain, breakdown); });
   if (waiting != hit.end()) {
@@ -194,8 +200,7 @@ void Breakdowns::check_two_seconds(const Breakdown& breakdown, Micros struck_at,
     took_ = age + kWatchEvery;
   }
   if (age >= kPromise) return world_.count("chains checked two seconds after their path failed", hit.size());
-  world_.after(kWatchEvery,
-               [this, &breakdown, struck_at, hit = std::move(hit)] { check_two_seconds(breakdown, struck_at, hit); });
+  world_.after(kWatchEvery, [this, &breakdown, hit = std::move(hit)] { check_two_seconds(breakdown, hit); });
 }
 
 void Breakdowns::require_no_lost_cycle() {

@@ -36,6 +36,7 @@ class Breakdowns {
     Agents::Host* host = nullptr;
     agent::Fault fault;
     std::vector<PartIndex> parts;  // that carry no frames
+    Micros struck_at = 0;
     bool mended = false;
     Micros over_at = kNever;  // a little after its agent serves again
   };
@@ -46,9 +47,9 @@ class Breakdowns {
   void note(const ledger::Change& change);
   void excuse_if_hit(const Chain& chain);
   [[nodiscard]] bool crosses(const Holding& holding, const std::vector<PartIndex>& parts) const;
-  [[nodiscard]] bool is_promised(const Breakdown& breakdown, Micros struck_at) const;
+  [[nodiscard]] bool is_promised(const Breakdown& breakdown) const;
   [[nodiscard]] bool is_dealt_with(const Chain& before, const Breakdown& breakdown) const;
-  void check_two_seconds(const Breakdown& breakdown, Micros struck_at, std::vector<ChainPtr> hit);
+  void check_two_seconds(const Breakdown& breakdown, std::vector<ChainPtr> hit);
   [[nodiscard]] bool time_was_bent() const { return world_.counts().contains("fault: clock step"); }
 
   World& world_;
