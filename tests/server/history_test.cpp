@@ -9,7 +9,7 @@ namespace {
 void append(History& history, Revision first, Revision last) {
   std::vector<ChainPtr> events;
   for (Revision revision = first; revision <= last; ++revision) {
-    auto chain = std::make_shared<Chain>();
+    auto chain = std::make_shared<Chain>(Chain{std::make_shared<const Spec>()});
     chain->revision = revision;
     events.push_back(chain);
   }
