@@ -60,7 +60,7 @@ std::size_t Admissions::prefetch_ready() const {
     const auto request = pending_.find(id);
     const Decide* decide =
         request == pending_.end() ? nullptr : std::get_if<Decide>(&request->second.write.command.action);
-    if (decide != nullptr) prefetch(decides.emplace_back(decide)->steps.data());
+    if (decide != nullptr) decides.push_back(decide);
   }
   core_.ledger->prefetch(ledger::wave_of(decides).ids);
   return count;
@@ -104,7 +104,7 @@ void Admissions::on_planned(std::uint32_t worker, std::vector<Job> jobs) {
   in_waves(jobs, [&](std::span<Job> some) {
     ledger::Wave::List<const Decide*> decides;
     for (const Job& job : some) {
-      if (job.era == core_.picture.era()) prefetch(decides.emplace_back(&job.decide)->steps.data());
+      if (job.era == core_.picture.era()) decides.push_back(&job.decide);
     }
     const ledger::Wave wave = ledger::wave_of(decides);
     prefetch_hops(wave.grants);

@@ -226,8 +226,30 @@ void AgentHub::tell_hosts(std::span<const NodeIndex> nodes, Make make, Micros ho
   }
 }
 
-void AgentHub::on_change(const ledger::Change& change) {
+void AgentHub::on_change(ledger::Change change) {
   if (owned_ == 0) return;
+  changes_.push_back(std::move(change));
+  if (changes_.size() == kWave) feed();
+}
+
+void AgentHub::feed() {
+  const Plant& plant = core_.plant();
+  absl::InlinedVector<ResourceIndex, 16 * kWave> resources;
+  const auto note = [&](const Holding& holding) {
+    for (const Hop& hop : holding.grant->hops) plant.prefetch_ends(resources.emplace_back(hop.resource));
+  };
+  for (const auto& [before, after] : changes_) {
+    for_each_only_in(before, after, note);
+    for_each_only_in(after, before, note);
+    prefetch(&owners_[after->spec->source]);
+    prefetch(&owners_[after->spec->sink]);
+  }
+  for (const ResourceIndex resource : resources) prefetch(&owners_[plant.to(resource)]);
+  for (const ledger::Change& change : changes_) pass_on(change);
+  changes_.clear();
+}
+
+void AgentHub::pass_on(const ledger::Change& change) {
   const ChainPtr& before = change.before;
   const Chain& after = *change.after;
   const bool rescue = after.state == State::displaced;
@@ -272,6 +294,7 @@ void AgentHub::on_registered(const std::vector<NodeIndex>& nodes) {
 }
 
 void AgentHub::start_over() {
+  feed();
   std::vector<SessionId> leaving;
   for (auto& [id, session] : sessions_) {
     // Its names may mean other nodes now, and only a new Hello looks them up and registers their address.

@@ -31,7 +31,9 @@ class AgentHub {
   // Those that sources have reported since the last call.
   void propose_starts();
 
-  void on_change(const ledger::Change& change);
+  // Changes are passed on in waves. `feed` must follow before any other event.
+  void on_change(ledger::Change change);
+  void feed();
   void on_registered(const std::vector<NodeIndex>& nodes);
   // The plant has changed, or a snapshot has skipped revisions: everyone gets a new table.
   void start_over();
@@ -68,6 +70,7 @@ class AgentHub {
   [[nodiscard]] std::vector<NodeIndex> homes_named(const protocol::Hello& hello) const;
   void hear(Session& session, protocol::Pulse pulse);
   void propose_start(SessionId id, protocol::Started started);
+  void pass_on(const ledger::Change& change);
   void join();
   void dismiss(SessionId id, const protocol::ToAgent& farewell);
   void disown(Session& session);
@@ -84,6 +87,7 @@ class AgentHub {
   std::vector<Session*> owners_;  // by node
   std::size_t owned_ = 0;
   std::vector<std::pair<SessionId, protocol::Started>> starts_;
+  std::vector<ledger::Change> changes_;
   std::vector<SessionId> joining_;
   std::vector<SessionId> unsent_;
   std::deque<std::pair<Micros, SessionId>> held_;  // some may have been flushed since

@@ -14,6 +14,7 @@ namespace hollowmere::controller {
 namespace {
 
 constexpr Micros kTick = 10 * kMillisecond;
+constexpr std::size_t kSlowToFree = 2'048;  // bytes of an entry
 constexpr Micros kChoresEvery = 50 * kMillisecond;
 
 void count(const ledger::Change& change, Counters& counters, std::map<std::string, Micros>& displaced_at) {
@@ -68,17 +69,20 @@ class Controller::Parts {
     repairs.consider_all();
   }
 
-  void on_entry(const replica::Entry& logged) {
+  void on_entry(const replica::Entry& logged, std::shared_ptr<const LogEntry> entry) {
     if (std::exchange(core.applied_term, logged.term) != logged.term) proposer.on_term(logged.term);
     core.applied = logged.index;
     if (!logged.data->empty()) {
-      const LogEntry entry = proposer.open_entry(logged.data);
-      core.ledger->advance(entry.plant_us);
+      if (auto own = proposer.take_own(logged.data)) entry = std::move(own);
+      if (!entry) entry = std::make_shared<const LogEntry>(decode<LogEntry>(*logged.data));
+      core.ledger->advance(entry->plant_us);
       spread_changes({});
       const Proposer::Apply apply_one = [this](const ledger::Command& command, std::vector<GrantPtr> held) {
         return apply(command, std::move(held));
       };
-      for (const Batch& batch : entry.batches) proposer.on_batch(batch, apply_one);
+      for (const Batch& batch : entry->batches) proposer.on_batch(batch, apply_one);
+      hub.feed();
+      if (logged.data->size() >= kSlowToFree) core.out.garbage.push_back(std::move(entry));
     }
     log_bytes_ += logged.data->size();
     if (++log_entries_ < core.settings.snapshot_entries && log_bytes_ < core.settings.snapshot_bytes) return;
@@ -88,7 +92,7 @@ class Controller::Parts {
   }
 
   void on_gossip(replica::Member from, Gossip gossip) {
-    std::visit(Overloaded{[&](Proposal& proposal) { proposer.on_proposal(std::move(proposal)); },
+    std::visit(Overloaded{[&](const Proposal& proposal) { proposer.on_proposal(proposal); },
                           [&](Census& census) { lookout.on_census(from, std::move(census)); },
                           [&](const Unheard& unheard) { lookout.on_unheard(unheard); },
                           [&](const AskDelivery& ask) { deliveries.on_ask(from, ask); },
@@ -182,15 +186,15 @@ class Controller::Parts {
   }
 
   void spread_changes(std::vector<GrantPtr> held) {
-    const std::vector<ledger::Change> changes = core.ledger->take_changes();
+    std::vector<ledger::Change> changes = core.ledger->take_changes();
     core.picture.follow(changes, std::move(held));
-    for (const ledger::Change& change : changes) {
-      hub.on_change(change);
+    for (ledger::Change& change : changes) {
       sink_book.on_change(change);
       repairs.consider(*change.after);
       admissions.on_change(change.after);
       count(change, core.counters, displaced_at_);
       core.out.events.push_back(change.after);
+      hub.on_change(std::move(change));
     }
   }
 
@@ -231,9 +235,9 @@ Controller::Controller(const Settings& settings) : parts_(std::make_unique<Parts
 
 Controller::~Controller() = default;
 
-void Controller::on_notice(const replica::Notice& notice, Micros now) {
+void Controller::on_notice(const replica::Notice& notice, Micros now, std::shared_ptr<const LogEntry> decoded) {
   parts_->core.now = now;
-  std::visit(Overloaded{[&](const replica::Entry& entry) { parts_->on_entry(entry); },
+  std::visit(Overloaded{[&](const replica::Entry& entry) { parts_->on_entry(entry, std::move(decoded)); },
                         [&](const replica::Snapshot& snapshot) { parts_->on_snapshot(snapshot); },
                         [&](const replica::Role& role) { parts_->on_role(role); }},
              notice);

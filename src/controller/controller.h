@@ -3,6 +3,7 @@
 #include <memory>
 #include <string_view>
 
+#include "controller/log_entry.h"
 #include "controller/outbox.h"
 #include "ledger/ledger.h"
 
@@ -27,7 +28,8 @@ class Controller {
   explicit Controller(const Settings& settings);
   ~Controller();
 
-  void on_notice(const replica::Notice& notice, Micros now);
+  // `decoded` is the content of an entry, if the host has it at hand.
+  void on_notice(const replica::Notice& notice, Micros now, std::shared_ptr<const LogEntry> decoded = nullptr);
   // Bytes that cannot be decoded are dropped.
   void on_peer(replica::Member from, std::string_view bytes, Micros now);
   // Every request gets exactly one reply.

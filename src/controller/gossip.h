@@ -14,7 +14,7 @@ namespace hollowmere::controller {
 // To the leader of `term`, and to no later one.
 struct Proposal {
   replica::Term term = 0;
-  Batch batch;
+  std::string batch;  // encoded, so that the leader can append it as it is
   bool check = true;  // the leader is to plan again what no longer fits
 };
 

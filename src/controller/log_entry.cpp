@@ -4,6 +4,10 @@
 
 namespace hollowmere::controller {
 
+std::string encode_entry(Micros plant_us, std::size_t count, std::string_view batches) {
+  return encode(plant_us).append(encode(count)).append(batches);
+}
+
 void apply_entry(ledger::Ledger& ledger, std::string_view bytes) {
   if (bytes.empty()) return;
   const auto entry = decode<LogEntry>(bytes);

@@ -21,6 +21,9 @@ struct LogEntry {
   std::vector<Batch> batches;
 };
 
+// The encoding of a LogEntry, from those of its batches.
+std::string encode_entry(Micros plant_us, std::size_t count, std::string_view batches);
+
 // Applies a stored entry to a ledger, for a tool that reads a stopped controller's directory.
 void apply_entry(ledger::Ledger& ledger, std::string_view bytes);
 

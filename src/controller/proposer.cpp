@@ -40,7 +40,8 @@ std::vector<GrantPtr> Proposer::hold(ledger::Command& command, bool check) {
     if (put != nullptr) proposed.insert(proposed.end(), put->grants.begin(), put->grants.end());
   }
   if (proposed.empty() || decide->plant_version > core_.tables().plant_version) return {};
-  if (!check && decide->plant_version == core_.tables().plant_version) {
+  if (!check) {
+    if (decide->plant_version != core_.tables().plant_version) return {};
     for (const GrantPtr& grant : proposed) core_.picture.book(grant);
     return proposed;
   }
@@ -57,34 +58,45 @@ std::vector<GrantPtr> Proposer::hold(ledger::Command& command, bool check) {
   return held;
 }
 
-void Proposer::hold_all(Proposal& proposal, std::vector<Pledge>& pledges) {
-  pledges.reserve(proposal.batch.commands.size());
-  in_waves(proposal.batch.commands, [&](std::span<ledger::Command> commands) {
-    if (proposal.check) {
-      ledger::Wave wave;
-      for (const ledger::Command& command : commands) wave.add(command);
+std::vector<Proposer::Pledge> Proposer::hold_all(Batch& batch, bool check) {
+  std::vector<Pledge> pledges;
+  pledges.reserve(batch.commands.size());
+  in_waves(batch.commands, [&](std::span<ledger::Command> commands) {
+    if (check) {
+      const ledger::Wave wave = ledger::wave_of(commands);
       core_.ledger->prefetch(wave.ids);
       core_.picture.prefetch(wave.grants);
     }
-    for (ledger::Command& command : commands) pledges.push_back({hold(command, proposal.check)});
+    for (ledger::Command& command : commands) pledges.push_back({hold(command, check)});
   });
+  return pledges;
 }
 
-void Proposer::on_proposal(Proposal proposal) {
-  if (!core_.leading() || proposal.term != core_.role.term || flights_.size() >= kMostFlights) return;
-  if (std::exchange(entry_term_, proposal.term) != proposal.term) {
+// Whether the batch goes into the next entry.
+bool Proposer::admits(replica::Term term, const Batch& batch) {
+  if (!core_.leading() || term != core_.role.term || flights_.size() >= kMostFlights) return false;
+  if (std::exchange(entry_term_, term) != term) {
     entry_.clear();
+    encoded_.clear();
     appended_.clear();
   }
-  Batch& batch = proposal.batch;
   std::uint64_t& last = appended_[batch.origin];
-  if (batch.sequence <= last) return;
+  if (batch.sequence <= last) return false;
   last = batch.sequence;
-  if (batch.origin != core_.settings.boot) {
-    Flight flight{batch.origin, batch.sequence, proposal.term};
-    hold_all(proposal, flight.pledges);
-    flights_.push_back(std::move(flight));
+  return true;
+}
+
+void Proposer::on_proposal(const Proposal& proposal) {
+  Batch batch;
+  try {
+    batch = decode<Batch>(proposal.batch);
+  } catch (const DecodeError&) {
+    return;
   }
+  if (!admits(proposal.term, batch)) return;
+  flights_.push_back({batch.origin, batch.sequence, proposal.term, hold_all(batch, proposal.check)});
+  // A check may have changed it.
+  proposal.check ? Encoder(encoded_).put(batch) : void(encoded_ += proposal.batch);
   entry_.push_back(std::move(batch));
 }
 
@@ -99,13 +111,14 @@ void Proposer::flush() {
     open_.origin = core_.settings.boot;
     open_.sequence = ++sequence_;
     open_.term = core_.role.term;
-    Proposal proposal{open_.term,
-                      {open_.origin, open_.sequence, std::exchange(commands_, {})},
-                      std::ranges::any_of(open_.pledges, &Pledge::check)};
-    if (core_.leading()) {
-      on_proposal(std::move(proposal));
-    } else {
-      core_.send(*core_.role.leader, std::move(proposal));
+    Batch batch{open_.origin, open_.sequence, std::exchange(commands_, {})};
+    commands_.reserve(batch.commands.size());
+    if (!core_.leading()) {
+      core_.send(*core_.role.leader,
+                 Proposal{open_.term, encode(batch), std::ranges::any_of(open_.pledges, &Pledge::check)});
+    } else if (admits(open_.term, batch)) {
+      Encoder(encoded_).put(batch);
+      entry_.push_back(std::move(batch));
     }
     flights_.push_back(std::exchange(open_, {}));
     last_sent_ = core_.now;
@@ -119,19 +132,21 @@ void Proposer::flush() {
   } else {
     streak_ = 0;
   }
-  LogEntry entry{core_.plant_now(), std::exchange(entry_, {})};
-  core_.out.submits.push_back({entry_term_, std::make_shared<const std::string>(encode(entry))});
-  submitted_.emplace_back(core_.out.submits.back().entry, std::move(entry));
+  auto entry = std::make_shared<const LogEntry>(LogEntry{core_.plant_now(), std::exchange(entry_, {})});
+  auto bytes = std::make_shared<const std::string>(encode_entry(entry->plant_us, entry->batches.size(), encoded_));
+  encoded_.clear();
+  core_.out.submits.push_back({entry_term_, bytes});
+  submitted_.emplace_back(std::move(bytes), std::move(entry));
   last_sent_ = core_.leading() ? core_.now : last_sent_;
 }
 
-LogEntry Proposer::open_entry(const replica::Bytes& bytes) {
+std::shared_ptr<const LogEntry> Proposer::take_own(const replica::Bytes& bytes) {
   while (!submitted_.empty()) {
     auto [encoded, entry] = std::move(submitted_.front());
     submitted_.pop_front();
     if (encoded == bytes) return std::move(entry);
   }
-  return decode<LogEntry>(*bytes);
+  return nullptr;
 }
 
 Proposer::Flight Proposer::take_first() {

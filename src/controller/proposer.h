@@ -43,14 +43,14 @@ class Proposer {
   void barrier(std::function<void()> done) { open_.barriers.push_back(std::move(done)); }
   [[nodiscard]] bool is_idle() const { return flights_.empty(); }
 
-  void on_proposal(Proposal proposal);
+  void on_proposal(const Proposal& proposal);
   // Sends what has been proposed. The leader appends one entry.
   void flush();
   // When an entry that flush has held back is due, or kNever.
   [[nodiscard]] Micros next_flush() const { return entry_.empty() || !core_.serving() ? kNever : hold_until_; }
 
-  // The content of a committed entry. A leader has its own at hand, and need not decode them.
-  LogEntry open_entry(const replica::Bytes& bytes);
+  // The content of a committed entry if this controller appended it, and otherwise null.
+  std::shared_ptr<const LogEntry> take_own(const replica::Bytes& bytes);
 
   // Applies a batch from the log, calling `apply` for each command with the grants that were held for it.
   using Apply = std::function<ledger::Outcome(const ledger::Command&, std::vector<GrantPtr>)>;
@@ -72,7 +72,8 @@ class Proposer {
 
   Flight take_first();
   void give_up(Flight flight, Fate::Kind kind);
-  void hold_all(Proposal& proposal, std::vector<Pledge>& pledges);
+  bool admits(replica::Term term, const Batch& batch);
+  std::vector<Pledge> hold_all(Batch& batch, bool check);
   std::vector<GrantPtr> hold(ledger::Command& command, bool check);
 
   Core& core_;
@@ -85,10 +86,11 @@ class Proposer {
   Micros last_sent_ = 0;
 
   std::vector<Batch> entry_;
+  std::string encoded_;  // its batches
   replica::Term entry_term_ = 0;
   Micros hold_until_ = 0;
   std::size_t streak_ = 0;  // entries with requests, each soon after the last
-  std::deque<std::pair<replica::Bytes, LogEntry>> submitted_;
+  std::deque<std::pair<replica::Bytes, std::shared_ptr<const LogEntry>>> submitted_;
   std::map<std::uint64_t, std::uint64_t> appended_;  // the last sequence of each origin, in entry_term_
 };
 

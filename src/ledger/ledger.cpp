@@ -63,9 +63,8 @@ std::size_t Ledger::prefetch_expiries() const {
 [[gnu::flatten]] void Ledger::prefetch(std::span<const Command> commands) const {
   const auto prefetch_key = [this](const Claim& claim) { shard(claim).prefetch(Key{claim.key_high, claim.key_low}); };
   std::size_t oldest = tables_.decisions.begin_position();  // each new key pushes one out
-  Wave wave;
+  const Wave wave = wave_of(commands);
   for (const Command& command : commands) {
-    wave.add(command);
     if (!command.claim) continue;
     prefetch_key(*command.claim);
     if (tables_.decisions.size() >= remembered_ && oldest < tables_.decisions.end_position())

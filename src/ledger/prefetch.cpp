@@ -16,27 +16,36 @@ void prefetch_to_the_hops(std::span<const Chain* const> chains) {
 
 }  // namespace
 
-void Wave::add(const Decide& decide) {
-  if (decide.steps.size() != 1) return;
-  ids.push_back(id_of(decide.steps.front()));
-  const Put* put = std::get_if<Put>(decide.steps.data());
-  if (put != nullptr && !put->grants.empty()) grants.push_back(put->grants.front().get());
-}
-
-void Wave::add(const Command& command) {
-  if (const auto* started = std::get_if<Started>(&command.action)) ids.push_back(started->id);
-  if (const auto* decide = std::get_if<Decide>(&command.action)) add(*decide);
-}
-
 Wave wave_of(std::span<const Decide* const> decides) {
+  Wave::List<const Step*> steps;
   for (const Decide* decide : decides) {
-    const Put* put = decide->steps.size() == 1 ? std::get_if<Put>(decide->steps.data()) : nullptr;
+    if (decide->steps.size() == 1) prefetch(steps.emplace_back(decide->steps.data()));
+  }
+  for (const Step* step : steps) {
+    const Put* put = std::get_if<Put>(step);
     if (put == nullptr) continue;
     prefetch_shared(put->spec.get());
     prefetch(put->grants.data(), put->grants.size());
   }
   Wave wave;
-  for (const Decide* decide : decides) wave.add(*decide);
+  for (const Step* step : steps) {
+    prefetch(wave.ids.emplace_back(id_of(*step)).data());
+    const Put* put = std::get_if<Put>(step);
+    if (put != nullptr && !put->grants.empty()) wave.grants.push_back(put->grants.front().get());
+  }
+  return wave;
+}
+
+Wave wave_of(std::span<const Command> commands) {
+  prefetch(commands.data(), commands.size());
+  Wave::List<const Decide*> decides;
+  Wave::List<std::string_view> started;
+  for (const Command& command : commands) {
+    if (const auto* decide = std::get_if<Decide>(&command.action)) decides.push_back(decide);
+    if (const auto* start = std::get_if<Started>(&command.action)) prefetch(started.emplace_back(start->id).data());
+  }
+  Wave wave = wave_of(decides);
+  wave.ids.insert(wave.ids.end(), started.begin(), started.end());
   return wave;
 }
 

@@ -15,14 +15,11 @@ struct Wave {
 
   List<std::string_view> ids;
   List<const Grant*> grants;
-
-  // Only a single request is worth looking into.
-  void add(const Decide& decide);
-  void add(const Command& command);
 };
 
-// For requests that another thread has written.
+// These load the requests themselves, which another thread may have written. Only those of one step are looked into.
 Wave wave_of(std::span<const Decide* const> decides);
+Wave wave_of(std::span<const Command> commands);
 
 // Each as far as copying it needs.
 void prefetch_chains(std::span<const Chain* const> chains);

@@ -15,6 +15,7 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
       replica_(directory, membership, cuts_),
       peers_(thread_.loop(), net::Channel::control, membership, cuts_,
              [this](replica::Member from, std::string_view bytes) { core_.on_peer(from, bytes, monotonic_now()); }),
+      reader_(membership.self, [this](std::vector<EntryReader::Read> reads) { apply(std::move(reads)); }),
       sessions_(threads.agents, cuts_, thread_.loop(), [this](const Sessions::Arrival& arrival) { hear(arrival); }),
       core_({.self = membership.self,
              .members = static_cast<std::uint32_t>(membership.addresses.size()),
@@ -23,7 +24,9 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
 
 ControllerHost::~ControllerHost() {
   replica_.stop();
+  reader_.thread().stop();
   thread_.stop();
+  courier_.thread.stop();
   sessions_.stop();
   for (Planner& planner : planners_) planner.thread.stop();
   sweeper_.stop();
@@ -33,14 +36,17 @@ void ControllerHost::start(const OnFatal& on_fatal) {
   for (Planner& planner : planners_) planner.thread.start("planner", on_fatal);
   sweeper_.start("sweeper", on_fatal);
   sessions_.start(on_fatal);
+  courier_.thread.start("courier", on_fatal);
+  reader_.thread().start("entry-reader", on_fatal);
   thread_.start("controller", on_fatal, [this] { return round(); });
-  const auto on_notices = [this](std::vector<replica::Notice> notices) {
-    thread_.post([this, notices = std::move(notices)] {
-      for (const replica::Notice& notice : notices) core_.on_notice(notice, monotonic_now());
-      thread_.loop().stay_awake();
-    });
-  };
-  replica_.start(on_notices, on_fatal);
+  replica_.start([this](std::vector<replica::Notice> notices) { reader_.take(std::move(notices)); }, on_fatal);
+}
+
+void ControllerHost::apply(std::vector<EntryReader::Read> reads) {
+  thread_.post([this, reads = std::move(reads)]() mutable {
+    for (auto& [notice, decoded] : reads) core_.on_notice(notice, monotonic_now(), std::move(decoded));
+    thread_.loop().stay_awake();
+  });
 }
 
 net::Route ControllerHost::route(net::Channel channel) {
@@ -82,12 +88,28 @@ Micros ControllerHost::round() {
   for (controller::Outbox::Submit& submit : outbox.submits) replica_.submit(submit.term, std::move(submit.entry));
   if (outbox.hurry) replica_.hurry();
   for (const auto& [peer, bytes] : outbox.to_peers) peers_.send(peer, bytes);
-  publish(outbox);
+  if (outbox.compact) take_snapshot(*std::exchange(outbox.compact, {}));
+  std::vector<Done> askers;
+  askers.reserve(outbox.replies.size());
+  for (const auto& [request, reply] : outbox.replies) {
+    auto waiter = waiting_.extract(request);
+    CHECK(waiter);
+    askers.push_back(std::move(waiter.mapped()));
+  }
+  // Waking a thread costs about as much as a decision, and a busy round wakes a dozen.
+  constexpr std::size_t kBusyRound = 16;
+  const bool heavy = askers.size() + outbox.events.size() >= kBusyRound;
+  courier_.run(heavy,
+               [this, outbox = std::move(outbox), askers = std::move(askers)]() mutable { deliver(outbox, askers); });
+  return std::min(core_.next_poll(), peers_.redial(monotonic_now()));
+}
+
+void ControllerHost::deliver(controller::Outbox& outbox, const std::vector<Done>& askers) {
   for (std::uint32_t planner = 0; planner < outbox.tasks.size(); ++planner) {
     if (!outbox.tasks[planner].empty()) plan(planner, std::move(outbox.tasks[planner]));
   }
+  publish(outbox, askers);
   sessions_.send(std::move(outbox.to_agents), outbox.close);
-  if (outbox.compact) take_snapshot(std::move(*outbox.compact));
   if (!outbox.verdicts.empty()) {
     sweeper_.post([verdicts = std::move(outbox.verdicts)] {
       for (const controller::Grounds& grounds : verdicts) log(Level::info, "verdict", describe(grounds));
@@ -95,7 +117,6 @@ Micros ControllerHost::round() {
   }
   if (!outbox.garbage.empty()) sweeper_.post([garbage = std::move(outbox.garbage)] {});
   for (ledger::Chore& chore : outbox.chores) sweeper_.post(std::move(chore));
-  return std::min(core_.next_poll(), peers_.redial(monotonic_now()));
 }
 
 void ControllerHost::take_calls(Micros now) {
@@ -122,7 +143,7 @@ void ControllerHost::plan(std::uint32_t planner, std::vector<controller::Task> t
 }
 
 // A client that has its reply must find that revision in the history.
-void ControllerHost::publish(controller::Outbox& outbox) {
+void ControllerHost::publish(controller::Outbox& outbox, const std::vector<Done>& askers) {
   if (outbox.plant) {
     const std::lock_guard lock(plant_mutex_);
     outbox.garbage.push_back(std::exchange(plant_, outbox.plant));
@@ -130,11 +151,7 @@ void ControllerHost::publish(controller::Outbox& outbox) {
   const bool news = outbox.history_restart || !outbox.events.empty();
   if (outbox.history_restart) history_.restart(*outbox.history_restart, outbox.garbage);
   if (news) history_.append(std::move(outbox.events), outbox.garbage);
-  for (auto& [request, reply] : outbox.replies) {
-    const auto waiter = waiting_.extract(request);
-    CHECK(waiter);
-    waiter.mapped()(std::move(reply));
-  }
+  for (std::size_t index = 0; index < askers.size(); ++index) askers[index](std::move(outbox.replies[index].second));
   if (news) wake_watchers_();
 }
 

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "controller/controller.h"
+#include "server/entry_reader.h"
 #include "server/history.h"
 #include "server/replica_host.h"
 #include "server/service.h"
@@ -40,28 +41,34 @@ class ControllerHost final : public Service {
   [[nodiscard]] replica::Status status() const override { return replica_.status(); }
 
  private:
+  using Done = std::function<void(controller::Reply)>;
   struct Call {
     controller::Request request;
-    std::function<void(controller::Reply)> done;
+    Done done;
   };
   struct Planner {
     LoopThread thread;
     controller::Worker worker;
   };
 
+  void apply(std::vector<EntryReader::Read> reads);
   Micros round();
+  // Hands what a round has made to the other threads.
+  void deliver(controller::Outbox& outbox, const std::vector<Done>& askers);
   void take_calls(Micros now);
   void plan(std::uint32_t planner, std::vector<controller::Task> tasks);
-  void publish(controller::Outbox& outbox);
+  void publish(controller::Outbox& outbox, const std::vector<Done>& askers);
   void take_snapshot(controller::Outbox::Compact compact);
   void hear(const Sessions::Arrival& arrival);
 
   LoopThread thread_;
   LoopThread sweeper_;
+  Relay courier_;
   std::deque<Planner> planners_;
   Cuts cuts_;
   ReplicaHost replica_;
   Peers peers_;
+  EntryReader reader_;
   Sessions sessions_;
   History history_{ledger::kRemembered};
   std::function<void()> wake_watchers_ = [] {};
@@ -70,7 +77,7 @@ class ControllerHost final : public Service {
   controller::Controller core_;
   replica::Source::weak_type saving_;
   controller::RequestId next_request_ = 1;
-  absl::flat_hash_map<controller::RequestId, std::function<void(controller::Reply)>> waiting_;
+  absl::flat_hash_map<controller::RequestId, Done> waiting_;
 
   std::mutex calls_mutex_;
   std::vector<Call> calls_;

@@ -11,8 +11,8 @@
 
 namespace hollowmere::server {
 
-// The latest revisions, for watchers. One thread writes and any may read. The lock covers only the list of chunks, so
-// a thousand readers do not hold up the writer.
+// The latest revisions, for watchers. One thread at a time writes, and any may read. The lock covers only the list of
+// chunks, so a thousand readers do not hold up the writer.
 class History {
  public:
   // Takes what the history lets go of, which is slow to free.
