@@ -151,31 +151,59 @@ class HealthJudge::Hearing {
     return now_ - heard >= kUnreachableAfter && now_ - in_office_since_ >= in_office_for;
   }
 
+  // A silent node's links to nodes that speak.
+  struct Borders {
+    std::size_t all = 0;
+    std::size_t failed = 0;
+    Micros since_us = kNever;  // of the first to fall silent
+
+    [[nodiscard]] bool closed() const { return all > 0 && failed == all; }
+  };
+
+  void add_borders(NodeIndex node, Borders& borders) const {
+    for (const Plant::Port& port : plant_.ports(node)) {
+      if (!speaks(port.to)) continue;
+      ++borders.all;
+      // An earlier verdict is not enough: the witness may be the one that had failed, and be back.
+      const auto charge = charges_.find(port.link);
+      if (charge == charges_.end() || !charge->second.upheld) continue;
+      ++borders.failed;
+      borders.since_us = std::min(borders.since_us, charge->second.since_us);
+    }
+  }
+
+  // Its other neighbours cannot be asked. But it fell silent to the controllers and to all witnesses at one moment.
+  [[nodiscard]] bool has_vanished(NodeIndex node) const {
+    Borders borders;
+    add_borders(node, borders);
+    return borders.closed() && speaker(node) != nullptr &&
+           speaker(node)->report.heard_us > borders.since_us - 2 * protocol::kPulseEvery;
+  }
+
+  [[nodiscard]] std::vector<NodeIndex> silent_region(NodeIndex start, std::vector<bool>& seen) const {
+    std::vector<NodeIndex> region{start};
+    seen[start] = true;
+    for (std::size_t next = 0; next < region.size(); ++next) {
+      for (const Plant::Port& port : plant_.ports(region[next])) {
+        if (seen[port.to] || speaks(port.to)) continue;
+        seen[port.to] = true;
+        region.push_back(port.to);
+      }
+    }
+    return region;
+  }
+
   // Silent nodes that can be reached only through failed links. A silent region that no witness borders is unknown.
   [[nodiscard]] std::vector<bool> find_cut_off() const {
     std::vector<bool> cut_off(speakers_.size());
     std::vector<bool> seen(speakers_.size());
-    std::vector<NodeIndex> region;
     for (NodeIndex start = 0; start < speakers_.size(); ++start) {
       if (seen[start] || speaks(start)) continue;
-      region.assign(1, start);
-      seen[start] = true;
-      std::size_t borders = 0;
-      std::size_t failed = 0;
-      for (std::size_t next = 0; next < region.size(); ++next) {
-        for (const Plant::Port& port : plant_.ports(region[next])) {
-          if (speaks(port.to)) {
-            ++borders;
-            // An earlier verdict is not enough: the witness may be the one that had failed, and be back.
-            failed += charges_.contains(port.link) && charges_.at(port.link).upheld ? 1 : 0;
-          } else if (!seen[port.to]) {
-            seen[port.to] = true;
-            region.push_back(port.to);
-          }
-        }
-      }
-      const bool given_up = borders > 0 && failed == borders && !outnumbers_the_heard(region);
-      for (const NodeIndex node : region) cut_off[node] = given_up;
+      const std::vector<NodeIndex> region = silent_region(start, seen);
+      Borders borders;
+      for (const NodeIndex node : region) add_borders(node, borders);
+      if (borders.failed == 0 || outnumbers_the_heard(region)) continue;
+      for (const NodeIndex node : region) cut_off[node] = borders.closed() || has_vanished(node);
     }
     return cut_off;
   }

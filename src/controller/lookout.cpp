@@ -19,9 +19,13 @@ constexpr Micros kKeepReportsFor = 60 * kSecond;
 
 bool Lookout::take(Report report, replica::Member from) {
   const bool accuses = !report.pulse.silences.empty();
+  const bool awaits_verdict = std::ranges::any_of(report.pulse.silences, [&](const protocol::Silence& silence) {
+    return report.pulse.plant_us - silence.since_us < 2 * protocol::kFailAfter ||
+           core_.tables().health[link_part(silence.link)].condition != Condition::failed;
+  });
   const bool changed = evidence_.take(std::move(report), from);
   evidence_changed_ |= changed;
-  core_.out.hurry |= changed && accuses && !core_.leading();
+  core_.out.hurry |= changed && awaits_verdict && !core_.leading();
   return changed || accuses;
 }
 

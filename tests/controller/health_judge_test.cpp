@@ -89,6 +89,24 @@ TEST_F(Verdicts, DevicesBehindAFailedSwitchHaveFailed) {
   EXPECT_EQ(node(kCamera), Condition::failed);
 }
 
+TEST_F(Verdicts, BesideAnAgentThatIsOutOfTouchOnlyANodeThatFellSilentAllAtOnceHasFailed) {
+  Layout layout = small_layout();
+  layout.links.push_back({"across", kEdgeB, kEdgeC, 1'000, 1, 125'000});
+  for (const bool at_once : {true, false}) {
+    ledger = ledger::Ledger(ledger::genesis(std::make_shared<const Plant>(layout), 1));
+    silences.clear();
+    unheard.clear();
+    pass(kSecond);
+    unheard = at_once ? std::set{kEdgeB} : std::set{kEdgeB, kSwitch};
+    pass(2 * kSecond);
+    unheard.insert(kSwitch);
+    for (const NodeIndex edge : {kEdgeA, kEdgeC}) miss(edge, edge);
+    pass(1'200 * kMillisecond);
+    EXPECT_EQ(node(kSwitch), at_once ? Condition::failed : Condition::unreachable);
+    EXPECT_EQ(node(kEdgeB), Condition::unreachable);
+  }
+}
+
 TEST_F(Verdicts, ANodeThatComesBackAloneDoesNotFailTheRestOfThePlant) {
   unheard = {kEdgeA};
   miss(kSwitch, kEdgeA);
