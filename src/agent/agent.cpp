@@ -84,14 +84,15 @@ class Agent::Parts {
     }
   }
 
-  void on_datagram(std::string_view from, std::string_view bytes) {
+  void on_datagram(std::string_view from, std::string_view bytes, Micros waited_us) {
     Neighbour* neighbour = site.neighbour(from);
     if (neighbour == nullptr || !has_table_) {
       ++counters.datagrams_refused;
       return;
     }
-    const Overloaded take{[&](const protocol::Alive& alive) { watch_.hear(*neighbour, alive, now_); },
-                          [&](const protocol::AllAlive& alive) { watch_.hear(*neighbour, alive, now_); },
+    const Moment came = watch_.arrival(now_, waited_us);
+    const Overloaded take{[&](const protocol::Alive& alive) { watch_.hear(*neighbour, alive, came); },
+                          [&](const protocol::AllAlive& alive) { watch_.hear(*neighbour, alive, came); },
                           [&](const protocol::Frame& frame) { carrier.receive(*neighbour, frame, now_); },
                           [&](const protocol::Probe& probe) { starter.receive(probe, now_); },
                           [](const protocol::Resend&) {}};
@@ -137,7 +138,8 @@ class Agent::Parts {
   }
 
   [[nodiscard]] Micros next_poll() const {
-    return std::min({tick_.next(), pulse_.next(), session.next_poll(), serving() ? starter.next_poll() : kNever});
+    return std::min({tick_.next(), pulse_.next(), session.next_poll(),
+                     serving() ? std::min(starter.next_poll(), watch_.next_look()) : kNever});
   }
 
   const Settings settings;
@@ -155,8 +157,8 @@ class Agent::Parts {
     if (tick) {
       watch_.send_keep_alives(now_);
       carrier.tick(now_);
-      has_news_ |= watch_.judge(now_);
     }
+    if (tick || now_.local >= watch_.next_look()) has_news_ |= watch_.judge(now_);
     for (auto& [address, neighbour] : site.neighbours()) {
       if (tick || neighbour.hurried()) neighbour.flush(now_.local, output_.datagrams);
     }
@@ -280,9 +282,9 @@ void Agent::on_controller(std::string_view bytes, Micros now) {
 
 void Agent::on_controller_closed(Micros now) { parts_->session.failed(parts_->catch_up(now)); }
 
-void Agent::on_datagram(std::string_view from, std::string_view bytes, Micros now) {
+void Agent::on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us) {
   parts_->advance(now);
-  parts_->on_datagram(from, bytes);
+  parts_->on_datagram(from, bytes, waited_us);
 }
 
 void Agent::on_fault(const Fault& fault, Micros now) {

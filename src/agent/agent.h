@@ -70,7 +70,8 @@ class Agent {
   // The present connection has closed, or could not be opened.
   void on_controller_closed(Micros now);
   // `from` is the sender's Settings::address. Hand over all that are waiting before each poll.
-  void on_datagram(std::string_view from, std::string_view bytes, Micros now);
+  // `waited_us` is how long it has been there, if that is known.
+  void on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us = 0);
   // Throws InputError, and changes nothing, if it names a node or a link that is not here.
   void on_fault(const Fault& fault, Micros now);
 

@@ -30,6 +30,7 @@ void Watch::step(Micros by_us) {
 }
 
 void Watch::note_lateness(Micros late_us, const Moment& now) {
+  tick_local_ = now.local;
   // What has just been read may have waited in the socket all that time, and its sender have stopped since.
   if (late_us > settings_.tick_us) {
     for (Port* port : site_.ports()) port->heard.plant = std::min(port->heard.plant, now.plant - late_us);
@@ -41,9 +42,18 @@ void Watch::note_lateness(Micros late_us, const Moment& now) {
   stalls_us_[0] = std::max(stalls_us_[0], late_us);
 }
 
-bool Watch::is_recent(const Moment& heard, const Moment& now) const {
-  return now.awake - heard.awake <= settings_.silent_ticks * settings_.tick_us;
+Moment Watch::arrival(Moment now, Micros waited_us) const {
+  now.awake += std::clamp<Micros>(now.local - waited_us - tick_local_, 0, settings_.tick_us);
+  return now;
 }
+
+// The last keep-alive that may be missed gets a little time to be late. The steps let one look serve many links.
+Micros Watch::due_awake(const Moment& heard) const {
+  const Micros step = settings_.tick_us / 5;
+  return (heard.awake + settings_.silent_ticks * settings_.tick_us + 5 * step / 2) / step * step;
+}
+
+bool Watch::is_recent(const Moment& heard, const Moment& now) const { return now.awake < due_awake(heard); }
 
 bool Watch::is_overdue(const Port& port, const Moment& now) const {
   if (is_recent(port.heard, now)) return false;
@@ -126,14 +136,19 @@ void Watch::acquit(Port& port, const Moment& now) {
   if (flaps(port, now)) flapping_until_ = now.local + protocol::kHoldFor;
 }
 
-bool Watch::judge(const Moment& now) {
-  if (hears_all(now)) return false;
+bool Watch::judge(Moment now) {
+  const Moment next_tick{.awake = now.awake + settings_.tick_us};
+  const Micros ticked = std::exchange(now, arrival(now, 0)).awake;
+  next_look_ = kNever;
+  if (hears_all(next_tick)) return false;
   accusing_ = false;
   for (Port* port : site_.ports()) {
     const bool watched = !port->host->silent && (port->twin != nullptr || port->neighbour != nullptr);
     // Only a keep-alive takes an accusation back, not more patience.
     const bool accused = watched && (port->accused || is_overdue(*port, now));
     accusing_ |= accused;
+    if (watched && !accused && is_recent(port->heard, now) && !is_recent(port->heard, next_tick))
+      next_look_ = std::min(next_look_, tick_local_ + due_awake(port->heard) - ticked);
     // A verdict should not wait for the next beat.
     for (const Micros mark : {protocol::kLossAfter, protocol::kFailAfter}) {
       const Micros beyond = now.plant - port->heard.plant - mark;

@@ -22,16 +22,21 @@ class Watch {
   // The second longest of the recent stalls: a single one says little of the host.
   [[nodiscard]] Micros stalls_us() const { return stalls_us_[1]; }
 
+  // For `hear`: when a datagram came that has waited so long in the socket.
+  [[nodiscard]] Moment arrival(Moment now, Micros waited_us) const;
   void send_keep_alives(const Moment& now);
   void hear(const Neighbour& from, const protocol::Alive& alive, const Moment& now);
   void hear(Neighbour& from, const protocol::AllAlive& alive, const Moment& now);
-  // Returns whether the evidence has changed.
-  bool judge(const Moment& now);
+  // Call it at each tick, and at `next_look`. Returns whether the evidence has changed.
+  bool judge(Moment now);
+  // When a link becomes overdue before the next tick, by the local clock.
+  [[nodiscard]] Micros next_look() const { return next_look_; }
   [[nodiscard]] protocol::Pulse pulse(const Moment& now) const;
 
  private:
   void hear(Port& port, Micros far_skew_us, const Moment& now);
   void acquit(Port& port, const Moment& now);
+  [[nodiscard]] Micros due_awake(const Moment& heard) const;
   [[nodiscard]] bool is_recent(const Moment& heard, const Moment& now) const;
   [[nodiscard]] bool is_overdue(const Port& port, const Moment& now) const;
   [[nodiscard]] bool hears_all(const Moment& now) const;
@@ -44,6 +49,8 @@ class Watch {
   Counters& counters_;
   std::array<Micros, 2> stalls_us_{};  // the two longest, fading
   Micros flapping_until_ = -kNever;    // some link here, by the local clock
+  Micros tick_local_ = 0;              // of the last
+  Micros next_look_ = kNever;
   bool changed_ = false;
   bool accusing_ = false;  // at the last tick
 };

@@ -75,7 +75,9 @@ class AgentProcess {
     while (!loop_.stopped()) {
       // Taken before the socket is read: whatever was sent by this time is seen before anyone is accused.
       const Micros now = monotonic_now();
-      socket_.drain([&](std::string_view from, std::string_view bytes) { agent_.on_datagram(from, bytes, now); });
+      socket_.drain([&](std::string_view from, std::string_view bytes, Micros waited_us) {
+        agent_.on_datagram(from, bytes, now, waited_us);
+      });
       carry_out(agent_.poll(now));
       socket_.wake_on_datagram(agent_.expects_probe());
       loop_.turn(agent_.next_poll());

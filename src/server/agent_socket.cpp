@@ -13,6 +13,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <cstring>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -63,6 +64,20 @@ class Authenticator {
   std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> context_{nullptr, EVP_MAC_CTX_free};
 };
 
+struct alignas(cmsghdr) Stamp {
+  std::array<char, CMSG_SPACE(sizeof(timespec))> bytes;
+};
+
+// The kernel notes arrivals by the wall clock, which may have stepped since. Too short a wait only delays an alarm.
+Micros waited(const msghdr& message, const timespec& now) {
+  const cmsghdr* stamp = CMSG_FIRSTHDR(&message);
+  if (stamp == nullptr) return 0;
+  timespec came{};
+  std::memcpy(&came, CMSG_DATA(stamp), sizeof came);
+  const Micros waited_us = (now.tv_sec - came.tv_sec) * kSecond + (now.tv_nsec - came.tv_nsec) / 1'000;
+  return waited_us > 0 && waited_us < agent::kMaxLag ? waited_us : 0;
+}
+
 udp::endpoint resolved(const net::Address& address) try {
   return {asio::ip::make_address(net::resolve(address.host)), address.port};
 } catch (const InputError& error) {
@@ -94,9 +109,12 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
     address = net::Address{own.address().to_string(), own.port()}.text();
     sender_ = address + '\n';
     descriptor_ = socket.release();  // Asio would wake the loop for every datagram
+    const int on = 1;
+    CHECK(setsockopt(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on) == 0);
     for (std::size_t i = 0; i < kBatch; ++i) {
       in_parts_[i] = {packets_[i].data(), kPacketBytes};
-      in_[i].msg_hdr = {.msg_iov = &in_parts_[i], .msg_iovlen = 1};
+      in_[i].msg_hdr = {
+          .msg_iov = &in_parts_[i], .msg_iovlen = 1, .msg_control = &stamps_[i], .msg_controllen = sizeof(Stamp)};
     }
   }
 
@@ -128,10 +146,15 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
     send_batch(count);
   }
 
-  void drain(absl::FunctionRef<void(std::string_view, std::string_view)> take) {
+  void drain(Take take) {
+    timespec now{};
+    clock_gettime(CLOCK_REALTIME, &now);
     for (std::size_t batch = 0; batch < kMaxBatchesInDrain; ++batch) {
       const int count = recvmmsg(descriptor_, in_.data(), kBatch, MSG_DONTWAIT, nullptr);
-      for (int i = 0; i < count; ++i) open({packets_[i].data(), in_[i].msg_len}, take);
+      for (int i = 0; i < count; ++i) {
+        open({packets_[i].data(), in_[i].msg_len}, waited(in_[i].msg_hdr, now), take);
+        in_[i].msg_hdr.msg_controllen = sizeof(Stamp);
+      }
       if (count < static_cast<int>(kBatch)) return;
     }
   }
@@ -175,14 +198,14 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
     }
   }
 
-  void open(std::string_view packet, absl::FunctionRef<void(std::string_view, std::string_view)> take) {
+  void open(std::string_view packet, Micros waited_us, Take take) {
     const std::size_t line_end = packet.find('\n', kTagBytes);
     if (line_end == std::string_view::npos ||
         CRYPTO_memcmp(authenticator_.tag(packet.substr(kTagBytes), {}).data(), packet.data(), kTagBytes) != 0) {
       ++forged;
       return;
     }
-    take(packet.substr(kTagBytes, line_end - kTagBytes), packet.substr(line_end + 1));
+    take(packet.substr(kTagBytes, line_end - kTagBytes), packet.substr(line_end + 1), waited_us);
   }
 
   Authenticator authenticator_;
@@ -194,6 +217,7 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
 
   std::array<std::array<char, kPacketBytes>, kBatch> packets_{};
   std::array<iovec, kBatch> in_parts_{};
+  std::array<Stamp, kBatch> stamps_{};
   std::array<mmsghdr, kBatch> in_{};
   std::array<Tag, kBatch> tags_{};
   std::array<std::array<iovec, 3>, kBatch> out_parts_{};
@@ -209,7 +233,7 @@ const std::string& AgentSocket::address() const { return state_->address; }
 std::uint64_t AgentSocket::forged() const { return state_->forged; }
 std::uint64_t AgentSocket::unsent() const { return state_->unsent; }
 void AgentSocket::send(std::span<const agent::Datagram> datagrams) { state_->send(datagrams); }
-void AgentSocket::drain(absl::FunctionRef<void(std::string_view, std::string_view)> take) { state_->drain(take); }
+void AgentSocket::drain(Take take) { state_->drain(take); }
 void AgentSocket::wake_on_datagram(bool wake) { state_->wake_on_datagram(wake); }
 
 }  // namespace hollowmere::server

@@ -30,7 +30,8 @@ class AgentSocket {
 
   void send(std::span<const agent::Datagram> datagrams);
   // Hands over what is waiting.
-  void drain(absl::FunctionRef<void(std::string_view from, std::string_view bytes)> take);
+  using Take = absl::FunctionRef<void(std::string_view from, std::string_view bytes, Micros waited_us)>;
+  void drain(Take take);
   // Whether the next datagram ends the loop's turn. Call it before each turn.
   void wake_on_datagram(bool wake);
 

@@ -110,6 +110,17 @@ Micros time_to_notice(Rig& rig, NodeIndex node) {
   return took;
 }
 
+TEST(Witness, AccusesAsLongAfterTheLastKeepAliveWhereverItsOwnTicksFall) {
+  for (int boots = 0; boots < 20; ++boots) {
+    Rig rig;
+    for (int boot = 0; boot < boots; ++boot) rig.restart(kEdge1);
+    rig.run(50 * kMs);
+    const Micros next_tick = rig.at(kEdge1).agent->next_poll();
+    while (rig.at(kEdge1).agent->next_poll() == next_tick) rig.run(100);
+    EXPECT_NEAR(time_to_notice(rig, kEdge1), 44'500, 1'500);
+  }
+}
+
 TEST(Witness, GivesAnUnsteadyHostMoreTimeWithinABoundUntilItIsSteadyAgain) {
   Rig rig;
   rig.run(50 * kMs);

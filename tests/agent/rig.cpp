@@ -92,11 +92,12 @@ void Rig::run(Micros duration) {
 
 void Rig::turn(Process& process) {
   for (const std::string& frame : std::exchange(process.frames, {})) process.agent->on_controller(frame, now_);
-  for (const auto& [from, bytes] : std::exchange(process.datagrams, {})) process.agent->on_datagram(from, bytes, now_);
+  for (const auto& [from, came, bytes] : std::exchange(process.datagrams, {}))
+    process.agent->on_datagram(from, bytes, now_, now_ - came);
   Output output = process.agent->poll(now_);
   for (Datagram& datagram : output.datagrams) {
     for (int left = copies(datagram); left > 0; --left) {
-      at(std::stoi(datagram.to)).datagrams.emplace_back(address_of(process), datagram.bytes);
+      at(std::stoi(datagram.to)).datagrams.emplace_back(address_of(process), now_, datagram.bytes);
     }
   }
   for (Decoder decoder(output.to_controller); !decoder.done();) {

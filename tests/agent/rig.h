@@ -40,7 +40,7 @@ class Rig {
     std::unique_ptr<Agent> agent;
     bool paused = false;
     bool connected = false;
-    std::vector<std::pair<std::string, std::string>> datagrams;
+    std::vector<std::tuple<std::string, Micros, std::string>> datagrams;
     std::vector<std::string> frames;
     std::vector<std::pair<std::uint32_t, protocol::Hello>> hellos;
     protocol::Pulse pulse;

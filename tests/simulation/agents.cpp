@@ -60,7 +60,8 @@ void Agents::reconnect(Host& host, Member member) {
 void Agents::turn(std::size_t number) {
   Host& host = hosts_[number];
   const Micros now = host.process.now();
-  for (const auto& [from, bytes] : host.socket) host.core->on_datagram(std::to_string(from), bytes, now);
+  for (const auto& [from, came, bytes] : host.socket)
+    host.core->on_datagram(std::to_string(from), bytes, now, world_.now() - came);
   host.socket.clear();
   agent::Output output = host.core->poll(now);
   for (const std::string& remark : output.remarks) world_.trace("{}: {}", plant_->nodes()[host.node].id, remark);
@@ -70,7 +71,7 @@ void Agents::turn(std::size_t number) {
   for (agent::Datagram& datagram : output.datagrams) {
     Host& neighbour = hosts_.at(std::stoul(datagram.to));
     if (!neighbour.process.up() || neighbour.deaf || neighbour.socket.size() == kSocketDatagrams) continue;
-    neighbour.socket.emplace_back(number, std::move(datagram.bytes));
+    neighbour.socket.emplace_back(number, world_.now(), std::move(datagram.bytes));
     if (neighbour.core->expects_probe()) neighbour.process.wake(world_.between(50, 300));
   }
   host.process.wake(host.core->next_poll() - now);

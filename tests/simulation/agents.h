@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "agent/agent.h"
@@ -21,8 +22,8 @@ class Agents {
     std::unique_ptr<agent::Agent> core;
     std::optional<Controllers::Session> session;
     std::uint64_t connections = 0;
-    bool deaf = false;                                        // it sends, and no datagram reaches it
-    std::vector<std::pair<std::size_t, std::string>> socket;  // datagrams that wait for the next turn, by sender
+    bool deaf = false;                                                 // it sends, and no datagram reaches it
+    std::vector<std::tuple<std::size_t, Micros, std::string>> socket;  // datagrams that wait: from whom, since when
   };
 
   // All are started.
