@@ -65,7 +65,7 @@ when agents outnumber the cores eight to one, if it runs as root. Agents also no
 That was not enough. The controller's thread now runs longer than it waits, but 10 s of changes took 22 s both before and
 after, and had taken 18.5 s at `a78bfdb`, before the work in flight was bounded. The agents still fill the machine. We suspect the
 probe that starts each grant, which wakes every agent on the path twice. Leaving probes to the 10 ms tick would save that, but
-would take a request to `running` past 50 ms, so it should happen only under a flood. That is not built.
+would take a request to `running` past 50 ms, so it should happen only under a flood. `agents-in-a-burst.md` goes on from there.
 
 ## Memory
 
