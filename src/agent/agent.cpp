@@ -155,13 +155,22 @@ class Agent::Parts {
   void serve(bool tick) {
     starter.poll(now_);
     if (tick) {
-      watch_.send_keep_alives(now_);
+      if (session.current()) current_local_ = now_.local;
+      watch_.send_keep_alives(now_, foreseen_stall());
       carrier.tick(now_);
     }
     if (tick || now_.local >= watch_.next_look()) has_news_ |= watch_.judge(now_);
     for (auto& [address, neighbour] : site.neighbours()) {
       if (tick || neighbour.hurried()) neighbour.flush(now_.local, output_.datagrams);
     }
+  }
+
+  // An agent that has just lost its controller is about to load a table. On a crowded host that takes several ticks.
+  [[nodiscard]] Micros foreseen_stall() const {
+    constexpr Micros kForEachGrant = 100;
+    constexpr Micros kLongest = 50 * kMillisecond;
+    if (session.current() || now_.local - current_local_ > kSecond) return 0;
+    return std::min(kLongest, kForEachGrant * static_cast<Micros>(routes.size()));
   }
 
   void refresh(Micros local, Micros stall_us) {
@@ -267,6 +276,7 @@ class Agent::Parts {
   bool has_table_ = false;
   bool has_news_ = false;  // for the next pulse, which then does not wait for its beat
   Micros table_local_ = 0;
+  Micros current_local_ = 0;  // the last tick at which it followed a controller
   Micros counting_from_ = 0;
   Micros stale_until_ = -kNever;
   Micros wake_local_ = kNever;

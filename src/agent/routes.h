@@ -87,6 +87,7 @@ class Routes {
   void prefetch(GrantId grant) const { routes_.prefetch(grant); }
   // Ascending, without those that were removed.
   [[nodiscard]] std::vector<GrantId> ids() const;
+  [[nodiscard]] std::size_t size() const { return routes_.size(); }
   [[nodiscard]] const std::vector<Route*>& carried() const { return carried_; }
 
  private:

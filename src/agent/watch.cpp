@@ -72,9 +72,9 @@ std::uint16_t Watch::deaf_ms(const Port& port, const Moment& now) const {
   return std::clamp<Micros>((now.plant - port.heard.plant) / kMillisecond, 1, UINT16_MAX);
 }
 
-void Watch::send_keep_alives(const Moment& now) {
+void Watch::send_keep_alives(const Moment& now, Micros foreseen_us) {
   const protocol::Pace pace{static_cast<std::uint8_t>(now.awake / settings_.tick_us),
-                            static_cast<std::uint8_t>(stalls_us() / kMillisecond)};
+                            static_cast<std::uint8_t>(std::max(stalls_us(), foreseen_us) / kMillisecond)};
   const auto is_listed = [](const auto& entry) { return !entry.second.bundle.links.empty(); };
   const auto is_deaf = [&](const Port* port) { return port->neighbour != nullptr && deaf_ms(*port, now) > 0; };
   // A neighbour that sends link by link leaves its bundle behind, and must not make this one do the same.

@@ -24,7 +24,8 @@ class Watch {
 
   // For `hear`: when a datagram came that has waited so long in the socket.
   [[nodiscard]] Moment arrival(Moment now, Micros waited_us) const;
-  void send_keep_alives(const Moment& now);
+  // `foreseen_us` is a stall that may be about to come.
+  void send_keep_alives(const Moment& now, Micros foreseen_us);
   void hear(const Neighbour& from, const protocol::Alive& alive, const Moment& now);
   void hear(Neighbour& from, const protocol::AllAlive& alive, const Moment& now);
   // Call it at each tick, and at `next_look`. Returns whether the evidence has changed.

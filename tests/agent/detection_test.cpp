@@ -157,6 +157,20 @@ TEST_P(Detection, ALinkFlapsForAWhileAfterItsThirdOutage) {
   EXPECT_TRUE(rig.at(kSw1).pulse.flapping.empty());
 }
 
+TEST(Witness, LetsANeighbourLoadALargeTableButNotForEver) {
+  Rig rig(false, 0);
+  rig.run(50 * kMs);
+  for (GrantId id = 1; id <= 400; ++id) rig.send(Way{.id = id, .generation = id}.install(rig.plant_time()));
+  rig.run(50 * kMs);
+  rig.answers = [](auto, auto&) { return false; };
+  rig.at(kEdge1).frames.push_back(encode(protocol::ToAgent(protocol::TryElsewhere{})));
+  rig.run(20 * kMs);
+  stall(rig, kEdge1, 120 * kMs);
+  EXPECT_EQ(rig.at(kSw1).agent->counters().accusations, 0);
+  rig.run(kSecond);
+  EXPECT_LT(time_to_notice(rig, kEdge1), 60 * kMs);
+}
+
 TEST(Witness, IsNoSlowerAfterASingleStallOrAfterFaults) {
   Rig rig;
   rig.run(50 * kMs);
