@@ -4,10 +4,24 @@
 #include <array>
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
+#include <charconv>
 
 #include "client/calls.h"
 
 namespace hollowmere::client {
+namespace {
+
+// Without parsing the line. A quote within an id is escaped, so the first match is the status's own field.
+bool is_at_most(std::string_view line, Revision most) {
+  constexpr std::string_view kField = R"(,"revision":)";
+  const std::size_t at = line.find(kField);
+  Revision revision = 0;
+  return at != std::string_view::npos &&
+         std::from_chars(line.data() + at + kField.size(), line.data() + line.size(), revision).ec == std::errc() &&
+         revision <= most;
+}
+
+}  // namespace
 
 Watch::Watch(Client& client, Revision after, Handlers handlers)
     : client_(client), revision_(after), handlers_(std::move(handlers)) {
@@ -21,10 +35,11 @@ void Watch::open() {
 }
 
 void Watch::take(std::string_view line) {
+  if (std::exchange(troubled_, false)) handlers_.on_trouble("");
+  if (is_at_most(line, revision_)) return;
   std::array<unsigned char, 32 << 10> scratch;
   boost::json::monotonic_resource memory(scratch.data(), scratch.size());
   const boost::json::value status = boost::json::parse(line, &memory);
-  if (std::exchange(troubled_, false)) handlers_.on_trouble("");
   const auto revision = static_cast<Revision>(integer_of(status, "revision"));
   if (field_of(status, "id").is_null() || revision <= revision_) return;
   revision_ = revision;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/json/value.hpp>
 #include <functional>
 
@@ -24,6 +25,8 @@ class Watch {
   Watch& operator=(const Watch&) = delete;
 
   [[nodiscard]] Revision revision() const { return revision_; }
+  // The caller has everything up to there from another stream.
+  void skip_to(Revision revision) { revision_ = std::max(revision_, revision); }
 
  private:
   void open();

@@ -69,6 +69,12 @@ const Change* first_hit(const Fault& fault, const Timeline& timeline) {
   return nullptr;
 }
 
+// Whether it has run clear of the fault after `since`, and is still clear of it at `change`.
+bool has_run_clear(const Fault& fault, const Change* since, const Change& change) {
+  const auto runs_clear = [&](const Change& one) { return one.state == State::running && !touches(fault, one); };
+  return since < &change && std::any_of(since, &change, runs_clear) && !touches(fault, change);
+}
+
 class FaultBook {
  public:
   explicit FaultBook(const Recording& recording) : recording_(recording) {
@@ -122,7 +128,8 @@ class FaultBook {
         // A chain that has got away from a fault can still meet a false alarm, which is no part of that outage.
         const bool got_away = last_trouble[f] && timeline[i - 1].state == State::running &&
                               (change.at > faults_[f].end || !touches(faults_[f], change));
-        if (hits[f] != nullptr && hits[f] <= &change && meanwhile && !got_away) blamed = f;
+        if (hits[f] == nullptr || hits[f] > &change || !meanwhile || got_away) continue;
+        if (!has_run_clear(faults_[f], last_trouble[f] ? &timeline[*last_trouble[f]] : hits[f], change)) blamed = f;
       }
       if (blamed < faults_.size()) {
         last_trouble[blamed] = i;

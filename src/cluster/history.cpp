@@ -46,9 +46,14 @@ void History::listen(const client::Settings& settings) {
   std::deque<client::Client> clients;
   std::deque<client::Watch> watches;
   for (std::size_t i = 0; i < (faults_ ? settings.endpoints.size() : 1); ++i) {
-    const auto on_status = [this](const boost::json::value& status, std::string_view line) {
+    const auto on_status = [this, &watches](const boost::json::value& status, std::string_view line) {
       const auto revision = static_cast<Revision>(client::integer_of(status, "revision"));
-      if (observer_) observer_(status, line);
+      if (observer_) {
+        observer_(status, line);
+      } else {
+        // Parsing every stream would make this thread fall behind in a burst, and the repairs look slow.
+        for (client::Watch& watch : watches) watch.skip_to(revision);
+      }
       const std::scoped_lock lock(mutex_);
       if (revision <= position_.revision) return;
       position_.revision = revision;

@@ -77,6 +77,20 @@ TEST_F(Report, AFalseAlarmOnTheNewPathIsNotPartOfTheOutage) {
   EXPECT_EQ(at("/false_alarms/chains_displaced"), 1);
 }
 
+TEST_F(Report, NorIsOneThatMeetsAChainWhichMovedAwayByItselfOrIsMovingAgain) {
+  fault(Event::Op::fail, kEdge1, 1000);
+  recording_.timelines["moved"] = {on(kEdge1, 0), on(kEdge2, 1020), on(kEdge2, 6000, State::displaced),
+                                   on(kEdge2, 6010)};
+  recording_.timelines["moving"] = {on(kEdge1, 0),
+                                    on(kEdge1, 1050, State::displaced),
+                                    on(kEdge2, 1060),
+                                    on(kEdge2, 5990, State::admitted),
+                                    on(kEdge2, 6000, State::displaced),
+                                    on(kEdge2, 6010)};
+  EXPECT_EQ(at("/faults/0/slowest_ms"), 60.0);
+  EXPECT_EQ(at("/false_alarms/chains_displaced"), 2);
+}
+
 TEST_F(Report, AFaultThatNobodyRepairedIsNotHidden) {
   fault(Event::Op::fail, kEdge1, 1000);
   recording_.timelines["unnoticed"] = {on(kEdge1, 0)};
