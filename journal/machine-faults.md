@@ -1,0 +1,68 @@
+# Checking the promises on separate machines
+
+## The problem
+
+On one machine a killed process keeps its page cache, a cut is something that the process does to itself, and all share one
+clock. So three things had no test outside the simulation: that a sync is enough to start from, what a real one-way network does
+to TCP and UDP together, and a step of a machine's clock. The recorder could already watch such a cluster, but its timed checks
+need to know when each fault was in force, and there it does not cause them.
+
+## How the checker learns of the faults
+
+| Option | For | Against |
+|---|---|---|
+| The injector logs in to the machines | Exact times, a seed | It cannot cut a machine's power, and ties the test to one way of reaching machines |
+| A beacon on each machine, with the faults inferred from its silences | Times to 10 ms, and it would show a host's stalls | A second failure detector to get right, and blind to disks. Not built. |
+| **A plain list, with a bracket of time for each fault** | Works with any means of causing faults | The bracket is 0.1 to 0.6 s wide |
+
+The bracket is spent against the cluster. A repair is timed from the earliest moment at which the fault can have begun, and
+"no grant without a quorum" uses only the time in which it was certainly in force. So the times of repair from these runs are
+upper bounds, 0.1 s or more too long.
+
+The agents were placed so that healthy chains cross machines: `east` and `safe-1` on one, `west` and `safe-2` on a second, and
+each rack with two spare nodes on a machine that is made to fail. A machine's death is then three or four nodes at one instant,
+which the local injector never does.
+
+## What it found
+
+Disks, power and clocks broke nothing. All three findings are about who can be a witness.
+
+**1. A deaf machine kept its chains** (54412a0, in both records). A one-way partition let an agents' host send but not receive.
+Its neighbours heard its keep-alives and accused nobody. It heard nothing, but had lost its controllers too. One report did get out
+before TCP stalled, so its chains were moved in 0.5 s. A second later that witness was `unreachable`, its accusation lapsed, and
+the chains were moved *back* and shown as `running` for as long as the fault lasted. Neither the simulation nor the fault socket
+had a link that fails one way. A keep-alive now says that its sender hears nothing, so both ends report.
+`test_deaf_agents.py` reproduces it on one machine, with a relay in front of the agent.
+
+**2. A dead machine behind an unheard hub kept its chains.** `east` lost only its controllers, and then a rack's machine was
+paused. The other rack accused the dead nodes, but the link from the hub had no witness, so they might have been alive behind it.
+The chains stayed `running` for the 4 s of the fault. A node that falls silent to the controllers and to all its heard neighbours
+at one moment is now failed. The test is `test_witnesses.py`.
+
+**3. A bad management network has no bound.** With a round trip of 80 to 120 ms and 5% loss between agents and controllers,
+agents keep changing controller. Once in six such faults, a second grant waited twice for an agent that had just become
+`unreachable`, and the chain was revoked after 1.99 to 2.04 s, though healthy nodes had room. The other five took at most 1.36 s.
+This was not mended. It is now among the promise's assumptions.
+
+## Where the checker was too kind
+
+The deaf machine showed it: of the chains that went back to the dead path, it named only those that had never left.
+
+- A repair that was undone counted as a repair. `no_chain_returns_to_a_failed_path` raised that record's findings from 3 to 11.
+- A chain that was granted a dead node in the 40 ms before anyone knew was not timed.
+- A fault that came while the majority was away was not timed at all. It now counts from the majority's return.
+
+## What looked like a finding
+
+- A partition put the hub and three other agents with two of five controllers. The majority revoked their chains, which were
+  running on time among themselves. From its side that cannot be told from their death, and the manual says so. The list of faults
+  had named only the links between the sides.
+- In one record the recorder's time ran out while a destroyed controller was still missing and the others had lost power, so it
+  reported that the cluster did not come back. It rightly waited. With an empty machine in that place it started, and its ledger
+  was the last one that the streams had told. The recorder now ends on a signal.
+- One election had no cause but a fresh alarm, which shortens the followers' patience with the leader. It cost 190 ms.
+
+## Beyond the promises
+
+With 2% loss, 5% reordering and 2% repeats on everything that the agents' machines sent, for 25 s, no chain was displaced.
+After a loss of power on every controller and every agent's machine at once, the chains ran again.
