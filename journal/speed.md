@@ -27,9 +27,6 @@ spends on a request.
 Preferring different nodes could have cost chains, which count for more than speed. On a live cluster `fill-compute` held 4,557
 with it and 4,562 with no planner threads, which do not use it; `schedule`, with no races at all, holds 4,580.
 
-**Huge pages did not help.** With misses everywhere they seemed sure to. The thread spent 29 µs a request without and 28 µs
-with, page faults rose from 4% to 10% of it, and each controller grew by 100 MB. Dropped.
-
 **The compiler dropped some prefetches.** GCC takes a function that only prefetches for one without effect. Until `105822c`
 the grants and hops were never asked for; putting that right made no difference that we could measure.
 
@@ -37,9 +34,50 @@ the grants and hops were never asked for; putting that right made no difference 
 `a78bfdb` together were 21% on a quiet machine: neighbours evict the cache, so they inflate exactly what prefetching
 cures. Later steps were judged only on the quiet one.
 
-**What is left is flat.** No function has more than 7%. Twice etcd would need 14 µs, and the way there is a second thread:
-the ledger's apply on one (about half), and the planner's picture with the leader's recheck on the other. That breaks the rule that the
-core is one deterministic thread, which the simulation rests on, so we stopped.
+**What was left was flat.** No function had more than 7%. We concluded that twice etcd needed a second thread in the core, which
+would break the rule that the simulation rests on, and stopped. That was wrong, as the next section shows.
+
+## From one etcd to two
+
+A chase of pointers through 512 MB takes 680 ns a step on these virtual machines, and 240 ns on huge pages. The same reads take 11 to
+43 ns each if they are asked for ahead. So the thread's time is the number of misses that it waits for one by one, and not its
+instructions. Each row is from a fresh, idle machine, with the row before it measured there in turn. The machines differ by a quarter, so
+only the pairs compare.
+
+| Commit | Change | Before | After |
+|---|---|---|---|
+| `d67186a` | Every path takes 32 requests through each step together: arrivals, workers' plans, reports of starts, expiries. The own planner follows in bulk. A link's load, capacity and number share a line. The index of live chains shrinks from 40 bytes an entry to 8. Kept decisions are encoded and freed elsewhere (`c3e86d2`). | 41,400 and 43,000 | 48,400 and 48,800 |
+| `bcc9b50` | Huge pages for large heaps. (Measured by the allocator's own switch, before it was built in.) | 48,400 and 48,800 | 58,500 |
+| `6badab5` | A worker's plan goes to the log unchecked, and the own planner is kept up by another thread. | 50,900 | 60,400 and 61,100; etcd 33,300 to 35,100 |
+| `32c6a39` | Followers decode entries, and all wake other threads, off the controller's thread. The leader appends a proposal's bytes as they came. | not measured | 53,800 to 61,000 on a slower machine; etcd 26,400 |
+
+**Doing less beat doing it faster.** Each plan was booked in the own planner's picture at its origin, checked there, and checked again by
+the leader, only to spare the 2.5% that would lose their race a second round. That was a fifth of the thread. Left to the log, 3% lose,
+and cost 3%. A gauge turns the checks back on where more than one in seven loses, which is any small or nearly full plant, and a request
+that has lost three times is always checked, so nobody starves. Live loads of `fill-compute` held 4,556 to 4,572 chains with this, and 4,535
+to 4,549 before.
+
+The own planner must still be ready at once for a repair. Lending it to a worker and calling it back would have added a state to every
+user of it. Instead it has a backlog that *any* thread may work off, and that the owner finishes before each use. The result does not depend
+on who did the work, so the core is as deterministic as before.
+
+**We had dismissed huge pages.** The first trial showed 29 µs without and 28 µs with, on a machine busy with builds, whose noise hid a gain of
+a fifth. The allocator's switch would also give each of 1,000 agents several 2 MB pages, so only mappings of 4 MB and more are marked.
+
+**The profile lied at first.** `perf report --comm controller --sort sym` merges a symbol's samples from all threads before it filters, so the
+workers' bookings seemed to be a third of the controller's thread. `--sort comm,sym` is right.
+
+**GCC dropped a prefetch again**, this time inside the hash table's own `prefetch`, which it had not inlined. Only the disassembly showed it.
+
+| Tried, with no gain beyond the noise | With | Without |
+|---|---|---|
+| Link-time optimisation | 49,800 to 54,400 | 45,100 to 54,300 |
+| Larger slabs in the allocator | 58,100 and 60,300 | 53,800 to 60,100 |
+| Larger caches for each thread in the allocator | 61,000 | the same |
+| Six planner threads, not four | 62,900 | 60,400 and 61,100 |
+
+Not built: one table of slots for both the ledger and the planner, with the proposals in flight as an overlay. It would spare the leader one
+touch of a row in four, about 4%. The thread is now 80% busy at saturation, and its largest item, 12%, is fetching and summing the ledger's own slots.
 
 ## One client's wait
 
