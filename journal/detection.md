@@ -33,6 +33,38 @@ Three would bring a switch's outage to about its target (77 and 83 ms against 80
 would then show as `displaced` about once a minute with nothing wrong, and a lossy network makes that far worse: at 1% loss,
 three in a row happen a hundred times as often as four. On dedicated machines `--tick-ms 5` is the better way to be quicker.
 
+## The exact moment
+
+The threshold was counted in the witness's ticks, so an alarm came 40 to 50 ms after the last keep-alive, by the phase
+between the two agents. The unlucky pairs set the p99 of an outage, and the lucky ones set the false alarms. The kernel now
+stamps each datagram's arrival, and the witness wakes once more, at 44 ms, only if a link is about to be overdue.
+
+| | By ticks | At 44 ms |
+|---|---|---|
+| 13 and 12 switch faults, the mean of each one's p99: until `displaced` | 56 | 51 |
+| The same for the outage, less the time to the hop | 80 | 75 |
+| 22 and 25 edge nodes, likewise | 45 and 57 | 46 and 60 |
+| False alarms in 1,500 simulated runs with starved agents, summed over controllers | 2,289 | 2,048 |
+
+So it helps where a fault has many witnesses, and for an edge node it is lost in the noise. Two real clusters side by side on
+16 overloaded cores said nothing: 370 against 748 false alarms, and then 563 against 567. I first meant to put the sender's
+time into the keep-alive, which needs no help from the kernel. But a link's delay would then come out of the margin.
+
+## Stalls are not flaps
+
+Three suspicions in 30 s made a link `held`, and its chains stayed on their second grants. On an overloaded machine that
+took grants from healthy chains.
+
+| Way to tell a stall from a flap | Verdict |
+|---|---|
+| Never move a chain off a held link | A link that really flaps would cost its chains an outage each time. |
+| Count a suspicion only if both ends accuse | Two hosts that stall in turn accuse each other. A short loss one way is missed. |
+| The stalled agent says that it stalled | It does not see a delay in the kernel, and a host that always stalls would excuse a bad link. |
+| **Keep-alives carry the sender's count of ticks** | After a stall the count goes on by one, and after a loss it jumps. It costs a byte. |
+
+A silence above 250 ms counts too, since frames are then lost whatever the cause. The witness keeps the count of flaps, so a
+controller that restarts forgets none.
+
 ## Not blaming others for one's own stall
 
 The obvious rule is "after a stall, give every neighbour a fresh 40 ms". A witness that stalls every 30 ms then never accuses
@@ -73,5 +105,17 @@ falsely suspected, at no cost in cycles. A stall that comes without smaller ones
   and still had half of the agents. They need 220 to 410 ms to give it up. A new leader now hands them on after 1.5 s, and an
   agent no longer goes back to the controller that was just silent. Shortening the 300 ms instead would make every slow
   moment of a controller a storm of reconnections.
-- **Not fixed: large repairs are planned on one thread.** An area's 300 to 350 chains cost the leader's thread about 100 ms,
-  half of it in the planner and a fifth in the kernel, sending. That is the largest part of that outage now.
+- **The election.** With the leader among the dead, 180 of the 230 ms were its timeout. A shorter one for all times would
+  turn each hiccup into an election, for no gain while nothing is broken. But followers hear the alarm after 45 ms, and then
+  know that chains are out. For the next second they give a leader three times its longest recent silence, at least 60 ms.
+  The p99 went from 230 to 120 ms. The price is an election now and then when a leader is late just after an alarm: one
+  was seen on separate machines, and cost 190 ms.
+- **Chains that lack room.** They waited for the verdict `failed`, which frees dead grants, and were out for 950 to 1,010 ms.
+  Giving up the old grant at the first suspicion would make a false alarm cost cycles. After 270 ms it cannot, since frames
+  that old are lost anyway. A new command, to trade a suspect grant for a new one, would have changed the log's format and
+  freed only the chain's own room. Failing the link early frees everyone's, and needs only that the leader holds back its
+  revocations: the longest outage in 15 switch faults was then 310 and 330 ms. It is done only while some chain waits for
+  room, and not for alarms that came late, so that a machine that wakes from a pause puts every chain back on its own grant.
+  A chain that needs the room of one that will be revoked still waits 0.9 s.
+- **Not fixed: large repairs are planned on one thread.** An area's 300 to 350 chains cost the leader's thread 45 to 65 ms,
+  with no function above 4%. They compete for the same uplinks and the same nearest nodes, so I did not try workers.

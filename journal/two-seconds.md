@@ -1,0 +1,60 @@
+# Making two seconds hold by construction
+
+## The problem
+
+Three revocations in campaigns with real processes came after 2.14, 2.25 and 2.41 s
+([finding 5](outside-check.md#findings)). Each was within 3 s of a controller's restart, so the restart was the suspect.
+100,000 simulated storms had shown nothing, but they had checked the bound for only 12,371 chains, and never with a stalled agent.
+
+## Reproducing it
+
+[Drills](../docs/simulation.md#drills) time the other faults around one breakdown. On the code as it was, 66 of 20,000 were late.
+
+I expected faults of controllers to be behind them. They explain only one. In the other 65 the agents' machine stood still for
+about a second just after the fault. The witness woke, read the dead node's last keep-alive from its socket, and dated the
+silence from then. So its stall was added to the 0.9 s. That matches the one real case with any data, where the witnesses
+dated the silence 1.3 s after the pause while the clients' throughput fell eightfold. The 2.14 s case, with a prompt suspicion
+and a late verdict, looks more like the one other drill, where a controller cut off from the leader kept its agents. The
+real records had no ages of witnesses, so neither match is proven. The leader logs them now.
+
+My first drill also revoked healthy chains, 19 times in 3,000. That was the drill's fault: it stalled every agent but the one
+with the broken link, which then rightly accused the rest.
+
+## The design
+
+Three waits could follow one another. Now they overlap, and the [sum](../docs/failures.md#where-the-two-seconds-go) is 1.7 s.
+
+| Was | Is |
+|---|---|
+| A keep-alive was dated when it was read. | It is dated no later than the start of the witness's stall. |
+| An old accusation had to be kept up for 0.5 s from when a controller first saw it, and a restarted one began again. | The witness dates a silence at most 0.4 s before it noticed. The leader compares two of the witness's own times, and remembers nothing. |
+| An agent's evidence waited until a controller had taken it on and made its table. | An accusation goes with the greeting. |
+| A controller cut off from the leader kept its agents for up to 1.1 s. | It lets them go once the leader says that it is not heard, or it hears no majority, or others have a leader and it has none. |
+| The verdict waited for the next pulse and the next hearing, up to 150 ms. | The witness reports the moment when 0.9 s are up. |
+
+The obvious design was for a witness to tell every controller, over connections of their own. I did not build it. It bounds
+only the verdict, and a repair also needs the source's agent to get the new grant and to report its start, over its one
+connection. So the change of controller has to be bounded anyway, and then the evidence is too.
+
+The half second stays, because an agent that wakes from a long stall may wait 0.4 s for its table before it sends anything.
+
+## Found on separate machines
+
+- **A deaf host** sends, and receives nothing. Its neighbours vouched for it, and its own accusation was lost with its
+  controller, so chains were moved back onto the dead path. A keep-alive now says for how long its sender has heard nothing,
+  and such a one does not vouch. With a plain flag, 6 of 3,000 drills were still late: after a stall, the deaf agent's first
+  keep-alive left before it had judged its links, and cleared the accusation.
+- **A dead switch beside an agent that had lost its controllers** was never failed, since the link between the two has no
+  witness. The switch might be alive too, with one link cut. What decides is that it fell silent to the controllers and to its
+  other neighbours at the same moment.
+
+## The exception that stays
+
+When two thirds of the agents fall silent together, their chains stay `running`. Take two plants. In one, those agents are
+dead. In the other they run on, and the controllers and the few agents that are heard have been cut off from them. Every
+message that reaches a controller is the same in both, at the same times. So any rule that keeps the two seconds in the first
+revokes healthy chains in the second, and the only choice is which mistake to make. For a small region we take it to be dead.
+For most of the plant, a stale status is cheaper than stopping a factory that works when its network comes back.
+
+A connection that closes would tell a killed process from a cut one. It says nothing of a silent crash or a loss of power, and
+a firewall's reset looks the same, so I left it.
