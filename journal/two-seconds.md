@@ -17,6 +17,9 @@ dated the silence 1.3 s after the pause while the clients' throughput fell eight
 and a late verdict, looks more like the one other drill, where a controller cut off from the leader kept its agents. The
 real records had no ages of witnesses, so neither match is proven. The leader logs them now.
 
+Why real agents stood still is not known. They write to their logs just when a controller restarts, so I suspected a write
+that waits for the file system. But the slowest of 40,645 appends beside a campaign and several builds took 8 ms.
+
 My first drill also revoked healthy chains, 19 times in 3,000. That was the drill's fault: it stalled every agent but the one
 with the broken link, which then rightly accused the rest.
 
@@ -38,7 +41,7 @@ connection. So the change of controller has to be bounded anyway, and then the e
 
 The half second stays, because an agent that wakes from a long stall may wait 0.4 s for its table before it sends anything.
 
-## Found on separate machines
+## Found with real processes afterwards
 
 - **A deaf host** sends, and receives nothing. Its neighbours vouched for it, and its own accusation was lost with its
   controller, so chains were moved back onto the dead path. A keep-alive now says for how long its sender has heard nothing,
@@ -47,6 +50,10 @@ The half second stays, because an agent that wakes from a long stall may wait 0.
 - **A dead switch beside an agent that had lost its controllers** was never failed, since the link between the two has no
   witness. The switch might be alive too, with one link cut. What decides is that it fell silent to the controllers and to its
   other neighbours at the same moment.
+- **A witness that had just restarted** gives each neighbour a second, and seemed to vouch for it meanwhile. A node with two
+  links died at that moment, one link failed on time, and its chains waited 2.07 and 2.37 s for the other (seed 85105, 5
+  controllers, load above 100). The new log lines showed this at a glance. A pulse now lists the links that it still awaits, and
+  the node fails on the word of the rest.
 
 ## The exception that stays
 

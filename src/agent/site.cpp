@@ -95,6 +95,7 @@ void Site::set_ports(const protocol::Slice& slice, const Moment& now) {
       far = &neighbours_.try_emplace(given.far_address, given.far_address, ++streams_).first->second;
     }
     if (std::exchange(end.neighbour, far) != far && !end.accused) {
+      end.introduced_local = now.local;
       end.heard = now;
       end.heard.awake += kNewcomerGrace;
     }

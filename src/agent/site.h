@@ -70,7 +70,8 @@ struct Port {
 
   Host* host = nullptr;
   Moment heard;
-  Micros told_deaf_awake = -kNever;  // when the far end last said that it does not hear this one
+  Micros introduced_local = -kNever;  // when it got the far end's address
+  Micros told_deaf_awake = -kNever;   // when the far end last said that it does not hear this one
   protocol::Pace far;
   bool accused = false;
   bool lossy = false;  // keep-alives have gone missing, and not just come late, since it was last heard

@@ -166,11 +166,13 @@ bool Watch::judge(Moment now) {
 
 protocol::Pulse Watch::pulse(const Moment& now) const {
   protocol::Pulse pulse{.local_us = now.local, .plant_us = now.plant};
-  if (calm() && now.local >= flapping_until_) return pulse;
+  if (hears_all(now) && now.local >= flapping_until_) return pulse;
   for (const Port* port : site_.ports()) {
     if (port->accused) pulse.silences.push_back({port->index, port->host->index, port->heard.plant});
     if (flaps(*port, now)) pulse.flapping.push_back(port->index);
+    if (!port->accused && port->heard.local == port->introduced_local) pulse.awaited.push_back(port->index);
   }
+  std::ranges::sort(pulse.awaited);
   for (const Host* host : site_.hosts()) {
     if (host->silent) pulse.mute.push_back(host->index);
   }

@@ -46,8 +46,8 @@ bool is_own_word(const Plant& plant, const Report& report) {
     return (link.a == silence.witness || link.b == silence.witness) && is_instant(silence.since_us);
   };
   return !report.nodes.empty() && is_instant(report.pulse.local_us) && is_instant(report.pulse.plant_us) &&
-         std::ranges::all_of(report.nodes, exists) && std::ranges::all_of(report.pulse.mute, hosts) &&
-         std::ranges::all_of(report.pulse.silences, witnessed);
+         std::ranges::all_of(report.nodes, exists) && std::ranges::is_sorted(report.pulse.awaited) &&
+         std::ranges::all_of(report.pulse.mute, hosts) && std::ranges::all_of(report.pulse.silences, witnessed);
 }
 
 }  // namespace hollowmere::controller

@@ -151,7 +151,7 @@ class HealthJudge::Hearing {
     return now_ - heard >= kUnreachableAfter && now_ - in_office_since_ >= in_office_for;
   }
 
-  // A silent node's links to nodes that speak.
+  // A silent node's links to nodes that speak, and have had time to form a view.
   struct Borders {
     std::size_t all = 0;
     std::size_t failed = 0;
@@ -162,7 +162,7 @@ class HealthJudge::Hearing {
 
   void add_borders(NodeIndex node, Borders& borders) const {
     for (const Plant::Port& port : plant_.ports(node)) {
-      if (!speaks(port.to)) continue;
+      if (!speaks(port.to) || std::ranges::binary_search(speaker(port.to)->report.pulse.awaited, port.link)) continue;
       ++borders.all;
       // An earlier verdict is not enough: the witness may be the one that had failed, and be back.
       const auto charge = charges_.find(port.link);

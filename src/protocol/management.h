@@ -51,6 +51,7 @@ struct Pulse {
   std::vector<NodeIndex> mute;      // its nodes that a simulated fault has stopped: they neither accuse nor vouch
   Micros plant_us = 0;              // as in the Hello, which a stalled controller may have read late
   std::vector<LinkIndex> flapping;  // they have just lost frames for the third time in 30 s
+  std::vector<LinkIndex> awaited;   // ascending; one end is new, and has yet to be heard or accused
 };
 
 // Sent by the source's agent, and again after each Table and every half second until the grant is active or removed.

@@ -207,8 +207,10 @@ TEST(Start, NothingIsSentBeforeTheFirstTableAndANewNeighbourGetsTime) {
   rig.run(900 * kMs);
   EXPECT_FALSE(rig.at(kEdge1).agent->serving());
   EXPECT_EQ(rig.silences(), Names{});
+  EXPECT_EQ(rig.at(kSw1).pulse.awaited, std::vector<LinkIndex>{1});
   rig.run(200 * kMs);
   EXPECT_EQ(rig.silences(), (Names{"sw1:l1", "sw2:l2"}));
+  EXPECT_TRUE(rig.at(kSw1).pulse.awaited.empty());
 }
 
 TEST(Start, AfterALongStallItServesOnlyWithTheCurrentTableOrWithoutAnyController) {

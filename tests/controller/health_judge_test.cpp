@@ -19,7 +19,7 @@ class Verdicts : public ::testing::Test {
     for (const Micros end = now + time; now < end; now += 50 * kMillisecond) {
       for (const NodeIndex node : {kSwitch, kEdgeA, kEdgeB, kEdgeC}) {
         if (!unheard.contains(node))
-          evidence.take({{node}, boots[node], now, {now, silences[node], {}, now, flapping}}, 0);
+          evidence.take({{node}, boots[node], now, {now, silences[node], {}, now, flapping, awaited}}, 0);
       }
       ledger.apply({judge.judge(ledger.tables(), evidence, now, 0, short_of_room)});
     }
@@ -37,6 +37,7 @@ class Verdicts : public ::testing::Test {
   std::set<NodeIndex> unheard;
   std::map<NodeIndex, std::vector<protocol::Silence>> silences;
   std::vector<LinkIndex> flapping;
+  std::vector<LinkIndex> awaited;
   std::map<NodeIndex, std::uint64_t> boots;
 };
 
@@ -105,6 +106,16 @@ TEST_F(Verdicts, BesideAnAgentThatIsOutOfTouchOnlyANodeThatFellSilentAllAtOnceHa
     EXPECT_EQ(node(kSwitch), at_once ? Condition::failed : Condition::unreachable);
     EXPECT_EQ(node(kEdgeB), Condition::unreachable);
   }
+}
+
+TEST_F(Verdicts, ANeighbourThatHasJustStartedDoesNotHoldUpTheVerdictOnANode) {
+  unheard = {kSwitch};
+  for (const NodeIndex edge : {kEdgeA, kEdgeB}) miss(edge, edge);
+  pass(1'200 * kMillisecond);
+  EXPECT_EQ(node(kSwitch), Condition::unreachable);
+  awaited = {link_to(kEdgeC)};
+  pass(50 * kMillisecond);
+  EXPECT_EQ(node(kSwitch), Condition::failed);
 }
 
 TEST_F(Verdicts, ANodeThatComesBackAloneDoesNotFailTheRestOfThePlant) {
