@@ -152,7 +152,9 @@ class Rows:
                     memory += [member.memory_mib() for member in members]
                     disk += [member.disk_mib() for member in members]
                     time.sleep(0.2)
-                yield {"tenth": tenth, "most_memory_mib": max(memory), "most_disk_mib": max(disk)}
+                roles = [line for member in members for line in events_in(member.log, "role_changed")]
+                yield {"tenth": tenth, "most_memory_mib": max(memory), "most_disk_mib": max(disk),
+                       "term": max(role["term"] for role in roles)}
             report = running.result("rate")
             yield rate_of(report) | {"changes": report["saturation"]["decided_ms"]["count"]}
 
@@ -238,9 +240,14 @@ def probe(manifest: Path, seconds: float) -> list[tuple[float, float]]:
     return waits
 
 
+def events_in(log: Path, event: str) -> list[Json]:
+    whole_lines = log.read_text().split("\n")[:-1]
+    return [line for line in map(json.loads, whole_lines) if line["event"] == event]
+
+
 def snapshots_in(log: Path) -> list[tuple[float, float]]:
     """From the start of the encoding until a second after it, by when the file is saved."""
-    taken = [line for line in map(json.loads, log.read_text().splitlines()) if line["event"] == "snapshot_taken"]
+    taken = events_in(log, "snapshot_taken")
     ends = [datetime.fromisoformat(line["time"]).timestamp() for line in taken]
     return [(end - line["took_us"] / 1e6, end + 1) for line, end in zip(taken, ends)]
 

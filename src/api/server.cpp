@@ -50,8 +50,9 @@ bool is_token(std::string_view given, const std::string& token) {
   return !token.empty() && given.size() == token.size() && CRYPTO_memcmp(given.data(), token.data(), token.size()) == 0;
 }
 
+// Replies come by the hundred, and wait for each other on a loop long before it is full.
 unsigned thread_count(const Settings& settings) {
-  return settings.threads > 0 ? settings.threads : std::clamp<unsigned>(usable_cores() / 8, 1, 4);
+  return settings.threads > 0 ? settings.threads : std::clamp<unsigned>(usable_cores() / 4, 1, 8);
 }
 
 std::vector<ExecutorPtr> make_loops(unsigned count) {
@@ -67,7 +68,7 @@ class Server::Parts : public http::Handler {
   Parts(server::Service& service, const Settings& settings)
       : settings_(settings),
         loops_(make_loops(thread_count(settings))),
-        pool_(std::make_shared<Executor>("api-pool", std::max(2U, thread_count(settings)))),
+        pool_(std::make_shared<Executor>("api-pool", std::max(2U, thread_count(settings) / 2))),
         feed_(service, tally_),
         context_{service, pool_, tally_, feed_, pages_, surveys_, counts_, activity_} {
     tidy();

@@ -181,7 +181,7 @@ json::array Benchmark::rate() const {
   options.traffic = options.traffic.value_or(kThinTraffic);
   progress("Saturating the controllers");
   Run run(*this, only_the_load(choose(*this, recipe, kChainsPerNode)), options);
-  const std::size_t threads = std::clamp<std::size_t>(usable_cores() / 8, 1, 4);
+  const std::size_t threads = std::clamp<std::size_t>(usable_cores() / 4, 1, 8);
   json::object saturation =
       run.press({.clients = clients, .threads = threads, .duration_us = duration_us, .seed = seed});
   run.result()["saturation"] = std::move(saturation);
