@@ -2,11 +2,11 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/resource.h>
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <thread>
 
 #include "base/machine.h"
 #include "cluster/process.h"
@@ -18,6 +18,20 @@ namespace fs = std::filesystem;
 
 // Every decision and every repair waits for these. The others have work that can queue, or be done by a sibling.
 constexpr std::array<std::string_view, 4> kFirstThreads{"controller", "replica", "log-writer", "agents"};
+
+// With other work on their cores, confined agents would be late, and falsely suspected.
+bool machine_is_busy() {
+  constexpr int kLooks = 5;
+  constexpr int kBusyThreads = 5;
+  for (int look = 0; look < kLooks; ++look) {
+    double average = 0;
+    int running = 0;
+    std::ifstream("/proc/loadavg") >> average >> average >> average >> running;
+    if (running < kBusyThreads) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  return true;
+}
 
 void confine_controller(const Process& controller, const cpu_set_t& cores) {
   constexpr int kLowerBy = 8;
@@ -60,25 +74,29 @@ void favour_controllers(const Manifest& manifest) {
   }
 }
 
-void divide_cores(const Manifest& manifest) {
-  cpu_set_t of_agents{};
-  cpu_set_t of_controllers{};
-  sched_getaffinity(0, sizeof of_agents, &of_agents);
-  const std::size_t cores = CPU_COUNT(&of_agents);
+CoreDivision::CoreDivision(const Manifest& manifest) : manifest_(manifest) {
+  sched_getaffinity(0, sizeof of_agents_, &of_agents_);
+  const std::size_t cores = CPU_COUNT(&of_agents_);
   // Under a quota the cores are shared with others, and none is ours to give.
   std::size_t left = cores == usable_cores() ? cores_for_controllers(manifest, cores) : 0;
-  if (left == 0) return;
+  divided_ = left > 0 && !machine_is_busy();
   for (std::size_t core = 0; left > 0; ++core) {
-    if (!CPU_ISSET(core, &of_agents)) continue;
-    CPU_CLR(core, &of_agents);
-    CPU_SET(core, &of_controllers);
+    if (!CPU_ISSET(core, &of_agents_)) continue;
+    CPU_CLR(core, &of_agents_);
+    CPU_SET(core, &of_controllers_);
     --left;
   }
-  for (const Process& agent : manifest.agents) {
-    if (is_running(agent)) sched_setaffinity(agent.pid, sizeof of_agents, &of_agents);
+}
+
+void CoreDivision::confine_agents() const {
+  for (const Process& agent : manifest_.agents) {
+    if (divided_ && is_running(agent)) sched_setaffinity(agent.pid, sizeof of_agents_, &of_agents_);
   }
-  for (const Process& controller : manifest.controllers) {
-    if (is_running(controller)) confine_controller(controller, of_controllers);
+}
+
+void CoreDivision::confine_controllers() const {
+  for (const Process& controller : manifest_.controllers) {
+    if (divided_ && is_running(controller)) confine_controller(controller, of_controllers_);
   }
 }
 

@@ -2,6 +2,7 @@
 
 // Keeps a crowd of agents on one machine from holding up the controllers. It lasts as long as the processes do.
 
+#include <sched.h>
 #include <cstddef>
 
 #include "cluster/manifest.h"
@@ -15,8 +16,22 @@ std::size_t cores_for_controllers(const Manifest& manifest, std::size_t cores);
 // get the share of one agent. This gives the controllers' sessions more, which takes root; otherwise it does nothing.
 void favour_controllers(const Manifest& manifest);
 
-// Gives the controllers and the agents cores of their own, if cores_for_controllers says so. Otherwise an agent's
-// tick interrupts a controller's thread thousands of times a second. Call it once the controllers are ready.
-void divide_cores(const Manifest& manifest);
+// Gives each side cores of its own, if cores_for_controllers says so and the machine has no other work. Otherwise an
+// agent's tick interrupts a controller's thread thousands of times a second. Make it before starting any process.
+class CoreDivision {
+ public:
+  explicit CoreDivision(const Manifest& manifest);
+
+  // Agents that are moved in their sleep all wake on one core, and are late. So call it before any controller judges.
+  void confine_agents() const;
+  // Once they are ready, and have all their threads.
+  void confine_controllers() const;
+
+ private:
+  const Manifest& manifest_;
+  bool divided_ = false;
+  cpu_set_t of_agents_{};
+  cpu_set_t of_controllers_{};
+};
 
 }  // namespace hollowmere::cluster

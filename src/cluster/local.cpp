@@ -107,12 +107,14 @@ class Launch {
     try {
       for (const char* folder : {"logs", "faults"}) fs::create_directory(manifest_.dir / folder);
       if (fresh_) seed();
+      const CoreDivision cores(manifest_);
       // Agents first: controllers that heard only some of them would find the others failed.
       start_missing(manifest_.agents, started_agents_);
+      cores.confine_agents();
       start_missing(manifest_.controllers, started_controllers_);
       if (!fresh_) follow_plant(end);
       await_controllers(manifest_, end, true);
-      divide_cores(manifest_);
+      cores.confine_controllers();
     } catch (...) {
       undo();
       throw;
