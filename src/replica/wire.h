@@ -12,7 +12,7 @@
 
 namespace hollowmere::replica {
 
-inline constexpr std::uint32_t kWireVersion = 1;
+inline constexpr std::uint32_t kWireVersion = 2;
 
 // Names one life of a member, from a start to the next. Never 0.
 using Boot = std::uint64_t;
