@@ -83,9 +83,29 @@ Even with several cores idle on average, the controllers' threads waited nearly 
 | **The same, with planners, API threads and sweepers 8 steps nicer** | 45, 45 and 33 ms | 0 |
 
 An agent that is pinned cannot get away from a favoured thread that lands on its core, and is taken for dead. The same danger is left in
-what we chose: with compilers on 12 of the agents' 18 cores, two runs had 116 and 428 false suspicions, where free agents mostly had none.
-So `up` divides the cores only for more than 24 agents a core, and only if the agents keep half as much again as they need. The
-steelworks is never confined. On separate machines none of this applies.
+what we chose: with compilers on 12 of the agents' 18 cores, one run had 116 false suspicions, where free agents mostly had none.
+So `up` divides the cores only for more than 24 agents a core, only if the agents keep half as much again as they need, and only if
+the machine has no other work just then. The steelworks is never confined. On separate machines none of this applies. On a wholly idle
+machine, with the final controllers, an undivided run gave 56 ms, and the divided ones beside it 33 and 42.
+
+At first the agents were moved once the cluster was ready. Beside compilers that caused 6,300 to 8,400 false suspicions at once, we think
+because tasks that are moved in their sleep all wake on the first core that is left to them. Moving them before the controllers start
+made it 150 to 500.
+
+## With the leader and 100 nodes lost
+
+The repairs took under half a second, but the report said up to 3.9 s, and there were false alarms that the plain burst did not have.
+
+- **The alarms followed the tables.** From 1.5 s after its election the new leader hands its 500 agents on, and nearly every agent that was
+  accused had just logged a new table. We suspected the write to the log file. Timing the agent's loop showed 10 ms of work with 350 page
+  faults, which 18 pre-emptions stretched to nearly 50 ms. Keep-alives already carry the sender's recent stalls, so an agent that has just lost
+  its controller now announces one in advance, by the size of its table, for a second at most. Without that, nine runs had 101 to 1,812
+  false suspicions; with it, three had 40, 0 and 0, and three on a much busier machine 140 to 511. Loading a table in parts would
+  remove the stall itself, but a table is one message, and we did not split it.
+- **The 3.9 s were the report's.** We printed the histories of four such chains. Each had been running clear of the failed nodes within a
+  second, and met a false alarm later. The report knew that case only if the fault had displaced the chain, and no move was under way.
+- **The record lagged.** `replay` parsed all three controllers' event streams on one thread, and saw repairs at 830 ms whose frames
+  were back after 240. It now skips a line that another stream has already brought.
 
 ## The cost of a frame
 
