@@ -49,3 +49,9 @@ Not built:
 - *Encoding the revisions too.* Most of their specs and grants are shared with live chains, so on paper they pin 110 MB and would
   take 80 encoded, for two and a half times the encoding work.
 - *Compressing the pages.* Using a retired id again would then unpack 200 kB on the controller's thread.
+
+## Result
+
+The soak's peak fell from 1,246 to 879 MiB over 4.9 million changes, although huge pages came in meanwhile. We had hoped for 800.
+The live heap is about 700, and a third of that is the planners' pictures. Returning freed pages after 1 s instead of 10 s gave
+825 against 838 MiB in a short run, so the allocator was again left alone.
