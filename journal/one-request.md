@@ -49,7 +49,7 @@ one more reason to poll only on a machine with cores to spare. Otherwise, and fo
 
 The replica's thread could submit the request itself and save two hand-overs. But `io_submit` may block, and then so would heartbeats.
 
-One sync in six also writes the file's inode, because its time has changed and this ext4 has no journal. We found no honest way around it.
+One sync in six sleeps a third time. We take that for the file's inode, whose time changes every 4 ms, on an ext4 with no journal.
 
 ## The rest
 
@@ -57,7 +57,7 @@ One sync in six also writes the file's inode, because its time has changed and t
   already used for that, so old and new versions mix. It saves a round trip: 19 µs here, and a real one between machines. A
   follower in quarantine does not count, for the reasons that the leader would not count it. With five members each would have to
   tell all the others, so they do not.
-- **Reports of starts** were in front of 16 of the 44 slowest requests: they waited 1 ms for a request to share an entry with, and after
+- **Reports of starts.** 16 of the 44 slowest requests had another write in front of them. Reports waited 1 ms for a request to share an entry with, and after
   a slow one that was too short. They now wait 3 ms, but only behind a streak of requests. A lone request's report no longer waits at all.
 - **Zeros** were laid every 370 records, which alone is a third of the slowest percent. The step now grows to 1 MiB.
 - **A lone request** pays 60 to 170 µs for each thread that it wakes. It now wakes the replica and the log writer of its own
