@@ -14,6 +14,9 @@ namespace {
 
 constexpr Micros kPatience = 3 * protocol::kPulseEvery;
 constexpr Micros kMostPatience = 3 * kSecond;
+// So much of its own stall counts against its controller. A stall of the whole machine then changes nothing, and a
+// starved agent still leaves a dead controller in about the usual time.
+constexpr Micros kMostOfAStall = 60 * kMillisecond;
 // The others refuse agents until they have replaced a silent leader. Going back to it would cost another wait.
 constexpr Micros kShunFor = 500 * kMillisecond;
 // Quick while an election may be about to end, and then easy on controllers that are starting.
@@ -88,7 +91,8 @@ Micros Session::patience() const {
 }
 
 void Session::poll(const Moment& now, std::optional<Micros> plant_us, Output& output) {
-  if (open() && now.awake - heard_awake_ > patience()) {
+  silent_us_ += std::min(now.local - std::exchange(counted_local_, now.local), kMostOfAStall);
+  if (open() && silent_us_ > patience()) {
     ++timeouts_;
     deserted_ |= current();
     shunned_until_[controller_] = now.local + kShunFor;

@@ -21,7 +21,10 @@ class Session {
   [[nodiscard]] bool current() const { return state_ == State::current && !cut_; }
   [[nodiscard]] std::uint32_t controller() const { return controller_; }
 
-  void heard(const Moment& now) { heard_awake_ = now.awake; }
+  void heard(const Moment& now) {
+    silent_us_ = 0;
+    counted_local_ = now.local;
+  }
   void got_table();
   void failed(const Moment& now);
   // Greets the same controller again at once.
@@ -50,7 +53,8 @@ class Session {
   bool deserted_ = false;              // by the controller that gave it its last table
   std::vector<Micros> shunned_until_;  // for each controller, after it was silent
   Micros retry_local_ = -kNever;
-  Micros heard_awake_ = 0;
+  Micros silent_us_ = 0;  // for how long its controller has been, up to `counted_local_`
+  Micros counted_local_ = 0;
   std::string outgoing_;
   std::string accusation_;  // the latest Pulse, encoded, if it accuses
 };

@@ -57,6 +57,8 @@ bool Watch::is_recent(const Moment& heard, const Moment& now) const { return now
 
 bool Watch::is_overdue(const Port& port, const Moment& now) const {
   if (is_recent(port.heard, now)) return false;
+  // The other end has been patient already.
+  if (is_recent({.awake = port.told_deaf_awake}, now)) return true;
   const Micros stalls = port.twin != nullptr ? 0 : std::max(stalls_us(), port.far.stalls_ms * kMillisecond);
   return now.local - port.heard.local > std::min(kMostPatience, settings_.tick_us + kStallMargin * stalls);
 }

@@ -44,7 +44,9 @@ void plan_last_resort(const ledger::Tables& tables, planner::Planner& planner, c
 // Whether a chain on its last chance may be revoked now. One that has given up its dead grant for a new one, which is
 // now in doubt as well, waits for that verdict.
 bool is_final(const ledger::Tables& tables, const Chain& chain, const Doubts& doubts) {
-  bool open = false;
+  // The ledger may have freed its dead grant, and then found that the new one had lost a race.
+  const std::optional<PartIndex> cause = (*chain.trouble)->part;
+  bool open = cause && std::ranges::binary_search(doubts.early, *cause);
   const auto has_failed_for_good = [&](PartIndex part) {
     const Condition condition = tables.health[part].condition;
     open |= condition >= Condition::suspect;

@@ -244,6 +244,20 @@ TEST(Session, TurnsToEachControllerAndThenInsists) {
   EXPECT_TRUE(rig.at(kSw1).agent->serving());
 }
 
+TEST(Session, AStarvedAgentLeavesASilentControllerInTheUsualTime) {
+  Rig rig(true);
+  rig.run(50 * kMs);
+  Rig::Process& process = rig.at(kSw1);
+  process.connected = false;
+  for (int stall = 0; stall < 7; ++stall) {
+    process.paused = true;
+    rig.run(50 * kMs);
+    process.paused = false;
+    rig.run(kMs);
+  }
+  EXPECT_EQ(process.hellos.size(), 2);
+}
+
 TEST(Session, WaitsOutAnElectionWithoutGoingBackToTheSilentLeader) {
   Rig rig(true);
   rig.run(50 * kMs);

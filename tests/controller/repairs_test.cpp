@@ -99,6 +99,21 @@ TEST_F(Repairs, AnEarlyVerdictFreesAChainsOwnRoomButRevokesNobody) {
   EXPECT_EQ(state("large"), State::revoked);
 }
 
+TEST_F(Repairs, AChainWhoseEarlyRepairLosesARaceIsNotRevokedEarly) {
+  run("c", kEdgeA);
+  for (const NodeIndex edge : {kEdgeA, kEdgeB, kEdgeC}) judge(edge, Condition::failed);
+  doubts.early = {node_part(kEdgeA), link_part(link_to(kEdgeA))};
+  std::ranges::sort(doubts.early);
+  const Repair::Item lost{"c", ledger.find("c")->generation, true, {grant_on(kEdgeB)}};
+  apply({Repair{{lost}, ledger.tables().plant_version}});
+  mend("c");
+  EXPECT_EQ(grants("c"), Grants{});
+  EXPECT_EQ(state("c"), State::displaced);
+  doubts.early.clear();
+  mend("c");
+  EXPECT_EQ(state("c"), State::revoked);
+}
+
 TEST_F(Repairs, AHeldLinkIsUsedOnlyInsteadOfARevocation) {
   run("c", kEdgeA);
   judge(kEdgeB, Condition::held);
