@@ -116,6 +116,8 @@ falsely suspected, at no cost in cycles. A stall that comes without smaller ones
   freed only the chain's own room. Failing the link early frees everyone's, and needs only that the leader holds back its
   revocations: the longest outage in 15 switch faults was then 310 and 330 ms. It is done only while some chain waits for
   room, and not for alarms that came late, so that a machine that wakes from a pause puts every chain back on its own grant.
+  An area can still have more than 1% of such chains, and its p99 is then 300 ms. I suspect rescue grants on nodes that were
+  about to be reported, which hold room until another grant works; freeing them sooner changes how old logs replay.
   A chain that needs the room of one that will be revoked still waits 0.9 s.
 - **Not fixed: large repairs are planned on one thread.** An area's 300 to 350 chains cost the leader's thread 45 to 65 ms,
   with no function above 4%. They compete for the same uplinks and the same nearest nodes, so I did not try workers.

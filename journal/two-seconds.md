@@ -41,6 +41,14 @@ connection. So the change of controller has to be bounded anyway, and then the e
 
 The half second stays, because an agent that wakes from a long stall may wait 0.4 s for its table before it sends anything.
 
+The first 28,000 drills after this were clean. A later run of 40,000, with more kinds of fault and a check against early
+revocations, had five violations, and the same seeds had none after these fixes:
+
+- Three had starved agents and a fault of a controller. An agent counted its controller's silence in its own ticks, and took up
+  to 1.3 s to leave. Now up to 60 ms of each stall count. In one of them, both ends of a deaf link had also been patient in turn.
+- Two were revocations after 0.55 and 0.69 s, from my own [early verdict](detection.md#the-other-parts). The ledger had freed
+  the dead grant, the new one was not booked, and a chain with no grant at all looked final.
+
 ## Found with real processes afterwards
 
 - **A deaf host** sends, and receives nothing. Its neighbours vouched for it, and its own accusation was lost with its
@@ -54,6 +62,10 @@ The half second stays, because an agent that wakes from a long stall may wait 0.
   links died at that moment, one link failed on time, and its chains waited 2.07 and 2.37 s for the other (seed 85105, 5
   controllers, load above 100). The new log lines showed this at a glance. A pulse now lists the links that it still awaits, and
   the node fails on the word of the rest.
+
+The 2.9 s of the site's burst with faults was at least partly the report's doing. With timelines printed, all 7 chains that
+seemed to take 2.9 to 4.1 s were running clear of the dead nodes within 0.7 s, and met a false alarm later. With that counted
+apart, the slowest repair took 815 ms.
 
 ## The exception that stays
 
