@@ -59,9 +59,22 @@ One sync in six sleeps a third time. We take that for the file's inode, whose ti
   tell all the others, so they do not.
 - **Reports of starts.** 16 of the 44 slowest requests had another write in front of them. Reports waited 1 ms for a request to share an entry with, and after
   a slow one that was too short. They now wait 3 ms, but only behind a streak of requests. A lone request's report no longer waits at all.
-- **Zeros** were laid every 370 records, which alone is a third of the slowest percent. The step now grows to 1 MiB.
+- **Zeros** were laid every 370 records, which alone is a third of the slowest percent. A step of 1 MiB cured that, but
+  the longest wait of a run rose from 2 ms to 5 to 10. Three writers took 1.1 to 1.6 ms for 128 KiB, 1.6 for 256 KiB and 3.4 to 7.4 for
+  1 MiB, so the step now stops at 256 KiB.
 - **A lone request** pays 60 to 170 µs for each thread that it wakes. It now wakes the replica and the log writer of its own
   controller at once, and the leader wakes both of its own together. After a pause of 10 ms the median fell from 2,127 to 1,888 µs,
   and in a later pair from 2,746 to 2,281. The disk itself takes 0.5 to 0.7 ms then.
 - **Without polling** little changed: 1,366 and 1,448 µs before, 1,338 and 1,273 after.
 - **The client's own wake-up** is a sixth of the wait. It could poll too, but etcd's client does not, so that would only flatter the ratio.
+
+## Result
+
+On an idle machine, in this order, as p50 / p99 in ms. These runs still had the 1 MiB step.
+
+| etcd | After | Before | After | etcd | After | etcd | etcd | After |
+|---|---|---|---|---|---|---|---|---|
+| 1.61 / 2.75 | 0.48 / 0.97 | 0.66 / 1.30 | 0.43 / 0.82 | 1.27 / 2.41 | 0.46 / 0.90 | 1.33 / 2.23 | 1.34 / 2.50 | 0.50 / 0.93 |
+
+That is about 35% of etcd's put. But etcd was slower in this hour than the 0.97 / 1.50 seen before, and the old build reached 41 to 52% in it.
+The gain is the 30% between the builds. Beside twelve busy cores, where polling is barred, it was 0.9 to 1.4 ms against etcd's 1.3 to 1.5.

@@ -24,7 +24,7 @@ constexpr std::uint64_t kSegmentBytes = 16 << 20;
 // A sync that need not also record a new file size is about twice as fast, so small records go into zeros laid ahead.
 // The write that lays them is slow, so it comes less often as the file grows.
 constexpr std::uint64_t kFewestZeros = 128 << 10;
-constexpr std::uint64_t kMostZeros = 1 << 20;
+constexpr std::uint64_t kMostZeros = 256 << 10;  // a megabyte would hold up one decision for about 5 ms
 constexpr int kCreate = O_RDWR | O_CREAT | O_TRUNC;
 
 // Adds a frame to bytes that will be written at `start`.
