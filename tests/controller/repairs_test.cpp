@@ -29,8 +29,19 @@ class Repairs : public LedgerTest {
     apply({plan_repairs(ledger.tables(), planner, chains, doubts, false, &earmarks).repair});
   }
 
+  // Gives `core` a copy of the ledger.
+  void lead() {
+    core.role = {.leader = 0, .quarantined = false};
+    core.clock.lead(0, 0);
+    core.ledger = std::make_unique<Ledger>(decode_tables(encode_tables(ledger.tables())));
+    core.picture.reset(core.ledger->view());
+  }
+
   Doubts doubts{{node_part(kEdgeA)}};
   Earmarks earmarks;
+  Core core{Settings{}};
+  Proposer proposer{core};
+  RepairQueue queue{core, proposer};
 };
 
 TEST_F(Repairs, RoomIsKeptForAHigherPriorityThatFitsOnlyOnceItsOwnGrantIsFreed) {
@@ -50,13 +61,7 @@ TEST_F(Repairs, RoomIsKeptForAHigherPriorityOnANodeThatIsAboutToBeReported) {
   run_on(kEdgeA, "high", 9);
   run_on(kEdgeB, "low", 0);
   judge(kEdgeB, Condition::suspect);
-  Core core{Settings{}};
-  core.role = {.leader = 0, .quarantined = false};
-  core.clock.lead(0, 0);
-  core.ledger = std::make_unique<Ledger>(decode_tables(encode_tables(ledger.tables())));
-  core.picture.reset(core.ledger->view());
-  Proposer proposer(core);
-  RepairQueue queue(core, proposer);
+  lead();
   const auto has_room = [&] { return !std::holds_alternative<Refusal>(core.picture.planner().plan(chain_spec("x"))); };
 
   queue.consider_all();
@@ -109,7 +114,15 @@ TEST_F(Repairs, AChainWhoseEarlyRepairLosesARaceIsNotRevokedEarly) {
   mend("c");
   EXPECT_EQ(grants("c"), Grants{});
   EXPECT_EQ(state("c"), State::displaced);
+
+  // No grant ties it to the link any more, and yet it is planned as soon as the verdict is final.
+  lead();
+  queue.consider_all();
+  queue.work(doubts);
   doubts.early.clear();
+  queue.work(doubts);
+  proposer.flush();
+  EXPECT_EQ(core.out.submits.size(), 1);
   mend("c");
   EXPECT_EQ(state("c"), State::revoked);
 }
