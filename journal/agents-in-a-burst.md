@@ -114,3 +114,17 @@ cache misses. Arriving frames now wait for up to 31 others while each link of th
 ports and hosts too. In one cluster that took an agent from 222 to 172 µs a tick, of which about 95 are there with no frames.
 Huge pages for the heap would give 159, for 3 MB more in each agent; not taken. All of the site's frames would still need about 27 cores on top
 of the idle 10, so they do not fit on this machine.
+
+## Where it ended
+
+`bench/scale/run.py burst burst-with-faults frames`, at `469f951` unless marked.
+
+| Run | Result |
+|---|---|
+| Burst, idle machine | p50 7.5 ms, p99 41 ms; over 13 ms after the last event was due; no refusal and no false alarm. Earlier that day: 33 and 42 ms |
+| Burst, beside 9 cores of other work, so undivided | p99 888 ms; over 0.4 s late; no false alarm |
+| With faults, two runs | The slowest repair 562 ms (other work beside it) and 374 ms; none revoked, no false alarm, no healthy chain lost a cycle; p99 464 and 307 ms |
+| A frame on the site, two runs | 3.6 (earlier) and 3.2 µs |
+| A frame on the steelworks, with 524 agents | 3.4 (earlier) and 5.7 µs: a small difference of two noisy figures, about 7 or 8 cores less 6 |
+
+The margin is thin. The controllers' own threads are three quarters busy in the burst, and the agents still take 9 to 10 cores to do nothing.
