@@ -91,7 +91,9 @@ void Bookings::release(const Grant& grant) {
 
 void Bookings::meter(const Grant& grant, std::int32_t sign) {
   const std::int32_t period = grant.period_us / topology_.plant().timing().slot_us;
-  if ((periods_[period] += sign) == 0) periods_.erase(period);
+  auto& users = periods_[period];
+  users += sign;
+  if (users == 0) periods_.erase(period);
   const std::int64_t repeats = sign * (slots_ / period);
   const bool captive = has_ladder(grant);
   for (const Hop& hop : grant.hops) {
