@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <system_error>
+#include <thread>
 #include <utility>
 
 #include "replica/store.h"
@@ -108,8 +109,13 @@ void File::rename(std::filesystem::path to) {
 }
 
 void File::lock() const {
-  if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return;
-  if (errno != EWOULDBLOCK) fail("lock");
+  // A process that was killed keeps its lock until the kernel has freed its memory.
+  constexpr int kTries = 100;
+  for (int tried = 0; tried < kTries; ++tried) {
+    if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return;
+    if (errno != EWOULDBLOCK) fail("lock");
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
   throw StoreError(fmt::format("{} is in use by another process", path_.string()));
 }
 

@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/codec.h"
 #include "replica/file.h"
@@ -248,6 +249,15 @@ TEST_F(Stores, OnlyOneMayOpenADirectory) {
   const Store store(directory, 3);
   EXPECT_THAT([&] { load(); }, ThrowsMessage<StoreError>(HasSubstr("in use")));
   EXPECT_THAT([&] { return read_directory(directory); }, ThrowsMessage<StoreError>(HasSubstr("in use")));
+}
+
+TEST_F(Stores, WaitsForAnOwnerThatIsOnItsWayOut) {
+  auto dying = std::make_unique<Store>(directory, 3);
+  const std::jthread end([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    dying.reset();
+  });
+  EXPECT_EQ(*load().stored.snapshot.data, "genesis");
 }
 
 TEST_F(Stores, AMemberOfThreeCannotRunAlone) {
