@@ -27,6 +27,7 @@ from rig import Json, Workload, agents_cores, bench, controllers_in, cpu_percent
 
 Figures = Iterator[Json]
 CLIENTS = 1024
+LOADS = [256, 1024, 2048, 4096]
 # Each chain takes a revision when it is admitted and one when it runs, and false alarms may take some more.
 SITE_LOADED = 2 * 75_000 + 20_000
 
@@ -68,11 +69,12 @@ class Rows:
                 until: report[f"until_{until}"]["admitted_ms"] for until in ("admitted", "running")}
 
     def saturation(self) -> Figures:
-        peer = etcd.run([256, 1024, 4096], 4)
-        yield {"etcd": max(peer, key=itemgetter("per_second"))}
-        with bench("rate", self.site, "--clients", CLIENTS, "--duration", "8s") as running:
-            used = cpu_percent(controllers_in(running.under_load(SITE_LOADED)), 5)
-            yield rate_of(running.result("rate")) | {"cpu_percent": used}
+        """Each side gets the same loads, and counts with its best."""
+        yield {"etcd": max(etcd.run(LOADS, 4), key=itemgetter("per_second"))}
+        for clients in LOADS:
+            with bench("rate", self.site, "--clients", clients, "--duration", "8s") as running:
+                used = cpu_percent(controllers_in(running.under_load(SITE_LOADED)), 5)
+                yield {"clients": clients} | rate_of(running.result("rate")) | {"cpu_percent": used}
 
     def threads(self) -> Figures:
         for planners in (0, 1, 2, 4, 8):
