@@ -59,7 +59,8 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
       return call.refuse(**refusal, view->plant.get(), view->revision);
     }
     const auto& set = std::get<ledger::SetPlant>(verdict);
-    if (options_.dry_run) return answer(call, view->revision, view->plant_version, *set.layout);
+    after_ = set.layout;
+    if (options_.dry_run) return answer(call, view->revision, view->plant_version, *after_);
     write(call, *set.layout == view->plant->layout() ? Action(ledger::Decide{}) : Action(set));
   }
 
@@ -81,16 +82,17 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
       return call.refuse(Reason::busy, "grants keep being made on the parts that would change; cordon them first");
     }
     if (reply.refusal) return call.refuse(*reply.refusal, reply.plant.get(), reply.revision);
-    // A key that was decided earlier changes nothing now, so the differences are those that the ledger shows.
+    if (!reply.repeated) return answer(call, reply.revision, view_->plant_version + (can_race ? 1 : 0), *after_);
+    // The ledger does not keep what the first attempt changed, so the differences are those that it shows now.
     call.with_ledger([self = shared_from_this(), revision = reply.revision](Call& call, const ledger::View& now) {
-      self->answer(call, revision, now->plant_version, now->plant->layout());
+      self->answer(call, revision, now->plant_version, now->plant->layout(), true);
     });
   }
 
-  void answer(Call& call, Revision revision, std::uint64_t version, const Layout& after) const {
+  void answer(Call& call, Revision revision, std::uint64_t version, const Layout& after, bool repeated = false) const {
     const Layout& before = view_->plant->layout();
     std::string text = json([&](Object& out) {
-      out.add("revision", revision).add("version", version).add("changed", after != before);
+      out.add("revision", revision).add("version", version).add("changed", after != before).add("repeated", repeated);
       add_difference(out, "nodes", before.nodes, after.nodes);
       add_difference(out, "links", before.links, after.links);
     });
@@ -101,6 +103,7 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
   const Layout wanted_;
   int attempts_ = 0;
   ledger::View view_;
+  std::shared_ptr<const Layout> after_;
 };
 
 }  // namespace

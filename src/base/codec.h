@@ -23,6 +23,12 @@ struct DecodeError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// A field that takes no bytes, and is decoded as its default.
+template <class T>
+struct Unstored {
+  T value{};
+};
+
 namespace codec {
 
 template <class T, template <class...> class Template>
@@ -71,7 +77,7 @@ class Encoder {
     } else if constexpr (codec::kIs<T, std::variant>) {
       varint(value.index());
       std::visit([this](const auto& held) { this->write(held); }, value);
-    } else if constexpr (!std::is_empty_v<T>) {
+    } else if constexpr (!std::is_empty_v<T> && !codec::kIs<T, Unstored>) {
       boost::pfr::for_each_field(value, [this](const auto& field) { this->write(field); });
     }
   }
@@ -138,7 +144,7 @@ class Decoder {
       value = std::move(made);
     } else if constexpr (codec::kIs<T, std::variant>) {
       alternative(value, varint());
-    } else if constexpr (!std::is_empty_v<T>) {
+    } else if constexpr (!std::is_empty_v<T> && !codec::kIs<T, Unstored>) {
       boost::pfr::for_each_field(value, [this](auto& field) { this->read(field); });
     }
   }

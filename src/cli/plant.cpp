@@ -53,6 +53,10 @@ void show_parts(const json::value& zone) {
 }
 
 void print_difference(const json::value& result, bool dry_run) {
+  if (client::flag_of(result, "repeated") && !client::flag_of(result, "changed")) {
+    return say("The file was applied, but the first answer was lost. The plant is now at version {}.",
+               text_of(result, "version"));
+  }
   if (!client::flag_of(result, "changed")) return say("The plant is already as the file says.");
   Table table;
   for (const std::string kind : {"node", "link"}) {

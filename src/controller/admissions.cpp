@@ -204,7 +204,8 @@ void Admissions::on_fate(RequestId id, Fate fate) {
 
 void Admissions::answer(Iterator request, ledger::Outcome outcome) {
   Pending& pending = request->second;
-  Reply reply{.refusal = outcome.refusal.value_or(nullptr), .revision = outcome.revision};
+  Reply reply{
+      .refusal = outcome.refusal.value_or(nullptr), .revision = outcome.revision, .repeated = outcome.repeated.value};
   if (const Decide* decide = std::get_if<Decide>(&pending.write.command.action))
     reply.results.resize(decide->steps.size());
   if (reply.refusal && outcome.refused_step < reply.results.size())

@@ -110,7 +110,8 @@ struct Result {
 struct Reply {
   RefusalPtr refusal;  // null on success
   Revision revision = 0;
-  PlantPtr plant;  // may be null with the refusals busy and no_quorum, which name no part
+  bool repeated = false;  // this is the first decision for a key, told again
+  PlantPtr plant;         // may be null with the refusals busy and no_quorum, which name no part
   std::vector<Result> results;
   ledger::View view;
   std::shared_ptr<const Cluster> cluster;

@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/codec.h"
 #include "model/chain.h"
 #include "model/health.h"
 
@@ -119,6 +120,7 @@ struct Outcome {
   std::optional<RefusalPtr> refusal;
   std::uint32_t refused_step = 0;
   std::vector<ChainPtr> statuses;  // one for each step of a Decide that took effect
+  Unstored<bool> repeated;         // its key had been decided before
 };
 
 }  // namespace hollowmere::ledger

@@ -80,7 +80,11 @@ Outcome Ledger::apply(const Command& command) {
     const auto& decided = shard(*command.claim);
     if (const auto found = decided.find(Key{command.claim->key_high, command.claim->key_low}); found != decided.end()) {
       const std::size_t first = found->second;
-      if (tables_.decisions.label(first).request == command.claim->request) return tables_.outcome_at(first);
+      if (tables_.decisions.label(first).request == command.claim->request) {
+        Outcome outcome = tables_.outcome_at(first);
+        outcome.repeated.value = true;
+        return outcome;
+      }
       return {.revision = tables_.revision,
               .refusal = make_refusal(Reason::key_reused, "this Idempotency-Key was first used for another request")};
     }
