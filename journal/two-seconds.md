@@ -67,6 +67,20 @@ The 2.9 s of the site's burst with faults was at least partly the report's doing
 seemed to take 2.9 to 4.1 s were running clear of the dead nodes within 0.7 s, and met a false alarm later. With that counted
 apart, the slowest repair took 815 ms.
 
+## The fixes revoked healthy chains
+
+The drills look for verdicts that are late, and I judged the fixes above by the drills and by CI's 1,500 storms. The independent
+check then ran 100,000 storms, and 27 revoked a healthy chain or cost it cycles. Each rule that fails a node sooner needs both runs.
+
+- **25: the rule of the one moment was too wide.** It looked at one node's links, and only asked that the controllers had heard it
+  *until* the silence. So a camera whose spare link had failed long ago was taken for dead when its switch lost the controllers,
+  though other switches still heard that switch. Now the whole agent must be silent to all, within 0.2 s either way.
+  `test_unheard_switches.py` shows it on real processes.
+- **2: the controllers' own outage counted against an agent.** After a cold start the leader waited only the 0.3 s that it allows after
+  an election, and an agent came back in 0.45 s. My first cure was a full second from when the leader itself began to serve. That
+  made one repair in 100,000 late, under a leader that had restarted just before. So the controllers tell each other for how long
+  *any* of them has served, and a break of up to 0.4 s does not count.
+
 ## The exception that stays
 
 When two thirds of the agents fall silent together, their chains stay `running`. Take two plants. In one, those agents are

@@ -32,6 +32,7 @@ struct Census {
   bool serving = false;
   std::optional<Micros> plant_us;
   std::vector<Report> reports;
+  Micros served_for_us = 0;  // by this controller or others, with no break but a quick election
 };
 
 struct AskDelivery {

@@ -1,5 +1,7 @@
 #include "controller/health_judge.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 namespace hollowmere::controller {
@@ -23,13 +25,12 @@ bool is_down(Condition condition) { return condition >= Condition::suspect; }
 // One look at all the evidence.
 class HealthJudge::Hearing {
  public:
-  Hearing(HealthJudge& judge, const ledger::Tables& tables, const Evidence& evidence, Micros now,
-          Micros in_office_since)
+  Hearing(HealthJudge& judge, const ledger::Tables& tables, const Evidence& evidence, Micros now, Tenure tenure)
       : judge_(judge),
         tables_(tables),
         plant_(*tables.plant),
         now_(now),
-        in_office_since_(in_office_since),
+        tenure_(tenure),
         speakers_(plant_.nodes().size()),
         mute_(plant_.nodes().size()),
         links_(plant_.links().size()) {
@@ -131,7 +132,7 @@ class HealthJudge::Hearing {
       return;
     }
     const Link& link = plant_.links()[index];
-    const Micros after = std::max(health.since_us + kNoticeWithin, in_office_since_);
+    const Micros after = std::max(health.since_us + kNoticeWithin, tenure_.in_office_since);
     // An agent that has just started accuses nobody yet, and one that has just moved to another controller is about to
     // be heard again.
     const auto vouches_alone = [&](NodeIndex end, NodeIndex other) {
@@ -148,17 +149,20 @@ class HealthJudge::Hearing {
 
   [[nodiscard]] bool is_unreachable(NodeIndex node, Micros in_office_for = kUnreachableAfter) const {
     const Micros heard = speaker(node) != nullptr ? speaker(node)->report.heard_us : 0;
-    return now_ - heard >= kUnreachableAfter && now_ - in_office_since_ >= in_office_for;
+    return now_ - std::max(heard, tenure_.serving_since) >= kUnreachableAfter &&
+           now_ - tenure_.in_office_since >= in_office_for;
   }
 
   // A silent node's links to nodes that speak, and have had time to form a view.
   struct Borders {
     std::size_t all = 0;
     std::size_t failed = 0;
-    Micros since_us = kNever;  // of the first to fall silent
+    bool sudden = false;  // one of them fell silent just when the controllers last heard the node
 
     [[nodiscard]] bool closed() const { return all > 0 && failed == all; }
   };
+
+  using SilentAgents = absl::flat_hash_map<const Evidence::Witness*, Borders>;
 
   void add_borders(NodeIndex node, Borders& borders) const {
     for (const Plant::Port& port : plant_.ports(node)) {
@@ -168,16 +172,18 @@ class HealthJudge::Hearing {
       const auto charge = charges_.find(port.link);
       if (charge == charges_.end() || !charge->second.upheld) continue;
       ++borders.failed;
-      borders.since_us = std::min(borders.since_us, charge->second.since_us);
+      borders.sudden |= speaker(node) != nullptr &&
+                        std::abs(speaker(node)->report.heard_us - charge->second.since_us) < 2 * protocol::kPulseEvery;
     }
   }
 
-  // Its other neighbours cannot be asked. But it fell silent to the controllers and to all witnesses at one moment.
-  [[nodiscard]] bool has_vanished(NodeIndex node) const {
-    Borders borders;
-    add_borders(node, borders);
-    return borders.closed() && speaker(node) != nullptr &&
-           speaker(node)->report.heard_us > borders.since_us - 2 * protocol::kPulseEvery;
+  // Its other neighbours cannot be asked. But it is mute by its agent's own word, or that whole agent fell silent to
+  // the controllers and to all witnesses at one moment.
+  [[nodiscard]] bool has_vanished(NodeIndex node, const SilentAgents& agents) const {
+    Borders own;
+    add_borders(node, own);
+    if (!own.closed() || speaker(node) == nullptr) return false;
+    return mute_[node] || (agents.at(speaker(node)).closed() && agents.at(speaker(node)).sudden);
   }
 
   [[nodiscard]] std::vector<NodeIndex> silent_region(NodeIndex start, std::vector<bool>& seen) const {
@@ -197,13 +203,17 @@ class HealthJudge::Hearing {
   [[nodiscard]] std::vector<bool> find_cut_off() const {
     std::vector<bool> cut_off(speakers_.size());
     std::vector<bool> seen(speakers_.size());
+    SilentAgents agents;
+    for (NodeIndex node = 0; node < speakers_.size(); ++node) {
+      if (!speaks(node)) add_borders(node, agents[speaker(node)]);
+    }
     for (NodeIndex start = 0; start < speakers_.size(); ++start) {
       if (seen[start] || speaks(start)) continue;
       const std::vector<NodeIndex> region = silent_region(start, seen);
       Borders borders;
       for (const NodeIndex node : region) add_borders(node, borders);
       if (borders.failed == 0 || outnumbers_the_heard(region)) continue;
-      for (const NodeIndex node : region) cut_off[node] = borders.closed() || has_vanished(node);
+      for (const NodeIndex node : region) cut_off[node] = borders.closed() || has_vanished(node, agents);
     }
     return cut_off;
   }
@@ -261,7 +271,7 @@ class HealthJudge::Hearing {
   const ledger::Tables& tables_;
   const Plant& plant_;
   Micros now_;
-  Micros in_office_since_;
+  Tenure tenure_;
   std::vector<const Evidence::Witness*> speakers_;  // by home node
   std::ptrdiff_t heard_agents_ = 0;
   std::vector<bool> mute_;
@@ -270,8 +280,8 @@ class HealthJudge::Hearing {
   ledger::SetHealth verdicts_;
 };
 
-ledger::SetHealth HealthJudge::judge(const ledger::Tables& tables, const Evidence& evidence, Micros now,
-                                     Micros in_office_since, bool short_of_room) {
+ledger::SetHealth HealthJudge::judge(const ledger::Tables& tables, const Evidence& evidence, Micros now, Tenure tenure,
+                                     bool short_of_room) {
   if (plant_ != tables.plant) {
     plant_ = tables.plant;
     homes_.resize(plant_->nodes().size());
@@ -279,7 +289,7 @@ ledger::SetHealth HealthJudge::judge(const ledger::Tables& tables, const Evidenc
   }
   doubts_ = {};
   grounds_.clear();
-  ledger::SetHealth verdicts = Hearing(*this, tables, evidence, now, in_office_since).verdicts(short_of_room);
+  ledger::SetHealth verdicts = Hearing(*this, tables, evidence, now, tenure).verdicts(short_of_room);
   for (std::vector<PartIndex>* parts : {&doubts_.avoid, &doubts_.early}) {
     std::ranges::sort(*parts);
     parts->erase(std::unique(parts->begin(), parts->end()), parts->end());

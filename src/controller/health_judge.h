@@ -15,12 +15,18 @@ namespace hollowmere::controller {
 // of it; a node's verdict follows from its links and from whether its agent is heard.
 class HealthJudge {
  public:
-  // The verdicts that differ from the ledger's. Silence before `in_office_since` is no evidence: the reports may have
-  // gone to a controller that is gone.
+  struct Tenure {
+    // Silence before this is no evidence: the reports may have gone to a controller that is gone.
+    Micros in_office_since = 0;
+    // Before this, an agent may have found no controller to take it. A quick election does not count as a break.
+    Micros serving_since = 0;
+  };
+
+  // The verdicts that differ from the ledger's.
   //
   // While displaced chains are `short_of_room`, a link fails as soon as it has surely lost frames, which frees its
   // grants.
-  ledger::SetHealth judge(const ledger::Tables& tables, const Evidence& evidence, Micros now, Micros in_office_since,
+  ledger::SetHealth judge(const ledger::Tables& tables, const Evidence& evidence, Micros now, Tenure tenure,
                           bool short_of_room = false);
 
   // As of the last hearing.

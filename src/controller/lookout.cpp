@@ -10,6 +10,7 @@ constexpr std::uint64_t kMissedRounds = 3;
 constexpr std::uint64_t kUnheardRounds = 2;
 // All followers give up a dead leader within this time of each other.
 constexpr Micros kElectionSpread = 150 * kMillisecond;
+constexpr Micros kLongestElection = 400 * kMillisecond;
 // After all controllers restart, agents that kept running have this long to tell the leader what time it is.
 constexpr Micros kWaitForTime = 400 * kMillisecond;
 constexpr std::size_t kAgentsWorthSharing = 32;
@@ -35,6 +36,7 @@ void Lookout::on_pulse(const Report& report) {
 
 void Lookout::on_census(replica::Member from, Census census) {
   peers_[from] = {census.sender, census.serving, core_.now};
+  if (census.serving && is_instant(census.served_for_us)) note_service(census.served_for_us);
   if (census.plant_us && is_instant(*census.plant_us)) {
     if (census.serving && core_.role.leader == from) {
       core_.clock.follow(*census.plant_us, core_.now);
@@ -71,7 +73,14 @@ void Lookout::send_census(std::vector<Report> reports, std::size_t agents) {
 }
 
 void Lookout::tell_all(std::vector<Report> reports) {
-  core_.send_to_all(Census{own_state(), core_.serving(), core_.clock.read(core_.now), std::move(reports)});
+  if (core_.serving()) note_service(0);
+  core_.send_to_all(Census{own_state(), core_.serving(), core_.clock.read(core_.now), std::move(reports),
+                           core_.now - serving_since_});
+}
+
+void Lookout::note_service(Micros lasted) {
+  if (core_.now - std::exchange(last_served_, core_.now) > kLongestElection) serving_since_ = core_.now;
+  serving_since_ = std::min(serving_since_, core_.now - lasted);
 }
 
 void Lookout::keep_time() {
@@ -89,12 +98,14 @@ void Lookout::work(bool short_of_room) {
   // A controller that was stalled has missed reports, and must not blame the agents.
   if (!core_.leading() || core_.now - last_work_ > kPeerSilentAfter) attentive_since_ = core_.now;
   last_work_ = core_.now;
+  if (core_.serving()) note_service(0);
   if (!core_.leading() || ruling_ || (!evidence_changed_ && !new_term && core_.now < next_hearing_)) return;
   evidence_changed_ = false;
   next_hearing_ = core_.now + kHearingEvery;
   const Micros now = core_.plant_now();
   ledger::SetHealth verdicts =
-      judge_.judge(core_.tables(), evidence_, now, now - (core_.now - attentive_since_), short_of_room);
+      judge_.judge(core_.tables(), evidence_, now,
+                   {now - (core_.now - attentive_since_), now - (core_.now - serving_since_)}, short_of_room);
   if (!verdicts.verdicts.empty()) rule(std::move(verdicts));
 }
 

@@ -46,6 +46,8 @@ class Lookout {
   // Says whether it is news that should not wait for the next round.
   bool take(Report report, replica::Member from);
   void tell_all(std::vector<Report> reports);
+  // Some controller serves now, and the cluster has for so long.
+  void note_service(Micros lasted);
   void keep_time();
   void rule(ledger::SetHealth verdicts);
 
@@ -63,6 +65,8 @@ class Lookout {
   Micros next_hearing_ = 0;
   Micros last_work_ = 0;
   Micros attentive_since_ = 0;
+  Micros last_served_ = -kNever;
+  Micros serving_since_ = 0;
   replica::Term announced_term_ = 0;
 };
 

@@ -21,7 +21,7 @@ class Verdicts : public ::testing::Test {
         if (!unheard.contains(node))
           evidence.take({{node}, boots[node], now, {now, silences[node], {}, now, flapping, awaited}}, 0);
       }
-      ledger.apply({judge.judge(ledger.tables(), evidence, now, 0, short_of_room)});
+      ledger.apply({judge.judge(ledger.tables(), evidence, now, {0, serving_since}, short_of_room)});
     }
   }
 
@@ -33,6 +33,7 @@ class Verdicts : public ::testing::Test {
   Evidence evidence;
   HealthJudge judge;
   Micros now = 0;
+  Micros serving_since = 0;
   bool short_of_room = false;
   std::set<NodeIndex> unheard;
   std::map<NodeIndex, std::vector<protocol::Silence>> silences;
@@ -106,6 +107,29 @@ TEST_F(Verdicts, BesideAnAgentThatIsOutOfTouchOnlyANodeThatFellSilentAllAtOnceHa
     EXPECT_EQ(node(kSwitch), at_once ? Condition::failed : Condition::unreachable);
     EXPECT_EQ(node(kEdgeB), Condition::unreachable);
   }
+}
+
+TEST_F(Verdicts, ADeviceLivesWhileANeighbourHearsItsSwitch) {
+  Layout layout = small_layout();
+  const auto spare = static_cast<LinkIndex>(layout.links.size());
+  layout.links.push_back({"spare", kCamera, kEdgeA, 1'000, 1, 125'000});
+  ledger = ledger::Ledger(ledger::genesis(std::make_shared<const Plant>(layout), 1));
+  pass(kSecond);
+  unheard = {kSwitch};
+  silences[kEdgeA].push_back({spare, kEdgeA, now});
+  pass(2 * kSecond);
+  EXPECT_EQ(node(kCamera), Condition::unreachable);
+}
+
+TEST_F(Verdicts, AfterAnOutageOfTheControllersAnAgentHasASecondToComeBack) {
+  unheard = {kSwitch};
+  for (const NodeIndex edge : {kEdgeA, kEdgeB, kEdgeC}) miss(edge, edge);
+  now += 5 * kSecond;
+  serving_since = now;
+  pass(900 * kMillisecond);
+  EXPECT_NE(node(kCamera), Condition::failed);
+  pass(200 * kMillisecond);
+  EXPECT_EQ(node(kCamera), Condition::failed);
 }
 
 TEST_F(Verdicts, ANeighbourThatHasJustStartedDoesNotHoldUpTheVerdictOnANode) {
