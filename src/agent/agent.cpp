@@ -156,7 +156,7 @@ class Agent::Parts {
     starter.poll(now_);
     if (tick) {
       if (session.current()) current_local_ = now_.local;
-      watch_.send_keep_alives(now_, foreseen_stall());
+      watch_.send_keep_alives(now_, foreseen_stall(), session.current());
       carrier.tick(now_);
     }
     if (tick || now_.local >= watch_.next_look()) has_news_ |= watch_.judge(now_);

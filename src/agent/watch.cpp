@@ -74,9 +74,10 @@ std::uint16_t Watch::deaf_ms(const Port& port, const Moment& now) const {
   return std::clamp<Micros>((now.plant - port.heard.plant) / kMillisecond, 1, UINT16_MAX);
 }
 
-void Watch::send_keep_alives(const Moment& now, Micros foreseen_us) {
+void Watch::send_keep_alives(const Moment& now, Micros foreseen_us, bool has_controller) {
   const protocol::Pace pace{static_cast<std::uint8_t>(now.awake / settings_.tick_us),
-                            static_cast<std::uint8_t>(std::max(stalls_us(), foreseen_us) / kMillisecond)};
+                            static_cast<std::uint8_t>(std::max(stalls_us(), foreseen_us) / kMillisecond),
+                            !has_controller && calm()};
   const auto is_listed = [](const auto& entry) { return !entry.second.bundle.links.empty(); };
   const auto is_deaf = [&](const Port* port) { return port->neighbour != nullptr && deaf_ms(*port, now) > 0; };
   // A neighbour that sends link by link leaves its bundle behind, and must not make this one do the same.
@@ -100,6 +101,7 @@ void Watch::hear(const Neighbour& from, const protocol::Alive& alive, const Mome
   Port* port = site_.port(link_resource(alive.link, false));
   if (port == nullptr) port = site_.port(link_resource(alive.link, true));
   if (port == nullptr || port->silent || port->neighbour != &from || !is_instant(alive.skew_us)) return;
+  if (alive.pace.content) content_[alive.link] = now;
   const auto ticks = static_cast<std::uint8_t>(alive.pace.ticks - std::exchange(port->far, alive.pace).ticks);
   port->lossy |= port->accused && ticks >= settings_.silent_ticks;
   if (alive.deaf_ms == 0) return hear(*port, alive.skew_us, now);
@@ -112,6 +114,7 @@ void Watch::hear(Neighbour& from, const protocol::AllAlive& alive, const Moment&
     from.bundle.heard = now;
     from.bundle.far = alive.pace;
     from.bundle.ports_behind = true;
+    if (alive.pace.content) content_[Decoder(alive.links).get<LinkIndex>()] = now;
     return;
   }
   for (Decoder links(alive.links); !links.done();) {
@@ -142,6 +145,7 @@ bool Watch::judge(Moment now) {
   const Moment next_tick{.awake = now.awake + settings_.tick_us};
   const Micros ticked = std::exchange(now, arrival(now, 0)).awake;
   next_look_ = kNever;
+  std::erase_if(content_, [&](const auto& entry) { return !is_recent(entry.second, now); });
   if (hears_all(next_tick)) return false;
   accusing_ = false;
   for (Port* port : site_.ports()) {
@@ -168,6 +172,7 @@ bool Watch::judge(Moment now) {
 
 protocol::Pulse Watch::pulse(const Moment& now) const {
   protocol::Pulse pulse{.local_us = now.local, .plant_us = now.plant};
+  for (const auto& [link, heard] : content_) pulse.content.push_back(link);
   if (hears_all(now) && now.local >= flapping_until_) return pulse;
   for (const Port* port : site_.ports()) {
     if (port->accused) pulse.silences.push_back({port->index, port->host->index, port->heard.plant});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 
 #include "agent/site.h"
 
@@ -25,7 +26,7 @@ class Watch {
   // For `hear`: when a datagram came that has waited so long in the socket.
   [[nodiscard]] Moment arrival(Moment now, Micros waited_us) const;
   // `foreseen_us` is a stall that may be about to come.
-  void send_keep_alives(const Moment& now, Micros foreseen_us);
+  void send_keep_alives(const Moment& now, Micros foreseen_us, bool has_controller);
   void hear(const Neighbour& from, const protocol::Alive& alive, const Moment& now);
   void hear(Neighbour& from, const protocol::AllAlive& alive, const Moment& now);
   // Call it at each tick, and at `next_look`. Returns whether the evidence has changed.
@@ -52,6 +53,7 @@ class Watch {
   Micros flapping_until_ = -kNever;    // some link here, by the local clock
   Micros tick_local_ = 0;              // of the last
   Micros next_look_ = kNever;
+  std::map<LinkIndex, Moment> content_;  // when a keep-alive on it last said so
   bool changed_ = false;
   bool accusing_ = false;  // at the last tick
 };

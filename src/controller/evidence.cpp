@@ -45,7 +45,11 @@ bool is_own_word(const Plant& plant, const Report& report) {
     const Link& link = plant.links()[silence.link];
     return (link.a == silence.witness || link.b == silence.witness) && is_instant(silence.since_us);
   };
-  return !report.nodes.empty() && is_instant(report.pulse.local_us) && is_instant(report.pulse.plant_us) &&
+  const auto borders = [&](LinkIndex link) {
+    return link < plant.links().size() && (hosts(plant.links()[link].a) || hosts(plant.links()[link].b));
+  };
+  return std::ranges::all_of(report.pulse.content, borders) && !report.nodes.empty() &&
+         is_instant(report.pulse.local_us) && is_instant(report.pulse.plant_us) &&
          std::ranges::all_of(report.nodes, exists) && std::ranges::is_sorted(report.pulse.awaited) &&
          std::ranges::all_of(report.pulse.mute, hosts) && std::ranges::all_of(report.pulse.silences, witnessed);
 }

@@ -1,6 +1,7 @@
 #include "controller/health_judge.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
@@ -115,6 +116,9 @@ class HealthJudge::Hearing {
 
   void hear(const Evidence::Witness& witness) {
     for (const NodeIndex node : witness.report.pulse.mute) mute_[node] = true;
+    for (const LinkIndex link : witness.report.pulse.content) {
+      if (witness.is_fresh(now_)) content_.insert({speaker(plant_.links()[link].a), speaker(plant_.links()[link].b)});
+    }
     for (const protocol::Silence& silence : witness.report.pulse.silences) {
       if (!speaks(silence.witness)) continue;
       weigh(silence, witness.report.pulse.plant_us);
@@ -157,7 +161,8 @@ class HealthJudge::Hearing {
   struct Borders {
     std::size_t all = 0;
     std::size_t failed = 0;
-    bool sudden = false;  // one of them fell silent just when the controllers last heard the node
+    bool sudden = false;    // one of them fell silent just when the controllers last heard the node
+    bool rumoured = false;  // a silent neighbour has passed on that it misses nobody
 
     [[nodiscard]] bool closed() const { return all > 0 && failed == all; }
   };
@@ -166,7 +171,9 @@ class HealthJudge::Hearing {
 
   void add_borders(NodeIndex node, Borders& borders) const {
     for (const Plant::Port& port : plant_.ports(node)) {
-      if (!speaks(port.to) || std::ranges::binary_search(speaker(port.to)->report.pulse.awaited, port.link)) continue;
+      const Evidence::Witness* far = speaker(port.to);
+      borders.rumoured |= far != nullptr && !far->is_fresh(now_) && content_.contains(far);
+      if (!speaks(port.to) || std::ranges::binary_search(far->report.pulse.awaited, port.link)) continue;
       ++borders.all;
       // An earlier verdict is not enough: the witness may be the one that had failed, and be back.
       const auto charge = charges_.find(port.link);
@@ -183,7 +190,8 @@ class HealthJudge::Hearing {
     Borders own;
     add_borders(node, own);
     if (!own.closed() || speaker(node) == nullptr) return false;
-    return mute_[node] || (agents.at(speaker(node)).closed() && agents.at(speaker(node)).sudden);
+    const Borders& whole = agents.at(speaker(node));
+    return mute_[node] || (whole.closed() && whole.sudden && !whole.rumoured);
   }
 
   [[nodiscard]] std::vector<NodeIndex> silent_region(NodeIndex start, std::vector<bool>& seen) const {
@@ -275,6 +283,7 @@ class HealthJudge::Hearing {
   std::vector<const Evidence::Witness*> speakers_;  // by home node
   std::ptrdiff_t heard_agents_ = 0;
   std::vector<bool> mute_;
+  absl::flat_hash_set<const Evidence::Witness*> content_;
   std::map<LinkIndex, Charge> charges_;
   std::vector<Condition> links_;  // with this hearing's verdicts
   ledger::SetHealth verdicts_;

@@ -52,6 +52,7 @@ struct Pulse {
   Micros plant_us = 0;              // as in the Hello, which a stalled controller may have read late
   std::vector<LinkIndex> flapping;  // they have just lost frames for the third time in 30 s
   std::vector<LinkIndex> awaited;   // ascending; one end is new, and has yet to be heard or accused
+  std::vector<LinkIndex> content;   // the agent at the other end has no controller, and says that it misses nobody
 };
 
 // Sent by the source's agent, and again after each Table and every half second until the grant is active or removed.

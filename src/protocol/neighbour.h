@@ -27,6 +27,7 @@ struct Header {
 struct Pace {
   std::uint8_t ticks = 0;      // that it has run, so that keep-alives that were lost are told from late ones
   std::uint8_t stalls_ms = 0;  // how late its host has made it of late
+  bool content = false;        // it has no controller to tell, but misses no neighbour
 };
 
 // A keep-alive from one end of a link.

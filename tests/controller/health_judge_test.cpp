@@ -19,7 +19,7 @@ class Verdicts : public ::testing::Test {
     for (const Micros end = now + time; now < end; now += 50 * kMillisecond) {
       for (const NodeIndex node : {kSwitch, kEdgeA, kEdgeB, kEdgeC}) {
         if (!unheard.contains(node))
-          evidence.take({{node}, boots[node], now, {now, silences[node], {}, now, flapping, awaited}}, 0);
+          evidence.take({{node}, boots[node], now, {now, silences[node], {}, now, flapping, awaited, content}}, 0);
       }
       ledger.apply({judge.judge(ledger.tables(), evidence, now, {0, serving_since}, short_of_room)});
     }
@@ -39,6 +39,7 @@ class Verdicts : public ::testing::Test {
   std::map<NodeIndex, std::vector<protocol::Silence>> silences;
   std::vector<LinkIndex> flapping;
   std::vector<LinkIndex> awaited;
+  std::vector<LinkIndex> content;
   std::map<NodeIndex, std::uint64_t> boots;
 };
 
@@ -107,6 +108,22 @@ TEST_F(Verdicts, BesideAnAgentThatIsOutOfTouchOnlyANodeThatFellSilentAllAtOnceHa
     EXPECT_EQ(node(kSwitch), at_once ? Condition::failed : Condition::unreachable);
     EXPECT_EQ(node(kEdgeB), Condition::unreachable);
   }
+}
+
+TEST_F(Verdicts, ANodeLivesWhileANeighbourThatIsOutOfTouchIsSaidToMissNobody) {
+  Layout layout = small_layout();
+  const auto across = static_cast<LinkIndex>(layout.links.size());
+  layout.links.push_back({"across", kEdgeB, kEdgeC, 1'000, 1, 125'000});
+  ledger = ledger::Ledger(ledger::genesis(std::make_shared<const Plant>(layout), 1));
+  pass(kSecond);
+  unheard = {kEdgeB, kSwitch};
+  silences[kEdgeC].push_back({across, kEdgeC, now});
+  content = {link_to(kEdgeA)};
+  pass(2 * kSecond);
+  EXPECT_EQ(node(kEdgeB), Condition::unreachable);
+  content.clear();
+  pass(100 * kMillisecond);
+  EXPECT_EQ(node(kEdgeB), Condition::failed);
 }
 
 TEST_F(Verdicts, ADeviceLivesWhileANeighbourHearsItsSwitch) {
