@@ -81,6 +81,18 @@ check then ran 100,000 storms, and 27 revoked a healthy chain or cost it cycles.
   made one repair in 100,000 late, under a leader that had restarted just before. So the controllers tell each other for how long
   *any* of them has served, and a break of up to 0.4 s does not count.
 
+With those seeds clean, 200,000 more had two further cases:
+
+- **An early repair that lost a race left its chain with nothing.** The ledger freed the dead grant, and then refused the new one
+  because a cordon had come between. The link came back after 0.6 s, others had the room, and the chain was revoked. The earlier fix
+  had only put off that revocation. Now an early repair is an exchange: both happen, or neither. Old logs must replay as they did, so
+  this is a new kind of item, and the directory's format is 2.
+- **Three faults within 0.3 s**: a node lost its controllers, then one link, and its only other neighbour lost its controllers too. To the
+  leader that looked exactly like the node's death, and my first thought was to list it as an assumption. But that neighbour still sent
+  keep-alives to others, so the knowledge was one hop away. A keep-alive now has one bit, "I have no controller, and miss nobody", which
+  witnesses pass on. Relaying whole pulses would cover more, but needs lists in datagrams and a rule for their age. What is left takes a
+  fourth fault: that neighbour misses someone else, or is itself heard by nobody who has a controller.
+
 ## The exception that stays
 
 When two thirds of the agents fall silent together, their chains stay `running`. Take two plants. In one, those agents are

@@ -71,9 +71,10 @@ void RepairQueue::work(const Doubts& doubts) {
     std::ranges::set_difference(std::exchange(early_, doubts.early), doubts.early, std::back_inserter(settled));
     std::erase_if(settled, [&](PartIndex part) { return !is_link_part(part) || !core_.plant().has_part(part); });
     for (const ChainPtr& chain : core_.ledger->chains_on(settled)) consider(*chain);
-    // A chain whose early repair lost a race is on no link any more.
+    // One that has exchanged its dead grant is on that link no more.
     for (const auto& [id, entry] : needy_) {
-      if (!settled.empty() && !entry.proposed && core_.ledger->find(id)->grants.empty()) due_.insert(entry.urgency);
+      if (!settled.empty() && !entry.proposed && std::get<0>(entry.urgency) == ledger::Need::path)
+        due_.insert(entry.urgency);
     }
   }
   if (has_work()) plan_round(doubts);

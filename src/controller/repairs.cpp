@@ -7,6 +7,7 @@ namespace hollowmere::controller {
 namespace {
 
 using ledger::Need;
+using Freeing = ledger::Repair::Freeing;
 
 planner::Plan plan_for(planner::Planner& planner, const Chain& chain, const Need& need, planner::Wishes wishes) {
   if (need.best != nullptr) wishes.release_us = need.best->grant->release_us;
@@ -44,7 +45,7 @@ void plan_last_resort(const ledger::Tables& tables, planner::Planner& planner, c
 // Whether a chain on its last chance may be revoked now. One that has given up its dead grant for a new one, which is
 // now in doubt as well, waits for that verdict.
 bool is_final(const ledger::Tables& tables, const Chain& chain, const Doubts& doubts) {
-  // The ledger may have freed its dead grant, and then found that the new one had lost a race.
+  // Its dead grant may be gone, in exchange for one that has turned out not to start.
   const std::optional<PartIndex> cause = (*chain.trouble)->part;
   bool open = cause && std::ranges::binary_search(doubts.early, *cause);
   const auto has_failed_for_good = [&](PartIndex part) {
@@ -108,7 +109,8 @@ Round plan_repairs(const ledger::Tables& tables, planner::Planner& planner, std:
     if (!needs[index]) continue;
     const Chain& chain = *chains[index];
     const Need& need = *needs[index];
-    ledger::Repair::Item item{.id = chain.id(), .generation = chain.generation, .frees_dead = need.last_chance};
+    ledger::Repair::Item item{.id = chain.id(), .generation = chain.generation};
+    if (need.last_chance) item.frees_dead = final[index] ? Freeing::first : Freeing::in_exchange;
     if (earmarks != nullptr)
       earmarks->book_above(need.kind == Need::path ? chain.spec->priority : -1, planner, doubts.avoid);
     const std::size_t freed_before = freed.size();

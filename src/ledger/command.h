@@ -67,12 +67,14 @@ struct SetMode {
   Mode mode = Mode::open;
 };
 
-// One round of repairs. Everything that it frees is freed before anything is booked.
+// One round of repairs.
 struct Repair {
+  // When a chain's failed grants are freed: before the round books anything, or only if its new ones take their place.
+  enum class Freeing : std::uint8_t { never, first, in_exchange };
   struct Item {
     std::string id;
     Revision generation = 0;
-    bool frees_dead = false;  // planned as if the chain's failed grants were free
+    Freeing frees_dead = Freeing::never;
     std::vector<GrantPtr> grants;
     GrantId twin = 0;  // if it is a standby for that grant
     std::optional<RefusalPtr> revocation;

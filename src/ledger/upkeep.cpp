@@ -60,7 +60,7 @@ Outcome Ledger::run(const Repair& repair) {
   };
   for (const Repair::Item& item : repair.items) {
     const auto [before, need] = still_in_need(item);
-    if (!before || !item.frees_dead || !need.last_chance) continue;
+    if (!before || item.frees_dead != Repair::Freeing::first || !need.last_chance) continue;
     Chain chain = *before;
     if (item.revocation) {
       chain.state = State::revoked;
@@ -81,7 +81,14 @@ Outcome Ledger::run(const Repair& repair) {
     const auto is_barred = [&](const GrantPtr& grant) { return any_part(plant(), *grant, is_closed); };
     if (std::ranges::any_of(item.grants, is_barred)) continue;
     Chain chain = *before;
-    if (!book_all(item.grants)) {
+    if (item.frees_dead == Repair::Freeing::in_exchange && need.last_chance) {
+      std::vector<GrantPtr> dead;
+      chain.grants.clear();
+      for (const Holding& holding : before->grants) {
+        is_dead(tables_, holding) ? dead.push_back(holding.grant) : chain.grants.push_back(holding);
+      }
+      if (!book_instead(item.grants, dead)) continue;
+    } else if (!book_all(item.grants)) {
       if (!need.last_chance || !book_instead(item.grants, grants_of(chain))) continue;
       chain.grants.clear();
     }

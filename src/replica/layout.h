@@ -13,7 +13,8 @@
 
 namespace hollowmere::replica {
 
-inline constexpr std::uint32_t kStoreVersion = 1;
+// Format 1 has the same layout, and a subset of the commands.
+inline constexpr std::uint32_t kStoreVersion = 2;
 inline constexpr std::string_view kSnapshotName = "snapshot";
 inline constexpr std::string_view kMarkName = "mark";
 

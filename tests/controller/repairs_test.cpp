@@ -104,12 +104,27 @@ TEST_F(Repairs, AnEarlyVerdictFreesAChainsOwnRoomButRevokesNobody) {
   EXPECT_EQ(state("large"), State::revoked);
 }
 
-TEST_F(Repairs, AChainWhoseEarlyRepairLosesARaceIsNotRevokedEarly) {
+TEST_F(Repairs, AChainWhoseEarlyRepairLosesARaceKeepsItsGrant) {
+  run("c", kEdgeA);
+  judge(kEdgeA, Condition::failed);
+  doubts.early = {node_part(kEdgeA), link_part(link_to(kEdgeA))};
+  std::ranges::sort(doubts.early);
+  planner::Planner planner = planner_for(ledger.tables());
+  const Round round = plan_repairs(ledger.tables(), planner, std::array{ledger.find("c")}, doubts, false, nullptr);
+  ASSERT_EQ(round.booked.size(), 1);
+  apply({SetMode{{node_part(kEdgeB), node_part(kEdgeC)}, Mode::cordoned}});
+  apply({round.repair});
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}}));
+  judge(kEdgeA, Condition::healthy);
+  EXPECT_EQ(state("c"), State::running);
+}
+
+TEST_F(Repairs, AChainWithNoGrantLeftIsNotRevokedEarly) {
   run("c", kEdgeA);
   for (const NodeIndex edge : {kEdgeA, kEdgeB, kEdgeC}) judge(edge, Condition::failed);
   doubts.early = {node_part(kEdgeA), link_part(link_to(kEdgeA))};
   std::ranges::sort(doubts.early);
-  const Repair::Item lost{"c", ledger.find("c")->generation, true, {grant_on(kEdgeB)}};
+  const Repair::Item lost{"c", ledger.find("c")->generation, Repair::Freeing::first, {grant_on(kEdgeB)}};
   apply({Repair{{lost}, ledger.tables().plant_version}});
   mend("c");
   EXPECT_EQ(grants("c"), Grants{});

@@ -57,7 +57,8 @@ TEST_F(Failure, AChainDoesNotGoBackToAFlappingPart) {
 
 TEST_F(Failure, OnlyAFailedPathCanBeRevokedAndThatFreesItInOneRevision) {
   run("c", kEdgeA);
-  const Repair::Item revoke{.frees_dead = true, .revocation = make_refusal(Reason::path_failed, "no other place")};
+  const Repair::Item revoke{.frees_dead = Repair::Freeing::first,
+                            .revocation = make_refusal(Reason::path_failed, "no other place")};
   for (const Condition condition : {Condition::unreachable, Condition::suspect}) {
     judge(kEdgeA, condition);
     repair("c", revoke);
@@ -87,7 +88,7 @@ TEST_F(Failure, AFalseAlarmNeitherRevokesNorRestartsAGrantThatIsStartingUp) {
   apply(request(Put{.spec = share(spec), .grants = {grant_on(kEdgeA)}}));
   start("c");
   judge(kEdgeA, Condition::failed);
-  repair("c", {.frees_dead = true, .grants = {grant_on(kEdgeB)}});
+  repair("c", {.frees_dead = Repair::Freeing::first, .grants = {grant_on(kEdgeB)}});
 
   judge(kEdgeB, Condition::suspect);
   EXPECT_FALSE(need("c")->last_chance);

@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "controller/log_entry.h"
 #include "format/read.h"
+#include "replica/layout.h"
 #include "replica/store.h"
 #include "support/scratch.h"
 
@@ -37,9 +38,11 @@ void expect_same(const Chain& found, const Chain& served) {
   EXPECT_TRUE(std::ranges::equal(found.grants, served.grants, {}, budget, budget));
 }
 
-TEST(StoredDirectory, OfFormatOneGivesTheLedgerThatItsClusterServed) {
+using StoredDirectory = testing::TestWithParam<std::uint32_t>;
+
+TEST_P(StoredDirectory, GivesTheLedgerThatItsClusterServed) {
   constexpr std::size_t kCommandKinds = 8;
-  const fs::path fixture = HOLLOWMERE_SOURCE_DIR "/tests/replica/fixtures/format-1";
+  const fs::path fixture = HOLLOWMERE_SOURCE_DIR "/tests/replica/fixtures/format-" + std::to_string(GetParam());
   const Scratch scratch;
   fs::copy(fixture / "data", scratch / "data");
   const auto [stored, damage] = Store(scratch / "data", 3).take_loaded();
@@ -58,6 +61,8 @@ TEST(StoredDirectory, OfFormatOneGivesTheLedgerThatItsClusterServed) {
   EXPECT_EQ(found.size(), 8);
   for (std::size_t i = 0; i < found.size(); ++i) expect_same(*found[i], *served[i]);
 }
+
+INSTANTIATE_TEST_SUITE_P(EachFormat, StoredDirectory, testing::Range(1U, kStoreVersion + 1));
 
 }  // namespace
 }  // namespace hollowmere::replica

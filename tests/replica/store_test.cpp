@@ -268,7 +268,7 @@ TEST_F(Stores, AMemberOfThreeCannotRunAlone) {
 TEST_F(Stores, ALaterFormatIsRefusedAndNotTakenForDamage) {
   const std::string head = encode(kStoreVersion + 1);
   File(directory / kSnapshotName, O_WRONLY).write(0, frame_header({}, head) + head);
-  EXPECT_THAT([&] { load(); }, ThrowsMessage<StoreError>(HasSubstr("has format 2")));
+  EXPECT_THAT([&] { load(); }, ThrowsMessage<StoreError>(HasSubstr(fmt::format("has format {}", kStoreVersion + 1))));
 }
 
 TEST_F(Stores, AFullDiskThrowsAndLosesNothingEarlier) {
