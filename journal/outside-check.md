@@ -4,9 +4,62 @@ The finished system was held against its promises by a reader of the specificati
 none of it and did not read its source. The [history checker](history-checker.md) did most of the work. The question was
 what it leaves out: it knows one small plant, deadlines of 30 to 40 ms, and two harmless plant changes.
 
-All runs were on a 32-core AMD EPYC virtual machine at a load average of 15 to 130.
+It was done once for the first release, and again after the work on speed. The last check comes first here. All runs were on a
+32-core AMD EPYC virtual machine, and those on separate machines have [their own page](machine-faults.md).
 
-## What was run
+## The last check
+
+### What was run
+
+| Commit | Run | Result |
+|---|---|---|
+| 4dff8c8, 35f6027 | 1,990 and 854 faults on real processes | No violation. The records are lost. |
+| 7383f9e | 1,681 faults, `--timed`, seeds from 91001; 250 deaths of a leader | No violation; the longest repair took 1,129 ms |
+| 7383f9e | 40,000 drills from seed 1000001 | No violation; the longest took 1,900 ms |
+| 7383f9e | 100,000 storms from seed 1000001 | **27 violations**: finding 7 |
+| 89e59c2 | 1,699 faults, seeds from 92001; 250 deaths of a leader | No violation; [the figures](../docs/promises.md#measured) |
+| 89e59c2 | 200,000 storms and 40,000 drills from seed 7000001, which the fixes had not seen | No violation |
+
+These were run on 89e59c2 by scripts that were not kept. The referee is a separate implementation of the model, outside this
+repository.
+
+- **Proofs.** The referee proved all 43,434 grants of the 16 records.
+- **The reference changeover and storm**, seed 9304, with 524 agents. The referee passed 30 live ledgers, and each was equal to
+  the three streams at its revision. Healthy paths were on time in 99.991% of 32.9 million cycles, and missed none but from jitter.
+  Of 589 displaced chains the slowest ran again after 89 ms, the longest gap at a sink was 120 ms, and none was revoked.
+- **Ten minutes of full load.** Six clients sent keyed changeovers of 2,000 puts or retires without a pause, on 4,000 edge nodes:
+  42.1 million changes, refusals included, and 110 snapshots at each of three controllers. The simulation ran beside it, at a load
+  average of up to 30. There was no election.
+- **An upgrade.** 54412a0 made 240,000 keyed changes, wrote a backup and was killed: once with all of it in the log, and once
+  with a snapshot of 46 MB. From the directories and from the backups, 89e59c2 had the same 2,210 chains, plant and cordon, all
+  of a sample of 2,430 retired statuses, and the first decision for each of 453 requests. From the log it also had the last 250,000
+  revisions. The same held with 89e59c2 as the writer, whose keys and retired statuses are encoded.
+
+### What it found
+
+**7. The fixes for the two seconds revoked healthy chains.** 26 of 100,000 storms revoked one, and one more cost it cycles. In
+most, a switch had lost only its controllers, and a device on it had a second link that had failed before. The device was
+taken for dead. `test_unheard_switches.py` does that to real processes in four seconds; it passes on 54412a0 and failed on
+7383f9e. [The fixes](two-seconds.md#the-fixes-revoked-healthy-chains) led to two more cases.
+
+No campaign could have found it. The injector plays one scene in the plant at a time, and each device of its plant has one link.
+CI's 1,500 storms would meet a fault of this rarity about one time in three. Overlapping faults in the plant are still covered only
+by the long simulation and three small tests, so a change to the verdicts needs the long run.
+
+**8. A retried plant change said that nothing had changed.** It had the first attempt's revision, but `"changed": false` and
+empty lists. The answer now has `repeated`.
+
+**9. A start right after a kill failed.** A killed controller with a full table of keys takes 50 to 150 ms to go, and holds its
+directory's lock until then. `down` no longer saw it, and `up` exited with 5. A controller now waits for the lock.
+
+The upgrade's check was at first wrong twice, where the manual or the specification was right: a restore gives every status a new
+revision, and a controller that starts from a snapshot has only the revisions after it.
+
+## The first check
+
+The load average was 15 to 130.
+
+### Its runs
 
 | `campaign.py --seconds 80 --timed`, a third each on 3 controllers, on 5, and with TLS | Runs | Faults | Requests | Violations |
 |---|---|---|---|---|
@@ -25,7 +78,7 @@ On 880dbc8 the recorder also ran through faults that its injector lacks, with no
 The reference changeover and storm were repeated there with a new seed. The referee passed 28 live ledgers, healthy paths
 were on time in 99.992% of 33.4 million cycles, the longest gap was 230 ms, and nothing was revoked.
 
-## What is promised, and the evidence
+### What is promised, and the evidence
 
 "Records" are the runs above. "Once" is a script that was
 not kept, because it is slow, timed, or needs the referee: a separate implementation of the model, outside this repository.
@@ -55,7 +108,7 @@ not kept, because it is slow, timed, or needs the referee: a separate implementa
 
 The figures of speed in the manual were not measured again here.
 
-## Findings
+### Findings
 
 **1. A plant change cost healthy chains cycles.** It was found by racing random plant changes with random specs, and reading
 the sinks' counts as well as the ledger: 8 of 64,872 cycles were lost with no fault at all. One kind of change at a time
@@ -76,30 +129,32 @@ that is heard may be the island. It is now among the promise's assumptions.
 
 **4. A bare loopback host meant http** to the client commands, where the manual said https. Both this and 3 are mended.
 
-**5. Open: a revocation after 2.14 s** (seed 85103, 5 controllers, load about 30). A node's clock was skewed 0.05 s after a
+**5. A revocation after 2.14 s** (seed 85103, 5 controllers, load about 30). A node's clock was skewed 0.05 s after a
 plant change. Its chains were displaced after 0.35 s, which is late, and the verdict `failed` came 1.8 s after that, not
 0.9 s. All five controllers answered throughout, and there was no election. A follower had just restarted, and the leader
 was cut off from agents at 1.06 s. 54 tries with those circumstances, one or two at a time, all took 0.93 to 1.03 s. The
 late revocations under overload have the same long wait for the verdict, so load may not be their cause.
 
-What has been ruled out, for whoever takes this up. The 2.25 s case was run with a log line for any suspect link whose silence was older than
+[The drills](two-seconds.md) later reproduced late repairs of both kinds, and those are mended. That they were the same as these
+three is likely, and not proven. What had been ruled out before: the 2.25 s case was run with a log line for any suspect link whose silence was older than
 1.2 s, and it printed nothing then: so there the witnesses dated the silence 1.3 s after the pause, and the suspicion was late, not the verdict.
 Client throughput fell eightfold over the same 1.3 s, which fits starved agents, since they count silence in their own ticks. The 2.14 s case
 already had the rule that counts the 0.9 s from the ledger's suspicion, so there no fresh accusing report can have been judged for 0.9 s. In all
 three a controller had restarted within the 3 s before. Eight more runs with verdicts and accusations logged (248 repairs, the longest 1.62 s) did not
 reproduce it. They did show accusations that reached the leader a second or more after the silence began, and then waited a further 0.5 s, because
-"has kept it up" is counted from when a controller first sees them. Dating that by the witness instead is the first thing to try. The product should
-also log each verdict with its witnesses' ages, which it does not today.
+"has kept it up" is counted from when a controller first sees them. The witness now dates that, and the leader logs each verdict
+with its witnesses' ages.
 
-**6. Open: a live load can refuse what `schedule` admits.** In one of four loads of the reference steelworks, 3 of the 3,000
-chains got `no_room`. One after another, all of them fit.
+**6. A live load could refuse what `schedule` admits.** In one of four loads of the reference steelworks, 3 of the 3,000
+chains got `no_room`. One after another, all of them fit. [False alarms](refusals.md#no-room-for-a-second) had taken the room
+for a moment, and such a request now waits.
 
-## Not done
+### Not done
 
 Separate machines could not be had for this check. So it has no real loss of power, and no step of a machine's
 own clock. Only the seeded simulation shows that what was synced is enough to start from.
 
-## What looked like a finding, or stays open
+### What looked like a finding, or was never explained
 
 - Two records showed 30 grants without a quorum. In both, a paused controller began to answer at the same instant, in
   separate clusters: the shell that had started the campaigns ended then, and the kernel continues the stopped members of
