@@ -55,3 +55,5 @@ Not built:
 The soak's peak fell from 1,246 to 879 MiB over 4.9 million changes, although huge pages came in meanwhile. We had hoped for 800.
 The live heap is about 700, and a third of that is the planners' pictures. Returning freed pages after 1 s instead of 10 s gave
 825 against 838 MiB in a short run, so the allocator was again left alone.
+
+A run of 10 minutes and 42 million changes is not quite flat. The peak of each minute was 877, 887, 901, 909, 914, 948, 965, 978, 982 and 991 MiB.

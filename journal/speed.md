@@ -76,6 +76,17 @@ workers' bookings seemed to be a third of the controller's thread. `--sort comm,
 | Larger caches for each thread in the allocator | 61,000 | the same |
 | Six planner threads, not four | 62,900 | 60,400 and 61,100 |
 
+**The last fifth.** At the end the thread ran 77% of the time whatever the load, and the rate was 1.5 to 1.9 times etcd's. Three more guesses:
+
+| Guess | Trial | Result |
+|---|---|---|
+| etcd had its best of three loads, and we only one | The same four loads for both | Our best was the 1,024 clients that we had used |
+| The window of 768 proposals starves the thread | 1,536, and 3,072 with deeper queues at the workers | On a calm host 64,200 to 65,500, against 63,900. Smaller rounds with the larger window gave 68,100 and 69,400, too near the noise to loosen a bound that protects agents |
+| Helpers that it wakes take its core: `schedstat` shows it waiting 8 to 15% | `SCHED_BATCH` for the helpers | On a contended host 5 to 15% more in three pairs; built in, on a calm one 77,200 to 83,900 against 77,200 to 80,900. Dropped |
+
+With cores of its own the thread waits for none, and still runs only 75 to 83%. The rest is probably that all three controllers take each large entry
+in step, and idle together during its sync. We did not show that.
+
 Not built: one table of slots for both the ledger and the planner, with the proposals in flight as an overlay. It would spare the leader one
 touch of a row in four, about 4%. The thread is now 80% busy at saturation, and its largest item, 12%, is fetching and summing the ledger's own slots.
 
@@ -111,4 +122,4 @@ A controller with only the site's chains holds about 0.45 GiB. The rest comes wi
 whole status, and the replica keeps the last snapshot in memory for followers while the next is encoded. Returning freed
 pages after 0.5 s instead of 10 s, and reserving the snapshot's buffer, took the peak only from 1,235 to 1,191 MiB, and a longer run
 without the first reached 1,246. So the allocator is not the cause, and its setting was left alone. Sending snapshots from the file would save about 130 MB, and keeping
-decisions encoded perhaps 150 MB. Neither is built.
+decisions encoded perhaps 150 MB. Both were built later, and `memory.md` goes on from there.

@@ -7,10 +7,10 @@ figures of `docs/performance.md` by ten.
 
 | | Site, measured | Ten sites | Verdict |
 |---|---|---|---|
-| Applying the log | about 21 µs of one thread for each request, on **every** controller | 4.2 s of work a second | Breaks first, at about twice a site. More controllers do not help, since each applies everything. |
+| Applying the log | about 11 µs of one thread for each request, on **every** controller | 2.2 s of work a second | Breaks first, at about three sites. More controllers do not help, since each applies everything. |
 | A herd of agents after a controller dies | a few hundred tables, built on that same thread | ten times as many, each from a longer scan | Passes the 2 s. |
 | Remembered keys and revisions | 250,000 last 12 s and 4 s | 1.2 s and 0.4 s | Shorter than a client's patience, so a late retry could act twice. The limit must grow with the rate, and memory with it. |
-| Memory | 0.4 GiB for the plant, its chains and five planners' pictures; 0.6 GiB remembered | 4 GiB + 6 GiB | Fits a server, but not the target. |
+| Memory | 0.45 GiB for the plant, its chains and five planners' pictures; 0.45 GiB remembered | 4.5 GiB + 4.5 GiB | Fits a server, but not the target. |
 | Snapshots | about 130 MB for each 48 MB of log | 1.3 GB every 0.7 s | Breaks. The log between snapshots must grow with the ledger, and restarts then take tens of seconds. |
 | Planners | each books every grant of the plant | a worker spends all its time following | More threads stop helping. |
 | The log itself | 7 MB a second, and a tenth of a core to replicate it | 70 MB a second to each follower | Holds on 10 Gb/s. Consensus is not the limit. |
@@ -23,7 +23,7 @@ a leader would change nothing. The state has to be split.
 Grants are isolated, and capacity is a sum for each slot. So a resource needs one owner, and nothing else needs one.
 
 1. **One group of controllers for each few mills**, with its own log. It owns their nodes and links, hears their agents and
-   judges their health. Its size is set by the 21 µs: 10,000 changes a second leaves half of the thread free.
+   judges their health. Its size is set by the 11 µs: 40,000 changes a second leaves half of the thread free.
 2. **A chain belongs to the group of its source.** That group holds its status and its idempotency keys, and a client's
    id is looked up in a small directory. A move to a source in another group is a retirement and an admission under one
    key. A chain that stays inside one group is decided exactly as today.
