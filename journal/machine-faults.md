@@ -62,7 +62,35 @@ The deaf machine showed it: of the chains that went back to the dead path, it na
   was the last one that the streams had told. The recorder now ends on a signal.
 - One election had no cause but a fresh alarm, which shortens the followers' patience with the leader. It cost 190 ms.
 
+## The last records
+
+Six earlier records, of commits up to c149f67, gave the findings above. Their files are lost. The records below were taken on eight
+machines of 2 cores, with TLS. One agents' machine, with `rack-a` and three spare nodes, was made to fail. `east`, `safe-1`, `rack-b`
+and the fourth spare were on a second, and the other agents beside the recorder.
+
+| Commit | Controllers | Ballast and direct writes | Requests | Repairs timed; longest | Violations |
+|---|---|---|---|---|---|
+| 89e59c2 | 3 | no | 97,645 | 34; 1,096 ms | One: [a moved chain's count](outside-check.md#what-it-found) |
+| 89e59c2 | 5 | yes | 71,917 | 22; 1,079 ms | none |
+| 89e59c2 | 3 | yes | 45,375 | 10; 1,006 ms | none |
+| 89e59c2 | 5 | no | 59,061 | 32; 1,131 ms | none |
+| b9eb2a8 | 3 | no | 80,679 | 32; 1,049 ms | none |
+| b9eb2a8 | 5 | yes | 69,012 | 21; 1,047 ms | none |
+
+The last two repeat the seeds and faults of the first two, and [the manual](../docs/promises.md#on-separate-machines) lists them. The
+fourth also had the agents' machine lose power while no controller was up, and destroyed and replaced it.
+
+- **Small machines skip the newest write path.** A controller makes direct, polled writes only with 8 cores or more. A preloaded
+  library reported 16, and counted about nine direct writes for each `fdatasync`. So the two kinds were mixed in one log when the
+  power went. A direct write survives this loss of power whether or not it was flushed, so `O_DSYNC` itself is taken on trust.
+- **The loss of power was checked too.** With `fdatasync` made to do nothing, one loss of power at all three controllers damaged
+  every directory. They said so and waited for an operator, and the checker failed the record. With real syncs, no log that
+  outlived its machine reports damage.
+- **A full disk takes its time.** Without ballast a controller ran on for 5 s or more after its disk was filled, and some were
+  still running when the room was given back. With ballast most stopped within a second. Every stop had status 5. Where the moment
+  is not known, the list has the fault as certainly in force for no time, so it excuses a repair and proves nothing of the quorum.
+
 ## Beyond the promises
 
-With 2% loss, 5% reordering and 2% repeats on everything that the agents' machines sent, for 25 s, no chain was displaced.
+These two are from the earlier records. With 2% loss, 5% reordering and 2% repeats on everything that the agents' machines sent, for 25 s, no chain was displaced.
 After a loss of power on every controller and every agent's machine at once, the chains ran again.

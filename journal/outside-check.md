@@ -17,23 +17,26 @@ It was done once for the first release, and again after the work on speed. The l
 | 7383f9e | 1,681 faults, `--timed`, seeds from 91001; 250 deaths of a leader | No violation; the longest repair took 1,129 ms |
 | 7383f9e | 40,000 drills from seed 1000001 | No violation; the longest took 1,900 ms |
 | 7383f9e | 100,000 storms from seed 1000001 | **27 violations**: finding 7 |
-| 89e59c2 | 1,699 faults, seeds from 92001; 250 deaths of a leader | No violation; [the figures](../docs/promises.md#measured) |
+| 89e59c2 | 1,699 faults, seeds from 92001; 250 deaths of a leader | No violation; the longest repair took 1,130 ms |
 | 89e59c2 | 200,000 storms and 40,000 drills from seed 7000001, which the fixes had not seen | No violation |
+| 89e59c2 | Four records on separate machines | **One violation**: finding 10 |
+| b9eb2a8 | 1,727 faults, seeds from 93001; 250 deaths of a leader; two records on separate machines | No violation; [the figures](../docs/promises.md#measured) |
+| b9eb2a8 | 200,000 storms and 40,000 drills from seed 8000001 | **One violation**, in a storm: finding 11 |
 
-These were run on 89e59c2 by scripts that were not kept. The referee is a separate implementation of the model, outside this
-repository.
+These were run by scripts that were not kept: the ten minutes on 89e59c2, and the rest on b9eb2a8. The referee is a separate
+implementation of the model, outside this repository.
 
-- **Proofs.** The referee proved all 43,434 grants of the 16 records.
-- **The reference changeover and storm**, seed 9304, with 524 agents. The referee passed 30 live ledgers, and each was equal to
-  the three streams at its revision. Healthy paths were on time in 99.991% of 32.9 million cycles, and missed none but from jitter.
-  Of 589 displaced chains the slowest ran again after 89 ms, the longest gap at a sink was 120 ms, and none was revoked.
+- **Proofs.** The referee proved all 70,285 grants of the 18 records.
+- **The reference changeover and storm**, seed 9305, with 524 agents. The referee passed 30 live ledgers, and each was equal to
+  the three streams at its revision. Healthy paths were on time in 99.992% of 33.2 million cycles, and missed none but from jitter.
+  Of 596 displaced chains the slowest ran again after 94 ms, the longest gap at a sink was 130 ms, and none was revoked.
 - **Ten minutes of full load.** Six clients sent keyed changeovers of 2,000 puts or retires without a pause, on 4,000 edge nodes:
   42.1 million changes, refusals included, and 110 snapshots at each of three controllers. The simulation ran beside it, at a load
   average of up to 30. There was no election.
 - **An upgrade.** 54412a0 made 240,000 keyed changes, wrote a backup and was killed: once with all of it in the log, and once
-  with a snapshot of 46 MB. From the directories and from the backups, 89e59c2 had the same 2,210 chains, plant and cordon, all
+  with a snapshot of 46 MB. From the directories and from the backups, b9eb2a8 had the same 2,210 chains, plant and cordon, all
   of a sample of 2,430 retired statuses, and the first decision for each of 453 requests. From the log it also had the last 250,000
-  revisions. The same held with 89e59c2 as the writer, whose keys and retired statuses are encoded.
+  revisions. The same held with b9eb2a8 as the writer, whose keys and retired statuses are encoded.
 
 ### What it found
 
@@ -51,6 +54,21 @@ empty lists. The answer now has `repeated`.
 
 **9. A start right after a kill failed.** A killed controller with a full table of keys takes 50 to 150 ms to go, and holds its
 directory's lock until then. `down` no longer saw it, and `up` exited with 5. A controller now waits for the lock.
+
+**10. Each move to an earlier phase left one cycle out of the count.** The frame was carried, and no miss was recorded. A chain
+that was moved 1,011 times in one long record counted 440 cycles too few, and the checker allows 300 for a late report. Every
+campaign's record had it too, about 90 in 80 s, and so did 54412a0. The first guess was a cut of the management network, during which
+that chain had been `displaced` for 4.40 s. That was chance: 433 of its moves were to an earlier phase, and in four other
+records the two numbers agreed within two. The checker stayed as it was, and `test_moves.py` is the short form.
+
+**11. Open: one storm in 200,000 still revokes a healthy chain** (`--seed 8011344 --controllers 3`, on 89e59c2 too). An edge node has
+links to two switches. The first is killed, and 0.4 s later the node loses only its controllers. The second has had no controller
+for 1.6 s by then, and is given them back 0.4 s later. The third switch is dead too, and the leader changes five times. The node is
+taken for failed with the first switch, though its link to the second was never suspect and carried the chain.
+
+**12. Open: a move that the controllers' outage interrupts is counted twice.** All controllers lost power 40 ms after a move was admitted.
+By their return that chain had counted 229 cycles more than its neighbours, all on time, presumably those of both grants. No
+promise bounds the count from above, and no check does.
 
 The upgrade's check was at first wrong twice, where the manual or the specification was right: a restore gives every status a new
 revision, and a controller that starts from a snapshot has only the revisions after it.
