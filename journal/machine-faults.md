@@ -84,8 +84,8 @@ fourth also had the agents' machine lose power while no controller was up, and d
   library reported 16, and counted about nine direct writes for each `fdatasync`. So the two kinds were mixed in one log when the
   power went. A direct write survives this loss of power whether or not it was flushed, so `O_DSYNC` itself is taken on trust.
 - **The loss of power was checked too.** With `fdatasync` made to do nothing, one loss of power at all three controllers damaged
-  every directory. They said so and waited for an operator, and the checker failed the record. With real syncs, no log that
-  outlived its machine reports damage.
+  every directory. They said so and waited for an operator, and the checker failed the record. With real syncs no controller
+  logged damage, as far as the logs go: those of destroyed machines are lost.
 - **A full disk takes its time.** Without ballast a controller ran on for 5 s or more after its disk was filled, and some were
   still running when the room was given back. With ballast most stopped within a second. Every stop had status 5. Where the moment
   is not known, the list has the fault as certainly in force for no time, so it excuses a repair and proves nothing of the quorum.

@@ -63,7 +63,8 @@ records the two numbers agreed within two. The checker stayed as it was, and `te
 
 **11. Open: one storm in 200,000 still revokes a healthy chain** (`--seed 8011344 --controllers 3`, on 89e59c2 too). An edge node has
 links to two switches. The first is killed, and 0.4 s later the node loses only its controllers. The second has had no controller
-for 1.6 s by then, and is given them back 0.4 s later. The third switch is dead too, and the leader changes five times. The node is
+for 1.6 s by then, and is given them back 0.4 s later. The third switch is dead too, another edge node has no controller, and
+the leader changes five times. The node is
 taken for failed with the first switch, though its link to the second was never suspect and carried the chain.
 
 **12. Open: a move that the controllers' outage interrupts is counted twice.** All controllers lost power 40 ms after a move was admitted.
