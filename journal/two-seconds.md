@@ -93,6 +93,10 @@ With those seeds clean, 200,000 more had two further cases:
   witnesses pass on. Relaying whole pulses would cover more, but needs lists in datagrams and a rule for their age. What is left takes a
   fourth fault: that neighbour misses someone else, or is itself heard by nobody who has a controller.
 
+Those gave 400,000 clean storms, and the independent check's next 200,000 had one more (seed 8011344). A region of silent nodes was
+closed by failed links, but one of its agents was only between two controllers. That one was spared, since it had been heard within the second,
+while the node that it would have vouched for was failed. A region now fails only when all of it has been unheard for the second.
+
 ## The exception that stays
 
 When two thirds of the agents fall silent together, their chains stay `running`. Take two plants. In one, those agents are

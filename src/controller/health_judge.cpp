@@ -157,6 +157,8 @@ class HealthJudge::Hearing {
            now_ - tenure_.in_office_since >= in_office_for;
   }
 
+  [[nodiscard]] bool is_lost(NodeIndex node) const { return mute_[node] || is_unreachable(node, kCutOffAfterElection); }
+
   // A silent node's links to nodes that speak, and have had time to form a view.
   struct Borders {
     std::size_t all = 0;
@@ -221,7 +223,9 @@ class HealthJudge::Hearing {
       Borders borders;
       for (const NodeIndex node : region) add_borders(node, borders);
       if (borders.failed == 0 || outnumbers_the_heard(region)) continue;
-      for (const NodeIndex node : region) cut_off[node] = borders.closed() || has_vanished(node, agents);
+      // One of them that was heard just now may only be between two controllers, and about to vouch for the others.
+      const bool lost = borders.closed() && std::ranges::all_of(region, [&](NodeIndex node) { return is_lost(node); });
+      for (const NodeIndex node : region) cut_off[node] = lost || has_vanished(node, agents);
     }
     return cut_off;
   }
@@ -248,7 +252,7 @@ class HealthJudge::Hearing {
       rule(node_part(node), best_link, now_);
     } else if (speaks(node)) {
       rule(node_part(node), Condition::healthy, now_);
-    } else if (cut_off && (mute_[node] || is_unreachable(node, kCutOffAfterElection))) {
+    } else if (cut_off && is_lost(node)) {
       rule(node_part(node), Condition::failed, now_);
     } else if (is_unreachable(node)) {
       rule(node_part(node), Condition::unreachable, now_);

@@ -126,6 +126,17 @@ TEST_F(Verdicts, ANodeLivesWhileANeighbourThatIsOutOfTouchIsSaidToMissNobody) {
   EXPECT_EQ(node(kEdgeB), Condition::failed);
 }
 
+TEST_F(Verdicts, NoNodeFailsBehindAnAgentThatMayOnlyBeChangingControllers) {
+  unheard = {kEdgeB};
+  for (const NodeIndex edge : {kEdgeA, kEdgeC}) miss(edge, edge);
+  pass(2 * kSecond);
+  unheard.insert(kSwitch);
+  pass(700 * kMillisecond);
+  EXPECT_EQ(node(kEdgeB), Condition::unreachable);
+  pass(400 * kMillisecond);
+  EXPECT_EQ(node(kEdgeB), Condition::failed);
+}
+
 TEST_F(Verdicts, ADeviceLivesWhileANeighbourHearsItsSwitch) {
   Layout layout = small_layout();
   const auto spare = static_cast<LinkIndex>(layout.links.size());
