@@ -20,8 +20,12 @@ It was done once for the first release, and again after the work on speed. The l
 | 89e59c2 | 1,699 faults, seeds from 92001; 250 deaths of a leader | No violation; the longest repair took 1,130 ms |
 | 89e59c2 | 200,000 storms and 40,000 drills from seed 7000001, which the fixes had not seen | No violation |
 | 89e59c2 | Four records on separate machines | **One violation**: finding 10 |
-| b9eb2a8 | 1,727 faults, seeds from 93001; 250 deaths of a leader; two records on separate machines | No violation; [the figures](../docs/promises.md#measured) |
+| b9eb2a8 | 1,727 faults, seeds from 93001; 250 deaths of a leader; two records on separate machines | No violation; the longest repair took 937 ms on one machine, and 1,049 ms on separate ones |
 | b9eb2a8 | 200,000 storms and 40,000 drills from seed 8000001 | **One violation**, in a storm: finding 11 |
+| cbe3a6f | 1,688 faults, seeds from 97001 | No violation; the longest repair took 958 ms. [The figures](../docs/promises.md#measured) |
+| cbe3a6f | The storm of finding 11 | No violation |
+| cbe3a6f | 40,000 drills from seed 9000001 | No violation; the longest took 1,840 ms |
+| cbe3a6f | 200,000 storms from seed 9000001 | **One violation**: finding 13 |
 
 These were run by scripts that were not kept: the ten minutes on 89e59c2, and the rest on b9eb2a8. The referee is a separate
 implementation of the model, outside this repository.
@@ -61,15 +65,24 @@ campaign's record had it too, about 90 in 80 s, and so did 54412a0. The first gu
 that chain had been `displaced` for 4.40 s. That was chance: 433 of its moves were to an earlier phase, and in four other
 records the two numbers agreed within two. The checker stayed as it was, and `test_moves.py` is the short form.
 
-**11. Open: one storm in 200,000 still revokes a healthy chain** (`--seed 8011344 --controllers 3`, on 89e59c2 too). An edge node has
+**11. One storm in 200,000 still revoked a healthy chain** (`--seed 8011344 --controllers 3`, on 89e59c2 too). An edge node has
 links to two switches. The first is killed, and 0.4 s later the node loses only its controllers. The second has had no controller
 for 1.6 s by then, and is given them back 0.4 s later. The third switch is dead too, another edge node has no controller, and
 the leader changes five times. The node is
 taken for failed with the first switch, though its link to the second was never suspect and carried the chain.
+[Fixed](two-seconds.md#the-fixes-revoked-healthy-chains) in cbe3a6f: that seed passes, and 200,000 new storms revoked no healthy chain.
 
 **12. Open: a move that the controllers' outage interrupts is counted twice.** All controllers lost power 40 ms after a move was admitted.
 By their return that chain had counted 229 cycles more than its neighbours, all on time, presumably those of both grants. No
 promise bounds the count from above, and no check does.
+
+**13. Open: one storm in 200,000 leaves a chain on a failed path after two seconds** (`--seed 9008313 --controllers 5`). It fails on
+7383f9e, 89e59c2 and b9eb2a8 too, so the fix for 11 did not cause it. The agent of `sw2` is killed at 2.79 s, and that is the only fault in
+the plant. The link `l18`, from `sw0` to `plc2`, is `suspect` at 2.95 s, and its chain `c4` is `displaced` without a second grant. At 4.79 s
+the link still has no verdict, though five other links have failed and five other chains are revoked. In between, controllers crash ten
+times, two are cut off, and the leader changes seven times. The sum of 1.7 s allows for one fault of a controller, but the promise asks only
+for a working majority, and by the simulation's check there was one. The cause was not found.
+The trace ends at the violation, so it does not show how long the repair would have taken.
 
 The upgrade's check was at first wrong twice, where the manual or the specification was right: a restore gives every status a new
 revision, and a controller that starts from a snapshot has only the revisions after it.
