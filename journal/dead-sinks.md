@@ -24,3 +24,9 @@ would add up to a whole interval to the outage, and calling them on time would b
 
 The same three faults now give a gap of 97, 42 and 101 cycles, the same at each controller. `tests/e2e/test_losses.py`
 keeps it so.
+
+## A whole machine
+
+When a machine with ten agents was destroyed, revoked chains showed gaps of up to 3.7 s, though the verdict had taken 0.9 s. An agent whose
+neighbours all died with it has no witness, so its blind time began at its last tally, which on the site is seconds old. It now begins when the last
+failed link fell silent. We found the mechanism by reading, and a unit test has it; the run was not repeated.

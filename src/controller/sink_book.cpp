@@ -64,9 +64,13 @@ void SinkBook::on_verdicts(const ledger::SetHealth& set, const Plant& plant) {
     if (condition < Condition::suspect || !plant.has_part(part)) continue;
     if (!is_link_part(part)) {
       const auto found = record_of(index_of_part(part));
-      if (found != records_.end() && condition == Condition::failed) found->second.failed = true;
+      if (found == records_.end() || condition != Condition::failed) continue;
+      // Deep in a silent region it has no witness of its own. The region fell silent when its borders did.
+      if (!std::exchange(found->second.failed, true) && found->second.witnessed_us == 0)
+        found->second.witnessed_us = last_failure_us_;
       continue;
     }
+    if (condition == Condition::failed) last_failure_us_ = std::max(last_failure_us_, since_us);
     const Link& link = plant.links()[index_of_part(part)];
     for (const NodeIndex end : {link.a, link.b}) {
       const auto found = record_of(plant.home(end));

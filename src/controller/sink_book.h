@@ -44,6 +44,7 @@ class SinkBook {
   std::map<std::uint64_t, SinkRecord> records_;
   absl::btree_map<NodeIndex, std::deque<Ended>> ended_;  // by sink, oldest first
   absl::btree_map<NodeIndex, std::uint64_t> latest_;     // the process that has each node
+  Micros last_failure_us_ = 0;                           // when the latest of the failed links fell silent
   double traffic_ = 1;
 };
 
