@@ -56,6 +56,19 @@ suspicions cause are also why a few puts find no room. We wanted 4 cores each, a
 A window in commands is a stand-in for what matters, which is the delay on the slowest serving controller. A follower that is
 permanently slower than the leader still loses its agents rather than slowing the cluster.
 
+## With four cores each
+
+Later we had the larger machines, and the faster controllers. On the small ones the present version of that day had a p99 of 176 to 206 ms and kept only
+99.858% of its cycles, while the baseline collapsed, with medians of 19 to 34 s. Now `host_lag` is gone for both, and the baseline survives
+(`docs/figures.md`). So the collapse had needed starved agents, and our gain there was smaller than it had looked.
+
+The tail is still far from 50 ms. The clients whose p99 was near a second had each sent about 760 requests again, and the others at most 96. The
+same runs show `running` after 0.1 s at one client and 2.4 s at its neighbour, so their event streams lag: each follows all five controllers,
+through a tunnel. We suspect that those streams starve the requests, and did not test it. The next run should give each client one stream.
+
+A watcher also misled us. It had followed the leader that was cut off, and so saw the revocations 3.2 to 3.8 s after the fault. The new leader's log has
+the verdicts within 1.4 s, and the sinks' longest gap was 1.1 s. That new leader was the controller with the slow disk, which cost nothing that we could see.
+
 ## Races between controllers
 
 Followers plan blind to each other's proposals, and a tight packer picks the same best gap everywhere. The usual remedy, to plan again
