@@ -97,6 +97,14 @@ Those gave 400,000 clean storms, and the independent check's next 200,000 had on
 closed by failed links, but one of its agents was only between two controllers. That one was spared, since it had been heard within the second,
 while the node that it would have vouched for was failed. A region now fails only when all of it has been unheard for the second.
 
+## Open: three silent controllers in a row
+
+Seed 9008313 with 5 controllers is late, one in 200,000. A print of each attempt shows why. The only witness's controller crashes silently, and so do the
+next two that it tries, each just then, while a changing majority works. It waits 300, 600 and 600 ms. With 300 ms throughout for an agent that holds an
+accusation, the seed passes. I did not keep that. The 600 ms are what ended the herd on a hundred machines (`separate-machines.md`), starved agents in a herd
+do hold accusations, and I could not run that again. It would also only move the limit from three controllers to five. The cure for the whole kind is the
+design that I passed over above: an agent that has lost its controller greets all the others at once, and takes its table from the first that answers.
+
 ## The exception that stays
 
 When two thirds of the agents fall silent together, their chains stay `running`. Take two plants. In one, those agents are
