@@ -26,6 +26,8 @@ It was done once for the first release, and again after the work on speed. The l
 | cbe3a6f | The storm of finding 11 | No violation |
 | cbe3a6f | 40,000 drills from seed 9000001 | No violation; the longest took 1,840 ms |
 | cbe3a6f | 200,000 storms from seed 9000001 | **One violation**: finding 13 |
+| d0366b9 | 1,701 faults and 268,868 requests, `--timed`; four seeds each from 98001, 98101 (5 controllers), 98201 (TLS) and 98301 (both) | No violation; the longest of 332 repairs took 1,287 ms |
+| d0366b9 | 100,000 storms from seed 9500001 | No violation. Seed 9008313 was not among them, and finding 13 stays open |
 
 These were run by scripts that were not kept: the ten minutes on 89e59c2, and the rest on b9eb2a8. The referee is a separate
 implementation of the model, outside this repository.
