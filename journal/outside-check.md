@@ -83,7 +83,7 @@ promise bounds the count from above, and no check does.
 the plant. The link `l18`, from `sw0` to `plc2`, is `suspect` at 2.95 s, and its chain `c4` is `displaced` without a second grant. At 4.79 s
 the link still has no verdict, though five other links have failed and five other chains are revoked. In between, controllers crash ten
 times, two are cut off, and the leader changes seven times. The sum of 1.7 s allows for one fault of a controller, but the promise asks only
-for a working majority, and by the simulation's check there was one. The cause was not found.
+for a working majority, and by the simulation's check there was one. The check did not find the cause, which is now in [two-seconds.md](two-seconds.md#open-three-silent-controllers-in-a-row).
 The trace ends at the violation, so it does not show how long the repair would have taken.
 
 The upgrade's check was at first wrong twice, where the manual or the specification was right: a restore gives every status a new
