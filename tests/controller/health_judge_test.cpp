@@ -25,6 +25,17 @@ class Verdicts : public ::testing::Test {
     }
   }
 
+  // Starts afresh, on the small plant with one more link.
+  LinkIndex add_link(NodeIndex a, NodeIndex b) {
+    Layout layout = small_layout();
+    layout.links.push_back({"added", a, b, 1'000, 1, 125'000});
+    ledger = ledger::Ledger(ledger::genesis(std::make_shared<const Plant>(layout), 1));
+    silences.clear();
+    unheard.clear();
+    pass(kSecond);
+    return static_cast<LinkIndex>(layout.links.size() - 1);
+  }
+
   void miss(NodeIndex witness, NodeIndex edge) { silences[witness].push_back({link_to(edge), witness, now}); }
   Condition node(NodeIndex index) { return ledger.tables().health[node_part(index)].condition; }
   Condition link(NodeIndex edge) { return ledger.tables().health[link_part(link_to(edge))].condition; }
@@ -93,13 +104,8 @@ TEST_F(Verdicts, DevicesBehindAFailedSwitchHaveFailed) {
 }
 
 TEST_F(Verdicts, BesideAnAgentThatIsOutOfTouchOnlyANodeThatFellSilentAllAtOnceHasFailed) {
-  Layout layout = small_layout();
-  layout.links.push_back({"across", kEdgeB, kEdgeC, 1'000, 1, 125'000});
   for (const bool at_once : {true, false}) {
-    ledger = ledger::Ledger(ledger::genesis(std::make_shared<const Plant>(layout), 1));
-    silences.clear();
-    unheard.clear();
-    pass(kSecond);
+    add_link(kEdgeB, kEdgeC);
     unheard = at_once ? std::set{kEdgeB} : std::set{kEdgeB, kSwitch};
     pass(2 * kSecond);
     unheard.insert(kSwitch);
@@ -111,11 +117,7 @@ TEST_F(Verdicts, BesideAnAgentThatIsOutOfTouchOnlyANodeThatFellSilentAllAtOnceHa
 }
 
 TEST_F(Verdicts, ANodeLivesWhileANeighbourThatIsOutOfTouchIsSaidToMissNobody) {
-  Layout layout = small_layout();
-  const auto across = static_cast<LinkIndex>(layout.links.size());
-  layout.links.push_back({"across", kEdgeB, kEdgeC, 1'000, 1, 125'000});
-  ledger = ledger::Ledger(ledger::genesis(std::make_shared<const Plant>(layout), 1));
-  pass(kSecond);
+  const LinkIndex across = add_link(kEdgeB, kEdgeC);
   unheard = {kEdgeB, kSwitch};
   silences[kEdgeC].push_back({across, kEdgeC, now});
   content = {link_to(kEdgeA)};
@@ -138,11 +140,7 @@ TEST_F(Verdicts, NoNodeFailsBehindAnAgentThatMayOnlyBeChangingControllers) {
 }
 
 TEST_F(Verdicts, ADeviceLivesWhileANeighbourHearsItsSwitch) {
-  Layout layout = small_layout();
-  const auto spare = static_cast<LinkIndex>(layout.links.size());
-  layout.links.push_back({"spare", kCamera, kEdgeA, 1'000, 1, 125'000});
-  ledger = ledger::Ledger(ledger::genesis(std::make_shared<const Plant>(layout), 1));
-  pass(kSecond);
+  const LinkIndex spare = add_link(kCamera, kEdgeA);
   unheard = {kSwitch};
   silences[kEdgeA].push_back({spare, kEdgeA, now});
   pass(2 * kSecond);
