@@ -67,7 +67,7 @@ class Surveyor {
   std::optional<Head> read_head(std::string_view name, std::string_view bytes, Place& place) const {
     const auto payload = read_frame(bytes, place);
     if (!payload) return std::nullopt;
-    if (const auto version = Decoder(*payload).get<std::uint32_t>(); version > kStoreVersion) {
+    if (const auto version = Decoder(*payload).get<std::uint32_t>(); version == 0 || version > kStoreVersion) {
       throw StoreError(fmt::format("{} has format {}, and this version of Hollowmere reads up to format {}",
                                    (directory_ / name).string(), version, kStoreVersion));
     }

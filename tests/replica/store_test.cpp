@@ -271,6 +271,12 @@ TEST_F(Stores, ALaterFormatIsRefusedAndNotTakenForDamage) {
   EXPECT_THAT([&] { load(); }, ThrowsMessage<StoreError>(HasSubstr(fmt::format("has format {}", kStoreVersion + 1))));
 }
 
+TEST_F(Stores, ThereIsNoFormatZero) {
+  const std::string head = encode(0U);
+  File(directory / kSnapshotName, O_WRONLY).write(0, frame_header({}, head) + head);
+  EXPECT_THAT([&] { load(); }, ThrowsMessage<StoreError>(HasSubstr("has format 0")));
+}
+
 TEST_F(Stores, AFullDiskThrowsAndLosesNothingEarlier) {
   fill(4);
   rlimit usual{};
