@@ -156,7 +156,7 @@ bool Watch::judge(Moment now) {
     if (watched && !accused && is_recent(port->heard, now) && !is_recent(port->heard, next_tick))
       next_look_ = std::min(next_look_, tick_local_ + due_awake(port->heard) - ticked);
     // A verdict should not wait for the next beat.
-    for (const Micros mark : {protocol::kLossAfter, protocol::kFailAfter}) {
+    for (const Micros mark : protocol::kSilenceMarks) {
       const Micros beyond = now.plant - port->heard.plant - mark;
       changed_ |= accused && beyond >= 0 && beyond < 2 * settings_.tick_us;
     }

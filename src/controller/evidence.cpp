@@ -8,8 +8,7 @@ namespace {
 std::size_t marks_passed(const protocol::Pulse& pulse) {
   std::size_t marks = 0;
   for (const protocol::Silence& silence : pulse.silences) {
-    for (const Micros mark : {protocol::kLossAfter, protocol::kFailAfter})
-      marks += pulse.plant_us - silence.since_us >= mark ? 1 : 0;
+    for (const Micros mark : protocol::kSilenceMarks) marks += pulse.plant_us - silence.since_us >= mark ? 1 : 0;
   }
   return marks;
 }

@@ -3,6 +3,7 @@
 // What an agent and its controller say to each other, over one ordered connection. A frame holds any number of
 // messages, encoded one after another. All instants are plant time unless their name says otherwise.
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -21,6 +22,8 @@ inline constexpr Micros kPulseEvery = 100 * kMillisecond;
 inline constexpr Micros kFailAfter = 900 * kMillisecond;
 // By now it has lost frames, even if it turns out that a host has only stalled.
 inline constexpr Micros kLossAfter = 270 * kMillisecond;
+// A verdict can turn on these ages of a silence, so both the agent and its controller pass them on at once.
+inline constexpr std::array kSilenceMarks{kLossAfter, kFailAfter};
 // A link that flaps takes no new grant for this long.
 inline constexpr Micros kHoldFor = 5 * kSecond;
 
