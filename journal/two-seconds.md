@@ -86,7 +86,9 @@ With those seeds clean, 200,000 more had two further cases:
 - **An early repair that lost a race left its chain with nothing.** The ledger freed the dead grant, and then refused the new one
   because a cordon had come between. The link came back after 0.6 s, others had the room, and the chain was revoked. The earlier fix
   had only put off that revocation. Now an early repair is an exchange: both happen, or neither. Old logs must replay as they did, so
-  this is a new kind of item, and the directory's format is 2.
+  this is a new kind of item, and the directory's format is 2. Two cheaper ways lost on paper. Changing what the old item means would replay
+  old logs differently. Freeing nothing, and leaving it to the ledger's fallback, drops a chain's live grants too, and keeps the dead one's room
+  from the rest of the round.
 - **Three faults within 0.3 s**: a node lost its controllers, then one link, and its only other neighbour lost its controllers too. To the
   leader that looked exactly like the node's death, and my first thought was to list it as an assumption. But that neighbour still sent
   keep-alives to others, so the knowledge was one hop away. A keep-alive now has one bit, "I have no controller, and miss nobody", which
