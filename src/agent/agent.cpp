@@ -69,18 +69,19 @@ class Agent::Parts {
 
   [[nodiscard]] bool serving() const { return has_table_ && now_.local >= stale_until_; }
 
-  void on_controller(std::string_view bytes) {
+  void on_controller(std::uint32_t controller, std::string_view bytes) {
+    speaker_ = controller;
     try {
-      for (Decoder decoder(bytes); session.open() && !decoder.done();) {
-        session.heard(now_);
+      for (Decoder decoder(bytes); session.open(controller) && !decoder.done();) {
         auto message = decoder.get<protocol::ToAgent>();
+        if (!std::holds_alternative<protocol::TryElsewhere>(message)) session.heard(controller, now_);
         require(session.current() || message.index() <= protocol::ToAgent(protocol::Table{}).index(),
                 "a change came before the table");
         std::visit([this](auto& held) { take(std::move(held)); }, message);
       }
     } catch (const DecodeError& error) {
-      output_.remarks.push_back(fmt::format("Controller {} makes no sense: {}.", session.controller(), error.what()));
-      session.failed(now_);
+      output_.remarks.push_back(fmt::format("Controller {} makes no sense: {}.", controller, error.what()));
+      session.failed(controller, now_);
     }
   }
 
@@ -180,11 +181,11 @@ class Agent::Parts {
     stale_until_ = local + kTableWait;
   }
 
-  void take(protocol::TryElsewhere /*message*/) { session.failed(now_); }
+  void take(protocol::TryElsewhere /*message*/) { session.failed(speaker_, now_); }
 
   void take(protocol::Rejected message) {
     output_.rejected = std::move(message.message);
-    session.failed(now_);
+    session.failed(speaker_, now_);
   }
 
   void take(const protocol::Clock& message) {
@@ -222,8 +223,8 @@ class Agent::Parts {
     has_news_ = true;
     table_local_ = now_.local;
     stale_until_ = -kNever;
-    output_.remarks.push_back(fmt::format("Following controller {} from revision {}, with {} grants.",
-                                          session.controller(), table.revision, table.grants.size()));
+    output_.remarks.push_back(fmt::format("Following controller {} from revision {}, with {} grants.", speaker_,
+                                          table.revision, table.grants.size()));
   }
 
   void take(protocol::Install install) {
@@ -266,6 +267,7 @@ class Agent::Parts {
   PlantClock clock_;
   Moment now_;
   Output output_;
+  std::uint32_t speaker_ = 0;  // the controller whose frame is being read
 
   // Each process has a phase of its own, so that a machine's agents do not all wake together.
   Micros phase_;
@@ -285,12 +287,14 @@ class Agent::Parts {
 Agent::Agent(Settings settings, Micros now) : parts_(std::make_unique<Parts>(std::move(settings), now)) {}
 Agent::~Agent() = default;
 
-void Agent::on_controller(std::string_view bytes, Micros now) {
+void Agent::on_controller(std::uint32_t controller, std::string_view bytes, Micros now) {
   parts_->catch_up(now);
-  parts_->on_controller(bytes);
+  parts_->on_controller(controller, bytes);
 }
 
-void Agent::on_controller_closed(Micros now) { parts_->session.failed(parts_->catch_up(now)); }
+void Agent::on_controller_closed(std::uint32_t controller, Micros now) {
+  parts_->session.failed(controller, parts_->catch_up(now));
+}
 
 void Agent::on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us) {
   parts_->advance(now);

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "agent/settings.h"
@@ -37,9 +38,10 @@ struct Datagram {
 };
 
 struct Output {
-  // Close the present connection, report nothing more from it, and open one to this controller.
+  // These three in order. There is at most one connection to each controller.
+  std::vector<std::uint32_t> hang_up;  // and report nothing more from those connections
   std::optional<std::uint32_t> connect;
-  std::string to_controller;  // one frame, or empty; on the new connection if there is one, as soon as it is open
+  std::vector<std::pair<std::uint32_t, std::string>> to_controllers;  // a frame waits until its connection is open
   std::vector<Datagram> datagrams;
   std::vector<std::string> remarks;     // rare events, as sentences for the operator's log
   std::optional<std::string> rejected;  // a controller says that the settings are wrong: stop the process
@@ -65,10 +67,10 @@ class Agent {
   Agent(const Agent&) = delete;
   Agent& operator=(const Agent&) = delete;
 
-  // One frame from the present connection. One that makes no sense ends the connection.
-  void on_controller(std::string_view bytes, Micros now);
-  // The present connection has closed, or could not be opened.
-  void on_controller_closed(Micros now);
+  // One frame. One that makes no sense ends the connection.
+  void on_controller(std::uint32_t controller, std::string_view bytes, Micros now);
+  // The connection has closed, or could not be opened.
+  void on_controller_closed(std::uint32_t controller, Micros now);
   // `from` is the sender's Settings::address. Hand over all that are waiting before each poll.
   // `waited_us` is how long it has been there, if that is known.
   void on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us = 0);

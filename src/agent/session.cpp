@@ -13,12 +13,15 @@ namespace hollowmere::agent {
 namespace {
 
 constexpr Micros kPatience = 3 * protocol::kPulseEvery;
-constexpr Micros kMostPatience = 3 * kSecond;
+// All that a silent controller costs an agent that greets it. One that is well has nearly always answered by then.
+constexpr Micros kGreetNextAfter = 100 * kMillisecond;
+// A greeting may have gone to a machine that was off, and would never be answered.
+constexpr Micros kGreetAgainAfter = 600 * kMillisecond;
+// But the oldest one keeps its place in the queue: the cause may be a crowd, or a very large table.
+constexpr Micros kLongestGreeting = 3 * kSecond;
 // So much of its own stall counts against its controller. A stall of the whole machine then changes nothing, and a
 // starved agent still leaves a dead controller in about the usual time.
 constexpr Micros kMostOfAStall = 60 * kMillisecond;
-// The others refuse agents until they have replaced a silent leader. Going back to it would cost another wait.
-constexpr Micros kShunFor = 500 * kMillisecond;
 // Quick while an election may be about to end, and then easy on controllers that are starting.
 constexpr Micros kQuickRetry = 20 * kMillisecond;
 constexpr Micros kSlowRetry = 90 * kMillisecond;
@@ -39,33 +42,43 @@ std::uint32_t stride_of(const Settings& settings) {
 }  // namespace
 
 Session::Session(const Settings& settings)
-    : settings_(settings),
-      controller_(lot_of(settings) % settings.controllers),
-      shunned_until_(settings.controllers, -kNever) {}
+    : settings_(settings), lines_(settings.controllers), next_(lot_of(settings) % settings.controllers) {}
 
-void Session::got_table() {
-  state_ = State::current;
-  failures_ = 0;
-  timeouts_ = 0;
-  deserted_ = false;
+void Session::listen(const Moment& now) {
+  listened_ += std::min(now.local - std::exchange(listened_local_, now.local), kMostOfAStall);
 }
 
-void Session::failed(const Moment& now) {
-  if (!open()) return;
-  renew();
-  const bool has_choice = std::ranges::min(shunned_until_) <= now.local;
-  do {
-    controller_ = (controller_ + stride_of(settings_)) % settings_.controllers;
-    ++failures_;
-  } while (has_choice && shunned_until_[controller_] > now.local);
-  const std::uint64_t rounds = failures_ / settings_.controllers;
-  if (rounds > 0) retry_local_ = now.local + (rounds <= kQuickRounds ? kQuickRetry : kSlowRetry);
+void Session::heard(std::uint32_t controller, const Moment& now) {
+  listen(now);
+  lines_[controller].heard = listened_;
+  if (std::exchange(followed_, controller) == controller) return;
+  for (Line& line : lines_) line.open = &line == &lines_[controller];
+  next_ = controller;
+}
+
+void Session::got_table() {
+  current_ = true;
+  failures_ = 0;
+  searching_since_ = kNever;
+}
+
+void Session::failed(std::uint32_t controller, const Moment& now) {
+  if (!std::exchange(lines_[controller].open, false)) return;
+  if (followed_) {
+    renew();
+    next_ = after(controller);
+  }
+  const std::uint64_t rounds = ++failures_ / settings_.controllers;
+  const Micros pause = rounds == 0 ? 0 : rounds <= kQuickRounds ? kQuickRetry : kSlowRetry;
+  const bool was_due = greet_local_ < now.local;
+  greet_local_ = was_due ? now.local + pause : std::min(greet_local_, now.local + pause);
 }
 
 void Session::renew() {
-  state_ = State::idle;
-  retry_local_ = -kNever;
-  outgoing_.clear();
+  for (Line& line : lines_) line.open = false;
+  followed_.reset();
+  current_ = false;
+  greet_local_ = -kNever;
 }
 
 void Session::set_cut(bool cut) {
@@ -73,43 +86,64 @@ void Session::set_cut(bool cut) {
 }
 
 void Session::send(const protocol::ToController& message) {
-  if (current()) Encoder(outgoing_).put(message);
+  if (current_) Encoder(lines_[*followed_].outgoing).put(message);
 }
 
 void Session::report(protocol::Pulse pulse) {
   accusation_.clear();
   if (pulse.silences.empty()) return send(std::move(pulse));
   accusation_ = encode(protocol::ToController(std::move(pulse)));
-  if (open()) outgoing_ += accusation_;
+  for (Line& line : lines_) {
+    if (line.open) line.outgoing += accusation_;
+  }
 }
 
-// When every controller is slow, the cause is load or a very large table, and giving up early would only add to it.
-// The same goes once its own controller has fallen silent: the others then have a crowd to greet.
-Micros Session::patience() const {
-  const auto rounds = static_cast<Micros>(timeouts_ / settings_.controllers);
-  return std::min(kMostPatience, kPatience * (1 + rounds + (deserted_ ? 1 : 0)));
+void Session::give_up_silent(const Moment& now) {
+  const auto oldest =
+      std::ranges::min_element(lines_, {}, [](const Line& line) { return line.open ? line.heard : kNever; });
+  for (std::uint32_t controller = 0; controller < lines_.size(); ++controller) {
+    const Line& line = lines_[controller];
+    const Micros patience = followed_ ? kPatience : &line == &*oldest ? kLongestGreeting : kGreetAgainAfter;
+    if (listened_ - line.heard > patience) failed(controller, now);
+  }
+}
+
+std::uint32_t Session::after(std::uint32_t controller) const {
+  return (controller + stride_of(settings_)) % settings_.controllers;
+}
+
+void Session::greet_next(const Moment& now, std::optional<Micros> plant_us, Output& output) {
+  while (lines_[next_].open) next_ = after(next_);
+  searching_since_ = std::min(searching_since_, listened_);
+  // A controller that has yet to answer may only have a crowd to greet, which the leader should be spared.
+  const bool all_refuse = failures_ >= lines_.size() && std::ranges::none_of(lines_, &Line::open);
+  const protocol::Hello hello{.nodes = settings_.nodes,
+                              .address = settings_.address,
+                              .boot = settings_.boot,
+                              .insist = all_refuse || listened_ - searching_since_ >= kGreetAgainAfter,
+                              .plant_us = plant_us};
+  lines_[next_] = {true, true, listened_, encode(protocol::ToController(hello)) + accusation_};
+  output.connect = std::exchange(next_, after(next_));
+  greet_local_ = now.local + kGreetNextAfter;
+}
+
+Micros Session::next_poll() const {
+  return cut_ || followed_ || std::ranges::all_of(lines_, &Line::open) ? kNever : greet_local_;
 }
 
 void Session::poll(const Moment& now, std::optional<Micros> plant_us, Output& output) {
-  silent_us_ += std::min(now.local - std::exchange(counted_local_, now.local), kMostOfAStall);
-  if (open() && silent_us_ > patience()) {
-    ++timeouts_;
-    deserted_ |= current();
-    shunned_until_[controller_] = now.local + kShunFor;
-    failed(now);
+  listen(now);
+  if (cut_) return;
+  give_up_silent(now);
+  for (std::uint32_t controller = 0; controller < lines_.size(); ++controller) {
+    Line& line = lines_[controller];
+    if (!line.open && std::exchange(line, {}).connected) output.hang_up.push_back(controller);
   }
-  if (now.local >= next_poll()) {
-    state_ = State::greeting;
-    heard(now);
-    output.connect = controller_;
-    outgoing_ = encode(protocol::ToController(protocol::Hello{.nodes = settings_.nodes,
-                                                              .address = settings_.address,
-                                                              .boot = settings_.boot,
-                                                              .insist = failures_ >= settings_.controllers,
-                                                              .plant_us = plant_us}));
-    outgoing_ += accusation_;
+  if (now.local >= next_poll()) greet_next(now, plant_us, output);
+  for (std::uint32_t controller = 0; controller < lines_.size(); ++controller) {
+    std::string& outgoing = lines_[controller].outgoing;
+    if (!outgoing.empty()) output.to_controllers.emplace_back(controller, std::exchange(outgoing, {}));
   }
-  output.to_controller = std::exchange(outgoing_, {});
 }
 
 }  // namespace hollowmere::agent

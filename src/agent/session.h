@@ -10,24 +10,22 @@
 
 namespace hollowmere::agent {
 
-// Keeps one connection to some controller, and turns to the next when it fails.
+// Follows one controller. Without one it greets them in turn, does not wait for one before it greets the next, and
+// follows the first that answers.
 class Session {
  public:
   explicit Session(const Settings& settings);
 
-  // Whether frames from the connection count. Those of one that was given up do not.
-  [[nodiscard]] bool open() const { return state_ != State::idle && !cut_; }
-  // Whether it has had a Table on this connection, and so follows the ledger.
-  [[nodiscard]] bool current() const { return state_ == State::current && !cut_; }
-  [[nodiscard]] std::uint32_t controller() const { return controller_; }
+  // Whether frames from its connection count. Those of one that was given up do not.
+  [[nodiscard]] bool open(std::uint32_t controller) const { return lines_[controller].open; }
+  // Whether it has had a Table from the controller that it follows, and so follows the ledger.
+  [[nodiscard]] bool current() const { return current_; }
 
-  void heard(const Moment& now) {
-    silent_us_ = 0;
-    counted_local_ = now.local;
-  }
+  // The controller has said something other than a refusal. The others are let go.
+  void heard(std::uint32_t controller, const Moment& now);
   void got_table();
-  void failed(const Moment& now);
-  // Greets the same controller again at once.
+  void failed(std::uint32_t controller, const Moment& now);
+  // Gives up every connection, and greets the last controller again at once.
   void renew();
   // While it is cut, nothing passes either way.
   void set_cut(bool cut);
@@ -37,25 +35,32 @@ class Session {
   // One that accuses does not wait for a table. It also goes with each Hello, even if that is then turned away.
   void report(protocol::Pulse pulse);
   void poll(const Moment& now, std::optional<Micros> plant_us, Output& output);
-  [[nodiscard]] Micros next_poll() const { return state_ == State::idle && !cut_ ? retry_local_ : kNever; }
+  [[nodiscard]] Micros next_poll() const;
 
  private:
-  enum class State : std::uint8_t { idle, greeting, current };
+  struct Line {
+    bool open = false;
+    bool connected = false;  // as far as the shell has been told
+    Micros heard = 0;        // or greeted, on the clock of `listened_`
+    std::string outgoing;
+  };
 
-  [[nodiscard]] Micros patience() const;
+  void listen(const Moment& now);
+  void give_up_silent(const Moment& now);
+  [[nodiscard]] std::uint32_t after(std::uint32_t controller) const;
+  void greet_next(const Moment& now, std::optional<Micros> plant_us, Output& output);
 
   const Settings& settings_;
-  State state_ = State::idle;
+  std::vector<Line> lines_;  // by controller
+  std::optional<std::uint32_t> followed_;
+  bool current_ = false;
   bool cut_ = false;
-  std::uint32_t controller_;
+  std::uint32_t next_;  // whose turn it is to be greeted
+  Micros greet_local_ = -kNever;
   std::uint64_t failures_ = 0;  // these two since the last Table
-  std::uint64_t timeouts_ = 0;
-  bool deserted_ = false;              // by the controller that gave it its last table
-  std::vector<Micros> shunned_until_;  // for each controller, after it was silent
-  Micros retry_local_ = -kNever;
-  Micros silent_us_ = 0;  // for how long its controller has been, up to `counted_local_`
-  Micros counted_local_ = 0;
-  std::string outgoing_;
+  Micros searching_since_ = kNever;
+  Micros listened_ = 0;  // a clock that leaves out most of this process's stalls
+  Micros listened_local_ = 0;
   std::string accusation_;  // the latest Pulse, encoded, if it accuses
 };
 

@@ -89,23 +89,27 @@ class AgentProcess {
   void carry_out(const agent::Output& output) {
     socket_.send(output.datagrams);
     if (output.rejected) throw InputError("a controller rejects this agent: " + *output.rejected);
-    if (output.connect) connect(options_.controllers[*output.connect]);
-    if (!output.to_controller.empty()) connection_->send(output.to_controller);
+    for (const std::uint32_t controller : output.hang_up) std::exchange(connections_[controller], nullptr)->close();
+    if (output.connect) connect(*output.connect);
+    for (const auto& [controller, frame] : output.to_controllers) connections_[controller]->send(frame);
     for (const std::string& remark : output.remarks) log(Level::info, "agent", {{"message", remark}});
   }
 
-  void connect(const net::Address& address) {
-    if (connection_) connection_->close();
+  void connect(std::uint32_t controller) {
+    const net::Address& address = options_.controllers[controller];
     net::Handlers handlers;
-    handlers.on_frame = [this](std::string_view frame) { agent_.on_controller(frame, monotonic_now()); };
-    handlers.on_close = [this, &address](const std::string& why) {
+    handlers.on_frame = [this, controller](std::string_view frame) {
+      agent_.on_controller(controller, frame, monotonic_now());
+    };
+    handlers.on_close = [this, controller, &address](const std::string& why) {
       const Micros now = monotonic_now();
-      agent_.on_controller_closed(now);
+      agent_.on_controller_closed(controller, now);
       if (now < quiet_until_) return;
       quiet_until_ = now + kComplainEvery;
       log(Level::warning, "no_connection", {{"controller", address.text()}, {"cause", why}});
     };
-    connection_ = net::connect(loop_, address, net::Channel::agent, credentials_, net::Limits{}, std::move(handlers));
+    connections_[controller] =
+        net::connect(loop_, address, net::Channel::agent, credentials_, net::Limits{}, std::move(handlers));
   }
 
   std::string obey(std::string_view line) {
@@ -151,7 +155,7 @@ class AgentProcess {
   AgentSocket socket_;
   agent::Agent agent_;
   std::optional<net::CommandSocket> faults_;
-  net::ConnectionPtr connection_;
+  std::vector<net::ConnectionPtr> connections_{options_.controllers.size()};
   Micros quiet_until_ = 0;
 };
 

@@ -234,16 +234,6 @@ TEST(Start, AfterALongStallItServesOnlyWithTheCurrentTableOrWithoutAnyController
   }
 }
 
-TEST(Session, TurnsToEachControllerAndThenInsists) {
-  Rig rig(true);
-  rig.answers = [](auto, const protocol::Hello& hello) { return hello.insist; };
-  rig.run(1100 * kMs);
-  const auto& hellos = rig.at(kSw1).hellos;
-  ASSERT_EQ(hellos.size(), 4);
-  for (std::uint32_t i = 0; i < 4; ++i) EXPECT_EQ(hellos[i].first, (hellos[0].first + i) % 3);
-  EXPECT_TRUE(rig.at(kSw1).agent->serving());
-}
-
 TEST(Session, AStarvedAgentLeavesASilentControllerInTheUsualTime) {
   Rig rig(true);
   rig.run(50 * kMs);
@@ -256,21 +246,6 @@ TEST(Session, AStarvedAgentLeavesASilentControllerInTheUsualTime) {
     rig.run(kMs);
   }
   EXPECT_EQ(process.hellos.size(), 2);
-}
-
-TEST(Session, WaitsOutAnElectionWithoutGoingBackToTheSilentLeader) {
-  Rig rig(true);
-  rig.run(50 * kMs);
-  Rig::Process& process = rig.at(kSw1);
-  const std::uint32_t leader = process.hellos.back().first;
-  process.connected = false;
-  rig.answers = [&](auto, auto&) {
-    process.frames.push_back(encode(protocol::ToAgent(protocol::TryElsewhere{})));
-    return false;
-  };
-  rig.run(600 * kMs);
-  EXPECT_GT(process.hellos.size(), 8);
-  EXPECT_EQ(std::ranges::count(process.hellos, leader, [](const auto& hello) { return hello.first; }), 1);
 }
 
 TEST(Session, LeavesAtOnceWhenSentAwayOrWhenAFrameMakesNoSense) {

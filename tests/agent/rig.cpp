@@ -91,7 +91,8 @@ void Rig::run(Micros duration) {
 }
 
 void Rig::turn(Process& process) {
-  for (const std::string& frame : std::exchange(process.frames, {})) process.agent->on_controller(frame, now_);
+  for (const std::string& frame : std::exchange(process.frames, {}))
+    process.agent->on_controller(process.controller, frame, now_);
   for (const auto& [from, came, bytes] : std::exchange(process.datagrams, {}))
     process.agent->on_datagram(from, bytes, now_, now_ - came);
   Output output = process.agent->poll(now_);
@@ -100,14 +101,15 @@ void Rig::turn(Process& process) {
       at(std::stoi(datagram.to)).datagrams.emplace_back(address_of(process), now_, datagram.bytes);
     }
   }
-  for (Decoder decoder(output.to_controller); !decoder.done();) {
-    serve(process, decoder.get<ToController>(), output.connect.value_or(0));
+  process.controller = output.connect.value_or(process.controller);
+  for (const auto& [controller, frame] : output.to_controllers) {
+    for (Decoder decoder(frame); !decoder.done();) serve(process, decoder.get<ToController>(), controller);
   }
 }
 
 void Rig::serve(Process& process, const ToController& message, std::uint32_t controller) {
   const auto reply = [&](const ToAgent& answer) {
-    if (process.connected) process.frames.push_back(encode(answer));
+    if (process.connected && controller == process.controller) process.frames.push_back(encode(answer));
   };
   const auto greet = [&](const Hello& hello) {
     process.hellos.emplace_back(controller, hello);

@@ -40,6 +40,7 @@ class Rig {
     std::unique_ptr<Agent> agent;
     bool paused = false;
     bool connected = false;
+    std::uint32_t controller = 0;  // the last that it greeted, which `frames` are from
     std::vector<std::tuple<std::string, Micros, std::string>> datagrams;
     std::vector<std::string> frames;
     std::vector<std::pair<std::uint32_t, protocol::Hello>> hellos;

@@ -17,19 +17,20 @@ using Step = std::variant<ToAgent, Record, std::string, std::uint8_t>;
 void run_agent(std::string_view script) {
   Micros now = kSecond;
   std::uint64_t datagrams = 0;
+  std::uint32_t greeted = 0;
   agent::Agent agent({.nodes = {"sw"}, .address = "here", .boot = 1}, now);
-  const Overloaded take{[&](const ToAgent& message) { agent.on_controller(encode(message), now); },
+  const Overloaded take{[&](const ToAgent& message) { agent.on_controller(greeted, encode(message), now); },
                         [&](const Record& record) {
                           agent.on_datagram("edge", encode(Header{kVersion, 1, ++datagrams}) + encode(record), now);
                         },
                         [&](const std::string& bytes) {
                           agent.on_datagram("edge", bytes, now);
-                          agent.on_controller(bytes, now);
+                          agent.on_controller(greeted, bytes, now);
                         },
                         [&](std::uint8_t ms) { now += ms * kMillisecond; }};
   Decoder decoder(script);
   for (int steps = 0; steps < 60 && !decoder.done(); ++steps) {
-    std::ignore = agent.poll(now);
+    greeted = agent.poll(now).connect.value_or(greeted);
     std::visit(take, decoder.get<Step>());
   }
   std::ignore = agent.tallies(now);

@@ -30,12 +30,12 @@ void Agents::start(Host& host) {
 }
 
 void Agents::kill(Host& host, bool closes_socket) {
-  if (host.session && closes_socket) controllers_.hang_up(*host.session);
-  host.session.reset();
+  for (const auto& [member, session] : std::exchange(host.sessions, {})) {
+    if (closes_socket) controllers_.hang_up(*session);
+  }
   host.socket.clear();
   host.process.kill();
   host.core.reset();
-  ++host.connections;
 }
 
 bool Agents::inject(Host& host, const agent::Fault& fault) {
@@ -44,15 +44,15 @@ bool Agents::inject(Host& host, const agent::Fault& fault) {
   return true;
 }
 
-void Agents::reconnect(Host& host, Member member) {
-  if (host.session) controllers_.hang_up(*host.session);
-  host.session =
-      controllers_.connect(member, [&host, connection = ++host.connections](std::optional<std::string> frame) {
-        if (connection != host.connections) return;
-        host.process.give([&host, connection, frame = std::move(frame)] {
-          if (connection != host.connections) return;
-          if (frame) return host.core->on_controller(*frame, host.process.now());
-          host.core->on_controller_closed(host.process.now());
+void Agents::connect(Host& host, Member member) {
+  const auto session = host.sessions[member] = std::make_shared<Controllers::Session>();
+  *session =
+      controllers_.connect(member, [&host, member, held = std::weak_ptr(session)](std::optional<std::string> frame) {
+        if (held.expired()) return;
+        host.process.give([&host, member, held, frame = std::move(frame)] {
+          if (held.expired()) return;
+          if (frame) return host.core->on_controller(member, *frame, host.process.now());
+          host.core->on_controller_closed(member, host.process.now());
         });
       });
 }
@@ -66,8 +66,9 @@ void Agents::turn(std::size_t number) {
   agent::Output output = host.core->poll(now);
   for (const std::string& remark : output.remarks) world_.trace("{}: {}", plant_->nodes()[host.node].id, remark);
   world_.require(!output.rejected, "an agent is rejected: {}", output.rejected.value_or(""));
-  if (output.connect) reconnect(host, *output.connect);
-  if (!output.to_controller.empty() && host.session) controllers_.send(*host.session, std::move(output.to_controller));
+  for (const Member member : output.hang_up) controllers_.hang_up(*host.sessions.extract(member).mapped());
+  if (output.connect) connect(host, *output.connect);
+  for (auto& [member, frame] : output.to_controllers) controllers_.send(*host.sessions.at(member), std::move(frame));
   for (agent::Datagram& datagram : output.datagrams) {
     Host& neighbour = hosts_.at(std::stoul(datagram.to));
     if (!neighbour.process.up() || neighbour.deaf || neighbour.socket.size() == kSocketDatagrams) continue;

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
-#include <optional>
 #include <tuple>
 #include <vector>
 
@@ -20,8 +20,7 @@ class Agents {
     NodeIndex node;
     Process process;
     std::unique_ptr<agent::Agent> core;
-    std::optional<Controllers::Session> session;
-    std::uint64_t connections = 0;
+    std::map<Member, std::shared_ptr<Controllers::Session>> sessions;
     bool deaf = false;                                                 // it sends, and no datagram reaches it
     std::vector<std::tuple<std::size_t, Micros, std::string>> socket;  // datagrams that wait: from whom, since when
   };
@@ -43,7 +42,7 @@ class Agents {
 
  private:
   void turn(std::size_t number);
-  void reconnect(Host& host, Member member);
+  void connect(Host& host, Member member);
 
   World& world_;
   PlantPtr plant_;

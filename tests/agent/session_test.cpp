@@ -1,0 +1,161 @@
+#include "agent/session.h"
+
+#include <gtest/gtest.h>
+#include <map>
+#include <set>
+
+#include "base/codec.h"
+
+namespace hollowmere::agent {
+namespace {
+
+constexpr Micros kMs = kMillisecond;
+
+// A session among five controllers, which are silent unless the test says otherwise.
+class Search : public testing::Test {
+ protected:
+  struct Greeting {
+    std::uint32_t controller;
+    Micros at;
+    bool insists;
+  };
+
+  void run(Micros duration) {
+    for (const Micros end = now.local + duration; now.local < end; now.local += kMs) {
+      Output output;
+      session.poll(now, std::nullopt, output);
+      for (const std::uint32_t controller : output.hang_up) EXPECT_EQ(connections.erase(controller), 1);
+      EXPECT_TRUE(!output.connect || connections.insert(*output.connect).second);
+      for (const auto& [controller, frame] : output.to_controllers) read(controller, frame);
+    }
+  }
+
+  void read(std::uint32_t controller, std::string_view frame) {
+    EXPECT_TRUE(connections.contains(controller));
+    for (Decoder decoder(frame); !decoder.done();) {
+      const auto message = decoder.get<protocol::ToController>();
+      if (std::holds_alternative<protocol::Pulse>(message)) ++pulses[controller];
+      const auto* hello = std::get_if<protocol::Hello>(&message);
+      if (hello == nullptr) continue;
+      greetings.push_back({controller, now.local, hello->insist});
+      if (refusing.contains(controller)) session.failed(controller, now);
+    }
+  }
+
+  void answer(std::uint32_t controller) {
+    ASSERT_TRUE(session.open(controller));
+    session.heard(controller, now);
+    session.got_table();
+    greetings.clear();
+  }
+
+  // Returns the controller that it follows, which says no more.
+  std::uint32_t settle() {
+    run(kMs);
+    const std::uint32_t controller = greetings.at(0).controller;
+    answer(controller);
+    return controller;
+  }
+
+  std::ptrdiff_t greetings_to(std::uint32_t controller) {
+    return std::ranges::count(greetings, controller, &Greeting::controller);
+  }
+
+  Settings settings{.nodes = {"sw"}, .controllers = 5};
+  Session session{settings};
+  Moment now;
+  std::set<std::uint32_t> refusing;
+  std::set<std::uint32_t> connections;
+  std::vector<Greeting> greetings;
+  std::map<std::uint32_t, int> pulses;
+};
+
+TEST_F(Search, EachFurtherSilentControllerCostsATenthOfASecondAndAllGetTheAccusation) {
+  const std::uint32_t lost = settle();
+  session.report({.silences = {{}}});
+  run(300 * kMs);
+  EXPECT_TRUE(greetings.empty());
+  run(410 * kMs);
+  ASSERT_EQ(greetings.size(), 5);
+  EXPECT_EQ(connections.size(), 5);
+  EXPECT_EQ(greetings[3].at - greetings[0].at, 300 * kMs);
+  EXPECT_EQ(greetings[4].controller, lost);
+  session.report({.silences = {{}}});
+  run(kMs);
+  for (const std::uint32_t controller : connections) EXPECT_EQ(pulses[controller], controller == lost ? 3 : 2);
+}
+
+TEST_F(Search, FollowsTheFirstThatAnswersAndLetsTheOthersGo) {
+  run(350 * kMs);
+  const std::uint32_t first = greetings.at(0).controller;
+  const std::uint32_t second = greetings.at(1).controller;
+  answer(second);
+  EXPECT_FALSE(session.open(first));
+  session.failed(first, now);
+  session.report({});
+  run(250 * kMs);
+  EXPECT_TRUE(session.current());
+  EXPECT_EQ(connections, std::set{second});
+  EXPECT_EQ(pulses, (std::map<std::uint32_t, int>{{second, 1}}));
+  EXPECT_TRUE(greetings.empty());
+}
+
+TEST_F(Search, KeepsItsPlaceInOneQueueAndGreetsTheOthersAfresh) {
+  run(2'900 * kMs);
+  const std::uint32_t first = greetings.at(0).controller;
+  for (std::uint32_t each = 0; each < 5; ++each) EXPECT_EQ(greetings_to(each) >= 4, each != first);
+  EXPECT_EQ(greetings_to(first), 1);
+  run(300 * kMs);
+  EXPECT_EQ(greetings_to(first), 2);
+}
+
+TEST_F(Search, TurnsToEachControllerAndThenInsists) {
+  refusing = {0, 1, 2, 3, 4};
+  run(30 * kMs);
+  ASSERT_EQ(greetings.size(), 6);
+  for (std::uint32_t each = 0; each < 5; ++each) {
+    EXPECT_EQ(greetings_to(each), each == greetings[0].controller ? 2 : 1);
+    EXPECT_FALSE(greetings[each].insists);
+  }
+  EXPECT_TRUE(greetings[5].insists);
+}
+
+TEST_F(Search, WaitsOutAnElectionWithoutWaitingForTheSilentLeader) {
+  const std::uint32_t leader = settle();
+  refusing = {0, 1, 2, 3, 4};
+  refusing.erase(leader);
+  run(700 * kMs);
+  EXPECT_GT(greetings.size(), 16);
+  EXPECT_EQ(greetings_to(leader), 1);
+}
+
+TEST_F(Search, InsistsOnlyWhenThoseThatMayHaveACrowdToGreetHaveHadTheirTime) {
+  refusing = {2};
+  run(kSecond);
+  for (const Greeting& greeting : greetings) EXPECT_EQ(greeting.insists, greeting.at >= 600 * kMs);
+  EXPECT_TRUE(greetings.back().insists);
+}
+
+TEST_F(Search, IsEasyOnControllersThatKeepRefusing) {
+  refusing = {0, 1, 2, 3, 4};
+  run(kSecond);
+  greetings.clear();
+  run(900 * kMs);
+  EXPECT_EQ(greetings.size(), 10);
+}
+
+TEST_F(Search, NoAnswerToAGreetingFromBeforeAStallOrACutCounts) {
+  run(250 * kMs);
+  const std::set<std::uint32_t> before = connections;
+  session.renew();
+  for (const std::uint32_t controller : before) EXPECT_FALSE(session.open(controller));
+  session.set_cut(true);
+  run(kSecond);
+  EXPECT_EQ(connections, before);
+  session.set_cut(false);
+  run(kMs);
+  EXPECT_EQ(connections, std::set{greetings.at(3).controller});
+}
+
+}  // namespace
+}  // namespace hollowmere::agent
