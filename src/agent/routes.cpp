@@ -49,6 +49,7 @@ Route& Routes::install(protocol::Install message, const Moment& now) {
   route.holding = std::move(message.holding);
   route.path = std::move(message.path);
   route.from_us = message.at_us;
+  route.rescue = message.rescue;
   route.in_flood = message.in_flood;
   route.release_us = route.grant().release_us;
   route.period_us = route.grant().period_us;

@@ -50,6 +50,7 @@ struct Route {
   Micros installed_local = 0;
   std::optional<std::size_t> carried;  // its place in Routes::carried, if it has frames and not only probes
   bool ends_here = false;
+  bool rescue = false;
   bool in_flood = false;
 
   [[nodiscard]] std::size_t hops() const { return steps.size() - 1; }

@@ -44,7 +44,9 @@ void Starter::schedule(GrantId grant, Launch& launch, Micros at_local) {
 void Starter::repeat(Route& route, Launch& launch, const Moment& now) {
   const auto first_release_us = launch.first_release_us;
   const Micros least = route.in_flood ? kLongestPause : kFirstPause;
-  launch.pause_us = first_release_us ? kReportEvery : std::clamp(2 * launch.pause_us, least, kLongestPause);
+  // An election can lose a report, and a displaced chain's two seconds are running.
+  const Micros report_every = route.rescue ? kLongestPause : kReportEvery;
+  launch.pause_us = first_release_us ? report_every : std::clamp(2 * launch.pause_us, least, kLongestPause);
   schedule(route.holding.id, launch, now.local + launch.pause_us);
   if (first_release_us) {
     session_.send(protocol::Started{route.holding.spec->id, route.holding.id, *first_release_us});

@@ -111,13 +111,15 @@ std::vector<NodeIndex> AgentHub::homes_named(const protocol::Hello& hello) const
 }
 
 void AgentHub::hear(Session& session, protocol::Pulse pulse) {
-  if (is_instant(pulse.plant_us)) core_.clock.hint(pulse.plant_us, core_.now);
+  if (!is_instant(pulse.plant_us)) return;
+  core_.clock.hint(pulse.plant_us, core_.now);
   if (!session.hosted.empty()) {
     tell(session, protocol::Clock{pulse.local_us, core_.plant_now()});
   } else if (pulse.silences.empty() || session.report.nodes.empty()) {
     return;
   }
-  Report report{session.report.nodes, session.report.boot, core_.plant_now(), std::move(pulse)};
+  const Micros heard_us = date_of(pulse, session.report, core_.plant_now());
+  Report report{session.report.nodes, session.report.boot, heard_us, std::move(pulse)};
   if (!is_own_word(core_.plant(), report)) return;
   session.report = std::move(report);
   session.has_pulsed = true;
@@ -184,10 +186,11 @@ void AgentHub::join() {
   for (const ChainPtr& chain : core_.ledger->chains_on(parts)) {
     for (const Holding& holding : chain->grants) {
       const std::vector<NodeIndex> path = path_of(core_.plant(), *holding.grant);
+      const bool rescue = chain->state == State::displaced && holding.phase == Phase::installing;
       for (const NodeIndex node : path) {
         protocol::Table* table = table_at(node);
         if (table == nullptr || (!table->grants.empty() && table->grants.back().holding.id == holding.id)) continue;
-        table->grants.push_back({holding, path, chain->changed_us});
+        table->grants.push_back({holding, path, chain->changed_us, rescue});
       }
     }
     protocol::Table* table = chain->duty ? table_at(chain->duty->sink) : nullptr;

@@ -25,6 +25,7 @@ bool Evidence::take(Report report, replica::Member controller) {
   if (restarted) witness = {.first_heard_us = report.heard_us};
   const bool changed = last.pulse.silences != report.pulse.silences || last.pulse.mute != report.pulse.mute ||
                        marks_passed(last.pulse) != marks_passed(report.pulse);
+  report.heard_us = std::max(report.heard_us, last.heard_us);
   witness.report = std::move(report);
   witness.controller = controller;
   return changed;
@@ -32,6 +33,11 @@ bool Evidence::take(Report report, replica::Member controller) {
 
 void Evidence::forget_before(Micros heard_us) {
   std::erase_if(witnesses_, [&](const auto& entry) { return entry.second.report.heard_us < heard_us; });
+}
+
+Micros date_of(const protocol::Pulse& pulse, const Report& last, Micros now) {
+  const Micros usual_delay = std::max<Micros>(0, last.heard_us - last.pulse.plant_us);
+  return std::min(now, pulse.plant_us + usual_delay + protocol::kPulseEvery / 2);
 }
 
 bool is_own_word(const Plant& plant, const Report& report) {

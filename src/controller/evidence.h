@@ -29,6 +29,10 @@ class Evidence {
   std::map<NodeIndex, Witness> witnesses_;
 };
 
+// When a pulse counts as heard, given the last report on its connection. One that a stalled controller or network has
+// held up is no sign that its agent lives now. A delay that grows slowly is only load, and is not held against it.
+Micros date_of(const protocol::Pulse& pulse, const Report& last, Micros now);
+
 // Whether the report speaks only of its own nodes and of their links.
 bool is_own_word(const Plant& plant, const Report& report);
 

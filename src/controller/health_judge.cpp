@@ -151,13 +151,20 @@ class HealthJudge::Hearing {
     }
   }
 
-  [[nodiscard]] bool is_unreachable(NodeIndex node, Micros in_office_for = kUnreachableAfter) const {
-    const Micros heard = speaker(node) != nullptr ? speaker(node)->report.heard_us : 0;
-    return now_ - std::max(heard, tenure_.serving_since) >= kUnreachableAfter &&
-           now_ - tenure_.in_office_since >= in_office_for;
+  [[nodiscard]] Micros unheard_for(NodeIndex node) const {
+    return now_ - std::max(speaker(node) != nullptr ? speaker(node)->report.heard_us : 0, tenure_.serving_since);
   }
 
-  [[nodiscard]] bool is_lost(NodeIndex node) const { return mute_[node] || is_unreachable(node, kCutOffAfterElection); }
+  [[nodiscard]] bool is_unreachable(NodeIndex node) const {
+    return std::min(unheard_for(node), now_ - tenure_.in_office_since) >= kUnreachableAfter;
+  }
+
+  // Elections put this off only once, however many follow each other.
+  [[nodiscard]] bool is_lost(NodeIndex node) const {
+    const Micros overdue = unheard_for(node) - kUnreachableAfter;
+    const Micros watching_since = overdue < kCutOffAfterElection ? tenure_.in_office_since : tenure_.informed_since;
+    return mute_[node] || (overdue >= 0 && now_ - watching_since >= kCutOffAfterElection);
+  }
 
   // A silent node's links to nodes that speak, and have had time to form a view.
   struct Borders {

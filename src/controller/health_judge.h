@@ -20,6 +20,8 @@ class HealthJudge {
     Micros in_office_since = 0;
     // Before this, an agent may have found no controller to take it. A quick election does not count as a break.
     Micros serving_since = 0;
+    // From then on this controller has had everyone's reports, as a follower too.
+    Micros informed_since = 0;
   };
 
   // The verdicts that differ from the ledger's.

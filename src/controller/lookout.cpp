@@ -96,16 +96,20 @@ void Lookout::work(bool short_of_room) {
   if (!news_.empty() || new_term) tell_all(std::exchange(news_, {}));
 
   // A controller that was stalled has missed reports, and must not blame the agents.
-  if (!core_.leading() || core_.now - last_work_ > kPeerSilentAfter) attentive_since_ = core_.now;
-  last_work_ = core_.now;
-  if (core_.serving()) note_service(0);
+  const bool stalled = core_.now - std::exchange(last_work_, core_.now) > kPeerSilentAfter;
+  if (stalled || !core_.leading()) attentive_since_ = core_.now;
+  if (stalled || core_.now - last_informed_ > kLongestElection) informed_since_ = core_.now;
+  if (core_.serving()) {
+    last_informed_ = core_.now;
+    note_service(0);
+  }
   if (!core_.leading() || ruling_ || (!evidence_changed_ && !new_term && core_.now < next_hearing_)) return;
   evidence_changed_ = false;
   next_hearing_ = core_.now + kHearingEvery;
   const Micros now = core_.plant_now();
-  ledger::SetHealth verdicts =
-      judge_.judge(core_.tables(), evidence_, now,
-                   {now - (core_.now - attentive_since_), now - (core_.now - serving_since_)}, short_of_room);
+  const Micros offset = now - core_.now;
+  const HealthJudge::Tenure tenure{attentive_since_ + offset, serving_since_ + offset, informed_since_ + offset};
+  ledger::SetHealth verdicts = judge_.judge(core_.tables(), evidence_, now, tenure, short_of_room);
   if (!verdicts.verdicts.empty()) rule(std::move(verdicts));
 }
 

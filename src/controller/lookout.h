@@ -65,6 +65,8 @@ class Lookout {
   Micros next_hearing_ = 0;
   Micros last_work_ = 0;
   Micros attentive_since_ = 0;
+  Micros last_informed_ = 0;  // when this controller itself last served
+  Micros informed_since_ = 0;
   Micros last_served_ = -kNever;
   Micros serving_since_ = 0;
   replica::Term announced_term_ = 0;

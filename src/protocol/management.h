@@ -58,7 +58,8 @@ struct Pulse {
   std::vector<LinkIndex> content;   // the agent at the other end has no controller, and says that it misses nobody
 };
 
-// Sent by the source's agent, and again after each Table and every half second until the grant is active or removed.
+// Sent by the source's agent until the grant is active or removed: again after each Table, and every half second, or
+// every tenth for a rescue.
 struct Started {
   std::string chain;
   GrantId grant = 0;

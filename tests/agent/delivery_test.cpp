@@ -90,6 +90,14 @@ TEST_P(Frames, AStartIsReportedUntilTheGrantIsActive) {
   EXPECT_EQ(rig.started.size(), 3);
 }
 
+TEST_P(Frames, ARescueIsReportedOftenEnoughToOutlastAnElection) {
+  Install install = Way{}.install(rig.plant_time());
+  install.rescue = true;
+  rig.send(install);
+  rig.run(450 * kMs);
+  EXPECT_EQ(rig.started.size(), 5);
+}
+
 TEST_P(Frames, MovesLoseNoCycleHoweverLateTheControllerIs) {
   std::mt19937 random(1);
   Way old;

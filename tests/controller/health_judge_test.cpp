@@ -21,7 +21,7 @@ class Verdicts : public ::testing::Test {
         if (!unheard.contains(node))
           evidence.take({{node}, boots[node], now, {now, silences[node], {}, now, flapping, awaited, content}}, 0);
       }
-      ledger.apply({judge.judge(ledger.tables(), evidence, now, {0, serving_since}, short_of_room)});
+      ledger.apply({judge.judge(ledger.tables(), evidence, now, tenure, short_of_room)});
     }
   }
 
@@ -44,7 +44,7 @@ class Verdicts : public ::testing::Test {
   Evidence evidence;
   HealthJudge judge;
   Micros now = 0;
-  Micros serving_since = 0;
+  HealthJudge::Tenure tenure;
   bool short_of_room = false;
   std::set<NodeIndex> unheard;
   std::map<NodeIndex, std::vector<protocol::Silence>> silences;
@@ -103,6 +103,21 @@ TEST_F(Verdicts, DevicesBehindAFailedSwitchHaveFailed) {
   EXPECT_EQ(node(kCamera), Condition::failed);
 }
 
+TEST_F(Verdicts, ElectionsPutOffTheVerdictOnADeviceOnceUnlessTheLeaderIsIllInformed) {
+  for (const bool informed : {true, false}) {
+    add_link(kEdgeB, kEdgeC);
+    unheard = {kSwitch};
+    for (const NodeIndex edge : {kEdgeA, kEdgeB, kEdgeC}) miss(edge, edge);
+    for (int election = 0; election < 6; ++election) {
+      EXPECT_EQ(node(kCamera), Condition::healthy);
+      tenure.in_office_since = now;
+      if (!informed) tenure.informed_since = now;
+      pass(250 * kMillisecond);
+    }
+    EXPECT_EQ(node(kCamera), informed ? Condition::failed : Condition::healthy);
+  }
+}
+
 TEST_F(Verdicts, BesideAnAgentThatIsOutOfTouchOnlyANodeThatFellSilentAllAtOnceHasFailed) {
   for (const bool at_once : {true, false}) {
     add_link(kEdgeB, kEdgeC);
@@ -151,7 +166,7 @@ TEST_F(Verdicts, AfterAnOutageOfTheControllersAnAgentHasASecondToComeBack) {
   unheard = {kSwitch};
   for (const NodeIndex edge : {kEdgeA, kEdgeB, kEdgeC}) miss(edge, edge);
   now += 5 * kSecond;
-  serving_since = now;
+  tenure.serving_since = now;
   pass(900 * kMillisecond);
   EXPECT_NE(node(kCamera), Condition::failed);
   pass(200 * kMillisecond);
@@ -247,6 +262,18 @@ TEST_F(Verdicts, OnlyALinkThatAWitnessSeesFlapIsHeldBackForAWhile) {
   EXPECT_EQ(link(kEdgeA), Condition::held);
   pass(6 * kSecond);
   EXPECT_EQ(link(kEdgeA), Condition::healthy);
+}
+
+TEST(Pulses, OneThatWasHeldUpIsNoSignOfLifeNowButASlowControllersAreSoonTrusted) {
+  Report last{.heard_us = kSecond + 200, .pulse = {.plant_us = kSecond}};
+  const auto hear = [&](Micros delay) {
+    const protocol::Pulse pulse{.plant_us = last.pulse.plant_us + protocol::kPulseEvery};
+    last = {.heard_us = date_of(pulse, last, pulse.plant_us + delay), .pulse = pulse};
+    return last.heard_us - pulse.plant_us;
+  };
+  EXPECT_EQ(hear(300), 300);
+  EXPECT_LT(hear(800 * kMillisecond), protocol::kPulseEvery);
+  for (Micros delay = 0; delay < 2 * kSecond; delay += 40 * kMillisecond) EXPECT_EQ(hear(delay), delay);
 }
 
 TEST_F(Verdicts, AnAgentSpeaksOnlyOfItsOwnLinks) {
