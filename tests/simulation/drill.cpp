@@ -1,5 +1,7 @@
 #include "simulation/drill.h"
 
+#include <array>
+
 namespace hollowmere::simulation {
 namespace {
 
@@ -10,6 +12,9 @@ constexpr Micros kBudget = 1'700 * kMillisecond;
 // Nothing can be done while all agents stand still, so what is left of the two seconds cannot also cover a failover.
 constexpr Micros kLongestStandstill = 1'300 * kMillisecond;
 constexpr Micros kLongestWithHarm = 700 * kMillisecond;
+// Long enough for agents to give a controller up.
+constexpr Micros kShortestSilence = 300 * kMillisecond;
+constexpr Micros kBand = 250 * kMillisecond;
 
 }  // namespace
 
@@ -47,6 +52,39 @@ void Drill::run() {
     world_.require(breakdowns_.took() <= kBudget, "a repair took {} us, which is over its budget", breakdowns_.took());
 }
 
+void Drill::run_rolling() {
+  const Micros strike_at = world_.now() + world_.between(kAround, 4 * kSecond);
+  world_.at(strike_at, [this] { breakdowns_.strike_for_good(); });
+  const Micros longest = world_.between(2 * kShortestSilence, 4 * kShortestSilence);
+  for (Member left = controllers_.group.size() / 2; left > 0; --left)
+    world_.at(strike_at - world_.between(0, kAround), [=, this] { roll(longest, strike_at + 2 * kSecond); });
+  world_.run_for(strike_at + 3 * kSecond + longest - world_.now());
+  world_.count("longest repair in ms", breakdowns_.took() / kMillisecond);
+  if (breakdowns_.took() > 0)
+    world_.count(fmt::format("repairs within {:>4} ms", ceil_div(breakdowns_.took(), kBand) * kBand / kMillisecond));
+}
+
+void Drill::roll(Micros longest, Micros until) {
+  if (world_.now() >= until) return;
+  Group& group = controllers_.group;
+  Member member = world_.below(group.size());
+  while (std::ranges::count(harmed_, member) > 0) member = (member + 1) % group.size();
+  harmed_.push_back(member);
+  const Micros duration = world_.between(kShortestSilence, longest);
+  (this->*world_.any_of(std::array{&Drill::restart, &Drill::pause, &Drill::cut_from_agents}))(member, duration);
+  world_.after(duration + 1, [=, this] {
+    once_caught_up(member, [=, this] {
+      std::erase(harmed_, member);
+      roll(longest, until);
+    });
+  });
+}
+
+void Drill::once_caught_up(Member member, World::Action action) {
+  if (!controllers_.group[member].role.quarantined) return action();
+  world_.after(kMillisecond, [this, member, action = std::move(action)] { once_caught_up(member, action); });
+}
+
 void Drill::harm_a_controller() {
   Group& group = controllers_.group;
   Member member = world_.percent(40) ? group.leader().value_or(0) : world_.below(group.size());
@@ -58,15 +96,9 @@ void Drill::harm_a_controller() {
     case 1:
       return restart(member, duration);
     case 2:
-      world_.count("fault: pause");
-      world_.trace("{} pauses", member);
-      group[member].process.pause();
-      return world_.after(duration, [&group, member] { group[member].process.resume(); });
+      return pause(member, duration);
     case 3:
-      world_.count("fault: controller cut off from agents");
-      world_.trace("{} is cut off from agents", member);
-      controllers_.cut_from_agents(member, true);
-      return world_.after(duration, [this, member] { controllers_.cut_from_agents(member, false); });
+      return cut_from_agents(member, duration);
     default:
       return cut(member, duration);
   }
@@ -76,6 +108,20 @@ void Drill::restart(Member member, Micros down_for) {
   world_.count("fault: crash");
   controllers_.group.crash(member);
   world_.after(down_for, [this, member] { controllers_.group.start(member); });
+}
+
+void Drill::pause(Member member, Micros duration) {
+  world_.count("fault: pause");
+  world_.trace("{} pauses", member);
+  controllers_.group[member].process.pause();
+  world_.after(duration, [this, member] { controllers_.group[member].process.resume(); });
+}
+
+void Drill::cut_from_agents(Member member, Micros duration) {
+  world_.count("fault: controller cut off from agents");
+  world_.trace("{} is cut off from agents", member);
+  controllers_.cut_from_agents(member, true);
+  world_.after(duration, [this, member] { controllers_.cut_from_agents(member, false); });
 }
 
 // From all the others or from the leader alone, and one way or both.

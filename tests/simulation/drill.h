@@ -16,10 +16,16 @@ class Drill {
 
   // Returns when the two seconds are up and the controllers' faults are over.
   void run();
+  // The same, but controllers fall silent one after another, each as soon as the majority can spare it.
+  void run_rolling();
 
  private:
   void harm_a_controller();
+  void roll(Micros longest, Micros until);
+  void once_caught_up(Member member, World::Action action);
   void restart(Member member, Micros down_for);
+  void pause(Member member, Micros duration);
+  void cut_from_agents(Member member, Micros duration);
   void cut(Member member, Micros duration);
   void starve(Agents::Host& host, Micros longest, Micros until);
 

@@ -1,6 +1,7 @@
 // Runs whole clusters from seeds. docs/simulation.md says what is done to them, and what is checked.
 
 #include <CLI/CLI.hpp>
+#include <array>
 #include <atomic>
 #include <mutex>
 #include <thread>
@@ -18,12 +19,14 @@ void check_failed(const char* condition, const char* file, int line) {
 namespace simulation {
 namespace {
 
+constexpr std::array kFlags = {"", " --drills", " --rolling"};  // by Kind
+
 struct Plan {
   std::uint64_t first = 1;
   std::uint64_t runs = 1;
   std::vector<std::uint32_t> controllers{3, 5};
   unsigned threads = 1;
-  bool drills = false;
+  Kind kind = Kind::storm;
   bool trace = false;
   bool twice = false;
   std::string expect;
@@ -60,17 +63,18 @@ class Campaign {
         counts_[what] = what.starts_with("longest") ? std::max(counts_[what], number) : counts_[what] + number;
       if (violation.empty()) continue;
       ++violations_;
-      fmt::print("--seed {} --controllers {}{}: {}\n", seed, members, plan_.drills ? " --drills" : "", violation);
+      fmt::print("--seed {} --controllers {}{}: {}\n", seed, members, kFlags[static_cast<std::size_t>(plan_.kind)],
+                 violation);
       if (!plan_.expect.empty() && violation.find(plan_.expect) != std::string::npos) caught_ = true;
     }
   }
 
   std::string attempt(World& world, std::uint64_t seed, std::uint32_t members) const {
     try {
-      run_cluster(world, members, plan_.drills);
+      run_cluster(world, members, plan_.kind);
       if (!plan_.twice) return {};
       World again(seed);
-      run_cluster(again, members, plan_.drills);
+      run_cluster(again, members, plan_.kind);
       return again.counts() == world.counts() && again.bits() == world.bits() ? ""
                                                                               : "the seed gives two different runs";
     } catch (const std::exception& error) {
@@ -97,7 +101,13 @@ int main(int count, char** arguments) {
   app.add_option("--runs", plan.runs, "How many seeds");
   app.add_option("--controllers", plan.controllers, "Sizes of cluster, taken in turn")->check(CLI::IsMember({1, 3, 5}));
   app.add_option("--threads", plan.threads)->check(CLI::PositiveNumber);
-  app.add_flag("--drills", plan.drills, "Instead of a storm: one breakdown, with other faults timed around it");
+  using hollowmere::simulation::Kind;
+  app.add_flag_callback(
+      "--drills", [&] { plan.kind = Kind::drill; },
+      "Instead of a storm: one breakdown, with other faults timed around it");
+  app.add_flag_callback(
+      "--rolling", [&] { plan.kind = Kind::rolling; },
+      "Or one breakdown, while controllers fall silent one after another");
   app.add_flag("--trace", plan.trace, "Print every fault, role, verdict and revision");
   app.add_flag("--twice", plan.twice, "Require each seed to repeat its run");
   app.add_option("--reach", plan.reach, "Counts that must not be zero");

@@ -34,10 +34,10 @@ class Run {
     world_.run_for(kStorm);
   }
 
-  void drill() {
+  void drill(Kind kind) {
     clients_.admit_steady_chains();
     if (world_.percent(30)) clients_.rage(world_.spread(60 * kMillisecond, 240 * kMillisecond));
-    drill_.run();
+    kind == Kind::rolling ? drill_.run_rolling() : drill_.run();
   }
 
   void heal() {
@@ -140,11 +140,12 @@ class Run {
 
 }  // namespace
 
-void run_cluster(World& world, std::uint32_t members, bool drill) {
+void run_cluster(World& world, std::uint32_t members, Kind kind) {
+  const bool drill = kind != Kind::storm;
   // A node with one link has one witness, whose word must get through.
   Run run(world, members, drill && world.percent(50) ? 10 : 70);
   run.start();
-  drill ? run.drill() : run.storm();
+  drill ? run.drill(kind) : run.storm();
   run.heal();
   run.make_progress();
   run.check_whole_history();

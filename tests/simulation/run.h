@@ -6,8 +6,10 @@
 
 namespace hollowmere::simulation {
 
+// In the last two, a Drill takes the place of the storm.
+enum class Kind : std::uint8_t { storm, drill, rolling };
+
 // One life of a whole cluster: a start, a storm of requests and faults, healing, and progress. Throws Violation.
-// With `drill`, a Drill takes the place of the storm.
-void run_cluster(World& world, std::uint32_t members, bool drill);
+void run_cluster(World& world, std::uint32_t members, Kind kind);
 
 }  // namespace hollowmere::simulation
