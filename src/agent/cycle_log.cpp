@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "agent/settings.h"
 
@@ -13,6 +14,7 @@ using protocol::Fate;
 // How long after it has been counted a miss can still learn its cause.
 constexpr Micros kMemory = kSecond;
 constexpr std::int64_t kFoldAtOnce = 64;
+constexpr std::size_t kMostRuns = 64;
 // A frame from further in the future comes from an agent whose clock has stepped before this one's.
 constexpr Micros kMaxEarly = kSecond;
 
@@ -65,6 +67,7 @@ Fate CycleLog::fate_of(std::int64_t period) const {
 
 CycleLog::Sum CycleLog::sum_before(std::int64_t period) const {
   Sum sum = sum_;
+  for (const Run& run : runs_) sum.add(run.fate, run.periods);
   const std::int64_t count = std::max<std::int64_t>(0, period - base_);
   const std::int64_t recorded = std::min(count, std::ssize(recent_));
   for (std::int64_t i = 0; i < recorded; ++i) sum.add(recent_[i], 1);
@@ -72,13 +75,25 @@ CycleLog::Sum CycleLog::sum_before(std::int64_t period) const {
   return sum;
 }
 
+void CycleLog::fold_before(std::int64_t period) {
+  const auto append = [this](Fate fate, std::int64_t periods) {
+    if (!runs_.empty() && runs_.back().fate == fate) return void(runs_.back().periods += periods);
+    if (runs_.size() == kMostRuns) {
+      sum_.add(runs_.front().fate, runs_.front().periods);
+      runs_.erase(runs_.begin());
+    }
+    runs_.push_back({fate, periods});
+  };
+  const std::int64_t recorded = std::min(period - base_, std::ssize(recent_));
+  for (std::int64_t i = 0; i < recorded; ++i) append(recent_[i], 1);
+  if (base_ + recorded < period) append(Fate::lost, period - base_ - recorded);
+  recent_.erase(recent_.begin(), recent_.begin() + recorded);
+  base_ = period;
+}
+
 void CycleLog::record(Micros release_us, Fate fate, Micros now) {
   const std::int64_t forgotten = std::min(end_, closed_by(now - kMemory));
-  if (forgotten - base_ >= kFoldAtOnce) {
-    sum_ = sum_before(forgotten);
-    recent_.erase(recent_.begin(), recent_.begin() + std::min(forgotten - base_, std::ssize(recent_)));
-    base_ = forgotten;
-  }
+  if (forgotten - base_ >= kFoldAtOnce) fold_before(forgotten);
   const std::int64_t period = ended_by(release_us);
   if (release_us < duty_.from_us || release_us > now + kMaxEarly || period < base_ || period >= end_) return;
   if (period - base_ >= std::ssize(recent_)) recent_.resize(period - base_ + 1, Fate::lost);
@@ -88,16 +103,20 @@ void CycleLog::record(Micros release_us, Fate fate, Micros now) {
 void CycleLog::end_before(std::int64_t period) {
   end_ = std::min(end_, period);
   if (end_ >= base_) return;
-  sum_.retract(base_ - end_);
   recent_.clear();
-  base_ = end_;
+  while (base_ > end_ && !runs_.empty()) {
+    const std::int64_t taken = std::min(runs_.back().periods, base_ - end_);
+    base_ -= taken;
+    if ((runs_.back().periods -= taken) == 0) runs_.pop_back();
+  }
+  sum_.retract(std::exchange(base_, end_) - end_);
 }
 
 void CycleLog::end(Micros until_us) { end_before(ended_by(until_us)); }
 
 void CycleLog::end_unknown(Micros at_us) {
-  const std::int64_t latest = std::min(end_, ended_by(at_us));
-  end_before(latest - static_cast<std::int64_t>(sum_before(latest).gap_cycles()));
+  end(at_us);
+  end_before(end_ - static_cast<std::int64_t>(sum_before(end_).gap_cycles()));
 }
 
 Delivery CycleLog::tally(Micros now) const {

@@ -20,7 +20,7 @@ class CycleLog {
   [[nodiscard]] const Duty& duty() const { return duty_; }
 
   void record(Micros release_us, protocol::Fate fate, Micros now);
-  // Periods that do not end by then were not due, even if they have been counted as missed.
+  // Periods that do not end by then were not due, even if they have been counted.
   void end(Micros until_us);
   // The duty ended at some unknown time before `at_us`, so the misses after its last good period may not have been due.
   void end_unknown(Micros at_us);
@@ -43,14 +43,21 @@ class CycleLog {
     std::array<std::uint64_t, static_cast<std::size_t>(protocol::Fate::on_time)> gap{};
   };
 
+  struct Run {
+    protocol::Fate fate;
+    std::int64_t periods;
+  };
+
   [[nodiscard]] std::int64_t ended_by(Micros time) const;
   [[nodiscard]] std::int64_t closed_by(Micros now) const;
   [[nodiscard]] protocol::Fate fate_of(std::int64_t period) const;
   [[nodiscard]] Sum sum_before(std::int64_t period) const;
+  void fold_before(std::int64_t period);
   void end_before(std::int64_t period);
 
   Duty duty_;
-  Sum sum_;                             // of the periods before `base_`
+  Sum sum_;                             // of the periods before `runs_`
+  std::vector<Run> runs_;               // up to `base_`, and kept apart since news of the duty's end may come late
   std::int64_t base_;                   // the period of `recent_[0]`
   std::vector<protocol::Fate> recent_;  // still open to news of a cause
   std::int64_t end_ = kNever;

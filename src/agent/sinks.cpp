@@ -1,6 +1,5 @@
 #include "agent/sinks.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <algorithm>
 #include <utility>
 
@@ -29,18 +28,27 @@ Sinks::Account& Sinks::account_of(Revision generation, Micros now) {
   return entry->second;
 }
 
-void Sinks::expect(Revision generation, Micros now) { ++account_of(generation, now).grants; }
+void Sinks::expect(Revision generation, Micros period_us, Micros now) {
+  Account& account = account_of(generation, now);
+  ++account.grants;
+  account.period_us = period_us;
+}
 
 void Sinks::unexpect(Revision generation) { --accounts_.at(generation).grants; }
 
 void Sinks::arrive(Revision generation, Micros release_us, protocol::Fate fate, Micros now) {
   Account& account = account_of(generation, now);
   if (account.log) return account.log->record(release_us, fate, now);
+  if (!account.early.empty()) {
+    auto& [first_us, last_us, their_fate] = account.early.back();
+    if (fate == their_fate && first_us <= release_us && release_us <= last_us + account.period_us)
+      return void(last_us = std::max(last_us, release_us));
+  }
   if (account.early.size() == kMaxEarly) {
     account.early.erase(account.early.begin(), account.early.begin() + kMaxEarly / 2);
-    account.watched_from_us = account.early.front().release_us;
+    account.watched_from_us = account.early.front().first_release_us;
   }
-  account.early.push_back({release_us, fate});
+  account.early.push_back({release_us, release_us, fate});
 }
 
 void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
@@ -53,8 +61,10 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   }
   account.chain = message.chain;
   account.log.emplace(message.duty, account.watched_from_us);
-  for (const Arrival& arrival : std::exchange(account.early, {})) {
-    account.log->record(arrival.release_us, arrival.fate, std::min(now, arrival.release_us));
+  for (const auto& [first_us, last_us, fate] : std::exchange(account.early, {})) {
+    for (Micros at_us = first_us; at_us < last_us; at_us += account.period_us)
+      account.log->record(at_us, fate, std::min(now, at_us));
+    account.log->record(last_us, fate, std::min(now, last_us));
   }
 }
 
@@ -64,10 +74,17 @@ void Sinks::end(const protocol::EndDuty& message) {
 }
 
 void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_us) {
-  absl::flat_hash_set<Revision> kept;
-  for (const protocol::BeginDuty& message : duties) kept.insert(message.duty.generation);
+  absl::flat_hash_map<std::string_view, const Duty*> kept;
+  for (const protocol::BeginDuty& message : duties) kept.emplace(message.chain, &message.duty);
   for (auto& [generation, account] : accounts_) {
-    if (account.log && !account.log->ended() && !kept.contains(generation)) account.log->end_unknown(at_us);
+    if (!account.log || account.log->ended()) continue;
+    const auto found = kept.find(account.chain);
+    if (found == kept.end()) {
+      account.log->end_unknown(at_us);
+    } else if (found->second->generation != generation) {
+      // Only a restored backup brings back an earlier duty, and that says nothing of this one's end.
+      account.log->end_unknown(found->second->generation > generation ? found->second->from_us : at_us);
+    }
   }
 }
 

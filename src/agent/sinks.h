@@ -15,7 +15,7 @@ namespace hollowmere::agent {
 class Sinks {
  public:
   // A grant of the generation ends here, or no longer does. Its frames may come before their duty.
-  void expect(Revision generation, Micros now);
+  void expect(Revision generation, Micros period_us, Micros now);
   void unexpect(Revision generation);
   void arrive(Revision generation, Micros release_us, protocol::Fate fate, Micros now);
   void prefetch(Revision generation) const { accounts_.prefetch(generation); }
@@ -33,15 +33,18 @@ class Sinks {
   [[nodiscard]] std::vector<Delivery> tallies(Micros now) const;
 
  private:
-  struct Arrival {
-    Micros release_us;
+  // Frames with one fate, and no period without one between them.
+  struct Arrivals {
+    Micros first_release_us;
+    Micros last_release_us;
     protocol::Fate fate;
   };
 
   struct Account {
     std::uint32_t grants = 0;
     Micros watched_from_us = 0;
-    std::vector<Arrival> early;  // while there is no log
+    Micros period_us = 0;
+    std::vector<Arrivals> early;  // while there is no log
     std::string chain;
     std::optional<CycleLog> log;
   };

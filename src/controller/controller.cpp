@@ -53,6 +53,7 @@ class Controller::Parts {
     auto loaded = std::make_unique<ledger::Ledger>(ledger::decode_tables(*snapshot.data), core.settings.remembered);
     if (core.ledger && core.tables().epoch != loaded->tables().epoch) {
       lookout.forget_evidence();
+      sink_book.forget_ends();
       hub.dismiss_all();
     }
     core.out.garbage.emplace_back(std::exchange(core.ledger, std::move(loaded)));

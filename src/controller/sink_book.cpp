@@ -109,8 +109,11 @@ SinkBook::Blindness SinkBook::find_blindness(const Plant& plant) {
 void SinkBook::reckon(const ledger::Tables& tables, Micros now) {
   count_unseen(find_blindness(*tables.plant), tables, now);
   for (auto& [sink, ended] : ended_) {
-    const auto boot = tables.plant->has_part(node_part(sink)) ? latest_.find(tables.plant->home(sink)) : latest_.end();
-    const Micros counted_us = boot == latest_.end() ? now : records_.at(boot->second).counted_us;
+    Micros counted_us = now;
+    if (tables.plant->has_part(node_part(sink))) {
+      const auto boot = latest_.find(tables.plant->home(sink));
+      counted_us = boot == latest_.end() ? 0 : records_.at(boot->second).counted_us;
+    }
     while (!ended.empty() && ended.front().end.until_us < counted_us - kKeepEnded) ended.pop_front();
   }
 }

@@ -20,6 +20,9 @@ class SinkBook {
   void on_change(const ledger::Change& change);
   void on_verdicts(const ledger::SetHealth& set, const Plant& plant);
 
+  // A restored ledger may take up the same duties again.
+  void forget_ends() { ended_.clear(); }
+
   // Brings the unseen cycles up to date, and forgets the duties that no longer matter.
   void reckon(const ledger::Tables& tables, Micros now);
 

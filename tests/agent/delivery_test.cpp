@@ -232,6 +232,46 @@ TEST_P(Frames, AGapIsTakenBackWhenATableLacksTheDuty) {
   EXPECT_TRUE(rig.at(kPlc).agent->grants().empty());
 }
 
+TEST_P(Frames, AMoveThatAnOutageInterruptsCountsEachCycleOnce) {
+  for (const Micros outage : {3 * kSecond, 50 * kSecond}) {
+    for (const bool end_is_known : {true, false}) {
+      rig = Rig(GetParam());
+      rig.run(50 * kMs);
+      const Micros first = rig.admit({});
+      const Way next{.id = 2, .generation = 2, .edge = kEdge2, .release_us = 2'000};
+      const Micros taken_over = rig.start(next) + kPeriod;
+      for (const NodeIndex node : {kSw1, kEdge1, kEdge2, kSw2}) rig.fault(node, {Fault::Kind::cut});
+      retire({}, taken_over);
+      rig.send(next.duty(taken_over));
+      rig.send(Remove{1, taken_over + kPeriod});
+      rig.run(outage);
+      if (end_is_known) rig.ended = {{"c", 1, taken_over}};
+      for (const NodeIndex node : {kSw1, kEdge1, kEdge2, kSw2}) rig.fault(node, {Fault::Kind::restore});
+      rig.run(2 * kSecond);
+      const Micros due = (rig.plant_time() - next.duty(0).duty.deadline_us - first) / kPeriod;
+      EXPECT_NEAR(rig.delivery().on_time, due, 1) << outage << " " << end_is_known;
+      EXPECT_EQ(missed(rig.delivery()), 0);
+    }
+  }
+}
+
+TEST_P(Frames, GoodCyclesAndMissesAfterTheEndOfADutyAreTakenBackAlike) {
+  const Micros first = rig.admit({});
+  for (int outage = 0; outage < 3; ++outage) {
+    rig.run(kSecond);
+    rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
+    rig.run((1 + outage) * 100 * kMs);
+    rig.fault(kEdge1, {Fault::Kind::restore, {"edge1"}});
+  }
+  rig.run(3 * kSecond);
+  EXPECT_GE(rig.delivery().longest_gap_cycles, 30);
+  rig.send(EndDuty{"c", 1, first + 150 * kPeriod});
+  rig.run(kMs);
+  EXPECT_EQ(rig.delivery().cycles(), 150);
+  EXPECT_NEAR(rig.delivery().lost, 11, 2);
+  EXPECT_EQ(rig.delivery().longest_gap_cycles, rig.delivery().lost);
+}
+
 TEST_P(Frames, RestartedAgentsResumeAndCountOnlyWhatTheyCouldSee) {
   rig.admit({});
   rig.run(kSecond);

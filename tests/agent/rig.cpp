@@ -114,7 +114,7 @@ void Rig::serve(Process& process, const ToController& message, std::uint32_t con
   const auto greet = [&](const Hello& hello) {
     process.hellos.emplace_back(controller, hello);
     process.connected = answers(controller, hello);
-    Table table{.at_us = plant_time()};
+    Table table{.at_us = plant_time(), .ended = ended};
     for (const auto& [id, install] : grants) table.grants.push_back(install);
     for (const auto& [generation, duty] : duties) {
       if (&process == &at(kPlc)) table.duties.push_back(duty);

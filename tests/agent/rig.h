@@ -71,6 +71,7 @@ class Rig {
   std::function<int(Datagram&)> copies = [](Datagram&) { return 1; };
   std::map<GrantId, protocol::Install> grants;
   std::map<Revision, protocol::BeginDuty> duties;
+  std::vector<protocol::EndDuty> ended;
   std::vector<protocol::Started> started;
 
  private:

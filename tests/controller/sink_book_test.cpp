@@ -26,5 +26,19 @@ TEST_F(DeadSinks, OneWithNoWitnessLosesCyclesOnlyFromWhenItsRegionFellSilent) {
   EXPECT_EQ(unseen[0].cycles, kSecond / duty.period_us);
 }
 
+TEST_F(DeadSinks, TheEndOfADutyIsKeptUntilTheSinksAgentHasSurelyHeardOfIt) {
+  run("c", kEdgeA);
+  const ChainPtr running = ledger.find("c");
+  Chain retired = *running;
+  retired.duty.reset();
+  SinkBook book;
+  book.on_change({running, std::make_shared<const Chain>(retired)});
+  book.reckon(ledger.tables(), 60 * kSecond);
+  EXPECT_EQ(book.ended_at({running->duty->sink}).size(), 1);
+  book.take({.boot = 7, .tallies = {.at_us = 60 * kSecond}, .nodes = {kSwitch}});
+  book.reckon(ledger.tables(), 60 * kSecond);
+  EXPECT_TRUE(book.ended_at({running->duty->sink}).empty());
+}
+
 }  // namespace
 }  // namespace hollowmere::controller
