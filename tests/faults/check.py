@@ -41,6 +41,8 @@ def coverage(history):
                   if (operation.method, operation.path) == ("PUT", "/v1/plant") and operation.answer)
     counts.update(f"maintenance: {begun.body['action']}" for begun, _ in history.maintenance())
     counts["repairs timed"] = sum(1 for _ in check_service.repair_times(history))
+    counts["repairs timed under a changing majority"] = sum(
+        1 for _ in check_service.repair_times(history, changing_majority_only=True))
     return counts
 
 

@@ -73,8 +73,11 @@ def _lasting_faults(history):
     outages = list(_outages(history))
 
     def majority_works(begun, start):
-        down = {index for index, since, until in outages if since < start + REPAIR_S and begun < until}
-        return 2 * len(down) < history.begin["controllers"]
+        """It need not be the same one throughout. The most are down at a moment when one has just gone down."""
+        during = [(index, since, until) for index, since, until in outages
+                  if since < start + REPAIR_S and begun < until]
+        down = ({index for index, since, until in during if since <= moment <= until} for _, moment, _ in during)
+        return 2 * max(map(len, down), default=0) < history.begin["controllers"]
 
     for fault in _plant_faults(history):
         returns = sorted((until, max(until, fault["start"])) for _, _, until in outages if until > _begun(fault))
@@ -108,10 +111,19 @@ def _first_hit(history, paths, chain_id, fault):
     return None
 
 
-def repair_times(history):
+def _majority_changes(history, fault):
+    """No one majority of the controllers is spared throughout its two seconds."""
+    hit = {index for other in _controller_faults(history) for index in other["controllers"]
+           if other["start"] < fault["start"] + REPAIR_S and fault["start"] < other["end"]}
+    return 2 * len(hit) > history.begin["controllers"]
+
+
+def repair_times(history, changing_majority_only=False):
     """For each chain that a lasting fault hit: its name, and how long it took until it ran again or was over."""
     paths = Paths(history.plant)
     for fault in _lasting_faults(history):
+        if changing_majority_only and not _majority_changes(history, fault):
+            continue
         start, parts = _begun(fault), _parts(fault)
         revision = history.revision_at(start)
         for chain_id in history.chains:

@@ -236,6 +236,20 @@ class DoctoredHistories(unittest.TestCase):
             self.script.tell(A, "revoked", [], reason="failed", message="Why.")
             self.assert_breaks(*broken)
 
+    def test_a_late_revocation_under_a_changing_majority(self):
+        for is_back_in_time, broken in [(True, ["two seconds"]), (False, [])]:
+            self.setUp()
+            self.script.fault("kill", 5, nodes=["west"])
+            self.script.fault("pause", 0.4, controllers=[0])
+            if is_back_in_time:
+                self.script.get(self.running)
+            else:
+                self.script.time += 1
+            self.script.fault("pause", 5, controllers=[1])
+            self.script.time += 0.2
+            self.script.tell(A, "revoked", [], reason="failed", message="Why.")
+            self.assert_breaks(*broken)
+
     def test_a_fault_that_came_while_the_majority_was_away_counts_from_its_return(self):
         for wait, broken in [(0, []), (1.5, ["two seconds"])]:
             self.setUp()
