@@ -18,24 +18,25 @@ import arena
 import check
 from check_service import repair_times
 from history import History
-from injector import inject
+from injector import inject, mixed_stages
 from local_cluster import LocalCluster
 from record import Record, load
 from recorder import Recorder
+from silences import silent_stages
 
 
-def record_run(folder, seed, seconds, controllers=3, tls=False):
+def record_run(folder, seed, seconds, controllers=3, tls=False, stages=mixed_stages):
     """Wall clocks jump all the time, except under TLS: a certificate is rightly refused before its first day."""
     with LocalCluster(folder, arena.plant(), controllers, tls, restless_clocks=not tls) as cluster:
         with Record(folder / "record.jsonl") as record, Recorder(cluster.access, record, seed, ballast=seed % 2):
-            inject(cluster, record, seed, seconds)
+            inject(stages(cluster, record, seed), record, seconds)
     return History(load(folder / "record.jsonl"))
 
 
 def _run_and_check(options, seed):
     folder = options.dir / f"seed-{seed}"
     shutil.rmtree(folder, ignore_errors=True)
-    history = record_run(folder, seed, options.seconds, options.controllers, options.tls)
+    history = record_run(folder, seed, options.seconds, options.controllers, options.tls, options.stages)
     found = check.violations(history, options.timed)
     print(f"seed {seed}: {len(history.entries['fault'])} faults, {check.describe(found)}", flush=True)
     if not found and not options.keep:
@@ -51,6 +52,8 @@ def main():
     parser.add_argument("--parallel", type=int, default=1, help="clusters side by side; each needs about two cores")
     parser.add_argument("--controllers", type=int, default=3)
     parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--silences", dest="stages", action="store_const", const=silent_stages, default=mixed_stages,
+                        help="in place of the usual faults, those of silences.py; best with five controllers")
     parser.add_argument("--timed", action="store_true", help="as in check.py")
     parser.add_argument("--keep", action="store_true", help="keep the folders of good runs too")
     options = parser.parse_args()

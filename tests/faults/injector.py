@@ -271,9 +271,12 @@ class AgentStage(Stage):
         self.tell(self.rng.choice([*arena.SAFE, "east", "east"]), {"op": "cut"}, "management cut")
 
 
-def inject(cluster, record, seed, seconds):
+def mixed_stages(cluster, record, seed):
+    return [ControllerStage(cluster, record, f"{seed}/controllers"), AgentStage(cluster, record, f"{seed}/agents")]
+
+
+def inject(stages, record, seconds):
     stop = threading.Event()
-    stages = [ControllerStage(cluster, record, f"{seed}/controllers"), AgentStage(cluster, record, f"{seed}/agents")]
     with ThreadPoolExecutor(len(stages)) as threads:
         plays = [threads.submit(stage.play, stop) for stage in stages]
         try:
