@@ -1,6 +1,7 @@
 """Checks what the cluster did about faults: nothing without a quorum, repairs in time, and no harm to the healthy."""
 from bisect import bisect_right
 from collections import Counter, defaultdict
+from itertools import pairwise
 from math import inf
 
 from history import Violation, is_live, mark, new_grants
@@ -10,6 +11,8 @@ REPAIR_S = 2
 AFTERMATH_S = 15
 # The last delivery report may trail the sinks by this much.
 REPORT_LAG_S = 3
+# Plant time and the recorder's clock may come from different machines.
+CLOCK_DRIFT = 1e-4
 # Under these a controller or a node may work or not, so they excuse a repair and demand none.
 PARTIAL = ("partial cut", "slow disk", "lossy")
 
@@ -249,7 +252,47 @@ def healthy_chains_lose_no_cycle(history):
         yield Violation("on time", f"the steady chains were on time in {total['on_time']} of {total['cycles']} cycles")
 
 
-CHECKS = [nothing_went_wrong, no_grant_without_quorum, running_chains_deliver]
+def _spans(history, statuses, asked_at):
+    """For each of a chain's specs: from when it was asked for, until when it held a grant, and its period."""
+    spans = {}
+    for status, following in pairwise([*statuses, None]):
+        until = history.told_at[following["revision"]] if following else inf
+        for spec in (grant.get("spec", status["spec"]) for grant in status["grants"]):
+            period_us = spec.get("period_us", history.plant["cycle_us"])
+            spans[mark(spec)] = asked_at.get(mark(spec), -inf), until, period_us / 1e6
+    return spans.values()
+
+
+def _most_cycles_due(spans, by):
+    """Where two specs overlap, each moment counts once, at the shorter period."""
+    changes = sorted(change for since, until, period in spans if since < by
+                     for change in [(since, 1, period), (min(until, by), -1, period)])
+    in_force, due, present = Counter(), 0, inf
+    for (at, step, period), (next_at, _, _) in pairwise(changes):
+        in_force[period] += step
+        shortest = min(+in_force, default=inf)
+        # A stretch at one period can have a release at both its ends, and a later phase can give way to an earlier.
+        due += (next_at - at) / shortest + 2 * (shortest not in (present, inf))
+        present = shortest
+    return due * (1 + CLOCK_DRIFT)
+
+
+def no_cycle_is_counted_twice(history):
+    """A chain cannot have counted more cycles than were due, however many grants carried them."""
+    asked_at = {mark(change.spec): change.operation.start for change in reversed(history.changes) if change.spec}
+    reports = [call for call in history.entries["call"] if call["path"] == "/v1/delivery" and call["code"] == 200]
+    # Those of an earlier run have counted cycles of which this record knows nothing.
+    inherited = {status["id"] for status in history.begin["ledger"]["chains"]}
+    for report in reports[-1:]:
+        for chain in report["reply"]["chains"]:
+            if chain["id"] in history.chains.keys() - inherited:
+                due = _most_cycles_due(_spans(history, history.chains[chain["id"]], asked_at), report["end"])
+                if chain["cycles"] > due:
+                    yield Violation("counted once",
+                                    f"{chain['id']} counts {chain['cycles']} cycles of at most {due:.0f}")
+
+
+CHECKS = [nothing_went_wrong, no_grant_without_quorum, running_chains_deliver, no_cycle_is_counted_twice]
 # These assume that the record has every fault, and that the machine gave each process its time.
 TIMED_CHECKS = [repairs_take_two_seconds, no_chain_returns_to_a_failed_path, failed_parts_get_no_grant,
                 healthy_chains_keep_their_grants, healthy_chains_lose_no_cycle, healed_chains_lose_no_cycle]

@@ -366,6 +366,32 @@ class DoctoredHistories(unittest.TestCase):
             self.script.delivery(cycles, jitter, lost)
             self.assert_breaks(*broken)
 
+    def test_a_move_whose_two_grants_both_count(self):
+        """The chain was asked for at 0.5 s and moved at 13.5 s, and the last report comes at 28 s."""
+        for period_us, cycles, broken in [(10000, 2750, []), (10000, 2760, ["counted once"]),
+                                          (5000, 4200, []), (5000, 4210, ["counted once"])]:
+            self.setUp()
+            self.script.time += 10
+            moved = {**MOVED_A, "period_us": period_us}
+            self.script.put(moved, 10)
+            self.script.tell(moved, "running", [10])
+            self.script.time += 10
+            self.script.delivery(cycles - 100, 0, 0)
+            self.script.delivery(cycles, 0, 0)
+            self.assert_breaks(*broken)
+
+    def test_cycles_that_are_counted_while_a_chain_is_retired(self):
+        """It held a grant from 0.5 to 4 s, and again from 105.5 s until the last report at 110 s."""
+        for cycles, broken in [(800, []), (810, ["counted once"])]:
+            self.setUp()
+            self.script.retire(A)
+            self.script.time += 100
+            self.script.put(MOVED_A, 0)
+            self.script.tell(MOVED_A, "running", [0])
+            self.script.delivery(cycles - 100, 0, 0)
+            self.script.delivery(cycles, 0, 0)
+            self.assert_breaks(*broken)
+
     def test_a_running_chain_that_does_not_deliver(self):
         for cycles, lost in [(100, 0), (200, 1)]:
             self.setUp()
