@@ -23,11 +23,13 @@ def heavy(**changes):
 
 
 class ContractTest(unittest.TestCase):
+    CONTROLLERS = 3
+
     @classmethod
     def setUpClass(cls):
         folder = cls.enterClassContext(tempfile.TemporaryDirectory(prefix="hollowmere-contract-"))
-        cls.cluster = cls.enterClassContext(LocalCluster(folder, arena.plant()))
-        cls.turns = itertools.cycle(range(3))
+        cls.cluster = cls.enterClassContext(LocalCluster(folder, arena.plant(), cls.CONTROLLERS))
+        cls.turns = itertools.cycle(range(cls.CONTROLLERS))
 
     def send(self, method, path, body=None, headers=None, to=None):
         endpoint = self.cluster.access.endpoint(next(self.turns) if to is None else to)
