@@ -15,6 +15,7 @@ import random
 import signal
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from datetime import datetime
 from functools import cached_property
@@ -98,6 +99,25 @@ class Rows:
         edges = [node["id"] for node in self.site.plant()["nodes"] if node["kind"] == "edge"]
         yield from self.replay_site([{"at_ms": 4000, "op": "fail", "how": "pause", "controllers": ["leader"],
                                       "nodes": random.Random(1).sample(edges, 100)}])
+
+    def herd(self) -> Figures:
+        """Two of five controllers stall, and their agents need a TLS handshake elsewhere: idle, then in the burst."""
+        load = [event for event in self.site.events() if event["at_ms"] == 0]
+        burst = [event for event in self.site.events() if event["at_ms"] > 0]
+        stalls = [{"at_ms": 4000, "op": "fail", "how": "pause", "controllers": ["follower"]},
+                  {"at_ms": 4001, "op": "fail", "how": "pause", "controllers": ["follower"]},
+                  {"at_ms": 5500, "op": "restore", "controllers": ["all"]}]
+        cluster = harness.Cluster(self.folder / "herd", self.site.plant_file, 5, self.arguments.agents, 0.01, tls=True)
+        with cluster:
+            cluster.replay(load)
+            for changes in (list[Json](), burst):
+                time.sleep(15)  # the agents spread out
+                began = time.time()
+                report = cluster.replay(sorted(changes + stalls, key=itemgetter("at_ms")))
+                logs = [Path(member["log"]) for member in cluster.manifest["controllers"]]
+                verdicts = [line for log in logs for line in events_in(log, "verdict") if time_of(line) > began]
+                yield {key: report[key] for key in ("changes", "waits_ms", "false_alarms")} | {
+                    "verdicts": Counter(line["condition"] for line in verdicts)}
 
     def frames(self) -> Figures:
         """What the agents spend with no chain, and then on each frame."""
@@ -247,10 +267,14 @@ def events_in(log: Path, event: str) -> list[Json]:
     return [line for line in map(json.loads, whole_lines) if line["event"] == event]
 
 
+def time_of(line: Json) -> float:
+    return datetime.fromisoformat(line["time"]).timestamp()
+
+
 def snapshots_in(log: Path) -> list[tuple[float, float]]:
     """From the start of the encoding until a second after it, by when the file is saved."""
     taken = events_in(log, "snapshot_taken")
-    ends = [datetime.fromisoformat(line["time"]).timestamp() for line in taken]
+    ends = [time_of(line) for line in taken]
     return [(end - line["took_us"] / 1e6, end + 1) for line, end in zip(taken, ends)]
 
 
@@ -276,8 +300,8 @@ def backbones(folder: Path, used: int) -> Workload:
 
 
 def main() -> None:
-    names = ["one-client", "saturation", "threads", "controllers", "burst", "burst-with-faults", "frames", "hot-link",
-             "restart", "soak", "stalls", "agents", "commands"]
+    names = ["one-client", "saturation", "threads", "controllers", "burst", "burst-with-faults", "herd", "frames",
+             "hot-link", "restart", "soak", "stalls", "agents", "commands"]
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("rows", nargs="+", choices=names)
     parser.add_argument("--works", type=Path, help="a folder with plant.json and scenario.jsonl (default: generated)")

@@ -107,7 +107,8 @@ void CycleLog::end_before(std::int64_t period) {
   while (base_ > end_ && !runs_.empty()) {
     const std::int64_t taken = std::min(runs_.back().periods, base_ - end_);
     base_ -= taken;
-    if ((runs_.back().periods -= taken) == 0) runs_.pop_back();
+    runs_.back().periods -= taken;
+    if (runs_.back().periods == 0) runs_.pop_back();
   }
   sum_.retract(std::exchange(base_, end_) - end_);
 }

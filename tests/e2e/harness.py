@@ -100,13 +100,14 @@ class Cluster:
     """A cluster that `up` starts in `folder`/cluster. `layout` is a plant, or the path of one."""
 
     def __init__(self, folder: Path, layout: Json | Path, controllers: int = 3, agents: int | None = None,
-                 traffic: float = 1.0):
+                 traffic: float = 1.0, tls: bool = False):
         self.folder = Path(folder)
         self.dir = self.folder / "cluster"
         self.plant_file = self.folder / "plant.json"
         self.folder.mkdir(parents=True, exist_ok=True)
         self.plant_file.write_bytes(json.dumps(layout).encode() if isinstance(layout, dict) else layout.read_bytes())
         self._options = ["--controllers", controllers, "--traffic", traffic, *(["--agents", agents] if agents else [])]
+        self._options += ["--tls"] if tls else []  # then only commands work, and no request of this class's own
         self._children: list[subprocess.Popen[bytes]] = []
 
     def up(self) -> Cluster:

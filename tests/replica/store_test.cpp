@@ -119,6 +119,20 @@ TEST_F(Stores, PolledAndOrdinaryWritesMixFreely) {
   EXPECT_TRUE(text_of(load().stored) == text_of(disk.load()));
 }
 
+// A disk may hold a direct write in its own cache, and no kill of a process would show that.
+TEST_F(Stores, ADirectWriteAsksForTheDisksFlush) {
+  Store store(directory, 3);
+  for (Index index = 2; index < 10; ++index) store.write(entry_write(index), Wait::polling);
+  int direct = 0;
+  for (const fs::directory_entry& open : fs::directory_iterator("/proc/self/fd")) {
+    const int flags = ::fcntl(std::stoi(open.path().filename()), F_GETFL);
+    if (flags < 0 || (flags & O_DIRECT) == 0) continue;
+    ++direct;
+    EXPECT_EQ(flags & O_DSYNC, O_DSYNC);
+  }
+  if (direct == 0) GTEST_SKIP() << "this file system has no direct writes";
+}
+
 TEST_F(Stores, StayFlatUnderSnapshots) {
   Store store(directory, 3);
   for (Index index = 2; index < 100; ++index) {
