@@ -178,6 +178,17 @@ class HealthJudge::Hearing {
 
   using SilentAgents = absl::flat_hash_map<const Evidence::Witness*, Borders>;
 
+  // It has lost every other agent, one that is heard among them. Then its own fault explains whom it accuses.
+  [[nodiscard]] bool is_at_fault(NodeIndex witness) const {
+    bool accuses_the_living = false;
+    for (const Plant::Port& port : plant_.ports(witness)) {
+      if (speaker(port.to) == speaker(witness)) continue;
+      if (!is_down(links_[port.link])) return false;
+      accuses_the_living |= speaks(port.to);
+    }
+    return accuses_the_living;
+  }
+
   void add_borders(NodeIndex node, Borders& borders) const {
     for (const Plant::Port& port : plant_.ports(node)) {
       const Evidence::Witness* far = speaker(port.to);
@@ -188,8 +199,10 @@ class HealthJudge::Hearing {
       const auto charge = charges_.find(port.link);
       if (charge == charges_.end() || !charge->second.upheld) continue;
       ++borders.failed;
-      borders.sudden |= speaker(node) != nullptr &&
-                        std::abs(speaker(node)->report.heard_us - charge->second.since_us) < 2 * protocol::kPulseEvery;
+      borders.sudden |=
+          speaker(node) != nullptr &&
+          std::abs(speaker(node)->report.heard_us - charge->second.since_us) < 2 * protocol::kPulseEvery &&
+          !is_at_fault(port.to);
     }
   }
 

@@ -26,8 +26,7 @@ class Verdicts : public ::testing::Test {
   }
 
   // Starts afresh, on the small plant with one more link.
-  LinkIndex add_link(NodeIndex a, NodeIndex b) {
-    Layout layout = small_layout();
+  LinkIndex add_link(NodeIndex a, NodeIndex b, Layout layout = small_layout()) {
     layout.links.push_back({"added", a, b, 1'000, 1, 125'000});
     ledger = ledger::Ledger(ledger::genesis(std::make_shared<const Plant>(layout), 1));
     silences.clear();
@@ -141,6 +140,20 @@ TEST_F(Verdicts, ANodeLivesWhileANeighbourThatIsOutOfTouchIsSaidToMissNobody) {
   content.clear();
   pass(100 * kMillisecond);
   EXPECT_EQ(node(kEdgeB), Condition::failed);
+}
+
+TEST_F(Verdicts, AWitnessThatHasLostEveryNeighbourDoesNotFailANodeAlone) {
+  for (const bool at_fault : {true, false}) {
+    Layout layout = small_layout();
+    layout.links.push_back({"to-the-living", kEdgeA, kEdgeC, 1'000, 1, 125'000});
+    const LinkIndex across = add_link(kEdgeB, kEdgeC, layout);
+    unheard = {kEdgeB, kSwitch};
+    silences[kEdgeC].push_back({across, kEdgeC, now});
+    miss(kEdgeC, kEdgeC);
+    if (at_fault) silences[kEdgeC].push_back({across - 1, kEdgeC, now});
+    pass(2 * kSecond);
+    EXPECT_EQ(node(kEdgeB), at_fault ? Condition::unreachable : Condition::failed);
+  }
 }
 
 TEST_F(Verdicts, NoNodeFailsBehindAnAgentThatMayOnlyBeChangingControllers) {

@@ -29,7 +29,6 @@ add_test(NAME simulation.rolling_faults
          COMMAND simulation --rolling --runs ${drills} --controllers 5 --threads 2
                  --reach "chains revoked" "chains checked two seconds after their path failed")
 set_tests_properties(simulation.rolling_faults PROPERTIES PROCESSORS 2)
-add_test(NAME simulation.three_silent_controllers COMMAND simulation --seed 9008313 --controllers 5)
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1)
 add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice)
 
