@@ -216,7 +216,7 @@ class Agent::Parts {
     }
     for (protocol::Install& install : table.grants) take(std::move(install));
     for (const protocol::EndDuty& end : table.ended) take(end);
-    sinks.keep_only(table.duties, table.at_us);
+    sinks.keep_only(table.duties, table.at_us, now_.plant);
     for (const protocol::BeginDuty& duty : table.duties) take(duty);
     ++counters.tables;
     if (!std::exchange(has_table_, true)) counting_from_ = now_.plant;

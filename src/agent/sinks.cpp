@@ -53,12 +53,7 @@ void Sinks::arrive(Revision generation, Micros release_us, protocol::Fate fate, 
 
 void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   Account& account = account_of(message.duty.generation, now);
-  if (account.log) {
-    if (account.log->duty() == message.duty && !account.log->ended()) return;
-    // Only a ledger restored from a backup takes up a generation again.
-    account.log->end_unknown(now);
-    close(account, now);
-  }
+  if (account.log) return;
   account.chain = message.chain;
   account.log.emplace(message.duty, account.watched_from_us);
   for (const auto& [first_us, last_us, fate] : std::exchange(account.early, {})) {
@@ -73,18 +68,24 @@ void Sinks::end(const protocol::EndDuty& message) {
   if (found != accounts_.end() && found->second.log) found->second.log->end(message.until_us);
 }
 
-void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_us) {
+void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_us, Micros now) {
   absl::flat_hash_map<std::string_view, const Duty*> kept;
-  for (const protocol::BeginDuty& message : duties) kept.emplace(message.chain, &message.duty);
+  for (const auto& [chain, duty] : duties) {
+    kept.emplace(chain, &duty);
+    const auto found = accounts_.find(duty.generation);
+    if (found == accounts_.end() || !found->second.log) continue;
+    Account& account = found->second;
+    if (account.log->duty() == duty && !account.log->ended()) continue;
+    // Only a ledger restored from a backup takes up a generation again.
+    account.log->end_unknown(now);
+    close(account, now);
+  }
   for (auto& [generation, account] : accounts_) {
     if (!account.log || account.log->ended()) continue;
     const auto found = kept.find(account.chain);
-    if (found == kept.end()) {
-      account.log->end_unknown(at_us);
-    } else if (found->second->generation != generation) {
-      // Only a restored backup brings back an earlier duty, and that says nothing of this one's end.
-      account.log->end_unknown(found->second->generation > generation ? found->second->from_us : at_us);
-    }
+    if (found != kept.end() && found->second->generation == generation) continue;
+    const bool succeeded = found != kept.end() && found->second->generation > generation;
+    account.log->end_unknown(succeeded ? found->second->from_us : at_us);
   }
 }
 

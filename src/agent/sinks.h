@@ -22,8 +22,8 @@ class Sinks {
 
   void begin(const protocol::BeginDuty& message, Micros now);
   void end(const protocol::EndDuty& message);
-  // Ends every duty but these.
-  void keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_us);
+  // Ends every duty but these, which are in force.
+  void keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_us, Micros now);
   // The periods that a step of the clock skips or repeats never took place, so counting starts afresh.
   void step(Micros from_us, Micros to_us);
 

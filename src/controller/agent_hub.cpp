@@ -1,5 +1,6 @@
 #include "controller/agent_hub.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 #include <algorithm>
 
@@ -70,6 +71,7 @@ void AgentHub::greet(SessionId id, const protocol::Hello& hello) {
                                 .report = {homes_named(hello), hello.boot},
                                 .insists = insists,
                                 .unwelcome = unwelcome,
+                                .is_newborn = !hello.plant_us,
                                 .heard = core_.now});
   if (unwelcome) return;
   // Only after the barrier is this controller's plant surely the present one.
@@ -196,14 +198,42 @@ void AgentHub::join() {
     protocol::Table* table = chain->duty ? table_at(chain->duty->sink) : nullptr;
     if (table != nullptr) table->duties.push_back({chain->id(), *chain->duty});
   }
+  send_tables(tables);
+  next_join_ = core_.now + kJoinEvery + static_cast<Micros>(core_.tables().chains.size() / kChainsPerMicroOfPause);
+}
+
+// With the duties that have ended, and may also have begun, while each agent was out of touch.
+void AgentHub::send_tables(std::vector<std::pair<Session*, protocol::Table>>& tables) {
+  struct Missed {
+    Micros since_us = 0;
+    std::vector<const ledger::EndedDuty*> duties;
+  };
+  absl::flat_hash_map<const Session*, Missed> missed;
+  Micros earliest_us = kNever;
+  for (const auto& [session, table] : tables) {
+    if (session->is_newborn || !has_devices(*session)) continue;
+    missed[session].since_us = sink_book_.informed_until(session->report.boot);
+    earliest_us = std::min(earliest_us, missed[session].since_us);
+  }
+  core_.tables().for_each_ended(earliest_us, [&](const ledger::EndedDuty& ended) {
+    const auto found = missed.find(owners_.at(ended.duty.sink));
+    if (found != missed.end() && ended.logged_us >= found->second.since_us && sink_book_.is_counted(ended.chain))
+      found->second.duties.push_back(&ended);
+  });
   for (auto& [session, table] : tables) {
+    const std::vector<const ledger::EndedDuty*>& duties = missed[session].duties;
+    for (const ledger::EndedDuty* ended : duties)
+      table.ended.push_back({ended->chain, ended->duty.generation, ended->until_us});
     tell(*session, protocol::Clock{std::nullopt, core_.plant_now()});
     tell(*session, slice_for(core_.tables(), session->hosted));
-    table.ended = sink_book_.ended_at(session->hosted);
     tell(*session, std::move(table));
+    for (const ledger::EndedDuty* ended : duties) {
+      tell(*session, protocol::BeginDuty{ended->chain, ended->duty});
+      tell(*session, protocol::EndDuty{ended->chain, ended->duty.generation, ended->until_us});
+    }
     session->heard = core_.now;
+    session->is_newborn = false;
   }
-  next_join_ = core_.now + kJoinEvery + static_cast<Micros>(core_.tables().chains.size() / kChainsPerMicroOfPause);
 }
 
 // The message waits for at most `hold`, and goes sooner if a later one does.
@@ -281,7 +311,9 @@ void AgentHub::pass_on(const ledger::Change& change) {
     tell_hosts(std::array{holding.spec->source, holding.spec->sink}, update, hold);
   }
   if (before->duty == after.duty) return;
-  const auto end = [&] { return protocol::EndDuty{after.id(), before->duty->generation, end_of_duty(change)}; };
+  const auto end = [&] {
+    return protocol::EndDuty{after.id(), before->duty->generation, ledger::end_of_duty(*before, after)};
+  };
   const auto begin = [&] { return protocol::BeginDuty{after.id(), *after.duty}; };
   if (before->duty) tell_hosts({&before->duty->sink, 1}, end, hold);
   if (after.duty) tell_hosts({&after.duty->sink, 1}, begin, hold);
@@ -313,11 +345,13 @@ void AgentHub::start_over() {
 
 void AgentHub::ask_tallies(std::uint64_t query) {
   for (auto& [id, session] : sessions_) {
-    const auto is_asked = [&](NodeIndex node) {
-      return query != 0 || core_.plant().nodes()[node].kind == NodeKind::device;
-    };
-    if (std::ranges::any_of(session.hosted, is_asked)) tell(session, protocol::AskTallies{query});
+    if (query != 0 ? !session.hosted.empty() : has_devices(session)) tell(session, protocol::AskTallies{query});
   }
+}
+
+bool AgentHub::has_devices(const Session& session) const {
+  return std::ranges::any_of(session.hosted,
+                             [&](NodeIndex node) { return core_.plant().nodes()[node].kind == NodeKind::device; });
 }
 
 void AgentHub::tend() {

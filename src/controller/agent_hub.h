@@ -57,6 +57,7 @@ class AgentHub {
     std::vector<NodeIndex> hosted;  // empty until it has its table
     bool insists = false;
     bool unwelcome = false;    // it is sent away once its first frame has been heard
+    bool is_newborn = false;   // it has never had a table
     bool lacks_nodes = false;  // it named some that the plant did not have
     bool has_pulsed = false;
     bool slice_is_old = false;
@@ -68,10 +69,12 @@ class AgentHub {
 
   void greet(SessionId id, const protocol::Hello& hello);
   [[nodiscard]] std::vector<NodeIndex> homes_named(const protocol::Hello& hello) const;
+  [[nodiscard]] bool has_devices(const Session& session) const;
   void hear(Session& session, protocol::Pulse pulse);
   void propose_start(SessionId id, protocol::Started started);
   void pass_on(const ledger::Change& change);
   void join();
+  void send_tables(std::vector<std::pair<Session*, protocol::Table>>& tables);
   void dismiss(SessionId id, const protocol::ToAgent& farewell);
   void disown(Session& session);
   void tell(Session& session, const protocol::ToAgent& message);

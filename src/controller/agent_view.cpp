@@ -38,26 +38,4 @@ std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant) {
   return path;
 }
 
-Micros end_of_duty(const ledger::Change& change) {
-  const Chain& after = *change.after;
-  if (after.duty) {
-    const Micros from_us = after.duty->from_us;
-    const Micros period_us = change.before->duty->period_us;
-    for (const Holding& old : after.grants) {
-      if (old.generation != change.before->duty->generation || old.stop_us != from_us || old.start_us >= from_us)
-        continue;
-      // A move to an earlier phase cuts the last period short, though its frame has left and no new one stands for it.
-      const Micros last_us = from_us - 1 - (from_us - 1 - old.start_us) % period_us;
-      if (last_us / period_us < from_us / period_us) return last_us + period_us;
-    }
-    return from_us;
-  }
-  // A chain that was retired without draining gave up the instances that were on their way.
-  const bool cut_short =
-      after.state == State::retired && std::ranges::none_of(after.grants, [&](const Holding& holding) {
-        return holding.generation == change.before->duty->generation && holding.stop_us >= after.changed_us;
-      });
-  return after.changed_us - (cut_short ? change.before->duty->deadline_us : 0);
-}
-
 }  // namespace hollowmere::controller

@@ -17,7 +17,4 @@ protocol::Slice slice_for(const ledger::Tables& tables, const std::vector<NodeIn
 // The node before each hop, and then the sink.
 std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant);
 
-// When the duty in `change.before` stops being due, given that `change.after` has another or none.
-Micros end_of_duty(const ledger::Change& change);
-
 }  // namespace hollowmere::controller

@@ -40,7 +40,7 @@ void count(const ledger::Change& change, Counters& counters, std::map<std::strin
 // Passes each event to the parts that it concerns, and decides what is worked on first.
 class Controller::Parts {
  public:
-  explicit Parts(const Settings& settings) : core(settings) {}
+  Parts(const Settings& settings, SavedNotes notes) : core(settings), recalled_(std::move(notes)) {}
 
   void on_role(const replica::Role& role) {
     if (role.leader != core.role.leader) core.role_since = core.now;
@@ -53,10 +53,12 @@ class Controller::Parts {
     auto loaded = std::make_unique<ledger::Ledger>(ledger::decode_tables(*snapshot.data), core.settings.remembered);
     if (core.ledger && core.tables().epoch != loaded->tables().epoch) {
       lookout.forget_evidence();
-      sink_book.forget_ends();
       hub.dismiss_all();
     }
     core.out.garbage.emplace_back(std::exchange(core.ledger, std::move(loaded)));
+    for (SinkRecord& record : std::exchange(recalled_.records, {})) {
+      if (recalled_.epoch == core.tables().epoch) sink_book.recall(std::move(record));
+    }
     core.applied = snapshot.index;
     core.applied_term = snapshot.term;
     ++core.counters.snapshots_loaded;
@@ -98,7 +100,7 @@ class Controller::Parts {
                           [&](const Unheard& unheard) { lookout.on_unheard(unheard); },
                           [&](const AskDelivery& ask) { deliveries.on_ask(from, ask); },
                           [&](const AgentTallies& tallies) { deliveries.on_tallies(tallies); },
-                          [&](const SinkRecord& record) { sink_book.adopt(record); }},
+                          [&](SinkRecord& record) { sink_book.adopt(std::move(record)); }},
                gossip);
   }
 
@@ -190,7 +192,6 @@ class Controller::Parts {
     std::vector<ledger::Change> changes = core.ledger->take_changes();
     core.picture.follow(changes, std::move(held));
     for (ledger::Change& change : changes) {
-      sink_book.on_change(change);
       repairs.consider(*change.after);
       admissions.on_change(change.after);
       count(change, core.counters, displaced_at_);
@@ -223,6 +224,7 @@ class Controller::Parts {
     if (++chores_ % 2 == 0) lookout.send_census(hub.reports(), hub.size());
   }
 
+  SavedNotes recalled_;  // until the first snapshot
   std::map<std::string, Micros> displaced_at_;
   replica::Term led_term_ = 0;
   std::size_t log_bytes_ = 0;
@@ -232,7 +234,8 @@ class Controller::Parts {
   bool freeing_ = false;
 };
 
-Controller::Controller(const Settings& settings) : parts_(std::make_unique<Parts>(settings)) {}
+Controller::Controller(const Settings& settings, SavedNotes notes)
+    : parts_(std::make_unique<Parts>(settings, std::move(notes))) {}
 
 Controller::~Controller() = default;
 
@@ -285,6 +288,10 @@ Outbox Controller::poll(Micros now) {
 Micros Controller::next_poll() const { return std::min(parts_->next_poll(), parts_->hub.next_flush()); }
 
 const ledger::Ledger* Controller::ledger() const { return parts_->core.ledger.get(); }
+
+std::shared_ptr<const SavedNotes> Controller::notes() const {
+  return ledger() != nullptr ? parts_->deliveries.notes() : nullptr;
+}
 
 const Counters& Controller::counters() const { return parts_->core.counters; }
 

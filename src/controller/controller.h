@@ -25,7 +25,7 @@ struct Settings {
 // clock.
 class Controller {
  public:
-  explicit Controller(const Settings& settings);
+  explicit Controller(const Settings& settings, SavedNotes notes = {});
   ~Controller();
 
   // `decoded` is the content of an entry, if the host has it at hand.
@@ -43,8 +43,9 @@ class Controller {
   // When to poll again if nothing happens. Not after `now` while work is left over.
   [[nodiscard]] Micros next_poll() const;
 
-  // Null until the first snapshot.
+  // These two are null until the first snapshot.
   [[nodiscard]] const ledger::Ledger* ledger() const;
+  [[nodiscard]] std::shared_ptr<const SavedNotes> notes() const;
   [[nodiscard]] const Counters& counters() const;
 
  private:

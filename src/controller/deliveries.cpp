@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
+#include <ranges>
 
 namespace hollowmere::controller {
 namespace {
@@ -14,6 +15,11 @@ constexpr Micros kWaitForTallies = 2 * kSecond;
 constexpr Micros kSaveEvery = 500 * kMillisecond;
 constexpr Micros kSavePerRow = 200;
 constexpr Micros kNewcomerFor = 2 * kSecond;
+
+// The disk gets the counts less often, since they are lost only if their agent and all controllers die together.
+constexpr int kSavesInANote = 20;
+
+bool is_over(const SinkRecord& record) { return record.failed || record.closed; }
 
 }  // namespace
 
@@ -38,7 +44,7 @@ void Deliveries::on_tallies(const AgentTallies& answer) {
 
 void Deliveries::on_ask(replica::Member from, const AskDelivery& ask) {
   for (const auto& [boot, record] : book_.records()) {
-    if (ask.newcomer && (record.failed || record.closed)) core_.send(from, record);
+    if (ask.newcomer && is_over(record)) core_.send(from, record);
   }
   if (ask.query != 0) ask_own_agents_(ask.query);
 }
@@ -50,7 +56,15 @@ void Deliveries::save_counts() {
   ask_own_agents_(0);
   Micros rows = 0;
   for (const auto& [boot, record] : book_.records()) rows += record.closed ? 0 : std::ssize(*record.chains);
+  const auto over = std::ranges::count_if(book_.records() | std::views::values, is_over);
+  if (std::exchange(records_over_, over) < over || ++saves_ % kSavesInANote == 0) core_.out.notes = notes();
   next_save_ = core_.now + std::max(kSaveEvery, rows * kSavePerRow);
+}
+
+std::shared_ptr<const SavedNotes> Deliveries::notes() const {
+  auto notes = std::make_shared<SavedNotes>(SavedNotes{core_.tables().epoch});
+  for (const auto& [boot, record] : book_.records()) notes->records.push_back(record);
+  return notes;
 }
 
 void Deliveries::work() {

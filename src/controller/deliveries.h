@@ -22,6 +22,7 @@ class Deliveries {
   void on_tallies(const AgentTallies& answer);
   void on_ask(replica::Member from, const AskDelivery& ask);
   void work();
+  [[nodiscard]] std::shared_ptr<const SavedNotes> notes() const;
   [[nodiscard]] std::size_t size() const { return asking_.size() + next_.size(); }
 
  private:
@@ -42,6 +43,8 @@ class Deliveries {
   std::set<std::uint64_t> answered_;  // the boot numbers of those that have answered query_
   std::optional<Micros> serving_since_;
   Micros next_save_ = 0;
+  std::uint64_t saves_ = 0;
+  std::ptrdiff_t records_over_ = 0;
 };
 
 }  // namespace hollowmere::controller

@@ -67,6 +67,12 @@ struct SinkRecord {
   std::vector<Unseen> unseen;  // by generation
 };
 
+// What each controller keeps on its disk. A change to these types needs a new format of the directory.
+struct SavedNotes {
+  std::uint64_t epoch = 0;
+  std::vector<SinkRecord> records;
+};
+
 // From the leader, to a controller whose Census does not reach it.
 struct Unheard {
   replica::Term term = 0;

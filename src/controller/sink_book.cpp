@@ -9,12 +9,18 @@ namespace hollowmere::controller {
 namespace {
 
 constexpr std::size_t kMostProcesses = 16'384;
-constexpr std::size_t kMostEnded = 65'536;  // at one sink
 // An agent's controller may be behind this one, so a tally does not prove that it has heard of every earlier end.
-constexpr Micros kKeepEnded = 5 * kSecond;
+constexpr Micros kMostLag = 5 * kSecond;
 
 std::int64_t periods_ended(const Duty& duty, Micros by_us) {
   return std::max<Micros>(0, by_us - duty.from_us) / duty.period_us;
+}
+
+// Of two records of one process, the greater knows more.
+auto extent_of(const SinkRecord& record) {
+  std::uint64_t unseen = 0;
+  for (const SinkRecord::Unseen& row : record.unseen) unseen += row.cycles;
+  return std::tuple(record.counted_us, record.failed, unseen);
 }
 
 }  // namespace
@@ -35,24 +41,21 @@ void SinkBook::take(const AgentTallies& answer) {
   trim();
 }
 
-void SinkBook::adopt(const SinkRecord& record) {
+void SinkBook::adopt(SinkRecord record) {
   if (!is_instant(record.from_us) || !is_instant(record.counted_us) || !is_instant(record.witnessed_us)) return;
-  records_.try_emplace(record.boot, record);
+  const auto [own, is_new] = records_.try_emplace(record.boot);
+  if (is_new || extent_of(record) > extent_of(own->second)) own->second = std::move(record);
   trim();
+}
+
+void SinkBook::recall(SinkRecord record) {
+  record.closed |= !record.failed;
+  adopt(std::move(record));
 }
 
 void SinkBook::trim() {
   if (records_.size() <= kMostProcesses) return;
   records_.erase(std::ranges::min_element(records_, {}, [](const auto& entry) { return entry.second.counted_us; }));
-}
-
-void SinkBook::on_change(const ledger::Change& change) {
-  const ChainPtr& before = change.before;
-  if (!before || !before->duty || before->duty == change.after->duty) return;
-  if (!agent::carries_frames(before->id(), traffic_)) return;
-  std::deque<Ended>& ended = ended_[before->duty->sink];
-  ended.push_back({{before->id(), before->duty->generation, end_of_duty(change)}, *before->duty});
-  if (ended.size() > kMostEnded) ended.pop_front();
 }
 
 void SinkBook::on_verdicts(const ledger::SetHealth& set, const Plant& plant) {
@@ -65,6 +68,7 @@ void SinkBook::on_verdicts(const ledger::SetHealth& set, const Plant& plant) {
     if (!is_link_part(part)) {
       const auto found = record_of(index_of_part(part));
       if (found == records_.end() || condition != Condition::failed) continue;
+      found->second.closed = false;  // it has this node, so it was only recalled
       // Deep in a silent region it has no witness of its own. The region fell silent when its borders did.
       if (!std::exchange(found->second.failed, true) && found->second.witnessed_us == 0)
         found->second.witnessed_us = last_failure_us_;
@@ -108,21 +112,13 @@ SinkBook::Blindness SinkBook::find_blindness(const Plant& plant) {
 
 void SinkBook::reckon(const ledger::Tables& tables, Micros now) {
   count_unseen(find_blindness(*tables.plant), tables, now);
-  for (auto& [sink, ended] : ended_) {
-    Micros counted_us = now;
-    if (tables.plant->has_part(node_part(sink))) {
-      const auto boot = latest_.find(tables.plant->home(sink));
-      counted_us = boot == latest_.end() ? 0 : records_.at(boot->second).counted_us;
-    }
-    while (!ended.empty() && ended.front().end.until_us < counted_us - kKeepEnded) ended.pop_front();
-  }
 }
 
 void SinkBook::count_unseen(const Blindness& blindness, const ledger::Tables& tables, Micros now) {
   if (blindness.empty()) return;
   const auto count = [&](const std::string& id, const Duty& duty, Micros until_us) {
     const auto [first, last] = blindness.equal_range(duty.sink);
-    for (auto blind = first; blind != last && agent::carries_frames(id, traffic_); ++blind) {
+    for (auto blind = first; blind != last && is_counted(id); ++blind) {
       const auto& [record, taken_over_us] = blind->second;
       // Neighbours may vouch that it outlived its last tally. What it saw in between is not known, and is left out.
       const Micros from = std::max(record->counted_us, record->witnessed_us);
@@ -140,20 +136,17 @@ void SinkBook::count_unseen(const Blindness& blindness, const ledger::Tables& ta
   tables.chains.for_each([&](const ChainPtr& chain) {
     if (chain && chain->duty) count(chain->id(), *chain->duty, kNever);
   });
-  for (const auto& [sink, ended] : ended_) {
-    if (!blindness.contains(sink)) continue;
-    for (const auto& [end, duty] : ended) count(end.chain, duty, end.until_us);
-  }
+  Micros earliest_us = kNever;
+  for (const auto& [sink, blind] : blindness) earliest_us = std::min(earliest_us, informed_until(blind.first->boot));
+  tables.for_each_ended(earliest_us,
+                        [&](const ledger::EndedDuty& ended) { count(ended.chain, ended.duty, ended.until_us); });
 }
 
-std::vector<protocol::EndDuty> SinkBook::ended_at(const std::vector<NodeIndex>& sinks) const {
-  std::vector<protocol::EndDuty> ends;
-  for (const NodeIndex sink : sinks) {
-    const auto found = ended_.find(sink);
-    if (found == ended_.end()) continue;
-    for (const Ended& ended : found->second) ends.push_back(ended.end);
-  }
-  return ends;
+Micros SinkBook::informed_until(std::uint64_t boot) const {
+  const auto found = records_.find(boot);
+  return found == records_.end() ? -kNever : found->second.counted_us - kMostLag;
 }
+
+bool SinkBook::is_counted(std::string_view chain) const { return agent::carries_frames(chain, traffic_); }
 
 }  // namespace hollowmere::controller

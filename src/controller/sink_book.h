@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <deque>
 #include <map>
 #include <vector>
 
@@ -16,27 +15,21 @@ class SinkBook {
  public:
   void take(const AgentTallies& answer);
   // From a controller that has been running for longer.
-  void adopt(const SinkRecord& record);
-  void on_change(const ledger::Change& change);
+  void adopt(SinkRecord record);
+  // From this one's disk. Nothing is known of the time since, so none of it counts as unseen.
+  void recall(SinkRecord record);
   void on_verdicts(const ledger::SetHealth& set, const Plant& plant);
 
-  // A restored ledger may take up the same duties again.
-  void forget_ends() { ended_.clear(); }
-
-  // Brings the unseen cycles up to date, and forgets the duties that no longer matter.
+  // Brings the unseen cycles up to date.
   void reckon(const ledger::Tables& tables, Micros now);
 
   // By the process's boot number.
   [[nodiscard]] const std::map<std::uint64_t, SinkRecord>& records() const { return records_; }
-  // The duties that have ended at these sinks, and that their agent may not have heard of.
-  [[nodiscard]] std::vector<protocol::EndDuty> ended_at(const std::vector<NodeIndex>& sinks) const;
+  // The process has heard of every duty that ended before then.
+  [[nodiscard]] Micros informed_until(std::uint64_t boot) const;
+  [[nodiscard]] bool is_counted(std::string_view chain) const;
 
  private:
-  struct Ended {
-    protocol::EndDuty end;
-    Duty duty;
-  };
-
   // By sink: a process that has stopped counting, and when another took over, or kNever.
   using Blindness = absl::btree_multimap<NodeIndex, std::pair<SinkRecord*, Micros>>;
 
@@ -45,9 +38,8 @@ class SinkBook {
   void trim();
 
   std::map<std::uint64_t, SinkRecord> records_;
-  absl::btree_map<NodeIndex, std::deque<Ended>> ended_;  // by sink, oldest first
-  absl::btree_map<NodeIndex, std::uint64_t> latest_;     // the process that has each node
-  Micros last_failure_us_ = 0;                           // when the latest of the failed links fell silent
+  absl::btree_map<NodeIndex, std::uint64_t> latest_;  // the process that has each node
+  Micros last_failure_us_ = 0;                        // when the latest of the failed links fell silent
   double traffic_ = 1;
 };
 

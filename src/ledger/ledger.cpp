@@ -100,7 +100,7 @@ View Ledger::view() {
       Tables{tables_.epoch, tables_.revision, tables_.time_us, tables_.next_grant, tables_.plant_version,
              tables_.openings, tables_.plant, tables_.chains.freeze(), tables_.retired.freeze(),
              tables_.decisions.freeze(), tables_.health.freeze(), tables_.addresses.freeze(), tables_.closed_parts,
-             tables_.changeovers.freeze(), tables_.changeover_statuses});
+             tables_.changeovers.freeze(), tables_.changeover_statuses, tables_.ended.freeze()});
 }
 
 std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) const {
@@ -173,6 +173,10 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
   }
   after.revision = ++tables_.revision;
   after.changed_us = tables_.time_us;
+  if (before && before->duty && before->duty != after.duty) {
+    tables_.ended.push_back({before->id(), *before->duty, end_of_duty(*before, after), after.changed_us});
+    if (tables_.ended.size() > remembered_) tables_.ended.pop_front();
+  }
   ChainPtr published = std::make_shared<const Chain>(std::move(after));
   store_.store(tables_, published);
   changes_.push_back({before, published});

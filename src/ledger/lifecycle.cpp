@@ -189,6 +189,26 @@ void settle(const Tables& tables, Chain& chain) {
   chain.grants = std::move(grants);
 }
 
+Micros end_of_duty(const Chain& before, const Chain& after) {
+  if (after.duty) {
+    const Micros from_us = after.duty->from_us;
+    const Micros period_us = before.duty->period_us;
+    for (const Holding& old : after.grants) {
+      if (old.generation != before.duty->generation || old.stop_us != from_us || old.start_us >= from_us) continue;
+      // A move to an earlier phase cuts the last period short, though its frame has left and no new one stands for it.
+      const Micros last_us = from_us - 1 - (from_us - 1 - old.start_us) % period_us;
+      if (last_us / period_us < from_us / period_us) return last_us + period_us;
+    }
+    return from_us;
+  }
+  // A chain that was retired without draining gave up the instances that were on their way.
+  const bool cut_short =
+      after.state == State::retired && std::ranges::none_of(after.grants, [&](const Holding& holding) {
+        return holding.generation == before.duty->generation && holding.stop_us >= after.changed_us;
+      });
+  return after.changed_us - (cut_short ? before.duty->deadline_us : 0);
+}
+
 bool same_status(const Chain& a, const Chain& b) {
   const auto look = [](const Holding& holding) { return std::pair(holding.id, holding.phase); };
   return a.state == b.state && a.standby_missing == b.standby_missing && a.trouble == b.trouble && a.duty == b.duty &&

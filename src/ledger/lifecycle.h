@@ -33,6 +33,9 @@ inline Micros drained_at(const Holding& holding) { return holding.stop_us + hold
 // Settling a chain twice changes nothing more.
 void settle(const Tables& tables, Chain& chain);
 
+// When the duty of `before` stops being due, given that `after` has another or none.
+Micros end_of_duty(const Chain& before, const Chain& after);
+
 // Whether two statuses of one generation look the same to clients and agents.
 bool same_status(const Chain& a, const Chain& b);
 

@@ -9,7 +9,6 @@
 namespace hollowmere::ledger {
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::size_t kPieceBytes = 1 << 20;
 
 template <class Self>
@@ -113,6 +112,12 @@ std::vector<ChainPtr> Tables::retired_chains() const {
   return found;
 }
 
+void Tables::for_each_ended(Micros since_us, absl::FunctionRef<void(const EndedDuty&)> visit) const {
+  for (std::size_t end = ended.end_position(); end > ended.begin_position() && ended[end - 1].logged_us >= since_us;
+       --end)
+    visit(ended[end - 1]);
+}
+
 std::vector<Chore> Tables::take_chores() {
   std::vector<Chore> chores;
   retired.take_chores(chores);
@@ -132,6 +137,7 @@ Tables genesis(PlantPtr plant, std::uint64_t epoch, bool without_agents) {
 
 void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor) {
   tables.epoch = epoch;
+  tables.ended = {};
   tables.revision = std::max(tables.revision, floor);
   tables.next_grant = std::max(tables.next_grant, floor);
   // A client may hold a later revision of a chain from the old history. Its status must not seem to go backwards.
@@ -150,16 +156,17 @@ void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor) {
   }
 }
 
-std::string encode_tables(const Tables& tables) {
+std::string encode_tables(const Tables& tables, Form form) {
   // Pages that stay unwritten cost nothing, while growing would hold two copies for a moment.
   constexpr std::size_t kRoomyStatus = 1024;
   std::string bytes;
   bytes.reserve((tables.chains.size() + tables.decisions.size()) * kRoomyStatus);
-  encode_tables(tables, [&](std::string_view piece) { bytes += piece; });
+  encode_tables(
+      tables, [&](std::string_view piece) { bytes += piece; }, form);
   return bytes;
 }
 
-void encode_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece) {
+void encode_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece, Form form) {
   std::string piece;
   Encoder out(piece);
   const auto put_each = [&](std::size_t begin, std::size_t end, const auto& put_one) {
@@ -171,7 +178,7 @@ void encode_tables(const Tables& tables, const std::function<void(std::string_vi
       piece.clear();
     }
   };
-  out.put(kFormatVersion);
+  out.put(static_cast<std::uint32_t>(form));
   std::apply([&](const auto&... counter) { (out.put(counter), ...); }, counters_of(tables));
   out.put(tables.plant->layout());
   put_all(out, tables.health);
@@ -192,13 +199,19 @@ void encode_tables(const Tables& tables, const std::function<void(std::string_vi
     const Outcome* whole = changeover_at(tables, position);
     whole != nullptr ? out.put(*whole) : tables.decisions.write_item(position, piece);
   });
+  if (form == Form::snapshot) {
+    put_each(tables.ended.begin_position(), tables.ended.end_position(),
+             [&](std::size_t position) { out.put(tables.ended[position]); });
+  }
   take_piece(piece);
 }
 
 Tables decode_tables(std::string_view bytes) {
   Decoder in(bytes);
-  if (const auto version = in.get<std::uint32_t>(); version != kFormatVersion) {
-    throw DecodeError(fmt::format("the ledger has format {}, and this program reads {}", version, kFormatVersion));
+  constexpr auto kNewest = static_cast<std::uint32_t>(Form::snapshot);
+  const auto version = in.get<std::uint32_t>();
+  if (version == 0 || version > kNewest) {
+    throw DecodeError(fmt::format("the ledger has format {}, and this program reads up to {}", version, kNewest));
   }
   Tables tables;
   std::apply([&](auto&... counter) { (in.read(counter), ...); }, counters_of(tables));
@@ -224,6 +237,7 @@ Tables decode_tables(std::string_view bytes) {
     tables.add_decision(claim, in.get<Outcome>());
     do_chores(tables);
   });
+  if (version == kNewest) read_all(in, [&] { tables.ended.push_back(in.get<EndedDuty>()); });
   if (!in.done() || tables.health.size() != tables.plant->part_bound() ||
       tables.addresses.size() != tables.plant->nodes().size()) {
     throw DecodeError("the ledger's tables do not match its plant");

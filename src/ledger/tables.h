@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <functional>
 #include <memory>
 #include <string>
@@ -17,6 +18,14 @@ namespace hollowmere::ledger {
 struct KeptChangeover {
   std::size_t position = 0;  // of its key
   std::shared_ptr<const Outcome> outcome;
+};
+
+// For a sink that was out of touch or dead, and whose cycles must still be counted. It decides nothing.
+struct EndedDuty {
+  std::string chain;
+  Duty duty;
+  Micros until_us = 0;
+  Micros logged_us = 0;
 };
 
 // All of the ledger's state. Whatever else a Ledger holds is an index over this.
@@ -37,6 +46,7 @@ struct Tables {
   std::size_t closed_parts = 0;              // how many take no grants; usually none, which saves looking at each
   SharedVector<KeptChangeover> changeovers;  // oldest first; `decisions` has only their revisions
   std::size_t changeover_statuses = 0;
+  SharedVector<EndedDuty> ended;  // oldest first
 
   void add_decision(const Claim& claim, Outcome outcome);
   [[nodiscard]] Outcome outcome_at(std::size_t position) const;
@@ -50,6 +60,8 @@ struct Tables {
   [[nodiscard]] std::vector<ChainPtr> sorted_chains() const;
   // Oldest first.
   [[nodiscard]] std::vector<ChainPtr> retired_chains() const;
+  // Those that were logged from then on, newest first.
+  void for_each_ended(Micros since_us, absl::FunctionRef<void(const EndedDuty&)> visit) const;
   [[nodiscard]] std::vector<Chore> take_chores();
 };
 
@@ -63,10 +75,14 @@ Tables genesis(PlantPtr plant, std::uint64_t epoch, bool without_agents = false)
 // caller sets above any that the old history can have reached, so that no one goes on from one of those.
 void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor);
 
-// The form of snapshots and backups, with a format version. Equal ledgers give equal bytes.
-std::string encode_tables(const Tables& tables);
+// The number is the format's version. A backup begins a new history, so it needs no ended duties.
+enum class Form : std::uint8_t { backup = 1, snapshot = 2 };
+
+// Equal ledgers give equal bytes.
+std::string encode_tables(const Tables& tables, Form form = Form::snapshot);
 // The same bytes, a piece at a time.
-void encode_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece);
+void encode_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece,
+                   Form form = Form::snapshot);
 // Throws DecodeError.
 Tables decode_tables(std::string_view bytes);
 

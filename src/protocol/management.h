@@ -132,6 +132,7 @@ struct Remove {
   Micros at_us = 0;
 };
 
+// A repeat changes nothing.
 struct BeginDuty {
   std::string chain;
   Duty duty;

@@ -13,10 +13,11 @@
 
 namespace hollowmere::replica {
 
-// Format 1 has the same layout, and a subset of the commands.
-inline constexpr std::uint32_t kStoreVersion = 2;
+// Earlier formats have the same layout, and a subset of the commands, tables and files.
+inline constexpr std::uint32_t kStoreVersion = 3;
 inline constexpr std::string_view kSnapshotName = "snapshot";
 inline constexpr std::string_view kMarkName = "mark";
+inline constexpr std::string_view kNotesName = "notes";  // one frame: the version, and a string
 
 [[nodiscard]] std::string segment_name(std::uint64_t number);
 [[nodiscard]] std::optional<std::uint64_t> segment_number(std::string_view name);

@@ -142,6 +142,14 @@ class Directory {
     }
   }
 
+  void save_notes(std::string notes) {
+    std::string bytes;
+    add_frame(bytes, {}, Versioned<std::string>{.head = std::move(notes)});
+    File file(path_ / "notes.new", kCreate);
+    file.write_gently(0, bytes);
+    publish(file, kNotesName);
+  }
+
  private:
   // A killed process leaves writes that were never synced. From now on they count as durable, so they must be.
   void resume(const Survey& found) {
@@ -259,6 +267,14 @@ void Store::save(const SnapshotWrite& snapshot) {
 
 Snapshot Store::read_snapshot() const {
   return with_store_errors([&] { return survey_snapshot(files_->directory.path()); });
+}
+
+void Store::save_notes(std::string notes) {
+  with_store_errors([&] { files_->directory.save_notes(std::move(notes)); });
+}
+
+std::optional<std::string> Store::read_notes() const {
+  return with_store_errors([&] { return survey_notes(files_->directory.path()); });
 }
 
 void seed(const fs::path& directory, const Seed& seed) {

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -43,6 +44,10 @@ class Store {
   void save(const SnapshotWrite& snapshot);
   // For the thread that saves. Its data is null if the file is missing or damaged.
   [[nodiscard]] Snapshot read_snapshot() const;
+  // What a member would like to know at its next start, and can do without. Also for the thread that saves.
+  void save_notes(std::string notes);
+  // Nothing if they are missing or damaged.
+  [[nodiscard]] std::optional<std::string> read_notes() const;
 
  private:
   class Files;

@@ -45,6 +45,12 @@ class Surveyor {
     return std::move(stored().snapshot);
   }
 
+  [[nodiscard]] std::optional<std::string> only_notes() const {
+    Place place;
+    if (!fs::exists(directory_ / kNotesName)) return std::nullopt;
+    return read_head<std::string>(kNotesName, read(kNotesName), place);
+  }
+
  private:
   Stored& stored() { return found_.loaded.stored; }
 
@@ -188,7 +194,8 @@ std::vector<fs::path> store_files(const fs::path& directory) {
   std::vector<fs::path> paths;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     const std::string name = entry.path().filename().string();
-    if (name == kSnapshotName || name == kMarkName || segment_number(name)) paths.push_back(entry.path());
+    if (name == kSnapshotName || name == kMarkName || name == kNotesName || segment_number(name))
+      paths.push_back(entry.path());
   }
   std::ranges::sort(paths);
   return paths;
@@ -203,5 +210,7 @@ Survey survey(const fs::path& directory) {
 }
 
 Snapshot survey_snapshot(const fs::path& directory) { return Surveyor(directory).only_snapshot(); }
+
+std::optional<std::string> survey_notes(const fs::path& directory) { return Surveyor(directory).only_notes(); }
 
 }  // namespace hollowmere::replica

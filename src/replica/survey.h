@@ -29,5 +29,6 @@ struct Survey {
 [[nodiscard]] Survey survey(const std::filesystem::path& directory);
 // Only the snapshot. Its data is null if the file is missing or damaged.
 [[nodiscard]] Snapshot survey_snapshot(const std::filesystem::path& directory);
+[[nodiscard]] std::optional<std::string> survey_notes(const std::filesystem::path& directory);
 
 }  // namespace hollowmere::replica

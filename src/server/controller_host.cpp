@@ -3,10 +3,19 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "base/log.h"
 #include "server/backup.h"
 
 namespace hollowmere::server {
+namespace {
+
+controller::SavedNotes notes_in(const replica::Store& store) {
+  const std::optional<std::string> bytes = store.read_notes();
+  return bytes ? decode<controller::SavedNotes>(*bytes) : controller::SavedNotes{};
+}
+
+}  // namespace
 
 ControllerHost::ControllerHost(const std::filesystem::path& directory, const Membership& membership,
                                const Threads& threads)
@@ -20,7 +29,8 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
       core_({.self = membership.self,
              .members = static_cast<std::uint32_t>(membership.addresses.size()),
              .boot = net::random_number(),
-             .workers = threads.planners}) {}
+             .workers = threads.planners},
+            notes_in(replica_.idle_store())) {}
 
 ControllerHost::~ControllerHost() {
   replica_.stop();
@@ -30,6 +40,11 @@ ControllerHost::~ControllerHost() {
   sessions_.stop();
   for (Planner& planner : planners_) planner.thread.stop();
   sweeper_.stop();
+  try {
+    if (const auto notes = core_.notes()) replica_.idle_store().save_notes(encode(*notes));
+  } catch (const replica::StoreError& error) {
+    log(Level::warning, "counts_not_saved", {{"cause", error.what()}});
+  }
 }
 
 void ControllerHost::start(const OnFatal& on_fatal) {
@@ -88,6 +103,7 @@ Micros ControllerHost::round() {
   for (controller::Outbox::Submit& submit : outbox.submits) replica_.submit(submit.term, std::move(submit.entry));
   if (outbox.hurry) replica_.hurry();
   for (const auto& [peer, bytes] : outbox.to_peers) peers_.send(peer, bytes);
+  if (outbox.notes) replica_.save_notes([notes = std::move(outbox.notes)] { return encode(*notes); });
   if (outbox.compact) take_snapshot(*std::exchange(outbox.compact, {}));
   std::vector<Done> askers;
   askers.reserve(outbox.replies.size());

@@ -61,6 +61,17 @@ void ReplicaHost::compact(replica::Index index, replica::Source state) {
   thread_.post([this, index, state = std::move(state)] { replica_.compact(index, state); });
 }
 
+void ReplicaHost::save_notes(std::function<std::string()> encode) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(unsaved_notes_, std::move(encode))) return;
+  snapshot_writer_.post([this] {
+    std::unique_lock taking(mutex_);
+    const auto notes = std::exchange(unsaved_notes_, nullptr);
+    taking.unlock();
+    store_.save_notes(notes());
+  });
+}
+
 replica::Status ReplicaHost::status() const {
   const std::lock_guard lock(mutex_);
   return status_;

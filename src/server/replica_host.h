@@ -29,6 +29,10 @@ class ReplicaHost {
   void submit(replica::Term term, replica::Bytes entry);
   void hurry();
   void compact(replica::Index index, replica::Source state);
+  // If the disk is slow, later notes take their place.
+  void save_notes(std::function<std::string()> encode);
+  // Only before `start` and after `stop`.
+  [[nodiscard]] replica::Store& idle_store() { return store_; }
   [[nodiscard]] replica::Status status() const;
   [[nodiscard]] net::Route route(net::Channel channel);
 
@@ -49,6 +53,7 @@ class ReplicaHost {
   Micros tell_waiting_at_ = 0;
   mutable std::mutex mutex_;
   replica::Status status_;
+  std::function<std::string()> unsaved_notes_;
 };
 
 }  // namespace hollowmere::server

@@ -26,18 +26,28 @@ TEST_F(DeadSinks, OneWithNoWitnessLosesCyclesOnlyFromWhenItsRegionFellSilent) {
   EXPECT_EQ(unseen[0].cycles, kSecond / duty.period_us);
 }
 
-TEST_F(DeadSinks, TheEndOfADutyIsKeptUntilTheSinksAgentHasSurelyHeardOfIt) {
+TEST_F(DeadSinks, OneThatIsRecalledFromTheDiskLosesCyclesOnlyOnceItIsKnownToBeDead) {
   run("c", kEdgeA);
-  const ChainPtr running = ledger.find("c");
-  Chain retired = *running;
-  retired.duty.reset();
+  const Duty duty = *ledger.find("c")->duty;
   SinkBook book;
-  book.on_change({running, std::make_shared<const Chain>(retired)});
-  book.reckon(ledger.tables(), 60 * kSecond);
-  EXPECT_EQ(book.ended_at({running->duty->sink}).size(), 1);
-  book.take({.boot = 7, .tallies = {.at_us = 60 * kSecond}, .nodes = {kSwitch}});
-  book.reckon(ledger.tables(), 60 * kSecond);
-  EXPECT_TRUE(book.ended_at({running->duty->sink}).empty());
+  book.recall({.boot = 7, .nodes = {kSwitch}, .counted_us = kSecond});
+  book.reckon(ledger.tables(), 3 * kSecond);
+  EXPECT_TRUE(book.records().at(7).unseen.empty());
+  book.on_verdicts({{{link_part(link_to(kEdgeB)), Condition::failed, 4 * kSecond},
+                     {node_part(kSwitch), Condition::failed, 5 * kSecond}}},
+                   ledger.plant());
+  book.reckon(ledger.tables(), 5 * kSecond + duty.deadline_us);
+  EXPECT_EQ(book.records().at(7).unseen.at(0).cycles, kSecond / duty.period_us);
+}
+
+TEST_F(DeadSinks, OfTwoRecordsOfOneProcessTheOneThatKnowsMoreStands) {
+  const SinkRecord old{.boot = 7, .counted_us = kSecond};
+  const SinkRecord later{.boot = 7, .counted_us = 2 * kSecond};
+  const SinkRecord dead{.boot = 7, .counted_us = 2 * kSecond, .closed = true, .unseen = {{1, "c", 20}}};
+  SinkBook book;
+  for (const SinkRecord& record : {old, later, dead, later, old}) book.adopt(record);
+  EXPECT_EQ(book.records().at(7).counted_us, 2 * kSecond);
+  EXPECT_EQ(book.records().at(7).unseen.size(), 1);
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 """What is left when an agent goes away: its sinks' counts, and its nodes' places in the plant."""
 import os
 import signal
+import time
+from pathlib import Path
 
 import harness
 
@@ -36,6 +38,29 @@ class DeadSink(harness.TestCase):
         self.cluster.restart(controller)
         self.cluster.wait_ready()
         self.assert_outage_counted()
+
+    def test_counts_outlive_the_agent_and_then_all_controllers(self):
+        verdict_at = time.time() + 0.9
+        self.cluster.kill(self.agent)
+        self.cluster.wait_state("c", "revoked")
+        self.assert_outage_counted()
+        controllers = self.cluster.manifest["controllers"]
+        for notes in (Path(controller["data_dir"], "notes") for controller in controllers):
+            harness.wait_for(lambda: notes.exists() and notes.stat().st_mtime > verdict_at, "a note of the death")
+        for controller in controllers:
+            self.cluster.kill(controller)
+        for controller in controllers:
+            self.cluster.restart(controller)
+        self.cluster.restart(self.agent)
+        self.cluster.wait_ready()
+        self.assert_outage_counted()
+
+    def test_counts_go_on_after_down_and_up(self):
+        before = harness.wait_for(lambda: (row := self.row_at(0))["on_time"] > 200 and row)
+        self.cluster.down()
+        self.cluster.up()
+        self.assertGreaterEqual(self.row_at(0)["on_time"], before["on_time"])
+        harness.wait_for(lambda: self.row_at(0)["on_time"] > before["on_time"] + 100, "more cycles")
 
     def test_a_paused_agent_counts_what_was_due_until_the_revocation(self):
         os.kill(self.agent["pid"], signal.SIGSTOP)

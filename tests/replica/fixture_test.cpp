@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/codec.h"
-#include "controller/log_entry.h"
+#include "controller/gossip.h"
 #include "format/read.h"
 #include "replica/layout.h"
 #include "replica/store.h"
@@ -17,6 +17,10 @@ namespace hollowmere::replica {
 namespace {
 
 namespace fs = std::filesystem;
+
+fs::path fixture_of(std::uint32_t format) {
+  return HOLLOWMERE_SOURCE_DIR "/tests/replica/fixtures/format-" + std::to_string(format);
+}
 
 std::set<std::size_t> command_kinds(const std::vector<Entry>& entries) {
   std::set<std::size_t> kinds;
@@ -42,7 +46,7 @@ using StoredDirectory = testing::TestWithParam<std::uint32_t>;
 
 TEST_P(StoredDirectory, GivesTheLedgerThatItsClusterServed) {
   constexpr std::size_t kCommandKinds = 8;
-  const fs::path fixture = HOLLOWMERE_SOURCE_DIR "/tests/replica/fixtures/format-" + std::to_string(GetParam());
+  const fs::path fixture = fixture_of(GetParam());
   const Scratch scratch;
   fs::copy(fixture / "data", scratch / "data");
   const auto [stored, damage] = Store(scratch / "data", 3).take_loaded();
@@ -60,6 +64,21 @@ TEST_P(StoredDirectory, GivesTheLedgerThatItsClusterServed) {
   ASSERT_EQ(found.size(), served.size());
   EXPECT_EQ(found.size(), 8);
   for (std::size_t i = 0; i < found.size(); ++i) expect_same(*found[i], *served[i]);
+}
+
+TEST_P(StoredDirectory, GivesItsSinksCountsSinceFormat3) {
+  const Scratch scratch;
+  fs::copy(fixture_of(GetParam()) / "data", scratch / "data");
+  const std::optional<std::string> notes = Store(scratch / "data", 3).read_notes();
+  ASSERT_EQ(notes.has_value(), GetParam() >= 3);
+  if (!notes) return;
+  std::set<std::string> counted;
+  for (const controller::SinkRecord& record : decode<controller::SavedNotes>(*notes).records) {
+    for (const Delivery& row : *record.chains) {
+      if (row.on_time > 0) counted.insert(row.id);
+    }
+  }
+  EXPECT_THAT(counted, testing::IsSupersetOf({"saved-twin", "logged-twin", "logged-moved"}));
 }
 
 INSTANTIATE_TEST_SUITE_P(EachFormat, StoredDirectory, testing::Range(1U, kStoreVersion + 1));

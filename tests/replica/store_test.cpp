@@ -133,6 +133,19 @@ TEST_F(Stores, ADirectWriteAsksForTheDisksFlush) {
   if (direct == 0) GTEST_SKIP() << "this file system has no direct writes";
 }
 
+TEST_F(Stores, NotesLastAsLongAsTheirHistoryAndDamagedOnesHarmNothing) {
+  EXPECT_EQ(Store(directory, 3).read_notes(), std::nullopt);
+  for (const char* notes : {"first", "second"}) Store(directory, 3).save_notes(notes);
+  EXPECT_EQ(Store(directory, 3).read_notes(), "second");
+  spoil(directory / kNotesName, find(directory / kNotesName, "second"));
+  EXPECT_THAT(load().damage, IsEmpty());
+  Store store(directory, 3);
+  EXPECT_EQ(store.read_notes(), std::nullopt);
+  store.save_notes("third");
+  store.write({.join = Lineage{7, 2, 3}});
+  EXPECT_EQ(store.read_notes(), std::nullopt);
+}
+
 TEST_F(Stores, StayFlatUnderSnapshots) {
   Store store(directory, 3);
   for (Index index = 2; index < 100; ++index) {

@@ -77,6 +77,9 @@ void Breakdowns::strike(bool lasting) {
     for (NodeIndex device = 0; device < plant_->nodes().size(); ++device) {
       if (device != node && plant_->home(device) == node) breakdown.parts.push_back(node_part(device));
     }
+    for (const PartIndex part : breakdown.parts) {
+      if (kind == Kind::kill) dues_.forget_counts_at(index_of_part(part));
+    }
     kind == Kind::kill ? agents_.kill(host, world_.percent(50)) : host.process.pause();
   } else {
     if (kind == Kind::silence_link) breakdown = {kind, &host, {.links = {plant_->links()[link].id}}, {link_part(link)}};
@@ -150,6 +153,7 @@ void Breakdowns::excuse_if_hit(const Chain& chain) {
 void Breakdowns::note(const ledger::Change& change) {
   const Chain& after = *change.after;
   excuse_if_hit(after);
+  dues_.note(change);
   for (const Holding& holding : after.grants) holdings_.try_emplace(holding.id, holding);
   if (change.before && cuts_a_drain_short(change)) excuse(after.id());
   if (world_.tracing()) {
@@ -201,6 +205,12 @@ void Breakdowns::check_two_seconds(const Breakdown& breakdown, std::vector<Chain
   }
   if (age >= kPromise) return world_.count("chains checked two seconds after their path failed", hit.size());
   world_.after(kWatchEvery, [this, &breakdown, hit = std::move(hit)] { check_two_seconds(breakdown, hit); });
+}
+
+void Breakdowns::require_each_cycle_counted_once() {
+  if (time_was_bent()) return;
+  world_.run_for(agent::kMaxLag + 150 * kMillisecond);  // until the last misses count
+  dues_.require_counted(world_, agents_.deliveries());
 }
 
 void Breakdowns::require_no_lost_cycle() {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "simulation/agents.h"
+#include "simulation/dues.h"
 
 namespace hollowmere::simulation {
 
@@ -28,6 +29,7 @@ class Breakdowns {
   // The client has accepted a gap in this chain's frames.
   void excuse(const std::string& id) { excused_.insert(id); }
   void require_no_lost_cycle();
+  void require_each_cycle_counted_once();
 
  private:
   enum class Kind : std::uint8_t { kill, pause, silence_node, silence_link, skew, cut_management, deaf };
@@ -60,6 +62,7 @@ class Breakdowns {
   std::list<Breakdown> breakdowns_;
   std::map<GrantId, Holding> holdings_;  // all that there ever were
   std::set<std::string> excused_;
+  Dues dues_;
   Micros no_majority_at_ = 0;  // the last time
   Micros took_ = 0;
   bool healed_ = false;

@@ -18,7 +18,8 @@ Controllers::Controllers(World& world, std::uint32_t members, const PlantPtr& pl
                 .max_waiting = world.percent(20) ? 6U : 1000U,
                 .snapshot_entries = static_cast<std::size_t>(world.spread(40, 400)),
                 .least_hold_us = world.percent(25) ? 60 * kMillisecond : 0},
-      shells_(members) {
+      shells_(members),
+      notes_(members) {
   group.seed(0, Tally::kLineage, bytes_of(ledger::encode_tables(ledger::genesis(plant, Tally::kLineage.epoch))));
 }
 
@@ -26,7 +27,8 @@ void Controllers::boot(Member member) {
   controller::Settings settings = settings_;
   settings.self = member;
   settings.boot = world_.bits();
-  shells_[member].core = std::make_unique<controller::Controller>(settings);
+  if (group[member].lost_data) notes_[member] = {};
+  shells_[member].core = std::make_unique<controller::Controller>(settings, notes_[member]);
   shells_[member].powered = true;
   shells_[member].planners.resize(settings.workers);
 }
@@ -120,6 +122,7 @@ void Controllers::turn(Member member) {
   }
   publish(member, outbox);
   for (const ledger::Chore& chore : outbox.chores) chore();
+  if (outbox.notes) notes_[member] = *outbox.notes;
   if (outbox.compact) {
     host.process.give_after(world_.spread(100, 20 * kMillisecond), [&host, compact = std::move(*outbox.compact)] {
       host.replica->compact(compact.index, replica::source_of(bytes_of(ledger::encode_tables(*compact.view))));

@@ -78,6 +78,7 @@ class Controllers final : public Tenant {
   Record& record_;
   controller::Settings settings_;
   std::vector<Shell> shells_;
+  std::vector<controller::SavedNotes> notes_;  // on each one's disk
   std::uint64_t numbers_ = 0;
 };
 

@@ -73,6 +73,7 @@ class Run {
     controllers_.require_equal_ledgers();
     clients_.require_refusals_stood();
     breakdowns_.require_no_lost_cycle();
+    breakdowns_.require_each_cycle_counted_once();
   }
 
   // The agents run on with the old history's grants, and the other controllers return with its data.

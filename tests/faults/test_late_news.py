@@ -1,0 +1,74 @@
+"""A sink that hears late what became of a chain must still count what reached it, and what did not."""
+import signal
+import time
+from contextlib import ExitStack
+
+from clients import Ballast
+from test_interrupted_moves import OUTAGE_S, STARTUP_S, CountingTest, steady
+
+CYCLES_IN_A_SECOND = 100
+
+
+class LateNews(CountingTest):
+    def settled_counts(self, kind):
+        self.until(lambda: len(self.get(self.names[kind])["grants"]) <= 1)
+        self.await_frames(self.names["still"], 100)
+        return self.counts(self.names[kind])
+
+    def await_revoked(self, kind):
+        self.until(lambda: self.get(self.names[kind])["state"] == "revoked")
+
+    def restart_from_snapshots(self):
+        def taken():
+            return [self.expect(200, "GET", "/v1/cluster", to=to)["counters"]["snapshots_taken"] for to in range(3)]
+
+        before = taken()
+        while any(now == then for now, then in zip(taken(), before)):
+            self.send("POST", "/v1/changeovers", Ballast.REFUSED.encode())
+        time.sleep(1)  # They are being written.
+        for controller in self.cluster.controllers:
+            controller.end()
+        for controller in self.cluster.controllers:
+            controller.start()
+        self.until(lambda: not self.cluster.idle_controllers())
+
+    def test_a_move_starts_and_is_retired_while_the_sink_is_cut_off(self):
+        name = self.names["in-phase"]
+        self.move()
+        time.sleep(STARTUP_S / 4)
+        with self.cut_off("east"):
+            self.until(lambda: self.get(name)["state"] == "running")
+            time.sleep(OUTAGE_S)
+            self.expect(200, "DELETE", f"/v1/chains/{name}")
+            self.until(lambda: not self.get(name)["grants"])
+        self.assertGreater(self.settled_counts("in-phase")["on_time"], OUTAGE_S * CYCLES_IN_A_SECOND)
+
+    def test_a_chain_is_revoked_while_its_sink_is_cut_off_and_the_controllers_restart_from_snapshots(self):
+        self.run_chain(self.names["in-phase"], steady("spare-1"))
+        self.await_frames(self.names["in-phase"])
+        with self.cut_off("east"), self.fault("silence", "spare-1"):
+            self.await_revoked("in-phase")
+            self.restart_from_snapshots()
+        self.assertGreater(self.settled_counts("in-phase")["missed"]["lost"], CYCLES_IN_A_SECOND / 2)
+
+    def test_the_old_sink_is_cut_off_until_the_controllers_have_restarted_from_snapshots(self):
+        with self.counted_once(), ExitStack() as later:
+            with self.no_quorum(just_before=self.move()):
+                time.sleep(OUTAGE_S)
+                later.enter_context(self.cut_off("east"))
+            self.restart_from_snapshots()
+
+    def test_the_new_path_dies_while_both_grants_run(self):
+        """The old grant delivers until the revocation. Whether those cycles are good or lost, they were due."""
+        before = self.settled_counts("in-phase")["cycles"]
+        agent = self.cluster.agent_of("spare-3")
+        try:
+            with self.no_quorum(just_before=self.move("spare-3")):
+                time.sleep(0.5)
+                agent.send(signal.SIGSTOP)
+                time.sleep(OUTAGE_S)
+            self.await_revoked("in-phase")
+        finally:
+            agent.send(signal.SIGCONT)
+        self.assertGreater(self.settled_counts("in-phase")["cycles"] - before,
+                           (STARTUP_S + OUTAGE_S) * CYCLES_IN_A_SECOND)

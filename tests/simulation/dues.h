@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "ledger/ledger.h"
+#include "model/delivery.h"
+#include "replica/world.h"
+
+namespace hollowmere::simulation {
+
+// How many cycles each chain was due by the ledger's history, to hold against what its sinks have counted.
+class Dues {
+ public:
+  void note(const ledger::Change& change);
+  // A process that is killed takes its counts with it.
+  void forget_counts_at(NodeIndex node) { forgetful_.insert(node); }
+  // For chains that are over.
+  void require_counted(World& world, const std::vector<Delivery>& deliveries) const;
+
+ private:
+  struct Due {
+    std::int64_t least = 0;
+    std::int64_t most = 0;
+    std::set<NodeIndex> sinks;
+    bool over = false;
+  };
+
+  std::map<std::string, Due> dues_;
+  std::set<NodeIndex> forgetful_;
+};
+
+}  // namespace hollowmere::simulation
