@@ -101,23 +101,26 @@ class Rows:
                                       "nodes": random.Random(1).sample(edges, 100)}])
 
     def herd(self) -> Figures:
-        """Two of five controllers stall, and their agents need a TLS handshake elsewhere: idle, then in the burst."""
-        load = [event for event in self.site.events() if event["at_ms"] == 0]
-        burst = [event for event in self.site.events() if event["at_ms"] > 0]
-        stalls = [{"at_ms": 4000, "op": "fail", "how": "pause", "controllers": ["follower"]},
-                  {"at_ms": 4001, "op": "fail", "how": "pause", "controllers": ["follower"]},
-                  {"at_ms": 5500, "op": "restore", "controllers": ["all"]}]
-        cluster = harness.Cluster(self.folder / "herd", self.site.plant_file, 5, self.arguments.agents, 0.01, tls=True)
-        with cluster:
-            cluster.replay(load)
-            for changes in (list[Json](), burst):
+        """With TLS, a minority of followers stall for 3 s, and all their agents look for another controller."""
+        for count in (3, 5):
+            folder = self.folder / f"herd-{count}"
+            with harness.Cluster(folder, self.site.plant_file, count, self.arguments.agents, 0.01, tls=True) as cluster:
+                cluster.replay([event for event in self.site.events() if event["at_ms"] == 0])
                 time.sleep(15)  # the agents spread out
+                leader, manifest = cluster.cli_json("status")["leader"], cluster.manifest
+                followers = [one["pid"] for index, one in enumerate(manifest["controllers"]) if index != leader]
                 began = time.time()
-                report = cluster.replay(sorted(changes + stalls, key=itemgetter("at_ms")))
-                logs = [Path(member["log"]) for member in cluster.manifest["controllers"]]
-                verdicts = [line for log in logs for line in events_in(log, "verdict") if time_of(line) > began]
-                yield {key: report[key] for key in ("changes", "waits_ms", "false_alarms")} | {
-                    "verdicts": Counter(line["condition"] for line in verdicts)}
+                for pid in followers[:count // 2]:
+                    os.kill(pid, signal.SIGSTOP)
+                time.sleep(3)
+                homes = [since(began, agent, "agent") for agent in manifest["agents"]]
+                waits = sorted(time_of(lines[0]) - began for lines in homes if lines)
+                verdicts = [line for one in manifest["controllers"] for line in since(began, one, "verdict")]
+                for pid in followers:
+                    os.kill(pid, signal.SIGCONT)
+                yield {"controllers": count, "agents_moved": len(waits),
+                       "p50_ms": round(1e3 * waits[len(waits) // 2]), "longest_ms": round(1e3 * waits[-1]),
+                       "verdicts": Counter(line["condition"] for line in verdicts)}
 
     def frames(self) -> Figures:
         """What the agents spend with no chain, and then on each frame."""
@@ -269,6 +272,10 @@ def events_in(log: Path, event: str) -> list[Json]:
 
 def time_of(line: Json) -> float:
     return datetime.fromisoformat(line["time"]).timestamp()
+
+
+def since(began: float, process: Json, event: str) -> list[Json]:
+    return [line for line in events_in(Path(process["log"]), event) if time_of(line) > began]
 
 
 def snapshots_in(log: Path) -> list[tuple[float, float]]:

@@ -14,8 +14,8 @@
 #include "format/document.h"
 #include "format/fields.h"
 #include "net/command_socket.h"
-#include "net/connection.h"
 #include "server/agent_socket.h"
+#include "server/controller_lines.h"
 
 namespace hollowmere::server {
 namespace {
@@ -79,6 +79,7 @@ class AgentProcess {
         agent_.on_datagram(from, bytes, now, waited_us);
       });
       carry_out(agent_.poll(now));
+      lines_.open_spares(now);
       socket_.wake_on_datagram(agent_.expects_probe());
       loop_.turn(agent_.next_poll());
     }
@@ -89,27 +90,18 @@ class AgentProcess {
   void carry_out(const agent::Output& output) {
     socket_.send(output.datagrams);
     if (output.rejected) throw InputError("a controller rejects this agent: " + *output.rejected);
-    for (const std::uint32_t controller : output.hang_up) std::exchange(connections_[controller], nullptr)->close();
-    if (output.connect) connect(*output.connect);
-    for (const auto& [controller, frame] : output.to_controllers) connections_[controller]->send(frame);
+    for (const std::uint32_t controller : output.hang_up) lines_.hang_up(controller);
+    if (output.connect) lines_.take_up(*output.connect);
+    for (const auto& [controller, frame] : output.to_controllers) lines_.send(controller, frame);
     for (const std::string& remark : output.remarks) log(Level::info, "agent", {{"message", remark}});
   }
 
-  void connect(std::uint32_t controller) {
-    const net::Address& address = options_.controllers[controller];
-    net::Handlers handlers;
-    handlers.on_frame = [this, controller](std::string_view frame) {
-      agent_.on_controller(controller, frame, monotonic_now());
-    };
-    handlers.on_close = [this, controller, &address](const std::string& why) {
-      const Micros now = monotonic_now();
-      agent_.on_controller_closed(controller, now);
-      if (now < quiet_until_) return;
-      quiet_until_ = now + kComplainEvery;
-      log(Level::warning, "no_connection", {{"controller", address.text()}, {"cause", why}});
-    };
-    connections_[controller] =
-        net::connect(loop_, address, net::Channel::agent, credentials_, net::Limits{}, std::move(handlers));
+  void on_close(std::uint32_t controller, const std::string& why) {
+    const Micros now = monotonic_now();
+    agent_.on_controller_closed(controller, now);
+    if (now < quiet_until_) return;
+    quiet_until_ = now + kComplainEvery;
+    log(Level::warning, "no_connection", {{"controller", options_.controllers[controller].text()}, {"cause", why}});
   }
 
   std::string obey(std::string_view line) {
@@ -155,7 +147,13 @@ class AgentProcess {
   AgentSocket socket_;
   agent::Agent agent_;
   std::optional<net::CommandSocket> faults_;
-  std::vector<net::ConnectionPtr> connections_{options_.controllers.size()};
+  ControllerLines lines_{loop_,
+                         options_.controllers,
+                         credentials_,
+                         {[this](std::uint32_t controller, std::string_view frame) {
+                            agent_.on_controller(controller, frame, monotonic_now());
+                          },
+                          std::bind_front(&AgentProcess::on_close, this)}};
   Micros quiet_until_ = 0;
 };
 
