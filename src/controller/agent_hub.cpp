@@ -1,6 +1,5 @@
 #include "controller/agent_hub.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 #include <algorithm>
 
@@ -9,6 +8,7 @@
 #include "base/prefetch.h"
 #include "controller/agent_view.h"
 #include "controller/evidence.h"
+#include "controller/welcome.h"
 #include "ledger/lifecycle.h"
 
 namespace hollowmere::controller {
@@ -150,16 +150,15 @@ void AgentHub::propose_start(SessionId id, protocol::Started started) {
 }
 
 void AgentHub::join() {
-  std::map<Session*, std::size_t> places;
-  std::vector<std::pair<Session*, protocol::Table>> tables;
-  std::vector<PartIndex> parts;
+  std::size_t nodes = 0;
   // The newest session of an agent wins over one that it has left behind.
   std::ranges::sort(joining_);
+  joining_.erase(std::ranges::unique(joining_).begin(), joining_.end());
   std::vector<SessionId> joining;
   for (const SessionId id : std::exchange(joining_, {})) {
     const auto found = sessions_.find(id);
     if (found == sessions_.end() || !found->second.hosted.empty()) continue;
-    if (parts.size() >= kNodesJoinedAtOnce) {
+    if (nodes >= kNodesJoinedAtOnce) {
       // A sign of life keeps it from turning to another controller while it waits.
       tell(found->second, protocol::Clock{std::nullopt, core_.plant_now()});
       found->second.heard = core_.now;
@@ -171,69 +170,23 @@ void AgentHub::join() {
     for (const NodeIndex node : hosted) {
       if (owners_[node] != nullptr) dismiss(owners_[node]->id, protocol::TryElsewhere{});
       owners_[node] = &found->second;
-      parts.push_back(node_part(node));
     }
+    nodes += hosted.size();
     owned_ += hosted.size();
     found->second.hosted = hosted;
   }
+  std::erase_if(joining, [&](SessionId id) { return !sessions_.contains(id); });
+  std::vector<Joiner> joiners;
   for (const SessionId id : joining) {
-    const auto found = sessions_.find(id);
-    if (found == sessions_.end() || !places.emplace(&found->second, tables.size()).second) continue;
-    tables.push_back({&found->second, {core_.tables().epoch, core_.tables().revision, core_.tables().time_us}});
+    Session& session = sessions_.at(id);
+    const bool has_counted = !std::exchange(session.is_newborn, false) && has_devices(session);
+    joiners.push_back({session.hosted, has_counted ? sink_book_.informed_until(session.report.boot) : kNever});
+    session.heard = core_.now;
   }
-  const auto table_at = [&](NodeIndex node) {
-    const auto place = places.find(owners_[node]);
-    return place == places.end() ? nullptr : &tables[place->second].second;
-  };
-  for (const ChainPtr& chain : core_.ledger->chains_on(parts)) {
-    for (const Holding& holding : chain->grants) {
-      const std::vector<NodeIndex> path = path_of(core_.plant(), *holding.grant);
-      const bool rescue = chain->state == State::displaced && holding.phase == Phase::installing;
-      for (const NodeIndex node : path) {
-        protocol::Table* table = table_at(node);
-        if (table == nullptr || (!table->grants.empty() && table->grants.back().holding.id == holding.id)) continue;
-        table->grants.push_back({holding, path, chain->changed_us, rescue});
-      }
-    }
-    protocol::Table* table = chain->duty ? table_at(chain->duty->sink) : nullptr;
-    if (table != nullptr) table->duties.push_back({chain->id(), *chain->duty});
-  }
-  send_tables(tables);
+  const std::vector<std::string> messages = welcome(*core_.ledger, sink_book_, joiners, core_.plant_now());
+  for (std::size_t index = 0; index < joining.size(); ++index)
+    outgoing(sessions_.at(joining[index])) += messages[index];
   next_join_ = core_.now + kJoinEvery + static_cast<Micros>(core_.tables().chains.size() / kChainsPerMicroOfPause);
-}
-
-// With the duties that have ended, and may also have begun, while each agent was out of touch.
-void AgentHub::send_tables(std::vector<std::pair<Session*, protocol::Table>>& tables) {
-  struct Missed {
-    Micros since_us = 0;
-    std::vector<const ledger::EndedDuty*> duties;
-  };
-  absl::flat_hash_map<const Session*, Missed> missed;
-  Micros earliest_us = kNever;
-  for (const auto& [session, table] : tables) {
-    if (session->is_newborn || !has_devices(*session)) continue;
-    missed[session].since_us = sink_book_.informed_until(session->report.boot);
-    earliest_us = std::min(earliest_us, missed[session].since_us);
-  }
-  core_.tables().for_each_ended(earliest_us, [&](const ledger::EndedDuty& ended) {
-    const auto found = missed.find(owners_.at(ended.duty.sink));
-    if (found != missed.end() && ended.logged_us >= found->second.since_us && sink_book_.is_counted(ended.chain))
-      found->second.duties.push_back(&ended);
-  });
-  for (auto& [session, table] : tables) {
-    const std::vector<const ledger::EndedDuty*>& duties = missed[session].duties;
-    for (const ledger::EndedDuty* ended : duties)
-      table.ended.push_back({ended->chain, ended->duty.generation, ended->until_us});
-    tell(*session, protocol::Clock{std::nullopt, core_.plant_now()});
-    tell(*session, slice_for(core_.tables(), session->hosted));
-    tell(*session, std::move(table));
-    for (const ledger::EndedDuty* ended : duties) {
-      tell(*session, protocol::BeginDuty{ended->chain, ended->duty});
-      tell(*session, protocol::EndDuty{ended->chain, ended->duty.generation, ended->until_us});
-    }
-    session->heard = core_.now;
-    session->is_newborn = false;
-  }
 }
 
 // The message waits for at most `hold`, and goes sooner if a later one does.
@@ -431,9 +384,11 @@ void AgentHub::disown(Session& session) {
   session.hosted.clear();
 }
 
-void AgentHub::tell(Session& session, const protocol::ToAgent& message) {
+std::string& AgentHub::outgoing(Session& session) {
   if (!std::exchange(session.unsent, true)) unsent_.push_back(session.id);
-  Encoder(session.out).put(message);
+  return session.out;
 }
+
+void AgentHub::tell(Session& session, const protocol::ToAgent& message) { Encoder(outgoing(session)).put(message); }
 
 }  // namespace hollowmere::controller

@@ -74,9 +74,10 @@ class AgentHub {
   void propose_start(SessionId id, protocol::Started started);
   void pass_on(const ledger::Change& change);
   void join();
-  void send_tables(std::vector<std::pair<Session*, protocol::Table>>& tables);
   void dismiss(SessionId id, const protocol::ToAgent& farewell);
   void disown(Session& session);
+  // What is added goes with the next flush.
+  std::string& outgoing(Session& session);
   void tell(Session& session, const protocol::ToAgent& message);
   template <class Make>
   void tell_hosts(std::span<const NodeIndex> nodes, Make make, Micros hold);

@@ -18,7 +18,7 @@ std::vector<NodeIndex> hosted_by(const Plant& plant, const std::vector<NodeIndex
   return hosted;
 }
 
-protocol::Slice slice_for(const ledger::Tables& tables, const std::vector<NodeIndex>& hosted) {
+protocol::Slice slice_for(const ledger::Tables& tables, std::span<const NodeIndex> hosted) {
   const Plant& plant = *tables.plant;
   protocol::Slice slice{plant.timing(), plant.layout().profiles};
   for (const NodeIndex node : hosted) {

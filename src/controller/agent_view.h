@@ -2,6 +2,7 @@
 
 // The ledger, as agents are told of it.
 
+#include <span>
 #include <vector>
 
 #include "ledger/ledger.h"
@@ -12,7 +13,7 @@ namespace hollowmere::controller {
 // The nodes named, and the devices that live with them.
 std::vector<NodeIndex> hosted_by(const Plant& plant, const std::vector<NodeIndex>& named);
 
-protocol::Slice slice_for(const ledger::Tables& tables, const std::vector<NodeIndex>& hosted);
+protocol::Slice slice_for(const ledger::Tables& tables, std::span<const NodeIndex> hosted);
 
 // The node before each hop, and then the sink.
 std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant);

@@ -1,0 +1,22 @@
+#pragma once
+
+// What agents are told when they join. Those that come together share one scan of the ledger.
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "controller/sink_book.h"
+
+namespace hollowmere::controller {
+
+struct Joiner {
+  std::span<const NodeIndex> hosted;  // no two have a node in common
+  Micros informed_until = kNever;     // it may have missed the duties that ended from then on
+};
+
+// For each, encoded: a Clock, its Slice, its Table, and the duties that it may have missed.
+std::vector<std::string> welcome(const ledger::Ledger& ledger, const SinkBook& book, std::span<const Joiner> joiners,
+                                 Micros plant_us);
+
+}  // namespace hollowmere::controller
