@@ -20,8 +20,8 @@ void Feed::on(const Confirm& confirm) {
 }
 
 void Feed::on(const Reject& reject, const Log& log) {
-  if (reject.round != round_) return;
-  ++round_;
+  if (reject.round < rewound_in_) return;
+  rewound_in_ = ++round_;
   next_ = log.last_not_after(reject.index, reject.term) + 1;
   told_commit_ = 0;
   flights_.clear();
@@ -45,6 +45,7 @@ void Feed::pump(const Log& log, const Snapshot& snapshot, Index commit, bool hea
     if (!snapshot.data || snapshot.index < log.base()) return;
     start_transfer({.snapshot = true, .index = snapshot.index, .term = snapshot.term}, snapshot.data);
     next_ = snapshot.index + 1;
+    rewound_in_ = round_;
   }
   send_pieces(out);
   send_entries(log, commit, out);

@@ -56,7 +56,8 @@ class Feed {
   Index next_;
   Index told_commit_ = 0;
   Index welcome_ = 0;
-  std::uint32_t round_ = 0;
+  std::uint32_t round_ = 0;       // each rewind, parcel and gap begins one
+  std::uint32_t rewound_in_ = 0;  // a Reject from before this round is about messages that have been replaced
   std::deque<Flight> flights_;
   std::size_t flying_bytes_ = 0;
   std::optional<Transfer> transfer_;

@@ -52,7 +52,7 @@ struct Vote {
 };
 
 struct Append {
-  std::uint32_t round = 0;  // grows whenever the leader goes back, so that it can ignore earlier complaints
+  std::uint32_t round = 0;  // lets the leader ignore complaints from before it last went back
   Index previous_index = 0;
   Term previous_term = 0;
   Index commit = 0;
