@@ -97,7 +97,7 @@ void Routes::resolve(Route& route, const Moment& now) {
     step.runs = {route.runs.insert(route.runs.end(), hop.runs.begin(), hop.runs.end()), hop.runs.size()};
   }
   if (route.carried && route.steps.back().host != nullptr && !std::exchange(route.ends_here, true)) {
-    sinks_.expect(route.holding.generation, route.period_us, now.plant);
+    sinks_.expect(route.holding, route.period_us, now.plant);
   }
 }
 

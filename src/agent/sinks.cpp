@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/clocks.h"
+
 namespace hollowmere::agent {
 namespace {
 
@@ -28,8 +30,10 @@ Sinks::Account& Sinks::account_of(Revision generation, Micros now) {
   return entry->second;
 }
 
-void Sinks::expect(Revision generation, Micros period_us, Micros now) {
-  Account& account = account_of(generation, now);
+void Sinks::expect(const Holding& holding, Micros period_us, Micros now) {
+  // A grant that has yet to start has sent nothing, even if this clock is ahead of the one that will date its start.
+  const Micros lead = holding.phase == Phase::installing ? PlantClock::kStep : 0;
+  Account& account = account_of(holding.generation, std::clamp(watching_since_, now - lead, now));
   ++account.grants;
   account.period_us = period_us;
 }
@@ -69,6 +73,7 @@ void Sinks::end(const protocol::EndDuty& message) {
 }
 
 void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_us, Micros now) {
+  watching_since_ = std::min(watching_since_, now);
   absl::flat_hash_map<std::string_view, const Duty*> kept;
   for (const auto& [chain, duty] : duties) {
     kept.emplace(chain, &duty);
@@ -90,6 +95,7 @@ void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_
 }
 
 void Sinks::step(Micros from_us, Micros to_us) {
+  watching_since_ = to_us;
   for (const Revision generation : generations_where(accounts_, [](const Account&) { return true; })) {
     Account& account = accounts_.at(generation);
     const auto duty = account.log && !account.log->ended() ? std::optional(account.log->duty()) : std::nullopt;

@@ -15,7 +15,7 @@ namespace hollowmere::agent {
 class Sinks {
  public:
   // A grant of the generation ends here, or no longer does. Its frames may come before their duty.
-  void expect(Revision generation, Micros period_us, Micros now);
+  void expect(const Holding& holding, Micros period_us, Micros now);
   void unexpect(Revision generation);
   void arrive(Revision generation, Micros release_us, protocol::Fate fate, Micros now);
   void prefetch(Revision generation) const { accounts_.prefetch(generation); }
@@ -61,6 +61,7 @@ class Sinks {
   absl::flat_hash_map<std::string, Past> past_;
   absl::btree_map<std::uint64_t, std::string> past_order_;
   std::uint64_t stamp_ = 0;
+  Micros watching_since_ = kNever;  // the first table, or the last step of the clock
 };
 
 }  // namespace hollowmere::agent

@@ -40,6 +40,17 @@ TEST_P(Frames, EveryDueCycleIsCountedOnce) {
   EXPECT_TRUE(rig.at(kEdge1).agent->grants().empty());
 }
 
+TEST_P(Frames, TheFirstCycleCountsThoughTheSinksClockIsAhead) {
+  rig.run(200 * kMs);
+  const Micros dated = rig.plant_time() - 2 * kMs;
+  const Micros first = rig.start({});
+  rig.send(Way{}.duty(dated));
+  ASSERT_LT(first - dated, kPeriod + 3 * kMs);
+  retire({}, dated + 20 * kPeriod);
+  rig.run(kSecond);
+  EXPECT_EQ(rig.delivery().cycles(), 20);
+}
+
 TEST_P(Frames, AProbeDoesNotWaitForTicksAndNothingIsReleasedInThePast) {
   const Micros installed = rig.plant_time();
   const Micros first = rig.start({.release_us = 2500});
