@@ -13,6 +13,8 @@ namespace hollowmere::agent {
 namespace {
 
 constexpr Micros kPatience = 3 * protocol::kPulseEvery;
+// It keeps the connection while it looks for another. A controller that was only slow then has no crowd to greet again.
+constexpr Micros kLongestSilence = kSecond;
 // All that a silent controller costs an agent that greets it. One that is well has nearly always answered by then.
 constexpr Micros kGreetNextAfter = 100 * kMillisecond;
 // A greeting may have gone to a machine that was off, and would never be answered.
@@ -54,31 +56,33 @@ void Session::heard(std::uint32_t controller, const Moment& now) {
   if (std::exchange(followed_, controller) == controller) return;
   for (Line& line : lines_) line.open = &line == &lines_[controller];
   next_ = controller;
+  if (current()) got_table();
 }
 
 void Session::got_table() {
-  current_ = true;
+  lines_[*followed_].has_table = had_table_ = true;
   failures_ = 0;
   searching_since_ = kNever;
 }
 
 void Session::failed(std::uint32_t controller, const Moment& now) {
   if (!std::exchange(lines_[controller].open, false)) return;
-  if (followed_) {
-    renew();
-    next_ = after(controller);
-  }
+  if (followed_) search_from(after(controller));
   const std::uint64_t rounds = ++failures_ / settings_.controllers;
   const Micros pause = rounds == 0 ? 0 : rounds <= kQuickRounds ? kQuickRetry : kSlowRetry;
   const bool was_due = greet_local_ < now.local;
   greet_local_ = was_due ? now.local + pause : std::min(greet_local_, now.local + pause);
 }
 
+void Session::search_from(std::uint32_t controller) {
+  followed_.reset();
+  next_ = controller;
+  greet_local_ = -kNever;
+}
+
 void Session::renew() {
   for (Line& line : lines_) line.open = false;
-  followed_.reset();
-  current_ = false;
-  greet_local_ = -kNever;
+  search_from(next_);
 }
 
 void Session::set_cut(bool cut) {
@@ -86,24 +90,27 @@ void Session::set_cut(bool cut) {
 }
 
 void Session::send(const protocol::ToController& message) {
-  if (current_) Encoder(lines_[*followed_].outgoing).put(message);
+  for (Line& line : lines_) {
+    if (line.open && line.has_table) Encoder(line.outgoing).put(message);
+  }
 }
 
 void Session::report(protocol::Pulse pulse) {
-  accusation_.clear();
-  if (pulse.silences.empty()) return send(std::move(pulse));
-  accusation_ = encode(protocol::ToController(std::move(pulse)));
+  const bool accuses = !pulse.silences.empty();
+  const std::string bytes = encode(protocol::ToController(std::move(pulse)));
+  accusation_ = accuses ? bytes : "";
   for (Line& line : lines_) {
-    if (line.open) line.outgoing += accusation_;
+    if (line.open && (accuses || line.has_table || (followed_ && had_table_))) line.outgoing += bytes;
   }
 }
 
 void Session::give_up_silent(const Moment& now) {
-  const auto oldest =
-      std::ranges::min_element(lines_, {}, [](const Line& line) { return line.open ? line.heard : kNever; });
+  if (followed_ && listened_ - lines_[*followed_].heard > kPatience) search_from(after(*followed_));
+  const auto oldest = std::ranges::min_element(
+      lines_, {}, [](const Line& line) { return line.open && !line.has_table ? line.heard : kNever; });
   for (std::uint32_t controller = 0; controller < lines_.size(); ++controller) {
     const Line& line = lines_[controller];
-    const Micros patience = followed_ ? kPatience : &line == &*oldest ? kLongestGreeting : kGreetAgainAfter;
+    const Micros patience = line.has_table ? kLongestSilence : &line == &*oldest ? kLongestGreeting : kGreetAgainAfter;
     if (listened_ - line.heard > patience) failed(controller, now);
   }
 }
@@ -122,7 +129,10 @@ void Session::greet_next(const Moment& now, std::optional<Micros> plant_us, Outp
                               .boot = settings_.boot,
                               .insist = all_refuse || listened_ - searching_since_ >= kGreetAgainAfter,
                               .plant_us = plant_us};
-  lines_[next_] = {true, true, listened_, encode(protocol::ToController(hello)) + accusation_};
+  lines_[next_] = {.open = true,
+                   .connected = true,
+                   .heard = listened_,
+                   .outgoing = encode(protocol::ToController(hello)) + accusation_};
   output.connect = std::exchange(next_, after(next_));
   greet_local_ = now.local + kGreetNextAfter;
 }

@@ -11,7 +11,7 @@
 namespace hollowmere::agent {
 
 // Follows one controller. Without one it greets them in turn, does not wait for one before it greets the next, and
-// follows the first that answers.
+// follows the first that answers. If that is the one that had fallen silent, it goes on without a new table.
 class Session {
  public:
   explicit Session(const Settings& settings);
@@ -19,7 +19,7 @@ class Session {
   // Whether frames from its connection count. Those of one that was given up do not.
   [[nodiscard]] bool open(std::uint32_t controller) const { return lines_[controller].open; }
   // Whether it has had a Table from the controller that it follows, and so follows the ledger.
-  [[nodiscard]] bool current() const { return current_; }
+  [[nodiscard]] bool current() const { return followed_ && lines_[*followed_].has_table; }
 
   // The controller has said something other than a refusal. The others are let go.
   void heard(std::uint32_t controller, const Moment& now);
@@ -30,9 +30,9 @@ class Session {
   // While it is cut, nothing passes either way.
   void set_cut(bool cut);
 
-  // Dropped unless the session is current.
+  // Only to the controller that gave it its table.
   void send(const protocol::ToController& message);
-  // One that accuses does not wait for a table. It also goes with each Hello, even if that is then turned away.
+  // It does not wait for a table, once there has been one. If it accuses, it also goes with each Hello.
   void report(protocol::Pulse pulse);
   void poll(const Moment& now, std::optional<Micros> plant_us, Output& output);
   [[nodiscard]] Micros next_poll() const;
@@ -41,11 +41,13 @@ class Session {
   struct Line {
     bool open = false;
     bool connected = false;  // as far as the shell has been told
+    bool has_table = false;  // at most one open line has
     Micros heard = 0;        // or greeted, on the clock of `listened_`
     std::string outgoing;
   };
 
   void listen(const Moment& now);
+  void search_from(std::uint32_t controller);
   void give_up_silent(const Moment& now);
   [[nodiscard]] std::uint32_t after(std::uint32_t controller) const;
   void greet_next(const Moment& now, std::optional<Micros> plant_us, Output& output);
@@ -53,7 +55,7 @@ class Session {
   const Settings& settings_;
   std::vector<Line> lines_;  // by controller
   std::optional<std::uint32_t> followed_;
-  bool current_ = false;
+  bool had_table_ = false;
   bool cut_ = false;
   std::uint32_t next_;  // whose turn it is to be greeted
   Micros greet_local_ = -kNever;

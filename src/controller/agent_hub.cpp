@@ -117,7 +117,7 @@ void AgentHub::hear(Session& session, protocol::Pulse pulse) {
   core_.clock.hint(pulse.plant_us, core_.now);
   if (!session.hosted.empty()) {
     tell(session, protocol::Clock{pulse.local_us, core_.plant_now()});
-  } else if (pulse.silences.empty() || session.report.nodes.empty()) {
+  } else if (session.report.nodes.empty()) {
     return;
   }
   const Micros heard_us = date_of(pulse, session.report, core_.plant_now());
@@ -186,7 +186,9 @@ void AgentHub::join() {
   const std::vector<std::string> messages = welcome(*core_.ledger, sink_book_, joiners, core_.plant_now());
   for (std::size_t index = 0; index < joining.size(); ++index)
     outgoing(sessions_.at(joining[index])) += messages[index];
-  next_join_ = core_.now + kJoinEvery + static_cast<Micros>(core_.tables().chains.size() / kChainsPerMicroOfPause);
+  // With a crowd waiting, the next scan is worth its cost already, and repairs may need those agents.
+  const std::size_t scanned = is_joining() ? 0 : core_.tables().chains.size();
+  next_join_ = core_.now + kJoinEvery + static_cast<Micros>(scanned / kChainsPerMicroOfPause);
 }
 
 // The message waits for at most `hold`, and goes sooner if a later one does.

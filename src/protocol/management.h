@@ -46,8 +46,8 @@ struct Silence {
   bool operator==(const Silence&) const = default;
 };
 
-// All of the agent's present evidence. A link that it does not list is vouched for. The first follows the Table,
-// unless it has a Silence: that may come with the Hello, and is not answered until the Table has been sent.
+// All of the agent's present evidence. A link that it does not list is vouched for. An agent that has had a Table
+// before may send it after the first Clock, and with the Hello if it has a Silence. None is answered before the Table.
 struct Pulse {
   Micros local_us = 0;  // its monotonic clock, which also orders its pulses
   std::vector<Silence> silences;

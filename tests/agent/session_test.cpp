@@ -75,14 +75,50 @@ TEST_F(Search, EachFurtherSilentControllerCostsATenthOfASecondAndAllGetTheAccusa
   session.report({.silences = {{}}});
   run(300 * kMs);
   EXPECT_TRUE(greetings.empty());
-  run(410 * kMs);
-  ASSERT_EQ(greetings.size(), 5);
+  run(310 * kMs);
+  ASSERT_EQ(greetings.size(), 4);
   EXPECT_EQ(connections.size(), 5);
   EXPECT_EQ(greetings[3].at - greetings[0].at, 300 * kMs);
-  EXPECT_EQ(greetings[4].controller, lost);
   session.report({.silences = {{}}});
   run(kMs);
-  for (const std::uint32_t controller : connections) EXPECT_EQ(pulses[controller], controller == lost ? 3 : 2);
+  for (const std::uint32_t controller : connections) EXPECT_EQ(pulses[controller], 2);
+  run(380 * kMs);
+  EXPECT_EQ(greetings_to(lost), 0);
+  run(150 * kMs);
+  EXPECT_EQ(greetings_to(lost), 1);
+}
+
+TEST_F(Search, GoesOnWithItsOwnControllerIfThatSpeaksAgainFirst) {
+  const std::uint32_t own = settle();
+  run(550 * kMs);
+  EXPECT_FALSE(session.current());
+  session.report({});
+  run(kMs);
+  EXPECT_EQ(pulses, (std::map<std::uint32_t, int>{{own, 1}}));
+  session.heard(own, now);
+  EXPECT_TRUE(session.current());
+  run(kMs);
+  EXPECT_EQ(connections, std::set{own});
+}
+
+TEST_F(Search, LeavesItsOwnControllerForGoodWhenAnotherAnswersAndPulsesWhileItWaitsForItsTable) {
+  const std::uint32_t own = settle();
+  run(350 * kMs);
+  const std::uint32_t other = greetings.at(0).controller;
+  session.heard(other, now);
+  EXPECT_FALSE(session.open(own));
+  EXPECT_FALSE(session.current());
+  session.report({});
+  run(kMs);
+  EXPECT_EQ(pulses, (std::map<std::uint32_t, int>{{other, 1}}));
+}
+
+TEST_F(Search, OneThatHasNeverHadATableVouchesForNothing) {
+  run(kMs);
+  session.heard(greetings.at(0).controller, now);
+  session.report({});
+  run(kMs);
+  EXPECT_TRUE(pulses.empty());
 }
 
 TEST_F(Search, FollowsTheFirstThatAnswersAndLetsTheOthersGo) {
@@ -126,7 +162,7 @@ TEST_F(Search, WaitsOutAnElectionWithoutWaitingForTheSilentLeader) {
   refusing.erase(leader);
   run(700 * kMs);
   EXPECT_GT(greetings.size(), 16);
-  EXPECT_EQ(greetings_to(leader), 1);
+  EXPECT_EQ(greetings_to(leader), 0);
 }
 
 TEST_F(Search, InsistsOnlyWhenThoseThatMayHaveACrowdToGreetHaveHadTheirTime) {
