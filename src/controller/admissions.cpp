@@ -39,7 +39,8 @@ void Admissions::add(RequestId id, Write write) {
 
 bool Admissions::has_work() const {
   const bool room = busy_.empty() || std::ranges::min(busy_) < kJobsPerWorker;
-  return !ready_.empty() && core_.serving() && proposed_ * core_.settings.members < kMostProposed && room;
+  return !ready_.empty() && core_.serving() && core_.now >= core_.admit_from &&
+         proposed_ * core_.settings.members < kMostProposed && room;
 }
 
 void Admissions::work() {

@@ -18,6 +18,7 @@ struct Core {
   Micros now = 0;  // the host's clock
   PlantClock clock;
   replica::Role role;
+  Micros admit_from = 0;  // until then another controller is catching up
   Micros role_since = 0;  // when the leader last changed, or was lost
   replica::Index applied = 0;
   replica::Term applied_term = 0;

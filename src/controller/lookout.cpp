@@ -36,6 +36,9 @@ void Lookout::on_pulse(const Report& report) {
 
 void Lookout::on_census(replica::Member from, Census census) {
   peers_[from] = {census.sender, census.serving, core_.now};
+  paces_[from].hear(core_.tables().revision, census.sender.revision, census.serving && census.sender.agents > 0,
+                    core_.now);
+  core_.admit_from = std::ranges::max(paces_, {}, &Pace::wait_until).wait_until();
   if (census.serving && is_instant(census.served_for_us)) note_service(census.served_for_us);
   if (census.plant_us && is_instant(*census.plant_us)) {
     if (census.serving && core_.role.leader == from) {

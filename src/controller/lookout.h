@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "controller/health_judge.h"
+#include "controller/pace.h"
 #include "controller/proposer.h"
 
 namespace hollowmere::controller {
@@ -56,6 +57,7 @@ class Lookout {
   Evidence evidence_;
   HealthJudge judge_;
   std::vector<Peer> peers_;
+  std::vector<Pace> paces_{peers_.size()};
   std::size_t agents_ = 0;
   std::vector<Report> news_;
   bool told_unheard_ = false;  // in this round
