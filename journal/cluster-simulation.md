@@ -46,3 +46,15 @@ The eighth seed caught it.
 
 The run of 100,000 seeds was started three times. The first two each met one of the last two bugs above and were stopped
 for the fix; the third was clean. Bugs were still turning up at one in 40,000 runs, so rarer ones probably remain.
+
+## A follower that never caught up
+
+One storm in 200,000, seed 10074628 (three controllers, at 42789e2), left a follower behind for good, while it heard its leader every 20 ms.
+I first suspected its snapshot, or libraft's count of what was stored. A print of its messages showed 300,000 rounds of the same exchange instead.
+
+The leader numbers its rounds, so that it goes back only once for all the complaints about one batch. The start of a large entry, which travels in pieces,
+also began a round. So the complaint about the first entry of a batch was taken for an old one, and only the complaint about the last was heard. That one named an
+entry of the follower's dead branch, whose term was low enough to fit, and the leader went back to the same wrong place.
+
+It needs a branch whose term lies between two of the leader's, and a large entry soon after. In production that is a changeover above 256 KiB. The simulation's tiny
+pieces made it reachable, and the check for progress after healing caught it: nothing wrong was ever answered. Now only going back, or a snapshot, makes a complaint old.

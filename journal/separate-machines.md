@@ -44,7 +44,7 @@ One run in three melted down: 29,000 false refusals. Pausing a follower for one 
 
 My first guess was the tables: 340 of them at once is a 300 ms stall. Fixing only that changed little. The threads' CPU times showed the
 larger cause. Handshakes run on the threads that also carry the established agents' pulses, so a crowd of newcomers starved those, who left
-and became the next crowd. The two parts of the second version were not measured apart. What is in the tree gives 600 ms to every try after
+and became the next crowd. The two parts of the second version were not measured apart. What was committed gave 600 ms to every try after
 the loss; the runs above gave 600 and then 900.
 
 ## What is left
@@ -53,8 +53,8 @@ The busiest agents' machines use 80% of their two cores before the burst begins,
 During the burst they stall, which shows as a few hundred false suspicions and as `host_lag` misses. The second grants that those
 suspicions cause are also why a few puts find no room. We wanted 4 cores each, and could not get that many machines.
 
-A window in commands is a stand-in for what matters, which is the delay on the slowest serving controller. A follower that is
-permanently slower than the leader still loses its agents rather than slowing the cluster.
+A window in commands is a stand-in for what matters, which is the delay on the slowest serving controller. A follower that was
+permanently slower than the leader lost its agents rather than slowing the cluster. [That came later](agents-herd.md), with the rest of the herd.
 
 ## With four cores each
 

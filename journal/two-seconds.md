@@ -99,13 +99,38 @@ Those gave 400,000 clean storms, and the independent check's next 200,000 had on
 closed by failed links, but one of its agents was only between two controllers. That one was spared, since it had been heard within the second,
 while the node that it would have vouched for was failed. A region now fails only when all of it has been unheard for the second.
 
-## Open: three silent controllers in a row
+## Three silent controllers in a row
 
-Seed 9008313 with 5 controllers is late, one in 200,000. A print of each attempt shows why. The only witness's controller crashes silently, and so do the
-next two that it tries, each just then, while a changing majority works. It waits 300, 600 and 600 ms. With 300 ms throughout for an agent that holds an
-accusation, the seed passes. I did not keep that. The 600 ms are what ended the herd on a hundred machines (`separate-machines.md`), starved agents in a herd
-do hold accusations, and I could not run that again. It would also only move the limit from three controllers to five. The cure for the whole kind is the
-design that I passed over above: an agent that has lost its controller greets all the others at once, and takes its table from the first that answers.
+Seed 9008313 with 5 controllers was late, one in 200,000. A print of each attempt showed why. The only witness's controller crashes silently, and so do the
+next two that it tries, each just then, while a changing majority works. It waited 300, 600 and 600 ms. With 300 ms throughout for an agent that holds an
+accusation, the seed passed. I did not keep that. The 600 ms are what ended the herd on a hundred machines (`separate-machines.md`), and it would only
+have moved the limit from three controllers to five.
+
+One seed is too little to design by, so the first step was a drill that does this on purpose (`--rolling`). It was no freak: 19 of 5,000 were late on five
+controllers. With real processes, a checker that chased the witness from controller to controller made 30 of 184 repairs late, by up to 1.6 s.
+
+The mistake was to use one number for two things: how long to wait before trying another controller, and how long before giving one up. The first
+should be short and the second long.
+
+| Option | Verdict |
+|---|---|
+| A shorter wait for each | Brings back the herd, and moves the limit. |
+| Greet all at once | Not built. Every controller would make a table for every agent of the crowd, and all but one are thrown away. |
+| **Greet the next after 100 ms, keep the earlier greetings open, follow the first answer** | Chosen. A controller that is well nearly always answers within that, so the usual case is still one greeting. |
+
+That left 2 of 25,000 late, and tracing the slowest runs gave three more waits, none of them in the agent's choice:
+
+- A controller that woke from a pause read old pulses from its sockets, and dated them now. So a dead agent seemed alive for up to a second more. It is
+  the same mistake as the witness's above, one hop further on. A pulse is now dated by its own time, plus the delay that is usual on its connection.
+- Each new leader waited 0.3 s before it took a node for lost, so a row of elections added up. Now only the first counts.
+- The source's report that a rescue had started went to a controller that then fell silent, and was repeated too seldom. It is now repeated every 100 ms.
+
+After those, none of 200,000 was late (the longest took 1,830 ms), and none of 543 with real processes. [Keeping the old connection](agents-herd.md)
+then brought the longest of 100,000 to 1,470 ms.
+
+As before, the long storms then had something to say about a sooner verdict. Two revoked a healthy chain (seed 9048622 on three controllers, and 9110483 on five). A
+witness that had lost all its links accused a neighbour that had just lost its controllers, and that looked like the neighbour's sudden death. But the witness
+also accused a node that was plainly alive, so its own fault explained everything that it said. Such a witness no longer fails a node alone.
 
 ## The exception that stays
 

@@ -1,0 +1,60 @@
+# When a follower's agents all move at once
+
+## The problem
+
+[Greeting the next controller sooner](two-seconds.md#three-silent-controllers-in-a-row) could have brought back the herd that
+[a hundred machines](separate-machines.md) had shown. So I wrote a benchmark for it first (`bench/scale/run.py herd`: 1,000 agents, TLS, a minority of
+followers stopped for 3 s). It showed that the herd had never gone. The earlier cure had only made it harmless when nothing else failed. An agent
+that is without a controller for 2.6 s cannot accuse a neighbour or take a repair, so the two seconds did not hold at this size.
+
+## Handshakes
+
+| One run each, with 3 and with 5 controllers | Until the last agent has a controller, ms | `unreachable` verdicts |
+|---|---|---|
+| 5f5c97e | 2,568 and 1,771 | 11,751 and 6,367 |
+| Greetings 100 ms apart | 2,139 and 1,675 | |
+| **And an idle TLS connection to each other controller** | 814 and 576 | 232 and 0 |
+
+Handshakes are paced at 3 ms, so that they do not starve the established agents, and 500 of them are 1.5 s whatever the agents do. Faster ones would need
+a cheaper curve, which is the host's policy, or resumption, which still pays for the key exchange. Doing them beforehand avoids the question. It costs
+each controller one idle socket for each agent, and does not help in the first 10 s after a start.
+
+## In the burst
+
+I took that for the end. Then I added what makes it matter: 20,000 changes a second, and 300 edge nodes killed at the moment when the follower stops.
+On separate machines the longest gap fell only from 3.25 to 1.85 s, and 85 chains were still revoked where 1,505 had been. With three controllers the
+leader hosts no agents, so all 1,000 land on one follower, which must also apply the flood. Holding that follower to two cores reproduced it on one machine,
+with a gap of 4.31 s on 5f5c97e. It fed on itself in four ways:
+
+| What happened | Now |
+|---|---|
+| The follower fell behind, and its agents' pulses and repairs queued behind entries. The leader, with a majority, went on admitting. | New requests wait while a follower with agents is 6,000 revisions behind and catching up. |
+| Its own agents heard nothing for 300 ms, hung up, and joined the crowd. Each needed a new table. | An agent keeps the old connection while it looks. If that speaks first, it goes on with the table that it has. |
+| An agent that waited for its table sent no pulse unless it accused, so it became `unreachable`, which costs every controller a pass over its chains. | It pulses at once, if it has ever had a table. |
+| Between two rounds of tables the controller paused in proportion to the ledger, with hundreds waiting. | No such pause while any wait. |
+
+Together they gave 0.98 to 1.08 s on one machine, with at most one chain revoked. They were not measured well apart. The last alone gave 4.46 s in one run on
+separate machines, and all but the second 2.30, 4.61 and 2.84 s. I chased those numbers for some time before I saw that other tenants were taking up to 2.5
+cores of that follower's host. With all four changes that host still gave a verdict at 2.8 s. On fresh machines, with the stolen time recorded (none), and in turns:
+
+| Longest gap in s, and chains revoked | 5f5c97e | Idle connections (42789e2) | And the four changes (dd6dd3f) |
+|---|---|---|---|
+| As it is | 2.18, 311; 2.31, 278; 2.27, 267 | 1.28, 0 | 1.32, 0; 0.89, 0; 0.87, 0 |
+| The last follower on two cores | 3.58, 500 | 1.03, 6; 1.47, 0 | 0.80, 0; 0.82, 0 |
+
+The gaps of six more runs were lost with their output. The last verdict came after 2.56 and 2.01 s in two of them on 5f5c97e, after 1.18 s in one on 42789e2, and
+after 1.23 s in one on dd6dd3f. So most of the gain is from the greetings and the idle connections, and the four changes add a margin for a slow machine.
+In two of six runs, 5f5c97e also gave more `failed` verdicts than parts had died.
+
+## What lost
+
+- **Skipping the pass over a node's chains** when it only goes between `healthy` and `unreachable`, since that concerns only grants that are installing. It
+  looked free. But the simulation's runs came out differently with it. The likely cause is that the same pass also frees grants that have
+  finished draining. A ledger that replays an old log differently is worse than a slow one, so it went.
+- **Waiting for any follower that is behind.** Not built: one slow disk would then set the pace of the whole cluster, which a majority exists to prevent. So the
+  others wait only for one that applies at least 5,000 revisions a second, and for 0.3 s from its last word.
+
+## What is left
+
+With three controllers, one stalled and another's machine starved, no majority really works, and the repair waits. Five controllers spread the crowd over
+two or three machines: the same trial with two stalled gave 1.14 s, in one run.
