@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/codec.h"
+#include "rig.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -86,6 +87,22 @@ TEST_F(Search, EachFurtherSilentControllerCostsATenthOfASecondAndAllGetTheAccusa
   EXPECT_EQ(greetings_to(lost), 0);
   run(150 * kMs);
   EXPECT_EQ(greetings_to(lost), 1);
+}
+
+TEST_F(Search, TheControllerThatItHadLostGetsTheAccusationAgainWithTheNewGreeting) {
+  const std::uint32_t lost = settle();
+  session.report({.silences = {{}}});
+  run(1'140 * kMs);
+  EXPECT_EQ(greetings_to(lost), 1);
+  EXPECT_EQ(pulses[lost], 2);
+}
+
+TEST_F(Search, GreetsItsOwnControllerAgainAtOnceWhenTheKeptConnectionCloses) {
+  const std::uint32_t own = settle();
+  run(650 * kMs);
+  session.failed(own, now);
+  run(kMs);
+  EXPECT_EQ(greetings_to(own), 1);
 }
 
 TEST_F(Search, GoesOnWithItsOwnControllerIfThatSpeaksAgainFirst) {
@@ -172,6 +189,14 @@ TEST_F(Search, InsistsOnlyWhenThoseThatMayHaveACrowdToGreetHaveHadTheirTime) {
   EXPECT_TRUE(greetings.back().insists);
 }
 
+TEST_F(Search, InsistsWithinASecondOfItsControllersLastWordIfAllOthersRefuse) {
+  const std::uint32_t own = settle();
+  refusing = {0, 1, 2, 3, 4};
+  refusing.erase(own);
+  run(kSecond);
+  EXPECT_TRUE(std::ranges::any_of(greetings, &Greeting::insists));
+}
+
 TEST_F(Search, IsEasyOnControllersThatKeepRefusing) {
   refusing = {0, 1, 2, 3, 4};
   run(kSecond);
@@ -191,6 +216,58 @@ TEST_F(Search, NoAnswerToAGreetingFromBeforeAStallOrACutCounts) {
   session.set_cut(false);
   run(kMs);
   EXPECT_EQ(connections, std::set{greetings.at(3).controller});
+}
+
+TEST(Session, ServesSoonThoughTheControllersAreSilentUntilItInsists) {
+  Rig rig(true);
+  rig.answers = [](auto, const protocol::Hello& hello) { return hello.insist; };
+  rig.run(1100 * kMs);
+  const auto& hellos = rig.at(kSw1).hellos;
+  ASSERT_EQ(hellos.size(), 4);
+  for (std::uint32_t i = 0; i < 3; ++i) EXPECT_EQ(hellos[i].first, (hellos[0].first + i) % 3);
+  EXPECT_TRUE(rig.at(kSw1).agent->serving());
+}
+
+TEST(Session, HasANewTableSoonAfterAnElectionWithoutGoingBackToTheSilentLeader) {
+  Rig rig(true);
+  rig.run(50 * kMs);
+  Rig::Process& process = rig.at(kSw1);
+  const std::uint32_t leader = process.hellos.back().first;
+  process.connected = false;
+  bool elected = false;
+  rig.answers = [&](auto controller, auto&) {
+    if (controller != leader && !elected) process.frames.push_back(encode(protocol::ToAgent(protocol::TryElsewhere{})));
+    return controller != leader && elected;
+  };
+  rig.run(550 * kMs);
+  EXPECT_GT(process.hellos.size(), 8);
+  elected = true;
+  rig.run(50 * kMs);
+  EXPECT_EQ(process.agent->counters().tables, 2);
+  EXPECT_EQ(std::ranges::count(process.hellos, leader, [](const auto& hello) { return hello.first; }), 1);
+}
+
+// Until the move takes over, only the old grant's frames are due. The new one's neither stand in nor count as well.
+TEST(Session, WithNoControllerAMoveWhoseOldPathFailsCountsEachCycleOnce) {
+  Rig rig;
+  rig.run(50 * kMs);
+  const Micros first = rig.admit({});
+  const Way next{.id = 2, .generation = 2, .edge = kEdge2, .release_us = 2'000};
+  const Micros taken_over = rig.start(next) + 600 * kPeriod;
+  for (const NodeIndex node : {kSw1, kEdge1, kEdge2, kSw2}) rig.fault(node, {Fault::Kind::cut});
+  rig.run(2 * kSecond);
+  rig.fault(kSw2, {Fault::Kind::silence, {}, {"l2"}});
+  rig.run(500 * kMs);
+  rig.fault(kSw2, {Fault::Kind::restore, {}, {"l2"}});
+  rig.run(taken_over - rig.plant_time());
+  rig.ended = {{"c", 1, taken_over}};
+  rig.send(rig.ended[0]);
+  rig.send(next.duty(taken_over));
+  for (const NodeIndex node : {kSw1, kEdge1, kEdge2, kSw2}) rig.fault(node, {Fault::Kind::restore});
+  rig.run(2 * kSecond);
+  const Micros due = (rig.plant_time() - next.duty(0).duty.deadline_us - first) / kPeriod;
+  EXPECT_NEAR(rig.delivery().cycles(), due, 1);
+  EXPECT_NEAR(rig.delivery().lost, 50, 2);
 }
 
 }  // namespace
