@@ -17,6 +17,8 @@ constexpr Micros kPatience = 3 * protocol::kPulseEvery;
 constexpr Micros kLongestSilence = kSecond;
 // All that a silent controller costs an agent that greets it. One that is well has nearly always answered by then.
 constexpr Micros kGreetNextAfter = 100 * kMillisecond;
+// By then the leader must take it on, or its nodes would be `unreachable` before it had its table.
+constexpr Micros kInsistAfter = 300 * kMillisecond;
 // A greeting may have gone to a machine that was off, and would never be answered.
 constexpr Micros kGreetAgainAfter = 600 * kMillisecond;
 // But the oldest one keeps its place in the queue: the cause may be a crowd, or a very large table.
@@ -106,8 +108,8 @@ void Session::report(protocol::Pulse pulse) {
 
 void Session::give_up_silent(const Moment& now) {
   if (followed_ && listened_ - lines_[*followed_].heard > kPatience) search_from(after(*followed_));
-  const auto oldest = std::ranges::min_element(
-      lines_, {}, [](const Line& line) { return line.open && !line.has_table ? line.heard : kNever; });
+  const auto oldest =
+      std::ranges::min_element(lines_, {}, [](const Line& line) { return line.is_greeting() ? line.heard : kNever; });
   for (std::uint32_t controller = 0; controller < lines_.size(); ++controller) {
     const Line& line = lines_[controller];
     const Micros patience = line.has_table ? kLongestSilence : &line == &*oldest ? kLongestGreeting : kGreetAgainAfter;
@@ -123,11 +125,11 @@ void Session::greet_next(const Moment& now, std::optional<Micros> plant_us, Outp
   while (lines_[next_].open) next_ = after(next_);
   searching_since_ = std::min(searching_since_, listened_);
   // A controller that has yet to answer may only have a crowd to greet, which the leader should be spared.
-  const bool all_refuse = failures_ >= lines_.size() && std::ranges::none_of(lines_, &Line::open);
+  const bool all_refuse = failures_ >= lines_.size() && std::ranges::none_of(lines_, &Line::is_greeting);
   const protocol::Hello hello{.nodes = settings_.nodes,
                               .address = settings_.address,
                               .boot = settings_.boot,
-                              .insist = all_refuse || listened_ - searching_since_ >= kGreetAgainAfter,
+                              .insist = all_refuse || listened_ - searching_since_ >= kInsistAfter,
                               .plant_us = plant_us};
   lines_[next_] = {.open = true,
                    .connected = true,

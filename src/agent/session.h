@@ -39,6 +39,8 @@ class Session {
 
  private:
   struct Line {
+    [[nodiscard]] bool is_greeting() const { return open && !has_table; }
+
     bool open = false;
     bool connected = false;  // as far as the shell has been told
     bool has_table = false;  // at most one open line has

@@ -62,6 +62,14 @@ class Search : public testing::Test {
     return std::ranges::count(greetings, controller, &Greeting::controller);
   }
 
+  std::set<std::uint32_t> insisted_at() {
+    std::set<std::uint32_t> controllers;
+    for (const Greeting& greeting : greetings) {
+      if (greeting.insists) controllers.insert(greeting.controller);
+    }
+    return controllers;
+  }
+
   Settings settings{.nodes = {"sw"}, .controllers = 5};
   Session session{settings};
   Moment now;
@@ -185,16 +193,23 @@ TEST_F(Search, WaitsOutAnElectionWithoutWaitingForTheSilentLeader) {
 TEST_F(Search, InsistsOnlyWhenThoseThatMayHaveACrowdToGreetHaveHadTheirTime) {
   refusing = {2};
   run(kSecond);
-  for (const Greeting& greeting : greetings) EXPECT_EQ(greeting.insists, greeting.at >= 600 * kMs);
+  for (const Greeting& greeting : greetings) EXPECT_EQ(greeting.insists, greeting.at >= 300 * kMs);
   EXPECT_TRUE(greetings.back().insists);
 }
 
-TEST_F(Search, InsistsWithinASecondOfItsControllersLastWordIfAllOthersRefuse) {
+TEST_F(Search, InsistsAtOnceIfItsOwnControllerIsSilentAndAllOthersRefuse) {
   const std::uint32_t own = settle();
   refusing = {0, 1, 2, 3, 4};
   refusing.erase(own);
-  run(kSecond);
-  EXPECT_TRUE(std::ranges::any_of(greetings, &Greeting::insists));
+  run(400 * kMs);
+  EXPECT_EQ(insisted_at(), refusing);
+}
+
+TEST_F(Search, InsistsEverywhereBeforeItIsUnreachableThoughAnotherIsSilentToo) {
+  const std::uint32_t own = settle();
+  refusing = {(own + 1) % 5, (own + 2) % 5, (own + 3) % 5};
+  run(800 * kMs);
+  EXPECT_TRUE(std::ranges::includes(insisted_at(), refusing));
 }
 
 TEST_F(Search, IsEasyOnControllersThatKeepRefusing) {
