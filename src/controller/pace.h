@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "model/chain.h"
 
 namespace hollowmere::controller {
@@ -17,7 +19,9 @@ class Pace {
       marked_ = theirs;
       marked_at_ = now;
     }
-    wait_until_ = has_agents && at_work_ && own > theirs + kMostBehind ? now + kWaitFor : 0;
+    behind_since_ = own > theirs + kMostBehind ? std::min(behind_since_, now) : kNever;
+    const bool waits = has_agents && at_work_ && behind_since_ != kNever;
+    wait_until_ = waits ? std::min(now + kWaitFor, behind_since_ + kLongestWait) : 0;
   }
 
   [[nodiscard]] Micros wait_until() const { return wait_until_; }
@@ -29,10 +33,13 @@ class Pace {
   static constexpr Micros kSlowestRevision = 200;
   static constexpr Micros kMarkEvery = 80 * kMillisecond;
   static constexpr Micros kWaitFor = 300 * kMillisecond;
+  // One that needs longer has missed more than a flood's lead, and nobody waits for it until it has caught up.
+  static constexpr Micros kLongestWait = kSecond;
 
   Revision marked_ = 0;
   Micros marked_at_ = 0;
   bool at_work_ = false;
+  Micros behind_since_ = kNever;
   Micros wait_until_ = 0;
 };
 

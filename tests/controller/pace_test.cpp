@@ -33,6 +33,18 @@ TEST(Pace, NobodyWaitsForOneThatKeepsUpOrIsStuckOrHasNoAgents) {
     EXPECT_EQ(flood.own, 30 * 6'000);
 }
 
+TEST(Pace, OneThatIsFarBehindHoldsRequestsForASecondAtMost) {
+  Pace pace;
+  Micros held = 0;
+  for (Revision step = 0; step < 200; ++step) {
+    const Micros now = kSecond + static_cast<Micros>(step) * 100 * kMillisecond;
+    pace.hear(120'000, step * 600, true, now);
+    if (pace.wait_until() > now) held += 100 * kMillisecond;
+  }
+  EXPECT_GT(held, 0);
+  EXPECT_LE(held, kSecond);
+}
+
 TEST(Pace, NorForLongForOneThatFallsSilent) { EXPECT_LT(Flood(1'000, true).pace.wait_until(), 4'300 * kMillisecond); }
 
 }  // namespace
