@@ -19,6 +19,8 @@ constexpr Micros kNewcomerFor = 2 * kSecond;
 // The disk gets the counts less often, since they are lost only if their agent and all controllers die together.
 constexpr int kSavesInANote = 20;
 
+Micros pause_for(Micros rows) { return std::max(kSaveEvery, rows * kSavePerRow); }
+
 bool is_over(const SinkRecord& record) { return record.failed || record.closed; }
 
 }  // namespace
@@ -55,10 +57,14 @@ void Deliveries::save_counts() {
   book_.reckon(core_.tables(), core_.plant_now());
   ask_own_agents_(0);
   Micros rows = 0;
-  for (const auto& [boot, record] : book_.records()) rows += record.closed ? 0 : std::ssize(*record.chains);
+  Micros closed_rows = 0;
+  for (const auto& [boot, record] : book_.records()) (record.closed ? closed_rows : rows) += std::ssize(*record.chains);
+  next_save_ = core_.now + pause_for(rows);
   const auto over = std::ranges::count_if(book_.records() | std::views::values, is_over);
-  if (std::exchange(records_over_, over) < over || ++saves_ % kSavesInANote == 0) core_.out.notes = notes();
-  next_save_ = core_.now + std::max(kSaveEvery, rows * kSavePerRow);
+  const bool is_due = core_.now - std::max(noted_, *serving_since_) >= kSavesInANote * pause_for(rows + closed_rows);
+  if (std::exchange(records_over_, over) >= over && !is_due) return;
+  core_.out.notes = notes();
+  noted_ = core_.now;
 }
 
 std::shared_ptr<const SavedNotes> Deliveries::notes() const {

@@ -43,7 +43,7 @@ class Deliveries {
   std::set<std::uint64_t> answered_;  // the boot numbers of those that have answered query_
   std::optional<Micros> serving_since_;
   Micros next_save_ = 0;
-  std::uint64_t saves_ = 0;
+  Micros noted_ = 0;
   std::ptrdiff_t records_over_ = 0;
 };
 
