@@ -46,6 +46,16 @@ The gaps of six more runs were lost with their output. The last verdict came aft
 after 1.23 s in one on dd6dd3f. So most of the gain is from the greetings and the idle connections, and the four changes add a margin for a slow machine.
 In two of six runs, 5f5c97e also gave more `failed` verdicts than parts had died.
 
+## What a review found
+
+A reader who had not written this found two faults in it, after 340,000 clean simulated runs.
+
+- **The kept connection hid the leader.** The leader turns agents away until they insist, and they insisted once all had refused, or after 600 ms. The kept line never
+  refuses. So with one follower dead and the other cut off from the agents, they reached the leader after 1.2 s instead of 0.3 s, their nodes became `unreachable`, and a chain that had
+  a spare node was revoked in 5 of 6 runs. The drills harm only a minority, and accept a revocation in time as a repair. The kept line no longer counts. The same was waiting
+  behind a follower that had died silently, so the 600 ms are now 300. In six runs, three of each kind, the chain ran again within 0.6 s.
+- **The wait for a follower had no end.** One that was 100,000 revisions behind, and caught up slowly, would have held all requests for 15 s. It is now a second at a stretch.
+
 ## What lost
 
 - **Skipping the pass over a node's chains** when it only goes between `healthy` and `unreachable`, since that concerns only grants that are installing. It
