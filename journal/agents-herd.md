@@ -56,6 +56,23 @@ A reader who had not written this found two faults in it, after 340,000 clean si
   behind a follower that had died silently, so the 600 ms are now 300. In six runs, three of each kind, the chain ran again within 0.6 s.
 - **The wait for a follower had no end.** One that was 100,000 revisions behind, and caught up slowly, would have held all requests for 15 s. It is now a second at a stretch.
 
+## What it costs
+
+5f5c97e and 5937002 took turns on an idle 32-core machine, with `hollowmere bench --seed 61` and then the `herd` row.
+
+| | 5f5c97e | 5937002 |
+|---|---|---|
+| `herd`, longest with 3 controllers, ms | 2,538; 2,524; 2,394 | 515; 504; 498 |
+| With 5 | 1,144; 1,148; 1,581 | 482; 481; 478 |
+| Chains held on the tree | 4,567; 4,559; 4,573 | 4,572; 4,564; 4,566 |
+| Outage p99, 8 nodes and the leader, ms | 110; 90; 100 | 100; 110; 110 |
+| To `admitted`, p99, ms | 2.04; 1.89; 2.05 | 1.98; 2.14; 2.20 |
+| To `running`, p99, ms | 5.2; 5.0; 5.5 | 5.7; 5.4; 5.9 |
+| Decisions a second | 64,500; 66,300; 60,500 | 59,400; 60,100; 61,400 |
+
+The last row looked like a loss of 7%, and I suspected the ledger's ring of ended duties. Seven more turns (`--seed 62 --part rate --clients 1024 --duration 15s`) had
+the opposite sign: 56,200 to 65,200 before, and 62,300 to 67,300 after. So no cost in rate is shown. The wait for `running` may be 0.4 ms longer.
+
 ## What lost
 
 - **Skipping the pass over a node's chains** when it only goes between `healthy` and `unreachable`, since that concerns only grants that are installing. It
