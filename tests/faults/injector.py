@@ -181,7 +181,10 @@ class ControllerStage(Stage):
         rng = random.Random(self.rng.random())  # What is on the disk must not steer the scenes that follow.
         with self.down(index, "damaged disk"):
             files = sorted(path for path in self.disk(index).rglob("*") if path.is_file() and path.stat().st_size)
-            damage(rng.choice(files), rng)
+            notes = self.disk(index) / "notes"  # It is ignored if damaged, so it must not spare the other files.
+            damage(rng.choice([path for path in files if path.name != notes.name]), rng)
+            if notes in files and rng.random() < 0.5:
+                damage(notes, rng)
 
     def forget_a_vote(self):
         """A bare majority commits, and one of it loses its disk. With those who missed it, it must not decide."""
