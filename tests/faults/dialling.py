@@ -1,4 +1,7 @@
-"""Which controllers an agent is trying, as the kernel sees it."""
+"""Which controllers an agent is trying, as the kernel sees it.
+
+With TLS it keeps a spare connection to each, so the order of its tries cannot be seen.
+"""
 import os
 import time
 from contextlib import suppress
@@ -30,7 +33,9 @@ def order_of_tries(agent, count):
     return list(dict.fromkeys([*tried, *range(count)]))
 
 
-def from_its_own(agent, order):
-    """The same round, beginning with the controller that the agent has now."""
-    first = order.index((dialled(agent) or order)[0])
+def from_its_own(cluster, node, order):
+    """The same round, beginning with the controller that the node's agent follows now."""
+    agents = cluster.ask(0, "/v1/cluster").body["agents"]
+    own = next(agent.get("controller") for agent in agents if agent["node"] == node)
+    first = order.index(own) if own in order else 0
     return order[first:] + order[:first]

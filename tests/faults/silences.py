@@ -44,7 +44,7 @@ class SilenceStage(ControllerStage):
             with self.cut("partial cut", self.everyone, ["cut agents"]):
                 self._orders[witness] = order_of_tries(agent, len(self.everyone))
             self.recover()
-        first, *rest = from_its_own(agent, self._orders[witness])
+        first, *rest = from_its_own(self.cluster, witness, self._orders[witness])
         shuffled = self.rng.sample(rest, len(rest))
         return [first, *self.rng.choice([rest, rest, rest, shuffled])]
 

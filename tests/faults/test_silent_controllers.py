@@ -29,7 +29,7 @@ class SilentControllers(ManualTest):
         order = self.learn_order(witness)
         self.run_chain("pinned", job("busy"))
         self.await_frames("pinned")
-        turns = cycle(from_its_own(witness, order))
+        turns = cycle(from_its_own(self.cluster, "east", order))
         silent = deque([next(turns), next(turns)])
 
         def is_revoked():
