@@ -62,7 +62,7 @@ The deaf machine showed it: of the chains that went back to the dead path, it na
   was the last one that the streams had told. The recorder now ends on a signal.
 - One election had no cause but a fresh alarm, which shortens the followers' patience with the leader. It cost 190 ms.
 
-## The last records
+## Records up to b9eb2a8
 
 Six earlier records, of commits up to c149f67, gave the findings above. Their files are lost. The records below were taken on eight
 machines of 2 cores, with TLS. One agents' machine, with `rack-a` and three spare nodes, was made to fail. `east`, `safe-1`, `rack-b`
@@ -77,8 +77,8 @@ and the fourth spare were on a second, and the other agents beside the recorder.
 | b9eb2a8 | 3 | no | 80,679 | 32; 1,049 ms | none |
 | b9eb2a8 | 5 | yes | 69,012 | 21; 1,047 ms | none |
 
-The last two repeat the seeds and faults of the first two, and [the manual](../docs/promises.md#on-separate-machines) lists them. The
-fourth also had the agents' machine lose power while no controller was up, and destroyed and replaced it.
+The last two repeat the seeds and faults of the first two. Each had 9 or 11 losses of power, 10 or 7 partitions, slow and full disks,
+wall clocks off by an hour or ten days, and a replaced machine. The fourth also had the agents' machine lose power while no controller was up, and destroyed and replaced it.
 
 - **Small machines skip the newest write path.** A controller makes direct, polled writes only with 8 cores or more. A preloaded
   library reported 16, and counted about nine direct writes for each `fdatasync`. So the two kinds were mixed in one log when the
@@ -89,6 +89,16 @@ fourth also had the agents' machine lose power while no controller was up, and d
 - **A full disk takes its time.** Without ballast a controller ran on for 5 s or more after its disk was filled, and some were
   still running when the room was given back. With ballast most stopped within a second. Every stop had status 5. Where the moment
   is not known, the list has the fault as certainly in force for no time, so it excuses a repair and proves nothing of the quorum.
+
+## Two clusters on the same machines
+
+At dd6dd3f a cluster of three and one of five shared nine machines of 2 cores, with the agents placed as before, so that one list of faults served both. A
+loss of two controllers' machines then takes the majority of one and a minority of the other. [The manual](../docs/promises.md#on-separate-machines) has
+the faults and the figures. Neither record had a violation, and no surviving log shows damage. These records have no direct writes, full disks or steps of a clock.
+
+None of their repairs was timed under a changing majority. So in a second pair of records (seeds 11713 and 11715), the agents' machine was paused three times while the
+witnesses' machine was cut off from one pair of controllers after another, as little as 0.5 s apart. Those cuts were left out of the list, so that they excused nothing. The longest
+of 42 repairs took 1,127 ms, and there was no violation.
 
 ## Beyond the promises
 

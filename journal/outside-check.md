@@ -4,10 +4,68 @@ The finished system was held against its promises by a reader of the specificati
 none of it and did not read its source. The [history checker](history-checker.md) did most of the work. The question was
 what it leaves out: it knows one small plant, deadlines of 30 to 40 ms, and two harmless plant changes.
 
-It was done once for the first release, and again after the work on speed. The last check comes first here. All runs were on a
+It was done for the first release, after the work on speed, and after findings 12 and 13 were mended. The last check comes first here. All runs were on a
 32-core AMD EPYC virtual machine, and those on separate machines have [their own page](machine-faults.md).
 
-## The last check
+## The third check
+
+### Before it
+
+- **13.** `campaign.py --silences` chases a witness from controller to controller. On 5f5c97e, 30 of 184 repairs were late, and the longest
+  took 3,632 ms. On the parents of 42789e2 none of 185, 240 and 118 was, and the longest took 1,234 ms. The sum stays 1.7 s, and each
+  further silent controller costs 0.1 s where it cost 0.6 s. Two limits remain: TLS handshakes of about 3 ms each for a crowd in the first 10 s
+  after a start, and a starved follower that has all the agents.
+- **12.** `no_cycle_is_counted_twice` bounds each count from above. Looking further found six more wrong counts where a sink hears late of a
+  chain's fate. Five were mended (`test_late_news.py`, `tests/e2e/test_losses.py`). The sixth is by definition: during a move, a frame of the
+  other spec does not stand in for a missed cycle.
+- **200,000 storms from seed 10000001, at 42789e2**, found [a follower that was stuck for ever](cluster-simulation.md#a-follower-that-never-caught-up)
+  (seed 10074628), and five chains counted one cycle short because a sink's clock was ahead. Both are mended. At dd6dd3f there was no violation in
+  200,000 storms, 40,000 drills and 100,000 `--rolling` drills, all from seed 11000001.
+
+### Runs
+
+The code changed during the check, so the campaigns were run again with new seeds.
+
+| Commit | Run | Result |
+|---|---|---|
+| dd6dd3f | 1,685 faults, four seeds each from 111001, 111101 (5 controllers), 111201 (TLS) and 111301 (both) | No violation; the longest of 631 repairs took 976 ms |
+| dd6dd3f | 1,505 faults of `--silences`, from 111401, 111501 (5) and 111601 (5, TLS) | No violation; the longest of 1,022 took 1,198 ms |
+| dd6dd3f | 250 deaths of a leader | No violation; p99 193 ms with 3 controllers, and 204 ms with 5 |
+| dd6dd3f | Ten minutes of full load: 42.8 million changes, 71,194 a second | No election. The most memory rose from 913 MiB in the first minute to 1,051 in the last, by 3 MiB in that one |
+| dd6dd3f | [Four records on separate machines](machine-faults.md#two-clusters-on-the-same-machines) | No violation; the longest repair took 1,127 ms |
+| a197e53 | 1,660 faults, 1,464 of `--silences` and 250 deaths of a leader, seeds from 113001 | No violation; the longest of the campaigns' 1,582 repairs took 1,227 ms. [The figures](../docs/promises.md#measured) |
+
+### Upgrades
+
+From 5f5c97e, under the recorder's load and with `--timed`, by a script that was not kept. The first six rows were run on both dd6dd3f and a197e53.
+
+| Case | Result |
+|---|---|
+| All controllers stopped or killed, and started from the new program; with and without a snapshot | Ready within 0.3 s. No violation |
+| Controllers one by one, on 3 and 5, with faults in the plant | No violation |
+| Old controllers with new agents, and the reverse, under the campaign's faults | No violation |
+| Controllers and then agents, and the other order | Nothing revoked. Chains through a restarting agent lost cycles, up to about 40 in a row, which the checker reports. With the new program on both sides they lost as many: a restart is a short failure of the node |
+| An old controller needs a snapshot that a new one took | It installs it, logs `failed` with "the ledger has format 2, and this program reads 1", and exits with 5, at every start. The new program opens that directory and is ready in 0.4 s. No violation |
+| A new controller needs an old one's snapshot; the old program restores a new backup | Both work |
+| The old program on a directory that the new one has opened | `controller`, `recover` and `init --replace` refuse it: "mark has format 3". So going back needs a backup and empty directories |
+
+### Changes to the checker
+
+- `damaged_disk` could draw `notes`, which is ignored if damaged. It now always damages another file, and half the time `notes` too.
+- With TLS an agent has a connection to every controller, so its sockets no longer show which it follows. `silences.py` now asks the
+  cluster. `test_silent_controllers.py` still fails on 5f5c97e. With TLS the order of an agent's further tries stays unknown.
+
+### Smaller trials
+
+- **Spare connections.** With TLS and five controllers, 11 agents had all theirs 10.1 s after the cluster was ready, or a controller had restarted. After 40
+  pauses of controllers, every process had as many open files as before.
+- **A slow follower in a flood** of 40,000 to 90,000 revisions a second, stopped for 20 to 250 ms at a time. In the one trial in which it kept its agents
+  to the end at a197e53, the longest put took 340 ms. A dead node's chain was revoked within 0.98 s in every trial that had one.
+  From the fourth pause of that node on, its new chain was refused. That looked like an effect of the slow follower, but it also happens without one, and
+  fits the rule that a link is `held` after three losses in 30 s.
+- **Not tried:** the stuck follower on real processes. It needs a branch whose term lies between two of the leader's, which only the simulation is known to reach.
+
+## The second check
 
 ### What was run
 
@@ -22,12 +80,12 @@ It was done once for the first release, and again after the work on speed. The l
 | 89e59c2 | Four records on separate machines | **One violation**: finding 10 |
 | b9eb2a8 | 1,727 faults, seeds from 93001; 250 deaths of a leader; two records on separate machines | No violation; the longest repair took 937 ms on one machine, and 1,049 ms on separate ones |
 | b9eb2a8 | 200,000 storms and 40,000 drills from seed 8000001 | **One violation**, in a storm: finding 11 |
-| cbe3a6f | 1,688 faults, seeds from 97001 | No violation; the longest repair took 958 ms. [The figures](../docs/promises.md#measured) |
+| cbe3a6f | 1,688 faults, seeds from 97001 | No violation; the longest repair took 958 ms |
 | cbe3a6f | The storm of finding 11 | No violation |
 | cbe3a6f | 40,000 drills from seed 9000001 | No violation; the longest took 1,840 ms |
 | cbe3a6f | 200,000 storms from seed 9000001 | **One violation**: finding 13 |
 | d0366b9 | 1,701 faults and 268,868 requests, `--timed`; four seeds each from 98001, 98101 (5 controllers), 98201 (TLS) and 98301 (both) | No violation; the longest of 332 repairs took 1,287 ms |
-| d0366b9 | 100,000 storms from seed 9500001 | No violation. Seed 9008313 was not among them, and finding 13 stays open |
+| d0366b9 | 100,000 storms from seed 9500001 | No violation. Seed 9008313 was not among them, and finding 13 stayed open |
 
 These were run by scripts that were not kept: the ten minutes on 89e59c2, and the rest on b9eb2a8. The referee is a separate
 implementation of the model, outside this repository.
@@ -74,16 +132,16 @@ the leader changes five times. The node is
 taken for failed with the first switch, though its link to the second was never suspect and carried the chain.
 [Fixed](two-seconds.md#the-fixes-revoked-healthy-chains) in cbe3a6f: that seed passes, and 200,000 new storms revoked no healthy chain.
 
-**12. Open: a move that the controllers' outage interrupts is counted twice.** All controllers lost power 40 ms after a move was admitted.
+**12. Mended: a move that the controllers' outage interrupted was counted twice.** All controllers lost power 40 ms after a move was admitted.
 By their return that chain had counted 229 cycles more than its neighbours, all on time, presumably those of both grants. No
-promise bounds the count from above, and no check does.
+promise bounded the count from above, and no check did. [The cause and the fix](dead-sinks.md#counted-twice-or-not-at-all).
 
-**13. Open: one storm in 200,000 leaves a chain on a failed path after two seconds** (`--seed 9008313 --controllers 5`). It fails on
+**13. Mended: one storm in 200,000 left a chain on a failed path after two seconds** (`--seed 9008313 --controllers 5`). It failed on
 7383f9e, 89e59c2 and b9eb2a8 too, so the fix for 11 did not cause it. The agent of `sw2` is killed at 2.79 s, and that is the only fault in
 the plant. The link `l18`, from `sw0` to `plc2`, is `suspect` at 2.95 s, and its chain `c4` is `displaced` without a second grant. At 4.79 s
 the link still has no verdict, though five other links have failed and five other chains are revoked. In between, controllers crash ten
 times, two are cut off, and the leader changes seven times. The sum of 1.7 s allows for one fault of a controller, but the promise asks only
-for a working majority, and by the simulation's check there was one. The check did not find the cause, which is now in [two-seconds.md](two-seconds.md#open-three-silent-controllers-in-a-row).
+for a working majority, and by the simulation's check there was one. The check did not find the cause, which is now in [two-seconds.md](two-seconds.md#three-silent-controllers-in-a-row).
 The trace ends at the violation, so it does not show how long the repair would have taken.
 
 The upgrade's check was at first wrong twice, where the manual or the specification was right: a restore gives every status a new
