@@ -21,7 +21,7 @@ class Pace {
     }
     behind_since_ = own > theirs + kMostBehind ? std::min(behind_since_, now) : kNever;
     const bool waits = has_agents && at_work_ && behind_since_ != kNever;
-    wait_until_ = waits ? std::min(now + kWaitFor, behind_since_ + kLongestWait) : 0;
+    wait_until_ = waits ? now + std::min(kWaitFor, kLongestWait - (now - behind_since_) % (kLongestWait + kBreak)) : 0;
   }
 
   [[nodiscard]] Micros wait_until() const { return wait_until_; }
@@ -33,8 +33,9 @@ class Pace {
   static constexpr Micros kSlowestRevision = 200;
   static constexpr Micros kMarkEvery = 80 * kMillisecond;
   static constexpr Micros kWaitFor = 300 * kMillisecond;
-  // One that needs longer has missed more than a flood's lead, and nobody waits for it until it has caught up.
+  // However far behind it is, requests get a turn each second. It lasts until the first Census after the break.
   static constexpr Micros kLongestWait = kSecond;
+  static constexpr Micros kBreak = 20 * kMillisecond;
 
   Revision marked_ = 0;
   Micros marked_at_ = 0;

@@ -33,16 +33,18 @@ TEST(Pace, NobodyWaitsForOneThatKeepsUpOrIsStuckOrHasNoAgents) {
     EXPECT_EQ(flood.own, 30 * 6'000);
 }
 
-TEST(Pace, OneThatIsFarBehindHoldsRequestsForASecondAtMost) {
+TEST(Pace, RequestsGetATurnEachSecondHoweverFarBehindItIs) {
+  constexpr Micros kCensusEvery = 100 * kMillisecond;
   Pace pace;
+  Micros last_turn = kSecond;
   Micros held = 0;
-  for (Revision step = 0; step < 200; ++step) {
-    const Micros now = kSecond + static_cast<Micros>(step) * 100 * kMillisecond;
-    pace.hear(120'000, step * 600, true, now);
-    if (pace.wait_until() > now) held += 100 * kMillisecond;
+  for (Micros now = kSecond; now < 21 * kSecond; now += kMillisecond) {
+    if (now % kCensusEvery == 0) pace.hear(200'000, now / kCensusEvery * 600, true, now);
+    if (now >= pace.wait_until()) last_turn = now;
+    held += now < pace.wait_until() ? kMillisecond : 0;
+    ASSERT_LE(now - last_turn, kSecond);
   }
-  EXPECT_GT(held, 0);
-  EXPECT_LE(held, kSecond);
+  EXPECT_GT(held, 17 * kSecond);
 }
 
 TEST(Pace, NorForLongForOneThatFallsSilent) { EXPECT_LT(Flood(1'000, true).pace.wait_until(), 4'300 * kMillisecond); }
