@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
 
 #include "model/chain.h"
 
@@ -9,40 +8,38 @@ namespace hollowmere::controller {
 
 // Tells when another controller cannot keep up with a flood.
 //
-// Its agents' tables and repairs queue behind the entries that it has yet to apply, so new requests wait for it.
+// Its agents' pulses, tables and repairs queue behind the entries that it has yet to apply, so new requests wait for
+// it.
 class Pace {
  public:
   // From its Census.
   void hear(Revision own, Revision theirs, bool has_agents, Micros now) {
-    if (marks_.empty() || now - marks_.back().at >= kMarkEvery) marks_.push_back({now, own, theirs});
-    while (marks_.size() > 1 && now - marks_[1].at >= kMostLag) marks_.pop_front();
-    const Mark& earlier = marks_.front();
-    const bool behind = theirs < earlier.own && theirs + kFewRevisions < own;
-    behind_since_ = behind ? std::min(behind_since_, now) : kNever;
-    // One that gets nowhere is stuck on something else, such as its disk, and waiting would not help.
-    const bool waits = has_agents && behind && theirs > earlier.theirs;
+    if (now - marked_at_ >= kMarkEvery) {
+      at_work_ = theirs > marked_ && static_cast<Micros>(theirs - marked_) * kSlowestRevision > now - marked_at_;
+      marked_ = theirs;
+      marked_at_ = now;
+    }
+    behind_since_ = own > theirs + kMostBehind ? std::min(behind_since_, now) : kNever;
+    const bool waits = has_agents && at_work_ && behind_since_ != kNever;
     wait_until_ = waits ? now + std::min(kWaitFor, kLongestWait - (now - behind_since_) % (kLongestWait + kBreak)) : 0;
   }
 
   [[nodiscard]] Micros wait_until() const { return wait_until_; }
 
  private:
-  struct Mark {
-    Micros at;
-    Revision own;
-    Revision theirs;
-  };
-
-  static constexpr Micros kMostLag = 150 * kMillisecond;
-  // A controller that is only far away is never so far behind, but in a flood.
-  static constexpr Revision kFewRevisions = 1'000;
-  static constexpr Micros kMarkEvery = 20 * kMillisecond;
+  // About a tenth of a second of work.
+  static constexpr Revision kMostBehind = 6'000;
+  // One that takes longer is stuck on something else, such as its disk, and waiting would not help.
+  static constexpr Micros kSlowestRevision = 200;
+  static constexpr Micros kMarkEvery = 80 * kMillisecond;
   static constexpr Micros kWaitFor = 300 * kMillisecond;
   // However far behind it is, requests get a turn each second. It lasts until the first Census after the break.
   static constexpr Micros kLongestWait = kSecond;
   static constexpr Micros kBreak = 20 * kMillisecond;
 
-  std::deque<Mark> marks_;  // back to the last that is kMostLag old
+  Revision marked_ = 0;
+  Micros marked_at_ = 0;
+  bool at_work_ = false;
   Micros behind_since_ = kNever;
   Micros wait_until_ = 0;
 };

@@ -24,7 +24,7 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
       replica_(directory, membership, cuts_),
       peers_(thread_.loop(), net::Channel::control, membership, cuts_,
              [this](replica::Member from, std::string_view bytes) { core_.on_peer(from, bytes, monotonic_now()); }),
-      reader_(membership.self, [this](std::vector<EntryReader::Read> reads) { queue(std::move(reads)); }),
+      reader_(membership.self, [this](std::vector<EntryReader::Read> reads) { apply(std::move(reads)); }),
       sessions_(threads.agents, cuts_, thread_.loop(), [this](const Sessions::Arrival& arrival) { hear(arrival); }),
       core_({.self = membership.self,
              .members = static_cast<std::uint32_t>(membership.addresses.size()),
@@ -57,24 +57,11 @@ void ControllerHost::start(const OnFatal& on_fatal) {
   replica_.start([this](std::vector<replica::Notice> notices) { reader_.take(std::move(notices)); }, on_fatal);
 }
 
-void ControllerHost::queue(std::vector<EntryReader::Read> reads) {
-  thread_.post(
-      [this, reads = std::move(reads)]() mutable { unapplied_.emplace_back(monotonic_now(), std::move(reads)); });
-}
-
-// Agents' pulses do not wait behind a backlog, or their nodes would seem unreachable, which makes yet more entries. But
-// a controller that cannot catch up falls silent, so that its agents leave.
-void ControllerHost::apply_some() {
-  constexpr Micros kSlice = 20 * kMillisecond;
-  constexpr Micros kMostLag = 700 * kMillisecond;
-  const Micros began = monotonic_now();
-  for (Micros now = began; !unapplied_.empty(); now = monotonic_now()) {
-    auto& [queued, reads] = unapplied_.front();
-    if (now - began > kSlice && now - queued < kMostLag) return;
+void ControllerHost::apply(std::vector<EntryReader::Read> reads) {
+  thread_.post([this, reads = std::move(reads)]() mutable {
     for (auto& [notice, decoded] : reads) core_.on_notice(notice, monotonic_now(), std::move(decoded));
-    unapplied_.pop_front();
     thread_.loop().stay_awake();
-  }
+  });
 }
 
 net::Route ControllerHost::route(net::Channel channel) {
@@ -111,7 +98,6 @@ std::string ControllerHost::backup(const ledger::Tables& tables) const {
 }
 
 Micros ControllerHost::round() {
-  apply_some();
   take_calls(monotonic_now());
   controller::Outbox outbox = core_.poll(monotonic_now());
   for (controller::Outbox::Submit& submit : outbox.submits) replica_.submit(submit.term, std::move(submit.entry));
@@ -131,7 +117,7 @@ Micros ControllerHost::round() {
   const bool heavy = askers.size() + outbox.events.size() >= kBusyRound;
   courier_.run(heavy,
                [this, outbox = std::move(outbox), askers = std::move(askers)]() mutable { deliver(outbox, askers); });
-  return std::min(unapplied_.empty() ? core_.next_poll() : monotonic_now(), peers_.redial(monotonic_now()));
+  return std::min(core_.next_poll(), peers_.redial(monotonic_now()));
 }
 
 void ControllerHost::deliver(controller::Outbox& outbox, const std::vector<Done>& askers) {

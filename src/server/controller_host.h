@@ -51,8 +51,7 @@ class ControllerHost final : public Service {
     controller::Worker worker;
   };
 
-  void queue(std::vector<EntryReader::Read> reads);
-  void apply_some();
+  void apply(std::vector<EntryReader::Read> reads);
   Micros round();
   // Hands what a round has made to the other threads.
   void deliver(controller::Outbox& outbox, const std::vector<Done>& askers);
@@ -76,7 +75,6 @@ class ControllerHost final : public Service {
 
   // For the controller's thread alone.
   controller::Controller core_;
-  std::deque<std::pair<Micros, std::vector<EntryReader::Read>>> unapplied_;  // the core never sees half of one
   replica::Source::weak_type saving_;
   controller::RequestId next_request_ = 1;
   absl::flat_hash_map<controller::RequestId, Done> waiting_;
