@@ -54,7 +54,8 @@ A reader who had not written this found two faults in it, after 340,000 clean si
   refuses. So with one follower dead and the other cut off from the agents, they reached the leader after 1.2 s instead of 0.3 s, their nodes became `unreachable`, and a chain that had
   a spare node was revoked in 5 of 6 runs. The drills harm only a minority, and accept a revocation in time as a repair. The kept line no longer counts. The same was waiting
   behind a follower that had died silently, so the 600 ms are now 300. In six runs, three of each kind, the chain ran again within 0.6 s.
-- **The wait for a follower had no end.** One that was 100,000 revisions behind, and caught up slowly, would have held all requests for 15 s. It is now a second at a stretch.
+- **The wait for a follower had no end.** One that was 100,000 revisions behind, and caught up slowly, would have held all requests for 15 s. My first cure gave such a
+  follower up after a second, which leaves its agents behind a backlog that only grows. Requests now get a short turn each second instead.
 
 ## What it costs
 
@@ -81,7 +82,28 @@ the opposite sign: 56,200 to 65,200 before, and 62,300 to 67,300 after. So no co
 - **Waiting for any follower that is behind.** Not built: one slow disk would then set the pace of the whole cluster, which a majority exists to prevent. So the
   others wait only for one that applies at least 5,000 revisions a second, and for 0.3 s from its last word.
 
-## What is left
+## What is left: a starved follower
 
-With three controllers, one stalled and another's machine starved, no majority really works, and the repair waits. Five controllers spread the crowd over
-two or three machines: the same trial with two stalled gave 1.14 s, in one run.
+A third set of machines was slower, and could not keep up with the burst even without a fault. The repairs still took at most 1.62 s there. But with the last
+follower held to two cores, every version missed the two seconds in most runs. The slower of the two followers' machines gave the worse ones.
+
+| The wait for a follower | Longest gap in s, and chains revoked |
+|---|---|
+| None (5f5c97e) | 3.76, 271; 7.53, 533 |
+| Without end (dd6dd3f) | 5.98, 774; 1.37, 0; 2.82, 237 |
+| Given up after a second (a197e53) | 7.23, 553; 2.32, 246; 2.35, 118 |
+| **A turn for requests each second** (6867599) | 2.19, 48; 0.84, 0; 2.60, 415 |
+
+Three runs each cannot rank these, so the choice rests on the reasoning above. In the bad runs nodes went between `unreachable` and `healthy` for ten seconds. I guessed that
+pulses were queueing behind entries, and that the follower was too slow to count as catching up. So I built both cures (86d9ba3): apply a backlog in slices of 20 ms, and judge
+the lag by time. On one machine, with the follower pinned for the whole burst, one run each:
+
+| Slowest repair, s | 6867599 | With slices | And lag by time |
+|---|---|---|---|
+| One core | 9.0 | 6.3 | 8.5 |
+| Two cores | 10.8 | 19.6 | 9.7 and 5.8 |
+
+No gain, and both were taken back. The threads' processor times then showed what I should have looked at first. The thread that applies entries got 0.3 of a core, while
+the clients' and agents' sockets took about one. That machine was also oversubscribed as a whole. No order of work on that thread makes up for it. The next things to try
+are to turn clients away at a follower that is behind, and to leave the agents with the leader then. Five controllers spread the crowd over two or three machines: with two
+stalled, the trial gave 1.14 s, in one run.
