@@ -85,7 +85,7 @@ the opposite sign: 56,200 to 65,200 before, and 62,300 to 67,300 after. So no co
 ## What is left: a starved follower
 
 A third set of machines was slower, and could not keep up with the burst even without a fault. The repairs still took at most 1.62 s there. But with the last
-follower held to two cores, every version missed the two seconds in most runs. The slower of the two followers' machines gave the worse ones.
+follower held to two cores, every version missed the two seconds in most runs. One of the two followers' machines gave most of the worse ones.
 
 | The wait for a follower | Longest gap in s, and chains revoked |
 |---|---|
