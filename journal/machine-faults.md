@@ -93,12 +93,31 @@ wall clocks off by an hour or ten days, and a replaced machine. The fourth also 
 ## Two clusters on the same machines
 
 At dd6dd3f a cluster of three and one of five shared nine machines of 2 cores, with the agents placed as before, so that one list of faults served both. A
-loss of two controllers' machines then takes the majority of one and a minority of the other. [The manual](../docs/promises.md#on-separate-machines) has
-the faults and the figures. Neither record had a violation, and no surviving log shows damage. These records have no direct writes, full disks or steps of a clock.
+loss of two controllers' machines then takes the majority of one and a minority of the other.
+Neither record had a violation, and no surviving log shows damage. These records have no direct writes, full disks or steps of a clock.
+
+| Fault | Times |
+|---|---|
+| A loss of power, with unsynced writes dropped: one or two controllers; all controllers at once; an agents' machine | 4; 4; 4 |
+| A partition; one way | 8; 4 |
+| An agents' machine paused | 4 |
+| Slow disks, of 20 or 30 operations a second | 2 |
+| A controller's machine destroyed and replaced | 1 |
+
+| | 3 controllers | 5 controllers |
+|---|---|---|
+| `recorder.py` | `--seed 11703` | `--seed 11705 --ballast` |
+| Requests; revisions | 145,229; 95,417 | 156,116; 90,382 |
+| Puts in atomic changeovers; drains; plant changes | 3,761; 132; 78 | 3,430; 144; 66 |
+| Repairs timed; median, longest | 46; 924 ms, 965 ms | 60; 372 ms, 997 ms |
+| The same in a second record, with the witnesses cut off from one pair of controllers after another | 23; 155 ms, 1,069 ms | 19; 174 ms, 1,127 ms |
 
 None of their repairs was timed under a changing majority. So in a second pair of records (seeds 11713 and 11715), the agents' machine was paused three times while the
 witnesses' machine was cut off from one pair of controllers after another, as little as 0.5 s apart. Those cuts were left out of the list, so that they excused nothing. The longest
 of 42 repairs took 1,127 ms, and there was no violation.
+
+All four were taken again at ba59b47, after changes to when an agent insists on the leader and to how long requests are held. The second pair had
+seeds 11813 and 11815. None had a violation, and no surviving controller's log shows damage. [The manual](../docs/promises.md#on-separate-machines) has the faults and the figures.
 
 ## Beyond the promises
 

@@ -4,8 +4,29 @@ The finished system was held against its promises by a reader of the specificati
 none of it and did not read its source. The [history checker](history-checker.md) did most of the work. The question was
 what it leaves out: it knows one small plant, deadlines of 30 to 40 ms, and two harmless plant changes.
 
-It was done for the first release, after the work on speed, and after findings 12 and 13 were mended. The last check comes first here. All runs were on a
+It was done for the first release, after the work on speed, after findings 12 and 13 were mended, and after the last fixes. The last check comes first here. All runs were on a
 32-core AMD EPYC virtual machine, and those on separate machines have [their own page](machine-faults.md).
+
+## The fourth check
+
+Since a197e53, requests are held for a second at a time, with a short turn between, while a controller that has agents is far behind.
+[The manual](../docs/promises.md#measured) has the figures.
+
+| Run, at ba59b47 | Result |
+|---|---|
+| 1,620 mixed faults, seeds from 115001 | No violation; the longest of 510 repairs took 1,051 ms |
+| 1,471 faults of `--silences`, seeds from 115401 | No violation; the longest of 1,249 took 1,488 ms, on 5 controllers with TLS |
+| [Four records on separate machines](machine-faults.md#two-clusters-on-the-same-machines) | No violation; the longest of 156 took 1,083 ms |
+| A follower stopped for 20, 50 and 100 ms at a time, in a flood of 42,000 to 52,000 revisions a second | A dead node's chain was revoked within 0.98 s, and the longest put took 346 ms. The follower kept its agents only at 20 ms |
+
+No run here is known to have reached a hold of a whole second. That rests on `pace_test.cpp` and on
+[the burst with a stalled controller](../docs/figures.md#a-stalled-controller-in-the-burst).
+
+The changed tests were read for lost strictness, and none was found.
+
+- `test_silent_controllers.py` still fails on 5f5c97e, and the new test of the turns fails on a197e53. That test sets no least length for a turn.
+- `session_test.cpp` now expects an agent to insist from 300 ms on, not 600, which is the change itself. It asks for that at every controller that
+  refuses, within 0.4 s, where one within a second was enough.
 
 ## The third check
 
@@ -33,7 +54,21 @@ The code changed during the check, so the campaigns were run again with new seed
 | dd6dd3f | 250 deaths of a leader | No violation; p99 193 ms with 3 controllers, and 204 ms with 5 |
 | dd6dd3f | Ten minutes of full load: 42.8 million changes, 71,194 a second | No election. The most memory rose from 913 MiB in the first minute to 1,051 in the last, by 3 MiB in that one |
 | dd6dd3f | [Four records on separate machines](machine-faults.md#two-clusters-on-the-same-machines) | No violation; the longest repair took 1,127 ms |
-| a197e53 | 1,660 faults, 1,464 of `--silences` and 250 deaths of a leader, seeds from 113001 | No violation; the longest of the campaigns' 1,582 repairs took 1,227 ms. [The figures](../docs/promises.md#measured) |
+| a197e53 | 1,660 faults, 1,464 of `--silences` and 250 deaths of a leader, seeds from 113001 | No violation; the longest of the campaigns' 1,582 repairs took 1,227 ms. The deaths are [in the manual](../docs/promises.md#on-one-machine) |
+
+The campaigns of a197e53, with up to nine clusters side by side, at a load average of about 22:
+
+| `campaign.py --seconds 80 --parallel 2 --timed` | Faults | Requests | Repairs timed | Until running or revoked: median, longest |
+|---|---|---|---|---|
+| `--seeds 113001 113004` | 392 | 60,621 | 178 | 80 ms, 916 ms |
+| `--seeds 113101 113104 --controllers 5` | 468 | 69,076 | 117 | 91 ms, 921 ms |
+| `--seeds 113201 113204 --tls` | 372 | 62,171 | 149 | 58 ms, 1,227 ms |
+| `--seeds 113301 113304 --controllers 5 --tls` | 428 | 69,558 | 140 | 85 ms, 1,012 ms |
+| `--seeds 113401 113404 --silences` | 456 | 107,837 | 362 | 908 ms, 1,151 ms |
+| `--seeds 113501 113504 --silences --controllers 5` | 531 | 99,008 | 325 | 908 ms, 1,203 ms |
+| `--seeds 113601 113604 --silences --controllers 5 --tls` | 477 | 96,592 | 311 | 906 ms, 1,144 ms |
+
+The first four had 136,798 revisions, 4,634 puts in atomic changeovers, 354 drains, 313 accepted plant changes and 52 damaged disks.
 
 ### Upgrades
 
