@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
-#include <ranges>
 
 namespace hollowmere::controller {
 namespace {
@@ -52,19 +51,23 @@ void Deliveries::on_ask(replica::Member from, const AskDelivery& ask) {
 }
 
 void Deliveries::save_counts() {
-  if (!serving_since_) serving_since_ = core_.now;
+  if (!serving_since_) serving_since_ = noted_ = core_.now;
   if (core_.now - *serving_since_ < kNewcomerFor) core_.send_to_all(AskDelivery{0, true});
   book_.reckon(core_.tables(), core_.plant_now());
   ask_own_agents_(0);
   Micros rows = 0;
-  Micros closed_rows = 0;
-  for (const auto& [boot, record] : book_.records()) (record.closed ? closed_rows : rows) += std::ssize(*record.chains);
-  next_save_ = core_.now + pause_for(rows);
-  const auto over = std::ranges::count_if(book_.records() | std::views::values, is_over);
-  const bool is_due = core_.now - std::max(noted_, *serving_since_) >= kSavesInANote * pause_for(rows + closed_rows);
-  if (std::exchange(records_over_, over) >= over && !is_due) return;
-  core_.out.notes = notes();
-  noted_ = core_.now;
+  Micros open_rows = 0;
+  std::ptrdiff_t over = 0;
+  for (const auto& [boot, record] : book_.records()) {
+    rows += std::ssize(*record.chains);
+    open_rows += record.closed ? 0 : std::ssize(*record.chains);
+    over += is_over(record) ? 1 : 0;
+  }
+  next_save_ = core_.now + pause_for(open_rows);
+  if (std::exchange(records_over_, over) < over || core_.now - noted_ >= kSavesInANote * pause_for(rows)) {
+    core_.out.notes = notes();
+    noted_ = core_.now;
+  }
 }
 
 std::shared_ptr<const SavedNotes> Deliveries::notes() const {
