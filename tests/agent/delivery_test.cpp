@@ -313,6 +313,29 @@ TEST_P(Frames, CountingGoesOnAfterPlantTimeSteps) {
   EXPECT_LT(missed(rig.delivery()), 30);
 }
 
+// Until the move takes over, only the old grant's frames are due. The new one's neither stand in nor count as well.
+TEST(Move, WithNoControllerOneWhoseOldPathFailsCountsEachCycleOnce) {
+  Rig rig;
+  rig.run(50 * kMs);
+  const Micros first = rig.admit({});
+  const Way next{.id = 2, .generation = 2, .edge = kEdge2, .release_us = 2'000};
+  const Micros taken_over = rig.start(next) + 600 * kPeriod;
+  for (const NodeIndex node : {kSw1, kEdge1, kEdge2, kSw2}) rig.fault(node, {Fault::Kind::cut});
+  rig.run(2 * kSecond);
+  rig.fault(kSw2, {Fault::Kind::silence, {}, {"l2"}});
+  rig.run(500 * kMs);
+  rig.fault(kSw2, {Fault::Kind::restore, {}, {"l2"}});
+  rig.run(taken_over - rig.plant_time());
+  rig.ended = {{"c", 1, taken_over}};
+  rig.send(rig.ended[0]);
+  rig.send(next.duty(taken_over));
+  for (const NodeIndex node : {kSw1, kEdge1, kEdge2, kSw2}) rig.fault(node, {Fault::Kind::restore});
+  rig.run(2 * kSecond);
+  const Micros due = (rig.plant_time() - next.duty(0).duty.deadline_us - first) / kPeriod;
+  EXPECT_NEAR(rig.delivery().cycles(), due, 1);
+  EXPECT_NEAR(rig.delivery().lost, 50, 2);
+}
+
 TEST(Jitter, MissesFollowTheProfile) {
   // The second hop's slot leaves 874 us for the first link's jitter.
   Rig rig(true, 1, {.exponential_p99_us = 2000});

@@ -262,28 +262,5 @@ TEST(Session, HasANewTableSoonAfterAnElectionWithoutGoingBackToTheSilentLeader) 
   EXPECT_EQ(std::ranges::count(process.hellos, leader, [](const auto& hello) { return hello.first; }), 1);
 }
 
-// Until the move takes over, only the old grant's frames are due. The new one's neither stand in nor count as well.
-TEST(Session, WithNoControllerAMoveWhoseOldPathFailsCountsEachCycleOnce) {
-  Rig rig;
-  rig.run(50 * kMs);
-  const Micros first = rig.admit({});
-  const Way next{.id = 2, .generation = 2, .edge = kEdge2, .release_us = 2'000};
-  const Micros taken_over = rig.start(next) + 600 * kPeriod;
-  for (const NodeIndex node : {kSw1, kEdge1, kEdge2, kSw2}) rig.fault(node, {Fault::Kind::cut});
-  rig.run(2 * kSecond);
-  rig.fault(kSw2, {Fault::Kind::silence, {}, {"l2"}});
-  rig.run(500 * kMs);
-  rig.fault(kSw2, {Fault::Kind::restore, {}, {"l2"}});
-  rig.run(taken_over - rig.plant_time());
-  rig.ended = {{"c", 1, taken_over}};
-  rig.send(rig.ended[0]);
-  rig.send(next.duty(taken_over));
-  for (const NodeIndex node : {kSw1, kEdge1, kEdge2, kSw2}) rig.fault(node, {Fault::Kind::restore});
-  rig.run(2 * kSecond);
-  const Micros due = (rig.plant_time() - next.duty(0).duty.deadline_us - first) / kPeriod;
-  EXPECT_NEAR(rig.delivery().cycles(), due, 1);
-  EXPECT_NEAR(rig.delivery().lost, 50, 2);
-}
-
 }  // namespace
 }  // namespace hollowmere::agent

@@ -26,11 +26,8 @@ class LateNews(CountingTest):
         while any(now == then for now, then in zip(taken(), before)):
             self.send("POST", "/v1/changeovers", Ballast.REFUSED.encode())
         time.sleep(1)  # They are being written.
-        for controller in self.cluster.controllers:
-            controller.end()
-        for controller in self.cluster.controllers:
-            controller.start()
-        self.until(lambda: not self.cluster.idle_controllers())
+        with self.controllers_down():
+            pass
 
     def test_a_move_starts_and_is_retired_while_the_sink_is_cut_off(self):
         name = self.names["in-phase"]

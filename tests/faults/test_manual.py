@@ -1,6 +1,7 @@
 """Holds a live cluster to what the manual promises about refusals, repairs, maintenance and restores."""
 import json
 import random
+import signal
 import subprocess
 from contextlib import contextmanager
 
@@ -30,6 +31,15 @@ class ManualTest(ContractTest):
             yield
         finally:
             agent.command(json.dumps({"op": "restore", "nodes": [node]}))
+
+    @contextmanager
+    def controllers_down(self, how=signal.SIGKILL):
+        for controller in self.cluster.controllers:
+            controller.end(how)
+        yield
+        for controller in self.cluster.controllers:
+            controller.start()
+        self.until(lambda: not self.cluster.idle_controllers())
 
     def counts(self, name):
         rows = self.expect(200, "GET", "/v1/delivery")["chains"]
@@ -126,13 +136,9 @@ class Restores(ManualTest):
         self.expect(200, "DELETE", "/v1/chains/kept")
         self.run_chain("gone", job("safe-2"))
 
-        for controller in self.cluster.controllers:
-            controller.end()
-        subprocess.run([BINARY, "init", "--data-dir", self.cluster.controllers[1].entry["data_dir"], "--backup", backup,
-                        "--replace"], check=True, capture_output=True)
-        for controller in self.cluster.controllers:
-            controller.start()
-        self.until(lambda: not self.cluster.idle_controllers())
+        with self.controllers_down():
+            subprocess.run([BINARY, "init", "--data-dir", self.cluster.controllers[1].entry["data_dir"],
+                            "--backup", backup, "--replace"], check=True, capture_output=True)
 
         self.get("gone", 404)
         self.assertIn(kept["grants"][0]["hops"], [grant["hops"] for grant in self.get("kept")["grants"]])

@@ -8,14 +8,6 @@ from test_manual import ManualTest, job
 
 
 class Notes(ManualTest):
-    def restart_all(self, meanwhile=lambda notes: None):
-        for controller in self.cluster.controllers:
-            controller.end(signal.SIGTERM)
-        for controller in self.cluster.controllers:
-            meanwhile(Path(controller.entry["data_dir"]) / "notes")
-            controller.start()
-        self.until(lambda: not self.cluster.idle_controllers())
-
     def test_the_counts_of_a_dead_sink_outlive_a_restart_of_all(self):
         self.run_chain("orphan", job("safe-1") | {"sink": "cam-0"})
         self.await_frames("orphan", 100)
@@ -24,7 +16,8 @@ class Notes(ManualTest):
         try:
             self.until(lambda: self.get("orphan")["state"] == "revoked")
             before = self.counts("orphan")["on_time"]
-            self.restart_all()
+            with self.controllers_down(signal.SIGTERM):
+                pass
             self.assertGreaterEqual(self.counts("orphan")["on_time"], max(before, 100))
         finally:
             sink.start()
@@ -33,6 +26,8 @@ class Notes(ManualTest):
         status, rng = self.run_chain("kept", job("safe-1")), random.Random(1)
         for _ in range(4):
             self.await_frames("kept")
-            self.restart_all(lambda notes: damage(notes, rng))
+            with self.controllers_down(signal.SIGTERM):
+                for controller in self.cluster.controllers:
+                    damage(Path(controller.entry["data_dir"]) / "notes", rng)
             self.assertEqual(self.get("kept")["spec"], status["spec"])
         self.assert_lost_nothing("kept")
