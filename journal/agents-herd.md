@@ -33,9 +33,9 @@ with a gap of 4.31 s on 5f5c97e. It fed on itself in four ways:
 | An agent that waited for its table sent no pulse unless it accused, so it became `unreachable`, which costs every controller a pass over its chains. | It pulses at once, if it has ever had a table. |
 | Between two rounds of tables the controller paused in proportion to the ledger, with hundreds waiting. | No such pause while any wait. |
 
-Together they gave 0.98 to 1.08 s on one machine, with at most one chain revoked. They were not measured well apart. The last alone gave 4.46 s in one run on
-separate machines, and all but the second 2.30, 4.61 and 2.84 s. I chased those numbers for some time before I saw that other tenants were taking up to 2.5
-cores of that follower's host. With all four changes that host still gave a verdict at 2.8 s. On fresh machines, with the stolen time recorded (none), and in turns:
+Together with a fifth that [lost later](#what-lost), they gave 0.98 to 1.08 s on one machine, with at most one chain revoked. They were not measured well apart.
+The fourth alone gave 4.46 s in one run on separate machines, and all but the second 2.30, 4.61 and 2.84 s. I chased those numbers for some time before I saw that other tenants were taking up to 2.5
+cores of that follower's host. With all five changes that host still gave a verdict at 2.8 s. On fresh machines, with the stolen time recorded (none), and in turns:
 
 | Longest gap in s, and chains revoked | 5f5c97e | Idle connections (42789e2) | And the four changes (dd6dd3f) |
 |---|---|---|---|
@@ -84,7 +84,7 @@ the opposite sign: 56,200 to 65,200 before, and 62,300 to 67,300 after. So no co
 
 ## What is left: a starved follower
 
-A third set of machines was slower, and could not keep up with the burst even without a fault. The repairs still took at most 1.62 s there. But with the last
+A third set of machines was slower: requests waited 0.2 to 0.9 s at the median, against 7 ms. I ran no burst there without a fault. The repairs still took at most 1.62 s there. But with the last
 follower held to two cores, every version missed the two seconds in most runs. One of the two followers' machines gave most of the worse ones.
 
 | The wait for a follower | Longest gap in s, and chains revoked |
@@ -104,6 +104,6 @@ the lag by time. On one machine, with the follower pinned for the whole burst, o
 | Two cores | 10.8 | 19.6 | 9.7 and 5.8 |
 
 No gain, and both were taken back. The threads' processor times then showed what I should have looked at first. The thread that applies entries got 0.3 of a core, while
-the clients' and agents' sockets took about one. That machine was also oversubscribed as a whole. No order of work on that thread makes up for it. The next things to try
+the clients' and agents' sockets took about one. That machine was also oversubscribed as a whole. I doubt that any order of work on that thread makes up for it. The next things to try
 are to turn clients away at a follower that is behind, and to leave the agents with the leader then. Five controllers spread the crowd over two or three machines: with two
 stalled, the trial gave 1.14 s, in one run.

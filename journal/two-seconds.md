@@ -125,8 +125,8 @@ That left 2 of 25,000 late, and tracing the slowest runs gave three more waits, 
 - Each new leader waited 0.3 s before it took a node for lost, so a row of elections added up. Now only the first counts.
 - The source's report that a rescue had started went to a controller that then fell silent, and was repeated too seldom. It is now repeated every 100 ms.
 
-After those, none of 200,000 was late (the longest took 1,830 ms), and none of 543 with real processes. [Keeping the old connection](agents-herd.md)
-then brought the longest of 100,000 to 1,470 ms.
+After those, none of 200,000 was late (the longest took 1,830 ms), and none of 543 with real processes. With [the old connection kept](agents-herd.md),
+the longest in two sets of 100,000 other seeds took 1,470 and 1,570 ms.
 
 As before, the long storms then had something to say about a sooner verdict. Two revoked a healthy chain (seed 9048622 on three controllers, and 9110483 on five). A
 witness that had lost all its links accused a neighbour that had just lost its controllers, and that looked like the neighbour's sudden death. But the witness
