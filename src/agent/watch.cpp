@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <optional>
 #include <utility>
 
 #include "base/codec.h"
@@ -17,6 +18,8 @@ constexpr Micros kStallMargin = 4;
 constexpr Micros kMostPatience = 400 * kMillisecond;
 static_assert(protocol::kLossAfter > kMaxLag);
 constexpr Micros kFlapWindow = 30 * kSecond;
+
+bool is_watched(const Port& port) { return !port.host->silent && (port.twin != nullptr || port.neighbour != nullptr); }
 
 bool flaps(const Port& port, const Moment& now) {
   return now.local - port.outages_local.front() < kFlapWindow &&
@@ -141,6 +144,19 @@ void Watch::acquit(Port& port, const Moment& now) {
   if (flaps(port, now)) flapping_until_ = now.local + protocol::kHoldFor;
 }
 
+// A node that hears nobody is probably the one at fault. If it named its links one by one, the chains on the first
+// would be repaired before those on the others, whatever their priorities. So it waits until all are overdue.
+Watch::Hosts Watch::going_deaf(const Moment& now) const {
+  Hosts doubting;
+  Hosts hearing;
+  for (const Port* port : site_.ports()) {
+    if (!is_watched(*port) || port->accused || is_overdue(*port, now)) continue;
+    (now.awake - port->heard.awake <= 2 * settings_.tick_us ? hearing : doubting).insert(port->host);
+  }
+  absl::erase_if(doubting, [&](const Host* host) { return hearing.contains(host); });
+  return doubting;
+}
+
 bool Watch::judge(Moment now) {
   const Moment next_tick{.awake = now.awake + settings_.tick_us};
   const Micros ticked = std::exchange(now, arrival(now, 0)).awake;
@@ -148,10 +164,16 @@ bool Watch::judge(Moment now) {
   std::erase_if(content_, [&](const auto& entry) { return !is_recent(entry.second, now); });
   if (hears_all(next_tick)) return false;
   accusing_ = false;
+  std::optional<Hosts> waiting;
+  const auto is_due = [&](const Port& port) {
+    if (!is_overdue(port, now)) return false;
+    if (!waiting) waiting = going_deaf(now);
+    return !waiting->contains(port.host) || now.awake - port.heard.awake > kMostPatience;
+  };
   for (Port* port : site_.ports()) {
-    const bool watched = !port->host->silent && (port->twin != nullptr || port->neighbour != nullptr);
+    const bool watched = is_watched(*port);
     // Only a keep-alive takes an accusation back, not more patience.
-    const bool accused = watched && (port->accused || is_overdue(*port, now));
+    const bool accused = watched && (port->accused || is_due(*port));
     accusing_ |= accused;
     if (watched && !accused && is_recent(port->heard, now) && !is_recent(port->heard, next_tick))
       next_look_ = std::min(next_look_, tick_local_ + due_awake(port->heard) - ticked);

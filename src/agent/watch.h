@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <array>
 #include <map>
 
@@ -36,11 +37,14 @@ class Watch {
   [[nodiscard]] protocol::Pulse pulse(const Moment& now) const;
 
  private:
+  using Hosts = absl::flat_hash_set<const Host*>;
+
   void hear(Port& port, Micros far_skew_us, const Moment& now);
   void acquit(Port& port, const Moment& now);
   [[nodiscard]] Micros due_awake(const Moment& heard) const;
   [[nodiscard]] bool is_recent(const Moment& heard, const Moment& now) const;
   [[nodiscard]] bool is_overdue(const Port& port, const Moment& now) const;
+  [[nodiscard]] Hosts going_deaf(const Moment& now) const;
   [[nodiscard]] bool hears_all(const Moment& now) const;
   [[nodiscard]] std::uint16_t deaf_ms(const Port& port, const Moment& now) const;
   // Whether it is enough to look at the bundles.

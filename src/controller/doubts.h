@@ -8,8 +8,8 @@ namespace hollowmere::controller {
 
 // What repairs need to know of the evidence, beyond the ledger's verdicts. Both lists ascend.
 struct Doubts {
-  // Nodes that some neighbour misses and that have not been heard since. Their other links are probably about to be
-  // reported too, so repairs keep away from them.
+  // Links whose verdict is on its way, and nodes that a neighbour misses and that have yet to show that the fault is
+  // the link's. Their chains are probably about to be displaced, and repairs keep away from them.
   std::vector<PartIndex> avoid;
   // Links that were failed early, and their ends. They may yet come back, so no chain is revoked for them.
   std::vector<PartIndex> early;

@@ -5,14 +5,25 @@ namespace {
 
 // Every round books them again, and must stay short.
 constexpr std::size_t kMostBooked = 256;
+// Each costs a plan, and parts open and close all the time on hosts that are stalling.
+constexpr std::size_t kMostRevisited = 32;
 
 }  // namespace
 
-void Earmarks::book_above(int priority, planner::Planner& planner, const std::vector<PartIndex>& doubted) {
+void Earmarks::book_above(int priority, const ledger::Tables& tables, planner::Planner& planner,
+                          const std::vector<PartIndex>& doubted) {
   auto next = waiting_.lower_bound(std::exchange(booked_below_, {-priority, ""}));
   for (; next != waiting_.end() && next->first < booked_below_ && booked_.size() < kMostBooked; ++next) {
-    if (!next->second.hopeless) book(next->second, planner, doubted);
+    Entry& entry = next->second;
+    if (is_outdated(entry, tables) && revisited_++ < kMostRevisited) entry = {entry.chain};
+    if (entry.place || !entry.sought_at) book(entry, planner, doubted);
   }
+}
+
+bool Earmarks::is_outdated(const Entry& entry, const ledger::Tables& tables) const {
+  const auto is_closed = [&](PartIndex part) { return !tables.health[part].takes_grants(); };
+  return entry.sought_at.value_or(openings_) != openings_ ||
+         (entry.place && any_part(*tables.plant, *entry.place, is_closed));
 }
 
 void Earmarks::book(Entry& entry, planner::Planner& planner, const std::vector<PartIndex>& doubted) {
@@ -24,15 +35,16 @@ void Earmarks::book(Entry& entry, planner::Planner& planner, const std::vector<P
     alone.standby = false;
     const planner::Plan plan = planner.plan(alone, {.avoid = doubted, .explain = false});
     if (const auto* grants = std::get_if<std::vector<GrantPtr>>(&plan)) planner.book(*(entry.place = grants->front()));
+    entry.sought_at = openings_;
   }
   for (const Holding& holding : chain.grants) planner.book(*holding.grant);
-  entry.hopeless = !entry.place;
   if (entry.place) booked_.push_back(entry.place);
 }
 
 void Earmarks::release(planner::Planner& planner) {
   for (const GrantPtr& grant : std::exchange(booked_, {})) planner.release(*grant);
   booked_below_ = {INT32_MIN, ""};
+  revisited_ = 0;
 }
 
 }  // namespace hollowmere::controller

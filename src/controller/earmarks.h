@@ -1,21 +1,25 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
-#include "model/chain.h"
+#include "ledger/tables.h"
 #include "planner/planner.h"
 
 namespace hollowmere::controller {
 
 // Room that repairs leave for chains of a higher priority that cannot take it yet: the fault on their path is about to
-// be reported, or they fit only once the verdict has freed their own grant. It is in no ledger, and it is looked for
-// only when a chain of a lower priority is about to be planned.
+// be reported, they fit only once the verdict has freed their own grant, or their way was closed when they were tried.
+// It is in no ledger, and it is looked for only when a chain of a lower priority is about to be planned.
 class Earmarks {
  public:
   void add(const ChainPtr& chain) { waiting_.try_emplace(key_of(*chain), Entry{chain}); }
+  // It has no way until some part opens.
+  void add_barred(const ChainPtr& chain) { waiting_.try_emplace(key_of(*chain), Entry{chain, nullptr, openings_}); }
+  void on_opening() { ++openings_; }
   void remove(const Chain& chain) { waiting_.erase(key_of(chain)); }
   template <class Test>
   void remove_if(Test test) {
@@ -23,7 +27,8 @@ class Earmarks {
   }
 
   // Books a place for each chain above the priority. Until release(), the priority must not rise from call to call.
-  void book_above(int priority, planner::Planner& planner, const std::vector<PartIndex>& doubted);
+  void book_above(int priority, const ledger::Tables& tables, planner::Planner& planner,
+                  const std::vector<PartIndex>& doubted);
   void release(planner::Planner& planner);
 
  private:
@@ -32,15 +37,18 @@ class Earmarks {
   struct Entry {
     ChainPtr chain;
     GrantPtr place;
-    bool hopeless = false;
+    std::optional<std::uint64_t> sought_at;  // the count of openings when the place, or none, was found
   };
 
   static Key key_of(const Chain& chain) { return {-chain.spec->priority, chain.id()}; }
+  [[nodiscard]] bool is_outdated(const Entry& entry, const ledger::Tables& tables) const;
   void book(Entry& entry, planner::Planner& planner, const std::vector<PartIndex>& doubted);
 
   absl::btree_map<Key, Entry> waiting_;
   Key booked_below_{INT32_MIN, ""};
   std::vector<GrantPtr> booked_;
+  std::uint64_t openings_ = 0;
+  std::size_t revisited_ = 0;  // since release()
 };
 
 }  // namespace hollowmere::controller

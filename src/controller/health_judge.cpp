@@ -17,6 +17,8 @@ constexpr Micros kUnreachableAfter = kSecond;
 constexpr Micros kCutOffAfterElection = 300 * kMillisecond;
 // How long after a link fell silent its witness has surely noticed.
 constexpr Micros kNoticeWithin = 100 * kMillisecond;
+// The same for the most patient of witnesses.
+constexpr Micros kAllNoticeWithin = 500 * kMillisecond;
 constexpr Micros kSettledAfter = 2 * kSecond;
 
 bool is_down(Condition condition) { return condition >= Condition::suspect; }
@@ -46,6 +48,7 @@ class HealthJudge::Hearing {
       hear(witness);
       heard_agents_ += witness.is_fresh(now_) ? 1 : 0;
     }
+    note_doubts();
   }
 
   ledger::SetHealth verdicts(bool short_of_room) && {
@@ -104,6 +107,7 @@ class HealthJudge::Hearing {
     // A witness that has restarted, and so begun again, does not keep the case open for longer.
     const Micros since_us = std::min(silence.since_us, on_record);
     Charge& charge = charges_[silence.link];
+    charge.witnesses[silence.witness == plant_.links()[silence.link].b ? 1 : 0] = true;
     charge.since_us = std::min(charge.since_us, since_us);
     charge.upheld |= told_us - since_us >= protocol::kFailAfter;
     charge.lossy |= told_us - since_us >= protocol::kLossAfter && on_record - since_us < kPromptWithin;
@@ -120,12 +124,19 @@ class HealthJudge::Hearing {
       if (witness.is_fresh(now_)) content_.insert({speaker(plant_.links()[link].a), speaker(plant_.links()[link].b)});
     }
     for (const protocol::Silence& silence : witness.report.pulse.silences) {
-      if (!speaks(silence.witness)) continue;
-      weigh(silence, witness.report.pulse.plant_us);
-      const Link& link = plant_.links()[silence.link];
-      const NodeIndex accused = link.a == silence.witness ? link.b : link.a;
-      if (!heard_after(accused, silence.since_us + 3 * kNoticeWithin / 10))
-        judge_.doubts_.avoid.push_back(node_part(accused));
+      if (speaks(silence.witness)) weigh(silence, witness.report.pulse.plant_us);
+    }
+  }
+
+  // A node that is heard may still be at fault. One that is sound misses the link too, and names all that it misses.
+  void note_doubts() {
+    for (const auto& [index, charge] : charges_) {
+      if (!is_down(tables_.health[link_part(index)].condition)) judge_.doubts_.avoid.push_back(link_part(index));
+      const Link& link = plant_.links()[index];
+      for (const NodeIndex end : {link.a, link.b}) {
+        if (!charge.witnesses[end == link.b ? 1 : 0] && !heard_after(end, charge.since_us + kAllNoticeWithin))
+          judge_.doubts_.avoid.push_back(node_part(end));
+      }
     }
   }
 

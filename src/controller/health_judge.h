@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <vector>
 
@@ -43,8 +44,9 @@ class HealthJudge {
  private:
   struct Charge {
     Micros since_us = kNever;
-    bool upheld = false;  // it has lasted long enough for the link to have failed
-    bool lossy = false;   // long enough to fail it early
+    std::array<bool, 2> witnesses{};  // which ends make it
+    bool upheld = false;              // it has lasted long enough for the link to have failed
+    bool lossy = false;               // long enough to fail it early
   };
   class Hearing;
 

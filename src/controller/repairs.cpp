@@ -112,7 +112,7 @@ Round plan_repairs(const ledger::Tables& tables, planner::Planner& planner, std:
     ledger::Repair::Item item{.id = chain.id(), .generation = chain.generation};
     if (need.last_chance) item.frees_dead = final[index] ? Freeing::first : Freeing::in_exchange;
     if (earmarks != nullptr)
-      earmarks->book_above(need.kind == Need::path ? chain.spec->priority : -1, planner, doubts.avoid);
+      earmarks->book_above(need.kind == Need::path ? chain.spec->priority : -1, tables, planner, doubts.avoid);
     const std::size_t freed_before = freed.size();
     if (need.last_chance && !final[index]) free_dead(chain);
     planner::Plan plan = plan_for(planner, chain, need, {.avoid = doubts.avoid, .explain = explain || final[index]});
@@ -131,6 +131,8 @@ Round plan_repairs(const ledger::Tables& tables, planner::Planner& planner, std:
       if (need.kind == Need::path && refusal->reason != Reason::path_unhealthy) {
         round.short_of_room.push_back(chain.id());
         if (earmarks != nullptr) earmarks->add(chains[index]);
+      } else if (need.kind == Need::path && earmarks != nullptr) {
+        earmarks->add_barred(chains[index]);
       }
       round.refusals[index] = std::make_shared<const Refusal>(std::move(*refusal));
       continue;

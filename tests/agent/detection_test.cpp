@@ -93,6 +93,16 @@ TEST(Witness, BothEndsReportALinkThatCarriesOneWayOnly) {
   EXPECT_EQ(rig.silences(), Names{});
 }
 
+TEST(Witness, ANodeThatHearsNobodyNamesAllItsLinksAtOnce) {
+  Rig rig;
+  rig.run(50 * kMs);
+  rig.at(kSw1).paused = true;
+  rig.run(10 * kMs);
+  rig.at(kSw2).paused = true;
+  for (int waited = 0; waited < 100 && rig.at(kEdge1).pulse.silences.empty(); ++waited) rig.run(kMs);
+  EXPECT_EQ(rig.at(kEdge1).pulse.silences.size(), 2);
+}
+
 void stall(Rig& rig, NodeIndex node, Micros duration) {
   rig.at(node).paused = true;
   rig.run(duration);

@@ -19,7 +19,8 @@ class Verdicts : public ::testing::Test {
     for (const Micros end = now + time; now < end; now += 50 * kMillisecond) {
       for (const NodeIndex node : {kSwitch, kEdgeA, kEdgeB, kEdgeC}) {
         if (!unheard.contains(node))
-          evidence.take({{node}, boots[node], now, {now, silences[node], {}, now, flapping, awaited, content}}, 0);
+          evidence.take({{node}, boots[node], now, {now, silences[node], mute[node], now, flapping, awaited, content}},
+                        0);
       }
       ledger.apply({judge.judge(ledger.tables(), evidence, now, tenure, short_of_room)});
     }
@@ -47,6 +48,7 @@ class Verdicts : public ::testing::Test {
   bool short_of_room = false;
   std::set<NodeIndex> unheard;
   std::map<NodeIndex, std::vector<protocol::Silence>> silences;
+  std::map<NodeIndex, std::vector<NodeIndex>> mute;
   std::vector<LinkIndex> flapping;
   std::vector<LinkIndex> awaited;
   std::vector<LinkIndex> content;
@@ -68,6 +70,30 @@ TEST_F(Verdicts, ASilentNodeIsSuspectAtOnceAndFailsAfterASecond) {
   silences.clear();
   pass(100 * kMillisecond);
   EXPECT_EQ(ledger.tables().closed_parts, 0U);
+}
+
+TEST_F(Verdicts, ANodeThatIsHeardStaysInDoubtUntilItMissesTheLinkToo) {
+  miss(kSwitch, kEdgeA);
+  pass(200 * kMillisecond);
+  EXPECT_EQ(judge.doubts().avoid, std::vector{node_part(kEdgeA)});
+  miss(kEdgeA, kEdgeA);
+  pass(50 * kMillisecond);
+  EXPECT_TRUE(judge.doubts().avoid.empty());
+}
+
+TEST_F(Verdicts, OnlyAMuteNodeStaysInDoubtLongAfterItsWitnessesMustHaveNoticed) {
+  mute[kEdgeA] = {kEdgeA};
+  for (const NodeIndex edge : {kEdgeA, kEdgeB}) miss(kSwitch, edge);
+  pass(600 * kMillisecond);
+  EXPECT_EQ(judge.doubts().avoid, std::vector{node_part(kEdgeA)});
+}
+
+TEST_F(Verdicts, ALinkIsInDoubtUntilTheLedgerHasItsVerdict) {
+  for (const NodeIndex witness : {kSwitch, kEdgeA}) miss(witness, kEdgeA);
+  pass(50 * kMillisecond);
+  EXPECT_EQ(judge.doubts().avoid, std::vector{link_part(link_to(kEdgeA))});
+  pass(50 * kMillisecond);
+  EXPECT_TRUE(judge.doubts().avoid.empty());
 }
 
 TEST_F(Verdicts, WhenRoomIsShortALinkFailsOnceItHasLostFramesButNotForGood) {

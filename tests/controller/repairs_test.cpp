@@ -72,6 +72,44 @@ TEST_F(Repairs, RoomIsKeptForAHigherPriorityOnANodeThatIsAboutToBeReported) {
   EXPECT_FALSE(has_room());
 }
 
+TEST_F(Repairs, RoomIsKeptForAHigherPriorityThatWasTriedWhileTheLastPlaceWasClosed) {
+  run_on(kEdgeA, "high", 9);
+  run_on(kEdgeB, "low", 0);
+  for (const NodeIndex edge : {kEdgeA, kEdgeB, kEdgeC}) judge(edge, Condition::suspect);
+  mend("high");
+  judge(kEdgeC, Condition::healthy);
+  earmarks.on_opening();
+  mend("low");
+  mend("high");
+  EXPECT_EQ(grants("high").front(), std::pair(kEdgeC, Phase::installing));
+}
+
+TEST_F(Repairs, RoomThatIsKeptMovesOffANodeThatCloses) {
+  run_on(kEdgeA, "high", 9);
+  run_on(kEdgeB, "low", 0);
+  earmarks.add(ledger.find("high"));
+  judge(kEdgeB, Condition::suspect);
+  doubts.avoid = {node_part(kEdgeC)};
+  planner::Planner planner = planner_for(ledger.tables());
+  earmarks.book_above(0, ledger.tables(), planner, doubts.avoid);
+  earmarks.release(planner);
+  judge(kEdgeA, Condition::suspect);
+  mend("low");
+  EXPECT_EQ(grants("low"), (Grants{{kEdgeB, Phase::active}}));
+}
+
+TEST_F(Repairs, NoRoomIsKeptForAChainWhoseDoubtHasPassedWhileAnotherLasts) {
+  run_on(kEdgeA, "high", 9);
+  run_on(kEdgeB, "low", 0);
+  judge(kEdgeB, Condition::suspect);
+  lead();
+  queue.consider_all();
+  queue.work(doubts);
+  queue.consider_all();
+  queue.work({{node_part(kEdgeC)}});
+  EXPECT_FALSE(queue.is_short_of_room());
+}
+
 TEST_F(Repairs, RoomIsKeptOnlyFromLowerPriorities) {
   run_on(kEdgeA, "foreseen", 5);
   run_on(kEdgeB, "peer", 5);

@@ -57,15 +57,18 @@ void Breakdowns::stall(Agents::Host& host, Micros duration) {
   });
 }
 
-void Breakdowns::strike(bool lasting) {
+void Breakdowns::strike(bool lasting, std::optional<NodeIndex> edge) {
   constexpr std::array kNames = {"agent killed", "agent paused",        "node silent",
                                  "link silent",  "node's clock skewed", "agent cut off from controllers",
                                  "agent deaf"};
   // A deaf switch still serves the chains between its own devices, so only edge nodes go deaf.
-  const auto kind = static_cast<Kind>(world_.below(kNames.size()));
+  const auto kind = edge
+                        ? world_.any_of(std::array{Kind::kill, Kind::pause, Kind::silence_node, Kind::skew, Kind::deaf})
+                        : static_cast<Kind>(world_.below(kNames.size()));
   const LinkIndex link = world_.below(plant_->links().size());
   const NodeIndex cell = world_.below(kCells);
-  const NodeIndex node = kind == Kind::silence_link                 ? plant_->links()[link].a
+  const NodeIndex node = edge                                       ? *edge
+                         : kind == Kind::silence_link               ? plant_->links()[link].a
                          : world_.percent(70) || kind == Kind::deaf ? edge_of(cell)
                                                                     : switch_of(cell);
   Breakdown breakdown{kind, &agents_.host_of(node), {.nodes = {plant_->nodes()[node].id}}, {node_part(node)}};

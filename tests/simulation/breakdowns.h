@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -18,8 +19,8 @@ class Breakdowns {
   Breakdowns(World& world, Record& record, Controllers& controllers, Agents& agents);
 
   void rage(Micros mean_gap);
-  // One breakdown, which outlasts the two seconds.
-  void strike_for_good() { strike(true); }
+  // One breakdown, which outlasts the two seconds. Given an edge node, it is that one's as a whole.
+  void strike_for_good(std::optional<NodeIndex> edge = {}) { strike(true, edge); }
   // Until the last breakdown that was checked had been dealt with.
   [[nodiscard]] Micros took() const { return took_; }
   void heal();
@@ -43,7 +44,7 @@ class Breakdowns {
     Micros over_at = kNever;  // a little after its agent serves again
   };
 
-  void strike(bool lasting);
+  void strike(bool lasting, std::optional<NodeIndex> edge = {});
   void mend(Breakdown& breakdown);
   void watch();
   void note(const ledger::Change& change);

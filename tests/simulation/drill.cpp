@@ -18,11 +18,11 @@ constexpr Micros kBand = 250 * kMillisecond;
 
 }  // namespace
 
-void Drill::run() {
+void Drill::run(World::Action strike) {
   // A new leader keeps its agents for a while, and a controller that has restarted has none and knows of none.
   const Micros strike_at = world_.now() + world_.between(kAround, 4 * kSecond);
   if (world_.percent(30)) restart(world_.below(controllers_.group.size()), world_.spread(kMillisecond, kSecond));
-  world_.at(strike_at, [this] { breakdowns_.strike_for_good(); });
+  world_.at(strike_at, std::move(strike));
 
   if (world_.percent(30)) world_.at(strike_at + world_.between(-kSecond, kSecond), [this] { clients_.change_plant(); });
 

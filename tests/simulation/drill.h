@@ -15,7 +15,7 @@ class Drill {
       : world_(world), controllers_(controllers), agents_(agents), breakdowns_(breakdowns), clients_(clients) {}
 
   // Returns when the two seconds are up and the controllers' faults are over.
-  void run();
+  void run(World::Action strike);
   // The same, but controllers fall silent one after another, each as soon as the majority can spare it.
   void run_rolling();
 

@@ -19,7 +19,7 @@ void check_failed(const char* condition, const char* file, int line) {
 namespace simulation {
 namespace {
 
-constexpr std::array kFlags = {"", " --drills", " --rolling"};  // by Kind
+constexpr std::array kFlags = {"", " --drills", " --rolling", " --contests"};  // by Kind
 
 struct Plan {
   std::uint64_t first = 1;
@@ -108,6 +108,8 @@ int main(int count, char** arguments) {
   app.add_flag_callback(
       "--rolling", [&] { plan.kind = Kind::rolling; },
       "Or one breakdown, while controllers fall silent one after another");
+  app.add_flag_callback(
+      "--contests", [&] { plan.kind = Kind::contest; }, "Or a drill that leaves room for one of two priorities");
   app.add_flag("--trace", plan.trace, "Print every fault, role, verdict and revision");
   app.add_flag("--twice", plan.twice, "Require each seed to repeat its run");
   app.add_option("--reach", plan.reach, "Counts that must not be zero");

@@ -3,7 +3,7 @@
 #include "replica/havoc.h"
 #include "replica/tally.h"
 #include "simulation/clients.h"
-#include "simulation/drill.h"
+#include "simulation/contest.h"
 #include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
@@ -13,10 +13,8 @@ constexpr Micros kStorm = 5 * kSecond;
 
 class Run {
  public:
-  Run(World& world, std::uint32_t members, unsigned second_link_percent)
-      : world_(world),
-        members_(members),
-        plant_(std::make_shared<const Plant>(small_plant(world, second_link_percent))) {}
+  Run(World& world, std::uint32_t members, Layout layout)
+      : world_(world), members_(members), plant_(std::make_shared<const Plant>(std::move(layout))) {}
 
   void start() {
     controllers_.group.start_all();
@@ -35,9 +33,10 @@ class Run {
   }
 
   void drill(Kind kind) {
+    if (kind == Kind::contest) return Contest(world_, record_, clients_, breakdowns_, drill_).run();
     clients_.admit_steady_chains();
     if (world_.percent(30)) clients_.rage(world_.spread(60 * kMillisecond, 240 * kMillisecond));
-    kind == Kind::rolling ? drill_.run_rolling() : drill_.run();
+    kind == Kind::rolling ? drill_.run_rolling() : drill_.run([this] { breakdowns_.strike_for_good(); });
   }
 
   void heal() {
@@ -144,7 +143,8 @@ class Run {
 void run_cluster(World& world, std::uint32_t members, Kind kind) {
   const bool drill = kind != Kind::storm;
   // A node with one link has one witness, whose word must get through.
-  Run run(world, members, drill && world.percent(50) ? 10 : 70);
+  Run run(world, members,
+          kind == Kind::contest ? Contest::plant(world) : small_plant(world, drill && world.percent(50) ? 10 : 70));
   run.start();
   drill ? run.drill(kind) : run.storm();
   run.heal();
