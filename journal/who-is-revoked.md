@@ -31,9 +31,50 @@ round now foresees only the 32 highest priorities. That covers any one node of t
 The other three have a last resort each: a grant that is starting up waits for the verdict as a running one does, and
 before a revocation the planner tries once more with held parts open and the chain's own older grants free.
 
+## Six runs were too few
+
+`test_manual.py` failed once in CI, under ASan: priority 8 revoked, priority 1 running. It had passed dozens of times, and
+[one lost failure](outside-check.md#what-looked-like-a-finding-or-was-never-explained) had been put down to load. That may
+have been this bug. I repeated the scenario on 12 to 16 clusters at once, pinned to few cores, and kept the events of each wrong outcome.
+
+| Real processes: the lower priority won | 595cb9d | 06f9a5f |
+|---|---|---|
+| A silent node, release build, 6 cores | 51 of 1,291 | 0 of 1,391 |
+| The same under ASan, 20 cores | 35 of 449 | 0 of 508 |
+| The same under ASan, 6 cores | 9 of 156 | 0 of 195 |
+| A skewed clock, 8 cores | 272 of 897 | 0 of 908 |
+| A stopped process, 8 cores | 0 of 879 | 0 of 867 |
+
+So it was neither rare nor the sanitizer's doing. Earmarks depend on a node being in doubt, and a node was in doubt only if it
+had not been heard since 30 ms after its link fell silent. That takes a living agent for a sound node. The first six trials could
+not have shown a rate of 4%.
+
+The simulation now has the scenario (`--contests`), which separated the causes. Each row adds to the one above, on seeds 1 to 10,000.
+
+| Cause | Change | Wrong |
+|---|---|---|
+| | None | 781 |
+| The node's own pulse cleared it. It said that it was mute, but witnesses with a lower index were weighed before that was noted. A witness that was late also dates a silence too early. | A node is in doubt until it misses the link too, or is heard 0.5 s into the silence. | 693 |
+| A skewed node is itself the first witness, so the doubt fell on its neighbour. | An agent whose node hears nobody waits until all its links are overdue, at most 0.4 s. Its neighbours do not wait. | 54 |
+| The next hearing cleared the node while its verdict on the second link was still being committed. After a standstill, the 0.4 s had also run out at once. | A link is in doubt until the ledger has its verdict. The 0.4 s count ticks. | 8 |
+| The higher priority had been tried while the last place was closed by another alarm. It had no earmark then, or one that stayed hopeless. | Such a chain waits with the others, and its place is sought again after a part opens: at most 32 a round, and only before a lower priority is planned. | 0 |
+
+| Not built | Why |
+|---|---|
+| Doubt both ends of every silent link for a while | A dead edge node's switches would fill the 32 places that are foreseen, and a cut cable would drive chains off two sound nodes. |
+| A node that hears nobody accuses all its links as soon as one is overdue | It would override the patience that a stalling neighbour has asked for. |
+| A new field in the pulse, for links that are almost overdue | A change of protocol, for what a wait of one tick does. |
+| Plan all waiting chains again whenever a part opens | On stalling hosts parts open all the time, and repairs hold up new requests. |
+
+Wrong guesses: the first contests found only 3 in 4,000, and I took the simulated agents to tick in step. They draw their own
+phases. The doomed node had room for a third grant, which absorbed the first repair. I had also reasoned that doubts could not
+pass while a verdict was under way, and the contests showed it 16 times with steady agents.
+
 ## Left as it is
 
 - A new request can take the room in the 0.9 s that a chain waits for its verdict.
 - If the only other place is itself suspect at the moment of the verdict, the chain is revoked. Waiting for that alarm to
   end would come out of the time that an election needs.
+- Room that a retire frees is offered to a waiting chain only at its next try, within 0.2 s. A lower priority that is planned
+  meanwhile can take it.
 - A cordon is obeyed even where that revokes a chain.
