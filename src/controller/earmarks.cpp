@@ -1,5 +1,7 @@
 #include "controller/earmarks.h"
 
+#include <algorithm>
+
 namespace hollowmere::controller {
 namespace {
 
@@ -10,12 +12,22 @@ constexpr std::size_t kMostRevisited = 32;
 
 }  // namespace
 
+void Earmarks::foresee(const ledger::Ledger& ledger, std::span<const ChainPtr> chains) {
+  absl::erase_if(waiting_, [&](const auto& keyed) {
+    const Entry& entry = keyed.second;
+    return ledger.find(entry.chain->id()) != entry.chain ||
+           (entry.foreseen && std::ranges::count(chains, entry.chain) == 0);
+  });
+  for (const ChainPtr& chain : chains) waiting_.try_emplace(key_of(*chain), Entry{.chain = chain, .foreseen = true});
+}
+
 void Earmarks::book_above(int priority, const ledger::Tables& tables, planner::Planner& planner,
                           const std::vector<PartIndex>& doubted) {
   auto next = waiting_.lower_bound(std::exchange(booked_below_, {-priority, ""}));
   for (; next != waiting_.end() && next->first < booked_below_ && booked_.size() < kMostBooked; ++next) {
     Entry& entry = next->second;
-    if (is_outdated(entry, tables) && revisited_++ < kMostRevisited) entry = {entry.chain};
+    if (is_outdated(entry, tables) && revisited_++ < kMostRevisited)
+      entry = {.chain = entry.chain, .foreseen = entry.foreseen};
     if (entry.place || !entry.sought_at) book(entry, planner, doubted);
   }
 }
@@ -38,12 +50,15 @@ void Earmarks::book(Entry& entry, planner::Planner& planner, const std::vector<P
     entry.sought_at = openings_;
   }
   for (const Holding& holding : chain.grants) planner.book(*holding.grant);
-  if (entry.place) booked_.push_back(entry.place);
+  if (!entry.place) return;
+  booked_.push_back(entry.place);
+  if (entry.foreseen) precautions_.push_back(entry.place);
 }
 
 void Earmarks::release(planner::Planner& planner) {
   for (const GrantPtr& grant : std::exchange(booked_, {})) planner.release(*grant);
   booked_below_ = {INT32_MIN, ""};
+  precautions_.clear();
   revisited_ = 0;
 }
 

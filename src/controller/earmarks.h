@@ -2,11 +2,12 @@
 
 #include <absl/container/btree_map.h>
 #include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
 
-#include "ledger/tables.h"
+#include "ledger/ledger.h"
 #include "planner/planner.h"
 
 namespace hollowmere::controller {
@@ -21,14 +22,14 @@ class Earmarks {
   void add_barred(const ChainPtr& chain) { waiting_.try_emplace(key_of(*chain), Entry{chain, nullptr, openings_}); }
   void on_opening() { ++openings_; }
   void remove(const Chain& chain) { waiting_.erase(key_of(chain)); }
-  template <class Test>
-  void remove_if(Test test) {
-    absl::erase_if(waiting_, [&](const auto& entry) { return test(entry.second.chain); });
-  }
+  // These, and no others, still have a path but may be about to lose it. It also forgets the chains that have changed.
+  void foresee(const ledger::Ledger& ledger, std::span<const ChainPtr> chains);
 
   // Books a place for each chain above the priority. Until release(), the priority must not rise from call to call.
   void book_above(int priority, const ledger::Tables& tables, planner::Planner& planner,
                   const std::vector<PartIndex>& doubted);
+  // The booked places of chains that are only foreseen.
+  [[nodiscard]] const std::vector<GrantPtr>& precautions() const { return precautions_; }
   void release(planner::Planner& planner);
 
  private:
@@ -38,6 +39,7 @@ class Earmarks {
     ChainPtr chain;
     GrantPtr place;
     std::optional<std::uint64_t> sought_at;  // the count of openings when the place, or none, was found
+    bool foreseen = false;
   };
 
   static Key key_of(const Chain& chain) { return {-chain.spec->priority, chain.id()}; }
@@ -47,6 +49,7 @@ class Earmarks {
   absl::btree_map<Key, Entry> waiting_;
   Key booked_below_{INT32_MIN, ""};
   std::vector<GrantPtr> booked_;
+  std::vector<GrantPtr> precautions_;
   std::uint64_t openings_ = 0;
   std::size_t revisited_ = 0;  // since release()
 };

@@ -48,7 +48,6 @@ class HealthJudge::Hearing {
       hear(witness);
       heard_agents_ += witness.is_fresh(now_) ? 1 : 0;
     }
-    note_doubts();
   }
 
   ledger::SetHealth verdicts(bool short_of_room) && {
@@ -58,9 +57,11 @@ class HealthJudge::Hearing {
       links_[link] = health.condition;
       if (health.condition == Condition::healthy || charges_.contains(link)) continue;
       review(link, health);
+      if (links_[link] == Condition::suspect) note_doubts(link, {.since_us = health.since_us});
       if (health.condition == Condition::failed && now_ - health.since_us < kFinalAfter) note_early(link);
     }
     for (const auto& [link, charge] : charges_) {
+      note_doubts(link, charge);
       const bool failed = charge.upheld || (charge.lossy && short_of_room) || links_[link] == Condition::failed;
       if (failed && !charge.upheld) note_early(link);
       rule(link_part(link), failed ? Condition::failed : Condition::suspect, charge.since_us);
@@ -128,15 +129,13 @@ class HealthJudge::Hearing {
     }
   }
 
-  // A node that is heard may still be at fault. One that is sound misses the link too, and names all that it misses.
-  void note_doubts() {
-    for (const auto& [index, charge] : charges_) {
-      if (!is_down(tables_.health[link_part(index)].condition)) judge_.doubts_.avoid.push_back(link_part(index));
-      const Link& link = plant_.links()[index];
-      for (const NodeIndex end : {link.a, link.b}) {
-        if (!charge.witnesses[end == link.b ? 1 : 0] && !heard_after(end, charge.since_us + kAllNoticeWithin))
-          judge_.doubts_.avoid.push_back(node_part(end));
-      }
+  // A node that is heard may still be at fault. Once it misses the link too, it has named the others that it misses.
+  void note_doubts(LinkIndex index, const Charge& charge) {
+    if (!is_down(tables_.health[link_part(index)].condition)) judge_.doubts_.avoid.push_back(link_part(index));
+    const Link& link = plant_.links()[index];
+    for (const NodeIndex end : {link.a, link.b}) {
+      if (!charge.witnesses[end == link.b ? 1 : 0] && !heard_after(end, charge.since_us + kAllNoticeWithin))
+        judge_.doubts_.avoid.push_back(node_part(end));
     }
   }
 

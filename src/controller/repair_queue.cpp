@@ -54,16 +54,14 @@ bool RepairQueue::foresee(const std::vector<PartIndex>& doubted) {
   std::ranges::copy_if(doubted, std::back_inserter(unjudged),
                        [&](PartIndex part) { return core_.tables().health[part].condition < Condition::suspect; });
   std::vector<ChainPtr> chains = core_.ledger->chains_on(unjudged);
-  std::erase_if(chains, [](const ChainPtr& chain) {
-    return chain->over() || chain->state == State::displaced || (chain->spec->standby && !chain->standby_missing);
+  std::erase_if(chains, [&](const ChainPtr& chain) {
+    const auto need = ledger::need_of(core_.tables(), *chain);
+    const bool has_standby = chain->spec->standby && !chain->standby_missing;
+    return chain->over() || has_standby || (need && need->kind == ledger::Need::path);
   });
   std::ranges::stable_sort(chains, std::greater(), [](const ChainPtr& chain) { return chain->spec->priority; });
   chains.resize(std::min(chains.size(), kMostForeseen));
-  earmarks_.remove_if([&](const ChainPtr& chain) {
-    return core_.ledger->find(chain->id()) != chain ||
-           (chain->state != State::displaced && std::ranges::count(chains, chain) == 0);
-  });
-  for (const ChainPtr& chain : chains) earmarks_.add(chain);
+  earmarks_.foresee(*core_.ledger, chains);
   return !unjudged.empty();
 }
 

@@ -27,19 +27,20 @@ std::vector<PartIndex> last_resorts(const ledger::Tables& tables) {
   return parts;
 }
 
-// Rather than be revoked, a chain uses parts that are held back, and the room of the grants that it was moving from.
+// Rather than be revoked, a chain uses parts that are held back, the room of the grants that it was moving from, and
+// room that is kept for chains that may never need it.
 void plan_last_resort(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
-                      const std::vector<PartIndex>& held, planner::Plan& plan) {
-  std::vector<GrantPtr> own;
+                      const std::vector<PartIndex>& held, const Earmarks* earmarks, planner::Plan& plan) {
+  std::vector<GrantPtr> spare = earmarks != nullptr ? earmarks->precautions() : std::vector<GrantPtr>();
   for (const Holding& holding : chain.grants) {
-    if (!ledger::is_dead(tables, holding)) own.push_back(holding.grant);
+    if (!ledger::is_dead(tables, holding)) spare.push_back(holding.grant);
   }
-  if (own.empty() && held.empty()) return;
-  for (const GrantPtr& grant : own) planner.release(*grant);
+  if (spare.empty() && held.empty()) return;
+  for (const GrantPtr& grant : spare) planner.release(*grant);
   for (const PartIndex part : held) planner.set_open(part, true);
   plan = plan_for(planner, chain, need, {.avoid = held});
   for (const PartIndex part : held) planner.set_open(part, false);
-  for (const GrantPtr& grant : own) planner.book(*grant);
+  for (const GrantPtr& grant : spare) planner.book(*grant);
 }
 
 // Whether a chain on its last chance may be revoked now. One that has given up its dead grant for a new one, which is
@@ -118,7 +119,7 @@ Round plan_repairs(const ledger::Tables& tables, planner::Planner& planner, std:
     planner::Plan plan = plan_for(planner, chain, need, {.avoid = doubts.avoid, .explain = explain || final[index]});
     if (final[index] && std::holds_alternative<Refusal>(plan)) {
       if (!held) held = last_resorts(tables);
-      plan_last_resort(tables, planner, chain, need, *held, plan);
+      plan_last_resort(tables, planner, chain, need, *held, earmarks, plan);
     }
     if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal == nullptr) {
       item.grants = std::move(std::get<std::vector<GrantPtr>>(plan));

@@ -142,6 +142,19 @@ TEST(Witness, GivesAnUnsteadyHostMoreTimeWithinABoundUntilItIsSteadyAgain) {
   EXPECT_LT(time_to_notice(rig, kEdge1), 60 * kMs);
 }
 
+TEST(Witness, WaitsForItsOtherLinksOnlyWithinTheSameBound) {
+  Rig rig;
+  rig.run(50 * kMs);
+  for (const Micros duration : {20, 20, 45, 45, 120, 120, 200, 200}) {
+    for (const NodeIndex node : {kSw1, kSw2}) stall(rig, node, duration * kMs);
+  }
+  rig.at(kSw1).paused = true;
+  rig.run(200 * kMs);
+  rig.at(kSw2).paused = true;
+  rig.run(220 * kMs);
+  EXPECT_EQ(rig.at(kEdge1).pulse.silences.size(), 1);
+}
+
 TEST(Witness, SeesNoFlapInStallsThatLoseNoFrame) {
   Rig rig;
   for (int i = 0; i < 5; ++i) {

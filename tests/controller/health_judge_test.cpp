@@ -88,6 +88,16 @@ TEST_F(Verdicts, OnlyAMuteNodeStaysInDoubtLongAfterItsWitnessesMustHaveNoticed) 
   EXPECT_EQ(judge.doubts().avoid, std::vector{node_part(kEdgeA)});
 }
 
+TEST_F(Verdicts, ASilentNodeStaysInDoubtWhenItsWitnessLosesItsController) {
+  add_link(kEdgeA, kEdgeB);
+  unheard = {kEdgeA};
+  miss(kSwitch, kEdgeA);
+  pass(50 * kMillisecond);
+  unheard.insert(kSwitch);
+  pass(500 * kMillisecond);
+  EXPECT_EQ(std::ranges::count(judge.doubts().avoid, node_part(kEdgeA)), 1);
+}
+
 TEST_F(Verdicts, ALinkIsInDoubtUntilTheLedgerHasItsVerdict) {
   for (const NodeIndex witness : {kSwitch, kEdgeA}) miss(witness, kEdgeA);
   pass(50 * kMillisecond);

@@ -77,6 +77,10 @@ TEST_F(Repairs, RoomIsKeptForAHigherPriorityThatWasTriedWhileTheLastPlaceWasClos
   run_on(kEdgeB, "low", 0);
   for (const NodeIndex edge : {kEdgeA, kEdgeB, kEdgeC}) judge(edge, Condition::suspect);
   mend("high");
+  for (int false_hopes = 0; false_hopes < 100; ++false_hopes) {
+    earmarks.on_opening();
+    mend("low");
+  }
   judge(kEdgeC, Condition::healthy);
   earmarks.on_opening();
   mend("low");
@@ -108,6 +112,32 @@ TEST_F(Repairs, NoRoomIsKeptForAChainWhoseDoubtHasPassedWhileAnotherLasts) {
   queue.consider_all();
   queue.work({{node_part(kEdgeC)}});
   EXPECT_FALSE(queue.is_short_of_room());
+}
+
+TEST_F(Repairs, RoomIsKeptForAHigherPriorityThatIsStillStartingOnADoubtedNode) {
+  run_on(kEdgeC, "high", 9);
+  run_on(kEdgeB, "low", 0);
+  judge(kEdgeC, Condition::failed);
+  mend("high");
+  ASSERT_EQ(grants("high"), (Grants{{kEdgeA, Phase::installing}}));
+  judge(kEdgeC, Condition::healthy);
+  judge(kEdgeB, Condition::suspect);
+  lead();
+  queue.consider_all();
+  queue.work(doubts);
+  EXPECT_TRUE(queue.is_short_of_room());
+}
+
+TEST_F(Repairs, NobodyIsRevokedForAChainThatIsOnlyInDoubt) {
+  run_on(kEdgeA, "high", 9);
+  run_on(kEdgeB, "low", 0);
+  earmarks.foresee(ledger, std::array{ledger.find("high")});
+  judge(kEdgeB, Condition::suspect);
+  mend("low");
+  EXPECT_EQ(grants("low"), (Grants{{kEdgeB, Phase::active}}));
+  judge(kEdgeB, Condition::failed);
+  mend("low");
+  EXPECT_EQ(grants("low"), (Grants{{kEdgeC, Phase::installing}}));
 }
 
 TEST_F(Repairs, RoomIsKeptOnlyFromLowerPriorities) {
