@@ -37,3 +37,13 @@ path has a space. Set-up never removes a package, even where another Boost is in
 From a cold cache, `.ci/run` took 12 min 56 s and 146 minutes of CPU, on 32 cores that had other work (load average 45):
 174 s for the tests, 146 s for lint, 273 s under ASan and UBSan, and 182 s under TSan. It has not been timed on two cores;
 these figures suggest 75 to 90 minutes. clang-tidy is the largest part, at about 17 s of CPU for each of two files tried.
+
+## Repeating what passes
+
+A [wrong priority](who-is-revoked.md#six-runs-were-too-few) that showed in 4% of trials had passed CI many times. So I ran each test with real
+processes five times under ASan and five under TSan, all at once (`ctest --repeat until-fail:5`). Two of 294 runs failed, and both tests were wrong.
+
+| Failure | Cause | Change |
+|---|---|---|
+| A chain that moved to another sink was 400 cycles short after an outage | It looked like four seconds lost for good, and 1,484 repeats did not bring it back. The test waited for 100 more frames, which a stale count followed by a fresh one satisfies at once (18 of 1,026 trials), and then read before the other sink's agent was back. Holding that agent back gave 425 short with `unheard_agents` at 1, and exactly 0 afterwards. | It reads only whole answers. One repeat was 3 short, probably as two agents answered 30 ms apart, so it takes the median of five. The slack is still 2. |
+| An agent did not know the link that it was told to silence | Agents learn of a new link after `PUT /v1/plant` is answered. | The test waits for that. |

@@ -70,10 +70,19 @@ Wrong guesses: the first contests found only 3 in 4,000, and I took the simulate
 phases. The doomed node had room for a third grant, which absorbed the first repair. I had also reasoned that doubts could not
 pass while a verdict was under way, and the contests showed it 16 times with steady agents.
 
+A reader of the change, who ran other seeds and added faults of its own, found four more things. 110,000 contests had been clean.
+
+| Finding | Outcome |
+|---|---|
+| The doubt passed when the one witness lost its controller (1 in 20,000) | A suspect link keeps its unheard ends in doubt. |
+| A chain that was starting up on the doomed node, after an earlier repair, was not foreseen | It is now. |
+| A chain was revoked for room that was kept for one only in doubt, which then ran on. This was old, but longer doubts widened it. | The last resort takes such room. A sure loss is worse than a possible inversion. |
+| A node that can receive but not send echoes one neighbour's complaint, and that clears it. With one starved neighbour, 167 of 1,000 went wrong; under the usual loads, none of 923. | Left. The pulse does not tell an echo from a silence, and until the second neighbour speaks it looks like a link that carries one way. |
+
 ## Left as it is
 
 - A new request can take the room in the 0.9 s that a chain waits for its verdict.
-- If the only other place is itself suspect at the moment of the verdict, the chain is revoked. Waiting for that alarm to
+- If the only other place is itself suspect or unreachable at the moment of the verdict, the chain is revoked. Waiting for that alarm to
   end would come out of the time that an election needs.
 - Room that a retire frees is offered to a waiting chain only at its next try, within 0.2 s. A lower priority that is planned
   meanwhile can take it.

@@ -16,6 +16,10 @@ class DeviceWithASecondLink(ManualTest):
         plant = arena.plant()
         plant["links"].append(SECOND_LINK)
         self.expect(200, "PUT", "/v1/plant", plant)
+        # Agents learn of the link after the answer. Restoring a sound link changes nothing.
+        probe = json.dumps({"op": "restore", "links": [SECOND_LINK["id"]]})
+        for node in ("west", "rack-a"):
+            self.until(lambda: self.cluster.agent_of(node).ask(probe) == "ok")
 
     @contextmanager
     def told(self, node, op, **target):
