@@ -4,13 +4,49 @@ The finished system was held against its promises by a reader of the specificati
 none of it and did not read its source. The [history checker](history-checker.md) did most of the work. The question was
 what it leaves out: it knows one small plant, deadlines of 30 to 40 ms, and two harmless plant changes.
 
-It was done for the first release, after the work on speed, after findings 12 and 13 were mended, and after the last fixes. The last check comes first here. All runs were on a
+It was done for the first release, after the work on speed, after findings 12 and 13 were mended, after the last fixes, and after the work on priorities.
+The last check comes first here. All runs were on a
 32-core AMD EPYC virtual machine, and those on separate machines have [their own page](machine-faults.md).
+
+## The fifth check
+
+Since ba59b47, agents report silent links differently, and repairs keep room for higher priorities differently.
+[The manual](../docs/promises.md#measured) has the figures, all from 3416755. The campaigns, with 3,575 faults, and two records on separate machines had no violation.
+
+Priorities had a script of their own. Each chain takes 9 ms of a lane's 10, and the only other place has one or two lanes. What fails is an edge node
+with one, two or three links, or a switch with two edge nodes behind it; the chains come in by different links. In half of the first 1,500 trials the leader
+was also killed or stopped, from 0.2 s before the fault to 1 s after. Those had 3 or 5 controllers, with and without TLS. The other 1,750 followed up
+what they found, with 3 controllers and no fault of the leader. On 595cb9d the script finds the old fault: in 4 of 57 silences and 22 of 63 wrong clocks.
+
+**14. Open: after a wrong clock, a lower priority can still take the last room.** It did so in 2 of the first 287 such trials, and in 20 of 1,000 more: 4 times on a node
+with two links, 8 with three, and 10 behind a switch. `what-if` had foretold the right order each time. The leader had no fault in those trials, and the manual's two exceptions do not apply.
+
+| ms after the fault | Revision | A node with two links |
+|---|---|---|
+| 44.6 | 1931 | Priority 3 is displaced: one switch has reported its link |
+| 45.3 | 1934 | Priority 8 is displaced: the node itself has reported both |
+| 45.3 | 1935 | Priority 3 gets the last room |
+| 902.2 | 1942 | Priority 8 is revoked |
+
+All 22 look like this. The loser was displaced within 2.5 ms of the first chain, and the winner's grant came one to four revisions *after* that. So the plan
+was probably made while the second verdict was on its way into the ledger, and was committed behind it. That is inferred from events and logs alone.
+
+**15. After all controllers are killed, the counts that stand in for an unheard agent can be older than those already told.** A count of 1,493 came back as 987,
+and a chain that was 6 s old had no row. `unheard_agents` was 1, and all was right again once the agent was heard. After SIGTERM nothing was lost.
+The manual does not say how old the counts on disk may be.
+
+No test in `tests/faults` or `tests/e2e` names the conditions `held` and `unreachable`, or asserts the value of `unheard_agents`.
+
+[The two changed tests](ci.md#repeating-what-passes) were wrong as they stood, and lost no strictness that could be measured.
+
+- `test_interrupted_moves.py` compared counts that the answer marked as stale. A lasting error of 3 cycles, up or down, was added to the answers: the old test failed in
+  12 of 12 runs and the new one in 10. Both misses were 3 too many for the chain that moves to a later phase, whose reading is one short in 9 of 18 runs of
+  *either* version. So neither is sure to catch that, and both catch the rest. The new one overlooks, by design, an error in only two of its five readings.
+- `test_unheard_switches.py` has the same assertions. An agent did not yet know a new link after 1 of 100 plant changes, and no page promises that it does.
 
 ## The fourth check
 
 Since a197e53, requests are held for a second at a time, with a short turn between, while a controller that has agents is far behind.
-[The manual](../docs/promises.md#measured) has the figures.
 
 | Run, at ba59b47 | Result |
 |---|---|
