@@ -17,24 +17,68 @@ class Planner::Search {
 
   // The wishes are dropped one by one, the phase first.
   Plan plan(const Spec& spec, const Wishes& wishes) {
-    const Marking doubted(finder_.marks(), wishes.avoid, kDoubted);
     finder_.set_hints({wishes.near.get(), std::max(wishes.shares, 1U), wishes.share});
-    std::optional<Spec> in_phase;
-    if (wishes.release_us && !spec.release_us && !wishes.twin && fits_period(*wishes.release_us, spec)) {
-      in_phase = spec;
-      in_phase->release_us = wishes.release_us;
+    if (auto grants = plan_around(wishes.avoid, spec, wishes)) return std::move(*grants);
+    Plan plan = plan_anywhere(spec, wishes);
+    if (auto* grants = std::get_if<Grants>(&plan); grants != nullptr && !wishes.avoid.empty())
+      avoid_what_can_be(*grants, spec, wishes);
+    return plan;
+  }
+
+ private:
+  using Grants = std::vector<GrantPtr>;
+  using Parts = std::vector<PartIndex>;
+
+  std::optional<Grants> try_as(const Spec& spec, const Wishes& wishes, const Lens& lens) {
+    allow_effort(spec, wishes);
+    Plan plan = plan_as(spec, wishes, lens, Detail::none);
+    return plan.index() == 0 ? std::optional(std::get<Grants>(std::move(plan))) : std::nullopt;
+  }
+
+  std::optional<Grants> try_in_phase(const Spec& spec, const Wishes& wishes, const Lens& lens) {
+    if (!wishes.release_us || spec.release_us || wishes.twin || !fits_period(*wishes.release_us, spec))
+      return std::nullopt;
+    Spec in_phase = spec;
+    in_phase.release_us = wishes.release_us;
+    return try_as(in_phase, wishes, lens);
+  }
+
+  std::optional<Grants> plan_around(const Parts& parts, const Spec& spec, const Wishes& wishes) {
+    if (parts.empty()) return std::nullopt;
+    const Marking doubted(finder_.marks(), parts, kDoubted);
+    const Lens lens{.barred = static_cast<std::uint8_t>(Lens{}.barred | kDoubted)};
+    auto grants = try_in_phase(spec, wishes, lens);
+    return grants ? std::move(grants) : try_as(spec, wishes, lens);
+  }
+
+  // One doubted part that the chain needs, such as its camera's switch, is no reason to use the others. Links come
+  // first, since a doubt about a link is the surer one.
+  void avoid_what_can_be(Grants& grants, const Spec& spec, const Wishes& wishes) {
+    const auto is_used = [&](PartIndex part) {
+      return std::ranges::any_of(grants, [&](const GrantPtr& grant) {
+        return any_part(finder_.plant(), *grant, [&](PartIndex on) { return on == part; });
+      });
+    };
+    std::vector<Parts> groups(2);  // the links, the nodes not in use, and each node in use
+    for (const PartIndex part : wishes.avoid) {
+      (is_link_part(part) ? groups[0] : is_used(part) ? groups.emplace_back() : groups[1]).push_back(part);
     }
-    for (const bool wary : {true, false}) {
-      if (wary && wishes.avoid.empty()) continue;
-      const Lens lens{.barred = static_cast<std::uint8_t>(Lens{}.barred | (wary ? kDoubted : 0))};
-      if (in_phase) {
-        allow_effort(spec, wishes);
-        if (Plan plan = plan_as(*in_phase, wishes, lens, Detail::none); plan.index() == 0) return plan;
+    Parts avoided;
+    for (const Parts& group : groups) {
+      Parts more = avoided;
+      more.insert(more.end(), group.begin(), group.end());
+      if (more.size() == wishes.avoid.size()) return;  // that has failed already
+      if (std::ranges::any_of(group, is_used)) {
+        auto better = plan_around(more, spec, wishes);
+        if (!better) continue;
+        grants = std::move(*better);
       }
-      if (!wary) break;
-      allow_effort(spec, wishes);
-      if (Plan plan = plan_as(spec, wishes, lens, Detail::none); plan.index() == 0) return plan;
+      avoided = std::move(more);
     }
+  }
+
+  Plan plan_anywhere(const Spec& spec, const Wishes& wishes) {
+    if (auto grants = try_in_phase(spec, wishes, {})) return std::move(*grants);
     allow_effort(spec, wishes);
     Plan plan = plan_as(spec, wishes, {}, wishes.explain ? Detail::full : Detail::reason);
     if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && refusal->best_deadline_us) {
@@ -45,7 +89,6 @@ class Planner::Search {
     return plan;
   }
 
- private:
   [[nodiscard]] bool fits_period(std::int32_t release_us, const Spec& spec) const {
     return release_us >= 0 && release_us < spec.period_us && release_us % finder_.plant().timing().slot_us == 0;
   }

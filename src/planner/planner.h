@@ -18,7 +18,7 @@ enum class Strategy : std::uint8_t { ladders, proven_guards, widened_slots, p99_
 struct Wishes {
   std::optional<std::int32_t> release_us;  // a repair keeps this phase where it can
   GrantPtr twin;                           // plan a standby for this booked grant: the same phase, and disjoint
-  std::vector<PartIndex> avoid;            // doubted parts, used only if nothing else will do
+  std::vector<PartIndex> avoid;            // doubted parts, each used only if nothing else will do
   bool explain = true;                     // false: a refusal needs only its reason, which is quicker
 
   // Hints for planners that race. They change where the search looks first, never whether a chain is admitted.

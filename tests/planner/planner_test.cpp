@@ -194,6 +194,16 @@ TEST(Planner, AClosedPartIsNamedAndADoubtedOneIsALastResort) {
   EXPECT_TRUE(uses(*desk.plant, *desk.admit(spec, wishes).front(), node_part(cell.edges[0])));
 }
 
+TEST(Planner, ADoubtedPartThatIsNeededIsNoReasonToUseAnother) {
+  const Cell cell(2);
+  Desk desk(cell.sketch.plant());
+  for (const NodeIndex edge : cell.edges) {
+    const Plan plan = desk.planner.plan(chain(cell.camera, cell.plc, 9'000, {1'500}),
+                                        {.avoid = {node_part(cell.hub), node_part(edge)}});
+    EXPECT_FALSE(uses(*desk.plant, *std::get<0>(plan).front(), node_part(edge)));
+  }
+}
+
 TEST(Planner, RacingPlannersTakeDifferentNodesUntilOnlyOneIsLeft) {
   const Cell cell(2);
   Desk desk(cell.sketch.plant());

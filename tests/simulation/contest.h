@@ -4,8 +4,9 @@
 
 namespace hollowmere::simulation {
 
-// Two chains reach one edge node by different links. It breaks down in a drill, and the only other node that they may
-// use has room for one of them. That must be the one with the higher priority, whichever link is reported first.
+// Two chains reach one edge node, mostly by different links. It breaks down in a drill, and the only other node that
+// they may use has room for one of them. That must be the one with the higher priority, whichever link is reported
+// first.
 class Contest {
  public:
   Contest(World& world, Record& record, Clients& clients, Breakdowns& breakdowns, Drill& drill)
@@ -17,12 +18,14 @@ class Contest {
  private:
   void admit(const std::string& id, std::uint8_t priority, LinkIndex not_by);
   [[nodiscard]] bool has_the_room(const std::string& id) const;
+  void watch(Micros until);
 
   World& world_;
   Record& record_;
   Clients& clients_;
   Breakdowns& breakdowns_;
   Drill& drill_;
+  Micros stranded_at_ = -kNever;  // when the higher priority last could have had no grant at all
 };
 
 }  // namespace hollowmere::simulation
