@@ -180,11 +180,7 @@ class Controller::Parts {
     ledger::Outcome outcome = core.ledger->apply(command);
     spread_changes(std::move(held));
     std::erase_if(parts, [&](PartIndex part) { return !core.plant().has_part(part); });
-    for (const PartIndex part : parts) {
-      const bool open = core.tables().health[part].takes_grants();
-      core.picture.set_open(part, open);
-      if (open) repairs.on_opening();
-    }
+    for (const PartIndex part : parts) core.picture.set_open(part, core.tables().health[part].takes_grants());
     // A chain's need can change while its status does not.
     for (const ChainPtr& chain : core.ledger->chains_on(parts)) repairs.consider(*chain);
     if (const auto* agent = std::get_if<ledger::Register>(&command.action)) hub.on_registered(agent->nodes);

@@ -7,7 +7,7 @@ namespace {
 
 // Every round books them again, and must stay short.
 constexpr std::size_t kMostBooked = 256;
-// Each costs a plan, and parts open and close all the time on hosts that are stalling.
+// Each costs a plan, and room comes free all the time in a large plant.
 constexpr std::size_t kMostRevisited = 32;
 
 }  // namespace
@@ -15,8 +15,10 @@ constexpr std::size_t kMostRevisited = 32;
 void Earmarks::foresee(const ledger::Ledger& ledger, std::span<const ChainPtr> chains) {
   absl::erase_if(waiting_, [&](const auto& keyed) {
     const Entry& entry = keyed.second;
-    return ledger.find(entry.chain->id()) != entry.chain ||
-           (entry.foreseen && std::ranges::count(chains, entry.chain) == 0);
+    const bool over = ledger.find(entry.chain->id()) != entry.chain ||
+                      (entry.foreseen && std::ranges::count(chains, entry.chain) == 0);
+    if (over && entry.place) ++given_up_;
+    return over;
   });
   for (const ChainPtr& chain : chains) waiting_.try_emplace(key_of(*chain), Entry{.chain = chain, .foreseen = true});
 }
@@ -26,19 +28,23 @@ void Earmarks::book_above(int priority, const ledger::Tables& tables, planner::P
   auto next = waiting_.lower_bound(std::exchange(booked_below_, {-priority, ""}));
   for (; next != waiting_.end() && next->first < booked_below_ && booked_.size() < kMostBooked; ++next) {
     Entry& entry = next->second;
-    if (is_outdated(entry, tables) && revisited_++ < kMostRevisited)
+    if (is_outdated(entry, tables, doubted) && revisited_++ < kMostRevisited)
       entry = {.chain = entry.chain, .foreseen = entry.foreseen};
-    if (entry.place || !entry.sought_at) book(entry, planner, doubted);
+    if (entry.place || !entry.sought_at) book(entry, tables, planner, doubted);
   }
 }
 
-bool Earmarks::is_outdated(const Entry& entry, const ledger::Tables& tables) const {
-  const auto is_closed = [&](PartIndex part) { return !tables.health[part].takes_grants(); };
-  return entry.sought_at.value_or(openings_) != openings_ ||
-         (entry.place && any_part(*tables.plant, *entry.place, is_closed));
+bool Earmarks::is_outdated(const Entry& entry, const ledger::Tables& tables,
+                           const std::vector<PartIndex>& doubted) const {
+  const bool may_do_better = entry.sought_at && *entry.sought_at != openings(tables);
+  if (!entry.place) return may_do_better;
+  return any_part(*tables.plant, *entry.place, [&](PartIndex part) {
+    return !tables.health[part].takes_grants() || (may_do_better && std::ranges::binary_search(doubted, part));
+  });
 }
 
-void Earmarks::book(Entry& entry, planner::Planner& planner, const std::vector<PartIndex>& doubted) {
+void Earmarks::book(Entry& entry, const ledger::Tables& tables, planner::Planner& planner,
+                    const std::vector<PartIndex>& doubted) {
   const Chain& chain = *entry.chain;
   for (const Holding& holding : chain.grants) planner.release(*holding.grant);
   if (entry.place && !planner.book(*entry.place)) planner.release(*std::exchange(entry.place, nullptr));
@@ -47,7 +53,7 @@ void Earmarks::book(Entry& entry, planner::Planner& planner, const std::vector<P
     alone.standby = false;
     const planner::Plan plan = planner.plan(alone, {.avoid = doubted, .explain = false});
     if (const auto* grants = std::get_if<std::vector<GrantPtr>>(&plan)) planner.book(*(entry.place = grants->front()));
-    entry.sought_at = openings_;
+    entry.sought_at = openings(tables);
   }
   for (const Holding& holding : chain.grants) planner.book(*holding.grant);
   if (!entry.place) return;

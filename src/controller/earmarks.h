@@ -18,9 +18,10 @@ namespace hollowmere::controller {
 class Earmarks {
  public:
   void add(const ChainPtr& chain) { waiting_.try_emplace(key_of(*chain), Entry{chain}); }
-  // It has no way until some part opens.
-  void add_barred(const ChainPtr& chain) { waiting_.try_emplace(key_of(*chain), Entry{chain, nullptr, openings_}); }
-  void on_opening() { ++openings_; }
+  // It has no way as things are.
+  void add_barred(const ChainPtr& chain, const ledger::Tables& tables) {
+    waiting_.try_emplace(key_of(*chain), Entry{chain, nullptr, openings(tables)});
+  }
   void remove(const Chain& chain) { waiting_.erase(key_of(chain)); }
   // These, and no others, still have a path but may be about to lose it. It also forgets the chains that have changed.
   void foresee(const ledger::Ledger& ledger, std::span<const ChainPtr> chains);
@@ -43,15 +44,18 @@ class Earmarks {
   };
 
   static Key key_of(const Chain& chain) { return {-chain.spec->priority, chain.id()}; }
-  [[nodiscard]] bool is_outdated(const Entry& entry, const ledger::Tables& tables) const;
-  void book(Entry& entry, planner::Planner& planner, const std::vector<PartIndex>& doubted);
+  [[nodiscard]] std::uint64_t openings(const ledger::Tables& tables) const { return tables.openings + given_up_; }
+  [[nodiscard]] bool is_outdated(const Entry& entry, const ledger::Tables& tables,
+                                 const std::vector<PartIndex>& doubted) const;
+  void book(Entry& entry, const ledger::Tables& tables, planner::Planner& planner,
+            const std::vector<PartIndex>& doubted);
 
   absl::btree_map<Key, Entry> waiting_;
   Key booked_below_{INT32_MIN, ""};
   std::vector<GrantPtr> booked_;
   std::vector<GrantPtr> precautions_;
-  std::uint64_t openings_ = 0;
-  std::size_t revisited_ = 0;  // since release()
+  std::uint64_t given_up_ = 0;  // places that foresee() has let go
+  std::size_t revisited_ = 0;   // since release()
 };
 
 }  // namespace hollowmere::controller

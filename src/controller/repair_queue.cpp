@@ -54,10 +54,16 @@ bool RepairQueue::foresee(const std::vector<PartIndex>& doubted) {
   std::ranges::copy_if(doubted, std::back_inserter(unjudged),
                        [&](PartIndex part) { return core_.tables().health[part].condition < Condition::suspect; });
   std::vector<ChainPtr> chains = core_.ledger->chains_on(unjudged);
+  const auto is_unsure = [&](PartIndex part) {
+    return core_.tables().health[part].condition >= Condition::suspect || std::ranges::binary_search(unjudged, part);
+  };
   std::erase_if(chains, [&](const ChainPtr& chain) {
+    const auto is_safe = [&](const Holding& holding) {
+      return holding.generation == chain->generation && holding.phase != Phase::draining &&
+             !any_part(core_.plant(), *holding.grant, is_unsure);
+    };
     const auto need = ledger::need_of(core_.tables(), *chain);
-    const bool has_standby = chain->spec->standby && !chain->standby_missing;
-    return chain->over() || has_standby || (need && need->kind == ledger::Need::path);
+    return chain->over() || (need && need->kind == ledger::Need::path) || std::ranges::any_of(chain->grants, is_safe);
   });
   std::ranges::stable_sort(chains, std::greater(), [](const ChainPtr& chain) { return chain->spec->priority; });
   chains.resize(std::min(chains.size(), kMostForeseen));

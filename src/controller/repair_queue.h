@@ -18,9 +18,6 @@ class RepairQueue {
   void consider(const Chain& chain);
   void consider_all();
 
-  // A part takes grants again.
-  void on_opening() { earmarks_.on_opening(); }
-
   // Puts chains that found no place back in line, if room may have come free.
   void retry();
   // Plans one round, if there is work.

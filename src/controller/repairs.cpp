@@ -133,7 +133,7 @@ Round plan_repairs(const ledger::Tables& tables, planner::Planner& planner, std:
         round.short_of_room.push_back(chain.id());
         if (earmarks != nullptr) earmarks->add(chains[index]);
       } else if (need.kind == Need::path && earmarks != nullptr) {
-        earmarks->add_barred(chains[index]);
+        earmarks->add_barred(chains[index], tables);
       }
       round.refusals[index] = std::make_shared<const Refusal>(std::move(*refusal));
       continue;

@@ -78,11 +78,10 @@ TEST_F(Repairs, RoomIsKeptForAHigherPriorityThatWasTriedWhileTheLastPlaceWasClos
   for (const NodeIndex edge : {kEdgeA, kEdgeB, kEdgeC}) judge(edge, Condition::suspect);
   mend("high");
   for (int false_hopes = 0; false_hopes < 100; ++false_hopes) {
-    earmarks.on_opening();
+    for (const Condition condition : {Condition::healthy, Condition::suspect}) judge(kEdgeC, condition);
     mend("low");
   }
   judge(kEdgeC, Condition::healthy);
-  earmarks.on_opening();
   mend("low");
   mend("high");
   EXPECT_EQ(grants("high").front(), std::pair(kEdgeC, Phase::installing));
@@ -126,6 +125,31 @@ TEST_F(Repairs, RoomIsKeptForAHigherPriorityThatIsStillStartingOnADoubtedNode) {
   queue.consider_all();
   queue.work(doubts);
   EXPECT_TRUE(queue.is_short_of_room());
+}
+
+TEST_F(Repairs, NoSecondRoomIsKeptForAChainThatHasAPlaceOutOfDoubt) {
+  run("leaving", kEdgeA);
+  apply(request(put_on("leaving", kEdgeC, 4)));
+  run_on(kEdgeB, "low", 0);
+  judge(kEdgeB, Condition::suspect);
+  lead();
+  queue.consider_all();
+  queue.work(doubts);
+  EXPECT_FALSE(queue.is_short_of_room());
+}
+
+TEST_F(Repairs, RoomThatIsNoLongerKeptForOneIsKeptForTheNext) {
+  run_on(kEdgeA, "high", 9);
+  run_on(kEdgeB, "next", 5);
+  judge(kEdgeB, Condition::suspect);
+  earmarks.add(ledger.find("next"));
+  planner::Planner planner = planner_for(ledger.tables());
+  for (const std::vector<ChainPtr>& foreseen : {std::vector{ledger.find("high")}, std::vector<ChainPtr>()}) {
+    earmarks.foresee(ledger, foreseen);
+    earmarks.book_above(0, ledger.tables(), planner, doubts.avoid);
+    EXPECT_TRUE(std::holds_alternative<Refusal>(planner.plan(chain_spec("x"))));
+    earmarks.release(planner);
+  }
 }
 
 TEST_F(Repairs, NobodyIsRevokedForAChainThatIsOnlyInDoubt) {

@@ -31,7 +31,7 @@ add_test(NAME simulation.rolling_faults
                  --reach "chains revoked" "chains checked two seconds after their path failed")
 set_tests_properties(simulation.rolling_faults PROPERTIES PROCESSORS 2)
 add_test(NAME simulation.priorities
-         COMMAND simulation --contests --runs ${drills} --threads 2 --reach "contests won by the higher priority")
+         COMMAND simulation --contests --runs ${drills} --threads 2 --reach "contests won by the higher priorities")
 set_tests_properties(simulation.priorities PROPERTIES PROCESSORS 2)
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1)
 add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice)

@@ -18,53 +18,59 @@ Layout Contest::plant(World& world) {
   std::erase_if(layout.links, [&](const Link& link) {
     return layout.nodes[link.b].kind == NodeKind::device && link.a != switch_of(link.b / 4) && world.percent(60);
   });
-  layout.nodes[kDoomed].lanes = world.percent(50) ? 2 : 3;
-  layout.nodes[kRefuge].lanes = 1;
+  layout.nodes[kRefuge].lanes = 1 + static_cast<std::int32_t>(world.below(2));
+  layout.nodes[kDoomed].lanes = layout.nodes[kRefuge].lanes + 1 + static_cast<std::int32_t>(world.below(3));
   return layout;
 }
 
-void Contest::admit(const std::string& id, std::uint8_t priority, LinkIndex not_by) {
-  Spec spec = *modest_spec(id, clients_.next_serial());
+// It fills a lane of the doomed node.
+SpecPtr Contest::admit(std::uint8_t priority) {
+  Spec spec = *modest_spec(fmt::format("priority{}", priority), clients_.next_serial());
   spec.priority = priority;
   spec.source = camera_of(world_.below(kCells));
   spec.sink = plc_of(world_.below(kCells));
-  spec.stages = {{.wcet_us = spec.period_us * 7 / 10, .out_bytes = 100, .on = {kDoomed, kRefuge}}};
-  const std::vector closed{node_part(kRefuge), link_part(not_by)};
+  spec.stages = {{.wcet_us = spec.period_us * 9 / 10, .out_bytes = 100, .on = {kDoomed, kRefuge}}};
+  auto shared = std::make_shared<const Spec>(std::move(spec));
+  const std::vector closed{node_part(kRefuge), link_part(record_.tables().plant->ports(kDoomed)[world_.below(2)].link)};
   clients_.ask({ledger::SetMode{closed, Mode::cordoned}});
-  const auto reply = clients_.ask({ledger::Decide{{ledger::Put{std::make_shared<const Spec>(spec)}}}}, true);
-  world_.require(!reply.refusal, "an empty plant does not run a chain");
+  world_.require(!clients_.ask({ledger::Decide{{ledger::Put{shared}}}}, true).refusal, "a free lane takes no chain");
   clients_.ask({ledger::SetMode{closed, Mode::open}});
+  return shared;
 }
 
-bool Contest::has_the_room(const std::string& id) const {
-  return std::ranges::any_of(record_.status_at(id, record_.revision())->grants, [&](const Holding& holding) {
+std::ptrdiff_t Contest::in_refuge(const std::vector<SpecPtr>& chains) const {
+  const auto is_there = [&](const Holding& holding) {
     return any_part(*record_.tables().plant, *holding.grant, [](PartIndex part) { return part == node_part(kRefuge); });
+  };
+  return std::ranges::count_if(chains, [&](const SpecPtr& spec) {
+    return std::ranges::any_of(record_.status_at(spec->id, record_.revision())->grants, is_there);
   });
 }
 
 void Contest::run() {
   const PlantPtr plant = record_.tables().plant;
-  const std::uint32_t side = world_.below(2);
-  admit("low", 1, plant->ports(kDoomed)[side].link);
-  admit("high", 8, plant->ports(kDoomed)[world_.percent(75) ? 1 - side : side].link);
+  const int room = plant->nodes()[kRefuge].lanes;
+  const int chains = std::max(room + 1, plant->nodes()[kDoomed].lanes - static_cast<int>(world_.below(2)));
+  for (std::uint8_t priority = 0; priority < chains; ++priority)
+    (priority < chains - room ? lower_ : higher_).push_back(admit(priority));
   drill_.run([this] {
     breakdowns_.strike_for_good(kDoomed);
-    if (has_the_room("low")) return world_.count("contests settled by an earlier false alarm");
+    if (in_refuge(lower_) > 0) return world_.count("contests settled by an earlier false alarm");
     watch(world_.now() + kJudgedAfter);
   });
 }
 
 void Contest::watch(Micros until) {
-  const Spec& high = *record_.status_at("high", record_.revision())->spec;
-  for (const NodeIndex device : {high.source, high.sink}) {
-    if (!record_.tables().health[node_part(device)].takes_grants()) stranded_at_ = world_.now();
+  const auto is_open = [&](NodeIndex node) { return record_.tables().health[node_part(node)].takes_grants(); };
+  for (const SpecPtr& spec : higher_) {
+    if (!is_open(spec->source) || !is_open(spec->sink)) stranded_at_ = world_.now();
   }
-  if (has_the_room("low")) {
-    world_.require(world_.now() - stranded_at_ < kLongestCommit, "the lower priority has the last room");
-    return world_.count("contests in which the higher priority's camera or PLC was closed");
+  if (in_refuge(lower_) > 0) {
+    world_.require(world_.now() - stranded_at_ < kLongestCommit, "a lower priority has the last room");
+    return world_.count("contests in which a higher priority's camera or PLC was closed");
   }
-  if (world_.now() >= until) return world_.count("contests won by the higher priority", has_the_room("high") ? 1 : 0);
-  world_.after(kMillisecond, [this, until] { watch(until); });
+  if (world_.now() < until) return world_.after(kMillisecond, [this, until] { watch(until); });
+  world_.count("contests won by the higher priorities", in_refuge(higher_) == std::ssize(higher_) ? 1 : 0);
 }
 
 }  // namespace hollowmere::simulation

@@ -4,9 +4,8 @@
 
 namespace hollowmere::simulation {
 
-// Two chains reach one edge node, mostly by different links. It breaks down in a drill, and the only other node that
-// they may use has room for one of them. That must be the one with the higher priority, whichever link is reported
-// first.
+// Two to five chains reach one edge node by its two links. It breaks down in a drill, and the only other node that they
+// may use has room for some of them. Those must be the highest priorities, whichever link is reported first.
 class Contest {
  public:
   Contest(World& world, Record& record, Clients& clients, Breakdowns& breakdowns, Drill& drill)
@@ -16,8 +15,8 @@ class Contest {
   void run();
 
  private:
-  void admit(const std::string& id, std::uint8_t priority, LinkIndex not_by);
-  [[nodiscard]] bool has_the_room(const std::string& id) const;
+  SpecPtr admit(std::uint8_t priority);
+  [[nodiscard]] std::ptrdiff_t in_refuge(const std::vector<SpecPtr>& chains) const;
   void watch(Micros until);
 
   World& world_;
@@ -25,7 +24,9 @@ class Contest {
   Clients& clients_;
   Breakdowns& breakdowns_;
   Drill& drill_;
-  Micros stranded_at_ = -kNever;  // when the higher priority last could have had no grant at all
+  std::vector<SpecPtr> lower_;
+  std::vector<SpecPtr> higher_;
+  Micros stranded_at_ = -kNever;  // when one of the higher last could have had no grant at all
 };
 
 }  // namespace hollowmere::simulation

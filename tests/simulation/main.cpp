@@ -109,7 +109,8 @@ int main(int count, char** arguments) {
       "--rolling", [&] { plan.kind = Kind::rolling; },
       "Or one breakdown, while controllers fall silent one after another");
   app.add_flag_callback(
-      "--contests", [&] { plan.kind = Kind::contest; }, "Or a drill that leaves room for one of two priorities");
+      "--contests", [&] { plan.kind = Kind::contest; },
+      "Or a drill that leaves too little room for several priorities");
   app.add_flag("--trace", plan.trace, "Print every fault, role, verdict and revision");
   app.add_flag("--twice", plan.twice, "Require each seed to repeat its run");
   app.add_option("--reach", plan.reach, "Counts that must not be zero");
