@@ -79,11 +79,41 @@ A reader of the change, who ran other seeds and added faults of its own, found f
 | A chain was revoked for room that was kept for one only in doubt, which then ran on. This was old, but longer doubts widened it. | The last resort takes such room. A sure loss is worse than a possible inversion. |
 | A node that can receive but not send echoes one neighbour's complaint, and that clears it. With one starved neighbour, 167 of 1,000 went wrong; under the usual loads, none of 923. | Left. The pulse does not tell an echo from a silence, and until the second neighbour speaks it looks like a link that carries one way. |
 
+### A third round, from outside
+
+With 200,000 more contests clean, [a check with a plant of its own](outside-check.md#the-fifth-check) still found 22 wrong in 1,287 skews. My contests had two
+chains, and gave every camera a second link. Each time I widened them until they failed too, and then mended the cause.
+
+| Cause | Change | Contests wrong | Real skews wrong |
+|---|---|---|---|
+| The skewed node's report puts its sound switches in doubt. A chain whose camera hangs on one cannot avoid it, and the planner then dropped all doubts, so the earmark landed on the doomed node. | The planner drops only the doubts that it must, and keeps those about links longest. | 15 of 30,000, then 0 | 1 of 1,600 |
+| A chain that had just got its new grant was foreseen again, for its old one, and so held two places. The next chain found none, and stayed hopeless when the second was let go. Foreseeing chains that are starting had widened this. | A chain with a grant out of doubt is not foreseen. A chain with no place, or a doubtful one, looks again whenever the ledger or the earmarks free anything. That replaced the count of parts that open. | 1 of 20,000, then 0 | 0 of 2,860 |
+
+The wider contests also had 18 in 30,000 where the higher priority's camera or PLC was `unreachable` just then, after a standstill of the agents or with a
+controller cut off. It has no way at that moment. Keeping room for it would need plans through closed parts, and would keep a chain waiting that
+could run, so that stays, and the contest excuses it.
+
+### What it costs
+
+595cb9d took turns with the new code on an idle 32-core machine, three times each: `bench/outage.py works edge:4 link:2 switch:5 area:3 leader:2 --seed 8`.
+
+| Outage, p99 in ms | 595cb9d | 03d7331 |
+|---|---|---|
+| An edge node (8 to 20 chains in all) | 70; 70; 70 | 80; 80; 80 |
+| A link | 100; 110; 110 | 110; 110; 110 |
+| A switch | 130; 130; 130 | 130; 130; 140 |
+| … chains revoked | 36; 54; 44 | 39; 39; 30 |
+| An area | 150; 130; 130 | 130; 120; 130 |
+| 8 nodes and the leader | 110; 110; 110 | 110; 120; 110 |
+
+The first row is one period worse each time, though those chains were `running` no later (49 to 50 ms against 50 to 53). With seed 7 and about 50
+chains, 595cb9d and 3416755 both gave 90 three times. The agents' cores, sampled for one second, were 0.2 to 0.7 higher in all six pairs, and the
+whole runs' processor time was the same within their spread.
+
 ## Left as it is
 
 - A new request can take the room in the 0.9 s that a chain waits for its verdict.
 - If the only other place is itself suspect or unreachable at the moment of the verdict, the chain is revoked. Waiting for that alarm to
   end would come out of the time that an election needs.
-- Room that a retire frees is offered to a waiting chain only at its next try, within 0.2 s. A lower priority that is planned
-  meanwhile can take it.
+- A round looks again for the places of at most 32 waiting chains, the highest first.
 - A cordon is obeyed even where that revokes a chain.
