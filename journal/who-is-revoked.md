@@ -93,6 +93,10 @@ The wider contests also had 18 in 30,000 where the higher priority's camera or P
 controller cut off. It has no way at that moment. Keeping room for it would need plans through closed parts, and would keep a chain waiting that
 could run, so that stays, and the contest excuses it.
 
+A second reader then showed a chain revoked beside an empty node. A false alarm had passed over a higher priority that was starting up, its status
+did not change, and so its earmark stayed. An earmark now ends with the need. That reader also narrowed the contest's excuse from 0.3 s to 5 ms, since the longer one
+hid five of the old code's inversions in 1,000 runs. About 4% of contests have no winner; in those traced no chain had been displaced.
+
 ### What it costs
 
 595cb9d took turns with the new code on an idle 32-core machine, three times each: `bench/outage.py works edge:4 link:2 switch:5 area:3 leader:2 --seed 8`.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/lifecycle.h"
+
 namespace hollowmere::controller {
 namespace {
 
@@ -16,7 +18,8 @@ void Earmarks::foresee(const ledger::Ledger& ledger, std::span<const ChainPtr> c
   absl::erase_if(waiting_, [&](const auto& keyed) {
     const Entry& entry = keyed.second;
     const bool over = ledger.find(entry.chain->id()) != entry.chain ||
-                      (entry.foreseen && std::ranges::count(chains, entry.chain) == 0);
+                      (entry.foreseen ? std::ranges::count(chains, entry.chain) == 0
+                                      : !ledger::needs_path(ledger.tables(), *entry.chain));
     if (over && entry.place) ++given_up_;
     return over;
   });

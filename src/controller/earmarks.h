@@ -23,7 +23,7 @@ class Earmarks {
     waiting_.try_emplace(key_of(*chain), Entry{chain, nullptr, openings(tables)});
   }
   void remove(const Chain& chain) { waiting_.erase(key_of(chain)); }
-  // These, and no others, still have a path but may be about to lose it. It also forgets the chains that have changed.
+  // These, and no others, still have a path but may be about to lose it. It also forgets chains that wait no more.
   void foresee(const ledger::Ledger& ledger, std::span<const ChainPtr> chains);
 
   // Books a place for each chain above the priority. Until release(), the priority must not rise from call to call.

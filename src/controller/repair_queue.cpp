@@ -62,8 +62,7 @@ bool RepairQueue::foresee(const std::vector<PartIndex>& doubted) {
       return holding.generation == chain->generation && holding.phase != Phase::draining &&
              !any_part(core_.plant(), *holding.grant, is_unsure);
     };
-    const auto need = ledger::need_of(core_.tables(), *chain);
-    return chain->over() || (need && need->kind == ledger::Need::path) || std::ranges::any_of(chain->grants, is_safe);
+    return chain->over() || ledger::needs_path(core_.tables(), *chain) || std::ranges::any_of(chain->grants, is_safe);
   });
   std::ranges::stable_sort(chains, std::greater(), [](const ChainPtr& chain) { return chain->spec->priority; });
   chains.resize(std::min(chains.size(), kMostForeseen));

@@ -165,6 +165,11 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
   return std::nullopt;
 }
 
+bool needs_path(const Tables& tables, const Chain& chain) {
+  const auto need = need_of(tables, chain);
+  return need && need->kind == Need::path;
+}
+
 void settle(const Tables& tables, Chain& chain) {
   std::vector<Holding> grants;
   grants.reserve(chain.grants.size());

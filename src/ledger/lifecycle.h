@@ -22,6 +22,7 @@ struct Need {
 };
 
 std::optional<Need> need_of(const Tables& tables, const Chain& chain);
+bool needs_path(const Tables& tables, const Chain& chain);
 
 // Whether the grant's path has failed for good.
 bool is_dead(const Tables& tables, const Holding& holding);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <map>
 
 #include "analysis/proof.h"
 #include "planner/diagnosis.h"
@@ -59,12 +60,12 @@ class Planner::Search {
         return any_part(finder_.plant(), *grant, [&](PartIndex on) { return on == part; });
       });
     };
-    std::vector<Parts> groups(2);  // the links, the nodes not in use, and each node in use
-    for (const PartIndex part : wishes.avoid) {
-      (is_link_part(part) ? groups[0] : is_used(part) ? groups.emplace_back() : groups[1]).push_back(part);
-    }
+    // Of each kind, first all that are not in use, and then each of the others.
+    std::map<std::pair<bool, std::optional<PartIndex>>, Parts> groups;
+    for (const PartIndex part : wishes.avoid)
+      groups[{!is_link_part(part), is_used(part) ? std::optional(part) : std::nullopt}].push_back(part);
     Parts avoided;
-    for (const Parts& group : groups) {
+    for (const auto& [rank, group] : groups) {
       Parts more = avoided;
       more.insert(more.end(), group.begin(), group.end());
       if (more.size() == wishes.avoid.size()) return;  // that has failed already

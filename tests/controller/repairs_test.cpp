@@ -152,6 +152,22 @@ TEST_F(Repairs, RoomThatIsNoLongerKeptForOneIsKeptForTheNext) {
   }
 }
 
+TEST_F(Repairs, NoRoomIsKeptForAChainWhoseFalseAlarmIsOverThoughItsStatusIsTheSame) {
+  run_on(kEdgeA, "high", 9);
+  run_on(kEdgeB, "low", 0);
+  judge(kEdgeA, Condition::failed);
+  mend("high");
+  judge(kEdgeC, Condition::suspect);
+  mend("high");
+  const ChainPtr starting = ledger.find("high");
+  for (const NodeIndex edge : {kEdgeA, kEdgeC}) judge(edge, Condition::healthy);
+  ASSERT_EQ(ledger.find("high"), starting);
+  judge(kEdgeB, Condition::failed);
+  earmarks.foresee(ledger, {});
+  mend("low");
+  EXPECT_EQ(grants("low"), (Grants{{kEdgeA, Phase::installing}}));
+}
+
 TEST_F(Repairs, NobodyIsRevokedForAChainThatIsOnlyInDoubt) {
   run_on(kEdgeA, "high", 9);
   run_on(kEdgeB, "low", 0);

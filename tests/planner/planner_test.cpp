@@ -197,10 +197,13 @@ TEST(Planner, AClosedPartIsNamedAndADoubtedOneIsALastResort) {
 TEST(Planner, ADoubtedPartThatIsNeededIsNoReasonToUseAnother) {
   const Cell cell(2);
   Desk desk(cell.sketch.plant());
+  const auto link_of = [&](NodeIndex node) { return link_part(desk.plant->ports(node).front().link); };
   for (const NodeIndex edge : cell.edges) {
-    const Plan plan = desk.planner.plan(chain(cell.camera, cell.plc, 9'000, {1'500}),
-                                        {.avoid = {node_part(cell.hub), node_part(edge)}});
-    EXPECT_FALSE(uses(*desk.plant, *std::get<0>(plan).front(), node_part(edge)));
+    for (const Wishes& wishes : {Wishes{.avoid = {node_part(cell.hub), node_part(edge)}},
+                                 Wishes{.avoid = {link_of(cell.camera), link_of(edge)}}}) {
+      const Plan plan = desk.planner.plan(chain(cell.camera, cell.plc, 9'000, {1'500}), wishes);
+      EXPECT_FALSE(uses(*desk.plant, *std::get<0>(plan).front(), node_part(edge)));
+    }
   }
 }
 

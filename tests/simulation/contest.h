@@ -15,7 +15,7 @@ class Contest {
   void run();
 
  private:
-  SpecPtr admit(std::uint8_t priority);
+  SpecPtr admit(std::uint8_t priority, std::uint32_t side);
   [[nodiscard]] std::ptrdiff_t in_refuge(const std::vector<SpecPtr>& chains) const;
   void watch(Micros until);
 
