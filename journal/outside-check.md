@@ -4,21 +4,45 @@ The finished system was held against its promises by a reader of the specificati
 none of it and did not read its source. The [history checker](history-checker.md) did most of the work. The question was
 what it leaves out: it knows one small plant, deadlines of 30 to 40 ms, and two harmless plant changes.
 
-It was done for the first release, after the work on speed, after findings 12 and 13 were mended, after the last fixes, and after the work on priorities.
+It was done for the first release, after the work on speed, after findings 12 and 13 were mended, after the last fixes, after the work on priorities, and after finding 14 was mended.
 The last check comes first here. All runs were on a
 32-core AMD EPYC virtual machine, and those on separate machines have [their own page](machine-faults.md).
+
+## The sixth check
+
+The fifth was repeated at 03d7331 with new seeds, and [the manual](../docs/promises.md#measured) has the figures: campaigns with 3,535 faults,
+3,400 trials of priorities and cut links, and two records on separate machines. The load average was about 47, and at most 60.
+
+**Finding 14 is gone.** No lower priority won in 1,975 trials with a wrong clock, nor in 1,004 with other faults. 490 and 436 of them had a new plant, where
+the only spare node hangs on the same two switches as what fails. The scripts still find the fault on 3416755: in 12 of 640 wrong clocks with the old plant, and
+1 of 145 with the new. Each cluster also ran a chain that no fault touched. False alarms displaced some of those for a moment, and none lost a cycle.
+
+**16. The checker flagged a chain that had kept its grant** (`campaign.py --seconds 80 --timed --silences --tls`, seed 140703: "lost a grant at revision 7460").
+Two agents that had no fault were reported silent for 0.17 s, while they and others changed controller. The logs do not say why; the load average was near 60.
+
+| ms | Revision | The chain |
+|---|---|---|
+| 0 | 7406 | is displaced by a false alarm on its node, and keeps its grant |
+| 6 | 7409 | gets a second grant, on a node that has the other false alarm 1 ms later |
+| 12 | 7418 | gets a third in place of the second, which never started |
+| 177 | 7451 | is back on its own grant, and the third drains |
+| 228 | 7460 | gives up the third |
+
+Its own grant was `active` throughout, which is what the manual says of a false alarm. The checker excuses the release of a rescue only if the chain still has
+*every* grant that it had just before, and there it counts the second, which was only `installing`. A copy of the checker that counts only started grants
+passes the record. The checker in the repository was not changed for this check, and the seed was not run again.
 
 ## The fifth check
 
 Since ba59b47, agents report silent links differently, and repairs keep room for higher priorities differently.
-[The manual](../docs/promises.md#measured) has the figures, all from 3416755. The campaigns, with 3,575 faults, and two records on separate machines had no violation.
+[The figures](#its-figures) are all from 3416755. The campaigns, with 3,575 faults, and two records on separate machines had no violation.
 
 Priorities had a script of their own. Each chain takes 9 ms of a lane's 10, and the only other place has one or two lanes. What fails is an edge node
 with one, two or three links, or a switch with two edge nodes behind it; the chains come in by different links. In half of the first 1,500 trials the leader
 was also killed or stopped, from 0.2 s before the fault to 1 s after. Those had 3 or 5 controllers, with and without TLS. The other 1,750 followed up
 what they found, with 3 controllers and no fault of the leader. On 595cb9d the script finds the old fault: in 4 of 57 silences and 22 of 63 wrong clocks.
 
-**14. Open: after a wrong clock, a lower priority can still take the last room.** It did so in 2 of the first 287 such trials, and in 20 of 1,000 more: 4 times on a node
+**14. After a wrong clock, a lower priority could still take the last room** ([since mended](#the-sixth-check)). It did so in 2 of the first 287 such trials, and in 20 of 1,000 more: 4 times on a node
 with two links, 8 with three, and 10 behind a switch. `what-if` had foretold the right order each time. The leader had no fault in those trials, and the manual's two exceptions do not apply.
 
 | ms after the fault | Revision | A node with two links |
@@ -43,6 +67,42 @@ No test in `tests/faults` or `tests/e2e` names the conditions `held` and `unreac
   12 of 12 runs and the new one in 10. Both misses were 3 too many for the chain that moves to a later phase, whose reading is one short in 9 of 18 runs of
   *either* version. So neither is sure to catch that, and both catch the rest. The new one overlooks, by design, an error in only two of its five readings.
 - `test_unheard_switches.py` has the same assertions. An agent did not yet know a new link after 1 of 100 plant changes, and no page promises that it does.
+
+### Its figures
+
+The campaigns ran four side by side, at a load average of about 17.
+
+| `campaign.py --seconds 80 --parallel 1 --timed` | Faults | Requests | Repairs timed | Until running or revoked: median, longest |
+|---|---|---|---|---|
+| `--seeds 130001 130004` | 388 | 61,617 | 121 | 82 ms, 939 ms |
+| `--seeds 130101 130104 --controllers 5` | 466 | 66,494 | 147 | 91 ms, 999 ms |
+| `--seeds 130201 130204 --tls` | 370 | 62,871 | 164 | 81 ms, 955 ms |
+| `--seeds 130301 130304 --controllers 5 --tls` | 419 | 65,890 | 164 | 102 ms, 946 ms |
+| `--seeds 130401 130404 --silences` | 463 | 103,652 | 327 | 901 ms, 1,154 ms |
+| `--seeds 130501 130504 --silences --controllers 5` | 515 | 96,679 | 335 | 907 ms, 1,234 ms |
+| `--seeds 130601 130604 --silences --controllers 5 --tls` | 500 | 93,760 | 374 | 898 ms, 1,169 ms |
+| `--seeds 130701 130704 --silences --tls` | 454 | 97,967 | 308 | 899 ms, 1,181 ms |
+
+The first four had 133,953 revisions, 4,288 puts in atomic changeovers, 339 drains, 325 accepted plant changes and 53 damaged disks.
+
+| The node or switch is | Trials | Of those, the leader failed too | A lower priority won | Longest until running or revoked |
+|---|---|---|---|---|
+| killed | 261 | 131 | 0 | 966 ms |
+| stopped | 508 | 119 | 0 | 969 ms |
+| silent | 784 | 151 | 0 | 950 ms |
+| given a wrong clock | 1,287 | 131 | **22** | 914 ms |
+
+In 410 more trials one link was cut, and every chain had another way. None was revoked, and none off that link lost its grant. The slowest
+of 837 ran again after 287 ms, or 396 ms where the leader failed too.
+
+The nine separate machines met as many faults of each kind as in the sixth check.
+
+| | 3 controllers | 5 controllers |
+|---|---|---|
+| `recorder.py` | `--seed 13203` | `--seed 13205 --ballast` |
+| Requests; revisions | 100,827; 62,797 | 108,692; 59,311 |
+| Puts in atomic changeovers; drains; plant changes | 2,409; 121; 60 | 2,157; 130; 49 |
+| Repairs timed; median, longest | 66; 1,008 ms, 1,067 ms | 66; 1,015 ms, 1,077 ms |
 
 ## The fourth check
 
