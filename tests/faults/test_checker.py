@@ -227,6 +227,16 @@ class DoctoredHistories(unittest.TestCase):
             self.script.tell(A, "running", [kept])
             self.assert_breaks(*broken)
 
+    def test_a_rescue_may_replace_one_that_never_started_but_not_one_that_ran(self):
+        for phase, kept, broken in [("installing", 0, []), ("installing", 40, ["healthy chains"]),
+                                    ("active", 0, ["healthy chains"])]:
+            self.setUp()
+            self.script.tell(A, "displaced", [], reason="suspect", message="Why.",
+                             grants=[grant(0), {**grant(20), "phase": phase}])
+            self.script.tell(A, "running", [0, 40])
+            self.script.tell(A, "running", [kept])
+            self.assert_breaks(*broken)
+
     def test_a_late_revocation_unless_the_majority_was_away(self):
         for away, broken in [([0], ["two seconds"]), ([0, 1], [])]:
             self.setUp()
