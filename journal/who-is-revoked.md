@@ -97,6 +97,9 @@ A second reader then showed a chain revoked beside an empty node. A false alarm 
 did not change, and so its earmark stayed. An earmark now ends with the need. That reader also narrowed the contest's excuse from 0.3 s to 5 ms, since the longer one
 hid five of the old code's inversions in 1,000 runs. About 4% of contests have no winner; in those traced no chain had been displaced.
 
+Fresh seeds then gave one wrong in 100,000 (15011151): the doubt passed with the witness's controller, as before, but on a link that had
+been failed early. My cure had named only suspect links.
+
 ### What it costs
 
 595cb9d took turns with the new code on an idle 32-core machine, three times each: `bench/outage.py works edge:4 link:2 switch:5 area:3 leader:2 --seed 8`.

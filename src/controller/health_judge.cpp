@@ -57,8 +57,10 @@ class HealthJudge::Hearing {
       links_[link] = health.condition;
       if (health.condition == Condition::healthy || charges_.contains(link)) continue;
       review(link, health);
-      if (links_[link] == Condition::suspect) note_doubts(link, {.since_us = health.since_us});
-      if (health.condition == Condition::failed && now_ - health.since_us < kFinalAfter) note_early(link);
+      const bool early = health.condition == Condition::failed && now_ - health.since_us < kFinalAfter;
+      if (early) note_early(link);
+      if (links_[link] == Condition::suspect || (early && is_down(links_[link])))
+        note_doubts(link, {.since_us = health.since_us});
     }
     for (const auto& [link, charge] : charges_) {
       note_doubts(link, charge);

@@ -98,6 +98,19 @@ TEST_F(Verdicts, ASilentNodeStaysInDoubtWhenItsWitnessLosesItsController) {
   EXPECT_EQ(std::ranges::count(judge.doubts().avoid, node_part(kEdgeA)), 1);
 }
 
+TEST_F(Verdicts, ASilentNodeStaysInDoubtWhenItsLinkHasFailedEarlyAndItsWitnessIsUnheard) {
+  add_link(kEdgeA, kEdgeB);
+  short_of_room = true;
+  unheard = {kEdgeA};
+  miss(kSwitch, kEdgeA);
+  judge.on_suspicion(link_to(kEdgeA), now);
+  pass(350 * kMillisecond);
+  ASSERT_EQ(link(kEdgeA), Condition::failed);
+  unheard.insert(kSwitch);
+  pass(450 * kMillisecond);
+  EXPECT_EQ(std::ranges::count(judge.doubts().avoid, node_part(kEdgeA)), 1);
+}
+
 TEST_F(Verdicts, ALinkIsInDoubtUntilTheLedgerHasItsVerdict) {
   for (const NodeIndex witness : {kSwitch, kEdgeA}) miss(witness, kEdgeA);
   pass(50 * kMillisecond);
