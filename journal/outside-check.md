@@ -4,20 +4,35 @@ The finished system was held against its promises by a reader of the specificati
 none of it and did not read its source. The [history checker](history-checker.md) did most of the work. The question was
 what it leaves out: it knows one small plant, deadlines of 30 to 40 ms, and two harmless plant changes.
 
-It was done for the first release, after the work on speed, after findings 12 and 13 were mended, after the last fixes, after the work on priorities, and after finding 14 was mended.
+It was done for the first release, after the work on speed, after findings 12 and 13 were mended, after the last fixes, after the work on priorities, and after each of findings 14 and 16 was mended.
 The last check comes first here. All runs were on a
 32-core AMD EPYC virtual machine, and those on separate machines have [their own page](machine-faults.md).
 
+## The seventh check
+
+The sixth was repeated on one machine at 9b65497, after a2ce335 had changed how repairs keep room. [The manual](../docs/promises.md#measured) has the figures:
+campaigns with 2,638 faults, and 1,060 trials of priorities and cut links, with seeds from 151001. None had a violation. The load average was at most 49.
+
+**Finding 16 was the checker's error.** The chain's own grant was `active` throughout, and it gave up only two rescues. Since 9b65497 the checker asks only
+for the grants that had started, if any had. The kept record of seed 140703 passes it, and still fails the old one. Four doctored copies fail, in which
+the chain ends with the rescue alone, with its own grant draining, with nothing, or revoked. Of 39,312 enumerated short histories, 7,488 take away
+the chain's first grant after it has started, and the new checker flags them all. The two checkers differ in 120, where a displaced chain had one `active` and one `installing` grant.
+
+**17. The checker can overlook the loss of a standby.** A grant that is added during a false alarm can stay on as the chain's standby. The checker takes it for
+a rescue for ever, and so excuses its later loss without any fault. The old one did that if the chain had no standby at the alarm; the new one also does if the standby
+was still `installing`. Both cases are doctored histories, and no run has shown such a loss: 20 of the 24 new records were also checked for lost grants with the old rule,
+and with one that excuses no chain with `standby: true`, and passed both. The other four were no longer there, since a run that passes keeps no record.
+
 ## The sixth check
 
-The fifth was repeated at 03d7331 with new seeds, and [the manual](../docs/promises.md#measured) has the figures: campaigns with 3,535 faults,
-3,400 trials of priorities and cut links, and two records on separate machines. The load average was about 47, and at most 60.
+The fifth was repeated at 03d7331 with new seeds, and had [campaigns with 3,535 faults and
+3,400 trials](#the-figures-at-03d7331) of priorities and cut links, and [two records on separate machines](../docs/promises.md#on-separate-machines). The load average was about 47, and at most 60.
 
 **Finding 14 is gone.** No lower priority won in 1,975 trials with a wrong clock, nor in 1,004 with other faults. 490 and 436 of them had a new plant, where
 the only spare node hangs on the same two switches as what fails. The scripts still find the fault on 3416755: in 12 of 640 wrong clocks with the old plant, and
 1 of 145 with the new. Each cluster also ran a chain that no fault touched. False alarms displaced some of those for a moment, and none lost a cycle.
 
-**16. The checker flagged a chain that had kept its grant** (`campaign.py --seconds 80 --timed --silences --tls`, seed 140703: "lost a grant at revision 7460").
+**16. The checker flagged a chain that had kept its grant** ([since mended](#the-seventh-check); `campaign.py --seconds 80 --timed --silences --tls`, seed 140703: "lost a grant at revision 7460").
 Two agents that had no fault were reported silent for 0.17 s, while they and others changed controller. The logs do not say why; the load average was near 60.
 
 | ms | Revision | The chain |
@@ -31,6 +46,31 @@ Two agents that had no fault were reported silent for 0.17 s, while they and oth
 Its own grant was `active` throughout, which is what the manual says of a false alarm. The checker excuses the release of a rescue only if the chain still has
 *every* grant that it had just before, and there it counts the second, which was only `installing`. A copy of the checker that counts only started grants
 passes the record. The checker in the repository was not changed for this check, and the seed was not run again.
+
+### The figures at 03d7331
+
+| `campaign.py --seconds 80 --parallel 1 --timed` | Faults | Requests | Repairs timed | Until running or revoked: median, longest |
+|---|---|---|---|---|
+| `--seeds 140001 140004` | 375 | 58,528 | 125 | 62 ms, 1,285 ms |
+| `--seeds 140101 140104 --controllers 5` | 449 | 66,089 | 221 | 84 ms, 980 ms |
+| `--seeds 140201 140204 --tls` | 363 | 58,684 | 121 | 67 ms, 972 ms |
+| `--seeds 140301 140304 --controllers 5 --tls` | 397 | 65,375 | 132 | 99 ms, 1,044 ms |
+| `--seeds 140401 140404 --silences` | 458 | 106,284 | 363 | 905 ms, 1,149 ms |
+| `--seeds 140501 140504 --silences --controllers 5` | 526 | 102,580 | 349 | 905 ms, 1,213 ms |
+| `--seeds 140601 140604 --silences --controllers 5 --tls` | 490 | 93,194 | 313 | 906 ms, 1,230 ms |
+| `--seeds 140701 140704 --silences --tls`, with the flagged run | 477 | 99,143 | 326 | 906 ms, 1,132 ms |
+
+The first four had 122,627 revisions, 3,986 puts in atomic changeovers, 364 drains, 324 accepted plant changes and 52 damaged disks.
+
+| The node or switch is | Trials | Of those, the leader failed too | A lower priority won | Longest until running or revoked |
+|---|---|---|---|---|
+| killed | 323 | 143 | 0 | 945 ms |
+| stopped | 351 | 174 | 0 | 1,011 ms |
+| silent | 330 | 163 | 0 | 965 ms |
+| given a wrong clock | 1,975 | 325 | 0 | 982 ms |
+
+In 421 more trials one link was cut, and every chain had another way. None was revoked, and none off that link lost its grant. The slowest
+of 872 ran again after 301 ms, or 426 ms where the leader failed too. `what-if` foretold who would be revoked in every trial.
 
 ## The fifth check
 
