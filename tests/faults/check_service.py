@@ -169,7 +169,7 @@ def repairs_take_two_seconds(history):
 def _was_only_a_rescue(history, grant, status):
     """It was added while the chain was displaced, and the chain still has in force every grant that it had then.
 
-    If some of those had started, the others were earlier rescues, and may be gone.
+    If some of those had started, the others were earlier rescues, and may be gone, unless one may have been a standby.
     """
     def held(one, but=("draining",)):
         return [other["hops"] for other in one["grants"] if other.get("phase") not in but]
@@ -179,7 +179,8 @@ def _was_only_a_rescue(history, grant, status):
         before = history.status_at(status["id"], before["revision"] - 1)
     if not (before and before["state"] == "displaced" and held(before)):
         return False
-    return all(hops in held(status) for hops in held(before, ("draining", "installing")) or held(before))
+    started = [] if status["spec"].get("standby") else held(before, ("draining", "installing"))
+    return all(hops in held(status) for hops in started or held(before))
 
 
 def healthy_chains_keep_their_grants(history):

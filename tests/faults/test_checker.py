@@ -237,6 +237,14 @@ class DoctoredHistories(unittest.TestCase):
             self.script.tell(A, "running", [kept])
             self.assert_breaks(*broken)
 
+    def test_a_grant_that_replaces_a_standby_is_no_rescue(self):
+        twinned = {**A, "standby": True}
+        self.script.tell(twinned, "displaced", [], reason="suspect", message="Why.",
+                         grants=[grant(0), {**grant(20), "phase": "installing"}])
+        self.script.tell(twinned, "running", [0, 40])
+        self.script.tell(twinned, "running", [0])
+        self.assertTrue(list(check_service.healthy_chains_keep_their_grants(History(self.script.entries))))
+
     def test_a_late_revocation_unless_the_majority_was_away(self):
         for away, broken in [([0], ["two seconds"]), ([0, 1], [])]:
             self.setUp()
