@@ -4,13 +4,26 @@ The finished system was held against its promises by a reader of the specificati
 none of it and did not read its source. The [history checker](history-checker.md) did most of the work. The question was
 what it leaves out: it knows one small plant, deadlines of 30 to 40 ms, and two harmless plant changes.
 
-It was done for the first release, after the work on speed, after findings 12 and 13 were mended, after the last fixes, after the work on priorities, and after each of findings 14 and 16 was mended.
+It was done for the first release, after the work on speed, after findings 12 and 13 were mended, after the last fixes, after the work on priorities, and after each of findings 14, 16 and 17 was answered.
 The last check comes first here. All runs were on a
 32-core AMD EPYC virtual machine, and those on separate machines have [their own page](machine-faults.md).
 
+## The eighth check
+
+The seventh was repeated at 79f6fb5, after bc04a07 had changed how long a silent node stays in doubt. [The manual](../docs/promises.md#measured) has the figures:
+campaigns with 2,172 faults, and 1,060 trials of priorities and cut links, with seeds from 161001. None had a violation. The trials were not aimed at the case that bc04a07 mends.
+
+**What 9b65497 added to finding 17 is mended.** For a chain with a standby, the checker and the one before 9b65497 agree on all 39,312 enumerated histories, and
+the doctored loss of a grant that replaced an `installing` standby is flagged again. Without a standby they still differ in 120. In each the chain gives up only a rescue, and ends with
+the grant that had started before the alarm. If that grant is of an earlier spec, the rule excuses the loss too, but another flags a running chain without a grant for its spec.
+The kept record of seed 140703 still passes.
+
+**The older gap remains.** If a chain had no standby at the alarm and gets one while displaced, the checker excuses its later loss. Only a doctored history has shown that.
+The eight new records of `--silences` also pass a rule that excuses no rescue of a chain with `standby: true`; the other twelve were not kept.
+
 ## The seventh check
 
-The sixth was repeated on one machine at 9b65497, after a2ce335 had changed how repairs keep room. [The manual](../docs/promises.md#measured) has the figures:
+The sixth was repeated on one machine at 9b65497, after a2ce335 had changed how repairs keep room. [Its figures](#the-figures-at-9b65497) are from
 campaigns with 2,638 faults, and 1,060 trials of priorities and cut links, with seeds from 151001. None had a violation. The load average was at most 49.
 
 **Finding 16 was the checker's error.** The chain's own grant was `active` throughout, and it gave up only two rescues. Since 9b65497 the checker asks only
@@ -18,10 +31,37 @@ for the grants that had started, if any had. The kept record of seed 140703 pass
 the chain ends with the rescue alone, with its own grant draining, with nothing, or revoked. Of 39,312 enumerated short histories, 7,488 take away
 the chain's first grant after it has started, and the new checker flags them all. The two checkers differ in 120, where a displaced chain had one `active` and one `installing` grant.
 
-**17. The checker can overlook the loss of a standby.** A grant that is added during a false alarm can stay on as the chain's standby. The checker takes it for
+**17. The checker can overlook the loss of a standby** ([since mended in part](#the-eighth-check)). A grant that is added during a false alarm can stay on as the chain's standby. The checker takes it for
 a rescue for ever, and so excuses its later loss without any fault. The old one did that if the chain had no standby at the alarm; the new one also does if the standby
 was still `installing`. Both cases are doctored histories, and no run has shown such a loss: 20 of the 24 new records were also checked for lost grants with the old rule,
 and with one that excuses no chain with `standby: true`, and passed both. The other four were no longer there, since a run that passes keeps no record.
+
+### The figures at 9b65497
+
+The load average was about 33. In 274 of the trials the only spare node hung on the same two switches as what failed.
+
+| `campaign.py --seconds 80 --parallel 1 --timed` | Faults | Requests | Repairs timed | Until running or revoked: median, longest |
+|---|---|---|---|---|
+| `--seeds 150001 150003` | 293 | 42,902 | 94 | 62 ms, 1,083 ms |
+| `--seeds 150101 150103 --controllers 5` | 357 | 50,105 | 107 | 96 ms, 941 ms |
+| `--seeds 150201 150203 --tls` | 260 | 43,098 | 107 | 66 ms, 959 ms |
+| `--seeds 150301 150303 --controllers 5 --tls` | 304 | 47,307 | 139 | 135 ms, 972 ms |
+| `--seeds 150401 150403 --silences` | 331 | 78,765 | 273 | 904 ms, 1,147 ms |
+| `--seeds 150501 150503 --silences --controllers 5` | 384 | 77,193 | 278 | 902 ms, 1,200 ms |
+| `--seeds 150601 150603 --silences --controllers 5 --tls` | 383 | 72,324 | 234 | 910 ms, 1,191 ms |
+| `--seeds 150701 150703 --silences --tls` | 326 | 74,353 | 230 | 911 ms, 1,140 ms |
+
+The first four had 94,615 revisions, 3,046 puts in atomic changeovers, 277 drains, 238 accepted plant changes and 39 damaged disks.
+
+| The node or switch is | Trials | Of those, the leader failed too | A lower priority won | Longest until running or revoked |
+|---|---|---|---|---|
+| killed | 140 | 68 | 0 | 928 ms |
+| stopped | 135 | 68 | 0 | 968 ms |
+| silent | 117 | 60 | 0 | 956 ms |
+| given a wrong clock | 509 | 112 | 0 | 950 ms |
+
+In 159 more trials one link was cut, and every chain had another way. None was revoked, and none off that link lost its grant. The slowest
+of 314 ran again after 297 ms, or 365 ms where the leader failed too. `what-if` foretold who would be revoked in every trial.
 
 ## The sixth check
 
