@@ -129,11 +129,10 @@ Round plan_repairs(const ledger::Tables& tables, planner::Planner& planner, std:
       item.revocation = round.refusals[index] = revocation_of(chain, std::move(*refusal));
     } else {
       take_back(freed_before);
-      if (need.kind == Need::path && refusal->reason != Reason::path_unhealthy) {
-        round.short_of_room.push_back(chain.id());
-        if (earmarks != nullptr) earmarks->add(chains[index]);
-      } else if (need.kind == Need::path && earmarks != nullptr) {
-        earmarks->add_barred(chains[index], tables);
+      if (need.kind == Need::path) {
+        const bool has_way = refusal->reason != Reason::path_unhealthy;
+        if (has_way) round.short_of_room.push_back(chain.id());
+        if (earmarks != nullptr) has_way ? earmarks->add(chains[index]) : earmarks->add_barred(chains[index], tables);
       }
       round.refusals[index] = std::make_shared<const Refusal>(std::move(*refusal));
       continue;

@@ -51,4 +51,8 @@ bool any_part(const Plant& plant, const Grant& grant, Test test) {
   return false;
 }
 
+inline bool uses(const Plant& plant, const Grant& grant, PartIndex part) {
+  return any_part(plant, grant, [&](PartIndex used) { return used == part; });
+}
+
 }  // namespace hollowmere

@@ -56,9 +56,7 @@ class Planner::Search {
   // first, since a doubt about a link is the surer one.
   void avoid_what_can_be(Grants& grants, const Spec& spec, const Wishes& wishes) {
     const auto is_used = [&](PartIndex part) {
-      return std::ranges::any_of(grants, [&](const GrantPtr& grant) {
-        return any_part(finder_.plant(), *grant, [&](PartIndex on) { return on == part; });
-      });
+      return std::ranges::any_of(grants, [&](const GrantPtr& grant) { return uses(finder_.plant(), *grant, part); });
     };
     // Of each kind, first all that are not in use, and then each of the others.
     std::map<std::pair<bool, std::optional<PartIndex>>, Parts> groups;

@@ -73,10 +73,6 @@ struct Cell {
   std::vector<NodeIndex> edges;
 };
 
-bool uses(const Plant& plant, const Grant& grant, PartIndex part) {
-  return any_part(plant, grant, [&](PartIndex used) { return used == part; });
-}
-
 TEST(Planner, AnExactDeadlineIsAdmittedAndOneLessGetsItAsAnOffer) {
   const Cell cell;
   Desk desk(cell.sketch.plant());

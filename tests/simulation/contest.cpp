@@ -40,7 +40,7 @@ SpecPtr Contest::admit(std::uint8_t priority, std::uint32_t side) {
 
 std::ptrdiff_t Contest::in_refuge(const std::vector<SpecPtr>& chains) const {
   const auto is_there = [&](const Holding& holding) {
-    return any_part(*record_.tables().plant, *holding.grant, [](PartIndex part) { return part == node_part(kRefuge); });
+    return uses(*record_.tables().plant, *holding.grant, node_part(kRefuge));
   };
   return std::ranges::count_if(chains, [&](const SpecPtr& spec) {
     return std::ranges::any_of(record_.status_at(spec->id, record_.revision())->grants, is_there);
