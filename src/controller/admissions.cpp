@@ -174,26 +174,27 @@ Reply Admissions::preview(const Job& job) const {
 void Admissions::propose(Iterator request, ledger::Command command, std::vector<GrantPtr> held) {
   ++proposed_;
   const bool check = !held.empty() && !request->second.unchecked;
-  proposer_.propose(std::move(command),
-                    {std::move(held), [this, id = request->first](Fate fate) { on_fate(id, std::move(fate)); }, check});
+  proposer_.propose(
+      std::move(command),
+      {std::move(held), [this, id = request->first](CommitResult fate) { on_fate(id, std::move(fate)); }, check});
 }
 
-void Admissions::on_fate(RequestId id, Fate fate) {
+void Admissions::on_fate(RequestId id, CommitResult fate) {
   --proposed_;
   const auto request = pending_.find(id);
   if (request == pending_.end()) return;
   Pending& pending = request->second;
   if (std::exchange(pending.unchecked, false)) races_.note_unchecked(fate.outcome.again, core_.now);
-  if (fate.kind == Fate::applied && (!fate.outcome.again || fate.outcome.refusal)) {
+  if (fate.kind == CommitResult::applied && (!fate.outcome.again || fate.outcome.refusal)) {
     return answer(request, std::move(fate.outcome));
   }
-  if (fate.kind == Fate::unknown) {
+  if (fate.kind == CommitResult::unknown) {
     // Its first attempt may still be on its way, so no other answer would be safe.
     return finish(request,
                   {make_refusal(Reason::timed_out,
                                 "this controller fell behind; the outcome is unknown, so retry with the same key")});
   }
-  if (fate.kind == Fate::applied) {
+  if (fate.kind == CommitResult::applied) {
     ++core_.counters.lost_races;
     pending.caught_up = true;
     if (++pending.races > kMostRaces) {

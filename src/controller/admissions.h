@@ -50,7 +50,7 @@ class Admissions {
   void plan_here(Iterator request, Job job);
   [[nodiscard]] Reply preview(const Job& job) const;
   void propose(Iterator request, ledger::Command command, std::vector<GrantPtr> held);
-  void on_fate(RequestId id, Fate fate);
+  void on_fate(RequestId id, CommitResult fate);
   void answer(Iterator request, ledger::Outcome outcome);
   void finish(Iterator request, Reply reply);
 

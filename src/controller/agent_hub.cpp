@@ -92,8 +92,8 @@ void AgentHub::greet(SessionId id, const protocol::Hello& hello) {
       return dismiss(id, protocol::Rejected{fmt::format("the plant has no switch or edge node {}", unknown)});
     found->second.lacks_nodes = nodes.size() < hello.nodes.size();
     if (std::ranges::any_of(nodes, [&](NodeIndex node) { return core_.tables().addresses[node] != hello.address; })) {
-      proposer_.propose({ledger::Register{nodes, hello.address}}, {.done = [this, id](const Fate& fate) {
-                          if (fate.kind == Fate::applied) return joining_.push_back(id);
+      proposer_.propose({ledger::Register{nodes, hello.address}}, {.done = [this, id](const CommitResult& fate) {
+                          if (fate.kind == CommitResult::applied) return joining_.push_back(id);
                           dismiss(id, protocol::TryElsewhere{});
                         }});
     } else {

@@ -118,9 +118,9 @@ void Lookout::work(bool short_of_room) {
 
 void Lookout::rule(ledger::SetHealth verdicts) {
   ruling_ = true;
-  auto done = [this, all = judge_.take_grounds(), heard = core_.now](const Fate& fate) mutable {
+  auto done = [this, all = judge_.take_grounds(), heard = core_.now](const CommitResult& fate) mutable {
     ruling_ = false;
-    if (fate.kind != Fate::applied) return;
+    if (fate.kind != CommitResult::applied) return;
     for (Grounds& grounds : all) core_.out.verdicts.emplace_back(std::move(grounds)).commit_us = core_.now - heard;
   };
   proposer_.propose({std::move(verdicts)}, {.done = std::move(done)});

@@ -155,7 +155,7 @@ Proposer::Flight Proposer::take_first() {
   return flight;
 }
 
-void Proposer::give_up(Flight flight, Fate::Kind kind) {
+void Proposer::give_up(Flight flight, CommitResult::Kind kind) {
   for (Pledge& pledge : flight.pledges) {
     for (const GrantPtr& grant : pledge.held) core_.picture.release(grant);
     if (!pledge.done) continue;
@@ -171,7 +171,7 @@ void Proposer::on_batch(const Batch& batch, const Apply& apply) {
   };
   Flight flight;
   if (std::ranges::any_of(flights_, is_it)) {
-    while (!is_it(flights_.front())) give_up(take_first(), Fate::lost);
+    while (!is_it(flights_.front())) give_up(take_first(), CommitResult::lost);
     flight = take_first();
   }
   flight.pledges.resize(batch.commands.size());
@@ -181,7 +181,7 @@ void Proposer::on_batch(const Batch& batch, const Apply& apply) {
     core_.ledger->prefetch(commands);
     for (const ledger::Command& command : commands) {
       ledger::Outcome outcome = apply(command, std::exchange(pledge->held, {}));
-      if (pledge->done) pledge->done({Fate::applied, std::move(outcome)});
+      if (pledge->done) pledge->done({CommitResult::applied, std::move(outcome)});
       ++pledge;
     }
   });
@@ -190,13 +190,13 @@ void Proposer::on_batch(const Batch& batch, const Apply& apply) {
 }
 
 void Proposer::on_term(replica::Term term) {
-  while (!flights_.empty() && flights_.front().term < term) give_up(take_first(), Fate::lost);
+  while (!flights_.empty() && flights_.front().term < term) give_up(take_first(), CommitResult::lost);
 }
 
 void Proposer::on_snapshot() {
-  while (!flights_.empty()) give_up(take_first(), Fate::unknown);
+  while (!flights_.empty()) give_up(take_first(), CommitResult::unknown);
   commands_.clear();
-  give_up(std::exchange(open_, {}), Fate::lost);
+  give_up(std::exchange(open_, {}), CommitResult::lost);
 }
 
 void Proposer::hold_again() {

@@ -6,29 +6,19 @@
 #include <vector>
 
 #include "controller/core.h"
+#include "ledger/command_log.h"
 
 namespace hollowmere::controller {
 
-struct Fate {
-  enum Kind : std::uint8_t {
-    applied,
-    lost,     // it is not in the log, and never will be
-    unknown,  // a snapshot has skipped the part of the log where it may be
-  };
-
-  Kind kind = applied;
-  ledger::Outcome outcome;
-};
+using ledger::CommitResult;
 
 // Gets commands into the log, and learns from the log what became of each.
 //
 // A controller numbers its batches, and addresses them to the leader of one term. That leader appends only ascending
 // numbers. So a batch is in the log at most once, and once a later batch or a later term has been applied, it is known
 // that the batch will never be. A request can then be planned again with no risk of taking effect twice.
-class Proposer {
+class Proposer final : public ledger::CommandLog {
  public:
-  using Done = std::function<void(Fate)>;
-
   // What to do when one command of a batch is applied.
   struct Pledge {
     std::vector<GrantPtr> held;  // booked in the picture until then
@@ -38,9 +28,11 @@ class Proposer {
 
   explicit Proposer(Core& core) : core_(core) {}
 
+  void propose(ledger::Command command, Done done) override {
+    propose(std::move(command), Pledge{{}, std::move(done)});
+  }
   void propose(ledger::Command command, Pledge pledge = {});
-  // Calls `done` once this controller has applied everything that was committed before now.
-  void barrier(std::function<void()> done) { open_.barriers.push_back(std::move(done)); }
+  void barrier(std::function<void()> done) override { open_.barriers.push_back(std::move(done)); }
   [[nodiscard]] bool is_idle() const { return flights_.empty(); }
 
   void on_proposal(const Proposal& proposal);
@@ -71,7 +63,7 @@ class Proposer {
   };
 
   Flight take_first();
-  void give_up(Flight flight, Fate::Kind kind);
+  void give_up(Flight flight, CommitResult::Kind kind);
   bool admits(replica::Term term, const Batch& batch);
   std::vector<Pledge> hold_all(Batch& batch, bool check);
   std::vector<GrantPtr> hold(ledger::Command& command, bool check);

@@ -111,8 +111,9 @@ void RepairQueue::plan_round(const Doubts& doubts) {
     needy_.at(item.id).proposed = true;
     ids.push_back(item.id);
   }
-  proposer_.propose({std::move(round.repair)},
-                    {std::move(round.booked), [this, ids = std::move(ids)](const Fate& /*fate*/) { on_round(ids); }});
+  proposer_.propose(
+      {std::move(round.repair)},
+      {std::move(round.booked), [this, ids = std::move(ids)](const CommitResult& /*fate*/) { on_round(ids); }});
 }
 
 void RepairQueue::on_round(const std::vector<std::string>& ids) {
