@@ -5,7 +5,8 @@
 namespace hollowmere {
 
 std::string_view name_of(Condition condition) {
-  static constexpr std::array<std::string_view, 5> kNames{"healthy", "held", "unreachable", "suspect", "failed"};
+  static constexpr std::array<std::string_view, 8> kNames{"healthy",  "held",    "unreachable", "unheard",
+                                                          "degraded", "suspect", "down",        "failed"};
   return kNames.at(static_cast<std::size_t>(condition));
 }
 

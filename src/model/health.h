@@ -7,14 +7,24 @@
 
 namespace hollowmere {
 
-// What the evidence says of a node or a link.
+// What the evidence says of a node or a link, from the best to the worst. The last three follow from the age of a
+// silence alone, which model/timers.h sets. Only a healthy part takes new grants.
 enum class Condition : std::uint8_t {
   healthy,
-  held,         // it works again, but failed too often of late: no new grants
-  unreachable,  // no controller hears its agent: its chains stay, no new grants
-  suspect,      // its neighbours miss it: its chains get a second grant
-  failed,       // missed for a second: its chains are re-placed or revoked
+  held,         // a link that works again, but failed too often of late: its chains stay where they are
+  unreachable,  // a node whose agent no controller hears: its chains stay
+  unheard,      // the same for its neighbours and for most of the plant, so the controllers may be the island
+  degraded,     // a link that loses or delays more than its chains can bear: they leave if they can
+  suspect,      // it has fallen silent: its chains get a second grant
+  down,         // for so long that frames are surely lost: a chain may exchange its grant for another
+  failed,       // for good: its grants are freed, and a chain with no other place is revoked
 };
+
+constexpr bool is_silent(Condition condition) { return condition >= Condition::suspect; }
+// No controller can give it a table.
+constexpr bool is_out_of_touch(Condition condition) {
+  return condition == Condition::unreachable || condition == Condition::unheard;
+}
 
 // What an operator has asked for.
 enum class Mode : std::uint8_t {
@@ -29,7 +39,7 @@ std::string_view name_of(Mode mode);
 struct Health {
   Condition condition = Condition::healthy;
   Mode mode = Mode::open;
-  Micros since_us = 0;  // the plant time from which the evidence for the condition dates
+  Micros since_us = 0;  // the plant time at which its silence began, or else its condition
 
   [[nodiscard]] bool takes_grants() const { return condition == Condition::healthy && mode == Mode::open; }
   // It works, so it takes a chain that would otherwise be revoked.
