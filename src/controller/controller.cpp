@@ -77,7 +77,7 @@ class Controller::Parts {
     core.applied = logged.index;
     if (!logged.data->empty()) {
       if (auto own = proposer.take_own(logged.data)) entry = std::move(own);
-      if (!entry) entry = std::make_shared<const LogEntry>(decode<LogEntry>(*logged.data));
+      if (!entry) entry = std::make_shared<const LogEntry>(decode_entry(*logged.data));
       core.ledger->advance(entry->plant_us);
       spread_changes({});
       const Proposer::Apply apply_one = [this](const ledger::Command& command, std::vector<GrantPtr> held) {

@@ -3,14 +3,43 @@
 #include "base/codec.h"
 
 namespace hollowmere::controller {
+namespace {
 
-std::string encode_entry(Micros plant_us, std::size_t count, std::string_view batches) {
-  return encode(plant_us).append(encode(count)).append(batches);
+// An entry of formats 1 to 3 begins with a time that is not negative, and so with an even byte.
+constexpr std::string_view kTaggedEntry = "\x01";
+
+// A LogEntry whose batches are encoded already.
+struct EncodedEntry {
+  Micros plant_us = 0;
+  std::vector<std::string_view> batches;
+  TAGS(plant_us = 1, batches = 2);
+};
+
+template <class Entry>
+std::string encode_marked(const Entry& entry) {
+  std::string bytes(kTaggedEntry);
+  Encoder(bytes).put(entry);
+  return bytes;
+}
+
+}  // namespace
+
+std::string encode_entry(const LogEntry& entry) { return encode_marked(entry); }
+
+std::string encode_entry(Micros plant_us, std::string_view batches) {
+  EncodedEntry entry{plant_us};
+  for (Decoder in(batches); !in.done();) entry.batches.push_back(in.get<std::string_view>());
+  return encode_marked(entry);
+}
+
+LogEntry decode_entry(std::string_view bytes) {
+  if (!bytes.starts_with(kTaggedEntry)) throw DecodeError("an entry of the log has an unknown form");
+  return decode<LogEntry>(bytes.substr(kTaggedEntry.size()));
 }
 
 void apply_entry(ledger::Ledger& ledger, std::string_view bytes) {
   if (bytes.empty()) return;
-  const auto entry = decode<LogEntry>(bytes);
+  const auto entry = decode_entry(bytes);
   ledger.advance(entry.plant_us);
   for (const Batch& batch : entry.batches) {
     for (const ledger::Command& command : batch.commands) ledger.apply(command);

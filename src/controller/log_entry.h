@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/tags.h"
 #include "ledger/ledger.h"
 
 namespace hollowmere::controller {
@@ -13,16 +14,21 @@ struct Batch {
   std::uint64_t origin = 0;  // the proposer's boot number
   std::uint64_t sequence = 0;
   std::vector<ledger::Command> commands;
+  TAGS(origin = 1, sequence = 2, commands = 3);
 };
 
 // The content of an entry of the replicated log.
 struct LogEntry {
   Micros plant_us = 0;
   std::vector<Batch> batches;
+  TAGS(plant_us = 1, batches = 2);
 };
 
-// The encoding of a LogEntry, from those of its batches.
-std::string encode_entry(Micros plant_us, std::size_t count, std::string_view batches);
+std::string encode_entry(const LogEntry& entry);
+// The same, from the encodings of its batches, one after another.
+std::string encode_entry(Micros plant_us, std::string_view batches);
+// Throws DecodeError.
+LogEntry decode_entry(std::string_view bytes);
 
 // Applies a stored entry to a ledger, for a tool that reads a stopped controller's directory.
 void apply_entry(ledger::Ledger& ledger, std::string_view bytes);

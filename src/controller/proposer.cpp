@@ -133,7 +133,7 @@ void Proposer::flush() {
     streak_ = 0;
   }
   auto entry = std::make_shared<const LogEntry>(LogEntry{core_.plant_now(), std::exchange(entry_, {})});
-  auto bytes = std::make_shared<const std::string>(encode_entry(entry->plant_us, entry->batches.size(), encoded_));
+  auto bytes = std::make_shared<const std::string>(encode_entry(entry->plant_us, encoded_));
   encoded_.clear();
   core_.out.submits.push_back({entry_term_, bytes});
   submitted_.emplace_back(std::move(bytes), std::move(entry));

@@ -10,6 +10,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/tags.h"
 #include "ledger/tables.h"
 #include "model/delivery.h"
 #include "replica/replica.h"
@@ -81,6 +82,7 @@ struct Cluster {
     replica::Index applied = 0;
     Revision revision = 0;
     std::size_t agents = 0;
+    TAGS(heard = 1, quarantined = 2, applied = 3, revision = 4, agents = 5);
   };
   struct Agent {
     NodeIndex first_node = 0;

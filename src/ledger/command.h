@@ -1,7 +1,6 @@
 #pragma once
 
-// Everything that can change the ledger. These are stored in the log, so add fields and alternatives only with a new
-// format version.
+// Everything that can change the ledger. These are stored in the log; docs/storage.md says how they may grow.
 
 #include <cstdint>
 #include <optional>
@@ -9,7 +8,7 @@
 #include <variant>
 #include <vector>
 
-#include "base/codec.h"
+#include "base/tags.h"
 #include "model/chain.h"
 #include "model/health.h"
 
@@ -22,11 +21,13 @@ struct Put {
   // The planner's answer. Neither is set if the chain already had this spec.
   std::vector<GrantPtr> grants;
   std::optional<RefusalPtr> refusal;
+  TAGS(spec = 1, if_match = 2, interrupt = 3, grants = 4, refusal = 5);
 };
 
 struct Retire {
   std::string id;
   std::optional<Revision> if_match;
+  TAGS(id = 1, if_match = 2);
 };
 
 using Step = std::variant<Put, Retire>;
@@ -41,6 +42,7 @@ struct Decide {
   std::optional<Revision> if_ledger;   // the ledger's revision
   std::uint64_t plant_version = 0;     // that the plans were made for
   std::optional<std::uint64_t> basis;  // a refusal stands only if Tables::openings still has this value
+  TAGS(steps = 1, changeover = 2, if_ledger = 3, plant_version = 4, basis = 5);
 };
 
 // Null if the planner has refused none of its puts.
@@ -51,6 +53,7 @@ struct Started {
   std::string id;
   GrantId grant = 0;
   Micros first_release_us = 0;
+  TAGS(id = 1, grant = 2, first_release_us = 3);
 };
 
 struct SetHealth {
@@ -58,13 +61,16 @@ struct SetHealth {
     PartIndex part = 0;
     Condition condition = Condition::healthy;
     Micros since_us = 0;
+    TAGS(part = 1, condition = 2, since_us = 3);
   };
   std::vector<Verdict> verdicts;
+  TAGS(verdicts = 1);
 };
 
 struct SetMode {
   std::vector<PartIndex> parts;
   Mode mode = Mode::open;
+  TAGS(parts = 1, mode = 2);
 };
 
 // One round of repairs.
@@ -78,26 +84,31 @@ struct Repair {
     std::vector<GrantPtr> grants;
     GrantId twin = 0;  // if it is a standby for that grant
     std::optional<RefusalPtr> revocation;
+    TAGS(id = 1, generation = 2, frees_dead = 3, grants = 4, twin = 5, revocation = 6);
   };
   std::vector<Item> items;
   std::uint64_t plant_version = 0;
+  TAGS(items = 1, plant_version = 2);
 };
 
 struct SetPlant {
   std::shared_ptr<const Layout> layout;  // keeps the indices of the present one
   std::uint64_t plant_version = 0;       // of the present one
   GrantId proven_below = 0;              // earlier grants have been proven against the new layout
+  TAGS(layout = 1, plant_version = 2, proven_below = 3);
 };
 
 // Where an agent receives frames.
 struct Register {
   std::vector<NodeIndex> nodes;
   std::string address;
+  TAGS(nodes = 1, address = 2);
 };
 
 // A refusal that was worked out on a view of the ledger. It is logged so that it becomes its key's first decision.
 struct Refuse {
   RefusalPtr refusal;
+  TAGS(refusal = 1);
 };
 
 // An Idempotency-Key and the request that it came with, both hashed.
@@ -105,6 +116,7 @@ struct Claim {
   std::uint64_t key_high = 0;
   std::uint64_t key_low = 0;
   std::uint64_t request = 0;
+  TAGS(key_high = 1, key_low = 2, request = 3);
 };
 
 Claim make_claim(std::string_view key, std::string_view request);
@@ -112,6 +124,7 @@ Claim make_claim(std::string_view key, std::string_view request);
 struct Command {
   std::variant<Decide, Started, SetHealth, SetMode, Repair, SetPlant, Register, Refuse> action;
   std::optional<Claim> claim;
+  TAGS(action = 1, claim = 2);
 };
 
 struct Outcome {
@@ -123,6 +136,7 @@ struct Outcome {
   std::uint32_t refused_step = 0;
   std::vector<ChainPtr> statuses;  // one for each step of a Decide that took effect
   Unstored<bool> repeated;         // its key had been decided before
+  TAGS(again = 1, revision = 2, refusal = 3, refused_step = 4, statuses = 5);
 };
 
 }  // namespace hollowmere::ledger

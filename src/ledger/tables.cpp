@@ -11,10 +11,23 @@ namespace {
 
 constexpr std::size_t kPieceBytes = 1 << 20;
 
+constexpr std::uint32_t kVersion = 3;
+
+// The part of the tables that comes before the long lists. A new counter or a new small table goes here.
+struct Head {
+  std::uint64_t epoch = 0;
+  Revision revision = 0;
+  Micros time_us = 0;
+  GrantId next_grant = 0;
+  std::uint64_t plant_version = 0;
+  std::uint64_t openings = 0;
+  TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6);
+};
+
+// Of a Head or of Tables.
 template <class Self>
-auto counters_of(Self& tables) {
-  return std::tie(tables.epoch, tables.revision, tables.time_us, tables.next_grant, tables.plant_version,
-                  tables.openings);
+auto head_of(Self& self) {
+  return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings);
 }
 
 template <class T>
@@ -178,8 +191,10 @@ void encode_tables(const Tables& tables, const std::function<void(std::string_vi
       piece.clear();
     }
   };
-  out.put(static_cast<std::uint32_t>(form));
-  std::apply([&](const auto&... counter) { (out.put(counter), ...); }, counters_of(tables));
+  Head head;
+  head_of(head) = head_of(tables);
+  out.put(kVersion);
+  out.put(head);
   out.put(tables.plant->layout());
   put_all(out, tables.health);
   put_all(out, tables.addresses);
@@ -199,22 +214,19 @@ void encode_tables(const Tables& tables, const std::function<void(std::string_vi
     const Outcome* whole = changeover_at(tables, position);
     whole != nullptr ? out.put(*whole) : tables.decisions.write_item(position, piece);
   });
-  if (form == Form::snapshot) {
-    put_each(tables.ended.begin_position(), tables.ended.end_position(),
-             [&](std::size_t position) { out.put(tables.ended[position]); });
-  }
+  put_each(form == Form::snapshot ? tables.ended.begin_position() : tables.ended.end_position(),
+           tables.ended.end_position(), [&](std::size_t position) { out.put(tables.ended[position]); });
   take_piece(piece);
 }
 
 Tables decode_tables(std::string_view bytes) {
   Decoder in(bytes);
-  constexpr auto kNewest = static_cast<std::uint32_t>(Form::snapshot);
-  const auto version = in.get<std::uint32_t>();
-  if (version == 0 || version > kNewest) {
-    throw DecodeError(fmt::format("the ledger has format {}, and this program reads up to {}", version, kNewest));
+  if (const auto version = in.get<std::uint32_t>(); version != kVersion) {
+    throw DecodeError(fmt::format("the ledger has format {}, and this program reads up to {}", version, kVersion));
   }
   Tables tables;
-  std::apply([&](auto&... counter) { (in.read(counter), ...); }, counters_of(tables));
+  const auto head = in.get<Head>();
+  head_of(tables) = head_of(head);
   auto layout = in.get<Layout>();
   for (const Link& link : layout.links) {
     if (std::max(link.a, link.b) >= layout.nodes.size()) throw DecodeError("a link leads to no node");
@@ -237,7 +249,7 @@ Tables decode_tables(std::string_view bytes) {
     tables.add_decision(claim, in.get<Outcome>());
     do_chores(tables);
   });
-  if (version == kNewest) read_all(in, [&] { tables.ended.push_back(in.get<EndedDuty>()); });
+  read_all(in, [&] { tables.ended.push_back(in.get<EndedDuty>()); });
   if (!in.done() || tables.health.size() != tables.plant->part_bound() ||
       tables.addresses.size() != tables.plant->nodes().size()) {
     throw DecodeError("the ledger's tables do not match its plant");

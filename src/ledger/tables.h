@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/shared_vector.h"
+#include "base/tags.h"
 #include "ledger/archive.h"
 #include "ledger/command.h"
 
@@ -26,6 +27,7 @@ struct EndedDuty {
   Duty duty;
   Micros until_us = 0;
   Micros logged_us = 0;
+  TAGS(chain = 1, duty = 2, until_us = 3, logged_us = 4);
 };
 
 // All of the ledger's state. Whatever else a Ledger holds is an index over this.
@@ -75,8 +77,8 @@ Tables genesis(PlantPtr plant, std::uint64_t epoch, bool without_agents = false)
 // caller sets above any that the old history can have reached, so that no one goes on from one of those.
 void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor);
 
-// The number is the format's version. A backup begins a new history, so it needs no ended duties.
-enum class Form : std::uint8_t { backup = 1, snapshot = 2 };
+// A backup begins a new history, so it needs no ended duties.
+enum class Form : std::uint8_t { backup, snapshot };
 
 // Equal ledgers give equal bytes.
 std::string encode_tables(const Tables& tables, Form form = Form::snapshot);

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/tags.h"
 #include "model/grant.h"
 #include "model/refusal.h"
 #include "model/spec.h"
@@ -37,6 +38,7 @@ struct Holding {
   Micros start_us = 0;  // its first release, once it is active
   Micros stop_us = 0;   // when draining
   GrantId twin = 0;     // the grant that it was planned to be disjoint from, if any
+  TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8);
 };
 
 // What a sink expects: one frame released in each period from `from_us` on, on whichever grant of the generation.
@@ -47,6 +49,8 @@ struct Duty {
   std::int32_t deadline_us = 0;
   Micros from_us = 0;
   bool operator==(const Duty&) const = default;
+
+  TAGS(generation = 1, sink = 2, period_us = 3, deadline_us = 4, from_us = 5);
 };
 
 // A chain's status at one revision. Immutable once published, so any thread may read it.
@@ -63,6 +67,9 @@ struct Chain {
 
   [[nodiscard]] const std::string& id() const { return spec->id; }
   [[nodiscard]] bool over() const { return state == State::revoked || state == State::retired; }
+
+  TAGS(spec = 1, state = 2, revision = 3, generation = 4, changed_us = 5, grants = 6, duty = 7, trouble = 8,
+       standby_missing = 9);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/tags.h"
+
 namespace hollowmere {
 
 // With fewer cycles, chance alone can put a chain below its promise, so such chains are judged together.
@@ -31,6 +33,8 @@ struct Delivery {
     lost += other.lost;
     longest_gap_cycles = std::max(longest_gap_cycles, other.longest_gap_cycles);
   }
+
+  TAGS(id = 1, on_time = 2, jitter = 3, no_grant = 4, host_lag = 5, lost = 6, longest_gap_cycles = 7);
 };
 
 }  // namespace hollowmere

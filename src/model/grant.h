@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "base/tags.h"
 #include "model/plant.h"
 
 namespace hollowmere {
@@ -17,12 +18,16 @@ struct Run {
   std::int32_t count = 0;
   std::int32_t amount = 0;
   bool operator==(const Run&) const = default;
+
+  PACKED;
 };
 
 struct Hop {
   ResourceIndex resource = 0;
   absl::InlinedVector<Run, 2> runs;  // ascending, without overlap
   bool operator==(const Hop&) const = default;
+
+  TAGS(resource = 1, runs = 2);
 };
 
 // A path from a source to a sink, with a budget on each hop for each instance.
@@ -30,7 +35,10 @@ struct Grant {
   std::int32_t release_us = 0;
   std::int32_t period_us = 0;  // the spec's, repeated so that a grant can be booked by itself
   std::vector<Hop> hops;
+  bool cuts_frames = false;
   bool operator==(const Grant&) const = default;
+
+  TAGS(release_us = 1, period_us = 2, hops = 3, cuts_frames = 4);
 };
 
 using GrantPtr = std::shared_ptr<const Grant>;

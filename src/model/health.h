@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/tags.h"
 #include "base/time.h"
 
 namespace hollowmere {
@@ -44,6 +45,8 @@ struct Health {
   [[nodiscard]] bool takes_grants() const { return condition == Condition::healthy && mode == Mode::open; }
   // It works, so it takes a chain that would otherwise be revoked.
   [[nodiscard]] bool is_last_resort() const { return condition == Condition::held && mode == Mode::open; }
+
+  TAGS(condition = 1, mode = 2, since_us = 3);
 };
 
 }  // namespace hollowmere

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "base/tags.h"
 #include "base/time.h"
 
 namespace hollowmere {
@@ -44,6 +45,8 @@ struct Jitter {
     double us = 0;
     double tail = 0;
     bool operator==(const Point&) const = default;
+
+    TAGS(us = 1, tail = 2);
   };
 
   std::string name;
@@ -53,6 +56,8 @@ struct Jitter {
   // The bound on P(J > us).
   [[nodiscard]] double exceeds(double us) const;
   bool operator==(const Jitter&) const = default;
+
+  TAGS(name = 1, exponential_p99_us = 2, table = 3);
 };
 
 enum class NodeKind : std::uint8_t { device, edge, network_switch };
@@ -66,6 +71,8 @@ struct Node {
   JitterIndex jitter = kNoJitter;
   bool removed = false;
   bool operator==(const Node&) const = default;
+
+  TAGS(id = 1, kind = 2, zone = 3, lanes = 4, labels = 5, jitter = 6, removed = 7);
 };
 
 struct Link {
@@ -79,6 +86,8 @@ struct Link {
   JitterIndex jitter = kNoJitter;
   bool removed = false;
   bool operator==(const Link&) const = default;
+
+  TAGS(id = 1, a = 2, b = 3, mbps = 4, reservable = 5, slot_bytes = 6, delay_us = 7, jitter = 8, removed = 9);
 };
 
 struct Timing {
@@ -90,6 +99,8 @@ struct Timing {
 
   [[nodiscard]] std::int32_t slots() const { return hyperperiod_us / slot_us; }
   bool operator==(const Timing&) const = default;
+
+  TAGS(cycle_us = 1, slot_us = 2, hyperperiod_us = 3, clock_error_us = 4, jitter_independent = 5);
 };
 
 // What plant.json says, already checked.
@@ -100,6 +111,8 @@ struct Layout {
   std::vector<Node> nodes;
   std::vector<Link> links;
   bool operator==(const Layout&) const = default;
+
+  TAGS(name = 1, timing = 2, profiles = 3, nodes = 4, links = 5);
 };
 
 // A layout with the look-ups that its users share. Immutable, so any thread may read it.

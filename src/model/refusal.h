@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/tags.h"
 #include "model/plant.h"
 
 namespace hollowmere {
@@ -40,6 +41,7 @@ struct Shortage {
   ResourceIndex resource = 0;
   std::int64_t needed = 0;
   std::int64_t available = 0;
+  TAGS(resource = 1, needed = 2, available = 3);
 };
 
 // Why a request was turned down or a chain lost its place, with what an operator needs in order to act.
@@ -51,6 +53,7 @@ struct Refusal {
   std::optional<PartIndex> part;                 // the unhealthy part at fault
   std::string field;                             // the field at fault
   std::vector<std::string> chains;               // the chains at fault
+  TAGS(reason = 1, message = 2, shortage = 3, best_deadline_us = 4, part = 5, field = 6, chains = 7);
 };
 
 using RefusalPtr = std::shared_ptr<const Refusal>;

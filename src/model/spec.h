@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/tags.h"
 #include "model/plant.h"
 
 namespace hollowmere {
@@ -30,6 +31,8 @@ struct Written {
 
   [[nodiscard]] bool has(Field field) const { return (fields & field) != 0; }
   bool operator==(const Written& /*other*/) const { return true; }
+
+  PACKED;
 };
 
 struct Stage {
@@ -40,6 +43,8 @@ struct Stage {
   std::vector<std::string> needs;
   std::vector<NodeIndex> on;  // empty allows every edge node
   bool operator==(const Stage&) const = default;
+
+  TAGS(wcet_us = 1, out_bytes = 2, startup_us = 3, written = 4, needs = 5, on = 6);
 };
 
 // What a client asks for, already checked against the plant, with every default filled in.
@@ -57,6 +62,9 @@ struct Spec {
   double max_miss = kMaxMiss;
   std::vector<Stage> stages;
   bool operator==(const Spec&) const = default;
+
+  TAGS(id = 1, source = 2, sink = 3, deadline_us = 4, bytes = 5, period_us = 6, release_us = 7, priority = 8,
+       standby = 9, written = 10, max_miss = 11, stages = 12);
 };
 
 using SpecPtr = std::shared_ptr<const Spec>;

@@ -10,7 +10,7 @@ namespace hollowmere::net {
 namespace {
 
 constexpr std::string_view kMagic = "HMR";
-constexpr char kVersion = 2;
+constexpr char kVersion = 3;
 enum Offset : std::uint8_t { kVersionAt = 3, kChannelAt, kTlsAt, kNonceAt };
 
 }  // namespace

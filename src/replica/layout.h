@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/tags.h"
 #include "replica/types.h"
 
 namespace hollowmere::replica {
@@ -26,6 +27,7 @@ template <class Head>
 struct Versioned {
   std::uint32_t version = kStoreVersion;
   Head head;
+  PACKED;
 };
 
 // Followed by one frame with the state.
@@ -33,6 +35,7 @@ struct SnapshotHead {
   Lineage lineage;
   Index index = 0;
   Term term = 0;
+  PACKED;
 };
 
 // Followed by one or more records.
@@ -40,6 +43,7 @@ struct SegmentHead {
   Lineage lineage;
   std::uint32_t members = 0;         // 0 until a controller has run on it
   std::uint64_t previous_bytes = 0;  // where the segment before it ended, or 0 if earlier segments do not count
+  PACKED;
 };
 
 struct Record {
@@ -47,6 +51,7 @@ struct Record {
   Index covered = 0;
   Term previous_term = 0;
   std::vector<Entry> entries;
+  PACKED;
 };
 
 // How far the log is known to have been synced. It is written after the sync and never synced itself, so it may lag
@@ -54,6 +59,7 @@ struct Record {
 struct Mark {
   std::uint64_t segment = 0;
   std::uint64_t bytes = 0;
+  PACKED;
 };
 
 // Where a frame belongs. Its checksum covers this, so a block that lands in the wrong place is noticed.

@@ -11,6 +11,8 @@
 #include <variant>
 #include <vector>
 
+#include "base/tags.h"
+
 namespace hollowmere::replica {
 
 using Member = std::uint32_t;  // counts from 0
@@ -29,6 +31,7 @@ struct Entry {
   Index index = 0;
   Term term = 0;
   Bytes data;  // empty for an entry that the log made for its own needs
+  PACKED;
 };
 
 // The state machine as of one entry.
@@ -36,6 +39,7 @@ struct Snapshot {
   Index index = 0;
   Term term = 0;
   Bytes data;
+  PACKED;
 };
 
 // Gives a state's bytes a piece at a time, so that they are never in memory all at once.
@@ -71,6 +75,8 @@ struct Lineage {
   std::uint64_t epoch = 0;    // grows with each restore or override
   std::uint64_t origin = 0;   // drawn by `seed`, to tell apart two histories that were given the same epoch
   bool operator==(const Lineage&) const = default;
+
+  PACKED;
 };
 
 // What a member must remember apart from its entries.
@@ -80,6 +86,8 @@ struct Ballot {
   bool founder = false;  // seeded with an override, and has not yet led: a majority is enough for its first start
   bool damaged = false;  // it lost records that it may have confirmed, and has not caught up since
   bool operator==(const Ballot&) const = default;
+
+  PACKED;
 };
 
 // A data directory as it was loaded. Empty for a member that has yet to join.
@@ -88,6 +96,7 @@ struct Stored {
   Ballot ballot;
   Snapshot snapshot;           // index 0 and null data if there is none
   std::vector<Entry> entries;  // those after the snapshot; the last ones may never have been committed
+  PACKED;
 };
 
 // One step of the log, to be made durable with a single sync.

@@ -8,11 +8,12 @@
 #include <variant>
 #include <vector>
 
+#include "base/tags.h"
 #include "replica/types.h"
 
 namespace hollowmere::replica {
 
-inline constexpr std::uint32_t kWireVersion = 2;
+inline constexpr std::uint32_t kWireVersion = 3;
 
 // Names one life of a member, from a start to the next. Never 0.
 using Boot = std::uint64_t;
@@ -21,6 +22,7 @@ using Boot = std::uint64_t;
 struct Standing {
   bool quarantined = true;
   bool damaged = false;
+  TAGS(quarantined = 1, damaged = 2);
 };
 
 struct Header {
@@ -32,6 +34,7 @@ struct Header {
   Term term = 0;     // durable at the sender
   std::optional<Member> leader;
   Standing standing;
+  TAGS(lineage = 1, members = 2, from = 3, from_boot = 4, to_boot = 5, term = 6, leader = 7, standing = 8);
 };
 
 // Just the header. Every member sends something to every other each heartbeat.
@@ -42,6 +45,7 @@ struct VoteRequest {
   Term term = 0;
   Index last_index = 0;
   Term last_term = 0;
+  TAGS(trial = 1, term = 2, last_index = 3, last_term = 4);
 };
 
 // A vote in favour. One against is not sent.
@@ -49,6 +53,7 @@ struct Vote {
   bool trial = false;
   Term term = 0;
   Standing standing;  // when it was cast
+  TAGS(trial = 1, term = 2, standing = 3);
 };
 
 struct Append {
@@ -59,11 +64,13 @@ struct Append {
   Index welcome = 0;       // if not 0, the entry whose commit ends the receiver's quarantine
   bool heartbeat = false;  // answer even if there is nothing new to say
   std::vector<Entry> entries;
+  TAGS(round = 1, previous_index = 2, previous_term = 3, commit = 4, welcome = 5, heartbeat = 6, entries = 7);
 };
 
 // The sender's disk holds the leader's log up to here. The leader of three members says so too.
 struct Confirm {
   Index index = 0;
+  TAGS(index = 1);
 };
 
 // An Append did not fit. Names the last entry of the sender that may match.
@@ -71,6 +78,7 @@ struct Reject {
   std::uint32_t round = 0;
   Index index = 0;
   Term term = 0;
+  TAGS(round = 1, index = 2, term = 3);
 };
 
 // A snapshot, or an entry too large for one message.
@@ -81,6 +89,8 @@ struct Parcel {
   Term previous_term = 0;  // of an entry
   std::uint64_t size = 0;
   bool operator==(const Parcel&) const = default;
+
+  TAGS(snapshot = 1, index = 2, term = 3, previous_term = 4, size = 5);
 };
 
 struct Piece {
@@ -88,12 +98,14 @@ struct Piece {
   Parcel parcel;
   std::uint64_t offset = 0;
   std::string_view bytes;  // empty to ask how far the parcel has come
+  TAGS(round = 1, parcel = 2, offset = 3, bytes = 4);
 };
 
 struct Receipt {
   std::uint32_t round = 0;
   std::uint64_t bytes = 0;  // of the parcel, from its start
   bool gap = false;         // a piece before this one is missing
+  TAGS(round = 1, bytes = 2, gap = 3);
 };
 
 using Body = std::variant<Pulse, VoteRequest, Vote, Append, Confirm, Reject, Piece, Receipt>;

@@ -26,7 +26,7 @@ void EntryReader::take(std::vector<replica::Notice> notices) {
       Read& read = reads.emplace_back(Read{notice});
       const auto* entry = std::get_if<replica::Entry>(&notice);
       if (heavy && entry != nullptr && !entry->data->empty())
-        read.decoded = std::make_shared<const controller::LogEntry>(decode<controller::LogEntry>(*entry->data));
+        read.decoded = std::make_shared<const controller::LogEntry>(controller::decode_entry(*entry->data));
     }
     on_read_(std::move(reads));
   });

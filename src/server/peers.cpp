@@ -18,6 +18,7 @@ struct Introduction {
   replica::Member from = 0;
   replica::Member to = 0;
   std::size_t members = 0;
+  TAGS(from = 1, to = 2, members = 3);
 };
 
 }  // namespace

@@ -42,5 +42,50 @@ TEST(Codec, RefusesSizesAndKindsThatCannotBe) {
   EXPECT_THROW(decode<Either>(encode(2U)), DecodeError);
 }
 
+struct Nothing {};
+
+struct Older {
+  std::string name;
+  std::int32_t priority = 5;
+  TAGS(name = 1, priority = 3);
+};
+
+// Its fields are in another order, too.
+struct Newer {
+  std::int32_t priority = 5;
+  std::vector<std::vector<Run>> ladders;
+  std::int32_t memory_mb = 64;
+  std::string name;
+  std::optional<std::int32_t> release_us;
+  std::vector<std::variant<Older, Nothing>> choices;
+  double share = 1;
+  SpecPtr spec = std::make_shared<Spec>();
+  TAGS(name = 1, priority = 3, ladders = 2, memory_mb = 4, release_us = 5, choices = 6, share = 7, spec = 200);
+};
+
+TEST(Codec, SkipsUnknownFieldsAndGivesAbsentOnesTheirDefaults) {
+  const auto older = decode<Older>(encode(Newer{0, {{{1, 2, 3}}}, 7, "a", 0, {Nothing{}}, 0.5}));
+  EXPECT_EQ(std::pair(older.name, older.priority), std::pair(std::string("a"), 0));
+  const auto newer = decode<Newer>(encode(Older{"b", 9}));
+  EXPECT_EQ(std::tuple(newer.name, newer.priority, newer.memory_mb, newer.share), std::tuple("b", 9, 64, 1));
+  EXPECT_FALSE(newer.release_us.has_value());
+}
+
+TEST(Codec, TellsZerosAndEmptyThingsFromAbsentOnes) {
+  const auto back = decode<Newer>(encode(Newer{0, {{}, {{0, 0, 0}}}, 0, "", 0, {Nothing{}, Older{"", 0}}, 0}));
+  EXPECT_EQ(std::tuple(back.priority, back.memory_mb, back.release_us, back.share), std::tuple(0, 0, 0, 0));
+  EXPECT_EQ(back.ladders, decltype(back.ladders)({{}, {{0, 0, 0}}}));
+  ASSERT_EQ(back.choices.size(), 2);
+  EXPECT_TRUE(std::holds_alternative<Nothing>(back.choices[0]));
+  EXPECT_EQ(std::get<Older>(back.choices[1]).priority, 0);
+}
+
+TEST(Codec, NeverGivesANullPointer) { EXPECT_EQ(*decode<Holding>(encode(Nothing{})).spec, Spec{}); }
+
+TEST(Codec, RefusesAFieldOfAnotherType) { EXPECT_THROW(decode<Older>(encode(Duty{7})), DecodeError); }
+
+// As protoc encodes `message Hop { uint32 resource = 1; repeated sint32 runs = 2; }`, after the length.
+TEST(Codec, WritesProtobuf) { EXPECT_EQ(encode(Hop{7, {{1, 2, 3}}}), "\x07\x08\x07\x12\x03\x02\x04\x06"); }
+
 }  // namespace
 }  // namespace hollowmere

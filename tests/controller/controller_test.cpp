@@ -172,7 +172,7 @@ TEST_F(Controllers, APlantChangeGoesAheadUnlessAGrantMadeMeanwhileWouldBreak) {
 TEST_F(Controllers, ARequestThatAFalseAlarmLeavesNoRoomForIsAdmittedAfterIt) {
   const auto judge = [&](Condition condition) {
     const ledger::SetHealth set{{{link_part(link_to(kEdgeA)), condition}, {node_part(kEdgeA), condition}}};
-    commit(std::make_shared<const std::string>(encode(LogEntry{0, {{.commands = {{set}}}}})));
+    commit(std::make_shared<const std::string>(encode_entry(LogEntry{0, {{.commands = {{set}}}}})));
   };
   judge(Condition::suspect);
   const std::vector requests{put(0, "a"), put(1, "b"), put(2, "c")};
@@ -198,7 +198,7 @@ TEST_F(Controllers, InAFloodANewGrantWaitsForItsAgentsNextWriteButARepairDoesNot
   EXPECT_TRUE(installs.back().in_flood);
 
   const ledger::SetHealth set{{{node_part(edge_of(installs.back().holding)), Condition::failed}}};
-  commit(std::make_shared<const std::string>(encode(LogEntry{0, {{.commands = {{set}}}}})));
+  commit(std::make_shared<const std::string>(encode_entry(LogEntry{0, {{.commands = {{set}}}}})));
   pass(5 * kMillisecond);
   ASSERT_EQ(installs.size(), 2U);
   EXPECT_FALSE(installs.back().in_flood);

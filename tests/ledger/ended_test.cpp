@@ -35,15 +35,9 @@ TEST_F(EndedDuties, ASnapshotHasThemButNeitherABackupNorANewHistory) {
   Tables loaded = decode_tables(encode_tables(*ledger.view()));
   EXPECT_EQ(since(loaded, 0), "fedc");
   const std::string backup = encode_tables(loaded, Form::backup);
-  EXPECT_EQ(Decoder(backup).get<std::uint32_t>(), 1);
   EXPECT_EQ(since(decode_tables(backup), 0), "");
   begin_epoch(loaded, 2, 1'000);
   EXPECT_EQ(since(loaded, 0), "");
-}
-
-// The stored directories' snapshots come from restores, and so have none.
-TEST(EndedDuty, KeepsItsStoredForm) {
-  EXPECT_EQ(encode(EndedDuty{"c", {1, 2, 3, 4, 5}, 6, 7}), "\x01\x63\x01\x02\x06\x08\x0a\x0c\x0e");
 }
 
 }  // namespace

@@ -24,7 +24,7 @@ void Record::apply(const replica::Entry& entry) {
   if (entry.index <= applied_) return;
   applied_ = entry.index;
   if (entry.data->empty()) return;
-  const auto logged = decode<controller::LogEntry>(*entry.data);
+  const auto logged = controller::decode_entry(*entry.data);
   ledger_.advance(logged.plant_us);
   take_changes(nullptr);
   for (const controller::Batch& batch : logged.batches) {
