@@ -1,0 +1,38 @@
+#pragma once
+
+// What an agent's link monitor tells the controllers.
+
+#include <cstdint>
+#include <vector>
+
+#include "model/plant.h"
+
+namespace hollowmere::protocol {
+
+// The worse state is the greater.
+enum class LinkState : std::uint8_t {
+  up,
+  degraded,  // frames pass, but it loses, delays or flaps more than its chains can bear
+  silent,    // no keep-alive passes in time, in one direction or in both
+};
+
+// One end's view of a link.
+struct LinkReport {
+  LinkIndex link = 0;
+  NodeIndex witness = 0;
+  LinkState state = LinkState::silent;
+  Micros since_us = 0;  // plant time; for a silence, when the link was last heard
+  // The latest measurements, for people. No verdict depends on them.
+  std::uint32_t loss_ppm = 0;
+  Micros delay_us = 0;   // half the round trip
+  Micros offset_us = 0;  // how far the other end's clock is ahead, give or take `delay_us`
+  bool operator==(const LinkReport&) const = default;
+};
+
+// All that one agent knows now. Each node listed is alive, and vouches for those of its links that have no report.
+struct LinkReports {
+  std::vector<NodeIndex> nodes;     // ascending, devices included
+  std::vector<LinkReport> reports;  // of the links that are not up
+};
+
+}  // namespace hollowmere::protocol
