@@ -11,9 +11,9 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 set(SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 option(WARNINGS_AS_ERRORS "Stop at any warning" ON)
 
-# GCC 12 reports -Wrestrict and -Wmaybe-uninitialized inside std::string and std::variant on correct code.
+# GCC 12 reports these three inside std::string, std::variant and absl::InlinedVector on correct code.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers
-                    "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>"
+                    "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized;-Wno-array-bounds>"
                     $<$<BOOL:${WARNINGS_AS_ERRORS}>:-Werror>)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   add_compile_options(-mprfchw)  # otherwise a prefetch for writing is one for reading; every x86-64 accepts it
