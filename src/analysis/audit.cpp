@@ -8,6 +8,7 @@
 
 #include "analysis/proof.h"
 #include "model/load.h"
+#include "model/programs.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -55,6 +56,19 @@ void check_capacity(const Plant& plant, std::span<const Grant* const> grants, Au
   audit.compute_booked = booked / std::max(lanes * plant.timing().slots(), 1.0);
 }
 
+void check_memory(const Plant& plant, std::span<const Grant* const> grants, Audit& audit) {
+  LoadedPrograms programs;
+  for (const Grant* grant : grants) {
+    for (const ProgramUse& use : grant->programs) programs.add(use);
+  }
+  for (NodeIndex index = 0; index < plant.nodes().size(); ++index) {
+    const Node& node = plant.nodes()[index];
+    if (!node.memory_mb || programs.used_mb(index) <= *node.memory_mb) continue;
+    audit.faults.push_back(
+        fmt::format("node {}: its programs take {} of {} MB", node.id, programs.used_mb(index), *node.memory_mb));
+  }
+}
+
 }  // namespace
 
 Audit audit(const Plant& plant, std::span<const ChainPtr> chains) {
@@ -73,6 +87,7 @@ Audit audit(const Plant& plant, std::span<const ChainPtr> chains) {
     }
   }
   check_capacity(plant, legal, audit);
+  check_memory(plant, legal, audit);
   return audit;
 }
 

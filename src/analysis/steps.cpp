@@ -45,9 +45,10 @@ void StepReader::read_node(const Hop& hop) {
   const Stage& stage = spec_.stages[stage_++];
   payload_ = stage.out_bytes;
   step_.delay_us = 0;
-  step_.jitter = &plant_.jitter(plant_.nodes()[index_of_resource(hop.resource)].jitter);
+  const Node& node = plant_.nodes()[index_of_resource(hop.resource)];
+  step_.jitter = &plant_.jitter(node.jitter);
 
-  const std::int64_t length = ceil_div(stage.wcet_us, plant_.timing().slot_us);
+  const std::int64_t length = ceil_div(wcet_on(stage, node), plant_.timing().slot_us);
   for (const Run& run : hop.runs) {
     const std::int64_t first = run.first - release_;
     for (std::int64_t slot = first; slot + length <= first + run.count; ++slot) {

@@ -45,7 +45,7 @@ class Surveys::Books {
     for (const Holding& holding : chain.grants) {
       if (other != nullptr && std::ranges::count(other->grants, holding.grant, &Holding::grant) > 0) continue;
       if (sign > 0) {
-        occupancy_.book(*holding.grant);
+        occupancy_.book(holding.grant);
       } else {
         occupancy_.release(*holding.grant);
       }

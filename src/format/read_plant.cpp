@@ -124,7 +124,7 @@ class LayoutReader {
   }
 
   Node read_node(const Field& field) {
-    const Fields fields(field, {"id", "kind", "zone", "lanes", "labels", "jitter"});
+    const Fields fields(field, {"id", "kind", "zone", "lanes", "labels", "jitter", "memory_mb"});
     Node node;
     node.id = new_id(fields.get("id"), node_by_id_, "nodes");
     node.kind = static_cast<NodeKind>(fields.get("kind").one_of({"device", "edge", "switch"}));
@@ -134,6 +134,11 @@ class LayoutReader {
       node.lanes = fields.get("lanes").integer<std::int32_t>(1, kMaxLanes);
     } else if (const auto lanes = fields.find("lanes")) {
       lanes->fail(fmt::format("only an edge node has lanes, and {} is not one", quote(node.id)));
+    }
+    if (const auto memory = fields.find("memory_mb")) {
+      if (node.kind != NodeKind::edge)
+        memory->fail(fmt::format("only an edge node loads programs, and {} is not one", quote(node.id)));
+      node.memory_mb = memory->integer<std::int32_t>(0, kMaxMemoryMb);
     }
     node.jitter = jitter_of(fields);
     if (node.kind == NodeKind::network_switch && node.jitter != kNoJitter) {

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <algorithm>
 
 #include "format/read.h"
 #include "format/text.h"
@@ -24,14 +25,33 @@ bool is_edge_node(const Plant& plant, std::string_view id) {
   return node && plant.nodes()[*node].kind == NodeKind::edge;
 }
 
+std::vector<LabelledTime> read_times_by_label(const Field& field) {
+  if (field.object().size() > kMaxLabels)
+    field.fail(fmt::format("has {} labels; the limit is {}", field.object().size(), kMaxLabels));
+  std::vector<LabelledTime> times;
+  for (const auto& [label, value] : field.object()) {
+    const Field time(value, field, label);
+    if (const char* fault = name_fault(label)) time.fail(fmt::format("the label {} {}", quote(label), fault));
+    times.push_back({label, time.integer<std::int32_t>(1, kMaxTimeUs)});
+  }
+  std::ranges::sort(times, {}, &LabelledTime::label);
+  return times;
+}
+
 Stage read_stage(const Field& field, const Plant& plant, bool admitted) {
-  const Fields fields(field, {"wcet_us", "out_bytes", "needs", "on", "startup_us"});
+  const Fields fields(field,
+                      {"wcet_us", "out_bytes", "needs", "on", "startup_us", "wcet_us_on", "program", "memory_mb"});
   Stage stage;
   stage.wcet_us = fields.get("wcet_us").integer<std::int32_t>(1, kMaxTimeUs);
   stage.out_bytes = fields.get("out_bytes").integer<std::int32_t>(0, kMaxBytes);
   if (const auto startup = find_written(fields, "startup_us", stage.written, Written::startup)) {
     stage.startup_us = startup->integer<std::int32_t>(0, kMaxStartupUs);
   }
+  if (const auto times = find_written(fields, "wcet_us_on", stage.written, Written::wcet_us_on))
+    stage.wcet_us_on = read_times_by_label(*times);
+  if (const auto program = fields.find("program")) stage.program = program->name();
+  if (const auto memory = find_written(fields, "memory_mb", stage.written, Written::memory))
+    stage.memory_mb = memory->integer<std::int32_t>(0, kMaxMemoryMb);
   if (const auto needs = find_written(fields, "needs", stage.written, Written::needs))
     stage.needs = read_labels(*needs);
   if (const auto on = fields.find("on")) {

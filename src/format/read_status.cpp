@@ -52,6 +52,7 @@ GrantPtr read_grant(const Fields& fields, const Plant& plant, const Spec& spec) 
     auto& runs = grant->hops.emplace_back(Hop{.resource = read_resource(hop, plant)}).runs;
     for (const Field run : hop.get("runs").items()) runs.push_back(read_run(run));
   }
+  bind_to_chain(*grant, spec);
   return grant;
 }
 

@@ -56,6 +56,7 @@ void write_node(std::string& out, const Node& node, const Layout& layout) {
   put(out, R"(,"kind":)", kKinds.at(static_cast<std::size_t>(node.kind)));
   if (!node.zone.empty()) put(out, R"(,"zone":)", node.zone);
   if (node.kind == NodeKind::edge) put(out, R"(,"lanes":)", node.lanes);
+  if (node.memory_mb) put(out, R"(,"memory_mb":)", *node.memory_mb);
   if (!node.labels.empty()) put(out, R"(,"labels":)", node.labels);
   put_jitter(out, node.jitter, layout);
   out += '}';
@@ -78,6 +79,16 @@ void write_stage(std::string& out, const Stage& stage, const Plant& plant) {
   if (!stage.needs.empty() || stage.written.has(Written::needs)) put(out, R"(,"needs":)", stage.needs);
   put_ids(out, R"(,"on":)", stage.on, plant.nodes());
   if (stage.startup_us != 0 || stage.written.has(Written::startup)) put(out, R"(,"startup_us":)", stage.startup_us);
+  if (!stage.wcet_us_on.empty() || stage.written.has(Written::wcet_us_on)) {
+    out += R"(,"wcet_us_on":{)";
+    for (const LabelledTime& time : stage.wcet_us_on) {
+      put(out, &time == stage.wcet_us_on.data() ? "" : ",", time.label);
+      put(out, ":", time.us);
+    }
+    out += '}';
+  }
+  if (!stage.program.empty()) put(out, R"(,"program":)", stage.program);
+  if (stage.memory_mb != 0 || stage.written.has(Written::memory)) put(out, R"(,"memory_mb":)", stage.memory_mb);
   out += '}';
 }
 
@@ -133,7 +144,7 @@ void write_holdings(std::string& out, const Chain& chain, const Plant& plant) {
     open_grant(out, *holding.grant, plant);
     put(out, R"(,"id":)", holding.id);
     put(out, R"(,"phase":)", name_of(holding.phase));
-    if (holding.generation != chain.generation) {
+    if (holding.generation != chain.generation || (holding.phase == Phase::draining && *holding.spec != *chain.spec)) {
       out += R"(,"spec":)";
       write_spec(out, *holding.spec, plant);
     } else if (holding.phase != Phase::draining && ++serving == 2 && is_standby(chain, holding)) {

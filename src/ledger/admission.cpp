@@ -7,6 +7,21 @@
 #include "ledger/ledger.h"
 
 namespace hollowmere::ledger {
+namespace {
+
+// The planner has proven the new spec on just the grants that the chain has now.
+bool can_keep(const ChainPtr& chain, const Put& put) { return chain && present_grants(*chain) == put.keeps; }
+
+}  // namespace
+
+std::vector<GrantId> present_grants(const Chain& chain) {
+  std::vector<GrantId> ids;
+  if (chain.state != State::admitted && chain.state != State::running) return ids;
+  for (const Holding& holding : chain.grants) {
+    if (holding.generation == chain.generation && holding.phase != Phase::draining) ids.push_back(holding.id);
+  }
+  return ids;
+}
 
 RefusalPtr Ledger::mismatch(const Step& step) const {
   const std::optional<Revision> wanted = std::visit([](const auto& change) { return change.if_match; }, step);
@@ -53,7 +68,8 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector
   for (std::size_t index = 0; index < decide.steps.size(); ++index) {
     const Put* put = std::get_if<Put>(&decide.steps[index]);
     if (put == nullptr || same[index]) continue;
-    if (put->grants.empty() || decide.plant_version != tables_.plant_version) return again;
+    if (decide.plant_version != tables_.plant_version) return again;
+    if (put->keeps.empty() ? put->grants.empty() : !can_keep(find(put->spec->id), *put)) return again;
     if (!std::ranges::all_of(put->grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); })) {
       return again;
     }
@@ -66,7 +82,7 @@ std::vector<GrantPtr> Ledger::reusable(const Decide& decide) const {
   for (const Step& step : decide.steps) {
     const Put* put = std::get_if<Put>(&step);
     const ChainPtr chain = decide.changeover == (put == nullptr) ? find(id_of(step)) : nullptr;
-    if (!chain) continue;
+    if (!chain || (put != nullptr && !put->keeps.empty())) continue;
     for (const Holding& holding : chain->grants) {
       if (put == nullptr || put->interrupt || holding.phase == Phase::installing) grants.push_back(holding.grant);
     }
@@ -82,16 +98,29 @@ std::optional<Ledger::Resources> Ledger::make_room(const Decide& decide, const s
   if (!book_instead(grants, reusable(decide))) return std::nullopt;
   for (const GrantPtr& grant : grants) {
     for (const Hop& hop : grant->hops) {
-      if (std::ranges::max(occupancy_.row(hop.resource)) > plant().capacity(hop.resource))
-        contested.insert(hop.resource);
+      if (occupancy_.is_overbooked(hop.resource)) contested.insert(hop.resource);
     }
   }
   return contested;
 }
 
-ChainPtr Ledger::admit(const Put& put, bool interrupts) {
+ChainPtr Ledger::edit(const Put& put) {
   const ChainPtr before = find(put.spec->id);
-  Chain chain{.spec = put.spec, .generation = tables_.revision + 1};
+  Chain chain = *before;
+  chain.spec = put.spec;
+  chain.spec_revision = tables_.revision + 1;
+  for (Holding& holding : chain.grants) {
+    if (std::ranges::count(put.keeps, holding.id) > 0) holding.spec = put.spec;
+  }
+  if (chain.duty && chain.duty->generation == chain.generation) chain.duty->deadline_us = put.spec->deadline_us;
+  add_grants(chain, put.grants, put.keeps.front());
+  return publish(before, std::move(chain));
+}
+
+ChainPtr Ledger::admit(const Put& put, bool interrupts) {
+  if (!put.keeps.empty()) return edit(put);
+  const ChainPtr before = find(put.spec->id);
+  Chain chain{.spec = put.spec, .generation = tables_.revision + 1, .spec_revision = tables_.revision + 1};
   if (before) chain.duty = before->duty;
   if (before && !interrupts) chain.grants = before->grants;
   add_grants(chain, put.grants);

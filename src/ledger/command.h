@@ -18,10 +18,14 @@ struct Put {
   SpecPtr spec;
   std::optional<Revision> if_match;  // the chain's revision; 0 if it must not exist
   bool interrupt = false;            // may reuse the chain's own budget
-  // The planner's answer. Neither is set if the chain already had this spec.
+  // The planner's answer. Nothing is set if the chain already had this spec.
   std::vector<GrantPtr> grants;
   std::optional<RefusalPtr> refusal;
-  TAGS(spec = 1, if_match = 2, interrupt = 3, grants = 4, refusal = 5);
+  // The chain's present grants, if they prove the new spec as well. Then `grants` holds at most a standby for the
+  // first.
+  std::vector<GrantId> keeps;
+
+  TAGS(spec = 1, if_match = 2, interrupt = 3, grants = 4, refusal = 5, keeps = 6);
 };
 
 struct Retire {

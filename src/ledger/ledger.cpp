@@ -26,7 +26,7 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
   tables_.chains.for_each([&](const ChainPtr& chain) {
     if (!chain) return;
     for (const Holding& holding : chain->grants) {
-      if (!occupancy_.book(*holding.grant)) throw DecodeError("the stored ledger is overbooked");
+      if (!occupancy_.book(holding.grant)) throw DecodeError("the stored ledger is overbooked");
     }
     if (const Micros expiry = first_expiry(*chain); expiry != kNever) expiries_.emplace(expiry, chain->id());
   });
@@ -121,7 +121,7 @@ std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) con
 
 bool Ledger::book_all(const std::vector<GrantPtr>& grants) {
   bool fits = true;
-  for (const GrantPtr& grant : grants) fits &= occupancy_.book(*grant);
+  for (const GrantPtr& grant : grants) fits &= occupancy_.book(grant);
   if (!fits) {
     for (const GrantPtr& grant : grants) occupancy_.release(*grant);
   }
@@ -132,7 +132,7 @@ bool Ledger::book_all(const std::vector<GrantPtr>& grants) {
 bool Ledger::book_instead(const std::vector<GrantPtr>& grants, const std::vector<GrantPtr>& yielding) {
   for (const GrantPtr& grant : yielding) occupancy_.release(*grant);
   const bool fits = book_all(grants);
-  for (const GrantPtr& grant : yielding) occupancy_.book(*grant);
+  for (const GrantPtr& grant : yielding) occupancy_.book(grant);
   return fits;
 }
 
@@ -159,7 +159,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
     if (!holds(after, id)) occupancy_.release(*grant);
   }
   if (before) {
-    if (before->generation == after.generation && same_status(*before, after)) return before;
+    if (before->spec_revision == after.spec_revision && same_status(*before, after)) return before;
     for (const Holding& holding : before->grants) {
       if (holds(after, holding.id)) continue;
       occupancy_.release(*holding.grant);
@@ -173,7 +173,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
   }
   after.revision = ++tables_.revision;
   after.changed_us = tables_.time_us;
-  if (before && before->duty && before->duty != after.duty) {
+  if (before && before->duty && (!after.duty || after.duty->generation != before->duty->generation)) {
     tables_.ended.push_back({before->id(), *before->duty, end_of_duty(*before, after), after.changed_us});
     if (tables_.ended.size() > remembered_) tables_.ended.pop_front();
   }

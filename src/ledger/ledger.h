@@ -22,6 +22,9 @@ struct Change {
   ChainPtr after;
 };
 
+// The grants that a working chain has for its spec, best first. An edit that they still prove keeps them (Put::keeps).
+std::vector<GrantId> present_grants(const Chain& chain);
+
 // The replicated state machine: the same commands and times in the same order give the same state everywhere.
 // It trusts a planner's proof, and rechecks on integers all that can have changed since: capacity, health, revisions.
 class Ledger {
@@ -74,6 +77,7 @@ class Ledger {
   bool book_instead(const std::vector<GrantPtr>& grants, const std::vector<GrantPtr>& yielding);
   std::optional<Resources> make_room(const Decide& decide, const std::vector<GrantPtr>& grants);
   void add_grants(Chain& chain, const std::vector<GrantPtr>& grants, GrantId twin = 0);
+  ChainPtr edit(const Put& put);
   ChainPtr admit(const Put& put, bool interrupts);
   void resettle(const std::vector<PartIndex>& parts);
   ChainPtr publish(const ChainPtr& before, Chain after);

@@ -31,7 +31,7 @@ std::optional<State> state_named(std::string_view name);
 // A grant that holds capacity in the ledger.
 struct Holding {
   GrantId id = 0;
-  Revision generation = 0;  // of the spec that it was made for
+  Revision generation = 0;  // of its chain when it was made
   SpecPtr spec;
   GrantPtr grant;
   Phase phase = Phase::installing;
@@ -58,18 +58,19 @@ struct Chain {
   SpecPtr spec;
   State state = State::admitted;
   Revision revision = 0;
-  Revision generation = 0;                                // the revision at which this spec was admitted
+  Revision generation = 0;                                // the revision of the last put that needed new grants
   Micros changed_us = 0;                                  // the plant time of this revision
   std::vector<Holding> grants;                            // those for the present spec first, the best of them in front
   std::optional<Duty> duty;                               // from when it first runs until it is over
   std::optional<std::shared_ptr<const Refusal>> trouble;  // why it is displaced or revoked
   bool standby_missing = false;                           // it asks for a standby and has no working one
+  Revision spec_revision = 0;                             // the revision at which this spec was admitted
 
   [[nodiscard]] const std::string& id() const { return spec->id; }
   [[nodiscard]] bool over() const { return state == State::revoked || state == State::retired; }
 
   TAGS(spec = 1, state = 2, revision = 3, generation = 4, changed_us = 5, grants = 6, duty = 7, trouble = 8,
-       standby_missing = 9);
+       standby_missing = 9, spec_revision = 10);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;

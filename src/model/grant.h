@@ -8,6 +8,7 @@
 #include "base/prefetch.h"
 #include "base/tags.h"
 #include "model/plant.h"
+#include "model/spec.h"
 
 namespace hollowmere {
 
@@ -30,18 +31,34 @@ struct Hop {
   TAGS(resource = 1, runs = 2);
 };
 
+// A stage's program on the node that runs it.
+struct ProgramUse {
+  NodeIndex node = 0;
+  ProgramKey program = 0;
+  std::int32_t memory_mb = 0;
+  bool operator==(const ProgramUse&) const = default;
+
+  TAGS(node = 1, program = 2, memory_mb = 3);
+};
+
 // A path from a source to a sink, with a budget on each hop for each instance.
 struct Grant {
   std::int32_t release_us = 0;
   std::int32_t period_us = 0;  // the spec's, repeated so that a grant can be booked by itself
   std::vector<Hop> hops;
   bool cuts_frames = false;
+  // These follow from the spec too (bind_to_chain).
+  ChainKey chain = kNoChain;
+  std::vector<ProgramUse> programs;  // of the stages that must be loaded
   bool operator==(const Grant&) const = default;
 
-  TAGS(release_us = 1, period_us = 2, hops = 3, cuts_frames = 4);
+  TAGS(release_us = 1, period_us = 2, hops = 3, cuts_frames = 4, chain = 5, programs = 6);
 };
 
 using GrantPtr = std::shared_ptr<const Grant>;
+
+// Fills in whose grant it is and which programs it loads, once its hops are known.
+void bind_to_chain(Grant& grant, const Spec& spec);
 
 inline void prefetch_hops(std::span<const Grant* const> grants) {
   for (const Grant* grant : grants) prefetch_shared(grant);

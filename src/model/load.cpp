@@ -1,9 +1,13 @@
 #include "model/load.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <numeric>
 #include <vector>
+
+#include "model/sharing.h"
 
 namespace hollowmere {
 namespace {
@@ -26,9 +30,13 @@ void add_run(std::vector<std::int64_t>& steps, const Run& run, std::size_t perio
 
 void for_each_load(const Plant& plant, std::span<const Grant* const> grants, const LoadVisitor& visit) {
   std::map<ResourceIndex, std::vector<std::pair<const Hop*, std::size_t>>> users;
+  absl::flat_hash_map<ChainKey, std::vector<const Grant*>> by_chain;
+  std::deque<std::vector<Hop>> unshared;
   for (const Grant* grant : grants) {
-    for (const Hop& hop : grant->hops)
+    std::vector<const Grant*>& siblings = by_chain[grant->chain];
+    for (const Hop& hop : siblings.empty() ? grant->hops : unshared.emplace_back(budget_beyond(*grant, siblings)))
       users[hop.resource].emplace_back(&hop, grant->period_us / plant.timing().slot_us);
+    if (grant->chain != kNoChain) siblings.push_back(grant);
   }
   std::vector<std::int64_t> slots;
   for (const auto& [resource, hops] : users) {

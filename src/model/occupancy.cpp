@@ -1,5 +1,10 @@
 #include "model/occupancy.h"
 
+#include <algorithm>
+
+#include "base/check.h"
+#include "model/sharing.h"
+
 namespace hollowmere {
 
 Occupancy::Occupancy(PlantPtr plant) { set_plant(std::move(plant)); }
@@ -11,9 +16,48 @@ void Occupancy::set_plant(PlantPtr plant) {
     rows_[resource].capacity = plant_->capacity(resource);
 }
 
-bool Occupancy::book(const Grant& grant) { return add(grant, 1); }
+bool Occupancy::book(const GrantPtr& grant) {
+  bool within = add_beside(*grant, booked_for(grant->chain), 1);
+  if (grant->chain != kNoChain) by_chain_[grant->chain].push_back(grant);
+  for (const ProgramUse& use : grant->programs) {
+    programs_.add(use);
+    within &= has_memory(use.node);
+  }
+  return within;
+}
 
-void Occupancy::release(const Grant& grant) { add(grant, -1); }
+void Occupancy::release(const Grant& grant) {
+  for (const ProgramUse& use : grant.programs) programs_.remove(use);
+  if (grant.chain == kNoChain) {
+    add(grant.hops, grant.period_us, -1);
+    return;
+  }
+  const auto chain = by_chain_.find(grant.chain);
+  CHECK(chain != by_chain_.end());
+  auto& booked = chain->second;
+  const auto own =
+      std::ranges::find_if(booked, [&](const GrantPtr& one) { return one.get() == &grant || *one == grant; });
+  CHECK(own != booked.end());
+  const GrantPtr kept_alive = std::move(*own);
+  booked.erase(own);
+  add_beside(grant, booked, -1);
+  if (booked.empty()) by_chain_.erase(chain);
+}
+
+std::span<const GrantPtr> Occupancy::booked_for(ChainKey chain) const {
+  const auto found = by_chain_.find(chain);
+  return found == by_chain_.end() ? std::span<const GrantPtr>() : found->second;
+}
+
+bool Occupancy::has_memory(NodeIndex node) const {
+  const std::optional<std::int32_t> limit = plant_->nodes()[node].memory_mb;
+  return !limit || programs_.used_mb(node) <= *limit;
+}
+
+bool Occupancy::is_overbooked(ResourceIndex resource) const {
+  if (!is_link_resource(resource) && !has_memory(index_of_resource(resource))) return true;
+  return std::ranges::any_of(row(resource), [&](std::int32_t amount) { return amount > rows_[resource].capacity; });
+}
 
 std::span<const std::int32_t> Occupancy::row(ResourceIndex resource) const {
   const std::int32_t* amounts = rows_[resource].amounts.get();
@@ -44,11 +88,20 @@ void Occupancy::prefetch(std::span<const Grant* const> grants) const {
   }
 }
 
-bool Occupancy::add(const Grant& grant, std::int32_t sign) {
+bool Occupancy::add_beside(const Grant& grant, std::span<const GrantPtr> siblings, std::int32_t sign) {
+  absl::InlinedVector<const Grant*, 4> sharers;
+  for (const GrantPtr& sibling : siblings) {
+    if (can_share(grant, *sibling)) sharers.push_back(sibling.get());
+  }
+  return sharers.empty() ? add(grant.hops, grant.period_us, sign)
+                         : add(budget_beyond(grant, sharers), grant.period_us, sign);
+}
+
+bool Occupancy::add(std::span<const Hop> hops, std::int32_t period_us, std::int32_t sign) {
   const std::int32_t slots = plant_->timing().slots();
-  const std::int32_t period = grant.period_us / plant_->timing().slot_us;
+  const std::int32_t period = period_us / plant_->timing().slot_us;
   bool within = true;
-  for (const Hop& hop : grant.hops) {
+  for (const Hop& hop : hops) {
     auto& row = rows_[hop.resource].amounts;
     if (!row) row = std::make_unique<std::int32_t[]>(slots);
     const std::int64_t capacity = rows_[hop.resource].capacity;

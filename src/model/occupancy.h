@@ -1,15 +1,18 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <cstdint>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "model/grant.h"
+#include "model/programs.h"
 
 namespace hollowmere {
 
-// The amount booked in every slot of every resource, over one hyperperiod.
+// The amount booked in every slot of every resource, over one hyperperiod, and the programs in each node's memory.
+// Grants of one chain share what they can (model/sharing.h). The result does not depend on the order of the calls.
 class Occupancy {
  public:
   explicit Occupancy(PlantPtr plant);
@@ -17,14 +20,21 @@ class Occupancy {
   // Keeps the bookings. The new plant has the same slots, and keeps the indices of the old one.
   void set_plant(PlantPtr plant);
 
-  // Books even past the capacity, and says whether every slot that it touched is still within it.
-  bool book(const Grant& grant);
+  // Books even past the capacity, and says whether all that it added, in slots and in memory, is within it.
+  bool book(const GrantPtr& grant);
+  bool book(const Grant& grant) { return book(std::make_shared<const Grant>(grant)); }
+  // An equal grant must have been booked.
   void release(const Grant& grant);
   // Starts fetching from memory what booking or releasing a wave of grants will touch.
   void prefetch(std::span<const Grant* const> grants) const;
 
   // One amount for each slot; empty if nothing was ever booked there.
   [[nodiscard]] std::span<const std::int32_t> row(ResourceIndex resource) const;
+  // In any slot, or in the node's memory.
+  [[nodiscard]] bool is_overbooked(ResourceIndex resource) const;
+  [[nodiscard]] const LoadedPrograms& programs() const { return programs_; }
+  // Valid until the next change.
+  [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const;
 
  private:
   struct Row {
@@ -32,10 +42,14 @@ class Occupancy {
     std::int32_t capacity = 0;  // the plant's, kept here to save a cache miss
   };
 
-  bool add(const Grant& grant, std::int32_t sign);
+  bool add_beside(const Grant& grant, std::span<const GrantPtr> siblings, std::int32_t sign);
+  bool add(std::span<const Hop> hops, std::int32_t period_us, std::int32_t sign);
+  [[nodiscard]] bool has_memory(NodeIndex node) const;
 
   PlantPtr plant_;
   std::vector<Row> rows_;
+  absl::flat_hash_map<ChainKey, absl::InlinedVector<GrantPtr, 1>> by_chain_;
+  LoadedPrograms programs_;
 };
 
 }  // namespace hollowmere

@@ -70,9 +70,10 @@ struct Node {
   std::vector<std::string> labels;
   JitterIndex jitter = kNoJitter;
   bool removed = false;
+  std::optional<std::int32_t> memory_mb;  // for programs; no limit by default
   bool operator==(const Node&) const = default;
 
-  TAGS(id = 1, kind = 2, zone = 3, lanes = 4, labels = 5, jitter = 6, removed = 7);
+  TAGS(id = 1, kind = 2, zone = 3, lanes = 4, labels = 5, jitter = 6, removed = 7, memory_mb = 8);
 };
 
 struct Link {

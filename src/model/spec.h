@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/tags.h"
@@ -17,22 +18,33 @@ inline constexpr std::size_t kMaxStages = 8;
 // The optional fields that a client wrote out, so that a status shows the spec as it was sent.
 // It takes no part in comparisons: a default means the same whether it was written or not.
 struct Written {
-  enum Field : std::uint8_t {
+  enum Field : std::uint16_t {
     stages = 1,
     period = 2,
     max_miss = 4,
     priority = 8,
     standby = 16,
     needs = 32,
-    startup = 64
+    startup = 64,
+    wcet_us_on = 128,
+    memory = 256
   };
 
-  std::uint8_t fields = 0;
+  std::uint16_t fields = 0;
 
   [[nodiscard]] bool has(Field field) const { return (fields & field) != 0; }
   bool operator==(const Written& /*other*/) const { return true; }
 
   PACKED;
+};
+
+// A stage's run time on nodes that have a label.
+struct LabelledTime {
+  std::string label;
+  std::int32_t us = 0;
+  bool operator==(const LabelledTime&) const = default;
+
+  TAGS(label = 1, us = 2);
 };
 
 struct Stage {
@@ -41,10 +53,17 @@ struct Stage {
   std::int32_t startup_us = 0;
   Written written;
   std::vector<std::string> needs;
-  std::vector<NodeIndex> on;  // empty allows every edge node
+  std::vector<NodeIndex> on;             // empty allows every edge node
+  std::vector<LabelledTime> wcet_us_on;  // by label
+  std::string program;                   // empty if no other chain shares it
+  std::int32_t memory_mb = 0;
   bool operator==(const Stage&) const = default;
 
-  TAGS(wcet_us = 1, out_bytes = 2, startup_us = 3, written = 4, needs = 5, on = 6);
+  // Whether it matters that a node has its program already.
+  [[nodiscard]] bool must_be_loaded() const { return startup_us > 0 || memory_mb > 0 || !program.empty(); }
+
+  TAGS(wcet_us = 1, out_bytes = 2, startup_us = 3, written = 4, needs = 5, on = 6, wcet_us_on = 7, program = 8,
+       memory_mb = 9);
 };
 
 // What a client asks for, already checked against the plant, with every default filled in.
@@ -68,6 +87,18 @@ struct Spec {
 };
 
 using SpecPtr = std::shared_ptr<const Spec>;
+
+// The longest of the times for the node's labels, or else wcet_us.
+std::int32_t wcet_on(const Stage& stage, const Node& node);
+
+// Hashes that stand for a chain and for a program wherever capacity is counted.
+using ChainKey = std::uint64_t;
+using ProgramKey = std::uint64_t;
+inline constexpr ChainKey kNoChain = 0;
+
+ChainKey chain_key(std::string_view id);
+// A stage that names no program has one of its own, which all its chain's grants share.
+ProgramKey program_key(const Spec& spec, std::size_t stage);
 
 inline Micros startup_of(const Spec& spec) {
   Micros total = 0;

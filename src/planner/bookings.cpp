@@ -79,8 +79,8 @@ Bookings::Bookings(const PlantPtr& plant, const Topology& topology)
   }
 }
 
-bool Bookings::book(const Grant& grant) {
-  meter(grant, 1);
+bool Bookings::book(const GrantPtr& grant) {
+  meter(*grant, 1);
   return occupancy_.book(grant);
 }
 

@@ -34,7 +34,7 @@ class Bookings {
   // The topology must outlive this.
   Bookings(const PlantPtr& plant, const Topology& topology);
 
-  bool book(const Grant& grant);
+  bool book(const GrantPtr& grant);
   void release(const Grant& grant);
 
   // Sets the period, in slots, to which everything below refers.

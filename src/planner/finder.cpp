@@ -204,6 +204,7 @@ bool Finder::accept(const Spec& spec, Grant grant, Finding& finding) {
     finding.gave_up = true;
     return false;
   }
+  bind_to_chain(grant, spec);
   finding.grant = std::make_shared<const Grant>(std::move(grant));
   return true;
 }

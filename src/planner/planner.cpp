@@ -142,7 +142,7 @@ Planner::~Planner() = default;
 Planner::Planner(Planner&&) noexcept = default;
 Planner& Planner::operator=(Planner&&) noexcept = default;
 
-bool Planner::book(const Grant& grant) { return search_->finder().bookings().book(grant); }
+bool Planner::book(const GrantPtr& grant) { return search_->finder().bookings().book(grant); }
 
 void Planner::release(const Grant& grant) { search_->finder().bookings().release(grant); }
 

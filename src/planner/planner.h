@@ -40,7 +40,8 @@ class Planner {
   Planner& operator=(Planner&&) noexcept;
 
   // Books even past the capacity, as happens while two plans race, and says whether the grant fitted.
-  bool book(const Grant& grant);
+  bool book(const GrantPtr& grant);
+  bool book(const Grant& grant) { return book(std::make_shared<const Grant>(grant)); }
   void release(const Grant& grant);
   // Starts fetching from memory what booking or releasing a wave of grants will touch.
   void prefetch(std::span<const Grant* const> grants) const;

@@ -134,7 +134,9 @@ Refusal no_second_node(const Finder& finder) {
 // Books a grant for as long as it lives.
 class Reservation {
  public:
-  Reservation(Bookings& bookings, const Grant& grant) : bookings_(bookings), grant_(grant) { bookings_.book(grant_); }
+  Reservation(Bookings& bookings, const GrantPtr& grant) : bookings_(bookings), grant_(*grant) {
+    bookings_.book(grant);
+  }
   ~Reservation() { bookings_.release(grant_); }
   Reservation(const Reservation&) = delete;
   Reservation& operator=(const Reservation&) = delete;
@@ -172,7 +174,7 @@ Plan plan_pair(Finder& finder, const Spec& spec, Lens lens, Detail detail) {
     if (const std::optional<Parts> shared = overlap.least_with(parts)) {
       const Parts needless = overlap.needless(*shared);
       if (!best || needless.size() < best->needless || (needless.size() == best->needless && !best->second.grant)) {
-        const Reservation reservation(finder.bookings(), *first.grant);
+        const Reservation reservation(finder.bookings(), first.grant);
         best = find_second(finder, spec, *first.grant, *shared, lens);
         best->first = first.grant;
         best->needless = needless.size();
@@ -186,7 +188,7 @@ Plan plan_pair(Finder& finder, const Spec& spec, Lens lens, Detail detail) {
   }
   if (!best) return no_second_node(finder);
   if (best->second.grant) return std::vector{best->first, best->second.grant};
-  const Reservation reservation(finder.bookings(), *best->first);
+  const Reservation reservation(finder.bookings(), best->first);
   return refuse_second(finder, *best, detail);
 }
 

@@ -1,0 +1,24 @@
+#include "model/spec.h"
+
+#include <xxhash.h>
+#include <algorithm>
+
+namespace hollowmere {
+
+std::int32_t wcet_on(const Stage& stage, const Node& node) {
+  std::int32_t longest = 0;
+  for (const LabelledTime& time : stage.wcet_us_on) {
+    if (std::ranges::find(node.labels, time.label) != node.labels.end()) longest = std::max(longest, time.us);
+  }
+  return longest > 0 ? longest : stage.wcet_us;
+}
+
+ChainKey chain_key(std::string_view id) { return std::max<ChainKey>(XXH3_64bits(id.data(), id.size()), kNoChain + 1); }
+
+ProgramKey program_key(const Spec& spec, std::size_t stage) {
+  const std::string& name = spec.stages[stage].program;
+  return name.empty() ? XXH3_64bits_withSeed(spec.id.data(), spec.id.size(), stage + 1)
+                      : XXH3_64bits(name.data(), name.size());
+}
+
+}  // namespace hollowmere
