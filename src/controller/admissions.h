@@ -15,7 +15,7 @@ namespace hollowmere::controller {
 // Takes clients' writes from their arrival to their reply: plan, propose, and plan again after a lost race.
 class Admissions {
  public:
-  Admissions(Core& core, Proposer& proposer) : core_(core), proposer_(proposer), busy_(core.settings.workers) {}
+  Admissions(Core& core, Proposer& proposer) : core_(core), proposer_(proposer) {}
 
   void add(RequestId id, Write write);
   void on_planned(std::uint32_t worker, std::vector<Job> jobs);

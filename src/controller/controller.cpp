@@ -67,6 +67,7 @@ class Controller::Parts {
     core.out.compact.reset();
     log_bytes_ = log_entries_ = 0;
     displaced_at_.clear();
+    core.pool.on_new_ledger(*core.ledger);
     on_new_plant();
     admissions.on_snapshot();
     repairs.consider_all();
@@ -136,7 +137,8 @@ class Controller::Parts {
       core.out.chores = core.ledger->take_chores();
     }
     hub.flush();
-    core.out.tasks = core.picture.take_tasks(core.out.chores);
+    core.picture.take_tasks(core.out.chores);
+    core.out.tasks = core.pool.take_tasks(core.now);
     return std::exchange(core.out, {});
   }
 
@@ -181,15 +183,20 @@ class Controller::Parts {
     spread_changes(std::move(held));
     std::erase_if(parts, [&](PartIndex part) { return !core.plant().has_part(part); });
     for (const PartIndex part : parts) core.picture.set_open(part, core.tables().health[part].takes_grants());
+    core.pool.on_parts(parts);
     // A chain's need can change while its status does not.
     for (const ChainPtr& chain : core.ledger->chains_on(parts)) repairs.consider(*chain);
     if (const auto* agent = std::get_if<ledger::Register>(&command.action)) hub.on_registered(agent->nodes);
-    if (core.tables().plant_version != plant_version) on_new_plant();
+    if (core.tables().plant_version != plant_version) {
+      core.pool.on_new_plant();
+      on_new_plant();
+    }
     return outcome;
   }
 
   void spread_changes(std::vector<GrantPtr> held) {
     std::vector<ledger::Change> changes = core.ledger->take_changes();
+    core.pool.on_changes(changes);
     core.picture.follow(changes, std::move(held));
     for (ledger::Change& change : changes) {
       repairs.consider(*change.after);
@@ -275,9 +282,9 @@ void Controller::on_agent_closed(SessionId session, Micros now) {
   parts_->hub.on_closed(session);
 }
 
-void Controller::on_planned(std::uint32_t worker, std::vector<Job> jobs, Micros now) {
+void Controller::on_planned(planning::Finished finished, Micros now) {
   parts_->core.now = now;
-  parts_->admissions.on_planned(worker, std::move(jobs));
+  parts_->core.pool.on_finished(std::move(finished));
 }
 
 Outbox Controller::poll(Micros now) {

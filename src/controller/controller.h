@@ -13,7 +13,7 @@ struct Settings {
   replica::Member self = 0;
   std::uint32_t members = 3;
   std::uint64_t boot = 0;     // random for each start of the process
-  std::uint32_t workers = 0;  // planner threads beside the controller's own
+  std::uint32_t workers = 0;  // as for planning::Pool
   std::size_t max_waiting = 20'000;
   std::size_t remembered = ledger::kRemembered;  // the same on every member
   std::size_t snapshot_bytes = 48 << 20;         // of log between snapshots
@@ -37,7 +37,7 @@ class Controller {
   // One frame. A session begins with its first frame; one that makes no sense is closed.
   void on_agent(SessionId session, std::string_view bytes, Micros now);
   void on_agent_closed(SessionId session, Micros now);
-  void on_planned(std::uint32_t worker, std::vector<Job> jobs, Micros now);
+  void on_planned(planning::Finished finished, Micros now);
 
   [[nodiscard]] Outbox poll(Micros now);
   // When to poll again if nothing happens. Not after `now` while work is left over.

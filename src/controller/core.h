@@ -7,12 +7,13 @@
 #include "controller/gossip.h"
 #include "controller/picture.h"
 #include "controller/plant_clock.h"
+#include "planning/pool.h"
 
 namespace hollowmere::controller {
 
 // What the parts of a controller share.
 struct Core {
-  explicit Core(const Settings& given) : settings(given), picture(given.workers) {}
+  explicit Core(const Settings& given) : settings(given), picture(0), pool(given.workers) {}
 
   Settings settings;
   Micros now = 0;  // the host's clock
@@ -24,6 +25,7 @@ struct Core {
   replica::Term applied_term = 0;
   std::unique_ptr<ledger::Ledger> ledger;
   Picture picture;
+  planning::Pool pool;
   absl::flat_hash_map<std::uint32_t, Micros> alarmed_at;  // by zone: when a link there was last suspected
   Counters counters;
   Outbox out;

@@ -10,6 +10,7 @@
 #include "controller/grounds.h"
 #include "controller/request.h"
 #include "controller/worker.h"
+#include "planning/worker.h"
 
 namespace hollowmere::controller {
 
@@ -33,7 +34,7 @@ struct Outbox {
   std::vector<std::pair<replica::Member, std::string>> to_peers;  // may be lost, repeated or reordered
   std::vector<std::pair<SessionId, std::string>> to_agents;       // in order, or the session must be closed
   std::vector<SessionId> close;                                   // after their last bytes are sent
-  std::vector<std::vector<Task>> tasks;                           // for each worker; may be empty
+  std::vector<std::vector<planning::Task>> tasks;                 // for each worker; may be empty
   // For watchers, before any reply goes out: a restart drops the kept history, and the events follow that revision.
   std::optional<Revision> history_restart;
   std::vector<ChainPtr> events;

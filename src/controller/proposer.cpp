@@ -181,7 +181,7 @@ void Proposer::on_batch(const Batch& batch, const Apply& apply) {
     core_.ledger->prefetch(commands);
     for (const ledger::Command& command : commands) {
       ledger::Outcome outcome = apply(command, std::exchange(pledge->held, {}));
-      if (pledge->done) pledge->done({CommitResult::applied, std::move(outcome)});
+      if (pledge->done) std::exchange(pledge->done, {})({CommitResult::applied, std::move(outcome)});
       ++pledge;
     }
   });

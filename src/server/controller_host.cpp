@@ -19,7 +19,7 @@ controller::SavedNotes notes_in(const replica::Store& store) {
 
 ControllerHost::ControllerHost(const std::filesystem::path& directory, const Membership& membership,
                                const Threads& threads)
-    : planners_(threads.planners),
+    : planners_(threads.planners, [this] { thread_.post([] {}); }),
       cuts_(membership.addresses.size()),
       replica_(directory, membership, cuts_),
       peers_(thread_.loop(), net::Channel::control, membership, cuts_,
@@ -38,7 +38,7 @@ ControllerHost::~ControllerHost() {
   thread_.stop();
   courier_.thread.stop();
   sessions_.stop();
-  for (Planner& planner : planners_) planner.thread.stop();
+  planners_.stop();
   sweeper_.stop();
   try {
     if (const auto notes = core_.notes()) replica_.idle_store().save_notes(encode(*notes));
@@ -48,7 +48,7 @@ ControllerHost::~ControllerHost() {
 }
 
 void ControllerHost::start(const OnFatal& on_fatal) {
-  for (Planner& planner : planners_) planner.thread.start("planner", on_fatal);
+  planners_.start(on_fatal);
   sweeper_.start("sweeper", on_fatal);
   sessions_.start(on_fatal);
   courier_.thread.start("courier", on_fatal);
@@ -98,6 +98,7 @@ std::string ControllerHost::backup(const ledger::Tables& tables) const {
 }
 
 Micros ControllerHost::round() {
+  for (planning::Finished& finished : planners_.take_finished()) core_.on_planned(std::move(finished), monotonic_now());
   take_calls(monotonic_now());
   controller::Outbox outbox = core_.poll(monotonic_now());
   for (controller::Outbox::Submit& submit : outbox.submits) replica_.submit(submit.term, std::move(submit.entry));
@@ -121,9 +122,7 @@ Micros ControllerHost::round() {
 }
 
 void ControllerHost::deliver(controller::Outbox& outbox, const std::vector<Done>& askers) {
-  for (std::uint32_t planner = 0; planner < outbox.tasks.size(); ++planner) {
-    if (!outbox.tasks[planner].empty()) plan(planner, std::move(outbox.tasks[planner]));
-  }
+  planners_.give(std::move(outbox.tasks));
   publish(outbox, askers);
   sessions_.send(std::move(outbox.to_agents), outbox.close);
   if (!outbox.verdicts.empty()) {
@@ -146,16 +145,6 @@ void ControllerHost::take_calls(Micros now) {
     waiting_.emplace(next_request_, std::move(call.done));
     core_.on_request(next_request_++, std::move(call.request), now);
   }
-}
-
-void ControllerHost::plan(std::uint32_t planner, std::vector<controller::Task> tasks) {
-  planners_.at(planner).thread.post([this, planner, tasks = std::move(tasks)]() mutable {
-    std::vector<controller::Job> jobs = planners_[planner].worker.run(std::move(tasks));
-    if (jobs.empty()) return;
-    thread_.post([this, planner, jobs = std::move(jobs)]() mutable {
-      core_.on_planned(planner, std::move(jobs), monotonic_now());
-    });
-  });
 }
 
 // A client that has its reply must find that revision in the history.

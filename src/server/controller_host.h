@@ -1,13 +1,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <deque>
 #include <filesystem>
 #include <mutex>
 
 #include "controller/controller.h"
 #include "server/entry_reader.h"
 #include "server/history.h"
+#include "server/planner_threads.h"
 #include "server/replica_host.h"
 #include "server/service.h"
 #include "server/sessions.h"
@@ -15,7 +15,7 @@
 namespace hollowmere::server {
 
 struct Threads {
-  std::uint32_t planners = 0;  // beside the controller's own
+  std::uint32_t planners = 0;  // as for planning::Pool
   std::uint32_t agents = 1;    // for their connections
 };
 
@@ -46,17 +46,12 @@ class ControllerHost final : public Service {
     controller::Request request;
     Done done;
   };
-  struct Planner {
-    LoopThread thread;
-    controller::Worker worker;
-  };
 
   void apply(std::vector<EntryReader::Read> reads);
   Micros round();
   // Hands what a round has made to the other threads.
   void deliver(controller::Outbox& outbox, const std::vector<Done>& askers);
   void take_calls(Micros now);
-  void plan(std::uint32_t planner, std::vector<controller::Task> tasks);
   void publish(controller::Outbox& outbox, const std::vector<Done>& askers);
   void take_snapshot(controller::Outbox::Compact compact);
   void hear(const Sessions::Arrival& arrival);
@@ -64,7 +59,7 @@ class ControllerHost final : public Service {
   LoopThread thread_;
   LoopThread sweeper_;
   Relay courier_;
-  std::deque<Planner> planners_;
+  PlannerThreads planners_;
   Cuts cuts_;
   ReplicaHost replica_;
   Peers peers_;

@@ -1,5 +1,6 @@
 #include "simulation/controllers.h"
 
+#include "planning/pool.h"
 #include "replica/tally.h"
 
 namespace hollowmere::simulation {
@@ -18,6 +19,7 @@ Controllers::Controllers(World& world, std::uint32_t members, const PlantPtr& pl
                 .max_waiting = world.percent(20) ? 6U : 1000U,
                 .snapshot_entries = static_cast<std::size_t>(world.spread(40, 400)),
                 .least_hold_us = world.percent(25) ? 60 * kMillisecond : 0},
+      slowest_plan_(world.spread(100, 10 * kMillisecond)),
       shells_(members),
       notes_(members) {
   group.seed(0, Tally::kLineage, bytes_of(ledger::encode_tables(ledger::genesis(plant, Tally::kLineage.epoch))));
@@ -30,7 +32,9 @@ void Controllers::boot(Member member) {
   if (group[member].lost_data) notes_[member] = {};
   shells_[member].core = std::make_unique<controller::Controller>(settings, notes_[member]);
   shells_[member].powered = true;
-  shells_[member].planners.resize(settings.workers);
+  std::vector<Planner>& planners = shells_[member].planners;
+  for (const planning::Lane lane : planning::lanes_of_workers(settings.workers))
+    planners.push_back({planning::Worker(planners.size()), lane});
 }
 
 void Controllers::crash(Member member) {
@@ -157,15 +161,20 @@ void Controllers::publish(Member member, controller::Outbox& outbox) {
 }
 
 // The work is done at once and its results come late, which is when they are most likely to be stale.
-void Controllers::plan(Member member, std::uint32_t number, std::vector<controller::Task> tasks) {
+void Controllers::plan(Member member, std::uint32_t number, std::vector<planning::Task> tasks) {
+  // A background job stands for one of any length.
+  constexpr Micros kSlowestInBackground = 300 * kMillisecond;
   Planner& planner = shells_[member].planners[number];
-  std::vector<controller::Job> jobs = planner.worker.run(std::move(tasks));
-  if (jobs.empty()) return;
-  world_.count("plans on worker threads", jobs.size());
-  planner.busy_until = std::max(planner.busy_until, world_.now()) + world_.spread(50, 10 * kMillisecond);
-  group[member].process.give_after(planner.busy_until - world_.now(), [this, member, number, jobs = std::move(jobs)] {
-    shells_[member].core->on_planned(number, jobs, group[member].process.now());
-  });
+  for (planning::Task& task : tasks) {
+    std::optional<planning::Finished> finished = planner.worker.run(std::move(task));
+    if (!finished) continue;
+    world_.count("jobs on planner threads");
+    const Micros slowest = planner.lane == planning::Lane::background ? kSlowestInBackground : slowest_plan_;
+    planner.busy_until = std::max(planner.busy_until, world_.now()) + world_.spread(20, slowest);
+    group[member].process.give_after(planner.busy_until - world_.now(), [this, member, job = std::move(*finished)] {
+      shells_[member].core->on_planned(job, group[member].process.now());
+    });
+  }
 }
 
 bool Controllers::majority_works() const {

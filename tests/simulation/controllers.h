@@ -53,7 +53,8 @@ class Controllers final : public Tenant {
 
  private:
   struct Planner {
-    controller::Worker worker;
+    planning::Worker worker;
+    planning::Lane lane;
     Micros busy_until = 0;
   };
   struct Shell {
@@ -71,12 +72,13 @@ class Controllers final : public Tenant {
   template <class Input>
   void to_session(const Session& session, Input input);
   void publish(Member member, controller::Outbox& outbox);
-  void plan(Member member, std::uint32_t planner, std::vector<controller::Task> tasks);
+  void plan(Member member, std::uint32_t planner, std::vector<planning::Task> tasks);
   void count(const controller::Counters& counters);
 
   World& world_;
   Record& record_;
   controller::Settings settings_;
+  Micros slowest_plan_;  // of a repair or admission job
   std::vector<Shell> shells_;
   std::vector<controller::SavedNotes> notes_;  // on each one's disk
   std::uint64_t numbers_ = 0;

@@ -1,0 +1,45 @@
+#pragma once
+
+// Work for the planner threads.
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "ledger/tables.h"
+#include "planner/planner.h"
+
+namespace hollowmere::planning {
+
+// Each lane has its own threads, so no lane waits for another. Where cores are short, the earlier lane gets more.
+enum class Lane : std::uint8_t {
+  repair,      // chains that are out of service
+  admission,   // requests of a few plans
+  background,  // all else; each job has a thread to itself, however long it takes
+};
+
+// What other threads can see of a job, and ask of it.
+struct Progress {
+  std::atomic<std::size_t> done = 0;
+  std::atomic<std::size_t> total = 0;
+  std::atomic<bool> abandoned = false;  // nobody wants the result, so the job should return at its next chance
+};
+using ProgressPtr = std::shared_ptr<Progress>;
+
+using Grants = std::vector<GrantPtr>;
+
+// What a job works with.
+struct Workspace {
+  // It has booked the ledger as it was when the job was handed to its thread, the grants that were held then, and those
+  // of the earlier jobs on this thread.
+  planner::Planner& planner;
+  const ledger::View& view;  // of that same ledger; null unless the job asked for it
+  Progress& progress;
+};
+
+// Runs on a planner thread, and returns the grants that it leaves booked. All else must be as it found it.
+using Work = std::function<Grants(Workspace&)>;
+
+}  // namespace hollowmere::planning

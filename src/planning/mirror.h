@@ -1,0 +1,32 @@
+#pragma once
+
+// How a planner follows the ledger.
+
+#include <algorithm>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "ledger/ledger.h"
+#include "planner/planner.h"
+
+namespace hollowmere::planning {
+
+using WorkerIndex = std::uint32_t;
+
+// A grant to book, or to release.
+struct Update {
+  GrantPtr grant;
+  bool books = false;
+  std::optional<WorkerIndex> planned_by;  // which has booked it already
+};
+
+// Adds what the changes have booked and released, in order.
+void add_updates(std::span<const ledger::Change> changes, std::vector<Update>& updates);
+void follow(planner::Planner& planner, const Update& update);
+void follow(planner::Planner& planner, std::span<const ledger::Change> changes);
+
+// A planner that has booked every grant of the tables, and knows which parts take no new ones.
+planner::Planner planner_for(const ledger::Tables& tables, planner::Strategy strategy = planner::Strategy::ladders);
+
+}  // namespace hollowmere::planning

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <array>
+#include <deque>
+#include <list>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "ledger/ledger.h"
+#include "planning/worker.h"
+
+namespace hollowmere::planning {
+
+// While any copy lives, every planner of this controller keeps off the room of some grants. Keep it in the callback of
+// the proposal that carries them. It belongs to the controller's thread, and must not outlive the pool.
+using Hold = std::shared_ptr<const void>;
+
+struct Job {
+  Lane lane = Lane::background;
+  Work work;
+  // Runs once, on the controller's thread, when the work has returned. The hold is null if the result is worthless:
+  // the job was abandoned, or the plant or the whole ledger was replaced meanwhile. It may then not have run at all.
+  std::function<void(Hold)> done;
+  std::size_t size = 1;  // about how many plans it makes
+  // After each view the ledger copies what it changes, so frequent small jobs should do without.
+  bool wants_view = false;
+  // Below Pool::width, and not in the background lane. Jobs for one thread run in order, and each sees the plans of
+  // those before it. The default is the thread with the least to do.
+  std::optional<std::size_t> thread;
+  ProgressPtr progress;  // for a caller that needs it before the job is submitted
+};
+
+// The lane of each worker. `planners` is how many threads the repair and admission lanes have each; at least one.
+std::vector<Lane> lanes_of_workers(std::uint32_t planners);
+
+// The controller's side of its planner threads. It searches nothing and does no I/O: it turns jobs and the ledger's
+// changes into tasks for workers, which the host runs, each on its own thread.
+class Pool {
+ public:
+  explicit Pool(std::uint32_t planners);
+  Pool(const Pool&) = delete;
+  Pool& operator=(const Pool&) = delete;
+  ~Pool();
+
+  // The result can be used to abandon the job, from any thread.
+  ProgressPtr submit(Job job);
+  // How many jobs of the lane run at once. It can change with the plant.
+  [[nodiscard]] std::size_t width(Lane lane) const { return width_[static_cast<std::size_t>(lane)]; }
+  // The sizes of a thread's unfinished jobs, added up.
+  [[nodiscard]] std::size_t backlog(Lane lane, std::size_t thread) const;
+  // For grants that were made elsewhere.
+  [[nodiscard]] Hold hold(Grants grants) { return hold(std::move(grants), std::nullopt); }
+
+  // The ledger must live until the next call. Earlier holds lapse.
+  void on_new_ledger(ledger::Ledger& ledger);
+  void on_new_plant();
+  void on_changes(std::span<const ledger::Change> changes);
+  // Their health or mode may have changed.
+  void on_parts(std::span<const PartIndex> parts);
+  void on_finished(Finished finished);
+
+  // By worker.
+  [[nodiscard]] std::vector<std::vector<Task>> take_tasks(Micros now);
+
+ private:
+  struct Thread {
+    Lane lane = Lane::background;
+    bool loaded = false;  // it has a planner, and is told of every change
+    std::size_t backlog = 0;
+    std::size_t unsent = 0;  // updates among its tasks
+    Micros used = 0;
+  };
+  struct Running {
+    Job job;
+    WorkerIndex worker = 0;
+    std::uint64_t generation = 0;
+  };
+
+  Hold hold(Grants grants, std::optional<WorkerIndex> planned_by);
+  void release(const Grants& grants);
+  [[nodiscard]] WorkerIndex first_of(Lane lane) const;
+  [[nodiscard]] std::optional<WorkerIndex> background_worker(const Job& job) const;
+  void start_waiting();
+  void start(Job job, WorkerIndex worker);
+  void load(WorkerIndex worker);
+  void unload(WorkerIndex worker);
+  void give(WorkerIndex worker, Task task);
+  void hand_out_updates();
+  const ledger::View& view();
+
+  ledger::Ledger* ledger_ = nullptr;
+  ledger::View view_;             // of the ledger as it is now, if one has been taken
+  std::uint64_t generation_ = 0;  // counts new ledgers and plants
+  Micros now_ = 0;
+  std::array<std::size_t, 3> width_{};
+  std::vector<Thread> threads_;
+  std::vector<std::vector<Task>> tasks_;
+  std::vector<Update> updates_;  // not yet among the tasks
+  std::list<Grants> held_;
+  std::deque<Job> waiting_;  // for a background thread
+  absl::btree_map<JobId, Running> running_;
+  JobId next_job_ = 1;
+};
+
+}  // namespace hollowmere::planning

@@ -1,0 +1,37 @@
+#include "planning/worker.h"
+
+#include "base/overloaded.h"
+#include "planning/mirror.h"
+
+namespace hollowmere::planning {
+
+std::optional<Finished> Worker::run(Task task) {
+  std::optional<Finished> finished;
+  std::visit(Overloaded{[&](const task::Load& view) { load(view); },
+                        [&](const task::Updates& updates) {
+                          for (const Update& update : *updates) {
+                            if (update.planned_by != index_) follow(*planner_, update);
+                          }
+                        },
+                        [&](const task::SetOpen& set) {
+                          for (const auto& [part, open] : set.parts) planner_->set_open(part, open);
+                        },
+                        [&](const task::Run& job) { finished = run_job(job); }},
+             task);
+  return finished;
+}
+
+void Worker::load(const task::Load& load) {
+  planner_.reset();  // first, so that two never take memory together
+  if (!load.view) return;
+  planner_ = planner_for(*load.view);
+  for (const GrantPtr& grant : load.held) follow(*planner_, {grant, true});
+}
+
+Finished Worker::run_job(const task::Run& job) {
+  if (job.progress->abandoned) return {job.id};
+  Workspace workspace{*planner_, job.view, *job.progress};
+  return {job.id, job.work(workspace)};
+}
+
+}  // namespace hollowmere::planning
