@@ -93,7 +93,7 @@ TEST(Limits, AHugeFileIsRefusedUnread) {
   const ScratchFile file("huge.json", "");
   std::filesystem::resize_file(file.path(), kMaxDocumentBytes + 1);
   EXPECT_THAT(complaint<TooLarge>([&] { load_plant(file.path()); }), HasSubstr("limit of 64 MiB"));
-  EXPECT_THROW(parse_json('"' + std::string(kMaxTextBytes + 1, 'x') + '"'), TooLarge);
+  EXPECT_THROW(parse_json(fmt::format("\"{:x<{}}\"", "", kMaxTextBytes + 1)), TooLarge);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "simulation/record.h"
 
+#include <absl/container/btree_map.h>
+
 #include "analysis/audit.h"
 #include "base/codec.h"
 #include "controller/log_entry.h"
@@ -105,19 +107,26 @@ void Record::check_transition(const ledger::Change& change, const ledger::Comman
 // The capacity rule of docs/model.md, written out again so that a mistake in the ledger's sums cannot hide.
 void Record::book(const Chain& chain, std::int64_t sign) {
   const Timing& timing = ledger_.plant().timing();
+  // By resource, period, phase and slot. Grants that agree on all four carry the instance there once.
+  using Amounts = absl::btree_map<std::tuple<ResourceIndex, std::int32_t, std::int32_t, std::int32_t>, std::int64_t>;
+  Amounts most;
   for (const Holding& holding : chain.grants) {
-    const std::int32_t period = holding.spec->period_us / timing.slot_us;
+    Amounts own;
     for (const Hop& hop : holding.grant->hops) {
       for (const Run& run : hop.runs) {
-        for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot) {
-          for (std::int32_t shift = 0; shift < timing.slots(); shift += period) {
-            std::int64_t& sum = booked_[hop.resource * timing.slots() + (slot + shift) % timing.slots()];
-            sum += sign * run.amount;
-            world_.require(sign < 0 || sum <= ledger_.plant().capacity(hop.resource), "revision {} overbooks {}",
-                           chain.revision, ledger_.plant().part_id(part_of(hop.resource)));
-          }
-        }
+        for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot)
+          own[{hop.resource, holding.spec->period_us / timing.slot_us, holding.grant->release_us, slot}] += run.amount;
       }
+    }
+    for (const auto& [key, amount] : own) most[key] = std::max(most[key], amount);
+  }
+  for (const auto& [key, amount] : most) {
+    const auto [resource, period, release_us, slot] = key;
+    for (std::int32_t shift = 0; shift < timing.slots(); shift += period) {
+      std::int64_t& sum = booked_[resource * timing.slots() + (slot + shift) % timing.slots()];
+      sum += sign * amount;
+      world_.require(sign < 0 || sum <= ledger_.plant().capacity(resource), "revision {} overbooks {}", chain.revision,
+                     ledger_.plant().part_id(part_of(resource)));
     }
   }
 }
