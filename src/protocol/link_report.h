@@ -12,7 +12,9 @@ namespace hollowmere::protocol {
 // The worse state is the greater.
 enum class LinkState : std::uint8_t {
   up,
-  degraded,  // frames pass, but it loses, delays or flaps more than its chains can bear
+  starting,  // this end has yet to hear the other, or to miss it, so it does not vouch
+  held,      // it works again, but failed too often of late
+  degraded,  // frames pass, but it loses or delays more than its chains can bear
   silent,    // no keep-alive passes in time, in one direction or in both
 };
 
@@ -27,12 +29,14 @@ struct LinkReport {
   Micros delay_us = 0;   // half the round trip
   Micros offset_us = 0;  // how far the other end's clock is ahead, give or take `delay_us`
   bool operator==(const LinkReport&) const = default;
+  TAGS(link = 1, witness = 2, state = 3, since_us = 4, loss_ppm = 5, delay_us = 6, offset_us = 7);
 };
 
 // All that one agent knows now. Each node listed is alive, and vouches for those of its links that have no report.
 struct LinkReports {
   std::vector<NodeIndex> nodes;     // ascending, devices included
   std::vector<LinkReport> reports;  // of the links that are not up
+  TAGS(nodes = 1, reports = 2);
 };
 
 }  // namespace hollowmere::protocol
