@@ -54,7 +54,7 @@ if(NOT SANITIZE)
   plant_bug(answer_before_sync replica/core_log.cpp "log_.put(std::move(entry))"
             "log_.put(std::move(entry)), consensus_->persisted(log_.last())" "before a majority had synced")
   plant_bug(no_recheck ledger/admission.cpp "if (book_all(grants))"
-            "if (std::ranges::count_if(grants, [&](const GrantPtr& grant) { return occupancy_.book(grant)\; }) >= 0)"
+            "if (std::ranges::count_if(grants, [&](const GrantPtr& grant) { return occupancy_.book(grant); }) >= 0)"
             "overbooks")
   plant_bug(stale_read controller/reads.cpp "proposer_.barrier(" "std::invoke(" "a stale")
   plant_bug(no_quarantine replica/core.cpp "damaged_(stored.ballot.damaged)"
