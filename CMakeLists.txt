@@ -6,7 +6,7 @@ include(cmake/dependencies.cmake)
 
 # Each folder of src/ is a library, and uses only the folders before it.
 set(layers base model analysis ledger planner format workload simulator replica protocol agent
-           planning health repair admission delivery feed controller net server api client cluster)
+           planning health repair admission delivery feed controller legacy net server api client cluster)
 set(below third_party)
 foreach(layer IN LISTS layers)
   file(GLOB sources CONFIGURE_DEPENDS src/${layer}/*.cpp)

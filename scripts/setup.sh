@@ -39,7 +39,7 @@ installed_names() {
 raft_is_current() {
   local state version
   read -r state version < <(dpkg-query --show --showformat '${db:Status-Status} ${Version}\n' libraft-dev 2>/dev/null) &&
-    [[ $state == installed ]] && dpkg --compare-versions "$version" ge "$raft_version~"
+    [[ $state == installed ]] && [[ $version == "$raft_version"[-~+]* ]]
 }
 
 # Asking apt, not its files, covers both formats of source.

@@ -80,6 +80,7 @@ struct Consensus::Raft {
 
   void submit() {
     raft_entry entry = entry_of(state.current_term);
+    entry.batch = this;  // libraft asserts that there is one, and never looks into it
     step({.type = RAFT_SUBMIT, .submit = {&entry, 1}});
   }
 
@@ -186,6 +187,8 @@ void Consensus::step_down() {
 Consensus::Fit Consensus::append(Member leader, const Append& append) {
   raft_->entries.clear();
   for (const Entry& entry : append.entries) raft_->entries.push_back(entry_of(entry.term));
+  // libraft frees the entries' batch, unless it hands them back to be stored.
+  if (!raft_->entries.empty()) raft_->entries.front().batch = raft_malloc(1);
   raft_message message = message_from(leader, RAFT_APPEND_ENTRIES);
   message.append_entries = {.term = term(),
                             .prev_log_index = append.previous_index,
@@ -197,7 +200,10 @@ Consensus::Fit Consensus::append(Member leader, const Append& append) {
   const int error = raft_->try_step({.type = RAFT_RECEIVE, .receive = {&message}});
   if (error == RAFT_SHUTDOWN) return {.verdict = Fit::contradicts_commit};
   CHECK(error == 0);
-  if ((raft_->update.flags & (RAFT_UPDATE_ENTRIES)) != 0) return {.first_new = raft_->update.entries.index};
+  if ((raft_->update.flags & (RAFT_UPDATE_ENTRIES)) != 0) {
+    raft_free(raft_->entries.front().batch);
+    return {.first_new = raft_->update.entries.index};
+  }
   return {.verdict = raft_->sent().back().append_entries_result.rejected == 0 ? Fit::fits : Fit::misfit};
 }
 

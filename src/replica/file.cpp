@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <system_error>
@@ -33,29 +34,21 @@ File& File::operator=(File&& other) noexcept {
   return *this;
 }
 
-std::optional<File> File::reopen(int flags) const {
-  try {
-    return File(path_, flags);
-  } catch (const StoreError&) {
-    return std::nullopt;
-  }
-}
-
-std::string File::read(std::uint64_t offset, std::size_t size) const {
-  std::string bytes(size, '\0');
-  for (std::size_t done = 0; done < bytes.size();) {
-    const ssize_t count = ::pread(descriptor_, bytes.data() + done, size - done, static_cast<off_t>(offset + done));
-    if (count < 0 && errno != EINTR) fail("read");
-    if (count == 0) bytes.resize(done);
-    if (count > 0) done += count;
-  }
-  return bytes;
-}
-
-std::string File::read_all() const {
+std::uint64_t File::size() const {
   struct stat status {};
   if (::fstat(descriptor_, &status) != 0) fail("read");
-  return read(0, status.st_size);
+  return status.st_size;
+}
+
+void File::read(std::uint64_t offset, std::span<char> bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t count = ::pread(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) fail("read");
+    if (count == 0) return;
+    bytes = bytes.subspan(count);
+    offset += count;
+  }
 }
 
 void File::write(std::uint64_t offset, std::string_view bytes) const {
@@ -119,9 +112,42 @@ void File::lock() const {
   throw StoreError(fmt::format("{} is in use by another process", path_.string()));
 }
 
-void File::fail(std::string_view action, int error) const {
-  const std::string cause = std::generic_category().message(error);
-  throw StoreError(fmt::format("cannot {} {}: {}", action, path_.string(), cause));
+void File::fail(std::string_view action) const {
+  const int error = errno;
+  throw StoreError(fmt::format("cannot {} {}: {}", action, path_.string(), std::generic_category().message(error)),
+                   error);
+}
+
+Contents read_what_is_left(const std::filesystem::path& path) {
+  constexpr std::size_t kBlock = 4 << 10;
+  Contents contents;
+  const auto attempt = [&](std::uint64_t offset, const auto& work) {
+    try {
+      work();
+    } catch (const StoreError& error) {
+      const int cause = error.error_number;
+      // A file system that keeps checksums reports a wrong one as either of the last two.
+      if (cause == EIO || cause == EBADMSG || cause == EUCLEAN) {
+        contents.unreadable_at = offset;
+      } else if (cause == ENOENT) {
+        contents.missing = true;
+      } else {
+        throw;
+      }
+    }
+  };
+  attempt(0, [&] {
+    const File file(path, O_RDONLY);
+    contents.bytes.resize(file.size());
+    attempt(0, [&] { file.read(0, contents.bytes); });
+    if (!std::exchange(contents.unreadable_at, std::nullopt)) return;
+    for (std::size_t at = 0; at < contents.bytes.size(); at += kBlock) {
+      attempt(at, [&] {
+        file.read(at, std::span(contents.bytes).subspan(at, std::min(kBlock, contents.bytes.size() - at)));
+      });
+    }
+  });
+  return contents;
 }
 
 }  // namespace hollowmere::replica

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <cerrno>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -17,13 +17,9 @@ class File {
   File(File&& other) noexcept;
   File& operator=(File&& other) noexcept;
 
-  // Nothing if it cannot be opened that way.
-  [[nodiscard]] std::optional<File> reopen(int flags) const;
-  [[nodiscard]] int descriptor() const { return descriptor_; }
-
-  // Fewer bytes if the file ends first.
-  [[nodiscard]] std::string read(std::uint64_t offset, std::size_t size) const;
-  [[nodiscard]] std::string read_all() const;
+  [[nodiscard]] std::uint64_t size() const;
+  // Fills all of `bytes` that lie before the end of the file.
+  void read(std::uint64_t offset, std::span<char> bytes) const;
   void write(std::uint64_t offset, std::string_view bytes) const;
   // Pushes the bytes to the disk as it goes, so that other files' syncs never queue behind much of it.
   void write_gently(std::uint64_t offset, std::string_view bytes) const;
@@ -36,11 +32,20 @@ class File {
   // Holds until the file is closed, or the process ends in any way.
   void lock() const;
 
-  [[noreturn]] void fail(std::string_view action, int error = errno) const;
-
  private:
+  [[noreturn]] void fail(std::string_view action) const;
+
   std::filesystem::path path_;
   int descriptor_;
 };
+
+struct Contents {
+  std::string bytes;  // with zeros where the disk could not read
+  bool missing = false;
+  std::optional<std::uint64_t> unreadable_at;  // the last such block
+};
+
+// A bad sector is damage like any other, which checksums find and peers repair. Other failures throw StoreError.
+[[nodiscard]] Contents read_what_is_left(const std::filesystem::path& path);
 
 }  // namespace hollowmere::replica

@@ -14,8 +14,9 @@
 
 namespace hollowmere::replica {
 
-// Earlier formats have the same layout, and a subset of the commands, tables and files.
-inline constexpr std::uint32_t kStoreVersion = 3;
+// Earlier formats have the same layout. What differs is inside the entries, the snapshot's state and the notes.
+inline constexpr std::uint32_t kStoreVersion = 4;
+inline constexpr std::uint32_t kFirstTaggedVersion = 4;
 inline constexpr std::string_view kSnapshotName = "snapshot";
 inline constexpr std::string_view kMarkName = "mark";
 inline constexpr std::string_view kNotesName = "notes";  // one frame: the version, and a string

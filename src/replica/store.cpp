@@ -11,7 +11,6 @@
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "replica/direct_writer.h"
 #include "replica/file.h"
 #include "replica/survey.h"
 
@@ -23,6 +22,7 @@ namespace fs = std::filesystem;
 constexpr std::uint64_t kSegmentBytes = 16 << 20;
 // A sync that need not also record a new file size is about twice as fast, so small records go into zeros laid ahead.
 // The write that lays them is slow, so it comes less often as the file grows.
+constexpr std::uint64_t kSmallRecord = 32 << 10;
 constexpr std::uint64_t kFewestZeros = 128 << 10;
 constexpr std::uint64_t kMostZeros = 256 << 10;  // a megabyte would hold up one decision for about 5 ms
 constexpr int kCreate = O_RDWR | O_CREAT | O_TRUNC;
@@ -103,20 +103,17 @@ class Directory {
     closed_.clear();
   }
 
-  void append(const Record& record, Wait wait = Wait::asleep) {
+  void append(const Record& record) {
     if (!log_ || current_.bytes >= kSegmentBytes) return start_segment(record);
     buffer_.clear();
     add_frame(buffer_, {current_.number, current_.bytes}, record);
     const std::uint64_t end = current_.bytes + buffer_.size();
-    const bool small = buffer_.size() <= DirectWriter::kMostBytes;
-    const bool fits = end + DirectWriter::kBlock <= file_bytes_;
-    if (!(wait == Wait::polling && small && fits && direct_.append(*log_, current_.bytes, buffer_))) {
-      if (small && !fits) buffer_.resize(buffer_.size() + std::clamp(end, kFewestZeros, kMostZeros));
-      file_bytes_ = std::max(file_bytes_, current_.bytes + buffer_.size());
-      direct_.forget();
-      log_->write(current_.bytes, buffer_);
-      log_->sync_data();
+    if (buffer_.size() <= kSmallRecord && end > file_bytes_) {
+      buffer_.resize(buffer_.size() + std::clamp(end, kFewestZeros, kMostZeros));
     }
+    file_bytes_ = std::max(file_bytes_, current_.bytes + buffer_.size());
+    log_->write(current_.bytes, buffer_);
+    log_->sync_data();
     note_synced(record, end);
   }
 
@@ -151,14 +148,14 @@ class Directory {
   }
 
  private:
-  // A killed process leaves writes that were never synced. From now on they count as durable, so they must be.
+  // What was loaded counts as durable from now on, so it must be. Syncing the old file would not do: after a failed
+  // sync, the kernel goes on serving bytes that it will never write. So the log goes on in a copy.
   void resume(const Survey& found) {
     closed_.assign(found.segments.begin(), found.segments.end() - 1);
     current_ = found.segments.back();
-    log_.emplace(path_ / segment_name(current_.number), O_RDWR);
-    log_->truncate(file_bytes_ = current_.bytes);
-    log_->sync_all();
-    directory_.sync_all();
+    log_.emplace(path_ / "log.new", kCreate);
+    log_->write(0, std::string_view(found.last_segment).substr(0, file_bytes_ = current_.bytes));
+    publish(*log_, segment_name(current_.number));
     if (found.members == 0) start_segment({found.loaded.stored.ballot, found.loaded.stored.snapshot.index});
   }
 
@@ -178,7 +175,6 @@ class Directory {
     buffer_.clear();
     add_frame(buffer_, {current_.number, 0}, Versioned<SegmentHead>{.head = {lineage_, members_, before.bytes}});
     add_frame(buffer_, {current_.number, 0}, record);
-    direct_.forget();
     log_.emplace(path_ / "log.new", kCreate);
     log_->write(0, buffer_);
     publish(*log_, segment_name(current_.number));
@@ -190,7 +186,7 @@ class Directory {
   void note_synced(const Record& record, std::uint64_t end) {
     current_.bytes = end;
     if (!record.entries.empty()) current_.highest = std::max(current_.highest, record.entries.back().index);
-    if (!mark_) mark_.emplace(path_ / kMarkName, O_WRONLY | O_CREAT);
+    if (!mark_) mark_.emplace(path_ / kMarkName, kCreate);  // emptied, since its old block may be unreadable
     buffer_.clear();
     add_frame(buffer_, {}, Versioned<Mark>{.head = {current_.number, end}});
     mark_->write(0, buffer_);
@@ -221,7 +217,6 @@ class Directory {
     directory_.sync_all();
   }
 
-  DirectWriter direct_;
   const fs::path path_;
   const File directory_;
   const std::uint32_t members_;
@@ -254,10 +249,10 @@ Store::~Store() = default;
 
 Loaded Store::take_loaded() { return std::exchange(files_->loaded, {}); }
 
-void Store::write(const LogWrite& write, Wait wait) {
+void Store::write(const LogWrite& write) {
   with_store_errors([&] {
     if (write.join) files_->directory.begin(*write.join);
-    files_->directory.append({write.ballot, write.covered, write.previous_term, write.entries}, wait);
+    files_->directory.append({write.ballot, write.covered, write.previous_term, write.entries});
   });
 }
 
@@ -273,8 +268,8 @@ void Store::save_notes(std::string notes) {
   with_store_errors([&] { files_->directory.save_notes(std::move(notes)); });
 }
 
-std::optional<std::string> Store::read_notes() const {
-  return with_store_errors([&] { return survey_notes(files_->directory.path()); });
+std::optional<std::string> Store::read_notes(Encoding encoding) const {
+  return with_store_errors([&] { return survey_notes(files_->directory.path(), encoding); });
 }
 
 void seed(const fs::path& directory, const Seed& seed) {

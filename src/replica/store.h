@@ -16,7 +16,9 @@ namespace hollowmere::replica {
 // The disk is full, a sync failed, or the directory is in use or of a newer format. The message names the file and
 // the cause. Nothing is known of a write that threw, so the process must stop.
 struct StoreError : std::runtime_error {
-  using std::runtime_error::runtime_error;
+  explicit StoreError(const std::string& message, int error = 0) : std::runtime_error(message), error_number(error) {}
+
+  int error_number;  // errno, if a system call failed
 };
 
 struct Loaded {
@@ -24,8 +26,8 @@ struct Loaded {
   std::vector<std::string> damage;  // what was found damaged and left out, as sentences for the operator
 };
 
-// Polling is quicker, and keeps a core busy.
-enum class Wait : std::uint8_t { asleep, polling };
+// Of the notes: formats 1 to 3 have no tags.
+enum class Encoding : std::uint8_t { tagged, positional };
 
 class Store {
  public:
@@ -40,14 +42,14 @@ class Store {
   [[nodiscard]] Loaded take_loaded();
 
   // Each returns once its data is durable. One thread may write while another saves.
-  void write(const LogWrite& write, Wait wait = Wait::asleep);
+  void write(const LogWrite& write);
   void save(const SnapshotWrite& snapshot);
   // For the thread that saves. Its data is null if the file is missing or damaged.
   [[nodiscard]] Snapshot read_snapshot() const;
   // What a member would like to know at its next start, and can do without. Also for the thread that saves.
   void save_notes(std::string notes);
-  // Nothing if they are missing or damaged.
-  [[nodiscard]] std::optional<std::string> read_notes() const;
+  // Nothing if they are missing, damaged or in the other encoding.
+  [[nodiscard]] std::optional<std::string> read_notes(Encoding encoding = Encoding::tagged) const;
 
  private:
   class Files;

@@ -1,6 +1,5 @@
 #include "replica/survey.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -45,10 +44,11 @@ class Surveyor {
     return std::move(stored().snapshot);
   }
 
-  [[nodiscard]] std::optional<std::string> only_notes() const {
+  [[nodiscard]] std::optional<std::string> only_notes(Encoding encoding) const {
     Place place;
-    if (!fs::exists(directory_ / kNotesName)) return std::nullopt;
-    return read_head<std::string>(kNotesName, read(kNotesName), place);
+    auto notes = read_head<std::string>(kNotesName, read(kNotesName).bytes, place);
+    if (!notes || (notes->version >= kFirstTaggedVersion) != (encoding == Encoding::tagged)) return std::nullopt;
+    return std::move(notes->head);
   }
 
  private:
@@ -66,11 +66,11 @@ class Surveyor {
     in_hole_ = true;
   }
 
-  [[nodiscard]] std::string read(std::string_view name) const { return File(directory_ / name, O_RDONLY).read_all(); }
+  [[nodiscard]] Contents read(std::string_view name) const { return read_what_is_left(directory_ / name); }
 
   // Advances the place past the first frame.
   template <class Head>
-  std::optional<Head> read_head(std::string_view name, std::string_view bytes, Place& place) const {
+  std::optional<Versioned<Head>> read_head(std::string_view name, std::string_view bytes, Place& place) const {
     const auto payload = read_frame(bytes, place);
     if (!payload) return std::nullopt;
     if (const auto version = Decoder(*payload).get<std::uint32_t>(); version == 0 || version > kStoreVersion) {
@@ -78,25 +78,25 @@ class Surveyor {
                                    (directory_ / name).string(), version, kStoreVersion));
     }
     place.offset = frame_bytes(payload->size());
-    return decode<Versioned<Head>>(*payload).head;
+    return decode<Versioned<Head>>(*payload);
   }
 
   // A crash may leave the mark in any state, so an unreadable one is no damage.
   void read_mark() {
     Place place;
-    if (fs::exists(directory_ / kMarkName))
-      found_.mark = read_head<Mark>(kMarkName, read(kMarkName), place).value_or(Mark{});
+    if (const auto first = read_head<Mark>(kMarkName, read(kMarkName).bytes, place)) found_.mark = first->head;
   }
 
   Lineage read_snapshot() {
-    if (!fs::exists(directory_ / kSnapshotName)) return {};
-    std::string bytes = read(kSnapshotName);
+    auto [bytes, missing, unreadable_at] = read(kSnapshotName);
+    if (missing) return {};
     Place place;
-    const auto head = read_head<SnapshotHead>(kSnapshotName, bytes, place);
-    const auto state = head ? read_frame(bytes, place) : std::nullopt;
+    const auto first = read_head<SnapshotHead>(kSnapshotName, bytes, place);
+    const SnapshotHead* head = first ? &first->head : nullptr;
+    const auto state = first ? read_frame(bytes, place) : std::nullopt;
     if (!state) {
-      note_loss(kSnapshotName, "fails its checksum");
-      return head ? head->lineage : Lineage{};
+      note_loss(kSnapshotName, unreadable_at ? "cannot be read from the disk" : "fails its checksum");
+      return first ? head->lineage : Lineage{};
     }
     bytes.erase(0, place.offset + kFrameHeaderBytes).resize(state->size());
     stored().snapshot = {head->index, head->term, std::make_shared<const std::string>(std::move(bytes))};
@@ -106,10 +106,11 @@ class Surveyor {
   void read_segment(std::size_t position) {
     Segment& segment = found_.segments[position];
     const std::string name = segment_name(segment.number);
-    const std::string bytes = read(name);
+    auto [bytes, missing, unreadable_at] = read(name);
+    if (unreadable_at) note(name, fmt::format("cannot be read from the disk at byte {}", *unreadable_at));
     Place place{segment.number, 0};
     if (const auto head = read_head<SegmentHead>(name, bytes, place)) {
-      if (!begin_segment(*head, position)) return note_hole(name, "belongs to another history");
+      if (!begin_segment(head->head, position)) return note_hole(name, "belongs to another history");
     }
     segment.bytes = place.offset;
     const std::uint64_t first = place.offset;
@@ -130,6 +131,10 @@ class Surveyor {
     if (segment.bytes == first || (segment.number == found_.mark.segment && segment.bytes < found_.mark.bytes)) {
       note_hole(name, fmt::format("is cut short or fails its checksum at byte {}", segment.bytes));
     }
+    if (position + 1 < found_.segments.size()) return;
+    // The mark may lag, so nothing says that the unreadable part held no record.
+    in_hole_ |= unreadable_at >= segment.bytes;
+    found_.last_segment = std::move(bytes);
   }
 
   bool begin_segment(const SegmentHead& head, std::size_t position) {
@@ -211,6 +216,8 @@ Survey survey(const fs::path& directory) {
 
 Snapshot survey_snapshot(const fs::path& directory) { return Surveyor(directory).only_snapshot(); }
 
-std::optional<std::string> survey_notes(const fs::path& directory) { return Surveyor(directory).only_notes(); }
+std::optional<std::string> survey_notes(const fs::path& directory, Encoding encoding) {
+  return Surveyor(directory).only_notes(encoding);
+}
 
 }  // namespace hollowmere::replica

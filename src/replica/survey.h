@@ -21,6 +21,7 @@ struct Survey {
   bool lost_records = false;  // damage that a snapshot makes up for does not count
   std::uint32_t members = 0;
   std::vector<Segment> segments;  // oldest first
+  std::string last_segment;       // its bytes
   Mark mark;
 };
 
@@ -29,6 +30,6 @@ struct Survey {
 [[nodiscard]] Survey survey(const std::filesystem::path& directory);
 // Only the snapshot. Its data is null if the file is missing or damaged.
 [[nodiscard]] Snapshot survey_snapshot(const std::filesystem::path& directory);
-[[nodiscard]] std::optional<std::string> survey_notes(const std::filesystem::path& directory);
+[[nodiscard]] std::optional<std::string> survey_notes(const std::filesystem::path& directory, Encoding encoding);
 
 }  // namespace hollowmere::replica

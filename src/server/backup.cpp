@@ -6,11 +6,13 @@
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "legacy/convert.h"
 
 namespace hollowmere::server {
 namespace {
 
-constexpr std::string_view kFirstLine = "hollowmere backup 1\n";
+constexpr std::string_view kFirstLine = "hollowmere backup 2\n";
+constexpr std::string_view kOldFirstLine = "hollowmere backup 1\n";
 constexpr std::size_t kWordBytes = 8;
 
 void append_word(std::string& bytes, std::uint64_t word) {
@@ -34,14 +36,17 @@ std::string encode_backup(std::uint64_t cluster, const ledger::Tables& tables) {
 }
 
 Backup decode_backup(std::string_view bytes) {
-  if (!bytes.starts_with(kFirstLine)) throw InputError("this is not a backup, or is one from a newer version");
+  const bool old = bytes.starts_with(kOldFirstLine);
+  if (!old && !bytes.starts_with(kFirstLine)) throw InputError("this is not a backup, or is one from a newer version");
   const std::size_t start = kFirstLine.size() + kWordBytes;
   const std::size_t end = bytes.size() - kWordBytes;
   if (end < start || word_at(bytes, end) != XXH3_64bits(bytes.data(), end)) {
     throw InputError("the backup is cut short or damaged: its checksum is wrong");
   }
   try {
-    return {word_at(bytes, kFirstLine.size()), ledger::decode_tables(bytes.substr(start, end - start))};
+    const std::string_view state = bytes.substr(start, end - start);
+    return {word_at(bytes, kFirstLine.size()),
+            old ? legacy::convert(legacy::Replay(state).tables()) : ledger::decode_tables(state)};
   } catch (const DecodeError& error) {
     throw InputError(std::string("the backup cannot be read: ") + error.what());
   }

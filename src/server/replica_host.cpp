@@ -2,13 +2,17 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "base/log.h"
-#include "net/spin.h"
+#include "legacy/convert.h"
 
 namespace hollowmere::server {
 namespace {
 
 replica::Replica load_replica(replica::Store& store, const Membership& membership) {
+  if (const auto old = store.read_notes(replica::Encoding::positional)) {
+    store.save_notes(encode(legacy::convert_notes(*old)));
+  }
   replica::Loaded loaded = store.take_loaded();
   for (const std::string& damage : loaded.damage) log(Level::warning, "store_damaged", {{"message", damage}});
   log(Level::info, "store_loaded",
@@ -86,7 +90,7 @@ Micros ReplicaHost::round() {
   replica::Output output = replica_.flush(now);
   store(output);
   publish_status(now);  // first, so that whoever has seen a snapshot also sees its lineage
-  if (!output.notices.empty()) on_notices_(std::move(output.notices));
+  if (!output.notices.empty()) hand_over(std::move(output.notices));
   for (const replica::Outgoing& message : output.messages) {
     (message.bulk ? bulk_peers_ : peers_).send(message.to, *message.bytes);
   }
@@ -99,7 +103,7 @@ void ReplicaHost::store(replica::Output& output) {
   if (output.log_write) {
     thread_.loop().stay_awake();
     log_writer_.post([this, write = std::move(*output.log_write)] {
-      store_.write(write, net::may_spin() ? replica::Wait::polling : replica::Wait::asleep);
+      store_.write(write);
       thread_.post([this] { replica_.log_written(monotonic_now()); });
       log_writer_.loop().stay_awake();
     });
@@ -116,6 +120,23 @@ void ReplicaHost::store(replica::Output& output) {
     });
   }
   if (!output.garbage.empty()) snapshot_writer_.post([garbage = std::move(output.garbage)] {});
+}
+
+// Converting old data takes too long for the thread that sends heartbeats.
+void ReplicaHost::hand_over(std::vector<replica::Notice> notices) {
+  if (!upgrading_ && in_upgrade_ == 0 && !legacy::Upgrade::has_old(notices)) return on_notices_(std::move(notices));
+  ++in_upgrade_;
+  snapshot_writer_.post([this, notices = std::move(notices)] {
+    auto passed = upgrade_.pass(notices);
+    thread_.post([this, passed, under_way = upgrade_.under_way(), converted = upgrade_.take_converted()] {
+      --in_upgrade_;
+      upgrading_ = under_way;
+      on_notices_(passed);
+      if (!converted) return;
+      log(Level::info, "data_converted", {{"index", converted->index}});
+      replica_.compact(converted->index, replica::source_of(converted->data));
+    });
+  });
 }
 
 void ReplicaHost::publish_status(Micros now) {

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <mutex>
 
+#include "legacy/upgrade.h"
 #include "replica/replica.h"
 #include "replica/store.h"
 #include "server/loop_thread.h"
@@ -39,6 +40,7 @@ class ReplicaHost {
  private:
   Micros round();
   void store(replica::Output& output);
+  void hand_over(std::vector<replica::Notice> notices);
   void publish_status(Micros now);
 
   LoopThread thread_;
@@ -49,6 +51,9 @@ class ReplicaHost {
   Peers peers_;
   Peers bulk_peers_;
   OnNotices on_notices_;
+  legacy::Upgrade upgrade_;  // the snapshot writer's
+  bool upgrading_ = false;
+  std::size_t in_upgrade_ = 0;  // lots of notices
   std::string told_waiting_for_;
   Micros tell_waiting_at_ = 0;
   mutable std::mutex mutex_;

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "controller/log_entry.h"
+#include "legacy/upgrade.h"
 #include "net/credentials.h"
 #include "replica/store.h"
 
@@ -67,12 +68,17 @@ Salvage salvage(const fs::path& directory) {
   if (!stored.snapshot.data) throw InputError(directory.string() + " holds no ledger; try another controller's");
   Salvage salvaged{.last_term = stored.snapshot.term, .last_index = stored.snapshot.index, .damage = damage};
   if (stored.ballot.damaged) salvaged.damage.emplace_back("it lost records earlier, and has not caught up since");
-  ledger::Ledger ledger(ledger::decode_tables(*stored.snapshot.data));
-  for (const replica::Entry& entry : stored.entries) {
-    if (!entry.data->empty()) controller::apply_entry(ledger, *entry.data);
-    std::ignore = ledger.take_changes();
-    salvaged.last_term = entry.term;
-    salvaged.last_index = entry.index;
+  if (!stored.entries.empty()) {
+    salvaged.last_term = stored.entries.back().term;
+    salvaged.last_index = stored.entries.back().index;
+  }
+  std::vector<replica::Notice> history{stored.snapshot};
+  history.insert(history.end(), stored.entries.begin(), stored.entries.end());
+  history.emplace_back(replica::Role{.quarantined = false});  // no old entry follows
+  history = legacy::Upgrade().pass(std::move(history));
+  ledger::Ledger ledger(ledger::decode_tables(*std::get<replica::Snapshot>(history.front()).data));
+  for (const replica::Notice& notice : history) {
+    if (const auto* entry = std::get_if<replica::Entry>(&notice)) controller::apply_entry(ledger, *entry->data);
   }
   salvaged.state = {stored.lineage.cluster, ledger::decode_tables(ledger::encode_tables(ledger.tables()))};
   return salvaged;

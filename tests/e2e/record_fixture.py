@@ -22,6 +22,11 @@ def layout() -> harness.Json:
     return plant
 
 
+def wait_settled(cluster: Cluster) -> None:
+    harness.wait_for(lambda: all(len(status["grants"]) == {"running": 1 + status["spec"].get("standby", False)}.get(
+        status["state"], 0) for status in cluster.get("/v1/ledger")["chains"]), "every old grant to be freed")
+
+
 def churn(cluster: Cluster, tag: str, doomed: str) -> None:
     """Uses every kind of command, and leaves chains in every lasting state."""
     cluster.put(chain(f"{tag}-twin", standby=True), wait="running")
@@ -29,22 +34,38 @@ def churn(cluster: Cluster, tag: str, doomed: str) -> None:
     cluster.put(chain(f"{tag}-moved", wcet_us=1500), wait="running")
     cluster.put(chain(f"{tag}-pinned", on=[doomed]), wait="running")
     cluster.put(chain(f"{tag}-old"), wait="running")
+    cluster.put(chain(f"{tag}-old", wcet_us=1200), wait="running", interrupt="true")
+    cluster.put(chain(f"{tag}-gone"), wait="running")
+    cluster.call("DELETE", f"/v1/chains/{tag}-gone")
     cluster.put(chain(f"{tag}-impossible", deadline_us=500), expect=409)
     changes = [{"op": "retire", "id": f"{tag}-old"}, {"op": "put", "chain": chain(f"{tag}-new")}]
     cluster.call("POST", "/v1/changeovers?wait=running", {"atomic": True, "changes": changes})
     cluster.call("POST", "/v1/maintenance", {"action": "cordon", "nodes": [doomed]})
+    cluster.call("POST", "/v1/maintenance", {"action": "drain", "nodes": ["edge-1"]})
+    wait_settled(cluster)
+    cluster.call("POST", "/v1/maintenance", {"action": "uncordon", "nodes": ["edge-1"]})
 
     plant = cluster.get("/v1/plant")
     broken = copy.deepcopy(plant)
     broken["links"][0]["mbps"] = 1
     cluster.call("PUT", "/v1/plant", broken, expect=409)
     plant["links"][1]["mbps"] += 1000
+    plant["nodes"].append({"id": f"{tag}-cam", "kind": "device"})
+    plant["links"].append({"id": f"{tag}-cam:cell", "a": f"{tag}-cam", "b": "cell", "mbps": 10, "delay_us": 5})
     cluster.call("PUT", "/v1/plant", plant)
+    cluster.up()
+
+    # It needs most of its camera's link, so it can be placed again only in exchange for its failed grant.
+    greedy = cluster.put(chain(f"{tag}-greedy", source=f"{tag}-cam", bytes=8000, on=["edge-1", "edge-2"]), wait="running")
+    victim = cluster.agent(harness.edge_nodes(greedy)[0])
+    cluster.kill(victim)
+    harness.wait_for(lambda: harness.edge_nodes(cluster.status(f"{tag}-greedy")) != harness.edge_nodes(greedy))
+    cluster.wait_state(f"{tag}-greedy", "running")
+    cluster.restart(victim)
 
     cluster.kill(cluster.agent(doomed))
     cluster.wait_state(f"{tag}-pinned", "revoked")
-    harness.wait_for(lambda: all(len(status["grants"]) == {"running": 1 + status["spec"].get("standby", False)}.get(
-        status["state"], 0) for status in cluster.get("/v1/ledger")["chains"]), "every old grant to be freed")
+    wait_settled(cluster)
 
 
 def main(target: Path) -> None:
@@ -59,8 +80,13 @@ def main(target: Path) -> None:
         try:
             harness.run("up", "--backup", backup, "--dir", second.dir)
             churn(second, "logged", "edge-3")
+            second.request("PUT", "/v1/chains/keyed", chain("keyed"), headers={"Idempotency-Key": "fixture"})
+            second.wait_state("keyed", "running")
             (target / "ledger.json").write_text(json.dumps(second.verify()) + "\n")
+            (target / "backup").write_bytes(second.get("/v1/backup"))
             data = Path(second.controller(second.leader())["data_dir"])
+            for index in range(len(second.urls)):
+                second.kill(second.controller(index))
         finally:
             second.down()
         shutil.copytree(data, target / "data")

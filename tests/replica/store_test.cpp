@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/codec.h"
+#include "replica/bad_block.h"
 #include "replica/file.h"
 #include "replica/survey.h"
 #include "replica/tally.h"
@@ -45,11 +46,11 @@ class Stores : public testing::Test {
     return directory / segment_name(survey(directory).segments.back().number);
   }
   static std::size_t find(const fs::path& path, std::string_view text) {
-    return File(path, O_RDONLY).read_all().find(text);
+    return read_what_is_left(path).bytes.find(text);
   }
   static void spoil(const fs::path& path, std::size_t offset) {
     const File file(path, O_RDWR);
-    file.write(offset, std::string(1, static_cast<char>(file.read_all().at(offset) ^ 1)));
+    file.write(offset, std::string(1, static_cast<char>(read_what_is_left(path).bytes.at(offset) ^ 1)));
   }
 
   Loaded load(std::uint32_t members = 3) { return Store(directory, members).take_loaded(); }
@@ -101,7 +102,7 @@ TEST_F(Stores, LoadWhatTheSimulatedDiskDoes) {
   }
 }
 
-TEST_F(Stores, PolledAndOrdinaryWritesMixFreely) {
+TEST_F(Stores, SmallAndLargeWritesMixFreely) {
   simulation::World world(1);
   simulation::Disk disk(load().stored);
   for (Index index = 2; index < 1'500;) {
@@ -111,26 +112,12 @@ TEST_F(Stores, PolledAndOrdinaryWritesMixFreely) {
     ASSERT_TRUE(text_of(loaded.stored) == text_of(disk.load())) << index;
     for (const Index end = index + world.between(1, 200); index < end; ++index) {
       const LogWrite write = entry_write(index, world.percent(2) ? 700'000 : world.spread(1, 40'000));
-      store.write(write, world.percent(90) ? Wait::polling : Wait::asleep);
+      store.write(write);
       disk.write(write);
     }
   }
   EXPECT_GT(survey(directory).segments.size(), 1);
   EXPECT_TRUE(text_of(load().stored) == text_of(disk.load()));
-}
-
-// A disk may hold a direct write in its own cache, and no kill of a process would show that.
-TEST_F(Stores, ADirectWriteAsksForTheDisksFlush) {
-  Store store(directory, 3);
-  for (Index index = 2; index < 10; ++index) store.write(entry_write(index), Wait::polling);
-  int direct = 0;
-  for (const fs::directory_entry& open : fs::directory_iterator("/proc/self/fd")) {
-    const int flags = ::fcntl(std::stoi(open.path().filename()), F_GETFL);
-    if (flags < 0 || (flags & O_DIRECT) == 0) continue;
-    ++direct;
-    EXPECT_EQ(flags & O_DSYNC, O_DSYNC);
-  }
-  if (direct == 0) GTEST_SKIP() << "this file system has no direct writes";
 }
 
 TEST_F(Stores, NotesLastAsLongAsTheirHistoryAndDamagedOnesHarmNothing) {
@@ -159,7 +146,7 @@ TEST_F(Stores, StayFlatUnderSnapshots) {
 
 TEST_F(Stores, ATornLastWriteIsNoDamage) {
   fill(4);
-  const std::string mark = File(directory / kMarkName, O_RDONLY).read_all();
+  const std::string mark = read_what_is_left(directory / kMarkName).bytes;
   Store(directory, 3).write(entry_write(5));
   File(directory / kMarkName, O_WRONLY).write(0, mark);  // as if the sync had never returned
   spoil(newest_segment(), find(newest_segment(), "<entry 5>"));
@@ -169,6 +156,56 @@ TEST_F(Stores, ATornLastWriteIsNoDamage) {
   EXPECT_EQ(loaded.stored.entries.size(), 3);
   Store(directory, 3).write(entry_write(5));
   EXPECT_EQ(load().stored.entries.size(), 4);
+}
+
+// After a failed sync the kernel serves the record from its cache, and no later sync of that file writes it.
+TEST_F(Stores, ARecordThatOnlyTheCacheHeldIsDurableAfterARestart) {
+  fill(4);
+  const std::string mark = read_what_is_left(directory / kMarkName).bytes;
+  Store(directory, 3).write(entry_write(5));
+  File(directory / kMarkName, O_WRONLY).write(0, mark);
+  const File never_written(newest_segment(), O_WRONLY);
+  const std::size_t record = find(newest_segment(), "<entry 5>");
+
+  Store(directory, 3).write(entry_write(6));
+  never_written.write(record, std::string(8, '\0'));  // the cache is dropped
+  const Loaded loaded = load();
+  EXPECT_THAT(loaded.damage, IsEmpty());
+  EXPECT_EQ(loaded.stored.entries.size(), 5);
+}
+
+TEST_F(Stores, AnUnreadableRecordIsDamageAndWhatPrecedesItIsKept) {
+  fill(6, 3, 10'000);
+  const BadBlock bad(newest_segment(), find(newest_segment(), "<entry 5>") + 5'000);
+  EXPECT_THAT(read_directory(directory).damage, testing::Contains(HasSubstr("cannot be read from the disk")));
+  expect_damaged_with(3);
+}
+
+TEST_F(Stores, AnUnreadableLastRecordIsDamageEvenWithoutTheMark) {
+  fill(5, 3, 10'000);
+  fs::remove(directory / kMarkName);
+  const BadBlock bad(newest_segment(), find(newest_segment(), "<entry 5>") + 5'000);
+  expect_damaged_with(3);
+}
+
+TEST_F(Stores, AnUnreadableSnapshotIsDamage) {
+  fill(5);
+  std::optional<Store> running(std::in_place, directory, 3);
+  const BadBlock bad(directory / kSnapshotName, 0);
+  EXPECT_EQ(running->read_snapshot().data, nullptr);
+  running.reset();
+  expect_damaged_with(0);
+}
+
+TEST_F(Stores, UnreadableNotesOrAnUnreadableMarkHarmNothing) {
+  fill(5, 1);
+  Store(directory, 1).save_notes("counts");
+  for (const std::string_view name : {kMarkName, kNotesName}) {
+    const BadBlock bad(directory / name, 0);
+    Store store(directory, 1);
+    EXPECT_EQ(store.take_loaded().stored.entries.size(), 4);
+    EXPECT_EQ(store.read_notes().has_value(), name != kNotesName);
+  }
 }
 
 TEST_F(Stores, ALastRecordThatDecayedAfterItsSyncIsDamage) {
