@@ -2,17 +2,36 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/json/monotonic_resource.hpp>
 
 #include "api/json.h"
 #include "base/error.h"
 #include "format/document.h"
+#include "format/lines.h"
 #include "format/write.h"
 
 namespace hollowmere::api {
 namespace {
 
 constexpr std::size_t kPieceBytes = 256 << 10;
+
+// Whether a list of entity tags names the revision. Proxies that compress an answer mark its tag as weak.
+bool names_revision(std::string_view tags, Revision revision, bool weak_too) {
+  return std::ranges::any_of(split(tags, ','), [&](std::string_view tag) {
+    tag = format::trimmed(tag);
+    if (weak_too && tag.starts_with("W/")) tag.remove_prefix(2);
+    return tag == "*" || tag == fmt::format("\"{}\"", revision) || tag == fmt::to_string(revision);
+  });
+}
+
+// The controller words its 503 for a change, whose outcome is then unknown.
+RefusalPtr unanswered_question(Reason reason) {
+  return make_refusal(reason, fmt::format("{}; nothing was changed, so ask again",
+                                          reason == Reason::timed_out
+                                              ? "no answer came in time"
+                                              : "no majority of controllers answers, or this one is catching up"));
+}
 
 }  // namespace
 
@@ -98,6 +117,9 @@ void Call::ask_anyway(controller::Request question, OnReply then) {
     // Everything moves on, so that the controller's thread frees none of it.
     const ExecutorPtr executor = self->executor;
     executor->post([self = std::move(self), then = std::move(then), reply = std::move(reply)]() mutable {
+      if (!self->changes && reply.refusal && status_of(reply.refusal->reason) == 503) {
+        reply.refusal = unanswered_question(reply.refusal->reason);
+      }
       self->run([&](Call& call) { then(call, reply); });
     });
   });
@@ -127,10 +149,15 @@ void Call::with_plant(std::function<void(Call&, const PlantPtr&)> step) {
   });
 }
 
-bool Call::is_cached(http::Response& response, std::optional<Revision> etag) const {
+bool Call::fails_condition(http::Response& response, std::optional<Revision> etag) const {
   if (!etag) return false;
   response.headers.emplace_back("ETag", fmt::format("\"{}\"", *etag));
-  if (request.method != "GET" || request.if_none_match != response.headers.back().second) return false;
+  if (request.method != "GET") return false;
+  if (request.if_match && !names_revision(*request.if_match, *etag, false)) {
+    response = error_response({Reason::stale_revision, fmt::format("If-Match: the present ETag is \"{}\"", *etag)});
+    return true;
+  }
+  if (!request.if_none_match || !names_revision(*request.if_none_match, *etag, true)) return false;
   response.status = 304;
   response.body.clear();
   return true;
@@ -141,7 +168,7 @@ void Call::answer(std::string json, std::optional<Revision> etag) {
 }
 
 void Call::answer(http::Response response, std::optional<Revision> etag) {
-  is_cached(response, etag);
+  fails_condition(response, etag);
   ++context.tally.answers.at(response.status);
   if (response.content_type == "application/json" && !response.body.empty()) response.body += '\n';
   exchange.respond(std::move(response));
@@ -173,7 +200,7 @@ struct Call::Listing {
 
 void Call::answer_list(http::Response start, std::string_view key, std::size_t count, WriteItem write_item,
                        std::optional<Revision> etag) {
-  if (is_cached(start, etag)) return answer(std::move(start));
+  if (fails_condition(start, etag)) return answer(std::move(start));
   start.body.pop_back();
   start.body += fmt::format(",\"{}\":[", key);
   const auto listing = std::make_shared<Listing>(Listing{count, std::move(write_item)});

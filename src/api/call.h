@@ -52,7 +52,8 @@ class Call : public std::enable_shared_from_this<Call> {
   const http::Request request;
   const Target target;
   const http::Exchange exchange;
-  std::string id;  // the placeholder of the route's path
+  std::string id;        // the placeholder of the route's path
+  bool changes = false;  // it is neither a read nor a dry run
   std::string body;
   ExecutorPtr executor;
   std::vector<std::shared_ptr<void>> tickets;  // its shares of the server's bounds
@@ -89,7 +90,8 @@ class Call : public std::enable_shared_from_this<Call> {
  private:
   struct Listing;
 
-  bool is_cached(http::Response& response, std::optional<Revision> etag) const;
+  // Adds the ETag. If a condition of a read is false, this turns the response into its 304 or 412, and says so.
+  bool fails_condition(http::Response& response, std::optional<Revision> etag) const;
   void continue_list(const std::shared_ptr<Listing>& listing);
 
   std::optional<boost::json::value> json_;

@@ -31,7 +31,7 @@ void get_chain(Call& call) { call.ask(controller::ReadChain{chain_id(call)}, ans
 void put_chain(Call& call) {
   const WriteOptions options(call);
   const bool interrupt = call.target.flag("interrupt");
-  chain_id(call);
+  require_reachable(chain_id(call), "id");
   call.json();
   call.with_plant([options, interrupt](Call& call, const PlantPtr& plant) {
     auto spec = std::make_shared<const Spec>(format::read_spec(call.json(), *plant, call.id));

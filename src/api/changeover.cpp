@@ -37,8 +37,9 @@ ledger::Step read_step(const Field& field, const Plant& plant, bool atomic) {
   if (atomic && put.flag("interrupt")) {
     put.get("interrupt").fail("is not allowed in an atomic changeover; retire the chain and then put it instead");
   }
-  return ledger::Put{std::make_shared<const Spec>(format::read_spec(put.get("chain"), plant)), read_if_match(put),
-                     put.flag("interrupt")};
+  auto spec = std::make_shared<const Spec>(format::read_spec(put.get("chain"), plant));
+  require_reachable(spec->id, "chain.id");
+  return ledger::Put{std::move(spec), read_if_match(put), put.flag("interrupt")};
 }
 
 // Steps that are decided as one may name an id once, or retire it and then put it.

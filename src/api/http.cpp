@@ -1,5 +1,6 @@
 #include "api/http.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -12,6 +13,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <ctime>
 
 #include "base/error.h"
 
@@ -45,6 +47,15 @@ std::optional<std::string> header(const beast::http::fields& fields, beast::stri
     value = (value ? *value + ", " : "") + std::string(field->value());
   }
   return value;
+}
+
+// Formatted once a second on each thread, since a thread may give 50,000 answers in that time.
+std::string_view date_line() {
+  thread_local std::time_t second = 0;
+  thread_local std::string line;
+  const std::time_t now = std::time(nullptr);
+  if (std::exchange(second, now) != now) line = fmt::format("Date: {:%a, %d %b %Y %T} GMT\r\n", fmt::gmtime(now));
+  return line;
 }
 
 }  // namespace
@@ -108,6 +119,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void parse() {
     while (!parser_->is_done() && input_.size() > 0) {
+      // Some clients end a body with a line break that they do not count.
+      const char first = *static_cast<const char*>(input_.data().data());
+      if (!parser_->got_some() && (first == '\r' || first == '\n')) {
+        input_.consume(1);
+        continue;
+      }
       error_code error;
       input_.consume(parser_->put(input_.data(), error));
       if (error == beast::http::error::need_more) {
@@ -130,13 +147,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
     head_only_ = message.method() == beast::http::verb::head;
     keep_alive_ = parser_->keep_alive();
     chunked_ = message.version() >= 11;
+    // With any other coding the body could not be read, and might be taken for the next request.
+    if (const auto coding = header(message, "Transfer-Encoding"); coding && !beast::iequals(*coding, "chunked")) {
+      return reject(400, "Transfer-Encoding: only chunked is supported");
+    }
     Request request;
     request.method = head_only_ ? "GET" : std::string(message.method_string());
     request.target = message.target();
     request.authorization = message[beast::http::field::authorization];
     request.idempotency_key = header(message, "Idempotency-Key");
     request.if_match = header(message, "If-Match");
-    request.if_none_match = message[beast::http::field::if_none_match];
+    request.if_none_match = header(message, "If-None-Match");
     if (!parser_->chunked()) request.content_length = parser_->content_length().value_or(0);
     const std::uint64_t length = request.content_length.value_or(0);
 
@@ -186,6 +207,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     head_.clear();
     fmt::format_to(std::back_inserter(head_), "HTTP/1.1 {} {}\r\nContent-Type: {}\r\n{}", response.status,
                    std::string_view(phrase), response.content_type, framing);
+    head_ += date_line();
     for (const auto& [name, value] : response.headers) head_.append(name).append(": ").append(value).append("\r\n");
     if (!keep_alive_) head_ += "Connection: close\r\n";
     if (keep_alive_ && !chunked_) head_ += "Connection: keep-alive\r\n";

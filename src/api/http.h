@@ -23,7 +23,7 @@ struct Request {
   std::string authorization;
   std::optional<std::string> idempotency_key;
   std::optional<std::string> if_match;
-  std::string if_none_match;
+  std::optional<std::string> if_none_match;
   std::optional<std::uint64_t> content_length;  // unknown for a body that comes in chunks
 };
 

@@ -8,6 +8,7 @@
 #include "controller/forecast.h"
 #include "format/read.h"
 #include "format/write.h"
+#include "model/plant_change.h"
 
 namespace hollowmere::api {
 namespace {
@@ -16,15 +17,17 @@ constexpr int kAttempts = 8;
 
 // The later list keeps the indices of the earlier one.
 template <class Part>
-void add_difference(Object& out, std::string_view name, const std::vector<Part>& before,
-                    const std::vector<Part>& after) {
+void add_difference(Object& out, std::string_view name, const Layout& present, const Layout& next,
+                    std::vector<Part> Layout::*parts) {
+  const std::vector<Part>& before = present.*parts;
+  const std::vector<Part>& after = next.*parts;
   std::vector<std::string_view> added;
   std::vector<std::string_view> removed;
   std::vector<std::string_view> changed;
   for (std::size_t index = 0; index < after.size(); ++index) {
     const bool was_there = index < before.size() && !before[index].removed;
     if (!was_there && !after[index].removed) added.push_back(after[index].id);
-    if (was_there && after[index] != before[index])
+    if (was_there && differs(present, before[index], next, after[index]))
       (after[index].removed ? removed : changed).push_back(after[index].id);
   }
   Object(out.key(name)).list("added", added).list("removed", removed).list("changed", changed);
@@ -93,8 +96,8 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
     const Layout& before = view_->plant->layout();
     std::string text = json([&](Object& out) {
       out.add("revision", revision).add("version", version).add("changed", after != before).add("repeated", repeated);
-      add_difference(out, "nodes", before.nodes, after.nodes);
-      add_difference(out, "links", before.links, after.links);
+      add_difference(out, "nodes", before, after, &Layout::nodes);
+      add_difference(out, "links", before, after, &Layout::links);
     });
     call.answer(std::move(text), version);
   }

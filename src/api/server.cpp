@@ -15,6 +15,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "base/machine.h"
+#include "format/lines.h"
 #include "format/text.h"
 
 namespace hollowmere::api {
@@ -122,7 +123,7 @@ class Server::Parts : public http::Handler {
     constexpr std::string_view kScheme = "Bearer ";
     if (authorization.size() < kScheme.size()) return Access::anyone;
     if (strncasecmp(authorization.data(), kScheme.data(), kScheme.size()) != 0) return Access::anyone;
-    const std::string_view given = authorization.substr(kScheme.size());
+    const std::string_view given = format::trimmed(authorization.substr(kScheme.size()));
     if (is_token(given, settings_.token)) return Access::full;
     return is_token(given, settings_.read_token) ? Access::read : Access::anyone;
   }
@@ -138,7 +139,9 @@ class Server::Parts : public http::Handler {
   http::Response no_such_call(const http::Request& request, const Target& target) {
     std::vector<std::string_view> methods;
     for (const Route& route : routes()) {
-      if (target.matches(route.path)) methods.push_back(route.method);
+      if (!target.matches(route.path)) continue;
+      methods.push_back(route.method);
+      if (route.method == "GET") methods.emplace_back("HEAD");
     }
     if (methods.empty()) {
       return turn_away({Reason::not_found, fmt::format("there is no call {}; /v1/openapi.json lists them all",
@@ -152,6 +155,7 @@ class Server::Parts : public http::Handler {
 
   std::variant<Welcome, http::Response> welcome(const Route& route, CallPtr call) {
     call->id = call->target.placeholder(route.path);
+    call->changes = route.method != "GET" && route.access == Access::full && !call->target.flag("dry_run");
     const std::size_t most_bytes = std::min(call->request.content_length.value_or(route.body_limit), route.body_limit);
     if (route.weight != Weight::light || most_bytes > kLightBodyBytes) {
       call->tickets.push_back(heavy_bytes_.take(most_bytes + kHeavyCallBytes));

@@ -1,5 +1,6 @@
 #include "api/target.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -63,6 +64,12 @@ std::uint64_t parse_number(std::string_view text, std::string_view name) {
 }
 
 Target::Target(std::string_view text) {
+  // A client that talks to a proxy names the whole URL, and the proxy may pass that on.
+  for (const char* scheme : {"http://", "https://"}) {
+    if (!absl::StartsWithIgnoreCase(std::string(text.substr(0, 8)), scheme)) continue;
+    const std::size_t path = text.find_first_of("/?", std::string_view(scheme).size());
+    text = path == std::string_view::npos ? "/" : text.substr(path);
+  }
   if (!text.starts_with('/')) throw InputError("the request's path must begin with /");
   const std::size_t mark = text.find('?');
   for (const std::string_view segment : split(text.substr(1, mark - 1), '/')) segments_.push_back(decode(segment, '+'));

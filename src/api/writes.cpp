@@ -16,8 +16,22 @@ constexpr std::size_t kMaxKeyBytes = 255;
 
 // An entity tag, or the bare number.
 Revision parse_if_match(std::string_view text) {
+  if (text.find_first_of("*,/") != std::string_view::npos) {
+    throw InputError("If-Match: a change takes one revision, and no list, weak tag or *", "If-Match");
+  }
   if (text.size() >= 2 && text.front() == '"' && text.back() == '"') text = text.substr(1, text.size() - 2);
   return parse_number(text, "If-Match");
+}
+
+// A condition that the ledger cannot test is refused, since to ignore it would make a change that was not wanted.
+std::optional<Revision> wanted_revision(const Call& call) {
+  const http::Request& request = call.request;
+  if (!request.if_none_match) return request.if_match ? std::optional(parse_if_match(*request.if_match)) : std::nullopt;
+  const bool names_a_thing = request.method != "POST";
+  if (request.if_none_match == "*" && !request.if_match && names_a_thing) return 0;
+  throw InputError(names_a_thing ? "If-None-Match: a change takes only *, and then no If-Match"
+                                 : "If-None-Match: this call does not take it",
+                   "If-None-Match");
 }
 
 }  // namespace
@@ -26,7 +40,7 @@ WriteOptions::WriteOptions(const Call& call) : key(call.request.idempotency_key)
   if (key && (key->empty() || key->size() > kMaxKeyBytes)) {
     throw InputError(fmt::format("Idempotency-Key: must have 1 to {} bytes", kMaxKeyBytes), "Idempotency-Key");
   }
-  if (call.request.if_match) if_match = parse_if_match(*call.request.if_match);
+  if_match = wanted_revision(call);
   const auto wait = call.target.text("wait");
   if (wait && wait != "running" && wait != "admitted") {
     throw InputError("wait: must be admitted or running, not " + format::quote(*wait), "wait");
@@ -50,6 +64,11 @@ const std::string& chain_id(const Call& call) {
   if (const char* fault = format::name_fault(call.id))
     throw InputError(fmt::format("the id in the path {}", fault), "id");
   return call.id;
+}
+
+void require_reachable(std::string_view id, const std::string& field) {
+  if (id != "." && id != "..") return;
+  throw InputError(fmt::format("{}: cannot be \"{}\", which browsers take out of a URL", field, id), field);
 }
 
 void count_decision(const Context& context, std::string_view id, const controller::Reply& reply) {

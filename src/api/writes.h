@@ -22,7 +22,7 @@ struct WriteOptions {
   }
 
   std::optional<std::string> key;
-  std::optional<Revision> if_match;
+  std::optional<Revision> if_match;  // 0 for If-None-Match: *
   bool dry_run = false;
   bool wait_running = false;
 };
@@ -33,6 +33,8 @@ std::string describe(std::optional<Revision> if_match);
 
 // The id in the call's path. Throws InputError if no chain can have it.
 const std::string& chain_id(const Call& call);
+// For a put. A chain that has such an id already can still be read and retired.
+void require_reachable(std::string_view id, const std::string& field);
 
 // As Call::ask_anyway, and counts the decision.
 void decide(Call& call, controller::Write write, Call::OnReply then);

@@ -43,12 +43,17 @@ struct Client::Call {
   OnLine on_line;
   Done done;
   Micros give_up_at = kNever;
+  bool changes = false;
   Micros tolerance = kFirstTolerance;
   std::size_t failures = 0;
   Response failure{0, "", false};
   ConnectionPtr connection;
   std::list<CallPtr>::iterator place;
 };
+
+bool Request::changes() const {
+  return method != "GET" && target != "/v1/what-if" && target.find("dry_run=true") == std::string::npos;
+}
 
 Settings Settings::only(std::size_t endpoint) const {
   Settings one = *this;
@@ -84,8 +89,8 @@ std::string Client::head(const Request& request) {
 }
 
 void Client::send(const Request& request, Done done) {
-  begin(std::make_shared<Call>(
-            Call{head(request), request.body, nullptr, std::move(done), monotonic_now() + settings_.patience_us}),
+  begin(std::make_shared<Call>(Call{head(request), request.body, nullptr, std::move(done),
+                                    monotonic_now() + settings_.patience_us, request.changes()}),
         request.overdue);
 }
 
@@ -216,7 +221,7 @@ void Client::retry(const CallPtr& call, Response failure) {
 
 void Client::finish(const CallPtr& call, Response response) {
   --open_calls_;
-  response.change = !call->head.starts_with("GET ");
+  response.change = call->changes;
   call->done(std::move(response));
 }
 

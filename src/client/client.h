@@ -32,6 +32,9 @@ struct Request {
   std::optional<std::uint64_t> if_match;
   std::string key;       // a change without one gets a random one
   bool overdue = false;  // it goes before those that are waiting for a connection
+
+  // False for reads, dry runs and what-ifs, which leave nothing in doubt when they get no answer.
+  [[nodiscard]] bool changes() const;
 };
 
 // Requests take turns at the controllers. One that meets a closed socket, a 429 or a 503 is sent again, with the same

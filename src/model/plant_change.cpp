@@ -23,14 +23,6 @@ std::vector<Part> all_removed(std::vector<Part> parts) {
   return parts;
 }
 
-// Profiles are numbered afresh by each change, so they are compared by content.
-template <class Part>
-bool differs(const Plant& present, Part before, const Plant& next, const Part& after) {
-  if (present.jitter(before.jitter) != next.jitter(after.jitter)) return true;
-  before.jitter = after.jitter;
-  return before != after;
-}
-
 }  // namespace
 
 Layout renumber(const Plant& present, const Layout& wanted) {
@@ -60,10 +52,11 @@ std::vector<PartIndex> altered_parts(const Plant& present, const Plant& next) {
   const bool retimed = present.timing() != next.timing();
   std::vector<PartIndex> altered;
   for (NodeIndex index = 0; index < present.nodes().size(); ++index) {
-    if (differs(present, present.nodes()[index], next, next.nodes()[index])) altered.push_back(node_part(index));
+    if (differs(present.layout(), present.nodes()[index], next.layout(), next.nodes()[index]))
+      altered.push_back(node_part(index));
   }
   for (LinkIndex index = 0; index < present.links().size(); ++index) {
-    if (retimed || differs(present, present.links()[index], next, next.links()[index])) {
+    if (retimed || differs(present.layout(), present.links()[index], next.layout(), next.links()[index])) {
       altered.push_back(link_part(index));
     }
   }

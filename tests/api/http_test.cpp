@@ -64,6 +64,8 @@ TEST_F(Http, WhatIsNotHttpGetsAnErrorOfTheUsualShape) {
       {"GET /a%2 HTTP/1.1\r\n\r\n", 400},
       {put_head("Content-Length: 1\r\nContent-Length: 2\r\n"), 400},
       {fmt::format("DELETE /v1/chains/a HTTP/1.1\r\n{}If-Match: 1\r\nIf-Match: 2\r\n\r\n", kAuthorization), 400},
+      {put_head("Transfer-Encoding: gzip\r\n") + "GET /healthz HTTP/1.1\r\n\r\n", 400},
+      {put_head("Transfer-Encoding: gzip, chunked\r\n"), 400},
       {put_head("Padding: " + std::string(20'000, 'x') + "\r\n"), 413},
       {fmt::format("POST /v1/ledger HTTP/1.1\r\n{}\r\n", kAuthorization), 405},
       {fmt::format("GET /v2/ledger HTTP/1.1\r\n{}\r\n", kAuthorization), 404}};
@@ -74,6 +76,28 @@ TEST_F(Http, WhatIsNotHttpGetsAnErrorOfTheUsualShape) {
     EXPECT_EQ(answer.status, status) << bytes.substr(0, 100);
     EXPECT_TRUE(answer.json().at("message").is_string());
   }
+}
+
+TEST_F(Http, TakesWhatProxiesAndLooseClientsSend) {
+  client.send("\r\nGET http://plant:7401/v1/ledger HTTP/1.1\r\nAuthorization: bearer  secret\r\n\r\n");
+  const Answer answer = client.read_answer();
+  EXPECT_EQ(answer.status, 200);
+  EXPECT_THAT(answer.head, testing::ContainsRegex("Date: ..., [0-9]{2} ... [0-9]{4} [0-9:]{8} GMT"));
+  client.request("POST", "/v1/ledger");
+  EXPECT_THAT(client.read_answer().head, HasSubstr("Allow: GET, HEAD"));
+}
+
+TEST_F(Http, OnlyAChangeIsLeftInDoubtWithoutAQuorum) {
+  const auto message_after = [&](std::string_view target) {
+    client.request("PUT", target, spec_text("a"));
+    service.take_writes().at(0).refuse(Reason::no_quorum);
+    return std::string(client.read_answer().json().at("message").as_string());
+  };
+  EXPECT_THAT(message_after("/v1/chains/a?dry_run=true"), HasSubstr("nothing was changed"));
+  EXPECT_THAT(message_after("/v1/chains/a"), testing::Not(HasSubstr("nothing was changed")));
+  service.lose_quorum();
+  client.request("POST", "/v1/what-if", R"({"nodes": ["cam"]})");
+  EXPECT_THAT(client.read_answer().body, HasSubstr("nothing was changed"));
 }
 
 TEST_F(Http, ALongListReachesAnOldClientWithoutChunks) {

@@ -24,7 +24,8 @@ class Description:
             return self.resolve(self.document["components"][kind][name])
         if "allOf" in item:
             parts = [self.resolve(part) for part in item["allOf"]]
-            return {"type": "object", "required": [name for part in parts for name in part.get("required", [])],
+            return {**{key: item[key] for key in item if key == "not"},
+                    "type": "object", "required": [name for part in parts for name in part.get("required", [])],
                     "properties": {name: inner for part in parts for name, inner in part["properties"].items()}}
         return item
 
@@ -32,11 +33,14 @@ class Description:
         return next(((known, path) for known, path in self.operations if known == method
                      and re.fullmatch(path.replace("{id}", "[^/]+"), target.split("?")[0])), None)
 
-    def faults(self, schema: dict[str, Any], value: Any, place: str = "$") -> list[str]:
+    def faults(self, schema: dict[str, Any], value: Any, place: str = "$", strict: bool = True) -> list[str]:
         schema = self.resolve(schema)
         if "oneOf" in schema:
-            found = [self.faults(option, value, place) for option in schema["oneOf"]]
-            return [] if found.count([]) == 1 else [f"{place} must fit exactly one choice: {found}"]
+            # A client's validator passes over unknown members, so they must not be what tells the choices apart.
+            found = [self.faults(option, value, place, strict=False) for option in schema["oneOf"]]
+            if found.count([]) != 1:
+                return [f"{place} must fit exactly one choice: {found}"]
+            schema = self.resolve(schema["oneOf"][found.index([])])
         if "type" not in schema:
             return []
         names = schema["type"] if isinstance(schema["type"], list) else [schema["type"]]
@@ -44,13 +48,18 @@ class Description:
             return [f"{place} may not be {value!r}"]
         if isinstance(value, list):
             return [fault for index, item in enumerate(value)
-                    for fault in self.faults(schema["items"], item, f"{place}[{index}]")]
+                    for fault in self.faults(schema["items"], item, f"{place}[{index}]", strict)]
         if not isinstance(value, dict):
             return []
         faults = [f"{place} lacks {name}" for name in schema.get("required", []) if name not in value]
+        if "not" in schema and all(name in value for name in schema["not"]["required"]):
+            faults.append(f"{place} may not have {schema['not']['required']}")
         for name, item in value.items():
             inner = schema.get("properties", {}).get(name, schema.get("additionalProperties"))
-            faults += self.faults(inner, item, f"{place}.{name}") if inner else [f"{place}.{name} is not described"]
+            if inner:
+                faults += self.faults(inner, item, f"{place}.{name}", strict)
+            elif strict or inner is False:
+                faults.append(f"{place}.{name} is not described")
         return faults
 
     def answer_faults(self, operation: tuple[str, str], status: int, content_type: str, body: Any) -> list[str]:

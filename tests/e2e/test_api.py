@@ -74,6 +74,26 @@ class ApiTest(unittest.TestCase):
         self.assertEqual(self.send("DELETE", path)["state"], "retired")
         self.assertGreater(self.send("GET", "/v1/chains/nobody", expect=404)["revision"], moved["revision"])
 
+    def test_a_change_is_never_made_against_its_condition(self):
+        path = "/v1/chains/once"
+        self.send("PUT", path + "?wait=running", chain("once"), If_None_Match="*")
+        ledger, plant = self.send("GET", "/v1/ledger"), self.send("GET", "/v1/plant")
+        self.send("PUT", path, chain("once", bytes=1), expect=412, If_None_Match="*")
+        self.send("DELETE", path, expect=412, If_None_Match="*")
+        self.send("PUT", "/v1/plant", {**plant, "name": "other"}, expect=412, If_None_Match="*")
+        self.send("DELETE", path, expect=400, If_None_Match=f'"{ledger["revision"]}"')
+        self.change([retire("once")], expect=400, If_None_Match="*")
+        self.send("POST", "/v1/maintenance", {"action": "drain", "zones": ["hall"]}, expect=400, If_None_Match="*")
+        self.assertEqual(self.send("GET", "/v1/ledger"), ledger)
+
+    def test_a_read_takes_lists_of_tags(self):
+        revision = self.run_chain("read")["revision"]
+        for path in ("/v1/chains/read", "/v1/ledger"):
+            for tags in ("*", f'W/"{revision}"', f'"0", "{revision}"'):
+                self.send("GET", path, expect=304, If_None_Match=tags)
+            self.send("GET", path, If_None_Match='"0"', If_Match=f'"0", "{revision}"')
+            self.send("GET", path, expect=412, If_Match='"0"')
+
     def test_the_first_decision_for_a_key_stands(self):
         first = self.send("PUT", "/v1/chains/keyed", chain("keyed"), Idempotency_Key="one")
         self.send("DELETE", "/v1/chains/keyed")
@@ -108,6 +128,7 @@ class ApiTest(unittest.TestCase):
             ("PUT", "/v1/chains/a", chain("b"), "id"),
             ("PUT", "/v1/chains/a?wait=ever", chain("a"), "wait"),
             ("PUT", "/v1/chains/a?dryrun=true", chain("a"), "dryrun"),
+            ("PUT", "/v1/chains/%2E%2E", chain(".."), "id"),
             ("GET", "/v1/chains/%ff", None, "id"),
             ("GET", "/v1/chains?state=asleep", None, "state"),
             ("GET", "/v1/chains?node=nowhere", None, "node"),
@@ -231,6 +252,18 @@ class ApiTest(unittest.TestCase):
         self.send("PUT", "/v1/plant", cut, expect=409, Idempotency_Key="cut")
         self.assertEqual(self.send("GET", "/v1/plant"), plant)
 
+    def test_a_plant_change_lists_the_parts_whose_jitter_has_other_values(self):
+        plain = self.send("GET", "/v1/plant")
+        self.addCleanup(self.send, "PUT", "/v1/plant", plain)
+        first, *others = plain["links"]
+        noisy = {"noisy": {"exponential_p99_us": 10}}
+        plant = {**plain, "jitter": noisy, "links": [{**first, "jitter": "noisy"}, *others]}
+        self.assertEqual(self.send("PUT", "/v1/plant", plant)["links"]["changed"], [first["id"]])
+        for jitter, changed in [({"noisy": {"exponential_p99_us": 20}}, [first["id"]]),
+                                ({"ahead": {"exponential_p99_us": 5}, **noisy}, [])]:
+            answer = self.send("PUT", "/v1/plant?dry_run=true", {**plant, "jitter": jitter})
+            self.assertEqual(answer["links"]["changed"], changed)
+
     def test_loads_agree_with_the_grants(self):
         self.run_chain("load", on=["edge-1"], wcet_us=2500)
         node = self.send("GET", "/v1/nodes/edge-1")
@@ -283,6 +316,17 @@ class ApiTest(unittest.TestCase):
             message = self.send(method, path.replace("{id}", "x") + "?unknown=1", expect=400)["message"]
             taken = set(re.findall(r"\w+", message.split("takes")[1])) - {"none"}
             self.assertEqual(taken, self.description.query_parameters(operation), operation)
+
+    def test_every_integer_is_described_as_wide(self):
+        """Generated clients would use 32 bits, and a revision has more after a restore."""
+        def check(schema):
+            if "integer" in str(schema.get("type")) and not isinstance(schema["type"], dict):
+                self.assertEqual(schema.get("format"), "int64", schema)
+        json.loads(json.dumps(self.description.document), object_hook=lambda schema: check(schema) or schema)
+
+    def test_a_revoked_status_is_not_also_an_error(self):
+        revoked = {**self.run_chain("sample"), "state": "revoked", "reason": "no_room", "message": "full"}
+        self.assertEqual(self.description.faults({"$ref": "#/components/schemas/Result"}, revoked), [])
 
     def test_the_description_check_can_fail(self):
         status = self.run_chain("sample")

@@ -88,6 +88,12 @@ class ClientTest(harness.TestCase):
         self.run_at([self.silent()], "cordon", "--node", "n", "--request-timeout", "1s", expect=4)
         self.run_at([self.silent()], "get", "--request-timeout", "200ms", expect=5)
 
+    def test_a_question_that_gets_no_answer_has_changed_nothing(self):
+        plant = self.write("plant.json", harness.plant())
+        for command in (["what-if", "--node", "n"], ["plant", "-f", plant, "--dry-run"]):
+            done = self.run_at([self.silent()], *command, "--request-timeout", "300ms", expect=5)
+            self.assertNotIn("have been made", done.stderr)
+
     def test_busy_does_not_hide_an_earlier_attempt_whose_outcome_is_unknown(self):
         outcomes = iter([(503, {"reason": "no_quorum", "message": "no leader"})])
         endpoint = self.serve(lambda: next(outcomes, (429, {"reason": "busy", "message": "later"})))
