@@ -100,7 +100,7 @@ struct Consensus::Raft {
   }
 };
 
-Consensus::Consensus(Member self, std::uint32_t members, const Ballot& ballot, const Log& log)
+Consensus::Consensus(Member self, std::uint32_t members, const HardState& hard_state, const Log& log)
     : raft_(std::make_unique<Raft>()) {
   CHECK(raft_init(&raft_->state, nullptr, nullptr, id_of(self), kAddresses.at(self)) == 0);
   raft_->state.tracer = nullptr;  // the default one formats every trace line, even when it prints none
@@ -115,9 +115,9 @@ Consensus::Consensus(Member self, std::uint32_t members, const Ballot& ballot, c
   std::vector<raft_entry> entries;
   for (Index index = log.base() + 1; index <= log.last(); ++index) entries.push_back(entry_of(log.term_at(index)));
   // libraft lets a lone member lead without an election, and so without a new term.
-  const Term term = ballot.term + (members == 1 ? 1 : 0);
+  const Term term = hard_state.term + (members == 1 ? 1 : 0);
   raft_->step({.type = RAFT_START,
-               .start = {term, ballot.vote ? id_of(*ballot.vote) : 0, &snapshot, log.base() + 1, entries.data(),
+               .start = {term, hard_state.vote ? id_of(*hard_state.vote) : 0, &snapshot, log.base() + 1, entries.data(),
                          static_cast<unsigned>(entries.size())}});
   if (leads()) raft_->open_term();
 }
@@ -161,7 +161,7 @@ bool Consensus::grants(Member candidate, const VoteRequest& request) {
                           .last_log_index = request.last_index,
                           .last_log_term = request.last_term,
                           .disrupt_leader = true,  // the caller has judged whether the leader is alive
-                          .pre_vote = request.trial};
+                          .pre_vote = request.pre_vote};
   raft_->receive(message);
   return raft_->sent().back().request_vote_result.vote_granted;
 }
@@ -170,7 +170,7 @@ std::optional<VoteRequest> Consensus::count(Member voter, const VoteRequest& gra
   CHECK(campaigns());  // in any other state libraft reads the wrong member of a union
   raft_message message = message_from(voter, RAFT_REQUEST_VOTE_RESULT);
   message.request_vote_result = {
-      .version = kMessageVersion, .term = granted.term, .vote_granted = true, .pre_vote = granted.trial};
+      .version = kMessageVersion, .term = granted.term, .vote_granted = true, .pre_vote = granted.pre_vote};
   raft_->receive(message);
   if (!leads()) return raft_->request();
   raft_->open_term();
@@ -198,13 +198,13 @@ Consensus::Fit Consensus::append(Member leader, const Append& append) {
                             .entries = raft_->entries.data(),
                             .n_entries = static_cast<unsigned>(raft_->entries.size())};
   const int error = raft_->try_step({.type = RAFT_RECEIVE, .receive = {&message}});
-  if (error == RAFT_SHUTDOWN) return {.verdict = Fit::contradicts_commit};
+  if (error == RAFT_SHUTDOWN) return {.result = Fit::contradicts_commit};
   CHECK(error == 0);
   if ((raft_->update.flags & (RAFT_UPDATE_ENTRIES)) != 0) {
     raft_free(raft_->entries.front().batch);
     return {.first_new = raft_->update.entries.index};
   }
-  return {.verdict = raft_->sent().back().append_entries_result.rejected == 0 ? Fit::fits : Fit::misfit};
+  return {.result = raft_->sent().back().append_entries_result.rejected == 0 ? Fit::fits : Fit::misfit};
 }
 
 void Consensus::submit() { raft_->submit(); }

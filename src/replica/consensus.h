@@ -14,7 +14,7 @@ namespace hollowmere::replica {
 class Consensus {
  public:
   // The log is durable and starts at a snapshot. A lone member leads at once, in the next term.
-  Consensus(Member self, std::uint32_t members, const Ballot& ballot, const Log& log);
+  Consensus(Member self, std::uint32_t members, const HardState& hard_state, const Log& log);
   ~Consensus();
   Consensus(Consensus&&) noexcept;
   Consensus& operator=(Consensus&&) noexcept;
@@ -31,15 +31,15 @@ class Consensus {
   // Moves on to a later term, as a follower.
   void observe(Member from, Term term);
 
-  // Starts a trial vote, unless entries are still on their way to the disk.
+  // Starts a pre-vote, unless entries are still on their way to the disk.
   [[nodiscard]] std::optional<VoteRequest> campaign();
   [[nodiscard]] bool grants(Member candidate, const VoteRequest& request);
-  // A won trial returns the real request. A won election makes this member lead, with one new empty entry.
+  // A won pre-vote returns the real request. A won election makes this member lead, with one new empty entry.
   [[nodiscard]] std::optional<VoteRequest> count(Member voter, const VoteRequest& granted);
   void step_down();
 
   struct Fit {
-    enum { fits, misfit, contradicts_commit } verdict = fits;
+    enum { fits, misfit, contradicts_commit } result = fits;
     Index first_new = 0;  // the entries from here on replace the log's; 0 if it has them all
   };
   [[nodiscard]] Fit append(Member leader, const Append& append);

@@ -13,20 +13,20 @@ namespace hollowmere::replica {
 namespace {
 
 constexpr Micros kComplaintPause = 10 * kSecond;
-constexpr std::size_t kMaxLetters = 256;  // more gather only behind a stuck disk, and any may be lost
-constexpr std::uint64_t kMaxParcelBytes = std::uint64_t{4} << 30;
+constexpr std::size_t kMaxDeferred = 256;  // more gather only behind a stuck disk, and any may be lost
+constexpr std::uint64_t kMaxTransferBytes = std::uint64_t{4} << 30;
 
 bool is_bulk(const Body& body) {
-  const auto* piece = std::get_if<Piece>(&body);
-  return piece != nullptr && piece->parcel.snapshot;
+  const auto* chunk = std::get_if<Chunk>(&body);
+  return chunk != nullptr && chunk->transfer.snapshot;
 }
 
 bool well_formed(const Header& header, const Body& body) {
-  if (const auto* piece = std::get_if<Piece>(&body)) {
-    const Parcel& parcel = piece->parcel;
-    return parcel.size <= kMaxParcelBytes && piece->offset <= parcel.size &&
-           piece->bytes.size() <= parcel.size - piece->offset && parcel.term > 0 && parcel.term <= header.term &&
-           parcel.index >= kGenesisIndex + (parcel.snapshot ? 0 : 1);
+  if (const auto* chunk = std::get_if<Chunk>(&body)) {
+    const Transfer& transfer = chunk->transfer;
+    return transfer.size <= kMaxTransferBytes && chunk->offset <= transfer.size &&
+           chunk->bytes.size() <= transfer.size - chunk->offset && transfer.term > 0 && transfer.term <= header.term &&
+           transfer.index >= kGenesisIndex + (transfer.snapshot ? 0 : 1);
   }
   const auto* append = std::get_if<Append>(&body);
   if (append == nullptr) return true;
@@ -48,21 +48,21 @@ Core::Core(const Options& options, Stored stored, std::uint64_t seed, Micros now
       now_(now),
       snapshot_index_(stored.snapshot.index),
       log_(snapshot_index_, stored.snapshot.term),
-      writes_(stored.ballot, snapshot_index_),
+      writes_(stored.hard_state, snapshot_index_),
       handed_out_(snapshot_index_),
-      damaged_(stored.ballot.damaged),
-      founder_(stored.ballot.founder),
+      damaged_(stored.hard_state.damaged),
+      founder_(stored.hard_state.founder),
       peers_(options.members) {
   CHECK(options.members == 1 || options.members == 3 || options.members == 5);
-  CHECK(options.self < options.members && options.piece_bytes <= kMaxMessageBytes / 2);
+  CHECK(options.self < options.members && options.chunk_bytes <= kMaxMessageBytes / 2);
   announce_role();
   if (snapshot_index_ > 0) output_.notices.emplace_back(stored.snapshot);
   for (Entry& entry : stored.entries) log_.put(std::move(entry));
   if (lineage_.cluster == 0 || (options.members == 1 && snapshot_index_ == 0)) return;
 
   // A snapshot is saved beside the log, so it can reach the disk before the term in which it came.
-  if (stored.snapshot.term > stored.ballot.term) stored.ballot = {.term = stored.snapshot.term};
-  consensus_.emplace(options.self, options.members, stored.ballot, log_);
+  if (stored.snapshot.term > stored.hard_state.term) stored.hard_state = {.term = stored.snapshot.term};
+  consensus_.emplace(options.self, options.members, stored.hard_state, log_);
   wait_for_election();
   if (consensus_->leads()) take_office();
 }
@@ -113,7 +113,7 @@ bool Core::admit(const Header& header) {
         "joining epoch {} of controller {}{}", theirs.epoch, header.from,
         lineage_.cluster == 0 ? "" : fmt::format(", and setting aside the data of epoch {}", lineage_.epoch)));
     // A history's first election needs every member. So if there has been one, this member may have been part of it.
-    joining_ = Joining{theirs, header.term > kGenesisTerm || header.standing.damaged};
+    joining_ = Joining{theirs, header.term > kGenesisTerm || header.recovery.damaged};
     consensus_.reset();
     leader_.reset();
     quarantined_ = true;
@@ -125,10 +125,10 @@ void Core::hear(const Header& header) {
   Peer& peer = peers_[header.from];
   if (peer.boot != header.from_boot) {
     peer.boot = header.from_boot;
-    peer.pulse_at = clock_;
-    if (leads()) peer.feed.emplace(options_, log_.last() + 1);  // what the last boot confirmed may be gone
+    peer.heartbeat_at = clock_;
+    if (leads()) peer.progress.emplace(options_, log_.last() + 1);  // what the last boot confirmed may be gone
   }
-  peer.standing = header.standing;
+  peer.recovery = header.recovery;
   peer.heard_at = clock_;
 
   if (header.term > consensus_->term()) {
@@ -147,13 +147,13 @@ void Core::hear(const Header& header) {
 }
 
 void Core::dispatch(const Header& header, const Body& body) {
-  std::optional<Feed>& feed = peers_[header.from].feed;
-  std::visit(Overloaded{[](const Pulse&) {},
-                        [&](const Reject& reject) {
-                          if (leads()) feed->on(reject, log_);
+  std::optional<Progress>& progress = peers_[header.from].progress;
+  std::visit(Overloaded{[](const Heartbeat&) {},
+                        [&](const AppendReject& reject) {
+                          if (leads()) progress->on(reject, log_);
                         },
-                        [&](const Receipt& receipt) {
-                          if (leads()) feed->on(receipt);
+                        [&](const ChunkAck& ack) {
+                          if (leads()) progress->on(ack);
                         },
                         [&](const auto& other) { on(header, other); }},
              body);
@@ -187,7 +187,7 @@ Output Core::flush(Micros now) {
     hand_out();
     send_round();
     supply_snapshot();
-    writes_.start(ballot(), now_, output_);
+    writes_.start(hard_state(), now_, output_);
   } else if (joining_ && !joining_->writing) {
     joining_->writing = writes_.start_join(joining_->lineage, {.damaged = joining_->damaged}, now_, output_);
   }
@@ -202,23 +202,23 @@ void Core::send(Member to, Boot boot, const Body& body) {
   Encoder encoder(bytes);
   encoder.put(kWireVersion);
   encoder.put(Header{lineage_, options_.members, options_.self, boot_, boot, term,
-                     term == consensus_->term() ? leader_ : std::nullopt, standing()});
+                     term == consensus_->term() ? leader_ : std::nullopt, recovery()});
   encoder.put(body);
   output_.messages.push_back({to, std::make_shared<const std::string>(std::move(bytes)), is_bulk(body)});
 }
 
 void Core::send_round() {
   if (vote_is_durable()) {
-    for (const Letter& letter : letters_) send(letter.to, letter.boot, letter.body);
-    letters_.clear();
+    for (const Deferred& message : deferred_) send(message.to, message.boot, message.body);
+    deferred_.clear();
     if (leader_ && !leads() && (confirm_again_ || consensus_->matched() > confirmed_)) {
       confirmed_ = consensus_->matched();
       confirm_again_ = false;
-      send(*leader_, peers_[*leader_].boot, Confirm{confirmed_});
-      peers_[*leader_].pulse_at = clock_ + options_.heartbeat;
+      send(*leader_, peers_[*leader_].boot, AppendAck{confirmed_});
+      peers_[*leader_].heartbeat_at = clock_ + options_.heartbeat;
     }
-  } else if (letters_.size() > kMaxLetters) {
-    letters_.resize(kMaxLetters);
+  } else if (deferred_.size() > kMaxDeferred) {
+    deferred_.resize(kMaxDeferred);
   }
   const bool tell_stored =
       leads() && options_.members == 3 && consensus_->stored() > std::max(consensus_->commit(), leader_stored_);
@@ -226,12 +226,12 @@ void Core::send_round() {
   for (Member member = 0; member < options_.members; ++member) {
     if (member == options_.self) continue;
     Peer& peer = peers_[member];
-    const bool due = clock_ >= peer.pulse_at;
-    if (due) peer.pulse_at = clock_ + options_.heartbeat;
+    const bool due = clock_ >= peer.heartbeat_at;
+    if (due) peer.heartbeat_at = clock_ + options_.heartbeat;
     bodies_.clear();
-    if (leads() && alive(peer)) peer.feed->pump(log_, read_back_, consensus_->commit(), due, bodies_);
-    if (tell_stored && alive(peer)) bodies_.emplace_back(Confirm{leader_stored_});
-    if (due && std::ranges::all_of(bodies_, is_bulk)) bodies_.emplace_back(Pulse{});
+    if (leads() && alive(peer)) peer.progress->pump(log_, read_back_, consensus_->commit(), due, bodies_);
+    if (tell_stored && alive(peer)) bodies_.emplace_back(AppendAck{leader_stored_});
+    if (due && std::ranges::all_of(bodies_, is_bulk)) bodies_.emplace_back(Heartbeat{});
     for (const Body& body : bodies_) send(member, alive(peer) ? peer.boot : 0, body);
   }
 }
@@ -245,7 +245,7 @@ void Core::announce_role() {
   output_.notices.emplace_back(role);
 }
 
-Ballot Core::ballot() const { return {consensus_->term(), consensus_->vote(), founder_, damaged_}; }
+HardState Core::hard_state() const { return {consensus_->term(), consensus_->vote(), founder_, damaged_}; }
 
 bool Core::vote_is_durable() const {
   return writes_.durable().term == consensus_->term() && writes_.durable().vote == consensus_->vote();
@@ -257,7 +257,7 @@ Micros Core::deadline() const {
   if (consensus_) {
     if (!leads()) next = std::min(next, election_at_);
     for (Member member = 0; member < options_.members; ++member) {
-      if (member != options_.self) next = std::min(next, peers_[member].pulse_at);
+      if (member != options_.self) next = std::min(next, peers_[member].heartbeat_at);
     }
   }
   return now_ + std::max<Micros>(next - clock_, 0);
@@ -278,7 +278,7 @@ std::string Core::waiting_for() const {
   for (Member member = 0; member < options_.members; ++member) {
     if (member == options_.self) continue;
     if (!alive(peers_[member])) silent.push_back(member);
-    if (peers_[member].standing.damaged) ++damaged;
+    if (peers_[member].recovery.damaged) ++damaged;
   }
   if (damaged > options_.members / 2) {
     return "most controllers have lost data, so confirmed changes may be missing; an operator must recover or restore";

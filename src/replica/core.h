@@ -9,10 +9,10 @@
 #include <vector>
 
 #include "replica/consensus.h"
-#include "replica/feed.h"
 #include "replica/log.h"
-#include "replica/poll.h"
+#include "replica/progress.h"
 #include "replica/replica.h"
+#include "replica/vote_tally.h"
 #include "replica/wire.h"
 #include "replica/writes.h"
 
@@ -39,15 +39,15 @@ class Core {
  private:
   struct Peer {
     Boot boot = 0;
-    Standing standing;
+    RecoveryStatus recovery;
     Micros heard_at = -kNever;
-    Micros pulse_at = 0;
+    Micros heartbeat_at = 0;
     // While this member leads:
-    std::optional<Feed> feed;
+    std::optional<Progress> progress;
     Boot cold_started = 0;  // the boot that voted in this term's cold start, and so has nothing more to recall
     Micros followed_at = 0;
   };
-  struct Letter {
+  struct Deferred {
     Member to = 0;
     Boot boot = 0;
     Body body;
@@ -67,9 +67,9 @@ class Core {
   void send(Member to, Boot boot, const Body& body);
   void send_round();
   void announce_role();
-  [[nodiscard]] Ballot ballot() const;
+  [[nodiscard]] HardState hard_state() const;
   [[nodiscard]] bool vote_is_durable() const;
-  [[nodiscard]] Standing standing() const { return {quarantined_, damaged_}; }
+  [[nodiscard]] RecoveryStatus recovery() const { return {quarantined_, damaged_}; }
   [[nodiscard]] bool leads() const { return leader_ == options_.self; }
   [[nodiscard]] bool alive(const Peer& peer) const { return clock_ - peer.heard_at < 2 * options_.election_timeout; }
   [[nodiscard]] std::string waiting_for() const;
@@ -83,7 +83,7 @@ class Core {
   void step_down(std::string_view why);
   void run_timers();
   void wait_for_election();
-  void open_poll(const VoteRequest& request);
+  void request_votes(const VoteRequest& request);
   void on(const Header& header, const VoteRequest& request);
   void on(const Header& header, const Vote& vote);
   void take_office();
@@ -96,9 +96,9 @@ class Core {
   void put_own(Bytes data);
   void attend(const Header& header);
   [[nodiscard]] static bool counts(const Peer& peer, const Header& header);
-  void on(const Header& header, const Confirm& confirm);
+  void on(const Header& header, const AppendAck& ack);
   void on(const Header& header, const Append& append);
-  void on(const Header& header, const Piece& piece);
+  void on(const Header& header, const Chunk& chunk);
   void commit_with_leader();
   void hand_out();
   void adopt(const Snapshot& snapshot);
@@ -124,7 +124,7 @@ class Core {
   bool quarantined_ = true;
   bool damaged_;
   bool founder_;
-  Index welcome_ = 0;  // this term's entry that ends the quarantine
+  Index barrier_ = 0;  // this term's entry that ends the quarantine
 
   std::vector<Peer> peers_;  // by member; this member's own place is unused
   std::optional<Member> leader_;
@@ -134,15 +134,15 @@ class Core {
   bool leader_hears_ = false;
   Micros election_at_ = 0;
   unsigned leaderless_terms_ = 0;
-  std::optional<Poll> poll_;
+  std::optional<VoteTally> tally_;
   Index term_start_ = 0;  // the leader's first entry
 
-  Assembly assembly_;
+  Reassembly reassembly_;
   Index confirmed_ = 0;  // what the leader was last told
   bool confirm_again_ = false;
   Index leader_stored_ = 0;  // in this term, as the leader last told its followers
 
-  std::vector<Letter> letters_;  // held until the term and vote are durable
+  std::vector<Deferred> deferred_;  // held until the term and vote are durable
   std::vector<Body> bodies_;
   Output output_;
   std::optional<Role> announced_;

@@ -19,12 +19,12 @@ constexpr unsigned kMaxDoublings = 4;
 // Forgets all that belonged to the last term.
 void Core::enter_term() {
   leader_.reset();
-  poll_.reset();
-  letters_.clear();
-  assembly_ = {};
-  welcome_ = 0;
+  tally_.reset();
+  deferred_.clear();
+  reassembly_ = {};
+  barrier_ = 0;
   confirmed_ = leader_stored_ = 0;
-  for (Peer& peer : peers_) peer.feed.reset();
+  for (Peer& peer : peers_) peer.progress.reset();
   ++leaderless_terms_;
   wait_for_election();
 }
@@ -35,7 +35,7 @@ void Core::follow(Member leader) {
   if (leader_ == leader) leader_silence_ = std::max(leader_silence_, silence);
   leader_ = leader;
   leaderless_terms_ = 0;
-  poll_.reset();
+  tally_.reset();
   wait_for_leader();
 }
 
@@ -61,10 +61,10 @@ void Core::lose_leader() {
   wait_for_election();
 }
 
-// A trial binds nobody and can be repeated soon. A real election waits for disks, and each that fails gets longer.
+// A pre-vote binds nobody and can be repeated soon. A real election waits for disks, and each that fails gets longer.
 void Core::wait_for_election() {
   Micros wait = options_.election_timeout / 8 + random_below(options_.election_timeout / 4);
-  if (leaderless_terms_ > 0 && !(poll_ && poll_->request().trial)) {
+  if (leaderless_terms_ > 0 && !(tally_ && tally_->request().pre_vote)) {
     wait = (3 * wait << std::min(leaderless_terms_ - 1, kMaxDoublings)) + std::min(writes_.last_took(), kSecond);
   }
   election_at_ = clock_ + wait;
@@ -73,7 +73,7 @@ void Core::wait_for_election() {
 void Core::step_down(std::string_view why) {
   output_.remarks.push_back(fmt::format("giving up the lead of term {}: {}", consensus_->term(), why));
   consensus_->step_down();
-  for (Peer& peer : peers_) peer.feed.reset();
+  for (Peer& peer : peers_) peer.progress.reset();
   lose_leader();
 }
 
@@ -83,7 +83,7 @@ void Core::run_timers() {
   } else if (clock_ >= election_at_) {
     leader_.reset();
     const auto request = fit_to_campaign() ? consensus_->campaign() : std::nullopt;
-    if (request) open_poll(*request);
+    if (request) request_votes(*request);
     wait_for_election();
   }
 }
@@ -91,51 +91,52 @@ void Core::run_timers() {
 // A member that has just started has yet to load its ledger and hear any agent, so it leads only if it must.
 bool Core::fit_to_campaign() const {
   const auto settled =
-      std::ranges::count_if(peers_, [&](const Peer& peer) { return alive(peer) && !peer.standing.quarantined; });
+      std::ranges::count_if(peers_, [&](const Peer& peer) { return alive(peer) && !peer.recovery.quarantined; });
   return snapshot_index_ > 0 && vote_is_durable() && !(quarantined_ && settled > options_.members / 2);
 }
 
 bool Core::fit_to_lead() const {
   if (options_.members == 1) return true;
-  const auto followers = std::ranges::count_if(
-      peers_, [&](const Peer& peer) { return peer.feed && clock_ - peer.followed_at < 2 * options_.election_timeout; });
+  const auto followers = std::ranges::count_if(peers_, [&](const Peer& peer) {
+    return peer.progress && clock_ - peer.followed_at < 2 * options_.election_timeout;
+  });
   return followers >= options_.members / 2 && writes_.busy_for(now_) < kStuckDisk;
 }
 
 // Each request goes out once, to the boots known now. So all who vote in a cold start were up at this one moment, and
 // none of them can have promised, and forgotten, something that a vote of another does not reflect.
-void Core::open_poll(const VoteRequest& request) {
-  poll_.emplace(request, options_.members, founder_);
-  poll_->add({options_.self, boot_, standing()});
+void Core::request_votes(const VoteRequest& request) {
+  tally_.emplace(request, options_.members, founder_);
+  tally_->add({options_.self, boot_, recovery()});
   for (Member member = 0; member < options_.members; ++member) {
-    if (member != options_.self) letters_.push_back({member, peers_[member].boot, request});
+    if (member != options_.self) deferred_.push_back({member, peers_[member].boot, request});
   }
 }
 
 void Core::on(const Header& header, const VoteRequest& request) {
-  if (request.term != consensus_->term() + (request.trial ? 1 : 0)) return;
+  if (request.term != consensus_->term() + (request.pre_vote ? 1 : 0)) return;
   // Somewhat less than the timeout, since the candidate may have heard the leader's last words earlier.
   if (leads() || (leader_ && clock_ - leader_heard_at_ < patience() * 2 / 3)) return;
   // Not even for the same candidate: it may have led this term in an earlier boot, and forgotten.
-  if (!request.trial && consensus_->vote()) return;
+  if (!request.pre_vote && consensus_->vote()) return;
   if (!consensus_->grants(header.from, request)) return;
-  if (!request.trial) poll_.reset();
-  letters_.push_back({header.from, header.from_boot, Vote{request.trial, request.term, standing()}});
+  if (!request.pre_vote) tally_.reset();
+  deferred_.push_back({header.from, header.from_boot, Vote{request.pre_vote, request.term, recovery()}});
 }
 
 void Core::on(const Header& header, const Vote& vote) {
-  if (!poll_ || vote.trial != poll_->request().trial || vote.term != poll_->request().term) return;
-  poll_->add({header.from, header.from_boot, vote.standing});
-  if (!poll_->won_by_majority() && !poll_->won_cold_start()) return;
+  if (!tally_ || vote.pre_vote != tally_->request().pre_vote || vote.term != tally_->request().term) return;
+  tally_->add({header.from, header.from_boot, vote.recovery});
+  if (!tally_->won_by_majority() && !tally_->won_cold_start()) return;
 
   std::optional<VoteRequest> real;
-  for (const Poll::Voter& voter : poll_->voters()) {
+  for (const VoteTally::Voter& voter : tally_->voters()) {
     if (voter.member == options_.self || real || consensus_->leads()) continue;
-    real = consensus_->count(voter.member, poll_->request());
+    real = consensus_->count(voter.member, tally_->request());
   }
   if (real) {
     enter_term();
-    open_poll(*real);
+    request_votes(*real);
   } else if (consensus_->leads()) {
     take_office();
   }
@@ -146,19 +147,19 @@ void Core::take_office() {
   leaderless_terms_ = 0;
   founder_ = false;
   put_own(std::make_shared<const std::string>());
-  term_start_ = welcome_ = log_.last();
+  term_start_ = barrier_ = log_.last();
   for (Member member = 0; member < options_.members; ++member) {
     if (member == options_.self) continue;
     Peer& peer = peers_[member];
-    peer.feed.emplace(options_, term_start_);
+    peer.progress.emplace(options_, term_start_);
     peer.cold_started = 0;
-    peer.followed_at = peer.pulse_at = clock_;
+    peer.followed_at = peer.heartbeat_at = clock_;
   }
-  const bool cold_start = poll_ && poll_->won_cold_start();
+  const bool cold_start = tally_ && tally_->won_cold_start();
   if (cold_start) {
-    for (const Poll::Voter& voter : poll_->voters()) peers_[voter.member].cold_started = voter.boot;
+    for (const VoteTally::Voter& voter : tally_->voters()) peers_[voter.member].cold_started = voter.boot;
   }
-  poll_.reset();
+  tally_.reset();
   output_.remarks.push_back(
       fmt::format("leading term {}{}", consensus_->term(), quarantined_ ? " after a cold start" : ""));
 }

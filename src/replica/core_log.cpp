@@ -23,7 +23,7 @@ void Core::submit(Term term, Bytes data) {
 
 // A quarantined member may have promised a later leader never to help this one, and forgotten. So it helps nobody.
 bool Core::counts(const Peer& peer, const Header& header) {
-  return !header.standing.quarantined || header.from_boot == peer.cold_started;
+  return !header.recovery.quarantined || header.from_boot == peer.cold_started;
 }
 
 // The leader's part in ending a quarantine: an entry made after the follower's boot. Its commit, without the follower's
@@ -32,56 +32,57 @@ bool Core::counts(const Peer& peer, const Header& header) {
 void Core::attend(const Header& header) {
   Peer& peer = peers_[header.from];
   if (header.leader == options_.self && counts(peer, header)) peer.followed_at = clock_;
-  if (!header.standing.quarantined || peer.feed->welcome() != 0) return;
+  if (!header.recovery.quarantined || peer.progress->barrier() != 0) return;
   submit(consensus_->term(), std::make_shared<const std::string>());
-  peer.feed->set_welcome(log_.last());
+  peer.progress->set_barrier(log_.last());
 }
 
-void Core::on(const Header& header, const Confirm& confirm) {
-  if (leader_ == header.from && !header.standing.quarantined) leader_stored_ = std::max(leader_stored_, confirm.index);
-  if (!leads() || confirm.index > log_.last()) return;
+void Core::on(const Header& header, const AppendAck& ack) {
+  if (leader_ == header.from && !header.recovery.quarantined) leader_stored_ = std::max(leader_stored_, ack.index);
+  if (!leads() || ack.index > log_.last()) return;
   Peer& peer = peers_[header.from];
-  peer.feed->on(confirm);
-  if (counts(peer, header)) consensus_->confirmed(header.from, confirm.index);
+  peer.progress->on(ack);
+  if (counts(peer, header)) consensus_->confirmed(header.from, ack.index);
 }
 
 void Core::on(const Header& header, const Append& append) {
   if (leader_ != header.from) return;
   const Consensus::Fit fit = consensus_->append(header.from, append);
-  if (fit.verdict == Consensus::Fit::contradicts_commit) {
+  if (fit.result == Consensus::Fit::contradicts_commit) {
     CHECK(quarantined_);  // only a member that forgot its term can be following a deposed leader
     return;
   }
-  if (fit.verdict == Consensus::Fit::misfit) {
+  if (fit.result == Consensus::Fit::misfit) {
     const Index index = std::max(log_.last_not_after(append.previous_index, append.previous_term), snapshot_index_);
-    letters_.push_back({header.from, header.from_boot, Reject{append.round, index, log_.term_at(index)}});
+    deferred_.push_back({header.from, header.from_boot, AppendReject{append.round, index, log_.term_at(index)}});
     return;
   }
   for (const Entry& entry : append.entries) {
     if (fit.first_new != 0 && entry.index >= fit.first_new) put(entry);
   }
-  if (append.welcome != 0) welcome_ = append.welcome;
+  if (append.barrier != 0) barrier_ = append.barrier;
   confirm_again_ |= append.heartbeat;
 }
 
-void Core::on(const Header& header, const Piece& piece) {
+void Core::on(const Header& header, const Chunk& chunk) {
   if (leader_ != header.from) return;
-  const Parcel& parcel = piece.parcel;
-  if (parcel.index <= snapshot_index_ || log_.term_at(parcel.index) == parcel.term) {
+  const Transfer& transfer = chunk.transfer;
+  if (transfer.index <= snapshot_index_ || log_.term_at(transfer.index) == transfer.term) {
     return on(
         header,
-        Append{.round = piece.round, .previous_index = parcel.index, .previous_term = parcel.term, .heartbeat = true});
+        Append{
+            .round = chunk.round, .previous_index = transfer.index, .previous_term = transfer.term, .heartbeat = true});
   }
-  letters_.push_back({header.from, header.from_boot, assembly_.add(piece)});
-  Bytes whole = assembly_.take();
+  deferred_.push_back({header.from, header.from_boot, reassembly_.add(chunk)});
+  Bytes whole = reassembly_.take();
   if (!whole) return;
-  if (parcel.snapshot) {
-    writes_.add({parcel.index, parcel.term, whole}, source_of(whole), output_.garbage);
+  if (transfer.snapshot) {
+    writes_.add({transfer.index, transfer.term, whole}, source_of(whole), output_.garbage);
   } else {
-    on(header, Append{.round = piece.round,
-                      .previous_index = parcel.index - 1,
-                      .previous_term = parcel.previous_term,
-                      .entries = {{parcel.index, parcel.term, std::move(whole)}}});
+    on(header, Append{.round = chunk.round,
+                      .previous_index = transfer.index - 1,
+                      .previous_term = transfer.previous_term,
+                      .entries = {{transfer.index, transfer.term, std::move(whole)}}});
   }
 }
 
@@ -93,12 +94,12 @@ void Core::commit_with_leader() {
   const Term term = consensus_->term();
   if (both <= consensus_->commit() || log_.term_at(both) != term) return;
   const Append news{.previous_index = both, .previous_term = term, .commit = both};
-  CHECK(consensus_->append(*leader_, news).verdict == Consensus::Fit::fits);
+  CHECK(consensus_->append(*leader_, news).result == Consensus::Fit::fits);
 }
 
 void Core::hand_out() {
   while (handed_out_ < consensus_->commit()) output_.notices.emplace_back(log_.at(++handed_out_));
-  if (!quarantined_ || welcome_ == 0 || std::min(handed_out_, consensus_->stored()) < welcome_) return;
+  if (!quarantined_ || barrier_ == 0 || std::min(handed_out_, consensus_->stored()) < barrier_) return;
   quarantined_ = damaged_ = false;
   confirm_again_ = true;  // it counts from now on
   output_.remarks.push_back(fmt::format("caught up at entry {}", handed_out_));
@@ -129,7 +130,7 @@ void Core::adopt(const Snapshot& snapshot) {
   // A follower that is still catching up gets a longer trail. Otherwise it could need one snapshot after another.
   Index needed = snapshot.index;
   for (const Peer& peer : peers_) {
-    if (peer.feed && alive(peer)) needed = std::min(needed, peer.feed->next() - 1);
+    if (peer.progress && alive(peer)) needed = std::min(needed, peer.progress->next() - 1);
   }
   const std::size_t lag = snapshot.index - needed;
   log_.trim(snapshot.index, std::max(options_.trail_entries, lag),
@@ -141,11 +142,11 @@ void Core::install(const Snapshot& snapshot) {
   CHECK(!leads() && snapshot.data);
   log_ = Log(snapshot.index, snapshot.term);
   writes_.forget_waiting_entries();
-  consensus_ = Consensus(options_.self, options_.members, ballot(), log_);
-  poll_.reset();
+  consensus_ = Consensus(options_.self, options_.members, hard_state(), log_);
+  tally_.reset();
   handed_out_ = snapshot_index_ = snapshot.index;
   ++snapshots_installed_;
-  if (leader_) letters_.push_back({*leader_, peers_[*leader_].boot, Confirm{snapshot.index}});
+  if (leader_) deferred_.push_back({*leader_, peers_[*leader_].boot, AppendAck{snapshot.index}});
   output_.notices.emplace_back(snapshot);
   output_.remarks.push_back(
       fmt::format("installed a snapshot of {} bytes at entry {}", snapshot.data->size(), snapshot.index));
@@ -155,9 +156,9 @@ void Core::install(const Snapshot& snapshot) {
 void Core::supply_snapshot() {
   bool sending = false;
   for (const Peer& peer : peers_) {
-    if (!peer.feed) continue;
-    sending |= peer.feed->sends_snapshot();
-    if (alive(peer) && peer.feed->awaits_snapshot(log_) && unreadable_ != snapshot_index_)
+    if (!peer.progress) continue;
+    sending |= peer.progress->sends_snapshot();
+    if (alive(peer) && peer.progress->awaits_snapshot(log_) && unreadable_ != snapshot_index_)
       writes_.start_reading(output_);
   }
   if (!sending && read_back_.data) output_.garbage.push_back(std::exchange(read_back_, {}).data);

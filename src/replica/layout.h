@@ -48,7 +48,7 @@ struct SegmentHead {
 };
 
 struct Record {
-  Ballot ballot;
+  HardState hard_state;
   Index covered = 0;
   Term previous_term = 0;
   std::vector<Entry> entries;

@@ -16,7 +16,7 @@
 
 namespace hollowmere::replica {
 
-// No message between members is longer: large entries and snapshots travel in pieces.
+// No message between members is longer: large entries and snapshots travel in chunks.
 inline constexpr std::size_t kMaxMessageBytes = 1 << 20;
 
 struct Options {
@@ -24,7 +24,7 @@ struct Options {
   std::uint32_t members = 1;  // 1, 3 or 5
   Micros heartbeat = 20 * kMillisecond;
   Micros election_timeout = 180 * kMillisecond;  // the least silence after which a leader is given up
-  std::size_t piece_bytes = 256 << 10;
+  std::size_t chunk_bytes = 256 << 10;
   std::size_t window_bytes = 4 << 20;  // sent to one peer and not yet confirmed; a larger entry goes alone
   std::size_t trail_entries = 20'000;  // kept in memory behind a snapshot, for followers that lag
   std::size_t trail_bytes = 32 << 20;

@@ -12,7 +12,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "replica/file.h"
-#include "replica/survey.h"
+#include "replica/scan.h"
 
 namespace hollowmere::replica {
 namespace {
@@ -71,14 +71,14 @@ class Directory {
   [[nodiscard]] const fs::path& path() const { return path_; }
 
   Loaded open() {
-    Survey found = survey(path_);
+    Scan found = scan(path_);
     const Stored& stored = found.loaded.stored;
     if (found.members != 0 && found.members != members_) {
       throw StoreError(
           fmt::format("{} belongs to a cluster of {} controllers, not {}; to change the number, restore it",
                       path_.string(), found.members, members_));
     }
-    if (members_ == 1 && stored.ballot.damaged) {
+    if (members_ == 1 && stored.hard_state.damaged) {
       throw StoreError(fmt::format("{}; a lone controller has no peer to repair it from, so restore a backup",
                                    fmt::join(found.loaded.damage, "; ")));
     }
@@ -150,23 +150,23 @@ class Directory {
  private:
   // What was loaded counts as durable from now on, so it must be. Syncing the old file would not do: after a failed
   // sync, the kernel goes on serving bytes that it will never write. So the log goes on in a copy.
-  void resume(const Survey& found) {
+  void resume(const Scan& found) {
     closed_.assign(found.segments.begin(), found.segments.end() - 1);
     current_ = found.segments.back();
     log_.emplace(path_ / "log.new", kCreate);
     log_->write(0, std::string_view(found.last_segment).substr(0, file_bytes_ = current_.bytes));
     publish(*log_, segment_name(current_.number));
-    if (found.members == 0) start_segment({found.loaded.stored.ballot, found.loaded.stored.snapshot.index});
+    if (found.members == 0) start_segment({found.loaded.stored.hard_state, found.loaded.stored.snapshot.index});
   }
 
   // What could be read goes into one new segment, with the fact of the loss, before the damaged files move away.
-  void rewrite(const Survey& found) {
+  void rewrite(const Scan& found) {
     const Stored& stored = found.loaded.stored;
     std::vector<fs::path> old = store_files(path_);
     std::erase(old, path_ / kMarkName);
     if (stored.snapshot.data) std::erase(old, path_ / kSnapshotName);
     current_.number = std::max(found.mark.segment, found.segments.empty() ? 0 : found.segments.back().number);
-    start_segment({stored.ballot, stored.snapshot.index, stored.snapshot.term, stored.entries});
+    start_segment({stored.hard_state, stored.snapshot.index, stored.snapshot.term, stored.entries});
     set_aside(old, "damaged");
   }
 
@@ -252,7 +252,7 @@ Loaded Store::take_loaded() { return std::exchange(files_->loaded, {}); }
 void Store::write(const LogWrite& write) {
   with_store_errors([&] {
     if (write.join) files_->directory.begin(*write.join);
-    files_->directory.append({write.ballot, write.covered, write.previous_term, write.entries});
+    files_->directory.append({write.hard_state, write.covered, write.previous_term, write.entries});
   });
 }
 
@@ -261,7 +261,7 @@ void Store::save(const SnapshotWrite& snapshot) {
 }
 
 Snapshot Store::read_snapshot() const {
-  return with_store_errors([&] { return survey_snapshot(files_->directory.path()); });
+  return with_store_errors([&] { return scan_snapshot(files_->directory.path()); });
 }
 
 void Store::save_notes(std::string notes) {
@@ -269,7 +269,7 @@ void Store::save_notes(std::string notes) {
 }
 
 std::optional<std::string> Store::read_notes(Encoding encoding) const {
-  return with_store_errors([&] { return survey_notes(files_->directory.path(), encoding); });
+  return with_store_errors([&] { return scan_notes(files_->directory.path(), encoding); });
 }
 
 void seed(const fs::path& directory, const Seed& seed) {
@@ -291,7 +291,7 @@ void seed(const fs::path& directory, const Seed& seed) {
 Loaded read_directory(const fs::path& directory) {
   return with_store_errors([&] {
     const File lock = lock_directory(directory);
-    return survey(directory).loaded;
+    return scan(directory).loaded;
   });
 }
 

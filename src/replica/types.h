@@ -80,12 +80,12 @@ struct Lineage {
 };
 
 // What a member must remember apart from its entries.
-struct Ballot {
+struct HardState {
   Term term = 0;
   std::optional<Member> vote;
   bool founder = false;  // seeded with an override, and has not yet led: a majority is enough for its first start
   bool damaged = false;  // it lost records that it may have confirmed, and has not caught up since
-  bool operator==(const Ballot&) const = default;
+  bool operator==(const HardState&) const = default;
 
   PACKED;
 };
@@ -93,7 +93,7 @@ struct Ballot {
 // A data directory as it was loaded. Empty for a member that has yet to join.
 struct Stored {
   Lineage lineage;
-  Ballot ballot;
+  HardState hard_state;
   Snapshot snapshot;           // index 0 and null data if there is none
   std::vector<Entry> entries;  // those after the snapshot; the last ones may never have been committed
   PACKED;
@@ -102,7 +102,7 @@ struct Stored {
 // One step of the log, to be made durable with a single sync.
 struct LogWrite {
   std::optional<Lineage> join;  // first set aside whatever the directory holds, and begin this lineage
-  Ballot ballot;
+  HardState hard_state;
   std::vector<Entry> entries;  // consecutive; they replace all from the first one's index on
   Term previous_term = 0;      // of the entry before them
   Index covered = 0;           // a durable snapshot holds everything up to here

@@ -24,10 +24,10 @@ void Writes::add(Snapshot snapshot, Source state, Garbage& garbage) {
   if (state) garbage.push_back(std::move(state));
 }
 
-void Writes::start(const Ballot& ballot, Micros now, Output& output) {
-  if (!writing_ && (ballot != durable_ || !waiting_.entries.empty())) {
-    writing_ = Writing{ballot, waiting_.entries.empty() ? Entry{} : waiting_.entries.back(), now};
-    waiting_.ballot = ballot;
+void Writes::start(const HardState& hard_state, Micros now, Output& output) {
+  if (!writing_ && (hard_state != durable_ || !waiting_.entries.empty())) {
+    writing_ = Writing{hard_state, waiting_.entries.empty() ? Entry{} : waiting_.entries.back(), now};
+    waiting_.hard_state = hard_state;
     waiting_.covered = saved_;
     output.log_write = std::exchange(waiting_, {});
   }
@@ -36,17 +36,17 @@ void Writes::start(const Ballot& ballot, Micros now, Output& output) {
   output.snapshot_write = {saving_->index, saving_->term, std::move(waiting_state_)};
 }
 
-bool Writes::start_join(const Lineage& lineage, const Ballot& ballot, Micros now, Output& output) {
+bool Writes::start_join(const Lineage& lineage, const HardState& hard_state, Micros now, Output& output) {
   if (writing_ || saving_ || reading_) return false;
-  writing_ = Writing{ballot, {}, now};
-  output.log_write = LogWrite{.join = lineage, .ballot = ballot};
+  writing_ = Writing{hard_state, {}, now};
+  output.log_write = LogWrite{.join = lineage, .hard_state = hard_state};
   return true;
 }
 
 Entry Writes::finish_log(Micros now) {
   CHECK(writing_.has_value());
   Writing done = *std::exchange(writing_, std::nullopt);
-  durable_ = done.ballot;
+  durable_ = done.hard_state;
   last_took_ = now - done.since;
   return std::move(done.last);
 }

@@ -12,9 +12,9 @@ namespace hollowmere::replica {
 // goes into the next, so a busy log pays for fewer syncs.
 class Writes {
  public:
-  Writes(const Ballot& ballot, Index snapshot_index) : durable_(ballot), saved_(snapshot_index) {}
+  Writes(const HardState& hard_state, Index snapshot_index) : durable_(hard_state), saved_(snapshot_index) {}
 
-  [[nodiscard]] const Ballot& durable() const { return durable_; }
+  [[nodiscard]] const HardState& durable() const { return durable_; }
   // How long the write under way has taken so far, and how long the last one took.
   [[nodiscard]] Micros busy_for(Micros now) const { return writing_ ? now - writing_->since : 0; }
   [[nodiscard]] Micros last_took() const { return last_took_; }
@@ -26,11 +26,11 @@ class Writes {
   void add(Snapshot snapshot, Source state, Garbage& garbage);
 
   // Starts each kind of write that is needed and not under way.
-  void start(const Ballot& ballot, Micros now, Output& output);
+  void start(const HardState& hard_state, Micros now, Output& output);
   void start_reading(Output& output) { output.snapshot_read |= !std::exchange(reading_, true); }
   void finish_reading() { reading_ = false; }
   // Starts the write that begins another lineage, once nothing else is under way. Returns whether it did.
-  bool start_join(const Lineage& lineage, const Ballot& ballot, Micros now, Output& output);
+  bool start_join(const Lineage& lineage, const HardState& hard_state, Micros now, Output& output);
 
   // Returns the last entry that was written, or one of index 0.
   Entry finish_log(Micros now);
@@ -38,12 +38,12 @@ class Writes {
 
  private:
   struct Writing {
-    Ballot ballot;
+    HardState hard_state;
     Entry last;
     Micros since = 0;
   };
 
-  Ballot durable_;
+  HardState durable_;
   LogWrite waiting_;
   std::optional<Writing> writing_;
   Micros last_took_ = 0;

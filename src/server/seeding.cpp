@@ -67,7 +67,7 @@ Salvage salvage(const fs::path& directory) {
   const auto [stored, damage] = replica::read_directory(directory);
   if (!stored.snapshot.data) throw InputError(directory.string() + " holds no ledger; try another controller's");
   Salvage salvaged{.last_term = stored.snapshot.term, .last_index = stored.snapshot.index, .damage = damage};
-  if (stored.ballot.damaged) salvaged.damage.emplace_back("it lost records earlier, and has not caught up since");
+  if (stored.hard_state.damaged) salvaged.damage.emplace_back("it lost records earlier, and has not caught up since");
   if (!stored.entries.empty()) {
     salvaged.last_term = stored.entries.back().term;
     salvaged.last_index = stored.entries.back().index;

@@ -14,7 +14,7 @@ class Disk {
 
   void write(const replica::LogWrite& write) {
     if (write.join) *this = Disk({*write.join});
-    stored_.ballot = write.ballot;
+    stored_.hard_state = write.hard_state;
     if (write.entries.empty()) return;
     std::erase_if(stored_.entries, [&](const auto& entry) { return entry.index >= write.entries.front().index; });
     if (stored_.entries.empty() || stored_.entries.back().index + 1 != write.entries.front().index ||
@@ -41,7 +41,7 @@ class Disk {
 
   [[nodiscard]] const replica::Snapshot& snapshot() const { return stored_.snapshot; }
   [[nodiscard]] std::uint64_t epoch() const { return stored_.lineage.epoch; }
-  [[nodiscard]] const replica::Ballot& ballot() const { return stored_.ballot; }
+  [[nodiscard]] const replica::HardState& hard_state() const { return stored_.hard_state; }
   [[nodiscard]] bool holds(const replica::Entry& entry) const {
     return entry.index <= stored_.snapshot.index || std::ranges::any_of(stored_.entries, [&](const auto& held) {
              return held.index == entry.index && held.term == entry.term;

@@ -90,7 +90,7 @@ void Group::turn(Member member) {
   replica::Output output = host.replica->flush(host.process.now());
   for (const std::string& remark : output.remarks) world_.trace("{}: {}", member, remark);
   for (const replica::Outgoing& message : output.messages) {
-    world_.require(message.bytes->size() <= options_.piece_bytes + 256, "a message of {} bytes", message.bytes->size());
+    world_.require(message.bytes->size() <= options_.chunk_bytes + 256, "a message of {} bytes", message.bytes->size());
     carry(member, message.to,
           [&peer = hosts_[message.to], bytes = message.bytes] { peer.replica->receive(*bytes, peer.process.now()); });
   }
@@ -99,7 +99,7 @@ void Group::turn(Member member) {
     std::visit([&](const auto& held) { check(member, held); }, notice);
     tenant_.notice(member, notice);
   }
-  if (!host.role.quarantined && !host.disk.ballot().damaged) host.lost_data = false;
+  if (!host.role.quarantined && !host.disk.hard_state().damaged) host.lost_data = false;
   host.process.wake(output.notices.empty() ? host.replica->deadline() - host.process.now() : 0);
 }
 

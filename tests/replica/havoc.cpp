@@ -67,8 +67,8 @@ void Havoc::tamper(Member member) {
     world_.count("fault: damaged disk");
     replica::Stored left = host.disk.load();
     left.entries.resize(world_.below(left.entries.size() + 1));
-    if (world_.percent(30)) left = {left.lineage, left.ballot};
-    left.ballot.damaged = left.lineage.cluster != 0;
+    if (world_.percent(30)) left = {left.lineage, left.hard_state};
+    left.hard_state.damaged = left.lineage.cluster != 0;
     host.disk = Disk(std::move(left));
   } else {
     world_.count("fault: old disk");

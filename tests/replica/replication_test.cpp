@@ -80,7 +80,7 @@ TEST(Replication, AHugeEntryTravelsInPieces) {
 }
 
 TEST(Replication, AFollowerBehindTheTrailGetsASnapshot) {
-  Running run({.members = 3, .piece_bytes = 100, .window_bytes = 200, .trail_entries = 5});
+  Running run({.members = 3, .chunk_bytes = 100, .window_bytes = 200, .trail_entries = 5});
   run.group.isolate(2);
   for (int i = 0; i < 500; ++i) ASSERT_TRUE(run.tally.commit(std::to_string(i)));
   const auto before = run.group[2].replica->status().snapshots_installed;
@@ -105,7 +105,7 @@ TEST(Replication, MalformedMessagesChangeNothing) {
   const replica::Role role = run.group[1].role;
   const std::string envelope = encode(replica::kWireVersion) + encode(replica::Header{Tally::kLineage, 3, 0, 1, 1, 99});
   const replica::Append gap{.previous_index = 1, .previous_term = 1, .entries = {{5, 1, bytes_of("")}}};
-  const replica::Piece overlong{.parcel = {true, 1, 1, 0, 2}, .bytes = "abc"};
+  const replica::Chunk overlong{.transfer = {true, 1, 1, 0, 2}, .bytes = "abc"};
   for (const std::string& message :
        {std::string(), std::string("\x02 a later format"), envelope, envelope + encode(replica::Body(gap)),
         envelope + encode(replica::Body(overlong))}) {

@@ -11,7 +11,7 @@
 #include "base/codec.h"
 #include "replica/bad_block.h"
 #include "replica/file.h"
-#include "replica/survey.h"
+#include "replica/scan.h"
 #include "replica/tally.h"
 #include "support/scratch.h"
 
@@ -37,13 +37,13 @@ class Stores : public testing::Test {
   }
 
   static LogWrite entry_write(Index index, std::size_t padding = 0) {
-    return {.ballot = {2, 0},
+    return {.hard_state = {2, 0},
             .entries = {{index, 2, bytes_of(fmt::format("<entry {}>", index) + std::string(padding, 'x'))}},
             .previous_term = index == 2 ? 1U : 2U};
   }
 
   [[nodiscard]] fs::path newest_segment() const {
-    return directory / segment_name(survey(directory).segments.back().number);
+    return directory / segment_name(scan(directory).segments.back().number);
   }
   static std::size_t find(const fs::path& path, std::string_view text) {
     return read_what_is_left(path).bytes.find(text);
@@ -62,7 +62,7 @@ class Stores : public testing::Test {
     EXPECT_TRUE(fs::exists(directory / "damaged-1"));
     const Loaded again = load();  // the files are whole now, but the loss is remembered
     EXPECT_THAT(again.damage, IsEmpty());
-    EXPECT_TRUE(again.stored.ballot.damaged);
+    EXPECT_TRUE(again.stored.hard_state.damaged);
     EXPECT_EQ(again.stored.entries.size(), entries);
   }
 
@@ -86,7 +86,7 @@ TEST_F(Stores, LoadWhatTheSimulatedDiskDoes) {
     const std::size_t kept = world.percent(70) ? stored.entries.size() : world.below(stored.entries.size() + 1);
     const Entry last = kept > 0 ? stored.entries[kept - 1] : Entry{stored.snapshot.index, stored.snapshot.term};
     if (world.percent(70)) {
-      LogWrite write{.ballot = {term}, .previous_term = last.term, .covered = stored.snapshot.index};
+      LogWrite write{.hard_state = {term}, .previous_term = last.term, .covered = stored.snapshot.index};
       for (Index i = 1, count = world.below(5); i <= count; ++i) {
         write.entries.push_back({last.index + i, term, bytes_of(std::string(world.spread(1, 200'000), 'x'))});
       }
@@ -116,7 +116,7 @@ TEST_F(Stores, SmallAndLargeWritesMixFreely) {
       disk.write(write);
     }
   }
-  EXPECT_GT(survey(directory).segments.size(), 1);
+  EXPECT_GT(scan(directory).segments.size(), 1);
   EXPECT_TRUE(text_of(load().stored) == text_of(disk.load()));
 }
 
@@ -264,7 +264,7 @@ TEST_F(Stores, DamageThatASnapshotCoversCostsNothing) {
   spoil(newest_segment(), find(newest_segment(), "<entry 3>"));
   const Loaded loaded = load(1);
   EXPECT_EQ(loaded.damage.size(), 1);
-  EXPECT_FALSE(loaded.stored.ballot.damaged);
+  EXPECT_FALSE(loaded.stored.hard_state.damaged);
   EXPECT_EQ(loaded.stored.entries.size(), 2);
 }
 
@@ -275,7 +275,7 @@ TEST_F(Stores, NoFlippedBitChangesWhatIsLoadedUnnoticed) {
     for (std::size_t offset = 0; offset < fs::file_size(file); ++offset) {
       spoil(file, offset);
       const Stored stored = read_directory(directory).stored;
-      EXPECT_TRUE(stored.ballot.damaged || text_of(stored) == whole) << file << " at " << offset;
+      EXPECT_TRUE(stored.hard_state.damaged || text_of(stored) == whole) << file << " at " << offset;
       spoil(file, offset);
     }
   }
@@ -305,7 +305,7 @@ TEST_F(Stores, SeedingRefusesDataUnlessToldToReplaceIt) {
   seed(directory, {{7, 2}, bytes_of("new"), true, true});
   const Stored stored = load().stored;
   EXPECT_EQ(*stored.snapshot.data, "new");
-  EXPECT_TRUE(stored.ballot.founder);
+  EXPECT_TRUE(stored.hard_state.founder);
   EXPECT_NE(stored.lineage.origin, 0);
 }
 

@@ -13,7 +13,7 @@ inline replica::Bytes bytes_of(std::string text) { return std::make_shared<const
 // Pieces, windows and trails so small that ordinary entries reach their limits.
 inline replica::Options cramped_options(World& world, std::uint32_t members) {
   return {.members = members,
-          .piece_bytes = static_cast<std::size_t>(world.spread(100, 8000)),
+          .chunk_bytes = static_cast<std::size_t>(world.spread(100, 8000)),
           .window_bytes = static_cast<std::size_t>(world.spread(1000, 50'000)),
           .trail_entries = world.below(40),
           .trail_bytes = world.below(20'000)};

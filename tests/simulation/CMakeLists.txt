@@ -57,6 +57,6 @@ if(NOT SANITIZE)
             "if (std::ranges::count_if(grants, [&](const GrantPtr& grant) { return occupancy_.book(grant); }) >= 0)"
             "overbooks")
   plant_bug(stale_read controller/reads.cpp "proposer_.barrier(" "std::invoke(" "a stale")
-  plant_bug(no_quarantine replica/core.cpp "damaged_(stored.ballot.damaged)"
-            "quarantined_(false), damaged_(stored.ballot.damaged)" "replicas disagree")
+  plant_bug(no_quarantine replica/core.cpp "damaged_(stored.hard_state.damaged)"
+            "quarantined_(false), damaged_(stored.hard_state.damaged)" "replicas disagree")
 endif()

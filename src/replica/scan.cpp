@@ -1,4 +1,4 @@
-#include "replica/survey.h"
+#include "replica/scan.h"
 
 #include <fmt/format.h>
 
@@ -13,11 +13,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-class Surveyor {
+class Scanner {
  public:
-  explicit Surveyor(fs::path directory) : directory_(std::move(directory)) {}
+  explicit Scanner(fs::path directory) : directory_(std::move(directory)) {}
 
-  Survey run() && {
+  Scan run() && {
     for (const fs::path& path : store_files(directory_)) {
       if (const auto number = segment_number(path.filename().string())) found_.segments.push_back({*number});
     }
@@ -35,7 +35,7 @@ class Surveyor {
     }
     join_log_to_snapshot();
     found_.lost_records |= in_hole_;
-    stored().ballot.damaged |= found_.lost_records;
+    stored().hard_state.damaged |= found_.lost_records;
     return std::move(found_);
   }
 
@@ -158,7 +158,7 @@ class Surveyor {
     // Whatever a hole swallowed no longer matters once a record replaces everything after the snapshot.
     if (!record.entries.empty() && record.entries.front().index <= stored().snapshot.index + 1) in_hole_ = false;
     if (in_hole_) return;
-    stored().ballot = record.ballot;
+    stored().hard_state = record.hard_state;
     covered_ = record.covered;
     if (record.entries.empty()) return;
     std::vector<Entry>& entries = stored().entries;
@@ -187,7 +187,7 @@ class Surveyor {
   }
 
   fs::path directory_;
-  Survey found_;
+  Scan found_;
   bool in_hole_ = false;
   Index covered_ = 0;
   Term previous_term_ = 0;  // of the entry before the first one kept
@@ -206,18 +206,18 @@ std::vector<fs::path> store_files(const fs::path& directory) {
   return paths;
 }
 
-Survey survey(const fs::path& directory) {
+Scan scan(const fs::path& directory) {
   try {
-    return Surveyor(directory).run();
+    return Scanner(directory).run();
   } catch (const DecodeError& error) {
     throw StoreError(fmt::format("{} holds a record that cannot be read: {}", directory.string(), error.what()));
   }
 }
 
-Snapshot survey_snapshot(const fs::path& directory) { return Surveyor(directory).only_snapshot(); }
+Snapshot scan_snapshot(const fs::path& directory) { return Scanner(directory).only_snapshot(); }
 
-std::optional<std::string> survey_notes(const fs::path& directory, Encoding encoding) {
-  return Surveyor(directory).only_notes(encoding);
+std::optional<std::string> scan_notes(const fs::path& directory, Encoding encoding) {
+  return Scanner(directory).only_notes(encoding);
 }
 
 }  // namespace hollowmere::replica

@@ -13,34 +13,34 @@ namespace hollowmere::replica {
 
 // The leader's stream of entries and snapshots to one boot of one follower, for one term. It sends ahead within a
 // window of bytes. It needs no timer: after a loss the next heartbeat does not fit, and the follower says so.
-class Feed {
+class Progress {
  public:
-  Feed(const Options& options, Index next) : options_(&options), next_(next) {}
+  Progress(const Options& options, Index next) : options_(&options), next_(next) {}
 
   // The entry whose commit ends the follower's quarantine, or 0.
-  [[nodiscard]] Index welcome() const { return welcome_; }
-  void set_welcome(Index index) { welcome_ = index; }
+  [[nodiscard]] Index barrier() const { return barrier_; }
+  void set_barrier(Index index) { barrier_ = index; }
   // The first entry that it has yet to send.
   [[nodiscard]] Index next() const { return next_; }
 
-  [[nodiscard]] bool sends_snapshot() const { return transfer_ && transfer_->parcel.snapshot; }
+  [[nodiscard]] bool sends_snapshot() const { return sending_ && sending_->transfer.snapshot; }
   [[nodiscard]] bool awaits_snapshot(const Log& log) const { return next_ <= log.base() && !sends_snapshot(); }
 
-  void on(const Confirm& confirm);
-  void on(const Reject& reject, const Log& log);
-  void on(const Receipt& receipt);
+  void on(const AppendAck& ack);
+  void on(const AppendReject& reject, const Log& log);
+  void on(const ChunkAck& ack);
 
-  // Adds what should go out now. A piece points into the log or the snapshot, so encode it before they change.
+  // Adds what should go out now. A chunk points into the log or the snapshot, so encode it before they change.
   // The snapshot may be empty.
   void pump(const Log& log, const Snapshot& snapshot, Index commit, bool heartbeat, std::vector<Body>& out);
 
  private:
-  struct Flight {
+  struct InFlight {
     Index last = 0;
     std::size_t bytes = 0;
   };
-  struct Transfer {
-    Parcel parcel;
+  struct Sending {
+    Transfer transfer;
     Bytes data;
     std::size_t sent = 0;
     std::size_t received = 0;
@@ -48,31 +48,31 @@ class Feed {
 
   [[nodiscard]] Append next_append(const Log& log, Index commit);
   void send_entries(const Log& log, Index commit, std::vector<Body>& out);
-  void start_transfer(const Parcel& parcel, Bytes data);
-  void send_pieces(std::vector<Body>& out);
+  void start_transfer(const Transfer& transfer, Bytes data);
+  void send_chunks(std::vector<Body>& out);
   void sent_up_to(Index last, std::size_t bytes);
 
   const Options* options_;
   Index next_;
   Index told_commit_ = 0;
-  Index welcome_ = 0;
-  std::uint32_t round_ = 0;       // each rewind, parcel and gap begins one
-  std::uint32_t rewound_in_ = 0;  // a Reject from before this round is about messages that have been replaced
-  std::deque<Flight> flights_;
-  std::size_t flying_bytes_ = 0;
-  std::optional<Transfer> transfer_;
+  Index barrier_ = 0;
+  std::uint32_t round_ = 0;       // each rewind, transfer and gap begins one
+  std::uint32_t rewound_in_ = 0;  // a AppendReject from before this round is about messages that have been replaced
+  std::deque<InFlight> in_flight_;
+  std::size_t in_flight_bytes_ = 0;
+  std::optional<Sending> sending_;
 };
 
-// The follower's side of a parcel.
-class Assembly {
+// The follower's side of a transfer.
+class Reassembly {
  public:
-  // Takes the piece if it is the next one, and starts afresh if it is of another parcel.
-  Receipt add(const Piece& piece);
-  // The whole parcel, once.
+  // Takes the chunk if it is the next one, and starts afresh if it is of another transfer.
+  ChunkAck add(const Chunk& chunk);
+  // The whole transfer, once.
   [[nodiscard]] Bytes take();
 
  private:
-  Parcel parcel_;
+  Transfer transfer_;
   std::string bytes_;
   bool taken_ = false;
 };

@@ -12,16 +12,16 @@ namespace hollowmere::replica {
 //  - a majority of members that are not quarantined, as in plain Raft;
 //  - a cold start: every member. The winner then has the best log of all, which holds each confirmed entry as long as
 //    one of the majority that stored it still does. So it fails if a majority is known to have lost data.
-class Poll {
+class VoteTally {
  public:
   struct Voter {
     Member member = 0;
     Boot boot = 0;
-    Standing standing;
+    RecoveryStatus recovery;
   };
 
   // A founder's log is the only one of its epoch, so any majority will do for its cold start.
-  Poll(const VoteRequest& request, std::uint32_t members, bool founder)
+  VoteTally(const VoteRequest& request, std::uint32_t members, bool founder)
       : request_(request), members_(members), founder_(founder) {}
 
   [[nodiscard]] const VoteRequest& request() const { return request_; }

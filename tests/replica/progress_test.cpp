@@ -1,4 +1,4 @@
-#include "replica/feed.h"
+#include "replica/progress.h"
 
 #include <gtest/gtest.h>
 
@@ -16,24 +16,24 @@ class BranchedFollower : public testing::Test {
     log.put({2, 2, bytes_of("")});
     log.put({3, 2, bytes_of("")});
     log.put({4, 4, bytes_of(std::string(250, 'x'))});
-    feed.pump(log, {}, 4, true, sent);
+    progress.pump(log, {}, 4, true, sent);
   }
 
-  const Options options{.members = 3, .piece_bytes = 100};
+  const Options options{.members = 3, .chunk_bytes = 100};
   Log log{1, 1};
-  Feed feed{options, 3};
+  Progress progress{options, 3};
   std::vector<Body> sent;
 };
 
 TEST_F(BranchedFollower, IsHeardThoughALargeEntryFollowedWhatDidNotFit) {
-  feed.on(Reject{std::get<Append>(sent.front()).round, 1, 1}, log);
-  EXPECT_EQ(feed.next(), 2);
+  progress.on(AppendReject{std::get<Append>(sent.front()).round, 1, 1}, log);
+  EXPECT_EQ(progress.next(), 2);
 }
 
 TEST_F(BranchedFollower, SendsTheLeaderBackOnceForAllThatWasOnItsWay) {
-  feed.on(Reject{std::get<Append>(sent.front()).round, 1, 1}, log);
-  feed.on(Reject{std::get<Append>(sent.back()).round, 3, 3}, log);
-  EXPECT_EQ(feed.next(), 2);
+  progress.on(AppendReject{std::get<Append>(sent.front()).round, 1, 1}, log);
+  progress.on(AppendReject{std::get<Append>(sent.back()).round, 3, 3}, log);
+  EXPECT_EQ(progress.next(), 2);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ struct Segment {
 };
 
 // Everything that can be read in a data directory. What it loads is always a state that the member was once in.
-struct Survey {
+struct Scan {
   Loaded loaded;
   bool lost_records = false;  // damage that a snapshot makes up for does not count
   std::uint32_t members = 0;
@@ -27,9 +27,9 @@ struct Survey {
 
 // The store's own files in a directory.
 [[nodiscard]] std::vector<std::filesystem::path> store_files(const std::filesystem::path& directory);
-[[nodiscard]] Survey survey(const std::filesystem::path& directory);
+[[nodiscard]] Scan scan(const std::filesystem::path& directory);
 // Only the snapshot. Its data is null if the file is missing or damaged.
-[[nodiscard]] Snapshot survey_snapshot(const std::filesystem::path& directory);
-[[nodiscard]] std::optional<std::string> survey_notes(const std::filesystem::path& directory, Encoding encoding);
+[[nodiscard]] Snapshot scan_snapshot(const std::filesystem::path& directory);
+[[nodiscard]] std::optional<std::string> scan_notes(const std::filesystem::path& directory, Encoding encoding);
 
 }  // namespace hollowmere::replica
