@@ -1,5 +1,7 @@
 #include "controller/log_entry.h"
 
+#include <fmt/core.h>
+
 #include "base/codec.h"
 
 namespace hollowmere::controller {
@@ -34,7 +36,12 @@ std::string encode_entry(Micros plant_us, std::string_view batches) {
 
 LogEntry decode_entry(std::string_view bytes) {
   if (!bytes.starts_with(kTaggedEntry)) throw DecodeError("an entry of the log has an unknown form");
-  return decode<LogEntry>(bytes.substr(kTaggedEntry.size()));
+  try {
+    return decode<LogEntry>(bytes.substr(kTaggedEntry.size()));
+  } catch (const DecodeError& error) {
+    throw DecodeError(
+        fmt::format("an entry of the log cannot be read ({}); a newer release may have written it", error.what()));
+  }
 }
 
 void apply_entry(ledger::Ledger& ledger, std::string_view bytes) {

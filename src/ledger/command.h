@@ -115,6 +115,12 @@ struct Refuse {
   TAGS(refusal = 1);
 };
 
+// Every controller has said that it supports this feature version.
+struct RaiseFeatures {
+  std::uint32_t version = 0;
+  TAGS(version = 1);
+};
+
 // An Idempotency-Key and the request that it came with, both hashed.
 struct Claim {
   std::uint64_t key_high = 0;
@@ -126,7 +132,7 @@ struct Claim {
 Claim make_claim(std::string_view key, std::string_view request);
 
 struct Command {
-  std::variant<Decide, Started, SetHealth, SetMode, Repair, SetPlant, Register, Refuse> action;
+  std::variant<Decide, Started, SetHealth, SetMode, Repair, SetPlant, Register, Refuse, RaiseFeatures> action;
   std::optional<Claim> claim;
   TAGS(action = 1, claim = 2);
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "ledger/features.h"
 #include "ledger/lifecycle.h"
 #include "ledger/prefetch.h"
 
@@ -95,12 +96,18 @@ Outcome Ledger::apply(const Command& command) {
   return outcome;
 }
 
+Outcome Ledger::run(const RaiseFeatures& raise) {
+  require_support(raise.version);
+  tables_.feature_version = std::max(tables_.feature_version, raise.version);
+  return {};
+}
+
 View Ledger::view() {
-  return std::make_shared<const Tables>(
-      Tables{tables_.epoch, tables_.revision, tables_.time_us, tables_.next_grant, tables_.plant_version,
-             tables_.openings, tables_.plant, tables_.chains.freeze(), tables_.retired.freeze(),
-             tables_.decisions.freeze(), tables_.health.freeze(), tables_.addresses.freeze(), tables_.closed_parts,
-             tables_.changeovers.freeze(), tables_.changeover_statuses, tables_.ended.freeze()});
+  return std::make_shared<const Tables>(Tables{
+      tables_.epoch, tables_.revision, tables_.time_us, tables_.next_grant, tables_.plant_version, tables_.openings,
+      tables_.plant, tables_.chains.freeze(), tables_.retired.freeze(), tables_.decisions.freeze(),
+      tables_.health.freeze(), tables_.addresses.freeze(), tables_.closed_parts, tables_.changeovers.freeze(),
+      tables_.changeover_statuses, tables_.ended.freeze(), tables_.feature_version});
 }
 
 std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) const {

@@ -70,6 +70,7 @@ class Ledger {
   Outcome run(const Repair& repair);
   Outcome run(const SetPlant& set);
   Outcome run(const Register& agent);
+  Outcome run(const RaiseFeatures& raise);
   static Outcome run(const Refuse& refuse) { return {.refusal = refuse.refusal}; }
 
   [[nodiscard]] std::optional<Outcome> objection(const Decide& decide, const std::vector<bool>& same) const;

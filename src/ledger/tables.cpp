@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/codec.h"
+#include "ledger/features.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -21,13 +22,15 @@ struct Head {
   GrantId next_grant = 0;
   std::uint64_t plant_version = 0;
   std::uint64_t openings = 0;
-  TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6);
+  std::uint32_t feature_version = 0;
+  TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7);
 };
 
 // Of a Head or of Tables.
 template <class Self>
 auto head_of(Self& self) {
-  return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings);
+  return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings,
+                  self.feature_version);
 }
 
 template <class T>
@@ -226,6 +229,7 @@ Tables decode_tables(std::string_view bytes) {
   }
   Tables tables;
   const auto head = in.get<Head>();
+  require_support(head.feature_version);
   head_of(tables) = head_of(head);
   auto layout = in.get<Layout>();
   for (const Link& link : layout.links) {

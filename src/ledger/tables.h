@@ -48,7 +48,8 @@ struct Tables {
   std::size_t closed_parts = 0;              // how many take no grants; usually none, which saves looking at each
   SharedVector<KeptChangeover> changeovers;  // oldest first; `decisions` has only their revisions
   std::size_t changeover_statuses = 0;
-  SharedVector<EndedDuty> ended;  // oldest first
+  SharedVector<EndedDuty> ended;      // oldest first
+  std::uint32_t feature_version = 1;  // see features.h
 
   void add_decision(const Claim& claim, Outcome outcome);
   [[nodiscard]] Outcome outcome_at(std::size_t position) const;

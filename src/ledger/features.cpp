@@ -1,0 +1,19 @@
+#include "ledger/features.h"
+
+#include <fmt/core.h>
+
+#include "base/codec.h"
+
+namespace hollowmere::ledger {
+
+std::uint32_t supported_feature_version() { return 1; }
+
+void require_support(std::uint32_t feature_version) {
+  if (feature_version <= supported_feature_version()) return;
+  throw DecodeError(
+      fmt::format("the cluster uses feature version {}, and this release of Hollowmere supports up to {}; "
+                  "install a newer one",
+                  feature_version, supported_feature_version()));
+}
+
+}  // namespace hollowmere::ledger

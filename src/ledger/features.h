@@ -1,0 +1,16 @@
+#pragma once
+
+// Controllers of two releases must reach the same state from the same log. So a release that adds a command, a field
+// that matters or a rule takes the next feature version, and uses the novelty only once Tables::feature_version has
+// reached it.
+
+#include <cstdint>
+
+namespace hollowmere::ledger {
+
+// The highest that this build supports.
+[[nodiscard]] std::uint32_t supported_feature_version();
+// Throws DecodeError if this build is too old for a cluster at that version.
+void require_support(std::uint32_t feature_version);
+
+}  // namespace hollowmere::ledger
