@@ -177,8 +177,9 @@ std::optional<Route::Held> Carrier::arrive(const Route& route, Frame frame, cons
     const Micros start_us = period_start(route, frame) - step.host->skew_us;
     const Micros slot_us = site_.timing().slot_us;
     const std::int64_t ready = std::max<std::int64_t>(0, ceil_div(arrival_us - start_us, slot_us));
-    const auto done =
-        step.is_link ? simulator::send(step.runs, ready, step.work) : simulator::compute(step.runs, ready, step.work);
+    const auto done = step.is_link ? simulator::send(step.runs, ready, step.work,
+                                                     {step.port->link.slot_bytes, frame_bytes(route.grant())})
+                                   : simulator::compute(step.runs, ready, step.work);
     if (done) {
       held = {start_us + *done * slot_us, frame, static_cast<std::int32_t>(ready), static_cast<std::int32_t>(*done)};
     } else {

@@ -83,15 +83,18 @@ void Routes::resolve(Route& route, const Moment& now) {
   for (std::size_t place = 0; place < hops.size(); ++place) {
     const Hop& hop = hops[place];
     Route::Step& step = route.steps[place];
-    const std::int64_t work = simulator::work_of(spec, stages_done, hop.resource, site_.timing().slot_us);
-    step.work = static_cast<std::int32_t>(std::min<std::int64_t>(work, INT32_MAX));
     step.is_link = is_link_resource(hop.resource);
     if (step.is_link) {
+      step.work = static_cast<std::int32_t>(
+          std::min<std::int64_t>(simulator::message_bytes(spec, route.grant(), stages_done), INT32_MAX));
       step.port = site_.port(hop.resource);
       route.steps[place + 1].entry = site_.port(reversed(hop.resource));
       if (step.port == nullptr) step.host = nullptr;
     } else {
-      step.startup_us = spec.stages[stages_done++].startup_us;
+      const Stage& stage = spec.stages[stages_done++];
+      step.startup_us = stage.startup_us;
+      if (step.host != nullptr)
+        step.work = static_cast<std::int32_t>(simulator::job_slots(stage, step.host->node, site_.timing().slot_us));
     }
     if (step.host == nullptr) continue;
     step.runs = {route.runs.insert(route.runs.end(), hop.runs.begin(), hop.runs.end()), hop.runs.size()};

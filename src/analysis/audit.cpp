@@ -83,6 +83,7 @@ Audit audit(const Plant& plant, std::span<const ChainPtr> chains) {
     audit.chains += holds(*chain) ? 1 : 0;
     audit.grants += chain->grants.size();
     for (const Holding& holding : chain->grants) {
+      audit.cutting_frames += holding.grant->cuts_frames ? 1 : 0;
       if (check_grant(plant, holding, audit)) legal.push_back(holding.grant.get());
     }
   }

@@ -13,6 +13,7 @@ struct Audit {
   std::vector<std::string> faults;  // each names a chain or a resource
   std::size_t chains = 0;           // admitted or running
   std::size_t grants = 0;
+  std::size_t cutting_frames = 0;  // grants that are proven under that rule
   double worst_miss_bound = 0;
   double compute_booked = 0;  // the share of all lanes' slots
 };

@@ -36,6 +36,7 @@ class StepReader {
 
   const Plant& plant_;
   const Spec& spec_;
+  const Grant& grant_;
   std::int64_t release_;
   std::int64_t payload_;
   std::size_t stage_ = 0;

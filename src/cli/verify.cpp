@@ -21,6 +21,9 @@ void print_for_a_person(const analysis::Audit& audit) {
   }
   say("Chains held: {}. Grants: {}. Worst chance of a miss: {:.3g}. Compute booked: {:.1f}%.", audit.chains,
       audit.grants, audit.worst_miss_bound, 100 * audit.compute_booked);
+  if (audit.cutting_frames > 0) {
+    say("Grants that are proven only if frames may be cut, which Ethernet cannot do: {}.", audit.cutting_frames);
+  }
 }
 
 int verify(const Arguments& arguments) {
@@ -33,6 +36,7 @@ int verify(const Arguments& arguments) {
     print_json({{"ok", audit.faults.empty()},
                 {"chains", audit.chains},
                 {"grants", audit.grants},
+                {"grants_cutting_frames", audit.cutting_frames},
                 {"worst_miss_bound", audit.worst_miss_bound},
                 {"compute_booked", audit.compute_booked},
                 {"faults", boost::json::value_from(audit.faults)}});

@@ -45,6 +45,7 @@ GrantPtr read_grant(const Fields& fields, const Plant& plant, const Spec& spec) 
   auto grant = std::make_shared<Grant>();
   grant->release_us = fields.get("release_us").integer<std::int32_t>(0, kMaxTimeUs);
   grant->period_us = spec.period_us;
+  grant->cuts_frames = fields.flag("cuts_frames");
   const Items hops = fields.get("hops").items();
   grant->hops.reserve(hops.size());
   for (const Field field : hops) {

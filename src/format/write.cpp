@@ -128,6 +128,7 @@ void prefetch_names(const Chain& chain, const Plant& plant) {
 
 void open_grant(std::string& out, const Grant& grant, const Plant& plant) {
   put(out, R"({"release_us":)", grant.release_us);
+  if (grant.cuts_frames) out += R"(,"cuts_frames":true)";
   out += R"(,"hops":)";
   write_list(out, grant.hops, [&](const Hop& hop) { write_hop(out, hop, plant); });
 }

@@ -46,6 +46,7 @@ struct Grant {
   std::int32_t release_us = 0;
   std::int32_t period_us = 0;  // the spec's, repeated so that a grant can be booked by itself
   std::vector<Hop> hops;
+  // Proven only if a frame may be cut at any byte. Stored data can have such grants; the planner gives none.
   bool cuts_frames = false;
   // These follow from the spec too (bind_to_chain).
   ChainKey chain = kNoChain;

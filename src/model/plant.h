@@ -180,9 +180,4 @@ class Plant {
 
 using PlantPtr = std::shared_ptr<const Plant>;
 
-// The bytes that a message takes on a link, with Ethernet's framing.
-constexpr std::int64_t wire_bytes(std::int64_t payload) {
-  return (payload < 42 ? 42 : payload) + 42 * ceil_div(payload, 1500);
-}
-
 }  // namespace hollowmere

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "model/frames.h"
+
 namespace hollowmere::planner {
 namespace {
 
@@ -19,10 +21,12 @@ std::int64_t total_of(const Hop& hop) {
   return total;
 }
 
-// With one chance each, links in a row would carry the same bytes.
+// With one chance each, links in a row would carry the same bytes, apart from what whole slots waste.
 bool has_ladder(const Grant& grant) {
   return std::ranges::adjacent_find(grant.hops, [](const Hop& one, const Hop& next) {
-           return is_link_resource(one.resource) && is_link_resource(next.resource) && total_of(one) != total_of(next);
+           if (!is_link_resource(one.resource) || !is_link_resource(next.resource)) return false;
+           const auto [less, more] = std::minmax({total_of(one), total_of(next)});
+           return more - less >= std::min(less, 2 * kFullFrame);
          }) != grant.hops.end();
 }
 

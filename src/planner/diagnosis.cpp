@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "analysis/proof.h"
+#include "model/frames.h"
+#include "planner/link_table.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -144,15 +146,15 @@ class Diagnosis {
     return ceil_div(stage.wcet_us, plant_.timing().slot_us);
   }
 
-  // The bytes, or the longest gap, that a resource has in one period.
-  std::int64_t available_on(ResourceIndex resource, bool empty) {
+  // The bytes for a message's frames, or the longest gap, that a resource has in one period.
+  std::int64_t available_on(ResourceIndex resource, bool empty, std::int64_t work) {
     const std::int64_t period = spec_.period_us / plant_.timing().slot_us;
     if (empty) return period * plant_.capacity(resource);
     std::int64_t available = 0;
     if (is_link_resource(resource)) {
       std::vector<std::int32_t> free(period);
       finder_.bookings().read_free(resource, free, finder_.effort());
-      for (const std::int32_t bytes : free) available += bytes;
+      available = LinkTable(free, plant_.capacity(resource), finder_.effort()).room_for(work);
     } else {
       available = finder_.bookings().vacancy(index_of_resource(resource), finder_.effort()).longest;
     }
@@ -177,7 +179,7 @@ class Diagnosis {
         continue;
       }
       if (!empty && (finder_.marks()[node_part(node)] & Lens{}.barred) != 0) continue;
-      const std::int64_t available = available_on(node_resource(node), empty);
+      const std::int64_t available = available_on(node_resource(node), empty, slots_of(stage));
       if (closest.needed > 0 && available <= closest.available) continue;
       closest = {node_resource(node), slots_of(stage), available};
       if (!district && available >= closest.needed) break;
@@ -207,7 +209,7 @@ class Diagnosis {
                                       : slots_of(spec_.stages[stage++]);
       const auto known = std::ranges::find(demands, hop.resource, &Shortage::resource);
       if (known == demands.end()) {
-        demands.push_back({hop.resource, needed, available_on(hop.resource, empty)});
+        demands.push_back({hop.resource, needed, available_on(hop.resource, empty, needed)});
       } else {
         known->needed += needed;
       }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <string_view>
 
+#include "model/frames.h"
+
 namespace hollowmere::planner {
 namespace {
 
@@ -71,9 +73,12 @@ Slots Placer::slots_to_spread(std::size_t index) const {
   const Leg& leg = (*route_)[index];
   if (!leg.is_link() || ladder_->rungs[index].offsets.size() > 1) return 0;
   const std::int64_t capacity = plant_.capacity(leg.resource);
+  // Slots that are shared lose what is left after their last full frame.
+  if (capacity % kFullFrame * kThinness > capacity) return 0;
   const float idle = leg.most * static_cast<float>(leg.work) / static_cast<float>(period_ * capacity);
   if (idle > 1 - kBusy && bookings_.shortest_period() >= period_) return 0;
-  return std::max<Slots>(0, std::min<Slots>(kThinness * leg.work / capacity, period_) - leg.service);
+  return std::max<Slots>(
+      0, std::min({kThinness * leg.work / capacity, ceil_div(leg.work, kFullFrame), period_}) - leg.service);
 }
 
 // Shares some of the slack among the links, and returns how much.
@@ -194,8 +199,8 @@ Slots Placer::serve_legs(std::size_t from, std::size_t to, Slots time, Slots pat
     }
     ready_[index] = ready;
     if (ready > origin_ + 3 * kLongestDeadline) return kForever;
-    time = leg.is_link() ? timetable(index).send(leg, rung, ready, paces_[index], scratch_, runs_[index])
-                         : timetable(index).compute(leg, rung, ready, runs_[index]);
+    time = leg.is_link() ? link(index).send(leg, rung, ready, paces_[index], scratch_, runs_[index])
+                         : lanes(index).compute(leg, rung, ready, runs_[index]);
     waits_[index] = time - ready - leg.service;
   }
   return time;
@@ -214,14 +219,15 @@ bool Placer::judge(Slots release, Slots end) {
   give_back();
   if (last_late_ < miss_.late || miss_.shortage.needed == 0) {
     const Leg& leg = (*route_)[worst];
-    const std::int64_t available = timetable(worst).available(leg, ladder_->rungs[worst], ready_[worst]);
+    const std::int64_t available = leg.is_link() ? link(worst).available(leg, ladder_->rungs[worst], ready_[worst])
+                                                 : lanes(worst).available(leg, ladder_->rungs[worst], ready_[worst]);
     miss_ = {last_late_, worst, waits_[worst], {leg.resource, leg.work, available}};
   }
   return false;
 }
 
 void Placer::give_back() {
-  for (std::size_t leg = 0; leg < route_->size(); ++leg) timetable(leg).give_back(runs_[leg]);
+  for (std::size_t leg = 0; leg < route_->size(); ++leg) Timetable(row(leg), effort_).give_back(runs_[leg]);
 }
 
 Grant Placer::finish() {

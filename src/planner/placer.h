@@ -7,8 +7,8 @@
 #include "model/refusal.h"
 #include "model/spec.h"
 #include "planner/bookings.h"
+#include "planner/link_table.h"
 #include "planner/marks.h"
-#include "planner/timetable.h"
 
 namespace hollowmere::planner {
 
@@ -42,7 +42,8 @@ class Placer {
   using Places = absl::InlinedVector<Place, 8>;
 
   [[nodiscard]] std::span<std::int32_t> row(std::size_t leg);
-  [[nodiscard]] Timetable timetable(std::size_t leg) { return {row(leg), effort_}; }
+  [[nodiscard]] LaneTable lanes(std::size_t leg) { return {row(leg), effort_}; }
+  [[nodiscard]] LinkTable link(std::size_t leg) { return {row(leg), (*route_)[leg].capacity, effort_}; }
   [[nodiscard]] Slots slots_to_spread(std::size_t index) const;
   Slots set_paces(Slots slack);
   bool place_within(Slots slack, bool anywhere);

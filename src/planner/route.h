@@ -22,6 +22,7 @@ inline Micros odd_us(const Plant& plant, const Spec& spec) {
 // One hop of a route, before it has slots.
 struct Leg {
   ResourceIndex resource = 0;
+  std::int32_t capacity = 0;
   std::int64_t work = 0;  // bytes on the wire, or a job's slots
   Slots service = 0;      // the least time for that work
   float cost = 0;         // of one chance

@@ -4,6 +4,7 @@
 
 #include "analysis/proof.h"
 #include "analysis/steps.h"
+#include "model/frames.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -193,7 +194,7 @@ void Tariff::prefetch(ResourceIndex resource, NodeIndex to) const {
 }
 
 Leg Tariff::leg(ResourceIndex resource, NodeIndex to, std::size_t layer) {
-  Leg leg{.resource = resource, .work = work_on(resource, layer)};
+  Leg leg{.resource = resource, .capacity = plant_.capacity(resource), .work = work_on(resource, layer)};
   const auto work = static_cast<float>(leg.work);
   float room = static_cast<float>(plant_.capacity(resource)) * static_cast<float>(period_);
   leg.service = leg.is_link() ? ceil_div(leg.work, plant_.capacity(resource)) : leg.work;

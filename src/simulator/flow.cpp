@@ -30,8 +30,10 @@ std::optional<Flow::Path> Flow::trace(const Grant& grant) const {
   for (const Hop& hop : grant.hops) {
     const bool is_link = is_link_resource(hop.resource);
     if (plant_.from(hop.resource) != at || !(is_link ? forwards : stages_done < spec_.stages.size())) return {};
-    Leg& leg = path.legs.emplace_back(Leg{&hop, work_of(spec_, stages_done, hop.resource, plant_.timing().slot_us),
-                                          clock_ahead_us(at), 0, &plant_.jitter(plant_.nodes()[at].jitter), nullptr});
+    const Node& node = plant_.nodes()[at];
+    const std::int64_t work = is_link ? message_bytes(spec_, grant, stages_done)
+                                      : job_slots(spec_.stages[stages_done], node, plant_.timing().slot_us);
+    Leg& leg = path.legs.emplace_back(Leg{&hop, work, clock_ahead_us(at), 0, &plant_.jitter(node.jitter), nullptr});
     at = plant_.to(hop.resource);
     forwards = !is_link || plant_.nodes()[at].kind == NodeKind::network_switch;
     if (!is_link) {
@@ -92,11 +94,12 @@ Flow::Fate Flow::travel(std::size_t copy, std::uint64_t instance) const {
   for (const Leg& leg : path.legs) {
     if (now_us > due_us) return miss;
     const std::int64_t ready = ceil_div(now_us + leg.clock_ahead_us, slot_us);
-    std::optional<std::int64_t> done = carry(*leg.hop, ready, leg.work);
+    const Framing framing{plant_.capacity(leg.hop->resource), frame_bytes(*path.grant)};
+    std::optional<std::int64_t> done = carry(*leg.hop, ready, leg.work, framing);
     if (leg.meter != nullptr) {
       const std::optional<std::int64_t> alone = done;
       const auto origin = static_cast<std::int64_t>(cycle_ * (spec_.period_us / slot_us));
-      done = leg.meter->carry(*leg.hop, origin, ready, (due_us + leg.clock_ahead_us) / slot_us, leg.work);
+      done = leg.meter->carry(*leg.hop, origin, ready, (due_us + leg.clock_ahead_us) / slot_us, leg.work, framing);
       if (done != alone && alone && *alone * slot_us - leg.clock_ahead_us <= due_us) miss = Fate::crowded_out;
     }
     if (!done) return miss;

@@ -5,24 +5,27 @@
 namespace hollowmere::simulator {
 
 std::optional<std::int64_t> Meter::carry(const Hop& hop, std::int64_t origin, std::int64_t ready, std::int64_t end,
-                                         std::int64_t work) {
+                                         std::int64_t work, Framing framing) {
   origin_ = origin;
   if (spent_.size() > forget_at_size_) forget_the_past();
-  return is_link_resource(hop.resource) ? send(hop.runs, ready, end, work) : compute(hop.runs, ready, end, work);
+  return is_link_resource(hop.resource) ? send(hop.runs, ready, end, work, framing)
+                                        : compute(hop.runs, ready, end, work);
 }
 
 std::optional<std::int64_t> Meter::send(std::span<const Run> runs, std::int64_t ready, std::int64_t end,
-                                        std::int64_t bytes) {
+                                        std::int64_t bytes, Framing framing) {
+  usable_.clear();
   for (const Run& run : runs) {
     const std::int64_t stop = std::min(end, std::int64_t{run.first} + run.count);
     for (std::int64_t slot = std::max<std::int64_t>(ready, run.first); slot < stop; ++slot) {
-      const std::int64_t sent = std::min({bytes, std::int64_t{run.amount}, left(slot)});
-      spend(slot, sent);
-      bytes -= sent;
-      if (bytes == 0) return slot + 1;
+      const auto amount = static_cast<std::int32_t>(std::min<std::int64_t>(run.amount, left(slot)));
+      if (amount > 0) usable_.push_back({static_cast<std::int32_t>(slot), 1, amount});
     }
   }
-  return std::nullopt;
+  return simulator::send(usable_, ready, bytes, framing,
+                         [&](std::int64_t slot, std::int64_t burst, std::int64_t amount) {
+                           for (; burst > 0; burst -= amount) spend(slot++, std::min(burst, amount));
+                         });
 }
 
 std::optional<std::int64_t> Meter::compute(std::span<const Run> runs, std::int64_t ready, std::int64_t end,

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "model/grant.h"
+#include "simulator/physics.h"
 
 namespace hollowmere::simulator {
 
@@ -20,10 +20,11 @@ class Meter {
   // As `carry` in physics.h, for an instance whose period starts at the slot `origin` of plant time. It gives up at
   // the slot `end`, and origins never go back by more than a hyperperiod.
   std::optional<std::int64_t> carry(const Hop& hop, std::int64_t origin, std::int64_t ready, std::int64_t end,
-                                    std::int64_t work);
+                                    std::int64_t work, Framing framing);
 
  private:
-  std::optional<std::int64_t> send(std::span<const Run> runs, std::int64_t ready, std::int64_t end, std::int64_t bytes);
+  std::optional<std::int64_t> send(std::span<const Run> runs, std::int64_t ready, std::int64_t end, std::int64_t bytes,
+                                   Framing framing);
   std::optional<std::int64_t> compute(std::span<const Run> runs, std::int64_t ready, std::int64_t end,
                                       std::int64_t slots);
   [[nodiscard]] bool is_contested(std::int64_t slot) const { return contested_[(origin_ + slot) % contested_.size()]; }
@@ -35,6 +36,7 @@ class Meter {
   std::vector<bool> contested_;
   std::int64_t origin_ = 0;
   absl::flat_hash_map<std::int64_t, std::int64_t> spent_;  // by slot of plant time
+  std::vector<Run> usable_;
   std::size_t forget_at_size_ = 0;
 };
 

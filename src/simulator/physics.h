@@ -11,6 +11,7 @@
 #include <optional>
 #include <span>
 
+#include "model/frames.h"
 #include "model/grant.h"
 #include "model/spec.h"
 
@@ -40,17 +41,38 @@ inline Micros draw_jitter(const Jitter& profile, double u) {
   return point == profile.table.end() ? kNever : whole(point->us);
 }
 
+// Where a link may break a message off.
+struct Framing {
+  std::int64_t slot_bytes = 0;  // the link's capacity
+  std::int64_t frame_bytes = kFullFrame;
+};
+
 // The slot boundary at which a message of `bytes` on the wire, ready in slot `ready`, has crossed a link on its own
-// budget. Nothing if that budget can no longer carry it.
-inline std::optional<std::int64_t> send(std::span<const Run> runs, std::int64_t ready, std::int64_t bytes) {
-  for (const Run& run : runs) {
-    const std::int64_t start = std::max<std::int64_t>(ready, run.first);
-    const std::int64_t slots = std::int64_t{run.first} + run.count - start;
-    if (slots <= 0) continue;
-    if (slots * run.amount >= bytes) return start + (bytes <= run.amount ? 1 : ceil_div(bytes, run.amount));
-    bytes -= slots * run.amount;
+// budget. Nothing if that budget can no longer carry it. A frame passes from one slot into the next only if both are
+// held whole. `on_burst(slot, bytes, amount)` hears of each series of frames that leaves without a pause.
+template <class OnBurst>
+std::optional<std::int64_t> send(std::span<const Run> runs, std::int64_t ready, std::int64_t bytes, Framing framing,
+                                 OnBurst on_burst) {
+  for (auto run = runs.begin(); run != runs.end(); ++run) {
+    const std::int64_t amount = run->amount;
+    const bool whole = amount >= framing.slot_bytes;
+    std::int64_t slot = std::max<std::int64_t>(ready, run->first);
+    std::int64_t end = std::int64_t{run->first} + run->count;
+    while (whole && run + 1 != runs.end() && run[1].first == end && run[1].amount == amount) end += (++run)->count;
+    for (; slot < end; slot = whole ? end : slot + 1) {
+      const std::int64_t room = whole ? (end - slot) * amount : amount;
+      const std::int64_t burst = room >= bytes ? bytes : room - room % framing.frame_bytes;
+      on_burst(slot, burst, amount);
+      if (burst == bytes) return slot + ceil_div(bytes, amount);
+      bytes -= burst;
+    }
   }
   return std::nullopt;
+}
+
+inline std::optional<std::int64_t> send(std::span<const Run> runs, std::int64_t ready, std::int64_t bytes,
+                                        Framing framing) {
+  return send(runs, ready, bytes, framing, [](std::int64_t, std::int64_t, std::int64_t) {});
 }
 
 // The slot boundary at which a job of `slots` slots, ready in slot `ready`, is done. It runs without a break.
@@ -63,14 +85,18 @@ inline std::optional<std::int64_t> compute(std::span<const Run> runs, std::int64
 }
 
 // Either of the two. `work` is in bytes on the wire for a link, and in slots for an edge node.
-inline std::optional<std::int64_t> carry(const Hop& hop, std::int64_t ready, std::int64_t work) {
-  return is_link_resource(hop.resource) ? send(hop.runs, ready, work) : compute(hop.runs, ready, work);
+inline std::optional<std::int64_t> carry(const Hop& hop, std::int64_t ready, std::int64_t work, Framing framing) {
+  return is_link_resource(hop.resource) ? send(hop.runs, ready, work, framing) : compute(hop.runs, ready, work);
 }
 
-// The work of a hop that comes after `stages_done` stages. On an edge node, one stage at least is left.
-inline std::int64_t work_of(const Spec& spec, std::size_t stages_done, ResourceIndex resource, std::int32_t slot_us) {
-  if (!is_link_resource(resource)) return ceil_div(spec.stages[stages_done].wcet_us, slot_us);
-  return wire_bytes(stages_done == 0 ? spec.bytes : spec.stages[stages_done - 1].out_bytes);
+// The work of a link that comes after `stages_done` stages.
+inline std::int64_t message_bytes(const Spec& spec, const Grant& grant, std::size_t stages_done) {
+  return wire_bytes(stages_done == 0 ? spec.bytes : spec.stages[stages_done - 1].out_bytes, grant);
+}
+
+// The work of an edge node.
+inline std::int64_t job_slots(const Stage& stage, const Node& node, std::int32_t slot_us) {
+  return ceil_div(wcet_on(stage, node), slot_us);
 }
 
 }  // namespace hollowmere::simulator

@@ -7,6 +7,9 @@
 #include <cmath>
 #include <map>
 
+#include "analysis/frame_by_frame.h"
+#include "analysis/steps.h"
+#include "model/frames.h"
 #include "planner/workshop.h"
 
 namespace hollowmere::analysis {
@@ -35,21 +38,18 @@ class BruteForce {
     const Micros slot_us = plant_.timing().slot_us;
     const auto stage = std::count_if(grant_.hops.begin(), grant_.hops.begin() + static_cast<std::ptrdiff_t>(hop),
                                      [](const Hop& earlier) { return !is_link_resource(earlier.resource); });
-    std::int64_t unsent = wire_bytes(stage == 0 ? spec_.bytes : spec_.stages[stage - 1].out_bytes);
     const ResourceIndex resource = grant_.hops[hop].resource;
+    if (is_link_resource(resource)) {
+      const auto end = workshop::sent_frame_by_frame(grant_.hops[hop].runs, ceil_div(us, slot_us),
+                                                     stage == 0 ? spec_.bytes : spec_.stages[stage - 1].out_bytes,
+                                                     plant_.capacity(resource));
+      if (!end) return kNever;
+      return *end * slot_us + plant_.links()[index_of_resource(resource)].delay_us + plant_.timing().clock_error_us;
+    }
     for (const Run& run : grant_.hops[hop].runs) {
-      for (Micros slot = std::max<Micros>(run.first, ceil_div(us, slot_us)); slot < run.first + run.count; ++slot) {
-        if (!is_link_resource(resource)) {
-          const Micros end = slot + ceil_div(spec_.stages[stage].wcet_us, slot_us);
-          if (end <= run.first + run.count) return end * slot_us;
-          continue;
-        }
-        unsent -= run.amount;
-        if (unsent <= 0) {
-          return (slot + 1) * slot_us + plant_.links()[index_of_resource(resource)].delay_us +
-                 plant_.timing().clock_error_us;
-        }
-      }
+      const Micros end =
+          std::max<Micros>(run.first, ceil_div(us, slot_us)) + ceil_div(spec_.stages[stage].wcet_us, slot_us);
+      if (end <= run.first + run.count) return end * slot_us;
     }
     return kNever;
   }
@@ -138,6 +138,7 @@ RC_GTEST_PROP(Proof, EqualsBruteForceAndItsBreakdownAddsUp, ()) {
   for (JitterIndex& jitter : jitters) jitter = any_jitter(sketch);
   const Star star(sketch, jitters, between(0, 12));
   Spec spec = workshop::chain(star.camera, star.plc, 0, {between(1, 30)}, 200);
+  spec.bytes = *rc::gen::element(100, 100, 1'200, 1'501);
   spec.max_miss = between(0, 5) == 0 ? 0 : kMaxMiss;
   Grant grant = star.grant();
   grant.period_us = 200;
@@ -148,7 +149,8 @@ RC_GTEST_PROP(Proof, EqualsBruteForceAndItsBreakdownAddsUp, ()) {
     std::int32_t slot = start + between(0, 4);
     for (int left = between(1, 4); left > 0; --left) {
       const bool link = is_link_resource(hop.resource);
-      hop.runs.push_back({slot, between(link ? 1 : 2, 5), link ? *rc::gen::element(50, 71, 141, 142, 300) : 1});
+      hop.runs.push_back(
+          {slot, between(link ? 1 : 2, 5), link ? *rc::gen::element(141, 142, 300, 999, 1'000, 1'000) : 1});
       slot += hop.runs.back().count + between(0, 3);
     }
     start = slot - between(0, slot - start) / 2;
@@ -165,6 +167,42 @@ RC_GTEST_PROP(Proof, EqualsBruteForceAndItsBreakdownAddsUp, ()) {
   for (const Breakdown::Step& step : breakdown.steps)
     total_us += step.wait_us + step.service_us + step.delay_us + step.jitter_us;
   RC_ASSERT(total_us == spec.deadline_us);
+}
+
+TEST(Frames, EachIsPaddedAndAnEmptyMessageIsOne) {
+  for (const auto& [payload, bytes] :
+       {std::pair(0, 84), {42, 84}, {43, 85}, {1'500, 1'542}, {1'501, 1'626}, {3'001, 3'168}})
+    EXPECT_EQ(wire_bytes(payload), bytes) << payload;
+}
+
+TEST(Frames, ALinksChancesAreThoseOfSendingFrameByFrame) {
+  workshop::Dice dice(1);
+  for (int round = 0; round < 3'000; ++round) {
+    const auto [runs, payload, capacity] = workshop::random_budget(dice);
+    Sketch sketch;
+    Spec spec = workshop::chain(sketch.device(), 1, 0);
+    spec.bytes = payload;
+    const Grant grant{.hops = {{link_resource(sketch.link(spec.source, sketch.device(), capacity), false), runs}}};
+    const PlantPtr plant = sketch.plant();
+    const Step step = StepReader(*plant, spec, grant).read(grant.hops[0]);
+    for (std::int64_t ready = 0; ready <= runs.back().first + runs.back().count; ++ready) {
+      const auto* chance = std::ranges::lower_bound(step.chances, ready, {}, &Chance::ready);
+      ASSERT_EQ(chance == step.chances.end() ? std::nullopt : std::optional(chance->done),
+                workshop::sent_frame_by_frame(runs, ready, payload, capacity))
+          << "round " << round;
+    }
+  }
+}
+
+TEST(Frames, OnlyAGrantThatSaysSoMayCutThem) {
+  const Star star;
+  Spec spec = star.spec();
+  spec.deadline_us += 100;
+  Grant grant = star.grant();
+  grant.hops.back().runs = {{6, 2, 71}};
+  EXPECT_EQ(miss_bound(*star.plant, spec, grant), 1);
+  grant.cuts_frames = true;
+  EXPECT_EQ(miss_bound(*star.plant, spec, grant), 0);
 }
 
 TEST(Proof, AnExactFitHoldsAndOneMicrosecondLessDoesNot) {

@@ -120,7 +120,7 @@ class Walk:
                 link = self.links[hop["link"]]
                 if hop["from"] != at or at not in (link["a"], link["b"]) or not may_send:
                     return f"cannot take {link['id']} from {at}"
-                done = self._sent(hop["runs"], ready, max(size, 42) + 42 * ceil(size / 1500))
+                done = self._sent(hop["runs"], ready, size, self._capacity(link))
                 at = link["b"] if at == link["a"] else link["a"]
                 may_send, delay_us = self.nodes[at]["kind"] == "switch", link.get("delay_us", 0) + self.clock_error_us
             else:
@@ -141,12 +141,21 @@ class Walk:
         has_labels = set(stage.get("needs", [])) <= set(node.get("labels", []))
         return has_labels and (not stage.get("on") or node["id"] in stage["on"])
 
+    def _capacity(self, link):
+        return floor(Fraction(str(link["mbps"])) * Fraction(str(link.get("reservable", 1))) * self.slot_us / 8)
+
     @staticmethod
-    def _sent(runs, ready, size):
+    def _sent(runs, ready, size, capacity):
+        """A frame lies within one slot's amount, or within a series of slots that are held whole."""
+        frames = [max(min(size - sent, 1500), 42) + 42 for sent in range(0, max(size, 1), 1500)]
+        room, series_ends = 0, None
         for first, count, amount in runs:
             for slot in range(max(first, ready), first + count):
-                size -= amount
-                if size <= 0:
+                room = amount + (room if amount == capacity and slot == series_ends else 0)
+                series_ends = slot + 1 if amount == capacity else None
+                while frames and frames[0] <= room:
+                    room -= frames.pop(0)
+                if not frames:
                     return slot + 1
         return None
 

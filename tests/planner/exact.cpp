@@ -6,6 +6,7 @@
 
 #include "analysis/proof.h"
 #include "base/check.h"
+#include "model/frames.h"
 
 namespace hollowmere::exact {
 namespace {

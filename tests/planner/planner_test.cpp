@@ -107,6 +107,21 @@ TEST(Planner, FillsALinkToItsLastByte) {
   EXPECT_EQ(desk.refuse(chain(cell.camera, cell.plc, 10'000)).reason, Reason::no_room);
 }
 
+TEST(Planner, FillsALinkWithWholeFramesWhateverASlotHolds) {
+  for (const std::int32_t slot_bytes : {125, 1'406, 2'500, 14'062}) {
+    Sketch sketch({.cycle_us = 40'000, .slot_us = 100, .hyperperiod_us = 40'000});
+    Spec spec = chain(sketch.device(), 1, 80'000, {}, 40'000);
+    sketch.link(spec.source, sketch.device(), slot_bytes);
+    spec.bytes = 20 * slot_bytes;
+    Desk desk(sketch.plant());
+    int admitted = 0;
+    for (; desk.put(spec).index() == 0; spec.id += "+") ++admitted;
+    EXPECT_GE(admitted, 18) << slot_bytes;
+    const Refusal refusal = desk.refuse(spec);
+    EXPECT_LT(refusal.shortage.value().available, refusal.shortage.value().needed);
+  }
+}
+
 TEST(Planner, AJobLongerThanThePeriodTakesSeveralLanes) {
   const Cell cell(1, 3);
   Desk desk(cell.sketch.plant());

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "analysis/frame_by_frame.h"
 #include "analysis/proof.h"
 #include "format/write.h"
 #include "simulator/bench_plant.h"
@@ -158,11 +159,38 @@ TEST(Physics, DrawnJitterHasExactlyTheProfilesTail) {
   }
 }
 
+TEST(Physics, SendsFrameByFrame) {
+  workshop::Dice dice(2);
+  for (int round = 0; round < 3'000; ++round) {
+    const auto [runs, payload, capacity] = workshop::random_budget(dice);
+    for (std::int64_t ready = 0; ready <= runs.back().first + runs.back().count; ++ready) {
+      ASSERT_EQ(send(runs, ready, wire_bytes(payload), {capacity}),
+                workshop::sent_frame_by_frame(runs, ready, payload, capacity))
+          << "round " << round;
+    }
+  }
+}
+
+TEST(Simulator, AFrameIsCutOnlyForAGrantThatSaysSo) {
+  auto [spec, grant] = draw_up({.amount = 600});
+  spec.deadline_us += 100;
+  grant.hops.back().runs[0].count = 2;
+  grant.hops.back().runs[0].amount = 300;
+  for (const bool metered : {false, true}) {
+    for (const bool cuts : {false, true}) {
+      grant.cuts_frames = cuts;
+      EXPECT_EQ(total(bench_plant(), {chain_of(spec, {grant})}, {.cycles = 9, .meter_every_slot = metered}).on_time,
+                cuts ? 9 : 0);
+    }
+  }
+}
+
 TEST(Physics, AMessageMaySpanRunsButAJobMayNot) {
   const std::vector<hollowmere::Run> runs{{2, 2, 10}, {4, 1, 10}, {9, 3, 10}};
-  EXPECT_EQ(send(runs, 0, 30), 5);
-  EXPECT_EQ(send(runs, 3, 21), 10);
-  EXPECT_EQ(send(runs, 10, 21), std::nullopt);
+  EXPECT_EQ(send(runs, 0, 30, {.slot_bytes = 10}), 5);
+  EXPECT_EQ(send(runs, 3, 21, {.slot_bytes = 10}), 12);
+  EXPECT_EQ(send(runs, 3, 21, {.slot_bytes = 10, .frame_bytes = 1}), 10);
+  EXPECT_EQ(send(runs, 10, 21, {.slot_bytes = 10}), std::nullopt);
   EXPECT_EQ(compute(runs, 0, 2), 4);
   EXPECT_EQ(compute(runs, 0, 3), 12);
   EXPECT_EQ(compute(runs, 10, 3), std::nullopt);

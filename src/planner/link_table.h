@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "planner/timetable.h"
+
+namespace hollowmere::planner {
+
+// The free bytes of one direction of a link. A frame lies within one slot's amount, or within a series of slots that
+// its grant holds whole.
+class LinkTable : public Timetable {
+ public:
+  LinkTable(std::span<std::int32_t> free, std::int32_t capacity, Effort& effort)
+      : Timetable(free, effort), capacity_(capacity) {}
+
+  // Takes a rung's chances, the first from `ready` on, and appends them to empty `runs`. Returns when the first is
+  // done, taking all to be as slow as the slowest; or kForever, with nothing taken. A pace spreads a message evenly
+  // over at least so many slots.
+  Slots send(const Leg& leg, const Ladder::Rung& rung, Slots ready, Slots pace, std::vector<std::int32_t>& scratch,
+             Runs& runs);
+
+  // How much of the message the worst of a rung's chances can send if it may not wait.
+  [[nodiscard]] std::int64_t available(const Leg& leg, const Ladder::Rung& rung, Slots ready) const;
+  // How much of a message of so many bytes one period has room for. Past its size, all the free bytes count.
+  [[nodiscard]] std::int64_t room_for(std::int64_t bytes) const;
+
+ private:
+  // The slots in which one chance must send the message.
+  struct Window {
+    Slots start;
+    std::span<std::int32_t> own;  // what the grant has taken of each so far
+  };
+  // Which slots of a window get the frames that it lacks.
+  enum class Fill : std::uint8_t { evenly, from_the_end };
+  struct Progress {
+    Slots slots;
+    std::int64_t unsent;
+  };
+
+  [[nodiscard]] Progress dry_run(std::int64_t bytes, Slots ready, Slots most) const;
+  bool take_chances(std::int64_t bytes, const Ladder::Rung& rung, Slots ready, Slots window, bool evenly,
+                    std::vector<std::int32_t>& own);
+  bool take_in_single_slots(std::int64_t bytes, const Window& window, Fill fill);
+  bool take_earliest(std::int64_t bytes, const Window& window);
+  void take_series(std::int64_t bytes, const Window& window, Slots first);
+  [[nodiscard]] std::int64_t within_reach(const Window& window, Slots slot) const {
+    return std::int64_t{window.own[slot]} + free_[index(window.start + slot)];
+  }
+  void raise(const Window& window, Slots slot, std::int64_t amount);
+
+  std::int32_t capacity_;
+};
+
+}  // namespace hollowmere::planner
