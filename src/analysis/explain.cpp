@@ -1,7 +1,7 @@
 #include <algorithm>
 
+#include "analysis/hop_timing.h"
 #include "analysis/proof.h"
-#include "analysis/steps.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -20,11 +20,11 @@ Micros jitter_within(const Jitter& jitter, Micros pause_us) {
 }
 
 // From the sink backwards, the last chance on each hop that still leads to an arrival in time.
-std::vector<Chance> latest_chances(const std::vector<Step>& steps, Micros deadline_us, Micros slot_us) {
+std::vector<Chance> latest_chances(const std::vector<HopTiming>& steps, Micros deadline_us, Micros slot_us) {
   std::vector<Chance> chosen(steps.size());
   Micros due_us = deadline_us;
   for (std::size_t i = steps.size(); i-- > 0;) {
-    const Step& step = steps[i];
+    const HopTiming& step = steps[i];
     chosen[i] = step.chances.empty() ? Chance{due_us / slot_us, due_us / slot_us} : step.chances.front();
     for (const Chance& chance : step.chances) {
       if (chance.done * slot_us + step.delay_us <= due_us) chosen[i] = chance;
@@ -38,9 +38,9 @@ std::vector<Chance> latest_chances(const std::vector<Step>& steps, Micros deadli
 
 Breakdown explain(const Plant& plant, const Spec& spec, const Grant& grant) {
   const Micros slot_us = plant.timing().slot_us;
-  std::vector<Step> steps;
+  std::vector<HopTiming> steps;
   steps.reserve(grant.hops.size());
-  StepReader reader(plant, spec, grant);
+  HopReader reader(plant, spec, grant);
   for (const Hop& hop : grant.hops) steps.push_back(reader.read(hop));
   const std::vector<Chance> chosen = latest_chances(steps, spec.deadline_us, slot_us);
 

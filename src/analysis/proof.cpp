@@ -6,7 +6,7 @@
 #include <numbers>
 #include <utility>
 
-#include "analysis/steps.h"
+#include "analysis/hop_timing.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -90,7 +90,7 @@ class Lateness {
 };
 
 // Carries the chances of the departures over one hop, and returns the chance of being dropped there.
-double carry_chances(const Departures& before, const Jitter& jitter, const Step& step, Micros slot_us,
+double carry_chances(const Departures& before, const Jitter& jitter, const HopTiming& step, Micros slot_us,
                      Departures& after) {
   Lateness lateness(before, jitter);
   double later = lateness.total();
@@ -114,7 +114,8 @@ double least_risk(const Departures& departures, const Jitter& jitter, Micros us)
   return least;
 }
 
-void carry_risks(const Departures& before, const Jitter& jitter, const Step& step, Micros slot_us, Departures& after) {
+void carry_risks(const Departures& before, const Jitter& jitter, const HopTiming& step, Micros slot_us,
+                 Departures& after) {
   for (const Chance& chance : step.chances) {
     const double risk = least_risk(before, jitter, chance.ready * slot_us);
     // Leaving later is worth keeping only for a smaller risk.
@@ -133,9 +134,9 @@ double miss_bound(const Plant& plant, const Spec& spec, const Grant& grant) {
   Departures* before = &first;
   Departures* after = &second;
   double dropped = 0;
-  StepReader reader(plant, spec, grant);
+  HopReader reader(plant, spec, grant);
   for (const Hop& hop : grant.hops) {
-    const Step& step = reader.read(hop);
+    const HopTiming& step = reader.read(hop);
     after->resize(0);
     if (independent) {
       dropped += carry_chances(*before, *jitter, step, slot_us, *after);

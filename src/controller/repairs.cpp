@@ -9,7 +9,7 @@ namespace {
 using ledger::Need;
 using Freeing = ledger::Repair::Freeing;
 
-planner::Plan plan_for(planner::Planner& planner, const Chain& chain, const Need& need, planner::Wishes wishes) {
+planner::Plan plan_for(planner::Planner& planner, const Chain& chain, const Need& need, planner::PlanOptions wishes) {
   if (need.best != nullptr) wishes.release_us = need.best->grant->release_us;
   if (need.kind == Need::standby) wishes.twin = need.best->grant;
   if (need.kind != Need::path || !chain.spec->standby) return planner.plan(*chain.spec, wishes);

@@ -57,7 +57,7 @@ class Attempt {
 
   planner::Planner& planner_;
   const std::vector<GrantPtr>& reusable_;
-  planner::Wishes wishes_;
+  planner::PlanOptions wishes_;
   std::vector<GrantPtr> booked_;
   bool reusing_ = false;
 };

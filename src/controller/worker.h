@@ -18,7 +18,7 @@ struct Job {
   std::vector<GrantPtr> reusable;  // as Ledger::reusable
   std::vector<bool> unchanged;     // as Ledger::unchanged
   bool dry_run = false;
-  std::uint32_t shares = 1;  // as in planner::Wishes
+  std::uint32_t shares = 1;  // as in planner::PlanOptions
   std::uint32_t share = 0;
   std::vector<GrantPtr> booked;  // by the worker that planned it, until it is told to release them
 };

@@ -11,8 +11,8 @@
 namespace hollowmere::planner {
 namespace {
 
-constexpr Lens kEmpty{.empty = true};
-constexpr Lens kEmptyAndHealthy{.empty = true, .barred = kBanned};
+constexpr SearchFilter kEmpty{.empty = true};
+constexpr SearchFilter kEmptyAndHealthy{.empty = true, .barred = kBanned};
 
 std::string name_of_resource(const Plant& plant, ResourceIndex resource) {
   if (!is_link_resource(resource)) return fmt::format("edge node {}", plant.part_id(part_of(resource)));
@@ -28,15 +28,15 @@ std::string describe(const Plant& plant, const Shortage& shortage) {
 
 class Diagnosis {
  public:
-  Diagnosis(Finder& finder, const Spec& spec, const Finding& failure, Detail detail)
-      : finder_(finder), plant_(finder.plant()), spec_(spec), failure_(failure), explain_(detail == Detail::full) {}
+  Diagnosis(GrantSearch& search, const Spec& spec, const SearchResult& failure, Detail detail)
+      : search_(search), plant_(search.plant()), spec_(spec), failure_(failure), explain_(detail == Detail::full) {}
 
   Refusal run() {
-    const Finding on_empty = ask(spec_, kEmpty);
+    const SearchResult on_empty = ask(spec_, kEmpty);
     if (on_empty.grant) return failure_.gave_up ? gave_up() : no_room(*on_empty.grant);
-    const Finding on_healthy = finder_.marks().any_closed() ? ask(spec_, kEmptyAndHealthy) : on_empty;
-    const auto hopeless = [](const Finding& finding) {
-      return finding.ruled_out || (!finding.routed && !finding.gave_up);
+    const SearchResult on_healthy = search_.marks().any_closed() ? ask(spec_, kEmptyAndHealthy) : on_empty;
+    const auto hopeless = [](const SearchResult& result) {
+      return result.ruled_out || (!result.routed && !result.gave_up);
     };
     if (on_healthy.grant) return on_empty.gave_up ? gave_up() : unhealthy(*on_healthy.grant);
     if (!hopeless(on_healthy)) return gave_up();
@@ -44,14 +44,14 @@ class Diagnosis {
   }
 
  private:
-  Finding ask(const Spec& spec, Lens lens) {
-    finder_.allow_effort(spec);
-    return finder_.find(spec, lens);
+  SearchResult ask(const Spec& spec, SearchFilter filter) {
+    search_.allow_effort(spec);
+    return search_.find(spec, filter);
   }
 
   const Route* any_route(const Spec& spec) {
-    finder_.allow_effort(spec);
-    return finder_.any_route(spec, kEmptyAndHealthy);
+    search_.allow_effort(spec);
+    return search_.any_route(spec, kEmptyAndHealthy);
   }
 
   Refusal gave_up() {
@@ -82,7 +82,7 @@ class Diagnosis {
   Refusal unhealthy(const Grant& grant) {
     Refusal refusal{.reason = Reason::path_unhealthy};
     any_part(plant_, grant, [&](PartIndex part) {
-      if ((finder_.marks()[part] & kClosed) != 0) refusal.part = part;
+      if ((search_.marks()[part] & kClosed) != 0) refusal.part = part;
       return refusal.part.has_value();
     });
     if (!refusal.part) return gave_up();
@@ -91,7 +91,7 @@ class Diagnosis {
     return with_guess(std::move(refusal));
   }
 
-  Refusal too_tight(const Finding& on_empty) {
+  Refusal too_tight(const SearchResult& on_empty) {
     if (on_empty.late >= kForever && !on_empty.shortage) return unprovable();
     return with_guess(
         {.reason = Reason::impossible,
@@ -153,10 +153,10 @@ class Diagnosis {
     std::int64_t available = 0;
     if (is_link_resource(resource)) {
       std::vector<std::int32_t> free(period);
-      finder_.bookings().read_free(resource, free, finder_.effort());
-      available = LinkTable(free, plant_.capacity(resource), finder_.effort()).room_for(work);
+      search_.bookings().read_free(resource, free, search_.effort());
+      available = LinkTable(free, plant_.capacity(resource), search_.effort()).room_for(work);
     } else {
-      available = finder_.bookings().vacancy(index_of_resource(resource), finder_.effort()).longest;
+      available = search_.bookings().vacancy(index_of_resource(resource), search_.effort()).longest;
     }
     return available;
   }
@@ -174,11 +174,11 @@ class Diagnosis {
     for (NodeIndex i = 0; i < count; ++i) {
       const NodeIndex node = stage.on.empty() ? i : stage.on[i];
       if (plant_.capacity(node_resource(node)) == 0 ||
-          (district && finder_.topology().district_of(node) != *district) ||
+          (district && search_.topology().district_of(node) != *district) ||
           !analysis::has_labels(plant_.nodes()[node], stage)) {
         continue;
       }
-      if (!empty && (finder_.marks()[node_part(node)] & Lens{}.barred) != 0) continue;
+      if (!empty && (search_.marks()[node_part(node)] & SearchFilter{}.barred) != 0) continue;
       const std::int64_t available = available_on(node_resource(node), empty, slots_of(stage));
       if (closest.needed > 0 && available <= closest.available) continue;
       closest = {node_resource(node), slots_of(stage), available};
@@ -193,7 +193,7 @@ class Diagnosis {
     std::size_t stage = 0;
     for (Hop& hop : hops) {
       if (is_link_resource(hop.resource)) continue;
-      const std::uint32_t district = finder_.topology().district_of(index_of_resource(hop.resource));
+      const std::uint32_t district = search_.topology().district_of(index_of_resource(hop.resource));
       hop.resource = best_node(spec_.stages[stage++], false, district).resource;
     }
     return scarcest_on(hops, false);
@@ -226,18 +226,18 @@ class Diagnosis {
     return refusal;
   }
 
-  Finder& finder_;
+  GrantSearch& search_;
   const Plant& plant_;
   const Spec& spec_;
-  const Finding& failure_;
+  const SearchResult& failure_;
   bool explain_;
 };
 
 }  // namespace
 
-Refusal diagnose(Finder& finder, const Spec& spec, const Finding& failure, Detail detail) {
+Refusal diagnose(GrantSearch& search, const Spec& spec, const SearchResult& failure, Detail detail) {
   if (detail == Detail::none) return {};
-  return Diagnosis(finder, spec, failure, detail).run();
+  return Diagnosis(search, spec, failure, detail).run();
 }
 
 }  // namespace hollowmere::planner

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "planner/finder.h"
+#include "planner/grant_search.h"
 
 namespace hollowmere::planner {
 
@@ -12,6 +12,6 @@ inline constexpr Micros kLongestOfferUs = 100 * kSecond;
 
 // Works out why a search that saw the plant as it is found nothing, by searching it again as if it were empty, and as
 // if it were healthy too. Its best_deadline_us is only a guess, for the caller to confirm.
-Refusal diagnose(Finder& finder, const Spec& spec, const Finding& failure, Detail detail);
+Refusal diagnose(GrantSearch& search, const Spec& spec, const SearchResult& failure, Detail detail);
 
 }  // namespace hollowmere::planner

@@ -19,7 +19,7 @@ void fade_exponentially(const Departures& departures, const Transit& transit, st
 
 // First notes how much arrives just after each slot, and then sums that from the end, where the numbers are smallest.
 void fall_in_steps(const Departures& departures, const Transit& transit, std::vector<double>& late) {
-  const std::span<const Transit::Step> steps = transit.steps();
+  const std::span<const Transit::TailPoint> steps = transit.steps();
   const Slots last = std::ssize(late) - 1;
   std::ranges::fill(late, 0);
   for (std::size_t i = 0; i < departures.offsets.size(); ++i) {

@@ -12,12 +12,12 @@ namespace hollowmere::planner {
 enum Mark : std::uint8_t {
   kClosed = 1,
   kDoubted = 2,
-  kBanned = 4,   // by this request alone
-  kShunned = 8,  // used only where there is no way round
+  kBanned = 4,     // by this request alone
+  kPenalized = 8,  // used only where there is no way round
 };
 
 // How a search sees the plant.
-struct Lens {
+struct SearchFilter {
   bool empty = false;  // as if nothing were booked
   std::uint8_t barred = kClosed | kBanned;
 };

@@ -26,7 +26,7 @@ std::span<std::int32_t> Placer::row(std::size_t leg) {
   return std::span(rows_).subspan(row_of_[leg] * period_, period_);
 }
 
-void Placer::open(const Spec& spec, const Route& route, Lens lens) {
+void Placer::open(const Spec& spec, const Route& route, SearchFilter filter) {
   spec_ = &spec;
   route_ = &route;
   period_ = spec.period_us / plant_.timing().slot_us;
@@ -43,7 +43,7 @@ void Placer::open(const Spec& spec, const Route& route, Lens lens) {
     const ResourceIndex resource = route[leg].resource;
     row_of_[leg] = std::ranges::find(route, resource, &Leg::resource) - route.begin();
     runs_[leg].resize(0);
-    if (lens.empty) {
+    if (filter.empty) {
       std::ranges::fill(row(leg), plant_.capacity(resource));
     } else if (row_of_[leg] == leg) {
       bookings_.read_free(resource, row(leg), effort_);

@@ -28,7 +28,7 @@ class Placer {
   Placer(const Bookings& bookings, const Plant& plant, Effort& effort);
 
   // The spec and the route must stay as they are until the next call.
-  void open(const Spec& spec, const Route& route, Lens lens);
+  void open(const Spec& spec, const Route& route, SearchFilter filter);
   // `anywhere` also tries the places that cut a gap in two.
   std::optional<Grant> place(const Ladder& ladder, bool anywhere);
   [[nodiscard]] const Miss& miss() const { return miss_; }

@@ -10,19 +10,19 @@
 
 namespace hollowmere::planner {
 
-class Planner::Search {
+class Planner::Impl {
  public:
-  Search(const PlantPtr& plant, Strategy strategy) : finder_(plant, strategy) {}
+  Impl(const PlantPtr& plant, Strategy strategy) : search_(plant, strategy) {}
 
-  [[nodiscard]] Finder& finder() { return finder_; }
+  [[nodiscard]] GrantSearch& search() { return search_; }
 
-  // The wishes are dropped one by one, the phase first.
-  Plan plan(const Spec& spec, const Wishes& wishes) {
-    finder_.set_hints({wishes.near.get(), std::max(wishes.shares, 1U), wishes.share});
-    if (auto grants = plan_around(wishes.avoid, spec, wishes)) return std::move(*grants);
-    Plan plan = plan_anywhere(spec, wishes);
-    if (auto* grants = std::get_if<Grants>(&plan); grants != nullptr && !wishes.avoid.empty())
-      avoid_what_can_be(*grants, spec, wishes);
+  // The options are dropped one by one, the phase first.
+  Plan plan(const Spec& spec, const PlanOptions& options) {
+    search_.set_hints({options.near.get(), std::max(options.shares, 1U), options.share});
+    if (auto grants = plan_around(options.avoid, spec, options)) return std::move(*grants);
+    Plan plan = plan_anywhere(spec, options);
+    if (auto* grants = std::get_if<Grants>(&plan); grants != nullptr && !options.avoid.empty())
+      avoid_what_can_be(*grants, spec, options);
     return plan;
   }
 
@@ -30,45 +30,45 @@ class Planner::Search {
   using Grants = std::vector<GrantPtr>;
   using Parts = std::vector<PartIndex>;
 
-  std::optional<Grants> try_as(const Spec& spec, const Wishes& wishes, const Lens& lens) {
-    allow_effort(spec, wishes);
-    Plan plan = plan_as(spec, wishes, lens, Detail::none);
+  std::optional<Grants> try_as(const Spec& spec, const PlanOptions& options, const SearchFilter& filter) {
+    allow_effort(spec, options);
+    Plan plan = plan_as(spec, options, filter, Detail::none);
     return plan.index() == 0 ? std::optional(std::get<Grants>(std::move(plan))) : std::nullopt;
   }
 
-  std::optional<Grants> try_in_phase(const Spec& spec, const Wishes& wishes, const Lens& lens) {
-    if (!wishes.release_us || spec.release_us || wishes.twin || !fits_period(*wishes.release_us, spec))
+  std::optional<Grants> try_in_phase(const Spec& spec, const PlanOptions& options, const SearchFilter& filter) {
+    if (!options.release_us || spec.release_us || options.twin || !fits_period(*options.release_us, spec))
       return std::nullopt;
     Spec in_phase = spec;
-    in_phase.release_us = wishes.release_us;
-    return try_as(in_phase, wishes, lens);
+    in_phase.release_us = options.release_us;
+    return try_as(in_phase, options, filter);
   }
 
-  std::optional<Grants> plan_around(const Parts& parts, const Spec& spec, const Wishes& wishes) {
+  std::optional<Grants> plan_around(const Parts& parts, const Spec& spec, const PlanOptions& options) {
     if (parts.empty()) return std::nullopt;
-    const Marking doubted(finder_.marks(), parts, kDoubted);
-    const Lens lens{.barred = static_cast<std::uint8_t>(Lens{}.barred | kDoubted)};
-    auto grants = try_in_phase(spec, wishes, lens);
-    return grants ? std::move(grants) : try_as(spec, wishes, lens);
+    const Marking doubted(search_.marks(), parts, kDoubted);
+    const SearchFilter filter{.barred = static_cast<std::uint8_t>(SearchFilter{}.barred | kDoubted)};
+    auto grants = try_in_phase(spec, options, filter);
+    return grants ? std::move(grants) : try_as(spec, options, filter);
   }
 
   // One doubted part that the chain needs, such as its camera's switch, is no reason to use the others. Links come
   // first, since a doubt about a link is the surer one.
-  void avoid_what_can_be(Grants& grants, const Spec& spec, const Wishes& wishes) {
+  void avoid_what_can_be(Grants& grants, const Spec& spec, const PlanOptions& options) {
     const auto is_used = [&](PartIndex part) {
-      return std::ranges::any_of(grants, [&](const GrantPtr& grant) { return uses(finder_.plant(), *grant, part); });
+      return std::ranges::any_of(grants, [&](const GrantPtr& grant) { return uses(search_.plant(), *grant, part); });
     };
     // Of each kind, first all that are not in use, and then each of the others.
     std::map<std::pair<bool, std::optional<PartIndex>>, Parts> groups;
-    for (const PartIndex part : wishes.avoid)
+    for (const PartIndex part : options.avoid)
       groups[{!is_link_part(part), is_used(part) ? std::optional(part) : std::nullopt}].push_back(part);
     Parts avoided;
     for (const auto& [rank, group] : groups) {
       Parts more = avoided;
       more.insert(more.end(), group.begin(), group.end());
-      if (more.size() == wishes.avoid.size()) return;  // that has failed already
+      if (more.size() == options.avoid.size()) return;  // that has failed already
       if (std::ranges::any_of(group, is_used)) {
-        auto better = plan_around(more, spec, wishes);
+        auto better = plan_around(more, spec, options);
         if (!better) continue;
         grants = std::move(*better);
       }
@@ -76,12 +76,12 @@ class Planner::Search {
     }
   }
 
-  Plan plan_anywhere(const Spec& spec, const Wishes& wishes) {
-    if (auto grants = try_in_phase(spec, wishes, {})) return std::move(*grants);
-    allow_effort(spec, wishes);
-    Plan plan = plan_as(spec, wishes, {}, wishes.explain ? Detail::full : Detail::reason);
+  Plan plan_anywhere(const Spec& spec, const PlanOptions& options) {
+    if (auto grants = try_in_phase(spec, options, {})) return std::move(*grants);
+    allow_effort(spec, options);
+    Plan plan = plan_as(spec, options, {}, options.explain ? Detail::full : Detail::reason);
     if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && refusal->best_deadline_us) {
-      refusal->best_deadline_us = confirm_offer(spec, wishes, *refusal->best_deadline_us);
+      refusal->best_deadline_us = confirm_offer(spec, options, *refusal->best_deadline_us);
       if (refusal->best_deadline_us)
         refusal->message += fmt::format("; the best deadline on offer is {} us", *refusal->best_deadline_us);
     }
@@ -89,67 +89,67 @@ class Planner::Search {
   }
 
   [[nodiscard]] bool fits_period(std::int32_t release_us, const Spec& spec) const {
-    return release_us >= 0 && release_us < spec.period_us && release_us % finder_.plant().timing().slot_us == 0;
+    return release_us >= 0 && release_us < spec.period_us && release_us % search_.plant().timing().slot_us == 0;
   }
 
-  void allow_effort(const Spec& spec, const Wishes& wishes) {
-    finder_.allow_effort(spec, wishes.twin || spec.standby ? 2 : 1);
+  void allow_effort(const Spec& spec, const PlanOptions& options) {
+    search_.allow_effort(spec, options.twin || spec.standby ? 2 : 1);
   }
 
   // A deadline near the guess with which the same request would be admitted now. It is found by planning.
-  std::optional<std::int32_t> confirm_offer(Spec spec, const Wishes& wishes, Micros offer_us) {
-    const Micros slot_us = finder_.plant().timing().slot_us;
+  std::optional<std::int32_t> confirm_offer(Spec spec, const PlanOptions& options, Micros offer_us) {
+    const Micros slot_us = search_.plant().timing().slot_us;
     const Micros refused_us = spec.deadline_us;
     Plan plan;
     const auto admits = [&](Micros deadline_us) {
       spec.deadline_us = static_cast<std::int32_t>(deadline_us);
-      plan = plan_as(spec, wishes, {}, Detail::none);
+      plan = plan_as(spec, options, {}, Detail::none);
       return plan.index() == 0;
     };
-    allow_effort(spec, wishes);
-    const std::int64_t allowed = finder_.effort().left();
+    allow_effort(spec, options);
+    const std::int64_t allowed = search_.effort().left();
     for (Micros step_us = slot_us; !admits(offer_us); step_us *= 4) {
       offer_us += step_us;
-      if (offer_us > kLongestOfferUs || finder_.effort().spent()) return std::nullopt;
+      if (offer_us > kLongestOfferUs || search_.effort().spent()) return std::nullopt;
     }
     // The grants may prove a little more than they were asked to. That is worth finding out if they came easily.
-    if (finder_.effort().left() < allowed * 3 / 4) return offer_us;
+    if (search_.effort().left() < allowed * 3 / 4) return offer_us;
     Micros too_tight_us = std::max(refused_us, offer_us - 2 * slot_us);
     Micros proven_us = offer_us;
     while (proven_us - too_tight_us > 1) {
       spec.deadline_us = static_cast<std::int32_t>((proven_us + too_tight_us) / 2);
       const auto proves = [&](const GrantPtr& grant) {
-        return analysis::miss_bound(finder_.plant(), spec, *grant) <= spec.max_miss;
+        return analysis::miss_bound(search_.plant(), spec, *grant) <= spec.max_miss;
       };
       (std::ranges::all_of(std::get<0>(plan), proves) ? proven_us : too_tight_us) = spec.deadline_us;
     }
     return proven_us < offer_us && admits(proven_us) ? proven_us : offer_us;
   }
 
-  Plan plan_as(const Spec& spec, const Wishes& wishes, Lens lens, Detail detail) {
-    if (wishes.twin) return plan_standby(finder_, spec, *wishes.twin, lens, detail);
-    if (spec.standby) return plan_pair(finder_, spec, lens, detail);
-    const Finding finding = finder_.find(spec, lens);
-    if (finding.grant) return std::vector{finding.grant};
-    return diagnose(finder_, spec, finding, detail);
+  Plan plan_as(const Spec& spec, const PlanOptions& options, SearchFilter filter, Detail detail) {
+    if (options.twin) return plan_standby(search_, spec, *options.twin, filter, detail);
+    if (spec.standby) return plan_pair(search_, spec, filter, detail);
+    const SearchResult result = search_.find(spec, filter);
+    if (result.grant) return std::vector{result.grant};
+    return diagnose(search_, spec, result, detail);
   }
 
-  Finder finder_;
+  GrantSearch search_;
 };
 
-Planner::Planner(const PlantPtr& plant, Strategy strategy) : search_(std::make_unique<Search>(plant, strategy)) {}
+Planner::Planner(const PlantPtr& plant, Strategy strategy) : impl_(std::make_unique<Impl>(plant, strategy)) {}
 Planner::~Planner() = default;
 Planner::Planner(Planner&&) noexcept = default;
 Planner& Planner::operator=(Planner&&) noexcept = default;
 
-bool Planner::book(const GrantPtr& grant) { return search_->finder().bookings().book(grant); }
+bool Planner::book(const GrantPtr& grant) { return impl_->search().bookings().book(grant); }
 
-void Planner::release(const Grant& grant) { search_->finder().bookings().release(grant); }
+void Planner::release(const Grant& grant) { impl_->search().bookings().release(grant); }
 
-void Planner::prefetch(std::span<const Grant* const> grants) const { search_->finder().bookings().prefetch(grants); }
+void Planner::prefetch(std::span<const Grant* const> grants) const { impl_->search().bookings().prefetch(grants); }
 
-void Planner::set_open(PartIndex part, bool open) { search_->finder().marks().set(part, kClosed, !open); }
+void Planner::set_open(PartIndex part, bool open) { impl_->search().marks().set(part, kClosed, !open); }
 
-Plan Planner::plan(const Spec& spec, const Wishes& wishes) { return search_->plan(spec, wishes); }
+Plan Planner::plan(const Spec& spec, const PlanOptions& options) { return impl_->plan(spec, options); }
 
 }  // namespace hollowmere::planner

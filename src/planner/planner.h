@@ -15,7 +15,7 @@ namespace hollowmere::planner {
 // How jitter is allowed for. The product uses ladders; the others are there to be compared with it.
 enum class Strategy : std::uint8_t { ladders, proven_guards, widened_slots, p99_guards, split_deadline };
 
-struct Wishes {
+struct PlanOptions {
   std::optional<std::int32_t> release_us;  // a repair keeps this phase where it can
   GrantPtr twin;                           // plan a standby for this booked grant: the same phase, and disjoint
   std::vector<PartIndex> avoid;            // doubted parts, each used only if nothing else will do
@@ -50,11 +50,11 @@ class Planner {
   void set_open(PartIndex part, bool open);
 
   // Books nothing. Every grant has passed analysis::proof_fault.
-  [[nodiscard]] Plan plan(const Spec& spec, const Wishes& wishes = {});
+  [[nodiscard]] Plan plan(const Spec& spec, const PlanOptions& options = {});
 
  private:
-  class Search;
-  std::unique_ptr<Search> search_;
+  class Impl;
+  std::unique_ptr<Impl> impl_;
 };
 
 }  // namespace hollowmere::planner

@@ -31,8 +31,8 @@ Entry pop(std::vector<Entry>& heap) {
 
 }  // namespace
 
-Router::Router(Topology& topology, Tariff& tariff, Effort& effort)
-    : topology_(topology), tariff_(tariff), effort_(effort), visits_(topology.switch_count()) {}
+Router::Router(Topology& topology, CostModel& costs, Effort& effort)
+    : topology_(topology), costs_(costs), effort_(effort), visits_(topology.switch_count()) {}
 
 bool Router::find(const Spec& spec, bool thorough, Route& route, const Hints& hints) {
   spec_ = &spec;
@@ -43,7 +43,7 @@ bool Router::find(const Spec& spec, bool thorough, Route& route, const Hints& hi
     if (!thorough || clashes_.empty() || round > spec.stages.size()) return false;
     std::ranges::sort(clashes_);
     clashes_.erase(std::unique(clashes_.begin(), clashes_.end()), clashes_.end());
-    for (const ResourceIndex resource : clashes_) tariff_.shun(resource);
+    for (const ResourceIndex resource : clashes_) costs_.penalize(resource);
   }
   return true;
 }
@@ -51,9 +51,9 @@ bool Router::find(const Spec& spec, bool thorough, Route& route, const Hints& hi
 bool Router::search(Route& route) {
   const Spec& spec = *spec_;
   clashes_.clear();
-  Tally tally;
-  if (tariff_.barred(node_part(spec.source)) || tariff_.barred(node_part(spec.sink)) ||
-      !tariff_.add_transit(tally, topology_.transit_after(node_resource(spec.source)))) {
+  PathCost path;
+  if (costs_.barred(node_part(spec.source)) || costs_.barred(node_part(spec.sink)) ||
+      !costs_.add_transit(path, topology_.transit_after(node_resource(spec.source)))) {
     return false;
   }
   to_sink_ = topology_.distances_to(spec.sink, effort_);
@@ -63,7 +63,7 @@ bool Router::search(Route& route) {
   }
   sink_to_edges_ += topology_.link_distance();
 
-  labels_.assign(1, {tally, 0, node_resource(spec.source), spec.source});
+  labels_.assign(1, {path, 0, node_resource(spec.source), spec.source});
   seeds_.assign(1, 0);
   best_seed_ = 0;
   bytes_sent_ = 0;
@@ -71,7 +71,7 @@ bool Router::search(Route& route) {
     begin_layer(layer);
     last_layer() ? find_sink() : find_hosts();
     if (seeds_.empty()) return false;
-    bytes_sent_ += static_cast<float>(tariff_.work_on(link_resource(0, false), layer));
+    bytes_sent_ += static_cast<float>(costs_.work_on(link_resource(0, false), layer));
   }
   trace(route);
   return true;
@@ -83,7 +83,7 @@ void Router::begin_layer(std::size_t layer) {
     round_ = 1;
   }
   layer_ = layer;
-  tariff_.open_layer(layer);
+  costs_.open_layer(layer);
   for (LabelIndex index = best_seed_; index != 0; index = labels_[index].parent) {
     if (labels_[index].number != Topology::kNoSwitch) visits_[labels_[index].number].passed = round_;
   }
@@ -123,7 +123,7 @@ void Router::find_hosts() {
     }
     const Entry entry = pop(bays_);
 
-    const float bonus = kFitBonus * tariff_.job_price(entry.bay->district) * tariff_.job_slots();
+    const float bonus = kFitBonus * costs_.job_price(entry.bay->district) * costs_.job_slots();
     if (!thorough_ && entry.key - bonus >= best_key_) return;
     if ((hints_.shares > 1 && scan_bay(entry, hints_.shares)) || scan_bay(entry, 1)) {
       compared += size_of(*entry.bay);
@@ -151,7 +151,7 @@ void Router::find_sink() {
     }
     if (entry.detours) continue;
     reach_sink(entry.label);
-    push(switches_, {entry.key + tariff_.least_link_cost(), entry.label, nullptr, true});
+    push(switches_, {entry.key + costs_.least_link_cost(), entry.label, nullptr, true});
   }
 }
 
@@ -179,15 +179,15 @@ void Router::reach_switch(LabelIndex from, const Arc& arc) {
   Visit& visit = visits_[arc.to_number];
   float cost = link_cost(from, arc);
   // A way back through the switches of the way out has fewer parts that can fail, and leaves room for a standby.
-  if (layer_ > 0 && visit.passed != round_) cost += tariff_.least_link_cost() / 8;
-  Tally tally = labels_[from].tally;
-  if (cost == kUnusable || !tariff_.add_link(tally, arc, cost)) return;
-  const float key = tariff_.score_before_job(tally, distance);
+  if (layer_ > 0 && visit.passed != round_) cost += costs_.least_link_cost() / 8;
+  PathCost path = labels_[from].path;
+  if (cost == kUnusable || !costs_.add_link(path, arc, cost)) return;
+  const float key = costs_.score_before_job(path, distance);
   if ((visit.round == round_ && key >= visit.key) || (last_layer() && key >= best_key_)) return;
   visit.round = round_;
   visit.key = key;
   push(switches_, {key, static_cast<LabelIndex>(labels_.size()), nullptr});
-  labels_.push_back({tally, from, arc.resource, arc.to, arc.to_number});
+  labels_.push_back({path, from, arc.resource, arc.to, arc.to_number});
 }
 
 void Router::reach_sink(LabelIndex from) {
@@ -197,29 +197,29 @@ void Router::reach_sink(LabelIndex from) {
     if (port.to != labels_[from].node) continue;
     const Arc arc = topology_.arc(spec_->sink, port.in);
     const float cost = link_cost(from, arc);
-    Tally tally = labels_[from].tally;
-    if (cost != kUnusable && tariff_.add_link(tally, arc, cost)) add_seed({tally, from, arc.resource, arc.to}, 0);
+    PathCost path = labels_[from].path;
+    if (cost != kUnusable && costs_.add_link(path, arc, cost)) add_seed({path, from, arc.resource, arc.to}, 0);
   }
 }
 
 void Router::queue_bay(LabelIndex from, const Topology::Bay& bay) {
-  Tally tally = labels_[from].tally;
-  if (!tariff_.fits_labels(bay.district) || !tariff_.add_link(tally, bay.arcs.front(), tariff_.least_link_cost()) ||
-      !tariff_.add_job(tally, bay.job_transit, tariff_.job_price(bay.district) * tariff_.job_slots())) {
+  PathCost path = labels_[from].path;
+  if (!costs_.fits_labels(bay.district) || !costs_.add_link(path, bay.arcs.front(), costs_.least_link_cost()) ||
+      !costs_.add_job(path, bay.job_transit, costs_.job_price(bay.district) * costs_.job_slots())) {
     return;
   }
-  push(bays_, {tariff_.score_after_job(tally, distance_after_host(labels_[from].number)), from, &bay});
+  push(bays_, {costs_.score_after_job(path, distance_after_host(labels_[from].number)), from, &bay});
   in_sight_ += size_of(bay);
 }
 
 bool Router::scan_bay(const Entry& entry, std::uint32_t shares) {
   const std::size_t known = seeds_.size();
-  const float price = tariff_.job_price(entry.bay->district);
+  const float price = costs_.job_price(entry.bay->district);
   Host best;
   effort_.spend(static_cast<std::int64_t>(10 * entry.bay->arcs.size()));
   for (const Arc& arc : entry.bay->arcs) {
     if (shares > 1 && arc.to_number % shares != hints_.share % shares) continue;
-    Host host{&arc, tariff_.least_link_cost(), tariff_.node_cost(arc.to, arc.to_number, price, 0)};
+    Host host{&arc, costs_.least_link_cost(), costs_.node_cost(arc.to, arc.to_number, price, 0)};
     const auto beats_best = [&] { return host.link_cost + host.node_cost < best.link_cost + best.node_cost; };
     if (!beats_best()) continue;
     if (layer_ > 0) host.node_cost = node_cost(entry.label, arc.to, price);
@@ -237,10 +237,10 @@ bool Router::scan_bay(const Entry& entry, std::uint32_t shares) {
 
 void Router::add_host(const Entry& entry, const Host& host) {
   const NodeIndex node = host.arc->to;
-  Tally arrived = labels_[entry.label].tally;
-  if (!tariff_.add_link(arrived, *host.arc, host.link_cost)) return;
-  Tally done = arrived;
-  if (!tariff_.add_job(done, entry.bay->job_transit, host.node_cost)) return;
+  PathCost arrived = labels_[entry.label].path;
+  if (!costs_.add_link(arrived, *host.arc, host.link_cost)) return;
+  PathCost done = arrived;
+  if (!costs_.add_job(done, entry.bay->job_transit, host.node_cost)) return;
   const auto arrival = static_cast<LabelIndex>(labels_.size());
   labels_.push_back({arrived, entry.label, host.arc->resource, node});
   add_seed({done, arrival, node_resource(node), node}, distance_after_host(labels_[entry.label].number));
@@ -250,19 +250,19 @@ void Router::stay_on_node(LabelIndex from) {
   const NodeIndex node = labels_[from].node;
   const ResourceIndex resource = node_resource(node);
   const std::uint32_t district = topology_.district_of(node);
-  if (!tariff_.fits_labels(district)) return;
-  const float cost = node_cost(from, node, tariff_.job_price(district));
-  Tally tally = labels_[from].tally;
-  if (cost == kUnusable || !tariff_.add_job(tally, topology_.transit_after(resource), cost)) return;
+  if (!costs_.fits_labels(district)) return;
+  const float cost = node_cost(from, node, costs_.job_price(district));
+  PathCost path = labels_[from].path;
+  if (cost == kUnusable || !costs_.add_job(path, topology_.transit_after(resource), cost)) return;
   const std::vector<Arc>& uplinks = topology_.exits(node).switches;
-  add_seed({tally, from, resource, node},
+  add_seed({path, from, resource, node},
            distance_after_host(uplinks.empty() ? Topology::kNoSwitch : uplinks.front().to_number));
 }
 
 void Router::add_seed(const Label& label, float distance) {
   seeds_.push_back(static_cast<LabelIndex>(labels_.size()));
   labels_.push_back(label);
-  if (const float key = tariff_.score_after_job(label.tally, distance); key < best_key_) {
+  if (const float key = costs_.score_after_job(label.path, distance); key < best_key_) {
     best_key_ = key;
     best_seed_ = seeds_.back();
   }
@@ -279,7 +279,7 @@ std::int64_t Router::own_use(LabelIndex index, ResourceIndex resource) const {
   std::int64_t used = 0;
   for (std::size_t layer = layer_; index != 0; index = labels_[index].parent) {
     if (!is_link_resource(labels_[index].resource)) --layer;
-    if (labels_[index].resource == resource) used += tariff_.work_on(resource, layer);
+    if (labels_[index].resource == resource) used += costs_.work_on(resource, layer);
     effort_.spend(3);
   }
   return used;
@@ -287,29 +287,29 @@ std::int64_t Router::own_use(LabelIndex index, ResourceIndex resource) const {
 
 float Router::node_cost(LabelIndex from, NodeIndex node, float price) {
   const std::uint32_t number = topology_.number_of(node_resource(node));
-  const float cost = tariff_.node_cost(node, number, price, own_use(from, node_resource(node)));
-  if (cost == kUnusable && thorough_ && tariff_.node_cost(node, number, price, 0) != kUnusable)
+  const float cost = costs_.node_cost(node, number, price, own_use(from, node_resource(node)));
+  if (cost == kUnusable && thorough_ && costs_.node_cost(node, number, price, 0) != kUnusable)
     clashes_.push_back(node_resource(node));
   return cost;
 }
 
 float Router::link_cost(LabelIndex from, const Arc& arc) {
-  const float cost = tariff_.link_cost(arc);
-  if (cost == kUnusable || tariff_.spare(arc) >= bytes_sent_) return cost;
-  if (tariff_.spare(arc) >= static_cast<float>(own_use(from, arc.resource))) return cost;
+  const float cost = costs_.link_cost(arc);
+  if (cost == kUnusable || costs_.spare(arc) >= bytes_sent_) return cost;
+  if (costs_.spare(arc) >= static_cast<float>(own_use(from, arc.resource))) return cost;
   clashes_.push_back(arc.resource);
   return kUnusable;
 }
 
 void Router::trace(Route& route) {
   for (LabelIndex index = best_seed_; index != 0; index = labels_[index].parent) {
-    tariff_.prefetch(labels_[index].resource, labels_[index].node);
+    costs_.prefetch(labels_[index].resource, labels_[index].node);
   }
   route.clear();
   for (LabelIndex index = best_seed_; index != 0; index = labels_[index].parent) {
     const Label& label = labels_[index];
     if (!is_link_resource(label.resource)) --layer_;
-    route.push_back(tariff_.leg(label.resource, label.node, layer_));
+    route.push_back(costs_.leg(label.resource, label.node, layer_));
   }
   std::ranges::reverse(route);
 }

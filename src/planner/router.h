@@ -4,11 +4,11 @@
 
 #include <vector>
 
-#include "planner/tariff.h"
+#include "planner/cost_model.h"
 
 namespace hollowmere::planner {
 
-// Narrows a search that is not thorough. See Wishes.
+// Narrows a search that is not thorough. See PlanOptions.
 struct Hints {
   const Grant* near = nullptr;
   std::uint32_t shares = 1;
@@ -20,9 +20,9 @@ struct Hints {
 class Router {
  public:
   // All must outlive this.
-  Router(Topology& topology, Tariff& tariff, Effort& effort);
+  Router(Topology& topology, CostModel& costs, Effort& effort);
 
-  // The tariff must be open for the spec. A thorough search finds a route whenever each hop by itself has room.
+  // The cost model must be open for the spec. A thorough search finds a route whenever each hop by itself has room.
   bool find(const Spec& spec, bool thorough, Route& route, const Hints& hints = {});
 
  private:
@@ -31,7 +31,7 @@ class Router {
 
   // A way to a node, which ends with `resource`.
   struct Label {
-    Tally tally;
+    PathCost path;
     LabelIndex parent;
     ResourceIndex resource;
     NodeIndex node;
@@ -77,7 +77,7 @@ class Router {
   [[nodiscard]] float distance_after_host(std::uint32_t before) const;
 
   Topology& topology_;
-  Tariff& tariff_;
+  CostModel& costs_;
   Effort& effort_;
   std::vector<Visit> visits_;  // by switch number
   std::uint32_t round_ = 0;    // counts the layers of all searches

@@ -7,7 +7,7 @@ namespace {
 
 using Parts = std::vector<PartIndex>;
 
-constexpr Lens kTopology{.empty = true, .barred = kBanned};
+constexpr SearchFilter kTopology{.empty = true, .barred = kBanned};
 constexpr int kMostPairs = 8;
 
 bool contains(const Parts& parts, PartIndex part) { return std::ranges::find(parts, part) != parts.end(); }
@@ -47,7 +47,7 @@ Spec shape_of(Spec spec) {
 // Tells what a standby has to share with a twin.
 class Overlap {
  public:
-  Overlap(Finder& finder, const Spec& spec) : finder_(finder), plant_(finder.plant()), shape_(shape_of(spec)) {
+  Overlap(GrantSearch& search, const Spec& spec) : search_(search), plant_(search.plant()), shape_(shape_of(spec)) {
     for (const NodeIndex device : {spec.source, spec.sink}) {
       if (plant_.ports(device).size() != 1) continue;
       unavoidable_.push_back(link_part(plant_.ports(device).front().link));
@@ -62,10 +62,10 @@ class Overlap {
     std::optional<Parts> shared;
     for (const bool thorough : {false, true}) {
       {
-        const Marking banned(finder_.marks(), only(twin, edge), kBanned);
-        const Marking shunned(finder_.marks(),
-                              only(twin, [&](PartIndex part) { return !contains(unavoidable_, part); }), kShunned);
-        const Route* route = finder_.any_route(shape_, kTopology, thorough);
+        const Marking banned(search_.marks(), only(twin, edge), kBanned);
+        const Marking penalized(search_.marks(),
+                                only(twin, [&](PartIndex part) { return !contains(unavoidable_, part); }), kPenalized);
+        const Route* route = search_.any_route(shape_, kTopology, thorough);
         if (route == nullptr) return std::nullopt;
         shared = only(parts_of(plant_, *route), [&](PartIndex part) { return contains(twin, part); });
       }
@@ -79,16 +79,16 @@ class Overlap {
     return only(shared, [&](PartIndex part) {
       if (contains(unavoidable_, part)) return false;
       if (contains(avoidable_, part)) return true;
-      const Marking banned(finder_.marks(), {part}, kBanned);
+      const Marking banned(search_.marks(), {part}, kBanned);
       // In doubt a part counts as avoidable.
-      const bool avoidable = finder_.any_route(shape_, kTopology) != nullptr || finder_.effort().spent();
+      const bool avoidable = search_.any_route(shape_, kTopology) != nullptr || search_.effort().spent();
       (avoidable ? avoidable_ : unavoidable_).push_back(part);
       return avoidable;
     });
   }
 
  private:
-  Finder& finder_;
+  GrantSearch& search_;
   const Plant& plant_;
   Spec shape_;
   Parts unavoidable_;
@@ -101,28 +101,29 @@ struct Pairing {
   Spec second_spec;
   Parts apart;  // what the standby may not use
   std::size_t needless = 0;
-  Finding second;
+  SearchResult second;
 };
 
-Pairing find_second(Finder& finder, const Spec& spec, const Grant& twin, const Parts& shared, Lens lens) {
+Pairing find_second(GrantSearch& search, const Spec& spec, const Grant& twin, const Parts& shared,
+                    SearchFilter filter) {
   Pairing pairing{.second_spec = spec};
   pairing.second_spec.release_us = twin.release_us;
-  pairing.apart = only(parts_of(finder.plant(), twin.hops), [&](PartIndex part) { return !contains(shared, part); });
-  const Marking banned(finder.marks(), pairing.apart, kBanned);
-  pairing.second = finder.find(pairing.second_spec, lens);
+  pairing.apart = only(parts_of(search.plant(), twin.hops), [&](PartIndex part) { return !contains(shared, part); });
+  const Marking banned(search.marks(), pairing.apart, kBanned);
+  pairing.second = search.find(pairing.second_spec, filter);
   return pairing;
 }
 
-Refusal refuse_second(Finder& finder, const Pairing& pairing, Detail detail) {
-  const Marking banned(finder.marks(), pairing.apart, kBanned);
-  Refusal refusal = diagnose(finder, pairing.second_spec, pairing.second, detail);
+Refusal refuse_second(GrantSearch& search, const Pairing& pairing, Detail detail) {
+  const Marking banned(search.marks(), pairing.apart, kBanned);
+  Refusal refusal = diagnose(search, pairing.second_spec, pairing.second, detail);
   refusal.message = "no standby can be placed apart from the first grant: " + refusal.message;
   if (refusal.field.empty() || refusal.field == "sink") refusal.field = "standby";
   return refusal;
 }
 
-Refusal no_second_node(const Finder& finder) {
-  if (finder.effort().spent()) {
+Refusal no_second_node(const GrantSearch& search) {
+  if (search.effort().spent()) {
     return {
         .reason = Reason::search_gave_up, .message = "the search for a standby reached its limit", .field = "standby"};
   }
@@ -148,48 +149,49 @@ class Reservation {
 
 }  // namespace
 
-Plan plan_standby(Finder& finder, const Spec& spec, const Grant& twin, Lens lens, Detail detail) {
-  const std::optional<Parts> shared = Overlap(finder, spec).least_with(parts_of(finder.plant(), twin.hops));
-  if (!shared || finder.effort().spent()) return no_second_node(finder);
-  const Pairing pairing = find_second(finder, spec, twin, *shared, lens);
+Plan plan_standby(GrantSearch& search, const Spec& spec, const Grant& twin, SearchFilter filter, Detail detail) {
+  const std::optional<Parts> shared = Overlap(search, spec).least_with(parts_of(search.plant(), twin.hops));
+  if (!shared || search.effort().spent()) return no_second_node(search);
+  const Pairing pairing = find_second(search, spec, twin, *shared, filter);
   if (pairing.second.grant) return std::vector{pairing.second.grant};
-  return refuse_second(finder, pairing, detail);
+  return refuse_second(search, pairing, detail);
 }
 
 // The cheapest first grant may stand in the way, say by going up through one switch of a pair and down through the
-// other. Then the next one shuns what had to be shared, or else the nodes and so the phase for which there was no room.
-Plan plan_pair(Finder& finder, const Spec& spec, Lens lens, Detail detail) {
-  Overlap overlap(finder, spec);
+// other. Then the next one penalizes what had to be shared, or else the nodes and so the phase for which there was no
+// room.
+Plan plan_pair(GrantSearch& search, const Spec& spec, SearchFilter filter, Detail detail) {
+  Overlap overlap(search, spec);
   std::optional<Pairing> best;
-  Parts shunned;
-  for (int round = 0; round < kMostPairs && !finder.effort().spent(); ++round) {
-    const Finding first = [&] {
-      const Marking marking(finder.marks(), shunned, kShunned);
-      return finder.find(spec, lens);
+  Parts penalized;
+  for (int round = 0; round < kMostPairs && !search.effort().spent(); ++round) {
+    const SearchResult first = [&] {
+      const Marking marking(search.marks(), penalized, kPenalized);
+      return search.find(spec, filter);
     }();
-    if (!first.grant && round == 0) return diagnose(finder, spec, first, detail);
+    if (!first.grant && round == 0) return diagnose(search, spec, first, detail);
     if (!first.grant) break;
-    const Parts parts = parts_of(finder.plant(), first.grant->hops);
-    Parts in_the_way = only(parts, [&](PartIndex part) { return is_edge(finder.plant(), part); });
+    const Parts parts = parts_of(search.plant(), first.grant->hops);
+    Parts in_the_way = only(parts, [&](PartIndex part) { return is_edge(search.plant(), part); });
     if (const std::optional<Parts> shared = overlap.least_with(parts)) {
       const Parts needless = overlap.needless(*shared);
       if (!best || needless.size() < best->needless || (needless.size() == best->needless && !best->second.grant)) {
-        const Reservation reservation(finder.bookings(), first.grant);
-        best = find_second(finder, spec, *first.grant, *shared, lens);
+        const Reservation reservation(search.bookings(), first.grant);
+        best = find_second(search, spec, *first.grant, *shared, filter);
         best->first = first.grant;
         best->needless = needless.size();
       }
       if (best->second.grant && best->needless == 0) break;
       if (!needless.empty()) in_the_way = {needless[round % needless.size()]};
     }
-    // A part that was shunned and still used is no help, so those before it go.
-    if (std::ranges::any_of(in_the_way, [&](PartIndex part) { return contains(shunned, part); })) shunned.clear();
-    shunned.insert(shunned.end(), in_the_way.begin(), in_the_way.end());
+    // A part that was penalized and still used is no help, so those before it go.
+    if (std::ranges::any_of(in_the_way, [&](PartIndex part) { return contains(penalized, part); })) penalized.clear();
+    penalized.insert(penalized.end(), in_the_way.begin(), in_the_way.end());
   }
-  if (!best) return no_second_node(finder);
+  if (!best) return no_second_node(search);
   if (best->second.grant) return std::vector{best->first, best->second.grant};
-  const Reservation reservation(finder.bookings(), best->first);
-  return refuse_second(finder, *best, detail);
+  const Reservation reservation(search.bookings(), best->first);
+  return refuse_second(search, *best, detail);
 }
 
 }  // namespace hollowmere::planner

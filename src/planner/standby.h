@@ -8,9 +8,9 @@
 namespace hollowmere::planner {
 
 // Plans a standby for a booked grant.
-Plan plan_standby(Finder& finder, const Spec& spec, const Grant& twin, Lens lens, Detail detail);
+Plan plan_standby(GrantSearch& search, const Spec& spec, const Grant& twin, SearchFilter filter, Detail detail);
 
 // Plans a grant and its standby together. The first must leave a way for the second.
-Plan plan_pair(Finder& finder, const Spec& spec, Lens lens, Detail detail);
+Plan plan_pair(GrantSearch& search, const Spec& spec, SearchFilter filter, Detail detail);
 
 }  // namespace hollowmere::planner

@@ -28,12 +28,12 @@ void thin(std::vector<Item>& items, std::size_t most) {
 
 // A table's tail is not convex, so no greedy rule is exact. This keeps each split that no other beats in time and risk.
 std::vector<Split> extend(const std::vector<Split>& splits, const Transit& transit, double risk) {
-  std::vector<Transit::Step> steps;
+  std::vector<Transit::TailPoint> steps;
   std::ranges::copy_if(transit.steps(), std::back_inserter(steps), [&](auto step) { return step.tail <= risk; });
   thin(steps, kMostSteps);
   std::vector<Split> longer;
   for (std::size_t i = 0; i < splits.size(); ++i) {
-    for (const Transit::Step& step : steps) {
+    for (const Transit::TailPoint& step : steps) {
       const double sum = splits[i].risk + step.tail;
       if (sum <= risk) longer.push_back({splits[i].total + step.slots, sum, step.slots, i});
     }
@@ -92,7 +92,7 @@ Transit::Transit(const Jitter& jitter, Micros delay_us, Micros slot_us)
   for (const Jitter::Point& point : jitter.table) {
     const double slots = std::ceil((point.us + static_cast<double>(delay_us)) / static_cast<double>(slot_us));
     if (slots >= kForever) break;
-    const Step step{static_cast<Slots>(slots), exceeds(static_cast<Slots>(slots))};
+    const TailPoint step{static_cast<Slots>(slots), exceeds(static_cast<Slots>(slots))};
     if (step.tail < steps_.back().tail) steps_.push_back(step);
   }
 }
@@ -100,13 +100,13 @@ Transit::Transit(const Jitter& jitter, Micros delay_us, Micros slot_us)
 double Transit::tail(Slots slots) const {
   if (slots < least_) return 1;
   if (exponential()) return first_tail_ * std::exp(-rate_ * static_cast<double>(slots - least_));
-  return std::prev(std::ranges::upper_bound(steps_, slots, {}, &Step::slots))->tail;
+  return std::prev(std::ranges::upper_bound(steps_, slots, {}, &TailPoint::slots))->tail;
 }
 
 Slots Transit::guard(double risk) const {
   if (!(risk >= floor())) return kForever;
   if (!exponential()) {
-    return std::ranges::partition_point(steps_, [&](const Step& step) { return step.tail > risk; })->slots;
+    return std::ranges::partition_point(steps_, [&](const TailPoint& step) { return step.tail > risk; })->slots;
   }
   const double slots = std::ceil(std::log(first_tail_ / risk) / rate_);
   return slots >= kForever ? kForever : least_ + static_cast<Slots>(std::max(slots, 0.0));

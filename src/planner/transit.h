@@ -18,7 +18,7 @@ inline constexpr Slots kForever = Slots{1} << 40;
 // The way from the end of one hop to the start of the next: a fixed delay and a jitter, seen in whole slots.
 class Transit {
  public:
-  struct Step {
+  struct TailPoint {
     Slots slots;
     double tail;
   };
@@ -44,7 +44,7 @@ class Transit {
   // An exponential tail shrinks by this factor in each slot.
   [[nodiscard]] double ratio() const { return ratio_; }
   // Where any other tail falls: times ascend and tails descend.
-  [[nodiscard]] std::span<const Step> steps() const { return steps_; }
+  [[nodiscard]] std::span<const TailPoint> steps() const { return steps_; }
 
  private:
   const Jitter* jitter_;
@@ -54,7 +54,7 @@ class Transit {
   double rate_ = 0;  // of an exponential tail, for each slot
   double ratio_ = 0;
   double first_tail_ = 0;
-  std::vector<Step> steps_;
+  std::vector<TailPoint> steps_;
 };
 
 // One guard for each transit, with the least sum for which the tails add up to at most `risk`. Empty if there is none,

@@ -8,7 +8,7 @@
 #include <map>
 
 #include "analysis/frame_by_frame.h"
-#include "analysis/steps.h"
+#include "analysis/hop_timing.h"
 #include "model/frames.h"
 #include "planner/workshop.h"
 
@@ -184,7 +184,7 @@ TEST(Frames, ALinksChancesAreThoseOfSendingFrameByFrame) {
     spec.bytes = payload;
     const Grant grant{.hops = {{link_resource(sketch.link(spec.source, sketch.device(), capacity), false), runs}}};
     const PlantPtr plant = sketch.plant();
-    const Step step = StepReader(*plant, spec, grant).read(grant.hops[0]);
+    const HopTiming step = HopReader(*plant, spec, grant).read(grant.hops[0]);
     for (std::int64_t ready = 0; ready <= runs.back().first + runs.back().count; ++ready) {
       const auto* chance = std::ranges::lower_bound(step.chances, ready, {}, &Chance::ready);
       ASSERT_EQ(chance == step.chances.end() ? std::nullopt : std::optional(chance->done),

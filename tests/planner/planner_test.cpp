@@ -23,8 +23,8 @@ class Desk {
   explicit Desk(const PlantPtr& made, Strategy strategy = Strategy::ladders)
       : plant(made), planner(made, strategy), booked_(made) {}
 
-  Plan put(const Spec& spec, const Wishes& wishes = {}) {
-    Plan plan = planner.plan(spec, wishes);
+  Plan put(const Spec& spec, const PlanOptions& options = {}) {
+    Plan plan = planner.plan(spec, options);
     if (const auto* grants = std::get_if<0>(&plan)) {
       for (const GrantPtr& grant : *grants) {
         EXPECT_EQ(analysis::proof_fault(*plant, spec, *grant), std::nullopt);
@@ -35,13 +35,13 @@ class Desk {
     return plan;
   }
 
-  std::vector<GrantPtr> admit(const Spec& spec, const Wishes& wishes = {}) {
-    Plan plan = put(spec, wishes);
+  std::vector<GrantPtr> admit(const Spec& spec, const PlanOptions& options = {}) {
+    Plan plan = put(spec, options);
     if (const auto* refusal = std::get_if<Refusal>(&plan)) throw std::runtime_error("refused: " + refusal->message);
     return std::get<0>(plan);
   }
 
-  Refusal refuse(const Spec& spec, const Wishes& wishes = {}) { return std::get<Refusal>(put(spec, wishes)); }
+  Refusal refuse(const Spec& spec, const PlanOptions& options = {}) { return std::get<Refusal>(put(spec, options)); }
 
   void release(const Grant& grant) {
     booked_.release(grant);
@@ -198,11 +198,11 @@ TEST(Planner, AClosedPartIsNamedAndADoubtedOneIsALastResort) {
   EXPECT_EQ(refusal.part, node_part(cell.hub));
   desk.planner.set_open(node_part(cell.hub), true);
 
-  const Wishes wishes{.release_us = 300, .avoid = {node_part(cell.edges[0])}};
-  const GrantPtr first = desk.admit(spec, wishes).front();
+  const PlanOptions options{.release_us = 300, .avoid = {node_part(cell.edges[0])}};
+  const GrantPtr first = desk.admit(spec, options).front();
   EXPECT_FALSE(uses(*desk.plant, *first, node_part(cell.edges[0])));
   EXPECT_EQ(first->release_us, 300);
-  EXPECT_TRUE(uses(*desk.plant, *desk.admit(spec, wishes).front(), node_part(cell.edges[0])));
+  EXPECT_TRUE(uses(*desk.plant, *desk.admit(spec, options).front(), node_part(cell.edges[0])));
 }
 
 TEST(Planner, ADoubtedPartThatIsNeededIsNoReasonToUseAnother) {
@@ -210,9 +210,9 @@ TEST(Planner, ADoubtedPartThatIsNeededIsNoReasonToUseAnother) {
   Desk desk(cell.sketch.plant());
   const auto link_of = [&](NodeIndex node) { return link_part(desk.plant->ports(node).front().link); };
   for (const NodeIndex edge : cell.edges) {
-    for (const Wishes& wishes : {Wishes{.avoid = {node_part(cell.hub), node_part(edge)}},
-                                 Wishes{.avoid = {link_of(cell.camera), link_of(edge)}}}) {
-      const Plan plan = desk.planner.plan(chain(cell.camera, cell.plc, 9'000, {1'500}), wishes);
+    for (const PlanOptions& options : {PlanOptions{.avoid = {node_part(cell.hub), node_part(edge)}},
+                                       PlanOptions{.avoid = {link_of(cell.camera), link_of(edge)}}}) {
+      const Plan plan = desk.planner.plan(chain(cell.camera, cell.plc, 9'000, {1'500}), options);
       EXPECT_FALSE(uses(*desk.plant, *std::get<0>(plan).front(), node_part(edge)));
     }
   }

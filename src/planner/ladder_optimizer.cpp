@@ -1,9 +1,9 @@
-#include "planner/ladder_shop.h"
+#include "planner/ladder_optimizer.h"
 
 #include <algorithm>
 #include <array>
 
-#include "analysis/steps.h"
+#include "analysis/hop_timing.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -22,10 +22,10 @@ void append_bytes(std::string& key, std::span<const Item> items) {
 
 }  // namespace
 
-LadderShop::LadderShop(const Topology& topology, Strategy strategy, Effort& effort)
+LadderOptimizer::LadderOptimizer(const Topology& topology, Strategy strategy, Effort& effort)
     : topology_(topology), strategy_(strategy), effort_(effort) {}
 
-void LadderShop::open(const Spec& spec, const Route& route, bool exact) {
+void LadderOptimizer::open(const Spec& spec, const Route& route, bool exact) {
   if (known_size_ > kMostKnownChances) {
     known_.clear();
     known_size_ = 0;
@@ -44,12 +44,12 @@ void LadderShop::open(const Spec& spec, const Route& route, bool exact) {
   reconsider();
 }
 
-void LadderShop::reconsider() {
+void LadderOptimizer::reconsider() {
   upgrades_.clear();
   listed_ = false;
 }
 
-const Ladder& LadderShop::cheapest_within(Slots span) {
+const Ladder& LadderOptimizer::cheapest_within(Slots span) {
   if (strategy_ == Strategy::widened_slots && may_enrich_) return richest();
   const Ladder& plain = after_upgrades(0);
   if (plain.span <= span || plain.span >= kForever || !may_enrich_ || strategy_ != Strategy::ladders) return plain;
@@ -61,7 +61,7 @@ const Ladder& LadderShop::cheapest_within(Slots span) {
 }
 
 // Lists so many upgrades if there are that many, and says how many there are.
-std::size_t LadderShop::upgrades_up_to(std::size_t count) {
+std::size_t LadderOptimizer::upgrades_up_to(std::size_t count) {
   while (upgrades_.size() < count) {
     if (!add_upgrade()) return upgrades_.size();
   }
@@ -69,7 +69,7 @@ std::size_t LadderShop::upgrades_up_to(std::size_t count) {
 }
 
 // Gallops from the guess until the answer is bracketed, and then bisects.
-const Ladder& LadderShop::search_upgrades(std::size_t enough, Slots span, const Ladder& plain) {
+const Ladder& LadderOptimizer::search_upgrades(std::size_t enough, Slots span, const Ladder& plain) {
   std::size_t too_few = 0;
   const Ladder* shortest = &plain;
   // On a long route one upgrade is a small step, and each try is dear.
@@ -91,7 +91,7 @@ const Ladder& LadderShop::search_upgrades(std::size_t enough, Slots span, const 
   return *shortest;
 }
 
-void LadderShop::start_upgrades() {
+void LadderOptimizer::start_upgrades() {
   listed_ = true;
   spreads_.clear();
   for (std::size_t i = 0; i < ids_.size(); ++i) {
@@ -106,7 +106,7 @@ void LadderShop::start_upgrades() {
 }
 
 // `spread` is how late a message can come to the hop. A lead is worth keeping only as far as later jitter can spend it.
-void LadderShop::list_options(std::size_t hop, float spread) {
+void LadderOptimizer::list_options(std::size_t hop, float spread) {
   const Leg& leg = (*route_)[hop];
   const auto service = static_cast<float>(leg.service);
   Offer& offer = offers_[hop];
@@ -133,7 +133,7 @@ void LadderShop::list_options(std::size_t hop, float spread) {
   find_next(hop);
 }
 
-void LadderShop::find_next(std::size_t hop) {
+void LadderOptimizer::find_next(std::size_t hop) {
   Offer& offer = offers_[hop];
   const Option& now = offer.options[offer.taken];
   const float cost = (*route_)[hop].cost + kChanceCost;
@@ -145,7 +145,7 @@ void LadderShop::find_next(std::size_t hop) {
   }
 }
 
-bool LadderShop::add_upgrade() {
+bool LadderOptimizer::add_upgrade() {
   const auto end = offers_.begin() + static_cast<std::ptrdiff_t>(route_->size());
   Offer& offer = *std::ranges::max_element(offers_.begin(), end, {}, &Offer::merit);
   if (offer.merit <= 0 || effort_.spent()) return false;
@@ -165,14 +165,14 @@ bool LadderShop::add_upgrade() {
   return true;
 }
 
-const Ladder& LadderShop::after_upgrades(std::size_t count) {
+const Ladder& LadderOptimizer::after_upgrades(std::size_t count) {
   richness_.assign(route_->size(), {});
   for (std::size_t i = 0; i < count; ++i) richness_[upgrades_[i].hop] = upgrades_[i].richness;
   return look_up();
 }
 
 // A chance in every slot, except where a hop has turned out to have no room for that.
-const Ladder& LadderShop::richest() {
+const Ladder& LadderOptimizer::richest() {
   if (listed_) after_upgrades(upgrades_.size());
   richness_.resize(route_->size());
   for (std::size_t hop = 0; hop < route_->size(); ++hop) {
@@ -181,7 +181,7 @@ const Ladder& LadderShop::richest() {
   return look_up();
 }
 
-const Ladder& LadderShop::look_up() {
+const Ladder& LadderOptimizer::look_up() {
   key_.resize(key_start_);
   append_bytes<Richness>(key_, richness_);
   effort_.spend(100 + std::ssize(key_));
@@ -194,7 +194,7 @@ const Ladder& LadderShop::look_up() {
   return known_.emplace(key_, std::move(ladder)).first->second;
 }
 
-Ladder LadderShop::build() const {
+Ladder LadderOptimizer::build() const {
   std::vector<const Transit*> transits;
   transits.reserve(ids_.size());
   for (const TransitId id : ids_) transits.push_back(&topology_.transits()[id]);

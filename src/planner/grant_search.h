@@ -2,15 +2,15 @@
 
 #include <optional>
 
-#include "planner/ladder_shop.h"
+#include "planner/bound_search.h"
+#include "planner/ladder_optimizer.h"
 #include "planner/placer.h"
 #include "planner/router.h"
-#include "planner/scout.h"
 
 namespace hollowmere::planner {
 
 // What came of looking for one grant.
-struct Finding {
+struct SearchResult {
   GrantPtr grant;
   bool routed = false;               // some route had room on each hop by itself
   bool ruled_out = false;            // no route can meet the deadline
@@ -21,19 +21,19 @@ struct Finding {
 };
 
 // A few tries with one aim. Each avoids what held up those before it.
-struct Round {
+struct Pass {
   Aim aim;
   bool anywhere;  // a job may cut a gap in two
   int tries;
 };
 
 // Looks for one proven grant: a route, a ladder for it, and slots for those. What fails in a later step steers the next
-// round of the earlier ones.
-class Finder {
+// pass of the earlier ones.
+class GrantSearch {
  public:
-  Finder(const PlantPtr& plant, Strategy strategy);
-  Finder(const Finder&) = delete;
-  Finder& operator=(const Finder&) = delete;
+  GrantSearch(const PlantPtr& plant, Strategy strategy);
+  GrantSearch(const GrantSearch&) = delete;
+  GrantSearch& operator=(const GrantSearch&) = delete;
 
   [[nodiscard]] const Plant& plant() const { return topology_.plant(); }
   [[nodiscard]] const Topology& topology() const { return topology_; }
@@ -46,32 +46,32 @@ class Finder {
   void allow_effort(const Spec& spec, int searches = 1);
   // For the first try of each later search. The grant must outlive those.
   void set_hints(const Hints& hints) { hints_ = hints; }
-  Finding find(const Spec& spec, Lens lens);
+  SearchResult find(const Spec& spec, SearchFilter filter);
   // A route alone, whatever its time, or none. It is valid until the next call.
-  const Route* any_route(const Spec& spec, Lens lens, bool thorough = false);
+  const Route* any_route(const Spec& spec, SearchFilter filter, bool thorough = false);
 
  private:
   enum class Fit : std::uint8_t { done, no_slots, too_slow };
 
-  bool find_route(const Spec& spec, Lens lens, Aim aim, bool thorough);
-  Finding find_with_split_deadline(const Spec& spec, Lens lens);
-  [[nodiscard]] Finding concluded(Finding finding, int quick_tries) const;
-  void try_hints(const Spec& spec, Lens lens, Finding& finding);
-  void try_quickest(const Spec& spec, Lens lens, Finding& finding);
-  Fit fit(const Spec& spec, Lens lens, const Round& round, Finding& finding);
+  bool find_route(const Spec& spec, SearchFilter filter, Aim aim, bool thorough);
+  SearchResult find_with_split_deadline(const Spec& spec, SearchFilter filter);
+  [[nodiscard]] SearchResult concluded(SearchResult result, int quick_tries) const;
+  void try_hints(const Spec& spec, SearchFilter filter, SearchResult& result);
+  void try_quickest(const Spec& spec, SearchFilter filter, SearchResult& result);
+  Fit fit(const Spec& spec, SearchFilter filter, const Pass& pass, SearchResult& result);
   void thin_out(std::size_t leg, const Ladder::Rung& rung);
-  void learn(const Placer::Miss& miss, Slots allowed, Finding& finding);
-  bool accept(const Spec& spec, Grant grant, Finding& finding);
+  void learn(const Placer::Miss& miss, Slots allowed, SearchResult& result);
+  bool accept(const Spec& spec, Grant grant, SearchResult& result);
 
   Strategy strategy_;
   Effort effort_;
   Topology topology_;
   Bookings bookings_;
   Marks marks_;
-  Tariff tariff_;
+  CostModel costs_;
   Router router_;
-  Scout scout_;
-  LadderShop shop_;
+  BoundSearch bound_search_;
+  LadderOptimizer ladders_;
   Placer placer_;
   Route route_;
   Hints hints_;

@@ -13,10 +13,10 @@ namespace hollowmere::planner {
 
 // Finds the cheapest ladder for a route that loses no more than a given time. It sorts the ways to enrich a ladder by
 // the time that they are expected to gain for their cost, and takes the shortest start of that list which does.
-class LadderShop {
+class LadderOptimizer {
  public:
   // Both must outlive this.
-  LadderShop(const Topology& topology, Strategy strategy, Effort& effort);
+  LadderOptimizer(const Topology& topology, Strategy strategy, Effort& effort);
 
   // The route must stay as it is until the next call. Without `exact`, similar routes share their ladders, which
   // can cost up to a slot on each hop.

@@ -1,4 +1,4 @@
-#include "analysis/steps.h"
+#include "analysis/hop_timing.h"
 
 #include <algorithm>
 
@@ -39,28 +39,28 @@ Windows windows_of(const Hop& hop, std::int32_t capacity, std::int64_t frame) {
 
 }  // namespace
 
-StepReader::StepReader(const Plant& plant, const Spec& spec, const Grant& grant)
+HopReader::HopReader(const Plant& plant, const Spec& spec, const Grant& grant)
     : plant_(plant),
       spec_(spec),
       grant_(grant),
       release_(grant.release_us / plant.timing().slot_us),
       payload_(spec.bytes) {}
 
-const Step& StepReader::read(const Hop& hop) {
-  step_.chances.resize(0);
+const HopTiming& HopReader::read(const Hop& hop) {
+  timing_.chances.resize(0);
   if (is_link_resource(hop.resource)) {
     read_link(hop);
   } else {
     read_node(hop);
   }
-  return step_;
+  return timing_;
 }
 
 // A message that is ready later ends no sooner, so the window that takes its last frame only moves forward.
-void StepReader::read_link(const Hop& hop) {
+void HopReader::read_link(const Hop& hop) {
   const Link& link = plant_.links()[index_of_resource(hop.resource)];
-  step_.delay_us = Micros{link.delay_us} + plant_.timing().clock_error_us;
-  step_.jitter = &plant_.jitter(link.jitter);
+  timing_.delay_us = Micros{link.delay_us} + plant_.timing().clock_error_us;
+  timing_.jitter = &plant_.jitter(link.jitter);
 
   const std::int64_t bytes = wire_bytes(payload_, grant_);
   const std::int64_t frame = frame_bytes(grant_);
@@ -70,7 +70,7 @@ void StepReader::read_link(const Hop& hop) {
   for (auto window = windows.begin(); window != windows.end(); ++window) {
     for (std::int64_t slot = window->first; slot < window->end; ++slot) {
       if (window->room_from(slot) >= bytes) {
-        step_.chances.push_back({slot - release_, slot + ceil_div(bytes, window->amount) - release_});
+        timing_.chances.push_back({slot - release_, slot + ceil_div(bytes, window->amount) - release_});
         continue;
       }
       const std::int64_t sent_here = window->room_from(slot) / frame;
@@ -80,23 +80,23 @@ void StepReader::read_link(const Hop& hop) {
       last = std::max(last, window + 1);
       while (last != windows.end() && last->room_from(last->first) < unsent_at(*last)) ++last;
       if (last == windows.end()) return;
-      step_.chances.push_back({slot - release_, last->first + ceil_div(unsent_at(*last), last->amount) - release_});
+      timing_.chances.push_back({slot - release_, last->first + ceil_div(unsent_at(*last), last->amount) - release_});
     }
   }
 }
 
-void StepReader::read_node(const Hop& hop) {
+void HopReader::read_node(const Hop& hop) {
   const Stage& stage = spec_.stages[stage_++];
   payload_ = stage.out_bytes;
-  step_.delay_us = 0;
+  timing_.delay_us = 0;
   const Node& node = plant_.nodes()[index_of_resource(hop.resource)];
-  step_.jitter = &plant_.jitter(node.jitter);
+  timing_.jitter = &plant_.jitter(node.jitter);
 
   const std::int64_t length = ceil_div(wcet_on(stage, node), plant_.timing().slot_us);
   for (const Run& run : hop.runs) {
     const std::int64_t first = run.first - release_;
     for (std::int64_t slot = first; slot + length <= first + run.count; ++slot) {
-      step_.chances.push_back({slot, slot + length});
+      timing_.chances.push_back({slot, slot + length});
     }
   }
 }

@@ -22,7 +22,7 @@ enum class Aim : std::uint8_t {
 inline constexpr float kUnusable = std::numeric_limits<float>::infinity();
 
 // What a way has cost so far.
-struct Tally {
+struct PathCost {
   float links = 0;   // the cost of one chance on each
   float rest = 0;    // all other cost
   float fixed = 0;   // slots without jitter
@@ -31,24 +31,24 @@ struct Tally {
 };
 
 // What links and nodes cost one chain. A layer is the way of one of its messages, and the stage that this goes to.
-class Tariff {
+class CostModel {
  public:
   using Arc = Topology::Arc;
 
   // All must outlive this.
-  Tariff(const Topology& topology, Bookings& bookings, const Marks& marks, Effort& effort);
+  CostModel(const Topology& topology, Bookings& bookings, const Marks& marks, Effort& effort);
 
   // The bookings' focus must be the spec's period.
-  void open(const Spec& spec, Lens lens, Aim aim);
+  void open(const Spec& spec, SearchFilter filter, Aim aim);
   void open_layer(std::size_t layer);
 
   // Makes a resource dearer, and slower by the time that a message had to wait there.
   void strike(ResourceIndex resource, Slots wait);
   // Keeps all stages and messages off a resource, except those that have no other choice.
-  void shun(ResourceIndex resource);
+  void penalize(ResourceIndex resource);
   void forget_strikes() { strikes_.clear(); }
 
-  [[nodiscard]] bool barred(PartIndex part) const { return (marks_[part] & lens_.barred) != 0; }
+  [[nodiscard]] bool barred(PartIndex part) const { return (marks_[part] & filter_.barred) != 0; }
   [[nodiscard]] bool fits_labels(std::uint32_t district);
   [[nodiscard]] std::int64_t work_on(ResourceIndex resource, std::size_t layer) const;
   // The bytes that would be left in one period.
@@ -63,23 +63,23 @@ class Tariff {
   [[nodiscard]] float least_link_cost() const { return hop_cost_; }
 
   // These fail if a transit's jitter can never be proven.
-  [[nodiscard]] bool add_transit(Tally& tally, TransitId id) {
+  [[nodiscard]] bool add_transit(PathCost& path, TransitId id) {
     const Allowance& allowance = allowances_[id];
     if (allowance.risk != spec_->max_miss) find_allowance(id);
-    tally.fixed += allowance.least;
-    tally.spread += allowance.spread;
-    tally.widest = std::max(tally.widest, allowance.spread);
+    path.fixed += allowance.least;
+    path.spread += allowance.spread;
+    path.widest = std::max(path.widest, allowance.spread);
     return allowance.spread >= 0;
   }
-  [[nodiscard]] bool add_link(Tally& tally, const Arc& arc, float cost);
-  [[nodiscard]] bool add_job(Tally& tally, TransitId after, float cost);
+  [[nodiscard]] bool add_link(PathCost& path, const Arc& arc, float cost);
+  [[nodiscard]] bool add_job(PathCost& path, TransitId after, float cost);
 
   // The expected cost of a whole route that has `distance` still to go, before and after this layer's job.
-  [[nodiscard]] float score_before_job(const Tally& tally, float distance) const {
-    return score(tally, distance, job_slots() + later_jobs_) + likely_job_cost_;
+  [[nodiscard]] float score_before_job(const PathCost& path, float distance) const {
+    return score(path, distance, job_slots() + later_jobs_) + likely_job_cost_;
   }
-  [[nodiscard]] float score_after_job(const Tally& tally, float distance) const {
-    return score(tally, distance, later_jobs_);
+  [[nodiscard]] float score_after_job(const PathCost& path, float distance) const {
+    return score(path, distance, later_jobs_);
   }
 
   // Starts fetching what the slots and the proof of a hop will read. On a large plant none of it is in the cache.
@@ -105,7 +105,7 @@ class Tariff {
   }
   [[nodiscard]] Strike find_strike(ResourceIndex resource) const;
   void find_allowance(TransitId id);
-  [[nodiscard]] float score(const Tally& tally, float distance, float jobs) const;
+  [[nodiscard]] float score(const PathCost& path, float distance, float jobs) const;
 
   const Topology& topology_;
   const Plant& plant_;
@@ -116,7 +116,7 @@ class Tariff {
   absl::flat_hash_map<ResourceIndex, Strike> strikes_;
 
   const Spec* spec_ = nullptr;
-  Lens lens_;
+  SearchFilter filter_;
   Aim aim_ = Aim::cheap;
   std::int32_t period_ = 0;
   float deadline_ = 0;

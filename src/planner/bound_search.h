@@ -6,27 +6,27 @@
 #include <tuple>
 #include <vector>
 
-#include "planner/tariff.h"
+#include "planner/cost_model.h"
 
 namespace hollowmere::planner {
 
 // Finds the route with the least provable deadline, if every hop that has room at all could serve the message in every
 // slot. No grant can do better, so this is what entitles a refusal to say "impossible". It is exact where the router
 // estimates: it carries the whole distribution of the delay, and drops a way only if another is earlier at every risk.
-class Scout {
+class BoundSearch {
  public:
   enum View : std::uint8_t {
     exact,
     hopeful,  // a rougher bound for much less work: each transit is the mildest of its kind
     apart,    // stages that follow each other get different nodes
   };
-  enum Verdict : std::uint8_t { found, none, out_of_work };
+  enum Outcome : std::uint8_t { found, none, out_of_work };
 
   // All must outlive this.
-  Scout(const Topology& topology, Tariff& tariff, Effort& effort);
+  BoundSearch(const Topology& topology, CostModel& costs, Effort& effort);
 
-  // Looks for the quickest route among those that take at most `limit`. The tariff must be open for the spec.
-  Verdict find(const Spec& spec, View view, Slots limit, Route& route);
+  // Looks for the quickest route among those that take at most `limit`. The cost model must be open for the spec.
+  Outcome find(const Spec& spec, View view, Slots limit, Route& route);
 
  private:
   using Arc = Topology::Arc;
@@ -69,7 +69,7 @@ class Scout {
   Shape with_guards(const Shape& shape, const Transit& transit);
 
   const Topology& topology_;
-  Tariff& tariff_;
+  CostModel& costs_;
   Effort& effort_;
 
   const Spec* spec_ = nullptr;

@@ -1,10 +1,10 @@
-#include "planner/scout.h"
+#include "planner/bound_search.h"
 
 #include <algorithm>
 #include <functional>
 #include <utility>
 
-#include "analysis/steps.h"
+#include "analysis/hop_timing.h"
 #include "planner/lateness.h"
 
 namespace hollowmere::planner {
@@ -18,10 +18,10 @@ constexpr Slots kHopefulGuards = 32;
 
 }  // namespace
 
-Scout::Scout(const Topology& topology, Tariff& tariff, Effort& effort)
-    : topology_(topology), tariff_(tariff), effort_(effort) {}
+BoundSearch::BoundSearch(const Topology& topology, CostModel& costs, Effort& effort)
+    : topology_(topology), costs_(costs), effort_(effort) {}
 
-Scout::Verdict Scout::find(const Spec& spec, View view, Slots limit, Route& route) {
+BoundSearch::Outcome BoundSearch::find(const Spec& spec, View view, Slots limit, Route& route) {
   spec_ = &spec;
   view_ = view;
   risk_ = allowed_risk(spec);
@@ -35,10 +35,10 @@ Scout::Verdict Scout::find(const Spec& spec, View view, Slots limit, Route& rout
   next_layer_ = {};
   queue({0, extended(0, topology_.transit_after(node_resource(spec.source)), false), 0, 0, spec.source}, next_layer_);
   for (layer_ = 0; layer_ <= spec.stages.size(); ++layer_) {
-    tariff_.open_layer(layer_);
+    costs_.open_layer(layer_);
     still_to_come_ = 0;
     for (std::size_t later = layer_; later < spec.stages.size(); ++later)
-      still_to_come_ += tariff_.work_on(node_resource(0), later);
+      still_to_come_ += costs_.work_on(node_resource(0), later);
     this_layer_ = std::exchange(next_layer_, {});
     search_layer();
     if (effort_.spent()) return out_of_work;
@@ -48,13 +48,13 @@ Scout::Verdict Scout::find(const Spec& spec, View view, Slots limit, Route& rout
   layer_ = spec.stages.size();
   for (LabelIndex index = best_; index != 0; index = labels_[index].parent) {
     if (!is_link_resource(labels_[index].resource)) --layer_;
-    route.push_back(tariff_.leg(labels_[index].resource, labels_[index].node, layer_));
+    route.push_back(costs_.leg(labels_[index].resource, labels_[index].node, layer_));
   }
   std::ranges::reverse(route);
   return found;
 }
 
-void Scout::search_layer() {
+void BoundSearch::search_layer() {
   while (!this_layer_.heap.empty() && !effort_.spent()) {
     std::ranges::pop_heap(this_layer_.heap, std::greater{});
     const auto [time, index] = this_layer_.heap.back();
@@ -64,51 +64,51 @@ void Scout::search_layer() {
   }
 }
 
-void Scout::expand(LabelIndex index) {
+void BoundSearch::expand(LabelIndex index) {
   const NodeIndex node = labels_[index].node;
   const Topology::Exits& exits = topology_.exits(node);
   effort_.spend(60);
   for (const Arc& arc : exits.switches) {
-    if (tariff_.link_cost(arc) != kUnusable) queue(after_link(index, arc, false), this_layer_);
+    if (costs_.link_cost(arc) != kUnusable) queue(after_link(index, arc, false), this_layer_);
   }
   if (layer_ == spec_->stages.size()) return reach_sink(index);
   const NodeIndex taken = view_ == apart ? last_host(index) : spec_->source;
   if (layer_ > 0 && view_ != apart && !topology_.is_switch(node) && may_host(node)) run_stage(index);
   for (const Topology::Bay& bay : exits.bays) {
-    if (!tariff_.fits_labels(bay.district)) continue;
+    if (!costs_.fits_labels(bay.district)) continue;
 
     for (const Arc& arc : bay.arcs) {
       effort_.spend(10);
-      if (arc.to == taken || tariff_.link_cost(arc) == kUnusable || !may_host(arc.to)) continue;
+      if (arc.to == taken || costs_.link_cost(arc) == kUnusable || !may_host(arc.to)) continue;
       labels_.push_back(after_link(index, arc, false));
       run_stage(static_cast<LabelIndex>(labels_.size() - 1));
     }
   }
 }
 
-NodeIndex Scout::last_host(LabelIndex index) const {
+NodeIndex BoundSearch::last_host(LabelIndex index) const {
   while (is_link_resource(labels_[index].resource)) index = labels_[index].parent;
   return labels_[index].node;
 }
 
-bool Scout::may_host(NodeIndex node) {
-  return tariff_.fits_labels(topology_.district_of(node)) &&
-         tariff_.node_cost(node, topology_.number_of(node_resource(node)), 0, 0) != kUnusable;
+bool BoundSearch::may_host(NodeIndex node) {
+  return costs_.fits_labels(topology_.district_of(node)) &&
+         costs_.node_cost(node, topology_.number_of(node_resource(node)), 0, 0) != kUnusable;
 }
 
-void Scout::run_stage(LabelIndex from) {
+void BoundSearch::run_stage(LabelIndex from) {
   const Label label = labels_[from];
   const ResourceIndex resource = node_resource(label.node);
   const ShapeIndex shape = extended(label.shape, topology_.transit_after(resource), false);
-  queue({label.service + tariff_.work_on(resource, layer_), shape, from, resource, label.node}, next_layer_);
+  queue({label.service + costs_.work_on(resource, layer_), shape, from, resource, label.node}, next_layer_);
 }
 
-void Scout::reach_sink(LabelIndex from) {
+void BoundSearch::reach_sink(LabelIndex from) {
   for (const Plant::Port& port : topology_.plant().ports(spec_->sink)) {
     effort_.spend(1);
     if (port.to != labels_[from].node) continue;
     const Arc arc = topology_.arc(spec_->sink, port.in);
-    if (tariff_.link_cost(arc) == kUnusable) continue;
+    if (costs_.link_cost(arc) == kUnusable) continue;
     const Label label = after_link(from, arc, true);
     if (label.service + shapes_[label.shape].safe >= least_) continue;
     least_ = label.service + shapes_[label.shape].safe;
@@ -117,13 +117,13 @@ void Scout::reach_sink(LabelIndex from) {
   }
 }
 
-Scout::Label Scout::after_link(LabelIndex from, const Arc& arc, bool to_sink) {
-  const Slots service = ceil_div(tariff_.work_on(arc.resource, layer_), std::max(arc.capacity, 1));
+BoundSearch::Label BoundSearch::after_link(LabelIndex from, const Arc& arc, bool to_sink) {
+  const Slots service = ceil_div(costs_.work_on(arc.resource, layer_), std::max(arc.capacity, 1));
   return {labels_[from].service + service, extended(labels_[from].shape, arc.transit, to_sink), from, arc.resource,
           arc.to};
 }
 
-void Scout::queue(const Label& label, Layer& layer) {
+void BoundSearch::queue(const Label& label, Layer& layer) {
   effort_.spend(80);
   if (shapes_[label.shape].safe >= kForever) return;
   auto& kept = layer.kept[label.node];
@@ -134,7 +134,7 @@ void Scout::queue(const Label& label, Layer& layer) {
   std::ranges::push_heap(layer.heap, std::greater{});
 }
 
-bool Scout::no_later(const Label& one, const Label& other) const {
+bool BoundSearch::no_later(const Label& one, const Label& other) const {
   if (one.shape == other.shape) return one.service <= other.service;
   const Shape& early = shapes_[one.shape];
   const Shape& late = shapes_[other.shape];
@@ -149,7 +149,7 @@ bool Scout::no_later(const Label& one, const Label& other) const {
   return true;
 }
 
-Scout::ShapeIndex Scout::extended(ShapeIndex shape, TransitId id, bool to_sink) {
+BoundSearch::ShapeIndex BoundSearch::extended(ShapeIndex shape, TransitId id, bool to_sink) {
   // A way that can prove nothing stays so, and may have no risks to carry on.
   if (shapes_[shape].safe >= kForever) return shape;
   if (view_ == hopeful) id = topology_.mildest_like(id);
@@ -171,14 +171,14 @@ Scout::ShapeIndex Scout::extended(ShapeIndex shape, TransitId id, bool to_sink) 
 }
 
 // The last time for which a transit's tail is followed, or kForever and no effort left if that is too far.
-Slots Scout::reach_of(const Shape& shape, const Transit& transit) {
+Slots BoundSearch::reach_of(const Shape& shape, const Transit& transit) {
   const Slots reach = transit.guard(transit.floor() + negligible_);
   if (reach - transit.least() + std::ssize(shape.risks) <= kLongestTail && !effort_.spent()) return reach;
   effort_.allow(-1);
   return kForever;
 }
 
-Scout::Shape Scout::convolved(const Shape& shape, const Transit& transit) {
+BoundSearch::Shape BoundSearch::convolved(const Shape& shape, const Transit& transit) {
   const Slots reach = transit.floor() > risk_ ? kForever : reach_of(shape, transit);
   if (reach >= kForever) return {};
   Departures departures{{}, {}};
@@ -193,7 +193,7 @@ Scout::Shape Scout::convolved(const Shape& shape, const Transit& transit) {
 }
 
 // Without independence a risk is the least sum over the guards, and only those that are allowed by themselves count.
-Scout::Shape Scout::with_guards(const Shape& shape, const Transit& transit) {
+BoundSearch::Shape BoundSearch::with_guards(const Shape& shape, const Transit& transit) {
   const Slots reach = transit.floor() > risk_ ? kForever : reach_of(shape, transit);
   if (reach >= kForever) return {};
   const Slots first = transit.guard(risk_);

@@ -16,19 +16,19 @@ struct Chance {
   std::int64_t done;
 };
 
-struct Step {
+struct HopTiming {
   absl::InlinedVector<Chance, 32> chances;  // `ready` ascends, and `done` never falls
   Micros delay_us = 0;
   const Jitter* jitter = nullptr;  // after the hop
 };
 
 // Goes through a grant's hops in order, following the message's size and the stages.
-class StepReader {
+class HopReader {
  public:
-  StepReader(const Plant& plant, const Spec& spec, const Grant& grant);
+  HopReader(const Plant& plant, const Spec& spec, const Grant& grant);
 
-  // The step is valid until the next call.
-  const Step& read(const Hop& hop);
+  // The result is valid until the next call.
+  const HopTiming& read(const Hop& hop);
 
  private:
   void read_link(const Hop& hop);
@@ -40,7 +40,7 @@ class StepReader {
   std::int64_t release_;
   std::int64_t payload_;
   std::size_t stage_ = 0;
-  Step step_;
+  HopTiming timing_;
 };
 
 // A hard bound may not lean on independence.

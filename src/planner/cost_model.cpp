@@ -1,9 +1,9 @@
-#include "planner/tariff.h"
+#include "planner/cost_model.h"
 
 #include <algorithm>
 
+#include "analysis/hop_timing.h"
 #include "analysis/proof.h"
-#include "analysis/steps.h"
 #include "model/frames.h"
 
 namespace hollowmere::planner {
@@ -11,7 +11,7 @@ namespace {
 
 // Costs are in chains: 1 is a typical chain's demand on a resource whose price is 1. The journal has the sweeps.
 constexpr float kHopCost = 2e-3F;
-constexpr float kShunCost = 1e3F;
+constexpr float kPenalty = 1e3F;
 constexpr float kLateCost = 10;  // of each slot past the deadline
 // A detour over links that are idle now takes what later chains would need for their shortest ways, so every hop pays a
 // multiple of the price of the average byte; on the way to a node, where a longer way may buy compute, only once. A
@@ -29,7 +29,7 @@ constexpr float kForeignNode = 4;
 
 }  // namespace
 
-Tariff::Tariff(const Topology& topology, Bookings& bookings, const Marks& marks, Effort& effort)
+CostModel::CostModel(const Topology& topology, Bookings& bookings, const Marks& marks, Effort& effort)
     : topology_(topology),
       plant_(topology.plant()),
       bookings_(bookings),
@@ -37,10 +37,10 @@ Tariff::Tariff(const Topology& topology, Bookings& bookings, const Marks& marks,
       effort_(effort),
       allowances_(topology.transits().size()) {}
 
-void Tariff::open(const Spec& spec, Lens lens, Aim aim) {
+void CostModel::open(const Spec& spec, SearchFilter filter, Aim aim) {
   const float deadline = static_cast<float>(spec.deadline_us) / static_cast<float>(plant_.timing().slot_us);
   spec_ = &spec;
-  lens_ = lens;
+  filter_ = filter;
   aim_ = aim;
   period_ = spec.period_us / plant_.timing().slot_us;
   deadline_ = aim == Aim::any ? kUnusable : aim == Aim::quick ? 0 : deadline;
@@ -48,25 +48,25 @@ void Tariff::open(const Spec& spec, Lens lens, Aim aim) {
   typical_bytes_ = bookings_.typical_bytes(wire_bytes(spec.bytes));
 }
 
-std::int64_t Tariff::work_on(ResourceIndex resource, std::size_t layer) const {
+std::int64_t CostModel::work_on(ResourceIndex resource, std::size_t layer) const {
   if (is_link_resource(resource)) return wire_bytes(layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes);
   return layer < spec_->stages.size() ? ceil_div(spec_->stages[layer].wcet_us, plant_.timing().slot_us) : 0;
 }
 
-void Tariff::open_layer(std::size_t layer) {
+void CostModel::open_layer(std::size_t layer) {
   constexpr ResourceIndex kAnyLink = link_resource(0, false);
   constexpr ResourceIndex kAnyNode = node_resource(0);
   bytes_ = static_cast<float>(work_on(kAnyLink, layer));
-  byte_share_ = lens_.empty ? 0 : bytes_ / typical_bytes_;
+  byte_share_ = filter_.empty ? 0 : bytes_ / typical_bytes_;
   if (layer == 0 && aim_ == Aim::cheap && byte_share_ < kCrumb) byte_share_ = 0;
   job_ = static_cast<std::int32_t>(work_on(kAnyNode, layer));
-  slot_share_ = lens_.empty ? 0 : 1 / bookings_.typical_job(job_);
+  slot_share_ = filter_.empty ? 0 : 1 / bookings_.typical_job(job_);
   later_jobs_ = 0;
   for (std::size_t later = layer + 1; later < spec_->stages.size(); ++later) {
     later_jobs_ += static_cast<float>(work_on(kAnyNode, later));
   }
 
-  const float job_pressure = lens_.empty || spec_->stages.empty() ? 0 : bookings_.job_pressure();
+  const float job_pressure = filter_.empty || spec_->stages.empty() ? 0 : bookings_.job_pressure();
   const float detour_weight = layer == spec_->stages.size() ? kDetourWeight : 1;
   hop_cost_ = kHopCost + detour_weight * bookings_.link_pressure() * byte_share_ + kTravelWeight * job_pressure;
   distance_cost_ = hop_cost_ / topology_.link_distance();
@@ -81,20 +81,20 @@ void Tariff::open_layer(std::size_t layer) {
   }
 }
 
-void Tariff::strike(ResourceIndex resource, Slots wait) {
+void CostModel::strike(ResourceIndex resource, Slots wait) {
   Strike& strike = strikes_[resource];
   strike.count += 1;
   strike.wait += static_cast<float>(wait);
 }
 
-void Tariff::shun(ResourceIndex resource) { strikes_[resource].fee += 10 * kShunCost; }
+void CostModel::penalize(ResourceIndex resource) { strikes_[resource].fee += 10 * kPenalty; }
 
-Tariff::Strike Tariff::find_strike(ResourceIndex resource) const {
+CostModel::Strike CostModel::find_strike(ResourceIndex resource) const {
   const auto found = strikes_.find(resource);
   return found == strikes_.end() ? Strike{} : found->second;
 }
 
-bool Tariff::fits_labels(std::uint32_t district) {
+bool CostModel::fits_labels(std::uint32_t district) {
   const NodeIndex sample = topology_.sample_of(district);
   for (const auto& [known, fits] : labels_fit_) {
     if (known == sample) return fits;
@@ -106,24 +106,24 @@ bool Tariff::fits_labels(std::uint32_t district) {
 }
 
 // An upper bound on the bytes that are free in one period. The margin is for rounding: the slots have the last word.
-float Tariff::room(const Arc& arc) const {
-  const float idle = lens_.empty ? static_cast<float>(arc.capacity) : bookings_.traffic(arc.number).idle;
+float CostModel::room(const Arc& arc) const {
+  const float idle = filter_.empty ? static_cast<float>(arc.capacity) : bookings_.traffic(arc.number).idle;
   return 1.00001F * idle * static_cast<float>(period_);
 }
 
-float Tariff::link_cost(const Arc& arc) const {
+float CostModel::link_cost(const Arc& arc) const {
   const std::uint8_t on_link = marks_[link_part(index_of_resource(arc.resource))];
   const std::uint8_t on_node = marks_[node_part(arc.to)];
-  if (((on_link | on_node) & lens_.barred) != 0 || spare(arc) < 0) return kUnusable;
+  if (((on_link | on_node) & filter_.barred) != 0 || spare(arc) < 0) return kUnusable;
   const Strike strike = strike_on(arc.resource);
   const float cost = (hop_cost_ + bookings_.traffic(arc.number).price * byte_share_) * (1 + strike.count) + strike.fee;
-  return cost + ((on_link & kShunned) != 0 ? kShunCost : 0) + ((on_node & kShunned) != 0 ? kShunCost : 0);
+  return cost + ((on_link & kPenalized) != 0 ? kPenalty : 0) + ((on_node & kPenalized) != 0 ? kPenalty : 0);
 }
 
-float Tariff::job_price(std::uint32_t district) const { return bookings_.district_price(district) * slot_share_; }
+float CostModel::job_price(std::uint32_t district) const { return bookings_.district_price(district) * slot_share_; }
 
 // The slots that the job is likely to waste on a node, besides its own.
-float Tariff::misfit(const Bookings::Vacancy& vacancy) const {
+float CostModel::misfit(const Bookings::Vacancy& vacancy) const {
   if (aim_ == Aim::quick) {
     // In a hurry a job wants room beside it, to start earlier or to have a second chance.
     return job_slots() * std::max(0.0F, 1 - static_cast<float>(vacancy.longest - job_) / static_cast<float>(period_));
@@ -138,10 +138,10 @@ float Tariff::misfit(const Bookings::Vacancy& vacancy) const {
   return least + (std::max(home, period_) % std::min(home, period_) == 0 ? kHarmonicNode : kForeignNode) * job_slots();
 }
 
-float Tariff::node_cost(NodeIndex node, std::uint32_t number, float price, std::int64_t own) {
+float CostModel::node_cost(NodeIndex node, std::uint32_t number, float price, std::int64_t own) {
   if (!allowed_.empty() && !std::ranges::binary_search(allowed_, node)) return kUnusable;
   float cost = 0;
-  if (lens_.empty) {
+  if (filter_.empty) {
     if (std::int64_t{plant_.capacity(node_resource(node))} * period_ < job_ + own) return kUnusable;
   } else {
     const Bookings::Vacancy& vacancy = bookings_.vacancy(node, number, effort_);
@@ -152,39 +152,39 @@ float Tariff::node_cost(NodeIndex node, std::uint32_t number, float price, std::
   return cost + strike.count * (2 * price * job_slots() + kHopCost) + strike.fee;
 }
 
-void Tariff::find_allowance(TransitId id) {
+void CostModel::find_allowance(TransitId id) {
   const Transit& transit = topology_.transits()[id];
   allowances_[id] = {spec_->max_miss, static_cast<float>(transit.least()),
                      transit.floor() > spec_->max_miss ? -1 : static_cast<float>(transit.spread(spec_->max_miss))};
   effort_.spend(40);
 }
 
-bool Tariff::add_link(Tally& tally, const Arc& arc, float cost) {
+bool CostModel::add_link(PathCost& path, const Arc& arc, float cost) {
   const auto service = static_cast<std::int64_t>(bytes_ / static_cast<float>(std::max(arc.capacity, 1)) + 0.99999F);
-  tally.links += cost;
-  tally.fixed += static_cast<float>(service) + strike_on(arc.resource).wait;
-  return add_transit(tally, arc.transit);
+  path.links += cost;
+  path.fixed += static_cast<float>(service) + strike_on(arc.resource).wait;
+  return add_transit(path, arc.transit);
 }
 
-bool Tariff::add_job(Tally& tally, TransitId after, float cost) {
-  tally.rest += cost;
-  tally.fixed += job_slots();
-  return add_transit(tally, after);
+bool CostModel::add_job(PathCost& path, TransitId after, float cost) {
+  path.rest += cost;
+  path.fixed += job_slots();
+  return add_transit(path, after);
 }
 
 // With k chances on each hop, about 1/k of the time that ladders can save is still lost. So the deadline sets k, and k
 // multiplies the cost of the links. Past ten chances the estimate is too rough to rule a route out, and time comes
 // first.
-float Tariff::score(const Tally& tally, float distance, float jobs) const {
-  const float links = tally.links + distance * distance_cost_;
-  const float over = tally.fixed + tally.spread + distance + jobs - deadline_;
-  if (over <= 0) return tally.rest + links;
-  const float savable = savable_ * (tally.spread + distance * topology_.guard_share() - tally.widest);
-  if (over < 0.9F * savable) return tally.rest + links * savable / (savable - over);
-  return tally.rest + links * (savable > 0 ? 10 : 1) + kLateCost * (over - 0.9F * savable);
+float CostModel::score(const PathCost& path, float distance, float jobs) const {
+  const float links = path.links + distance * distance_cost_;
+  const float over = path.fixed + path.spread + distance + jobs - deadline_;
+  if (over <= 0) return path.rest + links;
+  const float savable = savable_ * (path.spread + distance * topology_.guard_share() - path.widest);
+  if (over < 0.9F * savable) return path.rest + links * savable / (savable - over);
+  return path.rest + links * (savable > 0 ? 10 : 1) + kLateCost * (over - 0.9F * savable);
 }
 
-void Tariff::prefetch(ResourceIndex resource, NodeIndex to) const {
+void CostModel::prefetch(ResourceIndex resource, NodeIndex to) const {
   bookings_.prefetch(resource);
   __builtin_prefetch(&plant_.nodes()[to].kind);
   __builtin_prefetch(&plant_.nodes()[to].removed);
@@ -193,16 +193,16 @@ void Tariff::prefetch(ResourceIndex resource, NodeIndex to) const {
   __builtin_prefetch(&plant_.links()[index_of_resource(resource)].removed);
 }
 
-Leg Tariff::leg(ResourceIndex resource, NodeIndex to, std::size_t layer) {
+Leg CostModel::leg(ResourceIndex resource, NodeIndex to, std::size_t layer) {
   Leg leg{.resource = resource, .capacity = plant_.capacity(resource), .work = work_on(resource, layer)};
   const auto work = static_cast<float>(leg.work);
   float room = static_cast<float>(plant_.capacity(resource)) * static_cast<float>(period_);
   leg.service = leg.is_link() ? ceil_div(leg.work, plant_.capacity(resource)) : leg.work;
-  if (!lens_.empty && leg.is_link()) {
+  if (!filter_.empty && leg.is_link()) {
     const Arc arc = topology_.arc(to, resource);
     room = this->room(arc);
     leg.cost = bookings_.traffic(arc.number).price * work / typical_bytes_;
-  } else if (!lens_.empty) {
+  } else if (!filter_.empty) {
     room = static_cast<float>(bookings_.vacancy(to, effort_).total);
     // A job's further chances also cut up the gaps around it.
     leg.cost = 2 * bookings_.district_price(topology_.district_of(to)) * work / bookings_.typical_job(leg.work);

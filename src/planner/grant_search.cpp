@@ -1,0 +1,215 @@
+#include "planner/grant_search.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "analysis/proof.h"
+
+namespace hollowmere::planner {
+namespace {
+
+// From the tidiest placement to any at all.
+constexpr std::array kPasses{Pass{Aim::cheap, false, 3}, Pass{Aim::cheap, true, 4}, Pass{Aim::quick, true, 9}};
+constexpr int kLaddersPerRoute = 6;
+constexpr std::int64_t kEffortForAnOffer = 200'000;
+
+}  // namespace
+
+GrantSearch::GrantSearch(const PlantPtr& plant, Strategy strategy)
+    : strategy_(strategy),
+      topology_(plant),
+      bookings_(plant, topology_),
+      marks_(plant->part_bound()),
+      costs_(topology_, bookings_, marks_, effort_),
+      router_(topology_, costs_, effort_),
+      bound_search_(topology_, costs_, effort_),
+      ladders_(topology_, strategy, effort_),
+      placer_(bookings_, *plant, effort_) {}
+
+void GrantSearch::allow_effort(const Spec& spec, int searches) {
+  constexpr std::int64_t kUsualHops = 12;
+  const Topology::Distances to_sink = topology_.distances_to(spec.sink, effort_);
+  std::uint16_t distance = Topology::kNoWay;
+  for (const Topology::Arc& arc : topology_.exits(spec.source).switches)
+    distance = std::min(distance, to_sink[arc.to_number]);
+  const auto hops = distance == Topology::kNoWay
+                        ? 0
+                        : static_cast<std::int64_t>(static_cast<float>(distance) / topology_.link_distance());
+  const std::int64_t each = 1'500'000 + 250 * std::int64_t{plant().timing().slots()} + 50 * std::ssize(plant().links());
+  // A ladder's work grows with the square of its hops, and some chains have no short way.
+  const std::int64_t far = std::clamp<std::int64_t>(400'000 * (hops - kUsualHops), 0, 15'000'000);
+  effort_.allow(searches * std::min<std::int64_t>(each * (3 + std::ssize(spec.stages)) / 3, 10'000'000) + far);
+}
+
+bool GrantSearch::find_route(const Spec& spec, SearchFilter filter, Aim aim, bool thorough) {
+  bookings_.focus(spec.period_us / plant().timing().slot_us);
+  costs_.open(spec, filter, aim);
+  return (!thorough && router_.find(spec, false, route_)) || router_.find(spec, true, route_);
+}
+
+const Route* GrantSearch::any_route(const Spec& spec, SearchFilter filter, bool thorough) {
+  costs_.forget_strikes();
+  return find_route(spec, filter, Aim::any, thorough) ? &route_ : nullptr;
+}
+
+// For comparison: the nodes are chosen by price alone, and then each message must do with an equal share of the time
+// that the jobs leave.
+SearchResult GrantSearch::find_with_split_deadline(const Spec& spec, SearchFilter filter) {
+  SearchResult result{.routed = any_route(spec, filter) != nullptr};
+  if (!result.routed) return result;
+  ladders_.open(spec, route_, true);
+  const Ladder& guards = ladders_.cheapest_within(kForever);
+  Slots for_messages = deadline_slots(plant(), spec);
+  Slots longest = guards.span >= kForever ? kForever : 0;
+  for (Slots index = 0, message = 0; index < std::ssize(route_) && longest < kForever; ++index) {
+    const Leg& leg = route_[index];
+    for_messages -= leg.is_link() ? 0 : leg.service;
+    message = guards.rungs[index + 1].lead + (leg.is_link() ? message + leg.service : 0);
+    longest = std::max(longest, message);
+  }
+  result.ruled_out = longest * (std::ssize(spec.stages) + 1) > for_messages;
+  if (!result.ruled_out) fit(spec, filter, kPasses.back(), result);
+  return result;
+}
+
+SearchResult GrantSearch::find(const Spec& spec, SearchFilter filter) {
+  if (strategy_ == Strategy::split_deadline) return find_with_split_deadline(spec, filter);
+  SearchResult result;
+  if (!filter.empty && (hints_.near != nullptr || hints_.shares > 1)) try_hints(spec, filter, result);
+  if (result.grant) return result;
+  const std::int64_t kept_for_quick = effort_.left() / 2;
+  bool bounded = false;
+  int quick_tries = 0;
+  const auto over = [&] { return result.grant || result.ruled_out || !result.routed || effort_.spent(); };
+  for (const Pass& pass : kPasses) {
+    const bool quick = pass.aim == Aim::quick;
+    costs_.forget_strikes();
+    // An empty plant has nothing to keep tidy.
+    for (int tried = 0; tried < pass.tries && (quick || (!filter.empty && effort_.left() > kept_for_quick)); ++tried) {
+      const bool routed = find_route(spec, filter, pass.aim, false);
+      result.routed |= routed;
+      const Fit outcome = routed ? fit(spec, filter, pass, result) : Fit::no_slots;
+      quick_tries += quick && outcome == Fit::no_slots && !effort_.spent() ? 1 : 0;
+      if (!over() && outcome == Fit::too_slow && quick && !std::exchange(bounded, true))
+        try_quickest(spec, filter, result);
+      if (over()) return concluded(std::move(result), quick_tries);
+      if (!routed || (outcome == Fit::too_slow && !quick)) break;
+    }
+  }
+  if (!bounded) try_quickest(spec, filter, result);
+  return concluded(std::move(result), quick_tries);
+}
+
+void GrantSearch::try_hints(const Spec& spec, SearchFilter filter, SearchResult& result) {
+  bookings_.focus(spec.period_us / plant().timing().slot_us);
+  costs_.forget_strikes();
+  costs_.open(spec, filter, Aim::cheap);
+  if (router_.find(spec, false, route_, hints_)) fit(spec, filter, kPasses.front(), result);
+}
+
+// A search that has found no slots on several of the quickest routes has its answer, even if it could not try them all.
+SearchResult GrantSearch::concluded(SearchResult result, int quick_tries) const {
+  result.gave_up |= !result.grant && !result.ruled_out && effort_.spent() && quick_tries < 2;
+  return result;
+}
+
+// The router's times are estimates. This settles whether any route can meet the deadline, and tries the quickest.
+void GrantSearch::try_quickest(const Spec& spec, SearchFilter filter, SearchResult& result) {
+  const Slots deadline = deadline_slots(plant(), spec);
+  const auto quickest = [&](BoundSearch::View view, Slots limit) {
+    return bound_search_.find(spec, view, limit, route_);
+  };
+  BoundSearch::Outcome bound = quickest(BoundSearch::hopeful, deadline);
+  if (bound == BoundSearch::found) bound = quickest(BoundSearch::exact, deadline);
+  if (bound == BoundSearch::none) {
+    result.ruled_out = true;
+    if (filter.empty) return;
+    // With a little more work, a quicker route than the router's may give a better deadline to offer.
+    const std::int64_t left = effort_.left();
+    effort_.allow(std::min(left, kEffortForAnOffer));
+    if (quickest(BoundSearch::exact, deadline + result.late - 1) == BoundSearch::found)
+      fit(spec, filter, kPasses.back(), result);
+    effort_.allow(left - std::min(left, kEffortForAnOffer) + effort_.left());
+    return;
+  }
+  if (bound != BoundSearch::found) return;
+  const Fit outcome = fit(spec, filter, kPasses.back(), result);
+  result.ruled_out = outcome == Fit::too_slow && strategy_ != Strategy::ladders;
+  // Two stages on one node compete for its lanes, which the bound search does not see.
+  if (outcome != Fit::done && spec.stages.size() > 1 && quickest(BoundSearch::apart, deadline) == BoundSearch::found) {
+    fit(spec, filter, kPasses.back(), result);
+  }
+}
+
+// Starts with the cheapest ladder, and buys a shorter one for the time that the slots turn out to lose.
+GrantSearch::Fit GrantSearch::fit(const Spec& spec, SearchFilter filter, const Pass& pass, SearchResult& result) {
+  // Paid in advance, since it also bounds the memory for a very long route.
+  effort_.spend(std::ssize(route_) * (std::ssize(route_) / 2 + spec.period_us / plant().timing().slot_us / 2));
+  if (effort_.spent()) return Fit::no_slots;
+  Slots allowed = deadline_slots(plant(), spec);
+  for (const Leg& leg : route_) allowed -= leg.service;
+  ladders_.open(spec, route_, pass.aim == Aim::quick);
+  placer_.open(spec, route_, filter);
+  const Ladder* ladder = &ladders_.cheapest_within(allowed);
+  const bool too_slow = ladder->span > allowed;
+  Placer::Miss closest;
+  Slots span = allowed;
+  for (int step = 0; step < kLaddersPerRoute && ladder->span < kForever; ++step) {
+    if (std::optional<Grant> grant = placer_.place(*ladder, pass.anywhere)) {
+      if (accept(spec, std::move(*grant), result)) return Fit::done;
+      break;
+    }
+    const Placer::Miss& miss = placer_.miss();
+    if (miss.late < closest.late || step == 0) closest = miss;
+    if (miss.late >= kForever) {
+      if (ladder->rungs[miss.leg].offsets.size() == 1) break;
+      thin_out(miss.leg, ladder->rungs[miss.leg]);
+    } else {
+      if (ladder->span > span || (!pass.anywhere && step > 0)) break;
+      span = ladder->span - miss.late - step;
+    }
+    const Ladder* next = &ladders_.cheapest_within(span);
+    if (std::exchange(ladder, next) == next) break;
+  }
+  learn(closest, allowed, result);
+  return too_slow ? Fit::too_slow : Fit::no_slots;
+}
+
+// The hop has no room for so many chances.
+void GrantSearch::thin_out(std::size_t index, const Ladder::Rung& rung) {
+  Leg& leg = route_[index];
+  const float extra = std::min({static_cast<float>(rung.offsets.back()) / static_cast<float>(leg.service),
+                                static_cast<float>(rung.offsets.size() - 1), leg.most - 1});
+  leg.most = 1 + (leg.crowded || extra < leg.most - 1 ? 0.6F : 1) * extra;
+  leg.crowded = true;
+  ladders_.reconsider();
+}
+
+void GrantSearch::learn(const Placer::Miss& miss, Slots allowed, SearchResult& result) {
+  if (miss.shortage.available < miss.shortage.needed && route_[miss.leg].cost > result.shortage_cost) {
+    result.shortage = miss.shortage;
+    result.shortage_cost = route_[miss.leg].cost;
+  }
+  result.late = std::min(result.late, miss.late);
+  if (miss.wait > 0) costs_.strike(route_[miss.leg].resource, std::min(miss.wait, std::max<Slots>(allowed, 1)));
+  if (miss.wait > 0 && std::ranges::count(route_, route_[miss.leg].resource, &Leg::resource) > 1)
+    costs_.penalize(route_[miss.leg].resource);
+  // Another node brings other links and another phase, so each of the route's nodes shares the blame.
+  for (const Leg& leg : route_) {
+    if (!leg.is_link() || miss.wait == 0) costs_.strike(leg.resource, 0);
+  }
+}
+
+bool GrantSearch::accept(const Spec& spec, Grant grant, SearchResult& result) {
+  // The p99 guards are there to show what happens without a proof.
+  if (strategy_ != Strategy::p99_guards && analysis::proof_fault(plant(), spec, grant)) {
+    result.gave_up = true;
+    return false;
+  }
+  bind_to_chain(grant, spec);
+  result.grant = std::make_shared<const Grant>(std::move(grant));
+  return true;
+}
+
+}  // namespace hollowmere::planner
