@@ -50,15 +50,21 @@ class Capacity:
             self.limits[link["id"], link["a"]] = self.limits[link["id"], link["b"]] = amount
 
     def use(self, status):
-        amounts = Counter()
+        """Where a chain's grants name one slot for the same instance, it holds the largest of their amounts."""
+        shared = Counter()
         for grant in status["grants"]:
             period = grant.get("spec", status["spec"]).get("period_us", self.cycle_us) // self.slot_us
+            own = Counter()
             for hop in grant["hops"]:
                 resource = (hop["link"], hop["from"]) if "link" in hop else (hop["node"], None)
                 for first, count, amount in hop["runs"]:
-                    for shifted in range(first, first + self.slots, period):
-                        for slot in range(shifted, shifted + count):
-                            amounts[resource, slot % self.slots] += amount
+                    for slot in range(first, first + count):
+                        own[resource, period, grant["release_us"], slot] += amount
+            shared |= own
+        amounts = Counter()
+        for (resource, period, _, slot), amount in shared.items():
+            for shifted in range(slot, slot + self.slots, period):
+                amounts[resource, shifted % self.slots] += amount
         return amounts
 
 
@@ -109,6 +115,7 @@ class Walk:
     def __init__(self, plant):
         self.slot_us, self.clock_error_us = plant["slot_us"], plant.get("clock_error_us", 0)
         self.links = {link["id"]: link for link in plant["links"]}
+        self.limits = Capacity(plant).limits
         self.nodes = {node["id"]: node for node in plant["nodes"]}
 
     def fault(self, spec, grant):
@@ -120,14 +127,14 @@ class Walk:
                 link = self.links[hop["link"]]
                 if hop["from"] != at or at not in (link["a"], link["b"]) or not may_send:
                     return f"cannot take {link['id']} from {at}"
-                done = self._sent(hop["runs"], ready, size, self._capacity(link))
+                done = self._sent(hop["runs"], ready, size, self.limits[link["id"], at])
                 at = link["b"] if at == link["a"] else link["a"]
                 may_send, delay_us = self.nodes[at]["kind"] == "switch", link.get("delay_us", 0) + self.clock_error_us
             else:
                 if hop["node"] != at or not stages or not self._may_run(stages[0], self.nodes[at]):
                     return f"has no stage that may run on {hop['node']}"
                 stage = stages.pop(0)
-                done = self._computed(hop["runs"], ready, ceil(stage["wcet_us"] / self.slot_us))
+                done = self._computed(hop["runs"], ready, ceil(self._wcet_us(stage, self.nodes[at]) / self.slot_us))
                 size, may_send, delay_us = stage["out_bytes"], True, 0
             if done is None:
                 return f"has too little budget on {hop.get('link') or hop['node']}"
@@ -141,8 +148,10 @@ class Walk:
         has_labels = set(stage.get("needs", [])) <= set(node.get("labels", []))
         return has_labels and (not stage.get("on") or node["id"] in stage["on"])
 
-    def _capacity(self, link):
-        return floor(Fraction(str(link["mbps"])) * Fraction(str(link.get("reservable", 1))) * self.slot_us / 8)
+    @staticmethod
+    def _wcet_us(stage, node):
+        stated = [us for label, us in stage.get("wcet_us_on", {}).items() if label in node.get("labels", [])]
+        return max(stated, default=stage["wcet_us"])
 
     @staticmethod
     def _sent(runs, ready, size, capacity):
@@ -166,11 +175,14 @@ class Walk:
 
 
 def grants_can_deliver(history):
-    walk = Walk(history.plant)
+    """Which slots are held whole depends on a link's speed, so a grant is tried on each plant that was in force."""
+    walks = [Walk(plant) for plant in (history.plant, *(change.body for change in history.accepted("/v1/plant")))]
     for status in history.events.values():
         for grant in status["grants"]:
-            if fault := walk.fault(grant.get("spec", status["spec"]), grant):
-                yield Violation("on time", f"a grant of {status['id']} at revision {status['revision']} {fault}")
+            spec = grant.get("spec", status["spec"])
+            if all(walk.fault(spec, grant) for walk in walks):
+                yield Violation("on time", f"a grant of {status['id']} at revision {status['revision']} "
+                                f"{walks[0].fault(spec, grant)}")
 
 
 CHECKS = [streams_agree, statuses_are_whole, nothing_is_overbooked, cordoned_nodes_get_no_grant,

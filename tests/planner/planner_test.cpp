@@ -242,9 +242,11 @@ TEST(Planner, OverbookingIsReportedAndUndone) {
   Desk desk(cell.sketch.plant());
   const Spec spec = chain(cell.camera, cell.plc, 9'000, {1'500});
   const GrantPtr grant = desk.admit(spec).front();
-  EXPECT_FALSE(desk.planner.book(*grant));
+  Grant rival = *grant;
+  rival.chain = chain_key("rival");
+  EXPECT_FALSE(desk.planner.book(rival));
   desk.admit(chain(cell.camera, cell.plc, 9'000, {100}));
-  desk.planner.release(*grant);
+  desk.planner.release(rival);
   desk.release(*grant);
   desk.admit(spec);
 }
