@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <initializer_list>
 
+#include "analysis/proof.h"
 #include "base/codec.h"
 
 namespace hollowmere::legacy {
@@ -85,7 +86,7 @@ live::SpecPtr today(const Spec& old) {
   return std::make_shared<const live::Spec>(std::move(spec));
 }
 
-live::Holding today(const Holding& old) {
+live::Holding today(const Holding& old, const Plant& plant) {
   using enum live::Phase;
   const live::SpecPtr spec = today(*old.spec);
   live::Grant grant{.release_us = old.grant->release_us, .period_us = old.grant->period_us};
@@ -96,6 +97,8 @@ live::Holding today(const Holding& old) {
     }
   }
   bind_to_chain(grant, *spec);
+  // These formats let a grant cut frames. One that happens to carry them whole is as good as a new one.
+  grant.cuts_frames = analysis::proof_fault(plant, *spec, grant).has_value();
   return {.id = old.id,
           .generation = old.generation,
           .spec = spec,
@@ -131,7 +134,7 @@ live::Duty today(const Duty& old) {
           .from_us = old.from_us};
 }
 
-live::ChainPtr today(const Chain& old) {
+live::ChainPtr today(const Chain& old, const Plant& plant) {
   using enum live::State;
   live::Chain chain{.spec = today(*old.spec),
                     .state = pick(old.state, {admitted, running, displaced, revoked, retired}),
@@ -140,7 +143,7 @@ live::ChainPtr today(const Chain& old) {
                     .changed_us = old.changed_us,
                     .standby_missing = old.standby_missing};
   chain.spec_revision = old.generation;
-  for (const Holding& one : old.grants) chain.grants.push_back(today(one));
+  for (const Holding& one : old.grants) chain.grants.push_back(today(one, plant));
   if (old.duty) chain.duty = today(*old.duty);
   if (old.trouble) chain.trouble = today(**old.trouble);
   return std::make_shared<const live::Chain>(std::move(chain));
@@ -154,10 +157,10 @@ live::Health today(const Health& old) {
           .since_us = old.since_us};
 }
 
-ledger::Outcome today(const Outcome& old) {
+ledger::Outcome today(const Outcome& old, const Plant& plant) {
   ledger::Outcome outcome{.revision = old.revision, .refused_step = old.refused_step};
   if (old.refusal) outcome.refusal = today(**old.refusal);
-  for (const ChainPtr& status : old.statuses) outcome.statuses.push_back(today(*status));
+  for (const ChainPtr& status : old.statuses) outcome.statuses.push_back(today(*status, plant));
   return outcome;
 }
 
@@ -199,15 +202,15 @@ ledger::Tables convert(const Tables& old) {
   tables.health.grow(old.health.size());
   for (Place part = 0; part < old.health.size(); ++part) tables.set_health(part, today(old.health[part]));
   for (const std::string& address : old.addresses) tables.addresses.push_back(address);
-  for (const auto& [id, chain] : old.chains) tables.chains.push_back(today(*chain));
+  for (const auto& [id, chain] : old.chains) tables.chains.push_back(today(*chain, *tables.plant));
   const Chain blank{std::make_shared<const Spec>()};
   for (const ChainPtr& one : old.retired) {
-    const live::ChainPtr chain = today(one ? *one : blank);
+    const live::ChainPtr chain = today(one ? *one : blank, *tables.plant);
     tables.retired.push_back(chain->id(), chain);
   }
   for (const auto& [claim, outcome] : old.decisions) {
     tables.add_decision({.key_high = claim.key_high, .key_low = claim.key_low, .request = claim.request},
-                        today(outcome));
+                        today(outcome, *tables.plant));
   }
   for (const auto& [chain, duty, until_us, logged_us] : old.ended) {
     tables.ended.push_back({.chain = chain, .duty = today(duty), .until_us = until_us, .logged_us = logged_us});

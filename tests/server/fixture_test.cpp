@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "analysis/audit.h"
 #include "base/codec.h"
 #include "format/read.h"
 #include "legacy/convert.h"
@@ -62,6 +63,14 @@ TEST_P(StoredDirectory, GivesTheLedgerThatItsClusterServed) {
   ASSERT_EQ(found.size(), served.size());
   EXPECT_GE(found.size(), 8);
   for (std::size_t i = 0; i < found.size(); ++i) expect_same(*found[i], *served[i]);
+}
+
+TEST_P(StoredDirectory, MarksExactlyTheGrantsThatNeedToCutFrames) {
+  const ledger::Tables tables = salvage(data).state.tables;
+  const analysis::Audit audit = analysis::audit(*tables.plant, tables.sorted_chains());
+  EXPECT_THAT(audit.faults, testing::IsEmpty());
+  const auto unmarked = format::load_ledger(fixture(GetParam()) / "ledger.json", *tables.plant);
+  EXPECT_EQ(analysis::audit(*tables.plant, unmarked).faults.size(), audit.cutting_frames);
 }
 
 INSTANTIATE_TEST_SUITE_P(EachFormat, StoredDirectory, testing::ValuesIn(all_fixtures()));
