@@ -33,6 +33,7 @@ Finding examine(const Arguments& arguments) {
   if (arguments.has("--decimal-point")) hints.mark = format::DecimalMark::point;
   if (arguments.has("--decimal-comma")) hints.mark = format::DecimalMark::comma;
   if (arguments.has("--samples")) hints.samples = arguments.integer("--samples", 1, analysis::kMaxSamples);
+  if (arguments.has("--interval")) hints.interval_us = arguments.integer("--interval", 1, 3'600 * kSecond);
   Finding finding{.profile = {.name = arguments.text("--name")},
                   .confidence = arguments.number("--confidence", 0.5, 0.999999),
                   .samples = analysis::kMaxSamples,
@@ -89,7 +90,7 @@ const Registration kProfile({
     "Offline",
     "profile",
     "Turn measured delays into a jitter profile that bounds them",
-    {{"FILE", "Samples or a histogram (CSV), cyclictest's output (-h or -v), or - for standard input",
+    {{"FILE", "Samples or a histogram (CSV), cyclictest's output (-h, -v or --json), or - for standard input",
       Option::required},
      {"--name", "The profile's name in the plant", Option::optional, "measured"},
      {"--confidence", "The chance that the whole table is a true bound", Option::optional, "0.95"},
@@ -99,6 +100,7 @@ const Registration kProfile({
      {"--histogram", "The two columns are the bins' lower edges and their counts", Option::flag},
      {"--count-column", "A histogram's column of counts"},
      {"--samples", "How many samples a histogram of shares stands for"},
+     {"--interval", "cyclictest's -i in microseconds, where its output does not give it"},
      {"--decimal-point", "1.234 is a fraction, and not a thousand and more", Option::flag},
      {"--decimal-comma", "Numbers are written as 1,5", Option::flag}},
     profile,

@@ -1,5 +1,6 @@
 #include "format/delays.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -80,24 +81,27 @@ std::string unit_of(const Table& table, std::size_t column, const DelayHints& hi
   return "us";
 }
 
-// A row gives its bin's lower edge, and the bin reaches to the next row's. If the rows give middles or upper edges
-// instead, this overstates each delay by at most one bin.
-Tally tally_lower_edges(const Table& table, std::size_t edges, std::size_t counts, double unit_us) {
-  absl::btree_map<double, double> bins;
-  table.for_each_row([&](const Table::Row& row) {
-    if (!bins.emplace(table.number(row, edges) * unit_us, table.number(row, counts)).second) {
-      throw InputError(
-          fmt::format("the bin {} is listed twice; are these samples, with a counter?", quote(row[edges])));
+// Tools that keep a histogram count what fell outside it on a line of its own, which would pass for a remark or a
+// title.
+void refuse_unlisted_samples(std::string_view text) {
+  Lines lines(text);
+  while (const auto line = lines.next()) {
+    const std::string words = absl::AsciiStrToLower(std::string(*line));
+    for (const char* label : {"overflow", "outlier", "out of range"}) {
+      if (words.find_first_of("123456789", words.find(label)) == std::string::npos) continue;
+      throw InputError(fmt::format("line {}: {} counts samples that are in no bin; give them one, with an upper edge",
+                                   lines.number(), quote(trimmed(*line))));
     }
-    if (bins.size() > 1'000'000) throw TooLarge("there are over 1000000 bins");
-  });
-  if (bins.size() < 2) throw InputError("has one bin, whose width is unknown; close it with a row of count 0");
-  Tally tally;
-  for (auto bin = bins.begin(); bin != bins.end(); ++bin) {
-    const bool last = std::next(bin) == bins.end();
-    tally.add(last ? 2 * bin->first - std::prev(bin)->first : std::next(bin)->first, bin->second);
   }
-  return tally;
+}
+
+analysis::Series read_samples(const Table& table, std::size_t column, double unit_us) {
+  // A clock that counts whole milliseconds gives 0 for 999 us.
+  const double step_us = table.precision(column).step_at(0) * unit_us;
+  const double unseen_us = step_us > 1.5 ? step_us : 0;
+  Tally tally;
+  table.for_each_row([&](const Table::Row& row) { tally.add(table.number(row, column) * unit_us + unseen_us, 1); });
+  return tally.series();
 }
 
 Delays parse_table(std::string_view text, const DelayHints& hints) {
@@ -106,25 +110,30 @@ Delays parse_table(std::string_view text, const DelayHints& hints) {
   const std::size_t delays = delay_column(table, hints, counts);
   if (counts == delays) throw InputError("the delays and the counts cannot be the same column");
   if (!counts && hints.samples) throw InputError("is a list of samples, and --samples is for a histogram of shares");
+  if (hints.interval_us) throw InputError("is not cyclictest's output, which is what --interval is for");
   table.check_points(delays);
   if (counts) table.check_points(*counts);
+  table.check_for_summary(counts.value_or(delays));
   const std::string unit = unit_of(table, delays, hints);
   const double unit_us = microseconds_in(unit).value();
-  const bool lower_edges = counts && !is_upper_heading(table.heading(delays));
+  const std::string place =
+      fmt::format("in column {}, in {}, from line {}", delays + 1, unit, table.lines_before_rows() + 1);
+  if (!counts) return {{read_samples(table, delays, unit_us)}, "samples " + place};
 
-  Tally tally;
-  if (lower_edges) {
-    tally = tally_lower_edges(table, delays, *counts, unit_us);
-  } else {
-    table.for_each_row([&](const Table::Row& row) {
-      tally.add(table.number(row, delays) * unit_us, counts ? table.number(row, *counts) : 1);
-    });
+  refuse_unlisted_samples(text);
+  const std::string& heading = table.heading(*counts);
+  if (mentions(heading, {"cumulative", "cum", "cdf", "ccdf"})) {
+    throw InputError(fmt::format("the column {} holds running totals; give each bin's own count", quote(heading)));
   }
-  const std::string form = counts ? fmt::format("a histogram with counts in column {} and {} edges", *counts + 1,
-                                                lower_edges ? "lower" : "upper")
-                                  : "samples";
-  return {{tally.series(hints.samples)},
-          fmt::format("{} in column {}, in {}, from line {}", form, delays + 1, unit, table.lines_before_rows() + 1)};
+  const HistogramForm form{.edges = delays,
+                           .counts = *counts,
+                           .unit_us = unit_us,
+                           .lower_edges = !is_upper_heading(table.heading(delays)),
+                           .shares = mentions(heading, {"share", "probability", "percent", "%", "ppm"}),
+                           .samples = hints.samples};
+  return {{read_histogram(table, form)},
+          fmt::format("a histogram with counts in column {} and {} edges {}", *counts + 1,
+                      form.lower_edges ? "lower" : "upper", place)};
 }
 
 }  // namespace
@@ -133,7 +142,7 @@ Delays parse_delays(std::string_view text, const DelayHints& hints) {
   if (!hints.unit.empty() && !microseconds_in(hints.unit)) {
     throw InputError("--unit must be ns, us, ms or s, not " + quote(hints.unit));
   }
-  std::optional<Delays> cyclictest = parse_cyclictest(text, hints.unit.empty() ? "us" : hints.unit);
+  std::optional<Delays> cyclictest = parse_cyclictest(text, hints);
   if (!cyclictest) return parse_table(text, hints);
   if (!hints.column.empty() || !hints.count_column.empty() || hints.samples) {
     throw InputError("is cyclictest's output, which takes no --column, --count-column or --samples");

@@ -23,6 +23,7 @@ struct DelayHints {
   bool histogram = false;    // of two columns: the bins' lower edges, then their counts
   DecimalMark mark = DecimalMark::unstated;
   std::optional<std::int64_t> samples;  // behind a histogram of shares
+  std::optional<Micros> interval_us;    // cyclictest's -i, where the file does not give it
 };
 
 struct Delays {

@@ -81,7 +81,21 @@ bool looks_like(const Table::Row& row, const Table::Row& data) {
   return false;
 }
 
+bool is_summary_label(std::string_view cell) {
+  static constexpr std::array<std::string_view, 15> kWords{"total", "totals",  "subtotal", "grand",   "sum",
+                                                           "count", "average", "avg",      "mean",    "median",
+                                                           "min",   "minimum", "max",      "maximum", "stdev"};
+  if (cell.empty() || !absl::ascii_isalpha(cell.front())) return false;
+  const std::string word = absl::AsciiStrToLower(std::string(cell.substr(0, cell.find_first_of(" :"))));
+  return std::ranges::find(kWords, word) != kWords.end();
+}
+
 }  // namespace
+
+double Precision::step_at(double number) const {
+  const double by_decimals = std::pow(10.0, -decimals);
+  return number > 0 ? std::max(by_decimals, std::pow(10.0, std::floor(std::log10(number)) + 1 - digits)) : by_decimals;
+}
 
 Table::Table(std::string_view text, DecimalMark mark) : mark_(mark), before_rows_(text) {
   // The first lines may be titles of any shape, so the last line sets the form.
@@ -141,6 +155,50 @@ void Table::check_points(std::size_t column) const {
       fmt::format("column {}: the point in {} may mark thousands; if so take it out, and if not pass "
                   "--decimal-point",
                   column + 1, quote(doubtful)));
+}
+
+Precision Table::precision(std::size_t column) const {
+  Precision finest;
+  for_each_row([&](const Row& row) {
+    const double value = number(row, column);
+    const std::string_view mantissa = row[column].substr(0, row[column].find_first_of("eE"));
+    const std::string_view significant =
+        mantissa.substr(std::min(mantissa.find_first_of("123456789"), mantissa.size()));
+    const auto digits = static_cast<int>(std::ranges::count_if(significant, absl::ascii_isdigit));
+    const std::size_t mark = mantissa.find_first_of(".,");
+    int decimals = mark == std::string_view::npos ? 0 : static_cast<int>(mantissa.size() - mark - 1);
+    if (mantissa.size() < row[column].size()) {
+      decimals = value > 0 ? digits - 1 - static_cast<int>(std::floor(std::log10(value))) : 0;
+    }
+    finest = {std::max(finest.decimals, decimals), std::max(finest.digits, digits),
+              finest.has_fractions || value != std::floor(value)};
+  });
+  return finest;
+}
+
+void Table::check_for_summary(std::size_t column) const {
+  std::size_t rows = 0;
+  std::size_t labelled = 0;
+  std::string label;
+  for_each_row([&](const Row& row) {
+    ++rows;
+    const auto found = std::ranges::find_if(row, is_summary_label);
+    if (found != row.end() && labelled++ == 0) label = *found;
+  });
+  // Where most rows have such a word, it is part of the data.
+  if (labelled > 0 && 2 * labelled <= rows) {
+    throw InputError(fmt::format("the row {} sums up the others, and is no measurement; take it out", quote(label)));
+  }
+  double sum = 0;
+  double last = 0;
+  std::size_t terms = 0;
+  for_each_row([&](const Row& row) {
+    terms += last > 0 ? 1 : 0;
+    sum += std::exchange(last, number(row, column));
+  });
+  if (terms >= 3 && std::abs(sum - last) <= last * 1e-9) {
+    throw InputError("its last row is the total of the others, and no measurement; take it out");
+  }
 }
 
 bool Table::next_row(Lines& lines, Row& row) const {

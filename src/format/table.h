@@ -9,6 +9,18 @@
 
 namespace hollowmere::format {
 
+// How finely the numbers of a column are written. Programs drop the zeros at a number's end, so the finest cell speaks
+// for all.
+struct Precision {
+  int decimals = 0;
+  int digits = 1;  // significant ones
+  bool has_fractions = false;
+
+  [[nodiscard]] bool whole() const { return !has_fractions; }
+  // From this number to the next that could have been written, whether decimals or digits were limited.
+  [[nodiscard]] double step_at(double number) const;
+};
+
 // Rows of cells between commas, semicolons, tabs, bars or spaces. Titles above the header, empty rows and lines that
 // start with # are passed over. Throws InputError.
 class Table {
@@ -30,6 +42,9 @@ class Table {
   void check_points(std::size_t column) const;
   // A cell that must hold a number, at least 0.
   [[nodiscard]] double number(const Row& row, std::size_t column) const;
+  [[nodiscard]] Precision precision(std::size_t column) const;
+  // Refuses a table with a spreadsheet's row of totals or averages, which is no measurement.
+  void check_for_summary(std::size_t column) const;
 
   // Errors that `visit` throws get the line's number.
   template <class Visit>

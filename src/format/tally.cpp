@@ -32,23 +32,25 @@ void Tally::add(double us, double weight) {
   if (!(us <= kLongestUs)) throw InputError(fmt::format("a delay of {:g} us is over an hour; is it a timestamp?", us));
   weights_[round_up(us)] += weight;
   total_ += weight;
-  whole_ = whole_ && weight == std::floor(weight);
   if (total_ > analysis::kMaxSamples) throw TooLarge(fmt::format("there are over {} samples", analysis::kMaxSamples));
   if (weights_.size() > kMaxDistinct) throw TooLarge(fmt::format("there are over {} different delays", kMaxDistinct));
 }
 
-analysis::Series Tally::series(std::optional<std::int64_t> samples) const {
+void Tally::add_skipped_cycles(Micros interval_us) {
+  for (Micros us = longest(); us > interval_us; us = std::prev(weights_.find(us))->first) {
+    add(static_cast<double>(us - interval_us), weights_[us]);
+  }
+}
+
+analysis::Series Tally::series(std::int64_t most_samples, double scale) const {
   if (empty()) throw InputError("has no samples");
-  if (!whole_ && !samples) throw InputError("its bins hold shares, not counts: say with --samples how many there were");
   // Counted from the long end, so that rounding can only move a sample to a longer delay.
   analysis::Series series;
   double weight = 0;
   std::int64_t counted = 0;
   for (const auto& [us, bin_weight] : boost::adaptors::reverse(weights_)) {
     weight += bin_weight;
-    const std::int64_t count =
-        samples ? std::clamp<std::int64_t>(round_up(weight / total_ * static_cast<double>(*samples)), 1, *samples)
-                : std::llround(weight);
+    const std::int64_t count = std::clamp<std::int64_t>(round_up(weight * scale), 1, most_samples);
     if (count > counted) series.bins.push_back({us, count - counted});
     counted = count;
   }

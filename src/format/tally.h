@@ -18,17 +18,34 @@ std::optional<double> microseconds_in(std::string_view unit);
 class Tally {
  public:
   void add(double us, double weight);
+  // For a timer that is due every `interval_us` and skips what it has missed: a delay also stands for the cycles that
+  // fell due during it.
+  void add_skipped_cycles(Micros interval_us);
+
   [[nodiscard]] bool empty() const { return weights_.empty(); }
-  // The weights are counts, unless `samples` says how many samples they are shares of.
-  [[nodiscard]] analysis::Series series(std::optional<std::int64_t> samples = {}) const;
+  [[nodiscard]] double total() const { return total_; }
+  [[nodiscard]] Micros longest() const { return weights_.rbegin()->first; }
+  // A weight stands for `scale` samples. Those beyond `most_samples` are left off at the short end.
+  [[nodiscard]] analysis::Series series(std::int64_t most_samples = analysis::kMaxSamples, double scale = 1) const;
 
  private:
   absl::btree_map<Micros, double> weights_;
   double total_ = 0;
-  bool whole_ = true;
 };
 
 // Nothing if the text is not cyclictest's.
-std::optional<Delays> parse_cyclictest(std::string_view text, std::string_view unit);
+std::optional<Delays> parse_cyclictest(std::string_view text, const DelayHints& hints);
+
+struct HistogramForm {
+  std::size_t edges = 0;  // the columns
+  std::size_t counts = 0;
+  double unit_us = 1;
+  bool lower_edges = true;
+  bool shares = false;  // the heading says so
+  std::optional<std::int64_t> samples;
+};
+
+class Table;
+analysis::Series read_histogram(const Table& table, const HistogramForm& form);
 
 }  // namespace hollowmere::format

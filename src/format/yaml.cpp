@@ -2,6 +2,7 @@
 // could not be read to mean two different ones. `no`, `010` and `1:30` stay text, which a field that wants a number or
 // a truth value then refuses by name.
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <yaml-cpp/eventhandler.h>
 #include <yaml-cpp/exceptions.h>
@@ -15,6 +16,7 @@
 
 #include "format/document.h"
 #include "format/limits.h"
+#include "format/lines.h"
 #include "format/text.h"
 
 namespace hollowmere::format {
@@ -55,11 +57,64 @@ std::string_view unseen_cause(std::string_view text) {
   return text.find(":\u00a0") != std::string_view::npos ? "; a colon is followed by a no-break space" : "";
 }
 
+// yaml-cpp lets a quoted text run to the end of the file, or over any lines up to the next quote. Programs do fold long
+// texts, so a line counts as swallowed only if it reads as a member or an item.
+bool lacks_closing_quote(std::string_view scalar) {
+  while (scalar.starts_with('&') || scalar.starts_with('!')) {
+    scalar = trimmed(scalar.substr(std::min(scalar.find_first_of(" \t\n"), scalar.size())));
+  }
+  if (!scalar.starts_with('"') && !scalar.starts_with('\'')) return false;
+  const char quote_mark = scalar.front();
+  const std::string_view escape = quote_mark == '"' ? "\\" : "''";
+  std::size_t end = 1;
+  for (; end < scalar.size(); ++end) {
+    if (scalar.substr(end).starts_with(escape)) {
+      ++end;
+    } else if (scalar[end] == quote_mark) {
+      break;
+    }
+  }
+  if (end >= scalar.size()) return true;
+  const std::string_view text = scalar.substr(0, end);
+  Lines later(text.substr(std::min(text.find('\n'), text.size())));
+  while (const auto line = later.next()) {
+    const std::string_view words = trimmed(*line);
+    if (words.starts_with("- ") || words.starts_with('#') || words.ends_with(':')) return true;
+    if (words.find(": ") != std::string_view::npos) return true;
+  }
+  return false;
+}
+
+// yaml-cpp writes the escape \_, a no-break space, as one byte of Latin-1.
+std::string mend_escapes(std::string_view text) {
+  std::string mended;
+  for (std::size_t at = 0; (at = find_bad_utf8(text)) != std::string_view::npos; text.remove_prefix(at + 1)) {
+    mended.append(text.substr(0, at)).append(text[at] == '\xa0' ? "\u00a0" : text.substr(at, 1));
+  }
+  return mended.append(text);
+}
+
+// The text with every line ended by LF alone. yaml-cpp takes no lone CR for the end of a comment, and takes some
+// control characters for the end of the file.
+std::string plain_lines(std::string_view text) {
+  if (text.starts_with("\ufeff")) text.remove_prefix(std::string_view("\ufeff").size());
+  std::string lines;
+  lines.reserve(text.size());
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    const char letter = text[at];
+    if (absl::ascii_iscntrl(letter) && !absl::ascii_isspace(letter)) {
+      throw InputError(fmt::format("line {}: there is a control character", std::ranges::count(lines, '\n') + 1));
+    }
+    if (!text.substr(at).starts_with("\r\n")) lines += letter == '\r' ? '\n' : letter;
+  }
+  return lines;
+}
+
 // yaml-cpp reads to the end of a bracket that might be a key before it reports anything, and keeps some 250 bytes for
 // each byte on the way. This stops it when it has read too far without a report.
 class Source final : public std::stringbuf {
  public:
-  explicit Source(std::string text) : std::stringbuf(std::move(text), std::ios::in) {}
+  explicit Source(const std::string& text) : std::stringbuf(text, std::ios::in) {}
 
   void note_progress() { unreported_ = 0; }
 
@@ -77,8 +132,8 @@ class Source final : public std::stringbuf {
 // Builds from the parser's events, so that the limits stop a hostile file before its tree exists.
 class Builder final : public YAML::EventHandler {
  public:
-  Builder(Source& source, json::storage_ptr storage)
-      : source_(source), storage_(std::move(storage)), documents_(storage_) {}
+  Builder(std::string_view file, Source& source, json::storage_ptr storage)
+      : file_(file), source_(source), storage_(std::move(storage)), documents_(storage_) {}
 
   json::value release() {
     if (documents_.empty()) throw InputError("there is no YAML: it is empty");
@@ -107,9 +162,13 @@ class Builder final : public YAML::EventHandler {
   }
 
   void OnScalar(const YAML::Mark& mark, const std::string& tag, YAML::anchor_t anchor,
-                const std::string& text) override {
+                const std::string& given) override {
+    const std::string text = tag == "?" ? given : mend_escapes(given);
     const std::size_t cost = 1 + text.size() / sizeof(json::value);
     spend(mark, cost);
+    if (tag != "?" && lacks_closing_quote(file_.substr(std::min<std::size_t>(mark.pos, file_.size())))) {
+      fail("this quote is not closed on its line");
+    }
     if (text.size() > kMaxTextBytes) too_large(fmt::format("a text is longer than {} bytes", kMaxTextBytes));
     if (find_bad_utf8(text) != std::string_view::npos) fail("the text is not UTF-8; save it as UTF-8");
     if (tag != "?" && tag != "!" && tag != "tag:yaml.org,2002:str") fail("tags other than !!str are not supported");
@@ -214,6 +273,7 @@ class Builder final : public YAML::EventHandler {
     }
   }
 
+  std::string_view file_;
   Source& source_;
   json::storage_ptr storage_;
   json::array documents_;
@@ -230,11 +290,10 @@ json::value parse_yaml(std::string_view text, json::storage_ptr storage) {
   if (text.size() > kMaxYamlBytes) {
     throw TooLarge(fmt::format("is larger than YAML's limit of {} MiB; use JSON", kMaxYamlBytes >> 20));
   }
-  std::string lines(text);
-  if (text.find('\n') == std::string_view::npos) std::ranges::replace(lines, '\r', '\n');
-  Source source(std::move(lines));
+  const std::string lines = plain_lines(text);
+  Source source(lines);
   std::istream stream(&source);
-  Builder builder(source, std::move(storage));
+  Builder builder(lines, source, std::move(storage));
   try {
     YAML::Parser parser(stream);
     while (parser.HandleNextDocument(builder)) {

@@ -31,8 +31,36 @@ TEST(DelayFile, ABinCountsAtItsUpperEdge) {
   EXPECT_EQ(bins_of("10\t90\n20\t0\n30\t10\n40\t0\n", {.histogram = true}), expected);
   EXPECT_EQ(bins_of("count,us\n10,30\n0,20\n90,10\n"), expected);
   EXPECT_EQ(bins_of("samples,lower bound,upper bound\n90,10,20\n10,30,40\n"), expected);
-  EXPECT_EQ(bins_of("10 0.9\n20 0\n30 0.1\n", {.histogram = true, .samples = 100}), expected);
+  EXPECT_EQ(bins_of("10 0.90\n20 0\n30 0.10\n", {.histogram = true, .samples = 100}), expected);
   EXPECT_EQ(bins_of("10 1\n20 0\n30 1e-9\n", {.histogram = true, .samples = 100}), (Bins{{20, 99}, {40, 1}}));
+}
+
+TEST(DelayFile, WhatWasRoundedCountsAsTheMostThatItCanHaveBeen) {
+  EXPECT_EQ(bins_of("delay_ms\n0\n2\n"), (Bins{{1'000, 1}, {3'000, 1}}));
+  // Three digits: 0.0124 stands for up to 1,245 of 100,000.
+  EXPECT_EQ(bins_of("us,share\n10,0.988\n20,0.0124\n30,1.00e-05\n40,0\n", {.samples = 100'000}),
+            (Bins{{20, 98'754}, {30, 1'245}, {40, 1}}));
+  EXPECT_EQ(bins_of("us,count\n10,90\n20,10\n", {.samples = 100}), (Bins{{20, 90}, {30, 10}}));
+  EXPECT_EQ(bins_of("us,count\n1,9\n2,7\n4,4\n8,0\n"), (Bins{{2, 9}, {4, 7}, {8, 4}}));
+}
+
+TEST(DelayFile, AHistogramThatCanHideSamplesIsRefused) {
+  const auto of_a_million = [](const char* text) { return complaint([&] { bins_of(text, {.samples = 1'000'000}); }); };
+  EXPECT_THAT(of_a_million("us,share\n0,0.900\n100,0.099\n200,0.001\n300,0.000\n"), HasSubstr("may hide 500 of"));
+  EXPECT_THAT(of_a_million("us,share\n0,90\n100,10\n"), HasSubstr("may hide 5000 of"));
+  EXPECT_THAT(of_a_million("us,share\n0,0.9000000\n100,0.0990000\n"), HasSubstr("add up to 0.999"));
+  EXPECT_THAT(of_a_million("us,count\n0,900000\n100,99950\n"), HasSubstr("add up to 999950"));
+  for (const auto& [text, message] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"us,count\n1,100\n2,1000\n4,500\n8,400\n", "differ in width"},
+           {"us,count\n0,900\n10,90\n20,2\n30,50\n", "may collect all longer delays"},
+           {"us,count\n0,900\n10,90\n>20,2\n", "is not a number"},
+           {"us,count\n0,900\n10,990\n20,999\n30,1000\n40,1000\n", "running totals"},
+           {"us,cumulative count\n0,1000\n10,100\n", "running totals"},
+           {"us,share (ppm)\n0,999000\n10,1000\n", "--samples"},
+           {"us,count\n0,900\n10,90\n# Overflow: 3\n", "line 4: \"# Overflow: 3\" counts samples"},
+           {"000000\t000000\n000001\t900000\n000002\t000000\n", "longest delays may be missing"}}) {
+    EXPECT_THAT(complaint([file = text] { bins_of(file, {.histogram = true}); }), HasSubstr(message));
+  }
 }
 
 TEST(DelayFile, WhatIsAmbiguousOrDamagedIsRefusedWithItsCause) {
@@ -49,6 +77,8 @@ TEST(DelayFile, WhatIsAmbiguousOrDamagedIsRefusedWithItsCause) {
            {"n;delay_us\n1;12\n2;1.234\n", "may mark thousands"},
            {"delay_us\nNaN\n5\n", "line 2: column 1: \"NaN\" is not a number"},
            {"delay_us\n5\n#DIV/0!\n5\n", "line 3: column 1: \"#DIV/0!\" is not a number"},
+           {"time,host,delay_us\n10:00,a,120\n10:01,a,340\nAverage,,230\n", "the row \"Average\" sums up"},
+           {"time,host,delay_us\n10:00,a,120\n10:01,a,340\n10:02,a,95\nSumme,,555\n", "the total of the others"},
            {"5\n-2\n", "is negative"},
            {"1697189070697100230\n", "is it a timestamp?"},
            {"count,delay\n1,5\n2,5\n", "listed twice"},
@@ -77,9 +107,43 @@ TEST(Cyclictest, AHistogramThatWasCutShortIsRefused) {
   }
 }
 
+TEST(Cyclictest, TheCyclesThatAStallCoversAreCounted) {
+  const std::string run =
+      "# Histogram\n000004 000998\n000999 000001\n# Min Latencies: 00004\n# Max Latencies: 01499\n"
+      "# Histogram Overflows: 00001\n";
+  EXPECT_THAT(complaint([&] { bins_of(run); }), HasSubstr("--interval"));
+  EXPECT_EQ(bins_of(run, {.interval_us = 2'000}), (Bins{{5, 998}, {1'000, 1}, {1'500, 1}}));
+  // Of 1,003 cycles, two waited for 500 us, two for 1,000 and one for 1,500. Three cycles make one sample.
+  const Bins expected{{5, 331}, {500, 1}, {1'500, 1}};
+  EXPECT_EQ(bins_of(run, {.interval_us = 500}), expected);
+  EXPECT_EQ(bins_of("T: 0 ( 81) P:80 I:500 C: 1000 Min: 4 Act: 4 Avg: 6 Max: 1499\n" + run), expected);
+  EXPECT_EQ(bins_of(R"({"cmdline:": "cyclictest -q -i 500 -h 1000", "num_threads": 1, "resolution_in_ns": 0,
+                        "thread": {"0": {"histogram": {"4": 998, "999": 1}, "cycles": 1000, "max": 1499}}})"),
+            expected);
+}
+
+TEST(Cyclictest, OutputThatLacksSamplesIsRefused) {
+  const std::string first = "       0:       0:      17\n";
+  const std::string ending = "# Min Latencies: 00001\n# Max Latencies: 00002\n# Histogram Overflows: 00000\n";
+  for (const auto& [text, message] : std::initializer_list<std::pair<std::string, const char*>>{
+           {"# Histogram\n000001 000090\n" + ending, "rows are missing"},
+           {"# Histogram\n000002 000090\n# Total: 000000100\n" + ending, "rows are missing"},
+           {first + "       0:       2:       4\n", "cycles of thread 0 are missing"},
+           {first + "       0:       1:    30", "is cut short"},
+           {first + "       2:       0:       4\n", "no samples of thread 1"},
+           {first + "T: 0 ( 81) P:80 I:200 C: 2 Min: 17 Act: 90 Avg: 53 Max: 90\n", "is not among the samples"},
+           {first + "# Break thread: 81\n# Break value: 90\n", "-b ended the list"}}) {
+    EXPECT_THAT(complaint([&file = text] { bins_of(file); }), HasSubstr(message));
+  }
+}
+
 TEST(Cyclictest, ItsListOfSamplesIsRead) {
   EXPECT_EQ(bins_of("Max CPUs = 2\nThread 0 Interval: 200\n       0:       0:      17\n       0:       1:       4\n"),
             (Bins{{5, 1}, {18, 1}}));
+  EXPECT_EQ(
+      bins_of(
+          "       0:       0:      17       2\n       0:       0:       0       0\n       0:       2:      17       0"),
+      (Bins{{1, 1}, {18, 2}}));
 }
 
 }  // namespace

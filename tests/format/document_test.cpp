@@ -51,6 +51,22 @@ TEST(Yaml, MeansTheSameAsJson) {
   EXPECT_EQ(read_layout(parse_yaml(kPlant)), sample_plant().layout());
 }
 
+TEST(Yaml, NoLineIsSwallowedSilently) {
+  for (const char* text : {"a: 1\nid: \"weld\nstandby: true\n", "a: 1\r\nid: 'weld\r\n", "a: 1\nid: \"weld\\\"\n",
+                           "a: 1\nid: &x !!str 'it''s\nb: 2\n", "a: 1\nid: \"weld\nstandby: true # lens of 5\"\nb: 2\n",
+                           "- a\n- 'b\n- c'\n", "\ufeffé: 1\nid: \"weld\n  priority: 9\n"}) {
+    EXPECT_THAT(complaint([&] { parse_yaml(text); }), testing::AllOf(StartsWith("line 2"), HasSubstr("not closed")))
+        << text;
+  }
+  EXPECT_THAT(complaint([] { parse_yaml("a: 1\n# \x04\nb: 2\n"); }), StartsWith("line 2: there is a control"));
+  EXPECT_EQ(parse_yaml("a: 1 # note\rb: 2\n"), parse_json(R"({"a": 1, "b": 2})"));
+}
+
+TEST(Yaml, TakesTextsAsProgramsWriteThem) {
+  EXPECT_EQ(parse_yaml("a: \"line\\_4: caf\\xE9\\\n  \\ north\"\nb: 'it''s\n  folded'\nc: '\\'\nd: ''\n"),
+            parse_json(R"({"a": "line\u00a04: café north", "b": "it's folded", "c": "\\", "d": ""})"));
+}
+
 TEST(Yaml, NeverGuessesAtAWordWithTwoMeanings) {
   EXPECT_EQ(parse_yaml("[no, on, 010, 1:30, 0x10, 1_000, .inf]"),
             parse_json(R"(["no", "on", "010", "1:30", "0x10", "1_000", ".inf"])"));
