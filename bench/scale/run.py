@@ -145,7 +145,7 @@ class Rows:
                 time.sleep(3)
                 counters = [member.cluster()["counters"] for member in members]
                 yield {"backbone_links": used} | rate_of(running.result("rate")) | {
-                    name: sum(one[name] for one in counters) for name in ("plans", "replanned_by_leader", "lost_races")}
+                    name: sum(one[name] for one in counters) for name in ("plans", "lost_races")}
 
     def restart(self) -> Figures:
         """Once with only the load, and once after the burst, which fills the remembered keys."""

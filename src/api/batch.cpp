@@ -110,6 +110,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
     // No client can send such a key, since a header holds no line break.
     if (own.key) *own.key += fmt::format("\n{}", step);
     auto write = own.write(ledger::Decide{{steps_[step]}}, [&] { return describe(steps_[step], plant_.get()); });
+    write.bulk = true;
     call_->context.service.call(std::move(write), [self = shared_from_this(), step](controller::Reply reply) {
       const std::lock_guard lock(self->mutex_);
       self->inbox_.push_back({step, std::move(reply)});

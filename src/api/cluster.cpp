@@ -87,7 +87,6 @@ std::span<const NamedCounter> named_counters() {
   static constexpr auto kCounters = std::to_array<NamedCounter>({
       {"plans", &Counters::plans, "Plans made by this controller."},
       {"lost_races", &Counters::lost_races, "Plans that lost a race for capacity and were made again."},
-      {"replanned_by_leader", &Counters::replanned_by_leader, "Plans that this controller made again as the leader."},
       {"lost_proposals", &Counters::lost_proposals, "Proposals that never reached the log."},
       {"turned_away", &Counters::turned_away, "Requests turned away as busy."},
       {"snapshots_taken", &Counters::snapshots_taken, "Snapshots taken."},

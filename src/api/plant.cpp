@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "admission/plant_change.h"
 #include "api/json.h"
 #include "api/routes.h"
 #include "api/writes.h"
-#include "controller/forecast.h"
 #include "format/read.h"
 #include "format/write.h"
 #include "model/plant_change.h"
@@ -47,7 +47,7 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
 
   [[nodiscard]] std::variant<ledger::SetPlant, RefusalPtr> judge() const {
     const std::uint64_t version = view_->plant_version;
-    if (options_.if_match.value_or(version) == version) return controller::change_plant(*view_, wanted_);
+    if (options_.if_match.value_or(version) == version) return admission::change_plant(*view_, wanted_);
     return make_refusal(Reason::stale_revision,
                         fmt::format("the plant is at version {}, not {}", version, *options_.if_match));
   }

@@ -1,11 +1,13 @@
 #include "controller/controller.h"
 
+#include <fmt/core.h>
 #include <algorithm>
 
+#include "admission/admissions.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
-#include "controller/admissions.h"
 #include "controller/agent_hub.h"
+#include "controller/deliveries.h"
 #include "controller/lookout.h"
 #include "controller/reads.h"
 #include "controller/repair_queue.h"
@@ -38,7 +40,7 @@ void count(const ledger::Change& change, Counters& counters, std::map<std::strin
 }  // namespace
 
 // Passes each event to the parts that it concerns, and decides what is worked on first.
-class Controller::Parts {
+class Controller::Parts final : private admission::Context {
  public:
   Parts(const Settings& settings, SavedNotes notes) : core(settings), recalled_(std::move(notes)) {}
 
@@ -69,7 +71,7 @@ class Controller::Parts {
     displaced_at_.clear();
     core.pool.on_new_ledger(*core.ledger);
     on_new_plant();
-    admissions.on_snapshot();
+    admissions.on_new_ledger();
     repairs.consider_all();
   }
 
@@ -80,10 +82,8 @@ class Controller::Parts {
       if (auto own = proposer.take_own(logged.data)) entry = std::move(own);
       if (!entry) entry = std::make_shared<const LogEntry>(decode_entry(*logged.data));
       core.ledger->advance(entry->plant_us);
-      spread_changes({});
-      const Proposer::Apply apply_one = [this](const ledger::Command& command, std::vector<GrantPtr> held) {
-        return apply(command, std::move(held));
-      };
+      spread_changes();
+      const Proposer::Apply apply_one = [this](const ledger::Command& command) { return apply(command); };
       for (const Batch& batch : entry->batches) proposer.on_batch(batch, apply_one);
       hub.feed();
       if (logged.data->size() >= kSlowToFree) core.out.garbage.push_back(std::move(entry));
@@ -116,10 +116,10 @@ class Controller::Parts {
     } else if (waiting >= core.settings.max_waiting) {
       ++core.counters.turned_away;
       core.reply(id, {make_refusal(Reason::busy, "too many requests are waiting at this controller; try again")});
-    } else if (Write* write = std::get_if<Write>(&request)) {
+    } else if (Write* write = std::get_if<Write>(&request); write != nullptr && !write->dry_run) {
       admissions.add(id, std::move(*write));
     } else {
-      reads.add(id, std::move(request));
+      reads.add({id, std::move(request), core.now});
     }
   }
 
@@ -130,14 +130,15 @@ class Controller::Parts {
       lookout.work(repairs.is_short_of_room());
       repairs.work(lookout.doubts());
       if (!repairs.is_urgent()) admissions.work();
-      reads.work();
+      if (core.serving()) reads.work();
       deliveries.work();
       free_drained();
       proposer.flush();
       core.out.chores = core.ledger->take_chores();
     }
     hub.flush();
-    core.picture.take_tasks(core.out.chores);
+    core.counters.plans = admissions.counters().plans;
+    core.counters.lost_races = admissions.counters().lost_races;
     core.out.tasks = core.pool.take_tasks(core.now);
     return std::exchange(core.out, {});
   }
@@ -163,16 +164,48 @@ class Controller::Parts {
                   core.send_to_all(std::move(tallies));
                 },
                 [this] { return lookout.fair_share(); }, [this] { return lookout.is_cut_off(); }}};
-  Admissions admissions{core, proposer};
-  Reads reads{core, proposer, deliveries};
+  admission::Admissions admissions{*this, proposer, core.pool, core.settings.self, core.settings.members};
+  Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
   RepairQueue repairs{core, proposer};
 
  private:
-  ledger::Outcome apply(const ledger::Command& command, std::vector<GrantPtr> held) {
+  [[nodiscard]] const ledger::Ledger& ledger() const override { return *core.ledger; }
+  [[nodiscard]] Micros now() const override { return core.now; }
+  [[nodiscard]] Micros plant_now() const override { return core.plant_now(); }
+  [[nodiscard]] bool serving() const override { return core.serving(); }
+  [[nodiscard]] RefusalPtr overdue(Micros since) const override { return core.overdue(since); }
+  void answer(RequestId id, admission::Answer answer) override {
+    core.reply(id, {.refusal = std::move(answer.refusal),
+                    .revision = answer.revision,
+                    .repeated = answer.repeated,
+                    .results = std::move(answer.results)});
+  }
+
+  void answer_reads(std::vector<Reads::Read> ready) {
+    ledger::View view;
+    for (auto& [id, request, arrived] : ready) {
+      if (Write* dry_run = std::get_if<Write>(&request)) {
+        admissions.add(id, std::move(*dry_run));
+      } else if (std::holds_alternative<ReadDelivery>(request)) {
+        deliveries.add(id);
+      } else if (const auto* wanted = std::get_if<ReadChain>(&request)) {
+        Result result{core.ledger->find(wanted->id)};
+        if (!result.status)
+          result.refusal = make_refusal(Reason::not_found, fmt::format("there is no chain {}", wanted->id));
+        core.reply(id, {.refusal = result.refusal, .results = {result}});
+      } else if (std::holds_alternative<ReadLedger>(request)) {
+        if (!view) view = core.ledger->view();
+        core.reply(id, {.view = view});
+      } else {
+        core.reply(id, {});
+      }
+    }
+  }
+
+  ledger::Outcome apply(const ledger::Command& command) {
     std::vector<PartIndex> parts;
     if (const auto* set = std::get_if<ledger::SetHealth>(&command.action)) {
       lookout.on_verdicts(*set);
-      note_alarms(core, *set);
       sink_book.on_verdicts(*set, core.plant());
       for (const auto& verdict : set->verdicts) parts.push_back(verdict.part);
     } else if (const auto* modes = std::get_if<ledger::SetMode>(&command.action)) {
@@ -180,10 +213,11 @@ class Controller::Parts {
     }
     const std::uint64_t plant_version = core.tables().plant_version;
     ledger::Outcome outcome = core.ledger->apply(command);
-    spread_changes(std::move(held));
+    spread_changes();
     std::erase_if(parts, [&](PartIndex part) { return !core.plant().has_part(part); });
-    for (const PartIndex part : parts) core.picture.set_open(part, core.tables().health[part].takes_grants());
+    for (const PartIndex part : parts) core.picture.planner().set_open(part, core.tables().health[part].takes_grants());
     core.pool.on_parts(parts);
+    admissions.on_parts(parts);
     // A chain's need can change while its status does not.
     for (const ChainPtr& chain : core.ledger->chains_on(parts)) repairs.consider(*chain);
     if (const auto* agent = std::get_if<ledger::Register>(&command.action)) hub.on_registered(agent->nodes);
@@ -194,10 +228,10 @@ class Controller::Parts {
     return outcome;
   }
 
-  void spread_changes(std::vector<GrantPtr> held) {
+  void spread_changes() {
     std::vector<ledger::Change> changes = core.ledger->take_changes();
     core.pool.on_changes(changes);
-    core.picture.follow(changes, std::move(held));
+    planning::follow(core.picture.planner(), changes);
     for (ledger::Change& change : changes) {
       repairs.consider(*change.after);
       admissions.on_change(change.after);
@@ -209,7 +243,6 @@ class Controller::Parts {
 
   void on_new_plant() {
     core.picture.reset(core.ledger->view());
-    proposer.hold_again();
     hub.start_over();
     core.out.plant = core.tables().plant;
   }
@@ -223,8 +256,12 @@ class Controller::Parts {
 
   void do_chores() {
     next_chores_ = core.now + kChoresEvery;
-    admissions.expire();
-    reads.expire();
+    admissions.tend();
+    reads.expire([this](const Reads::Read& read) {
+      const RefusalPtr refusal = core.overdue(read.arrived);
+      if (refusal) core.reply(read.id, {refusal});
+      return refusal != nullptr;
+    });
     hub.tend();
     if (!core.ledger) return;
     repairs.retry();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <memory>
 
 #include "controller/controller.h"
@@ -13,7 +12,7 @@ namespace hollowmere::controller {
 
 // What the parts of a controller share.
 struct Core {
-  explicit Core(const Settings& given) : settings(given), picture(0), pool(given.workers) {}
+  explicit Core(const Settings& given) : settings(given), pool(given.workers) {}
 
   Settings settings;
   Micros now = 0;  // the host's clock
@@ -26,7 +25,6 @@ struct Core {
   std::unique_ptr<ledger::Ledger> ledger;
   Picture picture;
   planning::Pool pool;
-  absl::flat_hash_map<std::uint32_t, Micros> alarmed_at;  // by zone: when a link there was last suspected
   Counters counters;
   Outbox out;
 

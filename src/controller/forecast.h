@@ -23,8 +23,4 @@ struct Forecast {
 // In a drain a chain keeps its old grant until the new one runs, and one that is "lost" stays where it is.
 Forecast what_if(const ledger::Tables& tables, const std::vector<PartIndex>& parts, bool drain);
 
-// The command that makes `wanted`, as read from a user's file, the running plant; or why it cannot be. If the Write
-// that carries it is refused with stale_revision, grants were made meanwhile: ask again with a newer view.
-std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& tables, const Layout& wanted);
-
 }  // namespace hollowmere::controller

@@ -16,8 +16,7 @@ namespace hollowmere::controller {
 struct Proposal {
   replica::Term term = 0;
   std::string batch;  // encoded, so that the leader can append it as it is
-  bool check = true;  // the leader is to plan again what no longer fits
-  TAGS(term = 1, batch = 2, check = 3);
+  TAGS(term = 1, batch = 2);
 };
 
 // An agent's latest pulse.

@@ -9,13 +9,12 @@
 #include "controller/gossip.h"
 #include "controller/grounds.h"
 #include "controller/request.h"
-#include "controller/worker.h"
 #include "planning/worker.h"
 
 namespace hollowmere::controller {
 
 // The shell numbers requests and agents' connections, and never uses a number twice.
-using RequestId = std::uint64_t;
+using admission::RequestId;
 using SessionId = std::uint64_t;
 
 // What the controller wants done.

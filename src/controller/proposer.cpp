@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "controller/respite.h"
 
 namespace hollowmere::controller {
 namespace {
@@ -24,52 +23,31 @@ bool only_reports_starts(const Batch& batch) {
 
 }  // namespace
 
-void Proposer::propose(ledger::Command command, Pledge pledge) {
+void Proposer::propose(ledger::Command command, Done done) {
   commands_.push_back(std::move(command));
-  open_.pledges.push_back(std::move(pledge));
+  open_.callbacks.push_back(std::move(done));
 }
 
-// A follower plans without seeing what the others have in flight. The leader sees all of it in log order, so a plan
-// that would lose its race is made again here, where it cannot lose. Nobody starves, however hot a link is.
-std::vector<GrantPtr> Proposer::hold(ledger::Command& command, bool check) {
-  auto* decide = std::get_if<ledger::Decide>(&command.action);
-  if (decide == nullptr || ledger::first_refused(*decide) != nullptr) return {};
-  std::vector<GrantPtr> proposed;
+void Proposer::propose(ledger::Command command, Pledge pledge) {
+  planning::Hold hold = core_.pool.hold(pledge.held);
+  propose(std::move(command),
+          [hold, pledge = std::move(pledge), planner = core_.picture.present()](CommitResult result) {
+            for (const GrantPtr& grant : pledge.held) planner->release(*grant);
+            if (pledge.done) pledge.done(std::move(result));
+          });
+}
+
+// The leader's planners keep off what the others have planned, from when it is appended.
+Proposer::Done Proposer::hold_until_applied(const ledger::Command& command) {
+  const auto* decide = std::get_if<ledger::Decide>(&command.action);
+  if (decide == nullptr || decide->plant_version != core_.tables().plant_version) return {};
+  if (ledger::first_refused(*decide) != nullptr) return {};
+  planning::Grants grants;
   for (const ledger::Step& step : decide->steps) {
-    const auto* put = std::get_if<ledger::Put>(&step);
-    if (put != nullptr) proposed.insert(proposed.end(), put->grants.begin(), put->grants.end());
+    if (const auto* put = std::get_if<ledger::Put>(&step))
+      grants.insert(grants.end(), put->grants.begin(), put->grants.end());
   }
-  if (proposed.empty() || decide->plant_version > core_.tables().plant_version) return {};
-  if (!check) {
-    if (decide->plant_version != core_.tables().plant_version) return {};
-    for (const GrantPtr& grant : proposed) core_.picture.book(grant);
-    return proposed;
-  }
-  Job job = job_for(*core_.ledger, std::move(*decide));
-  std::vector<GrantPtr> held = core_.picture.plan(job);
-  *decide = std::move(job.decide);
-  // Without its refusal it loses the race, and goes back to the controller that can wait.
-  if (respite_for(core_, *decide, core_.now)) {
-    for (ledger::Step& step : decide->steps) {
-      if (auto* put = std::get_if<ledger::Put>(&step)) put->refusal.reset();
-    }
-  }
-  if (held != proposed) ++core_.counters.replanned_by_leader;
-  return held;
-}
-
-std::vector<Proposer::Pledge> Proposer::hold_all(Batch& batch, bool check) {
-  std::vector<Pledge> pledges;
-  pledges.reserve(batch.commands.size());
-  in_waves(batch.commands, [&](std::span<ledger::Command> commands) {
-    if (check) {
-      const ledger::Wave wave = ledger::wave_of(commands);
-      core_.ledger->prefetch(wave.ids);
-      core_.picture.prefetch(wave.grants);
-    }
-    for (ledger::Command& command : commands) pledges.push_back({hold(command, check)});
-  });
-  return pledges;
+  return [hold = core_.pool.hold(std::move(grants))](const CommitResult& /*result*/) {};
 }
 
 // Whether the batch goes into the next entry.
@@ -94,9 +72,9 @@ void Proposer::on_proposal(const Proposal& proposal) {
     return;
   }
   if (!admits(proposal.term, batch)) return;
-  flights_.push_back({batch.origin, batch.sequence, proposal.term, hold_all(batch, proposal.check)});
-  // A check may have changed it.
-  proposal.check ? Encoder(encoded_).put(batch) : void(encoded_ += proposal.batch);
+  Flight& flight = flights_.emplace_back(Flight{batch.origin, batch.sequence, proposal.term});
+  for (const ledger::Command& command : batch.commands) flight.callbacks.push_back(hold_until_applied(command));
+  encoded_ += proposal.batch;
   entry_.push_back(std::move(batch));
 }
 
@@ -105,7 +83,8 @@ void Proposer::flush() {
   const bool probe = !flights_.empty() && core_.now - last_sent_ >= kProbeAfter;
   const bool wanted = !commands_.empty() || !open_.barriers.empty();
   if (probe || (wanted && flights_.size() < kMostFlights)) {
-    while (flights_.size() >= kMostFlights - 1 && flights_.back().pledges.empty() && flights_.back().barriers.empty()) {
+    while (flights_.size() >= kMostFlights - 1 && flights_.back().callbacks.empty() &&
+           flights_.back().barriers.empty()) {
       flights_.pop_back();  // old probes need no answer
     }
     open_.origin = core_.settings.boot;
@@ -114,8 +93,7 @@ void Proposer::flush() {
     Batch batch{open_.origin, open_.sequence, std::exchange(commands_, {})};
     commands_.reserve(batch.commands.size());
     if (!core_.leading()) {
-      core_.send(*core_.role.leader,
-                 Proposal{open_.term, encode(batch), std::ranges::any_of(open_.pledges, &Pledge::check)});
+      core_.send(*core_.role.leader, Proposal{open_.term, encode(batch)});
     } else if (admits(open_.term, batch)) {
       Encoder(encoded_).put(batch);
       entry_.push_back(std::move(batch));
@@ -156,11 +134,10 @@ Proposer::Flight Proposer::take_first() {
 }
 
 void Proposer::give_up(Flight flight, CommitResult::Kind kind) {
-  for (Pledge& pledge : flight.pledges) {
-    for (const GrantPtr& grant : pledge.held) core_.picture.release(grant);
-    if (!pledge.done) continue;
-    ++core_.counters.lost_proposals;
-    pledge.done({kind});
+  for (const Done& done : flight.callbacks) {
+    if (!done) continue;
+    if (flight.origin == core_.settings.boot) ++core_.counters.lost_proposals;
+    done({kind});
   }
   std::ranges::move(flight.barriers, std::back_inserter(open_.barriers));
 }
@@ -174,18 +151,16 @@ void Proposer::on_batch(const Batch& batch, const Apply& apply) {
     while (!is_it(flights_.front())) give_up(take_first(), CommitResult::lost);
     flight = take_first();
   }
-  flight.pledges.resize(batch.commands.size());
-  applying_ = &flight.pledges;
-  auto pledge = flight.pledges.begin();
+  flight.callbacks.resize(batch.commands.size());
+  auto callback = flight.callbacks.begin();
   in_waves(batch.commands, [&](std::span<const ledger::Command> commands) {
     core_.ledger->prefetch(commands);
     for (const ledger::Command& command : commands) {
-      ledger::Outcome outcome = apply(command, std::exchange(pledge->held, {}));
-      if (pledge->done) std::exchange(pledge->done, {})({CommitResult::applied, std::move(outcome)});
-      ++pledge;
+      ledger::Outcome outcome = apply(command);
+      // Its hold ends with it, right after the ledger has booked the same, which spares the planners both.
+      if (const Done done = std::exchange(*callback++, {})) done({CommitResult::applied, std::move(outcome)});
     }
   });
-  applying_ = nullptr;
   for (const auto& done : flight.barriers) done();
 }
 
@@ -197,17 +172,6 @@ void Proposer::on_snapshot() {
   while (!flights_.empty()) give_up(take_first(), CommitResult::unknown);
   commands_.clear();
   give_up(std::exchange(open_, {}), CommitResult::lost);
-}
-
-void Proposer::hold_again() {
-  const auto book = [&](const std::vector<Pledge>& pledges) {
-    for (const Pledge& pledge : pledges) {
-      for (const GrantPtr& grant : pledge.held) core_.picture.book(grant);
-    }
-  };
-  if (applying_ != nullptr) book(*applying_);
-  for (const Flight& flight : flights_) book(flight.pledges);
-  book(open_.pledges);
 }
 
 }  // namespace hollowmere::controller

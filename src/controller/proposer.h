@@ -23,14 +23,11 @@ class Proposer final : public ledger::CommandLog {
   struct Pledge {
     std::vector<GrantPtr> held;  // booked in the picture until then
     Done done;                   // may be empty
-    bool check;                  // as in Proposal
   };
 
   explicit Proposer(Core& core) : core_(core) {}
 
-  void propose(ledger::Command command, Done done) override {
-    propose(std::move(command), Pledge{{}, std::move(done)});
-  }
+  void propose(ledger::Command command, Done done) override;
   void propose(ledger::Command command, Pledge pledge = {});
   void barrier(std::function<void()> done) override { open_.barriers.push_back(std::move(done)); }
   [[nodiscard]] bool is_idle() const { return flights_.empty(); }
@@ -44,36 +41,31 @@ class Proposer final : public ledger::CommandLog {
   // The content of a committed entry if this controller appended it, and otherwise null.
   std::shared_ptr<const LogEntry> take_own(const replica::Bytes& bytes);
 
-  // Applies a batch from the log, calling `apply` for each command with the grants that were held for it.
-  using Apply = std::function<ledger::Outcome(const ledger::Command&, std::vector<GrantPtr>)>;
+  // Applies a batch from the log, calling `apply` for each command.
+  using Apply = std::function<ledger::Outcome(const ledger::Command&)>;
   void on_batch(const Batch& batch, const Apply& apply);
   void on_term(replica::Term term);
-  // Before the picture is reset to the snapshot.
   void on_snapshot();
-  // After the picture was reset for any other reason.
-  void hold_again();
 
  private:
   struct Flight {
     std::uint64_t origin = 0;
     std::uint64_t sequence = 0;
     replica::Term term = 0;
-    std::vector<Pledge> pledges;
+    std::vector<Done> callbacks;  // one for each command
     std::vector<std::function<void()>> barriers;
   };
 
   Flight take_first();
   void give_up(Flight flight, CommitResult::Kind kind);
   bool admits(replica::Term term, const Batch& batch);
-  std::vector<Pledge> hold_all(Batch& batch, bool check);
-  std::vector<GrantPtr> hold(ledger::Command& command, bool check);
+  Done hold_until_applied(const ledger::Command& command);
 
   Core& core_;
   std::vector<ledger::Command> commands_;
   Flight open_;
   // In the order in which they would be applied: this controller's own, and all that it has appended as the leader.
   std::deque<Flight> flights_;
-  std::vector<Pledge>* applying_ = nullptr;
   std::uint64_t sequence_ = 0;
   Micros last_sent_ = 0;
 

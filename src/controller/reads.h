@@ -1,40 +1,41 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
-#include "controller/deliveries.h"
-#include "controller/proposer.h"
+#include "controller/outbox.h"
+#include "ledger/command_log.h"
 
 namespace hollowmere::controller {
 
-// Linearizable reads. Each waits for a barrier that was proposed after it came; those that come together share one.
+// Makes reads and dry runs linearizable. Each waits for a barrier that was proposed after it came; those that come
+// together share one.
 class Reads {
  public:
-  Reads(Core& core, Proposer& proposer, Deliveries& deliveries)
-      : core_(core), proposer_(proposer), deliveries_(deliveries) {}
-
-  void add(RequestId id, Request request) { waiting_.push_back({id, std::move(request), core_.now, ++arrivals_}); }
-  // Proposes a barrier for the reads that have none.
-  void work();
-  void expire();
-  [[nodiscard]] std::size_t size() const { return waiting_.size(); }
-
- private:
-  struct Waiting {
+  struct Read {
     RequestId id = 0;
     Request request;
     Micros arrived = 0;
-    std::uint64_t number = 0;
   };
+  // Gets those for which the ledger has caught up.
+  using OnReady = std::function<void(std::vector<Read>)>;
 
-  void answer_through(std::uint64_t number);
+  Reads(ledger::CommandLog& log, OnReady on_ready) : log_(log), on_ready_(std::move(on_ready)) {}
 
-  Core& core_;
-  Proposer& proposer_;
-  Deliveries& deliveries_;
-  std::deque<Waiting> waiting_;
-  std::uint64_t arrivals_ = 0;
-  std::uint64_t covered_ = 0;
+  void add(Read read) { waiting_.push_back(std::move(read)); }
+  // Proposes a barrier for those that have none. Only while there is a leader, so that none pile up.
+  void work();
+  // Drops the oldest for as long as `refuse` says that it has answered them.
+  void expire(const std::function<bool(const Read&)>& refuse);
+  [[nodiscard]] std::size_t size() const { return waiting_.size(); }
+
+ private:
+  ledger::CommandLog& log_;
+  OnReady on_ready_;
+  std::deque<Read> waiting_;
+  // Reads are numbered as they come.
+  std::uint64_t first_ = 0;    // the one in front
+  std::uint64_t covered_ = 0;  // those below it have a barrier
 };
 
 }  // namespace hollowmere::controller

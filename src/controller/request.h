@@ -10,6 +10,7 @@
 #include <variant>
 #include <vector>
 
+#include "admission/write.h"
 #include "base/tags.h"
 #include "ledger/tables.h"
 #include "model/delivery.h"
@@ -17,17 +18,9 @@
 
 namespace hollowmere::controller {
 
-inline constexpr std::size_t kMaxAtomicSteps = 10'000;
-
-// A Decide without plans, a SetMode or a SetPlant. A changeover that is not atomic is one Write for each change,
-// unless it is a dry run. Gives `results`, one for each step; on a refusal only the step at fault has one.
-struct Write {
-  ledger::Command command;
-  // Plans every step of a Decide, goes on past refusals, and reserves nothing. A planned status has revision 0;
-  // a step that would change nothing gives the present status. `refusal` is left unset.
-  bool dry_run = false;
-  bool wait_running = false;  // answers once its chains run, or have been replaced or ended
-};
+using admission::kMaxAtomicSteps;
+using admission::Result;
+using admission::Write;
 
 // Gives one result, or the refusal not_found.
 struct ReadChain {
@@ -58,7 +51,6 @@ struct Counters {
   // This controller's own work.
   std::uint64_t plans = 0;
   std::uint64_t lost_races = 0;
-  std::uint64_t replanned_by_leader = 0;
   std::uint64_t lost_proposals = 0;
   std::uint64_t turned_away = 0;
   std::uint64_t snapshots_taken = 0;
@@ -103,11 +95,6 @@ struct Cluster {
 using Tallies = std::vector<std::shared_ptr<const std::vector<Delivery>>>;
 // One row for each chain, sorted by id. Too slow for the controller's thread.
 std::vector<Delivery> add_up(const Tallies& tallies);
-
-struct Result {
-  ChainPtr status;
-  RefusalPtr refusal;
-};
 
 struct Reply {
   RefusalPtr refusal;  // null on success

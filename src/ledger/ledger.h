@@ -44,6 +44,7 @@ class Ledger {
 
   [[nodiscard]] const Tables& tables() const { return tables_; }
   [[nodiscard]] const Plant& plant() const { return *tables_.plant; }
+  [[nodiscard]] const Occupancy& occupancy() const { return occupancy_; }
   [[nodiscard]] View view();
   // Null if the id is unknown or forgotten.
   [[nodiscard]] ChainPtr find(std::string_view id) const { return store_.find(tables_, id); }

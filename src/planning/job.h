@@ -2,7 +2,6 @@
 
 // Work for the planner threads.
 
-#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -10,6 +9,7 @@
 
 #include "ledger/tables.h"
 #include "planner/planner.h"
+#include "planning/progress.h"
 
 namespace hollowmere::planning {
 
@@ -19,14 +19,6 @@ enum class Lane : std::uint8_t {
   admission,   // requests of a few plans
   background,  // all else; each job has a thread to itself, however long it takes
 };
-
-// What other threads can see of a job, and ask of it.
-struct Progress {
-  std::atomic<std::size_t> done = 0;
-  std::atomic<std::size_t> total = 0;
-  std::atomic<bool> abandoned = false;  // nobody wants the result, so the job should return at its next chance
-};
-using ProgressPtr = std::shared_ptr<Progress>;
 
 using Grants = std::vector<GrantPtr>;
 

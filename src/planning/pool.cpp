@@ -13,7 +13,7 @@ constexpr std::size_t kLongJob = 256;
 // Each planner has its own copy of every slot. A lane has fewer threads where theirs could take more than this.
 constexpr std::size_t kLaneBytes = std::size_t{512} << 20;
 // Loading a planner takes as long as a thousand plans or so, which makes it worth keeping for the next job.
-constexpr Micros kKeepIdleFor = 10 * kSecond;
+constexpr Micros kKeepIdleFor = 60 * kSecond;
 // With no job for it, a worker is woken only for this many updates.
 constexpr std::size_t kWorthWaking = 256;
 

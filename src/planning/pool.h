@@ -29,7 +29,7 @@ struct Job {
   // Below Pool::width, and not in the background lane. Jobs for one thread run in order, and each sees the plans of
   // those before it. The default is the thread with the least to do.
   std::optional<std::size_t> thread;
-  ProgressPtr progress;  // for a caller that needs it before the job is submitted
+  ProgressPtr progress;  // the pool makes one if this is null
 };
 
 // The lane of each worker. `planners` is how many threads the repair and admission lanes have each; at least one.

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "controller/gossip.h"
 #include "controller/plant_clock.h"
+#include "support/inline_workers.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::controller {
@@ -49,6 +50,8 @@ class Controllers : public ::testing::Test {
   }
 
   void carry(replica::Member from, Outbox& outbox) {
+    for (auto& finished : workers[from].run(std::move(outbox.tasks)))
+      members[from]->on_planned(std::move(finished), now);
     for (auto& [id, reply] : outbox.replies) EXPECT_TRUE(replies.emplace(id, std::move(reply)).second);
     for (const auto& [session, frame] : outbox.to_agents) {
       for (Decoder in(frame); !in.done();) {
@@ -91,6 +94,7 @@ class Controllers : public ::testing::Test {
   const ledger::Ledger& ledger() { return *members[0]->ledger(); }
 
   std::vector<std::unique_ptr<Controller>> members;
+  std::array<InlineWorkers, 3> workers;
   std::map<RequestId, Reply> replies;
   std::vector<protocol::Install> installs;
   Micros now = kSecond;
@@ -101,12 +105,11 @@ class Controllers : public ::testing::Test {
   std::vector<std::tuple<replica::Member, replica::Member, std::string>> delayed;
 };
 
-TEST_F(Controllers, RacersAllGetAPlaceWhileThereIsOneWithoutASecondRound) {
+TEST_F(Controllers, RacersAllGetAPlaceWhileThereIsOne) {
   const std::vector racers{put(0, "a"), put(1, "b"), put(2, "c")};
   pass(10 * kMillisecond);
   for (const RequestId racer : racers) EXPECT_EQ(refusal(racer), std::nullopt);
-  for (const auto& member : members) EXPECT_EQ(member->counters().lost_races, 0U);
-  EXPECT_GT(members[0]->counters().replanned_by_leader, 0U);
+  EXPECT_GT(members[1]->counters().lost_races + members[2]->counters().lost_races, 0U);
 
   const RequestId late = put(1, "d");
   pass(10 * kMillisecond);

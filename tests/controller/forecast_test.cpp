@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "admission/plant_change.h"
 #include "ledger/ledger.h"
 #include "support/small_plant.h"
 
@@ -25,7 +26,7 @@ class Forecasts : public ::testing::Test {
   }
 
   std::vector<std::string> broken_by(const Layout& layout) {
-    const auto change = change_plant(ledger.tables(), layout);
+    const auto change = admission::change_plant(ledger.tables(), layout);
     const RefusalPtr* refusal = std::get_if<RefusalPtr>(&change);
     return refusal != nullptr ? (*refusal)->chains : std::vector<std::string>();
   }
@@ -59,7 +60,7 @@ TEST_F(Forecasts, APlantChangeNamesTheChainsThatItWouldBreak) {
 TEST_F(Forecasts, APlantChangeKeepsTheIndicesOfWhatStays) {
   layout.nodes[kEdgeC].id = "edge-d";
   std::swap(layout.links.front(), layout.links.back());
-  ledger.apply({std::get<ledger::SetPlant>(change_plant(ledger.tables(), layout))});
+  ledger.apply({std::get<ledger::SetPlant>(admission::change_plant(ledger.tables(), layout))});
   EXPECT_EQ(ledger.plant().find_node("edge-c"), std::nullopt);
   EXPECT_EQ(ledger.plant().find_node("edge-d"), kEdgeC + 1);
   EXPECT_EQ(ledger.plant().find_link("to-cam"), link_to(kCamera));

@@ -6,6 +6,7 @@
 #include "fuzz/target.h"
 #include "protocol/management.h"
 #include "simulator/bench_plant.h"
+#include "support/inline_workers.h"
 
 namespace hollowmere::fuzz {
 namespace {
@@ -34,7 +35,8 @@ class LoneController {
 
   void settle() {
     for (int round = 0; round < 3; ++round) {
-      const controller::Outbox out = controller_.poll(now_);
+      controller::Outbox out = controller_.poll(now_);
+      for (auto& finished : workers_.run(std::move(out.tasks))) controller_.on_planned(std::move(finished), now_);
       for (const auto& submit : out.submits) controller_.on_notice(replica::Entry{++index_, kTerm, submit.entry}, now_);
       for (const controller::SessionId closed : out.close) {
         if (sessions_[closed % 2] == closed) sessions_[closed % 2] += 2;
@@ -48,6 +50,7 @@ class LoneController {
   static constexpr replica::Term kTerm = 2;
 
   controller::Controller controller_{{.members = 1, .boot = 1}};
+  testing::InlineWorkers workers_;
   Micros now_ = kSecond;
   replica::Index index_ = 1;
   controller::RequestId requests_ = 0;

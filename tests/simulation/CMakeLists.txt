@@ -56,7 +56,7 @@ if(NOT SANITIZE)
   plant_bug(no_recheck ledger/admission.cpp "if (book_all(grants))"
             "if (std::ranges::count_if(grants, [&](const GrantPtr& grant) { return occupancy_.book(grant); }) >= 0)"
             "overbooks")
-  plant_bug(stale_read controller/reads.cpp "proposer_.barrier(" "std::invoke(" "a stale")
+  plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale")
   plant_bug(no_quarantine replica/core.cpp "damaged_(stored.hard_state.damaged)"
             "quarantined_(false), damaged_(stored.hard_state.damaged)" "replicas disagree")
 endif()

@@ -207,7 +207,6 @@ void Controllers::require_equal_ledgers() const {
 }
 
 void Controllers::count(const controller::Counters& counters) {
-  world_.count("plans made again by the leader", counters.replanned_by_leader);
   world_.count("proposals lost and made again", counters.lost_proposals);
   world_.count("requests turned away as busy", counters.turned_away);
 }

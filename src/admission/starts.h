@@ -5,17 +5,17 @@
 #include <string>
 #include <vector>
 
-#include "controller/core.h"
+#include "admission/context.h"
 
-namespace hollowmere::controller {
+namespace hollowmere::admission {
 
-// Replies that are held back until their chains run, or have been replaced or ended.
+// Answers that are held back until their chains run, or have been replaced or ended.
 class Starts {
  public:
-  explicit Starts(Core& core) : core_(core) {}
+  explicit Starts(Context& context) : context_(context) {}
 
   // Sends it at once if none of its chains is starting.
-  void hold(RequestId id, Reply reply, Micros arrived);
+  void hold(RequestId id, Answer answer, Micros arrived);
   void on_change(const ChainPtr& chain);
   // After a snapshot, which skips changes.
   void recheck();
@@ -24,7 +24,7 @@ class Starts {
 
  private:
   struct Held {
-    Reply reply;
+    Answer answer;
     std::size_t starting = 0;
     Micros until = 0;
   };
@@ -33,9 +33,9 @@ class Starts {
     std::size_t step = 0;
   };
 
-  Core& core_;
+  Context& context_;
   std::map<RequestId, Held> held_;
   absl::btree_map<std::string, std::vector<Waiter>> waiters_;
 };
 
-}  // namespace hollowmere::controller
+}  // namespace hollowmere::admission

@@ -1,8 +1,8 @@
-#include "controller/starts.h"
+#include "admission/starts.h"
 
 #include <algorithm>
 
-namespace hollowmere::controller {
+namespace hollowmere::admission {
 namespace {
 
 constexpr Micros kWaitForRunning = 30 * kSecond;
@@ -11,13 +11,13 @@ bool is_starting(const Chain& chain) { return chain.state == State::admitted || 
 
 }  // namespace
 
-void Starts::hold(RequestId id, Reply reply, Micros arrived) {
-  Held held{std::move(reply)};
-  for (std::size_t step = 0; step < held.reply.results.size(); ++step) {
-    ChainPtr& status = held.reply.results[step].status;
+void Starts::hold(RequestId id, Answer answer, Micros arrived) {
+  Held held{std::move(answer)};
+  for (std::size_t step = 0; step < held.answer.results.size(); ++step) {
+    ChainPtr& status = held.answer.results[step].status;
     if (!status || !is_starting(*status)) continue;
     // The decision may be an old one, repeated for its key.
-    const ChainPtr present = core_.ledger->find(status->id());
+    const ChainPtr present = context_.ledger().find(status->id());
     if (!present || present->generation != status->generation) continue;
     status = present;
     if (!is_starting(*present)) continue;
@@ -25,7 +25,7 @@ void Starts::hold(RequestId id, Reply reply, Micros arrived) {
     ++held.starting;
     held.until = std::max(held.until, arrived + kWaitForRunning + startup_of(*status->spec));
   }
-  if (held.starting == 0) return core_.reply(id, std::move(held.reply));
+  if (held.starting == 0) return context_.answer(id, std::move(held.answer));
   held_.emplace(id, std::move(held));
 }
 
@@ -35,14 +35,14 @@ void Starts::on_change(const ChainPtr& chain) {
   std::erase_if(found->second, [&](const Waiter& waiter) {
     const auto held = held_.find(waiter.request);
     if (held == held_.end()) return true;
-    Reply& reply = held->second.reply;
-    ChainPtr& status = reply.results[waiter.step].status;
+    Answer& answer = held->second.answer;
+    ChainPtr& status = answer.results[waiter.step].status;
     // A put that another has superseded gets the last status of its own spec, which is not `running`.
     if (chain->generation == status->generation) status = chain;
     if (status == chain && is_starting(*chain)) return false;
-    reply.revision = core_.tables().revision;
+    answer.revision = context_.ledger().tables().revision;
     if (--held->second.starting > 0) return true;
-    core_.reply(waiter.request, std::move(reply));
+    context_.answer(waiter.request, std::move(answer));
     held_.erase(held);
     return true;
   });
@@ -51,7 +51,7 @@ void Starts::on_change(const ChainPtr& chain) {
 
 void Starts::recheck() {
   std::vector<ChainPtr> chains;
-  for (const auto& [id, waiters] : waiters_) chains.push_back(core_.ledger->find(id));
+  for (const auto& [id, waiters] : waiters_) chains.push_back(context_.ledger().find(id));
   for (const ChainPtr& chain : chains) {
     if (chain) on_change(chain);
   }
@@ -59,11 +59,11 @@ void Starts::recheck() {
 
 void Starts::expire() {
   std::erase_if(held_, [&](const auto& held) {
-    if (core_.now <= held.second.until) return false;
-    core_.reply(held.first,
-                {make_refusal(Reason::timed_out, "it is admitted, but not running yet; its status says why")});
+    if (context_.now() <= held.second.until) return false;
+    context_.answer(held.first,
+                    {make_refusal(Reason::timed_out, "it is admitted, but not running yet; its status says why")});
     return true;
   });
 }
 
-}  // namespace hollowmere::controller
+}  // namespace hollowmere::admission

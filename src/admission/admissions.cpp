@@ -1,0 +1,222 @@
+#include "admission/admissions.h"
+
+#include <algorithm>
+
+#include "model/timers.h"
+
+namespace hollowmere::admission {
+namespace {
+
+using ledger::CommitResult;
+using ledger::Decide;
+using ledger::Put;
+
+constexpr std::size_t kStartsAtOnce = 512;
+// A request with more puts than this could keep a short one waiting, and is planned in the background.
+constexpr std::size_t kFewPuts = 8;
+// With more requests here than this, the other controllers probably have some too.
+constexpr std::size_t kCrowd = 4;
+// For all controllers together. Whatever is proposed queues on each controller's thread in front of agents' heartbeats
+// and of repairs, so a flood has to wait here instead. This many are some tens of milliseconds of work.
+constexpr std::size_t kMostProposed = 768;
+// Every planner reaches for the same best gap, and the leader's gets there first. A request that has lost so many races
+// looks at a random phase instead, where nobody else is looking.
+constexpr int kRacesBeforeScatter = 3;
+constexpr int kMostRaces = 32;
+constexpr Micros kWaitForFrames = timers::kMaxLag.count() + 10 * kMillisecond;
+
+bool is_put(const ledger::Step& step) { return std::holds_alternative<Put>(step); }
+
+}  // namespace
+
+bool Admissions::Pending::is_long() const { return puts > kFewPuts; }
+
+void Admissions::add(RequestId id, Write write) {
+  Pending pending{.write = std::move(write), .arrived = context_.now(), .since = context_.now()};
+  if (Decide* decide = std::get_if<Decide>(&pending.write.command.action)) {
+    pending.puts = std::ranges::count_if(decide->steps, is_put);
+    if (pending.puts > 0 || pending.write.dry_run)
+      pending.request = std::make_shared<Request>(Request{std::move(*decide), pending.write.dry_run});
+  }
+  enqueue(pending_.emplace_hint(pending_.end(), id, std::move(pending)), false);
+}
+
+void Admissions::enqueue(Iterator entry, bool first) {
+  std::deque<RequestId>& queue = entry->second.write.bulk ? ready_in_bulk_ : ready_;
+  first ? queue.push_front(entry->first) : queue.push_back(entry->first);
+}
+
+bool Admissions::has_work() const {
+  return !(ready_.empty() && ready_in_bulk_.empty()) && context_.serving() && proposed_ * members_ < kMostProposed &&
+         dispatcher_.has_room(context_.now());
+}
+
+void Admissions::work() {
+  for (std::size_t started = 0; started < kStartsAtOnce && has_work(); ++started) {
+    // Bulk writes keep a share, so that a flood of others does not stop them.
+    const bool bulk = ready_.empty() || (!ready_in_bulk_.empty() && started % 4 == 3);
+    std::deque<RequestId>& queue = bulk ? ready_in_bulk_ : ready_;
+    const auto entry = pending_.find(queue.front());
+    queue.pop_front();
+    if (entry != pending_.end()) start(entry);
+  }
+}
+
+void Admissions::start(Iterator entry) {
+  auto& [id, pending] = *entry;
+  if (pending.request) return plan(entry);
+  if (auto* change = std::get_if<ledger::SetPlant>(&pending.write.command.action)) {
+    if (plant_changes_.has(id)) {
+      plant_changes_.end(id, context_.ledger(), *change);
+    } else if (plant_changes_.begin(id, context_.ledger(), *change)) {
+      deferred_.emplace_back(id, Deferral{context_.now() + kWaitForFrames});
+      return;
+    }
+  }
+  propose(entry, pending.write.command, nullptr);
+}
+
+void Admissions::plan(Iterator entry) {
+  const ledger::Ledger& ledger = context_.ledger();
+  Pending& pending = entry->second;
+  Request& request = *pending.request;
+  ++counters_.plans;
+  read_ledger(ledger, request);
+  request.decide.basis = pending.caught_up ? std::nullopt : std::optional(ledger.tables().openings);
+  if (pending.puts == 1 && (pending_.size() > kCrowd || pending.races > 0)) {
+    request.shares = members_;
+    request.share = self_;
+  }
+  if (pending.races >= kRacesBeforeScatter) request.scatter = (counters_.plans * members_) + self_;
+
+  planning::Job job{.size = pending.puts};
+  if (!pending.is_long()) {
+    const auto put = std::ranges::find_if(request.decide.steps, is_put);
+    const auto zone = pending.puts > 0 ? ledger.plant().zone_of(std::get<Put>(*put).spec->source) : 0;
+    job.lane = planning::Lane::admission;
+    job.thread = dispatcher_.choose(zone, context_.now());
+  }
+  const auto previewed =
+      request.dry_run ? std::make_shared<Answer>(Answer{.revision = ledger.tables().revision}) : nullptr;
+  job.work = [request = pending.request, previewed](planning::Workspace& workspace) {
+    planning::Grants booked = plan_request(workspace.planner, *request, workspace.progress);
+    if (previewed && !workspace.progress.abandoned) previewed->results = preview(*request);
+    return booked;
+  };
+  job.done = [this, id = entry->first, thread = job.thread, previewed](planning::Hold hold) {
+    if (thread) dispatcher_.on_finished(*thread, context_.now());
+    on_planned(id, std::move(hold), previewed.get());
+  };
+  pending.job = pool_.submit(std::move(job));
+}
+
+void Admissions::on_planned(RequestId id, planning::Hold hold, Answer* previewed) {
+  const auto entry = pending_.find(id);
+  if (entry == pending_.end()) return;
+  Pending& pending = entry->second;
+  pending.job = nullptr;
+  if (pending.is_long()) pending.since = context_.now();
+  if (hold && previewed != nullptr) return finish(entry, std::move(*previewed));
+  if (!hold || !context_.serving()) return enqueue(entry, true);
+  const Decide& decide = pending.request->decide;
+  if (const auto deferral = deferrals_.of(decide, pending.arrived)) {
+    deferred_.emplace_back(id, *deferral);
+    return;
+  }
+  propose(entry, {decide, pending.write.command.claim}, std::move(hold));
+}
+
+void Admissions::propose(Iterator entry, ledger::Command command, planning::Hold hold) {
+  ++proposed_;
+  log_.propose(std::move(command), [this, id = entry->first, hold = std::move(hold)](CommitResult result) {
+    on_committed(id, std::move(result));
+  });
+}
+
+void Admissions::on_committed(RequestId id, CommitResult result) {
+  --proposed_;
+  const auto entry = pending_.find(id);
+  if (entry == pending_.end()) return;
+  Pending& pending = entry->second;
+  if (result.kind == CommitResult::unknown) {
+    // Its first attempt may still be on its way, so no other answer would be safe.
+    return finish(entry,
+                  {make_refusal(Reason::timed_out,
+                                "this controller fell behind; the outcome is unknown, so retry with the same key")});
+  }
+  if (result.kind == CommitResult::applied) {
+    if (!result.outcome.again || result.outcome.refusal) return answer(entry, std::move(result.outcome));
+    pending.caught_up = true;
+    ++counters_.lost_races;
+    if (++pending.races > kMostRaces)
+      return finish(entry, {make_refusal(Reason::busy, "other requests kept taking the same slots; try again")});
+  }
+  enqueue(entry, true);
+}
+
+void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
+  Pending& pending = entry->second;
+  Answer answer{outcome.refusal.value_or(nullptr), outcome.revision, outcome.repeated.value};
+  const Decide* decide =
+      pending.request ? &pending.request->decide : std::get_if<Decide>(&pending.write.command.action);
+  if (decide != nullptr) answer.results.resize(decide->steps.size());
+  if (answer.refusal && outcome.refused_step < answer.results.size())
+    answer.results[outcome.refused_step].refusal = answer.refusal;
+  for (std::size_t step = 0; step < outcome.statuses.size() && step < answer.results.size(); ++step)
+    answer.results[step].status = std::move(outcome.statuses[step]);
+  if (!pending.write.wait_running) return finish(entry, std::move(answer));
+  starts_.hold(entry->first, std::move(answer), pending.since);
+  pending_.erase(entry);
+}
+
+void Admissions::finish(Iterator entry, Answer answer) {
+  if (entry->second.job) entry->second.job->abandoned = true;
+  plant_changes_.forget(entry->first);
+  context_.answer(entry->first, std::move(answer));
+  pending_.erase(entry);
+}
+
+void Admissions::on_change(const ChainPtr& chain) {
+  plant_changes_.on_change(context_.ledger(), *chain);
+  starts_.on_change(chain);
+}
+
+void Admissions::on_new_ledger() {
+  plant_changes_.spoil_all();
+  deferrals_.on_new_ledger();
+  starts_.recheck();
+}
+
+void Admissions::tend() {
+  std::erase_if(deferred_, [&](const auto& deferred) {
+    const auto entry = pending_.find(deferred.first);
+    if (entry != pending_.end() && !deferrals_.is_over(deferred.second)) return false;
+    if (entry != pending_.end()) enqueue(entry, true);
+    return true;
+  });
+  for (auto next = pending_.begin(); next != pending_.end();) {
+    const auto entry = next++;
+    const Pending& pending = entry->second;
+    if (pending.job && pending.is_long()) {
+      watch_long_job(entry);
+    } else if (RefusalPtr refusal = context_.overdue(pending.since)) {
+      finish(entry, {std::move(refusal)});
+    }
+  }
+  starts_.expire();
+  if (context_.serving()) return;
+  for (auto* queue : {&ready_, &ready_in_bulk_})
+    std::erase_if(*queue, [&](RequestId id) { return !pending_.contains(id); });
+}
+
+// It has no time limit, since its search has one. It ends early only if its client has gone.
+void Admissions::watch_long_job(Iterator entry) {
+  const Pending& pending = entry->second;
+  const planning::ProgressPtr& shown = pending.write.progress;
+  if (!shown) return;
+  shown->total = pending.request->present.size();
+  shown->done = pending.job->done.load();
+  if (shown->abandoned) finish(entry, {make_refusal(Reason::busy, "the request was given up before it was planned")});
+}
+
+}  // namespace hollowmere::admission

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "admission/deferral.h"
+#include "admission/dispatcher.h"
+#include "admission/plan_request.h"
+#include "admission/plant_change.h"
+#include "admission/starts.h"
+#include "ledger/command_log.h"
+
+namespace hollowmere::admission {
+
+// Takes clients' writes from their arrival to their answer. There is one way into the log: a planner thread plans, this
+// proposes, and the ledger rechecks in log order. A plan that has lost a race takes the same way again.
+class Admissions {
+ public:
+  struct Counters {
+    std::uint64_t plans = 0;
+    std::uint64_t lost_races = 0;
+  };
+
+  // This is controller `self` of `members`.
+  Admissions(Context& context, ledger::CommandLog& log, planning::Pool& pool, std::uint32_t self, std::uint32_t members)
+      : context_(context), log_(log), pool_(pool), self_(self), members_(members) {}
+
+  // A dry run sees the ledger as it is here, so the caller first lets it catch up.
+  void add(RequestId id, Write write);
+  void on_change(const ChainPtr& chain);
+  // Their health may have changed.
+  void on_parts(std::span<const PartIndex> parts) { deferrals_.on_parts(parts); }
+  void on_new_ledger();
+
+  // Starts a bounded number of the waiting requests.
+  void work();
+  [[nodiscard]] bool has_work() const;
+  // Some tens of times a second: wakes deferred requests, refuses overdue ones, and passes progress on.
+  void tend();
+
+  [[nodiscard]] std::size_t size() const { return pending_.size() + starts_.size(); }
+  [[nodiscard]] const Counters& counters() const { return counters_; }
+
+ private:
+  struct Pending {
+    Write write;
+    std::shared_ptr<Request> request;  // has taken over the write's Decide, if that has puts
+    std::size_t puts = 0;
+    planning::ProgressPtr job;  // while a planner thread has the request
+    Micros arrived = 0;
+    Micros since = 0;        // when it arrived, or came back from a long job
+    int races = 0;           // lost
+    bool caught_up = false;  // the ledger here is known to be newer than the request
+
+    [[nodiscard]] bool is_long() const;
+  };
+  using Iterator = std::map<RequestId, Pending>::iterator;
+
+  void enqueue(Iterator entry, bool first);
+  void start(Iterator entry);
+  void plan(Iterator entry);
+  void on_planned(RequestId id, planning::Hold hold, Answer* previewed);
+  void propose(Iterator entry, ledger::Command command, planning::Hold hold);
+  void on_committed(RequestId id, ledger::CommitResult result);
+  void answer(Iterator entry, ledger::Outcome outcome);
+  void watch_long_job(Iterator entry);
+  void finish(Iterator entry, Answer answer);
+
+  Context& context_;
+  ledger::CommandLog& log_;
+  planning::Pool& pool_;
+  std::uint32_t self_;
+  std::uint32_t members_;
+
+  std::map<RequestId, Pending> pending_;
+  std::deque<RequestId> ready_;
+  std::deque<RequestId> ready_in_bulk_;
+  std::vector<std::pair<RequestId, Deferral>> deferred_;
+  std::size_t proposed_ = 0;
+  Dispatcher dispatcher_{pool_};
+  Deferrals deferrals_{context_};
+  PlantChanges plant_changes_;
+  Starts starts_{context_};
+  Counters counters_;
+};
+
+}  // namespace hollowmere::admission

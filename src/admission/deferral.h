@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <optional>
+#include <span>
+
+#include "admission/context.h"
+
+namespace hollowmere::admission {
+
+// A request is planned again at `until`, or as soon as there is a verdict on the part.
+struct Deferral {
+  Micros until = 0;
+  std::optional<PartIndex> doubted;
+};
+
+// Puts a refusal off for a moment if its cause is about to pass: the chain's own old grant is draining, or a part in
+// its way or its neighbourhood is in doubt.
+class Deferrals {
+ public:
+  explicit Deferrals(const Context& context) : context_(context) {}
+
+  // Their health may have changed.
+  void on_parts(std::span<const PartIndex> parts);
+  void on_new_ledger();
+
+  [[nodiscard]] std::optional<Deferral> of(const ledger::Decide& decide, Micros arrived) const;
+  [[nodiscard]] bool is_over(const Deferral& deferral) const;
+
+ private:
+  [[nodiscard]] bool is_in_doubt(PartIndex part) const;
+  [[nodiscard]] std::optional<PartIndex> silent_link_near(const Spec& spec) const;
+
+  const Context& context_;
+  absl::btree_set<PartIndex> silent_links_;  // that have not failed yet
+};
+
+}  // namespace hollowmere::admission

@@ -1,0 +1,43 @@
+#pragma once
+
+// The planning of one request, for the cluster and for `schedule` alike. It reads no clock and keeps no state.
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "admission/write.h"
+#include "ledger/ledger.h"
+#include "planner/planner.h"
+
+namespace hollowmere::admission {
+
+// A request, with all that its planning needs to know of the ledger besides what is booked.
+struct Request {
+  ledger::Decide decide;  // gets its grants or refusals
+  bool dry_run = false;
+
+  // These keep racing planners apart. They change where a chain goes, never whether it is admitted.
+  std::uint32_t shares = 1;  // as in planner::Wishes
+  std::uint32_t share = 0;
+  std::optional<std::uint64_t> scatter;  // a random number, which picks the phase that is tried first
+
+  // Set by read_ledger.
+  std::int32_t slot_us = 0;
+  std::vector<ChainPtr> present;       // for each step: its chain's status, or null
+  std::vector<bool> unchanged;         // as Ledger::unchanged
+  std::vector<GrantPtr> reusable;      // as Ledger::reusable
+  std::vector<RefusalPtr> mismatches;  // as Ledger::mismatch; only in a dry run
+};
+
+// Makes the request one for this ledger. Of an earlier planning it keeps the grants that the ledger could still take.
+void read_ledger(const ledger::Ledger& ledger, Request& request);
+
+// Plans each put, unless it comes with grants that fit. The planner must mirror the ledger that was read.
+// If all are placed and it is no dry run, their grants stay booked and are returned; otherwise nothing does.
+std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, planning::Progress& progress);
+
+// What a planned dry run would do, step by step.
+std::vector<Result> preview(const Request& request);
+
+}  // namespace hollowmere::admission

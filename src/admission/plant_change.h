@@ -1,0 +1,49 @@
+#pragma once
+
+// Whether a change of the plant would break a grant.
+
+#include <map>
+#include <variant>
+#include <vector>
+
+#include "admission/write.h"
+#include "ledger/ledger.h"
+
+namespace hollowmere::admission {
+
+// The command that makes `wanted`, as read from a user's file, the running plant; or why it cannot be. If the Write
+// that carries it is refused with stale_revision, grants were made meanwhile: ask again with a newer view.
+// It reads every chain, so it does not belong on the controller's thread.
+std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& tables, const Layout& wanted);
+
+// Changes of the plant that are waiting to be proposed. A budget is freed by plant time, but an agent that lags may
+// still hold its last frames, so a change waits for those. It was checked against the grants of a moment ago, and this
+// checks those that are made meanwhile.
+class PlantChanges {
+ public:
+  // False if the change alters no part that a grant could be on, and need not wait.
+  bool begin(RequestId id, const ledger::Ledger& ledger, const ledger::SetPlant& change);
+  [[nodiscard]] bool has(RequestId id) const { return waiting_.contains(id); }
+  // Vouches for the later grants too. If one would break, it marks the change as stale instead.
+  void end(RequestId id, const ledger::Ledger& ledger, ledger::SetPlant& change);
+  void forget(RequestId id) { waiting_.erase(id); }
+
+  void on_change(const ledger::Ledger& ledger, const Chain& chain);
+  // When changes have been skipped.
+  void spoil_all();
+
+ private:
+  struct Waiting {
+    PlantPtr next;
+    std::vector<PartIndex> altered;  // ascending
+    std::uint64_t plant_version = 0;
+    GrantId proven_below = 0;
+    bool spoilt = false;
+
+    void check(const ledger::Ledger& ledger, const Chain& chain);
+  };
+
+  std::map<RequestId, Waiting> waiting_;
+};
+
+}  // namespace hollowmere::admission

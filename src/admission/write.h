@@ -1,0 +1,42 @@
+#pragma once
+
+// A client's change of the ledger, and the answer to it.
+
+#include <cstdint>
+#include <vector>
+
+#include "ledger/command.h"
+#include "planning/progress.h"
+
+namespace hollowmere::admission {
+
+using RequestId = std::uint64_t;
+
+inline constexpr std::size_t kMaxAtomicSteps = 10'000;
+
+// A Decide without plans, a SetMode or a SetPlant. A changeover that is not atomic is one Write for each change,
+// unless it is a dry run. Gives `results`, one for each step; on a refusal only the step at fault has one.
+struct Write {
+  ledger::Command command;
+  // Plans every step of a Decide, goes on past refusals, and reserves nothing. A planned status has revision 0;
+  // a step that would change nothing gives the present status. `refusal` is left unset.
+  bool dry_run = false;
+  bool wait_running = false;  // answers once its chains run, or have been replaced or ended
+  bool bulk = false;          // one of many that a client sent together, so other clients' writes go first
+  // May be null. It counts the planned steps of a long request, and abandoning it ends the planning.
+  planning::ProgressPtr progress;
+};
+
+struct Result {
+  ChainPtr status;
+  RefusalPtr refusal;
+};
+
+struct Answer {
+  RefusalPtr refusal;  // null on success
+  Revision revision = 0;
+  bool repeated = false;  // this is the first decision for a key, told again
+  std::vector<Result> results;
+};
+
+}  // namespace hollowmere::admission
