@@ -13,16 +13,16 @@ class Attempt {
       : planner_(planner),
         request_(request),
         reusable_(request.reusable),
-        wishes_{.shares = request.shares, .share = request.share} {}
+        options_{.shares = request.shares, .share = request.share} {}
 
   // Reusing a grant stops its chain without draining, so that is tried last.
   bool place(ledger::Put& put) {
     if (!put.grants.empty() && (book(put.grants) || (reuse() && book(put.grants)))) return true;
-    wishes_.near = put.grants.empty() ? nullptr : put.grants.front();
-    if (request_.scatter) wishes_.release_us = random_phase(*put.spec);
-    wishes_.explain = reusing_ || reusable_.empty();
+    options_.near = put.grants.empty() ? nullptr : put.grants.front();
+    if (request_.scatter) options_.release_us = random_phase(*put.spec);
+    options_.explain = reusing_ || reusable_.empty();
     put.grants.clear();
-    planner::Plan plan = planner_.plan(*put.spec, wishes_);
+    planner::Plan plan = planner_.plan(*put.spec, options_);
     if (std::holds_alternative<Refusal>(plan) && reuse()) plan = planner_.plan(*put.spec);
     if (Refusal* refusal = std::get_if<Refusal>(&plan)) {
       put.refusal = std::make_shared<const Refusal>(std::move(*refusal));
@@ -66,7 +66,7 @@ class Attempt {
   planner::Planner& planner_;
   const Request& request_;
   const std::vector<GrantPtr>& reusable_;
-  planner::Wishes wishes_;
+  planner::PlanOptions options_;
   std::vector<GrantPtr> booked_;
   bool reusing_ = false;
 };

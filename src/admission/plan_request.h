@@ -18,7 +18,7 @@ struct Request {
   bool dry_run = false;
 
   // These keep racing planners apart. They change where a chain goes, never whether it is admitted.
-  std::uint32_t shares = 1;  // as in planner::Wishes
+  std::uint32_t shares = 1;  // as in planner::PlanOptions
   std::uint32_t share = 0;
   std::optional<std::uint64_t> scatter;  // a random number, which picks the phase that is tried first
 

@@ -24,8 +24,8 @@ using Grants = std::vector<GrantPtr>;
 
 // What a job works with.
 struct Workspace {
-  // It has booked the ledger as it was when the job was handed to its thread, the grants that were held then, and those
-  // of the earlier jobs on this thread.
+  // It has booked the ledger as it was when the job was handed to its thread. Outside the repair lane it has also
+  // booked the grants that were held then, and those of the earlier jobs on this thread.
   planner::Planner& planner;
   const ledger::View& view;  // of that same ledger; null unless the job asked for it
   Progress& progress;

@@ -16,8 +16,12 @@ using WorkerIndex = std::uint32_t;
 
 // A grant to book, or to release.
 struct Update {
+  // Whose it is: the ledger's, a hold's, or the ledger's in place of a hold's.
+  enum Owner : std::uint8_t { ledger, hold, ledger_after_hold };
+
   GrantPtr grant;
   bool books = false;
+  Owner owner = ledger;
   std::optional<WorkerIndex> planned_by;  // which has booked it already
 };
 

@@ -104,7 +104,7 @@ void Pool::on_finished(Finished finished) {
 }
 
 Hold Pool::hold(Grants grants, std::optional<WorkerIndex> planned_by) {
-  for (const GrantPtr& grant : grants) updates_.push_back({grant, true, planned_by});
+  for (const GrantPtr& grant : grants) updates_.push_back({grant, true, Update::hold, planned_by});
   const auto entry = held_.insert(held_.end(), std::move(grants));
   return {&*entry, [this, entry](const void* /*grants*/) {
             release(*entry);
@@ -113,15 +113,15 @@ Hold Pool::hold(Grants grants, std::optional<WorkerIndex> planned_by) {
 }
 
 void Pool::release(const Grants& grants) {
-  for (auto grant = grants.rbegin(); grant != grants.rend(); ++grant) {
-    // Usually the ledger has just booked the same, and the workers have nothing to do.
-    const Update* last = updates_.empty() ? nullptr : &updates_.back();
-    if (last != nullptr && last->books && !last->planned_by && (last->grant == *grant || *last->grant == **grant)) {
-      updates_.pop_back();
-    } else {
-      updates_.push_back({*grant, false});
-    }
+  // Usually the ledger has just booked the same, and the workers that saw the hold have nothing to do.
+  auto booked = updates_.rbegin();
+  auto grant = grants.rbegin();
+  for (; grant != grants.rend() && booked != updates_.rend(); ++grant, ++booked) {
+    if (!booked->books || booked->owner != Update::ledger || (booked->grant != *grant && *booked->grant != **grant))
+      break;
+    booked->owner = Update::ledger_after_hold;
   }
+  for (; grant != grants.rend(); ++grant) updates_.push_back({*grant, false, Update::hold});
 }
 
 void Pool::on_new_ledger(ledger::Ledger& ledger) {
@@ -165,7 +165,11 @@ void Pool::on_parts(std::span<const PartIndex> parts) {
 
 void Pool::load(WorkerIndex worker) {
   task::Load load{view()};
-  for (const Grants& grants : held_) load.held.insert(load.held.end(), grants.begin(), grants.end());
+  // The ledger may turn a held plan away, and no chain must be revoked for its room.
+  if (threads_[worker].lane != Lane::repair) {
+    Grants& held = load.held.emplace();
+    for (const Grants& grants : held_) held.insert(held.end(), grants.begin(), grants.end());
+  }
   give(worker, std::move(load));
   threads_[worker].loaded = true;
 }

@@ -13,7 +13,7 @@
 
 namespace hollowmere::planning {
 
-// While any copy lives, every planner of this controller keeps off the room of some grants. Keep it in the callback of
+// While any copy lives, the admission and background lanes keep off the room of some grants. Keep it in the callback of
 // the proposal that carries them. It belongs to the controller's thread, and must not outlive the pool.
 using Hold = std::shared_ptr<const void>;
 
@@ -26,8 +26,8 @@ struct Job {
   std::size_t size = 1;  // about how many plans it makes
   // After each view the ledger copies what it changes, so frequent small jobs should do without.
   bool wants_view = false;
-  // Below Pool::width, and not in the background lane. Jobs for one thread run in order, and each sees the plans of
-  // those before it. The default is the thread with the least to do.
+  // Below Pool::width, and not in the background lane. Jobs for one thread run in order. The default is the thread
+  // with the least to do.
   std::optional<std::size_t> thread;
   ProgressPtr progress;  // the pool makes one if this is null
 };

@@ -18,7 +18,7 @@ namespace task {
 // Starts afresh from a view. Without one the worker lets go of its planner.
 struct Load {
   ledger::View view;
-  Grants held;
+  std::optional<Grants> held;  // unset if it is to mirror the ledger alone
 };
 
 // Every worker reads the same list, so handing it out costs the controller's thread little.
@@ -54,9 +54,11 @@ class Worker {
 
  private:
   void load(const task::Load& load);
+  [[nodiscard]] bool concerns_it(const Update& update) const;
   Finished run_job(const task::Run& job);
 
   WorkerIndex index_;
+  bool sees_holds_ = false;
   std::optional<planner::Planner> planner_;
 };
 

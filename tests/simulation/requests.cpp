@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "controller/forecast.h"
+#include "admission/plant_change.h"
 #include "format/read.h"
 #include "simulation/clients.h"
 #include "simulation/small_plant.h"
@@ -58,7 +58,7 @@ std::optional<ledger::Command> Clients::plant_change() {
   Link& link = wanted.links[world_.below(wanted.links.size())];
   link.mbps = world_.any_of(std::array{15, 20, 50, 100});
   link.slot_bytes = static_cast<std::int32_t>(format::slot_bytes(link.mbps, link.reservable, wanted.timing.slot_us));
-  const auto change = controller::change_plant(record_.tables(), wanted);
+  const auto change = admission::change_plant(record_.tables(), wanted);
   const auto* set = std::get_if<ledger::SetPlant>(&change);
   return set != nullptr ? std::optional(ledger::Command{*set}) : std::nullopt;
 }
