@@ -18,6 +18,16 @@ function(add_python_tests)
   endforeach()
 endfunction()
 
+# NAME.cpp in the current folder becomes bin/NAME.so, for a test to name in LD_PRELOAD.
+function(add_preloaded_library name)
+  add_library(${name} MODULE EXCLUDE_FROM_ALL ${name}.cpp)
+  set_target_properties(${name} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+  # It runs underneath the sanitizers' own hooks for these calls.
+  target_compile_options(${name} PRIVATE -fno-sanitize=all)
+  target_link_options(${name} PRIVATE -fno-sanitize=all)
+  add_dependencies(tests ${name})
+endfunction()
+
 # The *_test.cpp files of a folder are one program.
 function(add_cpp_tests folder)
   cmake_path(GET folder FILENAME name)
@@ -32,7 +42,7 @@ endfunction()
 
 if(SANITIZE STREQUAL thread)
   # The other layers start no thread.
-  set(patterns simulator net server api client cluster e2e faults)
+  set(patterns simulator net server api client cluster e2e faults networks)
   list(TRANSFORM patterns PREPEND tests/)
 else()
   set(patterns tests/* bench)

@@ -6,7 +6,7 @@ declare -A packages=(
   [build]="g++ cmake ninja-build ccache mold libraft-dev libuv1-dev liblz4-dev libboost1.81-dev libboost-json1.81-dev
            libyaml-cpp-dev libsqlite3-dev libxxhash-dev libssl-dev libabsl-dev libfmt-dev libcli11-dev
            libjemalloc-dev libprotozero-dev libgtest-dev libgmock-dev librapidcheck-dev python3"
-  [test]="chromium chromium-driver curl"
+  [test]="chromium chromium-driver curl iproute2"
   [lint]="git clang-format-16 clang-tidy-16 flake8 mypy shellcheck npm"
   [package]="dpkg-dev file"
 )

@@ -8,6 +8,7 @@
 #include "base/machine.h"
 #include "cli/command.h"
 #include "net/command_socket.h"
+#include "net/own_address.h"
 #include "net/spin.h"
 #include "server/controller_host.h"
 
@@ -44,7 +45,7 @@ api::Settings read_api(const Arguments& arguments, const net::Credentials& crede
   const net::Address address = net::parse_address(arguments.text("--api"), net::kApiPort);
   credentials.require_safe(address);
   const fs::path directory = arguments.text("--credentials");
-  api::Settings settings{.host = net::resolve(address.host),
+  api::Settings settings{.host = net::address_to_bind(address.host),
                          .port = address.port,
                          .threads = 0,
                          .token = net::read_secret(directory / net::kTokenFile)};
@@ -88,7 +89,7 @@ void serve(const Arguments& arguments, const Setup& setup, net::Loop& loop, cons
   log(Level::info, "started",
       {{"version", HOLLOWMERE_VERSION},
        {"index", setup.membership.self},
-       {"listen", net::Address{setup.listen.host, listener.port()}.text()},
+       {"listen", listener.address().text()},
        {"api", net::Address{setup.api.host, api.port()}.text()},
        {"tls", !setup.api.key_file.empty()},
        {"planners", setup.threads.planners}});

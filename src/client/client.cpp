@@ -198,8 +198,9 @@ void Client::answered(Peer& peer, const CallPtr& call, Response response) {
 }
 
 void Client::abandon(Peer& peer, const CallPtr& call, const std::string& why) {
+  const bool sent = call->connection->connected();
   call->connection->abandon();
-  answered(peer, call, {0, fmt::format("{}: {}", peer.endpoint.url(), why)});
+  answered(peer, call, {0, fmt::format("{}: {}", peer.endpoint.url(), why), sent});
 }
 
 void Client::retry(const CallPtr& call, Response failure) {
@@ -266,8 +267,10 @@ void Client::leave_if_silent(Peer& peer, Micros now) {
     if (peer.probed_at && &other != &peer) doubted_for = std::max(doubted_for, other.ready_at - *peer.probed_at);
   }
   std::vector<CallPtr> leaving;
-  std::ranges::copy_if(peer.calls, std::back_inserter(leaving),
-                       [&](const CallPtr& call) { return now >= call->give_up_at || doubted_for > call->tolerance; });
+  std::ranges::copy_if(peer.calls, std::back_inserter(leaving), [&](const CallPtr& call) {
+    // One that is not even connected has no work under way that leaving would waste.
+    return now >= call->give_up_at || doubted_for > (call->connection->connected() ? call->tolerance : 0);
+  });
   for (const CallPtr& call : leaving) {
     call->tolerance *= 2;
     abandon(peer, call, "no answer in time");

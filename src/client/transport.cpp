@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 #include <utility>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
@@ -16,6 +15,7 @@
 
 #include "base/error.h"
 #include "client/interrupt.h"
+#include "net/dial.h"
 
 namespace hollowmere::client {
 namespace {
@@ -32,7 +32,7 @@ constexpr std::size_t kLargeRead = 64 << 10;
 class BeastConnection final : public Connection, public std::enable_shared_from_this<BeastConnection> {
  public:
   BeastConnection(asio::io_context& io, asio::ssl::context* trust, Endpoint endpoint)
-      : trust_(trust), endpoint_(std::move(endpoint)), resolver_(io), socket_(io) {
+      : trust_(trust), endpoint_(std::move(endpoint)), socket_(io) {
     buffer_.reserve(kSmallRead);
   }
 
@@ -42,14 +42,16 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
     on_part_ = std::move(on_part);
     done_ = std::move(done);
     sent_ = false;
-    socket_.is_open() ? write() : resolve();
+    socket_.is_open() ? write() : dial();
   }
 
   void abandon() override {
     abandoned_ = true;
-    resolver_.cancel();
+    if (const auto dial = dial_.lock()) dial->cancel();
     close();
   }
+
+  [[nodiscard]] bool connected() const override { return socket_.is_open(); }
 
  private:
   // A completion handler that goes on with `step` unless the exchange has failed or was abandoned.
@@ -73,18 +75,13 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
     return fmt::format("its certificate is not trusted ({}); check --ca-file", X509_verify_cert_error_string(verdict));
   }
 
-  void resolve() {
-    error_code not_an_address;
-    const asio::ip::address address = asio::ip::make_address(endpoint_.address.host, not_an_address);
-    if (!not_an_address) {
-      socket_.async_connect({address, endpoint_.address.port}, then(&BeastConnection::secure));
-      return;
-    }
-    resolver_.async_resolve(endpoint_.address.host, std::to_string(endpoint_.address.port),
-                            [self = shared_from_this()](error_code error, const auto& found) {
-                              if (self->goes_on(error))
-                                asio::async_connect(self->socket_, found, self->then(&BeastConnection::secure));
-                            });
+  void dial() {
+    dial_ = net::Dial::start(socket_.get_executor(), endpoint_.address,
+                             [self = shared_from_this()](tcp::socket socket, const std::string& failure) {
+                               self->socket_ = std::move(socket);
+                               if (self->socket_.is_open()) return self->secure();
+                               self->finish({0, fmt::format("{}: {}", self->endpoint_.url(), failure), false});
+                             });
   }
 
   void secure() {
@@ -94,7 +91,7 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
     if (trust_ == nullptr) return write();
     tls_.emplace(socket_, *trust_);
     X509_VERIFY_PARAM* expected = SSL_get0_param(tls_->native_handle());
-    if (X509_VERIFY_PARAM_set1_ip_asc(expected, endpoint_.address.host.c_str()) != 1) {
+    if (X509_VERIFY_PARAM_set1_ip_asc(expected, net::without_zone(endpoint_.address.host).c_str()) != 1) {
       X509_VERIFY_PARAM_set1_host(expected, endpoint_.address.host.c_str(), 0);
       SSL_set_tlsext_host_name(tls_->native_handle(), endpoint_.address.host.c_str());
     }
@@ -143,7 +140,7 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
 
   asio::ssl::context* trust_;
   Endpoint endpoint_;
-  tcp::resolver resolver_;
+  std::weak_ptr<net::Dial> dial_;
   tcp::socket socket_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;
   boost::beast::flat_buffer buffer_;

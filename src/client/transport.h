@@ -40,6 +40,8 @@ class Connection {
                         std::function<void(Response)> done) = 0;
   // Ends it for good. No handler is called afterwards.
   virtual void abandon() = 0;
+  // False until TCP has connected. Nothing of the exchange has been sent then.
+  [[nodiscard]] virtual bool connected() const = 0;
 };
 
 using ConnectionPtr = std::shared_ptr<Connection>;

@@ -4,8 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <algorithm>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/address.hpp>
 
 #include "base/error.h"
 
@@ -70,13 +69,6 @@ std::vector<Address> parse_addresses(std::string_view text, std::uint16_t defaul
   return addresses;
 }
 
-std::string resolve(const std::string& host) {
-  if (host == "localhost") return "127.0.0.1";
-  boost::asio::io_context context;
-  boost::system::error_code error;
-  const auto found = boost::asio::ip::tcp::resolver(context).resolve(host, "0", {}, error);
-  if (error) throw InputError(fmt::format("cannot find the host {}: {}", host, error.message()));
-  return found.begin()->endpoint().address().to_string();
-}
+std::string without_zone(const std::string& host) { return host.substr(0, host.find('%')); }
 
 }  // namespace hollowmere::net

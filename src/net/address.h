@@ -25,7 +25,7 @@ Address parse_address(std::string_view text, std::uint16_t default_port);
 // A list with commas between, and no address twice.
 std::vector<Address> parse_addresses(std::string_view text, std::uint16_t default_port);
 
-// The host as an IP address. Blocks while a name is looked up, and throws InputError if it is unknown.
-std::string resolve(const std::string& host);
+// The zone of an IPv6 address, as in fe80::1%eth0, means something on one machine only. Certificates hold none.
+std::string without_zone(const std::string& host);
 
 }  // namespace hollowmere::net

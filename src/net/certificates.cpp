@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "net/address.h"
 
 namespace hollowmere::net {
 namespace {
@@ -86,7 +87,7 @@ std::string alternative_names(const Identity& identity, const std::vector<std::s
   for (const std::string& host : hosts) {
     in_addr ipv4{};
     const bool numeric = host.find(':') != std::string::npos || inet_pton(AF_INET, host.c_str(), &ipv4) == 1;
-    names.push_back((numeric ? "IP:" : "DNS:") + host);
+    names.push_back((numeric ? "IP:" : "DNS:") + without_zone(host));
   }
   return absl::StrJoin(names, ",");
 }

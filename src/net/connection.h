@@ -21,7 +21,7 @@ enum class Channel : std::uint8_t { agent, replica, bulk, control };
 struct Limits {
   std::size_t frame_bytes = 64 << 20;    // a longer frame, sent or received, closes the connection
   std::size_t queue_bytes = 96 << 20;    // so does more than this waiting to be sent
-  Micros connect_us = kSecond;           // for TCP alone
+  Micros connect_us = kSecond;           // for the name and TCP
   Micros handshake_us = 10 * kSecond;    // for the proofs
   Micros unconfirmed_us = 10 * kSecond;  // how long the far host may take in nothing of what was sent
 };
@@ -69,6 +69,8 @@ class Listener {
   ~Listener();
 
   [[nodiscard]] std::uint16_t port() const;
+  // What it is bound to.
+  [[nodiscard]] Address address() const;
 
  private:
   class Acceptor;

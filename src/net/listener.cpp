@@ -7,6 +7,7 @@
 
 #include "net/accept.h"
 #include "net/greeting.h"
+#include "net/own_address.h"
 #include "net/tcp_connection.h"
 
 namespace hollowmere::net {
@@ -109,7 +110,7 @@ class Listener::Acceptor : public std::enable_shared_from_this<Acceptor> {
 Listener::Listener(Loop& loop, const Address& address, const Credentials& credentials,
                    std::function<Route(Channel)> route) {
   credentials.require_safe(address);
-  const tcp::endpoint endpoint(asio::ip::make_address(resolve(address.host)), address.port);
+  const tcp::endpoint endpoint(asio::ip::make_address(address_to_bind(address.host)), address.port);
   try {
     acceptor_ = std::make_shared<Acceptor>(loop, endpoint, credentials, std::move(route));
   } catch (const boost::system::system_error& error) {
@@ -124,5 +125,7 @@ Listener::~Listener() {
 }
 
 std::uint16_t Listener::port() const { return acceptor_->socket.local_endpoint().port(); }
+
+Address Listener::address() const { return {acceptor_->socket.local_endpoint().address().to_string(), port()}; }
 
 }  // namespace hollowmere::net

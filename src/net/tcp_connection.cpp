@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <netinet/tcp.h>
-#include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
@@ -43,31 +42,25 @@ TcpConnection::TcpConnection(Socket socket, Credentials credentials, const Limit
 
 void TcpConnection::dial(const Address& address, Channel channel) {
   dialer_ = true;
-  error_code named;
-  const auto ip = asio::ip::make_address(address.host == "localhost" ? "127.0.0.1" : address.host, named);
-  if (!named) return connect_to({{ip, address.port}}, channel);
-  give_up_after(limits_.handshake_us, "its name was not found in time");
-  auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
-  resolver->async_resolve(address.host, std::to_string(address.port),
-                          [self = shared_from_this(), resolver, channel](const error_code& error, const auto& found) {
-                            self->then([&] { self->connect_to({found.begin(), found.end()}, channel); })(error, 0);
-                          });
+  give_up_after(limits_.connect_us, "it does not answer");
+  dial_ = Dial::start(socket_.get_executor(), address,
+                      [self = shared_from_this(), channel](Socket socket, const std::string& failure) {
+                        if (!socket.is_open()) return self->fail(failure);
+                        self->socket_ = std::move(socket);
+                        self->greet(channel);
+                      });
 }
 
-void TcpConnection::connect_to(const std::vector<tcp::endpoint>& endpoints, Channel channel) {
+void TcpConnection::greet(Channel channel) {
   const Step prove = [this] { write_all(proof(true), [this] { check_proof([this] { open(); }); }); };
   const Step hear_greeting = [this, prove] {
     if (const auto why = mismatch(transcript_, input_)) return fail(*why);
     transcript_ += input_;
     secure(prove);
   };
-  const Completion greet = then([this, channel, hear_greeting] {
-    tune();
-    transcript_ = make_greeting(channel, credentials_.tls() != nullptr);
-    write_all(transcript_, [this, hear_greeting] { read_exactly(kGreetingBytes, hear_greeting); });
-  });
-  give_up_after(limits_.connect_us, "it does not answer");
-  asio::async_connect(socket_, endpoints, [greet](const error_code& error, const tcp::endpoint&) { greet(error, 0); });
+  tune();
+  transcript_ = make_greeting(channel, credentials_.tls() != nullptr);
+  write_all(transcript_, [this, hear_greeting] { read_exactly(kGreetingBytes, hear_greeting); });
 }
 
 void TcpConnection::answer(const std::string& greeting, std::function<Handlers(const ConnectionPtr&)> adopt) {
@@ -227,6 +220,7 @@ void TcpConnection::fail(const std::string& why) {
   state_ = State::closed;
   error_code ignored;
   socket_.close(ignored);
+  if (const auto dial = dial_.lock()) dial->cancel();
   timer_.cancel();
   // Later, since the caller may be one of the handlers.
   asio::post(socket_.get_executor(), [self = shared_from_this(), why] {
@@ -268,7 +262,9 @@ void TcpConnection::give_up_after(Micros limit, const char* why) {
   // A wait that has run out can no longer be cancelled, so it checks that nothing has moved on since.
   timer_.async_wait(
       [self = shared_from_this(), why, state = state_, expiry = timer_.expiry()](const error_code& error) {
-        if (!error && self->state_ == state && self->timer_.expiry() == expiry) self->fail(why);
+        if (error || self->state_ != state || self->timer_.expiry() != expiry) return;
+        const auto dial = self->dial_.lock();
+        self->fail(dial && !dial->has_address() ? "the name server does not answer" : why);
       });
 }
 

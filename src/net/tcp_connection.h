@@ -6,9 +6,9 @@
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <optional>
-#include <vector>
 
 #include "net/connection.h"
+#include "net/dial.h"
 
 namespace hollowmere::net {
 
@@ -32,7 +32,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   using Step = std::function<void()>;
   using Completion = std::function<void(const boost::system::error_code&, std::size_t)>;
 
-  void connect_to(const std::vector<boost::asio::ip::tcp::endpoint>& endpoints, Channel channel);
+  void greet(Channel channel);
   void tune();
   void secure(Step next);
   [[nodiscard]] std::string proof(bool of_dialer) const;
@@ -51,6 +51,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void fail(const std::string& why);
 
   Socket socket_;
+  std::weak_ptr<Dial> dial_;
   Credentials credentials_;
   std::optional<boost::asio::ssl::stream<Socket&>> tls_;
   boost::asio::steady_timer timer_;

@@ -62,7 +62,7 @@ class AgentProcess {
   AgentProcess(const AgentOptions& options, net::Credentials credentials)
       : options_(options),
         credentials_(std::move(credentials)),
-        socket_(loop_, options.listen, options.advertise, credentials_.secret()),
+        socket_(loop_, options.listen, options.advertise, options.controllers, credentials_.secret()),
         agent_(completed(options, socket_.address()), monotonic_now()) {
     if (!options.fault_socket.empty()) {
       faults_.emplace(loop_, options.fault_socket, [this](std::string_view line) { return obey(line); });

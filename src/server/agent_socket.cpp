@@ -1,6 +1,5 @@
 #include "server/agent_socket.h"
 
-#include <absl/container/node_hash_map.h>
 #include <fmt/format.h>
 #include <openssl/core_names.h>
 #include <openssl/crypto.h>
@@ -16,8 +15,9 @@
 #include <cstring>
 
 #include "base/check.h"
-#include "base/error.h"
 #include "base/log.h"
+#include "net/datagram_sender.h"
+#include "net/own_address.h"
 
 namespace hollowmere::server {
 namespace {
@@ -29,9 +29,6 @@ constexpr std::size_t kTagBytes = 16;
 constexpr std::size_t kPacketBytes = 1'500;
 constexpr std::size_t kBatch = 32;
 constexpr std::size_t kMaxBatchesInDrain = 512;
-constexpr std::size_t kMaxKnownAddresses = 65'536;
-// Holds a quarter of a second of a large switch's traffic. The kernel takes only what is in use.
-constexpr int kBufferBytes = 4 << 20;
 
 using Tag = std::array<unsigned char, kTagBytes>;
 
@@ -78,37 +75,23 @@ Micros waited(const msghdr& message, const timespec& now) {
   return waited_us > 0 && waited_us < agent::kMaxLag ? waited_us : 0;
 }
 
-udp::endpoint resolved(const net::Address& address) try {
-  return {asio::ip::make_address(net::resolve(address.host)), address.port};
-} catch (const InputError& error) {
-  throw std::runtime_error(error.what());  // the name service may be back for the next start
-}
-
-// Never looks a name up, which would block.
-std::optional<udp::endpoint> endpoint_of(const std::string& text) try {
-  const net::Address address = net::parse_address(text, 0);
-  return udp::endpoint(asio::ip::make_address(address.host), address.port);
-} catch (const std::runtime_error&) {
-  return std::nullopt;
-}
-
 }  // namespace
 
 // On the wire: the tag, the sender's address and a line end, and the payload.
 class AgentSocket::State : public std::enable_shared_from_this<State> {
  public:
   State(net::Loop& loop, const net::Address& listen, const std::optional<net::Address>& advertise,
-        std::string_view secret)
+        const std::vector<net::Address>& controllers, std::string_view secret)
       : authenticator_(secret), watcher_(loop.context()) {
-    udp::endpoint own = resolved(advertise.value_or(listen));
-    if (own.address().is_unspecified()) {
-      throw InputError(fmt::format("neighbours cannot send to {}: give --advertise", own.address().to_string()));
-    }
+    net::Address own = advertise.value_or(listen);
+    own.host = net::address_to_advertise(own.host, controllers);
     udp::socket socket = bind(loop, listen);
-    if (own.port() == 0) own.port(socket.local_endpoint().port());
-    address = net::Address{own.address().to_string(), own.port()}.text();
+    const udp::endpoint bound = socket.local_endpoint();
+    if (own.port == 0) own.port = bound.port();
+    address = own.text();
     sender_ = address + '\n';
     descriptor_ = socket.release();  // Asio would wake the loop for every datagram
+    out_.emplace(loop, descriptor_, bound.address());
     const int on = 1;
     CHECK(setsockopt(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on) == 0);
     for (std::size_t i = 0; i < kBatch; ++i) {
@@ -124,26 +107,14 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
   }
 
   void send(std::span<const agent::Datagram> datagrams) {
-    if (endpoints_.size() > kMaxKnownAddresses) endpoints_.clear();
-    std::size_t count = 0;
+    const Micros now = monotonic_now();
     for (const agent::Datagram& datagram : datagrams) {
-      const auto [known, added] = endpoints_.try_emplace(datagram.to);
-      if (added) known->second = endpoint_of(datagram.to);
-      if (!known->second) {
-        ++unsent;
-        continue;
-      }
-      tags_[count] = authenticator_.tag(sender_, datagram.bytes);
-      out_parts_[count] = {{{tags_[count].data(), kTagBytes},
-                            {sender_.data(), sender_.size()},
-                            {const_cast<char*>(datagram.bytes.data()), datagram.bytes.size()}}};
-      out_[count].msg_hdr = {.msg_name = known->second->data(),
-                             .msg_namelen = static_cast<socklen_t>(known->second->size()),
-                             .msg_iov = out_parts_[count].data(),
-                             .msg_iovlen = out_parts_[count].size()};
-      if (++count == kBatch) send_batch(std::exchange(count, 0));
+      Tag tag = authenticator_.tag(sender_, datagram.bytes);
+      const std::array<iovec, 3> parts{{{tag.data(), tag.size()},
+                                        {sender_.data(), sender_.size()},
+                                        {const_cast<char*>(datagram.bytes.data()), datagram.bytes.size()}}};
+      if (!out_->send(datagram.to, parts, now)) ++unsent;
     }
-    send_batch(count);
   }
 
   void drain(Take take) {
@@ -176,26 +147,17 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
 
  private:
   static udp::socket bind(net::Loop& loop, const net::Address& listen) try {
-    udp::socket socket(loop.context(), resolved(listen));
-    socket.set_option(udp::socket::send_buffer_size(kBufferBytes));
-    udp::socket::receive_buffer_size buffer(kBufferBytes);
+    udp::socket socket(loop.context(), {asio::ip::make_address(net::address_to_bind(listen.host)), listen.port});
+    socket.set_option(udp::socket::send_buffer_size(net::kDatagramBufferBytes));
+    udp::socket::receive_buffer_size buffer(net::kDatagramBufferBytes);
     socket.set_option(buffer);
     socket.get_option(buffer);
-    if (buffer.value() < kBufferBytes) {
+    if (buffer.value() < net::kDatagramBufferBytes) {
       log(Level::warning, "small_receive_buffer", {{"bytes", buffer.value()}, {"raise", "net.core.rmem_max"}});
     }
     return socket;
   } catch (const boost::system::system_error& error) {
     throw std::runtime_error(fmt::format("cannot listen on {}: {}", listen.text(), error.code().message()));
-  }
-
-  // One that cannot be sent is skipped, so that an unreachable neighbour does not silence the others.
-  void send_batch(std::size_t count) {
-    for (std::size_t done = 0; done < count;) {
-      const int sent = sendmmsg(descriptor_, &out_[done], count - done, MSG_DONTWAIT);
-      if (sent <= 0) ++unsent;
-      done += std::max(sent, 1);
-    }
   }
 
   void open(std::string_view packet, Micros waited_us, Take take) {
@@ -213,20 +175,17 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
   asio::posix::stream_descriptor watcher_;
   bool waiting_ = false;
   std::string sender_;
-  absl::node_hash_map<std::string, std::optional<udp::endpoint>> endpoints_;
+  std::optional<net::DatagramSender> out_;
 
   std::array<std::array<char, kPacketBytes>, kBatch> packets_{};
   std::array<iovec, kBatch> in_parts_{};
   std::array<Stamp, kBatch> stamps_{};
   std::array<mmsghdr, kBatch> in_{};
-  std::array<Tag, kBatch> tags_{};
-  std::array<std::array<iovec, 3>, kBatch> out_parts_{};
-  std::array<mmsghdr, kBatch> out_{};
 };
 
 AgentSocket::AgentSocket(net::Loop& loop, const net::Address& listen, const std::optional<net::Address>& advertise,
-                         std::string_view secret)
-    : state_(std::make_shared<State>(loop, listen, advertise, secret)) {}
+                         const std::vector<net::Address>& controllers, std::string_view secret)
+    : state_(std::make_shared<State>(loop, listen, advertise, controllers, secret)) {}
 AgentSocket::~AgentSocket() { state_->close(); }
 
 const std::string& AgentSocket::address() const { return state_->address; }

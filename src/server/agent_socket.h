@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "agent/agent.h"
 #include "net/address.h"
@@ -19,7 +20,7 @@ class AgentSocket {
  public:
   // Throws InputError if the address is of no use to a neighbour, and std::runtime_error if it cannot be had just now.
   AgentSocket(net::Loop& loop, const net::Address& listen, const std::optional<net::Address>& advertise,
-              std::string_view secret);
+              const std::vector<net::Address>& controllers, std::string_view secret);
   ~AgentSocket();
 
   // The advertised one, with an IP address for its host.

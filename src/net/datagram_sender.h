@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+#include <sys/uio.h>
+#include <boost/asio/ip/udp.hpp>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/time.h"
+#include "net/loop.h"
+
+namespace hollowmere::net {
+
+// Holds a quarter of a second of a large switch's traffic. The kernel takes only what is in use, and may allow less.
+inline constexpr int kDatagramBufferBytes = 4 << 20;
+
+// Sends UDP datagrams, through a socket of its own for each destination.
+//
+// Linux holds datagrams for a host that does not answer ARP, and charges them to the socket that sent them. Two dead
+// hosts fill a socket's usual buffer, and it then sends nothing to anyone. Separate sockets also let an IPv4 process
+// reach an IPv6 one.
+class DatagramSender {
+ public:
+  // `shared` is the caller's bound socket, and must outlive this. Datagrams leave from its IP address where they can.
+  DatagramSender(Loop& loop, int shared, boost::asio::ip::address source);
+
+  // `to` is an IP address and a port; a name is never looked up. False if the datagram was dropped: it never waits.
+  // The reason is logged, at most once in a while for each destination.
+  bool send(const std::string& to, std::span<const iovec> parts, Micros now);
+
+ private:
+  struct Destination {
+    std::optional<boost::asio::ip::udp::endpoint> endpoint;
+    std::optional<boost::asio::ip::udp::socket> socket;
+    Micros used_at = 0;
+    Micros quiet_until = 0;
+  };
+
+  boost::system::error_code transmit(Destination& destination, std::span<const iovec> parts);
+  boost::system::error_code open(Destination& destination);
+  void forget_unused(Micros now);
+
+  Loop& loop_;
+  int shared_;
+  boost::asio::ip::address source_;
+  absl::node_hash_map<std::string, Destination> destinations_;
+  Micros swept_at_ = 0;
+};
+
+}  // namespace hollowmere::net

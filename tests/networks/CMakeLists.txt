@@ -1,0 +1,2 @@
+add_python_tests()
+add_preloaded_library(stock_buffers)
