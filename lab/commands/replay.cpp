@@ -1,0 +1,35 @@
+#include "replay/replay.h"
+
+#include "cli/remote.h"
+#include "cli/terminal.h"
+#include "commands/figures.h"
+#include "format/read.h"
+#include "net/loop.h"
+
+namespace hollowmere::cli {
+namespace {
+
+int replay(const Arguments& arguments) {
+  Target target = target_of(arguments);
+  client::Client client(target.settings);
+  const PlantPtr plant = client::fetch_plant(client);
+  const std::vector<Event> events = format::load_scenario(arguments.text("SCENARIO"), *plant);
+  // From here on the scenario itself may take every controller away for a while.
+  target.settings.wait_for_controllers = true;
+  net::raise_open_file_limit();
+  const lab::Recording recording = lab::replay(target.settings, target.local, plant, events, remark);
+  const boost::json::value report = lab::report(recording);
+  arguments.json() ? print_json(report) : print_report(report);
+  return std::ranges::any_of(recording.outcomes, &lab::Recording::Outcome::unknown) ? kOutcomeUnknown : kOk;
+}
+
+const Registration kReplay({
+    "On this machine",
+    "replay",
+    "Play a scenario through the API at its own pace, and report waits, outages and delivery",
+    with_connection({{"SCENARIO", "One event a line, or - for standard input", Option::required}}),
+    replay,
+});
+
+}  // namespace
+}  // namespace hollowmere::cli

@@ -1,0 +1,115 @@
+#include "replay/event_recorder.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "client/calls.h"
+#include "client/watch.h"
+#include "format/fields.h"
+
+namespace hollowmere::lab {
+namespace {
+
+bool unsettled(State state) { return state == State::admitted || state == State::displaced; }
+
+State state_in(const boost::json::value& status) {
+  const format::Field state(client::field_of(status, "state"));
+  const std::optional<State> named = state_named(state.text());
+  if (!named) state.must_be("a chain's state");
+  return *named;
+}
+
+}  // namespace
+
+EventRecorder::EventRecorder(const client::Settings& settings, PlantPtr plant, bool faults, Observer observer)
+    : plant_(std::move(plant)), faults_(faults), observer_(std::move(observer)) {
+  read_ledger(settings);
+  listener_ = std::async(std::launch::async, [this, settings] { listen(settings); });
+}
+
+EventRecorder::~EventRecorder() { stop_ = true; }
+
+EventRecorder::Position EventRecorder::position() {
+  if (listener_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) listener_.get();
+  const std::scoped_lock lock(mutex_);
+  return position_;
+}
+
+Timelines EventRecorder::finish() {
+  stop_ = true;
+  listener_.get();
+  return std::move(timelines_);
+}
+
+void EventRecorder::listen(const client::Settings& settings) {
+  const auto loop = std::make_shared<client::Loop>(settings.ca_file);
+  std::deque<client::Client> clients;
+  std::deque<client::Watch> watches;
+  for (std::size_t i = 0; i < (faults_ ? settings.endpoints.size() : 1); ++i) {
+    const auto on_status = [this, &watches](const boost::json::value& status, std::string_view line) {
+      const auto revision = static_cast<Revision>(client::integer_of(status, "revision"));
+      if (observer_) {
+        observer_(status, line);
+      } else {
+        // Parsing every stream would make this thread fall behind in a burst, and the repairs look slow.
+        for (client::Watch& watch : watches) watch.skip_to(revision);
+      }
+      const std::scoped_lock lock(mutex_);
+      if (revision <= position_.revision) return;
+      position_.revision = revision;
+      record(status);
+    };
+    const auto on_gap = [this, &settings, &watches, i] {
+      // One stream that is behind the others is no gap in the record.
+      if (watches[i].revision() < position_.revision) return position_.revision;
+      const Revision revision = read_ledger(settings);
+      const std::scoped_lock lock(mutex_);
+      ++position_.gaps;
+      return revision;
+    };
+    watches.emplace_back(clients.emplace_back(faults_ ? settings.only(i) : settings, loop), position_.revision,
+                         client::Watch::Handlers{on_status, on_gap});
+  }
+  loop->run_until([this] { return stop_.load(); });
+}
+
+Revision EventRecorder::read_ledger(const client::Settings& settings) {
+  client::Client client(settings);
+  const boost::json::value ledger = client::get(client, "/v1/ledger");
+  const std::scoped_lock lock(mutex_);
+  for (const boost::json::value& status : client::list_of(ledger, "chains")) {
+    if (observer_) observer_(status, "");
+    record(status);
+  }
+  // A chain that the ledger no longer lists was retired meanwhile.
+  position_.unsettled = std::ranges::count_if(client::list_of(ledger, "chains"), unsettled, state_in);
+  return position_.revision = client::integer_of(ledger, "revision");
+}
+
+void EventRecorder::record(const boost::json::value& status) {
+  const auto period_us = client::integer_of(client::field_of(status, "spec"), "period_us");
+  Change change{monotonic_now(), static_cast<Revision>(client::integer_of(status, "revision")), state_in(status),
+                period_us > 0 ? static_cast<std::int32_t>(period_us) : plant_->timing().cycle_us};
+  if (faults_) change.parts = parts_in(status);
+  std::vector<Change>& timeline = timelines_[client::text_of(status, "id")];
+  if (!timeline.empty() && timeline.back().revision >= change.revision) return;
+  if (!timeline.empty() && unsettled(timeline.back().state) && position_.unsettled > 0) --position_.unsettled;
+  if (unsettled(change.state)) ++position_.unsettled;
+  timeline.push_back(std::move(change));
+}
+
+std::vector<PartIndex> EventRecorder::parts_in(const boost::json::value& status) const {
+  std::vector<PartIndex> parts;
+  for (const boost::json::value& grant : client::list_of(status, "grants")) {
+    for (const boost::json::value& hop : client::list_of(grant, "hops")) {
+      const auto link = plant_->find_link(client::text_of(hop, "link"));
+      if (!link) continue;
+      const Link& ends = plant_->links()[*link];
+      parts.insert(parts.end(), {link_part(*link), node_part(ends.a), node_part(ends.b)});
+    }
+  }
+  std::ranges::sort(parts);
+  return {parts.begin(), std::unique(parts.begin(), parts.end())};
+}
+
+}  // namespace hollowmere::lab
