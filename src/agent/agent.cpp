@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "protocol/traffic.h"
 #include "simulator/physics.h"
 
 namespace hollowmere::agent {
@@ -251,7 +252,7 @@ class Agent::Parts {
 
   void take(const protocol::BeginDuty& begin) {
     require(begin.duty.period_us > 0 && is_instant(begin.duty.from_us), "a duty is not consistent");
-    if (carries_frames(begin.chain, settings.traffic)) sinks.begin(begin, now_.plant);
+    if (protocol::carries_frames(begin.chain, settings.traffic)) sinks.begin(begin, now_.plant);
   }
 
   void take(const protocol::EndDuty& end) {
@@ -260,7 +261,8 @@ class Agent::Parts {
   }
 
   void take(const protocol::AskTallies& ask) {
-    session.send(protocol::Tallies{ask.query, sinks.tallies(now_.plant), counting_from_, now_.plant, settings.traffic});
+    session.send(protocol::Tallies{ask.query, sinks.tallies(now_.plant, ask.known_us), counting_from_, now_.plant,
+                                   settings.traffic});
   }
 
   Watch watch_{settings, site, counters};
@@ -315,7 +317,7 @@ Micros Agent::next_poll() const { return parts_->next_poll(); }
 bool Agent::expects_probe() const { return parts_->starter.expects_probe(); }
 bool Agent::serving() const { return parts_->serving(); }
 std::vector<GrantId> Agent::grants() const { return parts_->routes.ids(); }
-std::vector<Delivery> Agent::tallies(Micros now) { return parts_->sinks.tallies(parts_->catch_up(now).plant); }
+std::vector<Delivery> Agent::tallies(Micros now) { return parts_->sinks.tallies(parts_->catch_up(now).plant, kNever); }
 const Counters& Agent::counters() const { return parts_->counters; }
 
 }  // namespace hollowmere::agent

@@ -18,22 +18,33 @@ constexpr Micros kMaxCatchUp = 4 * kMaxLag;
 
 Micros period_start(const Route& route, const Frame& frame) { return frame.release_us - route.release_us; }
 
-bool spend_bytes(const Route::Step& step, std::int64_t base, std::int64_t ready, Micros slot_us) {
+// What the frame adds to the slot's load.
+std::int64_t added(const Route& route, const Frame& frame, std::int64_t slot, std::int64_t amount, Micros slot_us) {
+  if (route.shared.use_count() == 1) return amount;
+  const ResourceIndex resource = route.grant().hops[frame.hop].resource;
+  return route.shared->beyond_other_copies(frame.release_us, resource, slot, amount, slot_us);
+}
+
+bool spend_bytes(const Route& route, const Frame& frame, std::int64_t base, std::int64_t ready, Micros slot_us) {
+  const Route::Step& step = route.steps[frame.hop];
   std::int64_t bytes = step.work;
   for (const Run& run : step.runs) {
     const std::int64_t end = std::int64_t{run.first} + run.count;
     for (std::int64_t slot = std::max<std::int64_t>(ready, run.first); slot < end && bytes > 0; ++slot) {
       const std::int64_t amount = std::min<std::int64_t>(bytes, run.amount);
-      if (!step.port->bytes.spend(base + slot, amount, step.port->capacity_at((base + slot) * slot_us))) return false;
+      if (!step.port->bytes.spend(base + slot, added(route, frame, base + slot, amount, slot_us),
+                                  step.port->capacity_at((base + slot) * slot_us)))
+        return false;
       bytes -= amount;
     }
   }
   return true;
 }
 
-bool spend_lane(const Route::Step& step, std::int64_t end) {
+bool spend_lane(const Route& route, const Frame& frame, std::int64_t end, Micros slot_us) {
+  const Route::Step& step = route.steps[frame.hop];
   for (std::int64_t slot = end - step.work; slot < end; ++slot) {
-    if (!step.host->lanes.spend(slot, 1, step.host->node.lanes)) return false;
+    if (!step.host->lanes.spend(slot, added(route, frame, slot, 1, slot_us), step.host->node.lanes)) return false;
   }
   return true;
 }
@@ -213,8 +224,8 @@ Fate Carrier::serve(const Route& route, const Route::Held& held, const Moment& n
   if (held.due_us > route.until_us) return Fate::no_grant;
   const Route::Step& step = route.steps[held.frame.hop];
   const std::int64_t base = period_start(route, held.frame) / site_.timing().slot_us;
-  const bool had_room =
-      step.is_link ? spend_bytes(step, base, held.ready, site_.timing().slot_us) : spend_lane(step, base + held.done);
+  const bool had_room = step.is_link ? spend_bytes(route, held.frame, base, held.ready, site_.timing().slot_us)
+                                     : spend_lane(route, held.frame, base + held.done, site_.timing().slot_us);
   ++counters_.hops_served;
   return had_room ? Fate::on_time : Fate::no_grant;
 }

@@ -120,12 +120,13 @@ void CycleLog::end_unknown(Micros at_us) {
   end_before(end_ - static_cast<std::int64_t>(sum_before(end_).gap_cycles()));
 }
 
-Delivery CycleLog::tally(Micros now) const {
+Delivery CycleLog::tally(Micros now, Micros known_us) const {
   // A good period need not wait for the lag that a miss is allowed.
   const std::int64_t due = std::min(end_, ended_by(now - duty_.deadline_us));
   std::int64_t counted = std::max(base_, std::min(end_, closed_by(now)));
   while (counted < due && fate_of(counted) == Fate::on_time) ++counted;
   Sum sum = sum_before(counted);
+  if (known_us < now && !ended()) sum.retract(std::max<std::int64_t>(0, counted - ended_by(known_us)));
   sum.close_gap();
   return sum.before_gap;
 }

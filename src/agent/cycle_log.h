@@ -28,8 +28,8 @@ class CycleLog {
   // It has ended, and no frame that counts can still arrive.
   [[nodiscard]] bool settled(Micros now) const { return closed_by(now) >= end_; }
 
-  // The id is left empty.
-  [[nodiscard]] Delivery tally(Micros now) const;
+  // The id is left empty. The duty may have ended at any time after `known_us`, so a gap stops there.
+  [[nodiscard]] Delivery tally(Micros now, Micros known_us = kNever) const;
 
  private:
   // Counts in order. The misses since the last good period are kept apart, so that they can be taken back.

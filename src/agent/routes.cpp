@@ -1,10 +1,9 @@
 #include "agent/routes.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 #include "base/codec.h"
+#include "protocol/traffic.h"
 #include "simulator/physics.h"
 
 namespace hollowmere::agent {
@@ -26,10 +25,6 @@ void check(const protocol::Install& message) {
 }
 
 }  // namespace
-
-bool carries_frames(std::string_view chain, double traffic) {
-  return simulator::uniform(XXH3_64bits(chain.data(), chain.size())) <= traffic;
-}
 
 Micros Route::release_from(Micros time) const {
   return ceil_div(std::max(time, from_us) - release_us, period_us) * period_us + release_us;
@@ -55,9 +50,12 @@ Route& Routes::install(protocol::Install message, const Moment& now) {
   route.period_us = route.grant().period_us;
   route.deadline_us = route.holding.spec->deadline_us;
   route.installed_local = now.local;
-  if (carries_frames(route.holding.spec->id, settings_.traffic)) {
+  if (protocol::carries_frames(route.holding.spec->id, settings_.traffic)) {
     route.carried = carried_.size();
     carried_.push_back(&route);
+    std::weak_ptr<SharedSlots>& shared = shared_[{route.grant().chain, route.period_us, route.release_us}];
+    if (route.grant().chain != kNoChain) route.shared = shared.lock();
+    if (!route.shared) shared = route.shared = std::make_shared<SharedSlots>();
   }
   resolve(route, now);
   return route;
@@ -123,6 +121,7 @@ void Routes::erase(const Route& route) {
     carried_[*route.carried] = carried_.back();
     carried_.back()->carried = route.carried;
     carried_.pop_back();
+    if (route.shared.use_count() == 1) shared_.erase({route.grant().chain, route.period_us, route.release_us});
   }
   if (route.ends_here) sinks_.unexpect(route.holding.generation);
   routes_.erase(GrantId{route.holding.id});

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "agent/shared_slots.h"
 #include "agent/sinks.h"
 #include "agent/site.h"
 
@@ -44,6 +45,7 @@ struct Route {
   std::int32_t release_us = 0;
   std::int32_t period_us = 0;
   std::int32_t deadline_us = 0;
+  std::shared_ptr<SharedSlots> shared;  // with the other grants here that carry the same instances
   Holding holding;
   std::vector<Run> runs;  // of the steps that are here
   std::vector<NodeIndex> path;
@@ -100,10 +102,8 @@ class Routes {
   Sinks& sinks_;
   absl::flat_hash_map<GrantId, std::unique_ptr<Route>> routes_;  // finding one does not touch it
   std::vector<Route*> carried_;
+  absl::flat_hash_map<std::tuple<ChainKey, std::int32_t, std::int32_t>, std::weak_ptr<SharedSlots>> shared_;
   std::deque<std::pair<Micros, GrantId>> removed_;  // by local time
 };
-
-// Whether a chain is in the share that carries frames. Every agent gives the same answer.
-bool carries_frames(std::string_view chain, double traffic);
 
 }  // namespace hollowmere::agent

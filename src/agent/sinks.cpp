@@ -126,11 +126,11 @@ void Sinks::sweep(Micros now) {
   }
 }
 
-std::vector<Delivery> Sinks::tallies(Micros now) const {
+std::vector<Delivery> Sinks::tallies(Micros now, Micros known_us) const {
   absl::btree_map<std::string_view, Delivery> by_chain;
   for (const auto& [chain, past] : past_) by_chain[chain].add(past.delivery);
   for (const auto& [generation, account] : accounts_) {
-    if (account.log) by_chain[account.chain].add(account.log->tally(now));
+    if (account.log) by_chain[account.chain].add(account.log->tally(now, known_us));
   }
   std::vector<Delivery> all;
   all.reserve(by_chain.size());

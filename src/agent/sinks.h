@@ -29,8 +29,8 @@ class Sinks {
 
   // Call it now and then, to let go of what has ended.
   void sweep(Micros now);
-  // By id.
-  [[nodiscard]] std::vector<Delivery> tallies(Micros now) const;
+  // By id. Misses that no good cycle follows count only up to `known_us`.
+  [[nodiscard]] std::vector<Delivery> tallies(Micros now, Micros known_us) const;
 
  private:
   // Frames with one fate, and no period without one between them.

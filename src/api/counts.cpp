@@ -26,7 +26,7 @@ void with_recent_counts(Call& call, std::function<void(Call&, const Counts&)> th
   if (const auto counts = call.context.counts.find()) return then(call, *counts);
   call.ask_anyway(controller::ReadDelivery{}, [then = std::move(then)](Call& call, controller::Reply& reply) {
     const auto counts =
-        std::make_shared<const Counts>(Counts{reply.refusal, controller::add_up(reply.tallies), reply.unheard_agents});
+        std::make_shared<const Counts>(Counts{reply.refusal, delivery::add_up(reply.tallies), reply.unheard_agents});
     call.context.counts.keep(counts);
     then(call, *counts);
   });

@@ -46,9 +46,7 @@ void AgentHub::on_frame(SessionId id, std::string_view bytes) {
       std::visit(
           Overloaded{[](const protocol::Hello&) {}, [&](protocol::Pulse& pulse) { hear(session, std::move(pulse)); },
                      [&](protocol::Started& started) { starts_.emplace_back(id, std::move(started)); },
-                     [&](protocol::Tallies& tallies) {
-                       listeners_.tallies({session.report.boot, std::move(tallies), session.report.nodes});
-                     }},
+                     [&](protocol::Tallies& tallies) { listeners_.tallies(session.report, std::move(tallies)); }},
           message);
     }
     if (const auto found = sessions_.find(id); found != sessions_.end() && found->second.unwelcome)
@@ -180,10 +178,10 @@ void AgentHub::join() {
   for (const SessionId id : joining) {
     Session& session = sessions_.at(id);
     const bool has_counted = !std::exchange(session.is_newborn, false) && has_devices(session);
-    joiners.push_back({session.hosted, has_counted ? sink_book_.informed_until(session.report.boot) : kNever});
+    joiners.push_back({session.hosted, has_counted ? counts_.informed_until(session.report.boot) : kNever});
     session.heard = core_.now;
   }
-  const std::vector<std::string> messages = welcome(*core_.ledger, sink_book_, joiners, core_.plant_now());
+  const std::vector<std::string> messages = welcome(*core_.ledger, counts_, joiners, core_.plant_now());
   for (std::size_t index = 0; index < joining.size(); ++index)
     outgoing(sessions_.at(joining[index])) += messages[index];
   // With a crowd waiting, the next scan is worth its cost already, and repairs may need those agents.
@@ -298,9 +296,9 @@ void AgentHub::start_over() {
   next_join_ = 0;
 }
 
-void AgentHub::ask_tallies(std::uint64_t query) {
+void AgentHub::ask_tallies(const protocol::AskTallies& ask) {
   for (auto& [id, session] : sessions_) {
-    if (query != 0 ? !session.hosted.empty() : has_devices(session)) tell(session, protocol::AskTallies{query});
+    if (ask.query != 0 ? !session.hosted.empty() : has_devices(session)) tell(session, ask);
   }
 }
 

@@ -9,7 +9,7 @@
 
 #include "controller/flood_gauge.h"
 #include "controller/proposer.h"
-#include "controller/sink_book.h"
+#include "delivery/store.h"
 
 namespace hollowmere::controller {
 
@@ -18,13 +18,13 @@ class AgentHub {
  public:
   struct Listeners {
     std::function<void(const Report&)> pulse;
-    std::function<void(AgentTallies)> tallies;
+    std::function<void(const Report&, protocol::Tallies)> tallies;
     std::function<std::size_t()> fair_share;  // the most agents that this controller should serve
     std::function<bool()> is_cut_off;
   };
 
-  AgentHub(Core& core, Proposer& proposer, const SinkBook& sink_book, Listeners listeners)
-      : core_(core), proposer_(proposer), sink_book_(sink_book), listeners_(std::move(listeners)) {}
+  AgentHub(Core& core, Proposer& proposer, const delivery::Store& counts, Listeners listeners)
+      : core_(core), proposer_(proposer), counts_(counts), listeners_(std::move(listeners)) {}
 
   void on_frame(SessionId id, std::string_view bytes);
   void on_closed(SessionId id);
@@ -38,7 +38,7 @@ class AgentHub {
   // The plant has changed, or a snapshot has skipped revisions: everyone gets a new table.
   void start_over();
   // Query 0 goes only to agents that have devices.
-  void ask_tallies(std::uint64_t query);
+  void ask_tallies(const protocol::AskTallies& ask);
 
   // Drops silent agents, and sends away those that another controller would serve better.
   void tend();
@@ -85,7 +85,7 @@ class AgentHub {
 
   Core& core_;
   Proposer& proposer_;
-  const SinkBook& sink_book_;
+  const delivery::Store& counts_;
   Listeners listeners_;
   std::map<SessionId, Session> sessions_;
   std::vector<Session*> owners_;  // by node

@@ -7,10 +7,10 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "controller/agent_hub.h"
-#include "controller/deliveries.h"
 #include "controller/lookout.h"
 #include "controller/reads.h"
 #include "controller/repair_queue.h"
+#include "delivery/collector.h"
 
 namespace hollowmere::controller {
 namespace {
@@ -42,7 +42,13 @@ void count(const ledger::Change& change, Counters& counters, std::map<std::strin
 // Passes each event to the parts that it concerns, and decides what is worked on first.
 class Controller::Parts final : private admission::Context {
  public:
-  Parts(const Settings& settings, SavedNotes notes) : core(settings), recalled_(std::move(notes)) {}
+  Parts(const Settings& settings, delivery::Checkpoint notes)
+      : core(settings),
+        deliveries(settings.self, settings.members,
+                   {[this](replica::Member to, delivery::Message message) { core.send(to, std::move(message)); },
+                    [this](delivery::Message message) { core.send_to_all(std::move(message)); },
+                    [this](const protocol::AskTallies& ask) { hub.ask_tallies(ask); }},
+                   std::move(notes)) {}
 
   void on_role(const replica::Role& role) {
     if (role.leader != core.role.leader) core.role_since = core.now;
@@ -58,9 +64,7 @@ class Controller::Parts final : private admission::Context {
       hub.dismiss_all();
     }
     core.out.garbage.emplace_back(std::exchange(core.ledger, std::move(loaded)));
-    for (SinkRecord& record : std::exchange(recalled_.records, {})) {
-      if (recalled_.epoch == core.tables().epoch) sink_book.recall(std::move(record));
-    }
+    deliveries.on_snapshot(core.tables());
     core.applied = snapshot.index;
     core.applied_term = snapshot.term;
     ++core.counters.snapshots_loaded;
@@ -96,17 +100,16 @@ class Controller::Parts final : private admission::Context {
   }
 
   void on_gossip(replica::Member from, Gossip gossip) {
-    std::visit(Overloaded{[&](const Proposal& proposal) { proposer.on_proposal(proposal); },
-                          [&](Census& census) { lookout.on_census(from, std::move(census)); },
-                          [&](const Unheard& unheard) { lookout.on_unheard(unheard); },
-                          [&](const AskDelivery& ask) { deliveries.on_ask(from, ask); },
-                          [&](const AgentTallies& tallies) { deliveries.on_tallies(tallies); },
-                          [&](SinkRecord& record) { sink_book.adopt(std::move(record)); }},
-               gossip);
+    std::visit(
+        Overloaded{[&](const Proposal& proposal) { proposer.on_proposal(proposal); },
+                   [&](Census& census) { lookout.on_census(from, std::move(census)); },
+                   [&](const Unheard& unheard) { lookout.on_unheard(unheard); },
+                   [&](const delivery::Message& message) { deliveries.on_message(from, message, core.tables()); }},
+        gossip);
   }
 
   void on_request(RequestId id, Request request) {
-    const std::size_t waiting = admissions.size() + reads.size() + deliveries.size();
+    const std::size_t waiting = admissions.size() + reads.size() + deliveries.readers();
     if (const auto* read = std::get_if<ReadCluster>(&request)) {
       auto cluster = std::make_shared<Cluster>(lookout.describe());
       cluster->waiting = waiting;
@@ -131,7 +134,7 @@ class Controller::Parts final : private admission::Context {
       repairs.work(lookout.doubts());
       if (!repairs.is_urgent()) admissions.work();
       if (core.serving()) reads.work();
-      deliveries.work();
+      core.out.notes = deliveries.poll(core.tables(), core.serving(), core.now, core.plant_now());
       free_drained();
       proposer.flush();
       core.out.chores = core.ledger->take_chores();
@@ -153,15 +156,13 @@ class Controller::Parts final : private admission::Context {
   Core core;
   Proposer proposer{core};
   Lookout lookout{core, proposer};
-  SinkBook sink_book;
-  Deliveries deliveries{core, lookout.evidence(), sink_book, [this](std::uint64_t query) { hub.ask_tallies(query); }};
+  delivery::Collector deliveries;
   AgentHub hub{core,
                proposer,
-               sink_book,
+               deliveries.store(),
                {[this](const Report& report) { lookout.on_pulse(report); },
-                [this](AgentTallies tallies) {
-                  deliveries.on_tallies(tallies);
-                  core.send_to_all(std::move(tallies));
+                [this](const Report& agent, protocol::Tallies tallies) {
+                  deliveries.on_tallies(agent.boot, agent.nodes, std::move(tallies), core.plant_now());
                 },
                 [this] { return lookout.fair_share(); }, [this] { return lookout.is_cut_off(); }}};
   admission::Admissions admissions{*this, proposer, core.pool, core.settings.self, core.settings.members};
@@ -187,7 +188,9 @@ class Controller::Parts final : private admission::Context {
       if (Write* dry_run = std::get_if<Write>(&request)) {
         admissions.add(id, std::move(*dry_run));
       } else if (std::holds_alternative<ReadDelivery>(request)) {
-        deliveries.add(id);
+        deliveries.read([this, id = id](const delivery::Counts& counts) {
+          core.reply(id, {.tallies = counts.tallies, .unheard_agents = counts.unheard_agents});
+        });
       } else if (const auto* wanted = std::get_if<ReadChain>(&request)) {
         Result result{core.ledger->find(wanted->id)};
         if (!result.status)
@@ -206,7 +209,6 @@ class Controller::Parts final : private admission::Context {
     std::vector<PartIndex> parts;
     if (const auto* set = std::get_if<ledger::SetHealth>(&command.action)) {
       lookout.on_verdicts(*set);
-      sink_book.on_verdicts(*set, core.plant());
       for (const auto& verdict : set->verdicts) parts.push_back(verdict.part);
     } else if (const auto* modes = std::get_if<ledger::SetMode>(&command.action)) {
       parts = modes->parts;
@@ -215,6 +217,7 @@ class Controller::Parts final : private admission::Context {
     ledger::Outcome outcome = core.ledger->apply(command);
     spread_changes();
     std::erase_if(parts, [&](PartIndex part) { return !core.plant().has_part(part); });
+    deliveries.on_verdicts(core.tables(), parts);
     for (const PartIndex part : parts) core.picture.planner().set_open(part, core.tables().health[part].takes_grants());
     core.pool.on_parts(parts);
     admissions.on_parts(parts);
@@ -268,7 +271,6 @@ class Controller::Parts final : private admission::Context {
     if (++chores_ % 2 == 0) lookout.send_census(hub.reports(), hub.size());
   }
 
-  SavedNotes recalled_;  // until the first snapshot
   std::map<std::string, Micros> displaced_at_;
   replica::Term led_term_ = 0;
   std::size_t log_bytes_ = 0;
@@ -278,7 +280,7 @@ class Controller::Parts final : private admission::Context {
   bool freeing_ = false;
 };
 
-Controller::Controller(const Settings& settings, SavedNotes notes)
+Controller::Controller(const Settings& settings, delivery::Checkpoint notes)
     : parts_(std::make_unique<Parts>(settings, std::move(notes))) {}
 
 Controller::~Controller() = default;
@@ -333,8 +335,8 @@ Micros Controller::next_poll() const { return std::min(parts_->next_poll(), part
 
 const ledger::Ledger* Controller::ledger() const { return parts_->core.ledger.get(); }
 
-std::shared_ptr<const SavedNotes> Controller::notes() const {
-  return ledger() != nullptr ? parts_->deliveries.notes() : nullptr;
+std::shared_ptr<const delivery::Checkpoint> Controller::notes() const {
+  return ledger() != nullptr ? parts_->deliveries.checkpoint() : nullptr;
 }
 
 const Counters& Controller::counters() const { return parts_->core.counters; }

@@ -25,7 +25,7 @@ struct Settings {
 // clock.
 class Controller {
  public:
-  explicit Controller(const Settings& settings, SavedNotes notes = {});
+  explicit Controller(const Settings& settings, delivery::Checkpoint notes = {});
   ~Controller();
 
   // `decoded` is the content of an entry, if the host has it at hand.
@@ -45,7 +45,7 @@ class Controller {
 
   // These two are null until the first snapshot.
   [[nodiscard]] const ledger::Ledger* ledger() const;
-  [[nodiscard]] std::shared_ptr<const SavedNotes> notes() const;
+  [[nodiscard]] std::shared_ptr<const delivery::Checkpoint> notes() const;
   [[nodiscard]] const Counters& counters() const;
 
  private:

@@ -8,6 +8,7 @@
 #include "base/tags.h"
 #include "controller/log_entry.h"
 #include "controller/request.h"
+#include "delivery/messages.h"
 #include "protocol/management.h"
 
 namespace hollowmere::controller {
@@ -38,57 +39,13 @@ struct Census {
   TAGS(sender = 1, serving = 2, plant_us = 3, reports = 4, served_for_us = 5);
 };
 
-struct AskDelivery {
-  std::uint64_t query = 0;
-  bool newcomer = false;  // the asker also needs the records of processes that ended before it started
-  TAGS(query = 1, newcomer = 2);
-};
-
-// Sent to all, so that a count that one controller has shown is known to the others when the agent dies.
-struct AgentTallies {
-  std::uint64_t boot = 0;
-  protocol::Tallies tallies;
-  std::vector<NodeIndex> nodes;  // those that it named
-  TAGS(boot = 1, tallies = 2, nodes = 3);
-};
-
-// What is known of one agent process's sinks. All instants are plant time.
-struct SinkRecord {
-  // Cycles of one duty that were due after the process had stopped, and before another took over.
-  struct Unseen {
-    Revision generation = 0;
-    std::string chain;
-    std::uint64_t cycles = 0;
-    TAGS(generation = 1, chain = 2, cycles = 3);
-  };
-
-  std::uint64_t boot = 0;
-  std::vector<NodeIndex> nodes;
-  Micros from_us = 0;
-  Micros counted_us = 0;  // the time of `chains`
-  std::shared_ptr<const std::vector<Delivery>> chains;
-  Micros witnessed_us = 0;     // a link of it worked until then
-  bool failed = false;         // by a verdict that came after `chains`
-  bool closed = false;         // others have all its nodes, and `unseen` is final
-  std::vector<Unseen> unseen;  // by generation
-  TAGS(boot = 1, nodes = 2, from_us = 3, counted_us = 4, chains = 5, witnessed_us = 6, failed = 7, closed = 8,
-       unseen = 9);
-};
-
-// What each controller keeps on its disk.
-struct SavedNotes {
-  std::uint64_t epoch = 0;
-  std::vector<SinkRecord> records;
-  TAGS(epoch = 1, records = 2);
-};
-
 // From the leader, to a controller whose Census does not reach it.
 struct Unheard {
   replica::Term term = 0;
   TAGS(term = 1);
 };
 
-using Gossip = std::variant<Proposal, Census, AskDelivery, AgentTallies, SinkRecord, Unheard>;
+using Gossip = std::variant<Proposal, Census, delivery::Message, Unheard>;
 
 struct Envelope {
   std::uint64_t epoch = 0;  // of the sender's ledger

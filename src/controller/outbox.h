@@ -42,8 +42,8 @@ struct Outbox {
   // Encode it with ledger::encode_tables, off this thread, and hand it to the replica. One that comes while the last is
   // still being saved may be dropped.
   std::optional<Compact> compact;
-  std::shared_ptr<const SavedNotes> notes;  // for the next start, in place of the last
-  std::vector<Grounds> verdicts;            // to be logged, off this thread
+  std::shared_ptr<const delivery::Checkpoint> notes;  // for the next start, in place of the last
+  std::vector<Grounds> verdicts;                      // to be logged, off this thread
   // Large things that the controller no longer needs, to be let go of off this thread.
   std::vector<std::shared_ptr<const void>> garbage;
   std::vector<ledger::Chore> chores;  // off this thread too

@@ -12,8 +12,8 @@
 
 #include "admission/write.h"
 #include "base/tags.h"
+#include "delivery/record.h"
 #include "ledger/tables.h"
-#include "model/delivery.h"
 #include "replica/replica.h"
 
 namespace hollowmere::controller {
@@ -91,11 +91,6 @@ struct Cluster {
   Counters counters;
 };
 
-// The sinks' counts, as each agent gave them.
-using Tallies = std::vector<std::shared_ptr<const std::vector<Delivery>>>;
-// One row for each chain, sorted by id. Too slow for the controller's thread.
-std::vector<Delivery> add_up(const Tallies& tallies);
-
 struct Reply {
   RefusalPtr refusal;  // null on success
   Revision revision = 0;
@@ -104,7 +99,7 @@ struct Reply {
   std::vector<Result> results;
   ledger::View view;
   std::shared_ptr<const Cluster> cluster;
-  Tallies tallies;
+  delivery::Tallies tallies;
   std::size_t unheard_agents = 0;  // whose counts are the last that this controller got, if any
 };
 

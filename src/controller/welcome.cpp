@@ -50,8 +50,8 @@ std::string finish(Draft draft, const ledger::Tables& tables, Micros plant_us) {
 
 }  // namespace
 
-std::vector<std::string> welcome(const ledger::Ledger& ledger, const SinkBook& book, std::span<const Joiner> joiners,
-                                 Micros plant_us) {
+std::vector<std::string> welcome(const ledger::Ledger& ledger, const delivery::Store& counts,
+                                 std::span<const Joiner> joiners, Micros plant_us) {
   const ledger::Tables& tables = ledger.tables();
   std::vector<Draft> drafts;
   drafts.reserve(joiners.size());
@@ -69,7 +69,7 @@ std::vector<std::string> welcome(const ledger::Ledger& ledger, const SinkBook& b
   for (const ChainPtr& chain : ledger.chains_on(parts)) add_chain(ledger.plant(), *chain, by_node);
   tables.for_each_ended(earliest_us, [&](const ledger::EndedDuty& ended) {
     Draft* sink = by_node.at(ended.duty.sink);
-    if (sink != nullptr && ended.logged_us >= sink->joiner.informed_until && book.is_counted(ended.chain))
+    if (sink != nullptr && ended.logged_us >= sink->joiner.informed_until && counts.is_counted(ended.chain))
       sink->missed.push_back(&ended);
   });
   std::vector<std::string> messages;

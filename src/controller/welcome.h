@@ -6,7 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "controller/sink_book.h"
+#include "delivery/store.h"
+#include "ledger/ledger.h"
 
 namespace hollowmere::controller {
 
@@ -16,7 +17,7 @@ struct Joiner {
 };
 
 // For each, encoded: a Clock, its Slice, its Table, and the duties that it may have missed.
-std::vector<std::string> welcome(const ledger::Ledger& ledger, const SinkBook& book, std::span<const Joiner> joiners,
-                                 Micros plant_us);
+std::vector<std::string> welcome(const ledger::Ledger& ledger, const delivery::Store& counts,
+                                 std::span<const Joiner> joiners, Micros plant_us);
 
 }  // namespace hollowmere::controller

@@ -164,7 +164,7 @@ ledger::Outcome today(const Outcome& old, const Plant& plant) {
   return outcome;
 }
 
-controller::SinkRecord today(const SinkRecord& old) {
+delivery::SinkRecord today(const SinkRecord& old) {
   std::vector<live::Delivery> rows;
   for (const Delivery& one : old.chains) {
     rows.push_back({.id = one.id,
@@ -175,18 +175,20 @@ controller::SinkRecord today(const SinkRecord& old) {
                     .lost = one.lost,
                     .longest_gap_cycles = one.longest_gap_cycles});
   }
-  controller::SinkRecord record{.boot = old.boot,
-                                .nodes = old.nodes,
-                                .from_us = old.from_us,
-                                .counted_us = old.counted_us,
-                                .chains = std::make_shared<const std::vector<live::Delivery>>(std::move(rows)),
-                                .witnessed_us = old.witnessed_us,
-                                .failed = old.failed,
-                                .closed = old.closed};
-  for (const auto& [generation, chain, cycles] : old.unseen) {
-    record.unseen.push_back({.generation = generation, .chain = chain, .cycles = cycles});
+  std::vector<live::Delivery> unseen;
+  for (const SinkRecord::Unseen& one : old.unseen) {
+    unseen.push_back({.id = one.chain, .lost = one.cycles, .longest_gap_cycles = one.cycles});
   }
-  return record;
+  const auto share = [](std::vector<live::Delivery> all) {
+    return std::make_shared<const std::vector<live::Delivery>>(std::move(all));
+  };
+  // The cycles of its silence are among the unseen already, and are not to be counted again.
+  return {.boot = old.boot,
+          .nodes = old.nodes,
+          .from_us = old.from_us,
+          .counted_us = old.counted_us,
+          .presumed_us = old.unseen.empty() ? 0 : kNever / 8,
+          .chains = share(delivery::add_up({share(std::move(rows)), share(std::move(unseen))}))};
 }
 
 }  // namespace
@@ -218,9 +220,9 @@ ledger::Tables convert(const Tables& old) {
   return tables;
 }
 
-controller::SavedNotes convert_notes(std::string_view bytes) {
+delivery::Checkpoint convert_notes(std::string_view bytes) {
   const auto old = decode<SavedNotes>(bytes);
-  controller::SavedNotes notes{.epoch = old.epoch};
+  delivery::Checkpoint notes{.epoch = old.epoch};
   for (const SinkRecord& record : old.records) notes.records.push_back(today(record));
   return notes;
 }

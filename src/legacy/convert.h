@@ -5,7 +5,7 @@
 
 #include <string_view>
 
-#include "controller/gossip.h"
+#include "delivery/record.h"
 #include "ledger/tables.h"
 #include "legacy/replay.h"
 
@@ -13,6 +13,6 @@ namespace hollowmere::legacy {
 
 // Each throws DecodeError.
 [[nodiscard]] ledger::Tables convert(const Tables& old);
-[[nodiscard]] controller::SavedNotes convert_notes(std::string_view bytes);
+[[nodiscard]] delivery::Checkpoint convert_notes(std::string_view bytes);
 
 }  // namespace hollowmere::legacy

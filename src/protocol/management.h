@@ -175,7 +175,8 @@ struct Table {
 
 struct AskTallies {
   std::uint64_t query = 0;
-  TAGS(query = 1);
+  Micros known_us = 0;  // it has been told of every duty that ended before then, so a later miss may not have been due
+  TAGS(query = 1, known_us = 2);
 };
 
 using ToAgent =

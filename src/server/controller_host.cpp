@@ -10,9 +10,9 @@
 namespace hollowmere::server {
 namespace {
 
-controller::SavedNotes notes_in(const replica::Store& store) {
+delivery::Checkpoint notes_in(const replica::Store& store) {
   const std::optional<std::string> bytes = store.read_notes();
-  return bytes ? decode<controller::SavedNotes>(*bytes) : controller::SavedNotes{};
+  return bytes ? decode<delivery::Checkpoint>(*bytes) : delivery::Checkpoint{};
 }
 
 }  // namespace

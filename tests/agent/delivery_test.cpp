@@ -4,6 +4,7 @@
 #include <random>
 
 #include "agent/routes.h"
+#include "protocol/traffic.h"
 #include "rig.h"
 
 namespace hollowmere::agent {
@@ -388,7 +389,7 @@ TEST(Traffic, ChainsWithoutFramesStillStartAndAreNotCounted) {
   EXPECT_EQ(rig.at(kSw1).agent->counters().released, 0);
 
   int carried = 0;
-  for (int i = 0; i < 10'000; ++i) carried += carries_frames("chain-" + std::to_string(i), 0.1) ? 1 : 0;
+  for (int i = 0; i < 10'000; ++i) carried += protocol::carries_frames("chain-" + std::to_string(i), 0.1) ? 1 : 0;
   EXPECT_NEAR(carried, 1000, 100);
 }
 

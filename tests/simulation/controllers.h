@@ -80,7 +80,7 @@ class Controllers final : public Tenant {
   controller::Settings settings_;
   Micros slowest_plan_;  // of a repair or admission job
   std::vector<Shell> shells_;
-  std::vector<controller::SavedNotes> notes_;  // on each one's disk
+  std::vector<delivery::Checkpoint> notes_;  // on each one's disk
   std::uint64_t numbers_ = 0;
 };
 

@@ -1,0 +1,146 @@
+#include "delivery/collector.h"
+
+#include <algorithm>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/overloaded.h"
+
+namespace hollowmere::delivery {
+namespace {
+
+// The low bits of a query's number say which controller asked.
+constexpr std::uint64_t kQueryStep = 8;
+constexpr Micros kRoundEvery = 500 * kMillisecond;
+constexpr Micros kLongestRound = 2 * kSecond;
+// The more rows there are, the rarer the rounds, so that they stay a small share of the work.
+constexpr Micros kPausePerRow = 200;
+// The disk gets the counts less often, since they are lost only if their agent and all controllers die together.
+constexpr int kRoundsInACheckpoint = 20;
+
+Micros pause_for(std::size_t rows) { return std::max(kRoundEvery, static_cast<Micros>(rows) * kPausePerRow); }
+
+}  // namespace
+
+Collector::Collector(std::uint32_t self, std::uint32_t members, Links links, Checkpoint saved)
+    : self_(self), members_(members), links_(std::move(links)), saved_(std::move(saved)) {}
+
+void Collector::on_snapshot(const ledger::Tables& tables) {
+  const std::vector<SinkRecord> records = std::exchange(saved_.records, {});
+  if (std::exchange(saved_.epoch, tables.epoch) != tables.epoch) {
+    store_ = {};
+    return;
+  }
+  for (const SinkRecord& record : records) store_.merge(record);
+}
+
+void Collector::on_verdicts(const ledger::Tables& tables, std::span<const PartIndex> parts) {
+  store_.note_silences(tables, parts);
+  // A dead sink's record is all that is left of it.
+  const auto is_dead = [&](PartIndex part) {
+    return !is_link_part(part) && tables.health[part].condition == Condition::failed;
+  };
+  if (std::ranges::any_of(parts, is_dead)) next_checkpoint_ = 0;
+}
+
+void Collector::on_tallies(std::uint64_t boot, std::vector<NodeIndex> nodes, protocol::Tallies tallies,
+                           Micros plant_us) {
+  // A clock that has jumped ahead counts cycles that were never due, and a count is never taken back.
+  if (tallies.at_us > plant_us + protocol::kLossAfter) return;
+  Tally tally{tallies.query,
+              {.boot = boot,
+               .nodes = std::move(nodes),
+               .from_us = tallies.from_us,
+               .counted_us = tallies.at_us,
+               .chains = std::make_shared<const std::vector<Delivery>>(std::move(tallies.chains))},
+              tallies.traffic};
+  take(tally);
+  links_.send_to_all(std::move(tally));
+}
+
+void Collector::take(const Tally& tally) {
+  store_.merge(tally.record);
+  store_.set_traffic(tally.traffic);
+  if (!round_ || tally.query != round_->query) return;
+  round_->agents.insert(tally.record.boot);
+  for (const NodeIndex node : tally.record.nodes) round_->awaited.erase(node);
+}
+
+void Collector::on_message(std::uint32_t from, const Message& message, const ledger::Tables& tables) {
+  const auto answer = [&](const Pull& pull) {
+    links_.send(from, Pulled{pull.query, store_.records_other_than(pull.digests)});
+    const Micros known_us = std::max(tables.time_us, tables.revision >= pull.revision ? pull.time_us : 0);
+    if (pull.ask_agents) links_.ask_agents({pull.query, known_us});
+  };
+  const auto adopt = [&](const Pulled& pulled) {
+    for (const SinkRecord& record : pulled.records) store_.merge(record);
+    if (round_ && pulled.query == round_->query) round_->controllers.insert(from);
+  };
+  std::visit(Overloaded{answer, adopt, [this](const Tally& tally) { take(tally); }}, message);
+}
+
+std::shared_ptr<const Checkpoint> Collector::poll(const ledger::Tables& tables, bool serving, Micros now,
+                                                  Micros plant_us) {
+  // A round that nobody waits for gives way to one that somebody does.
+  if (readers_.empty() && (!next_readers_.empty() || (!round_ && serving && now >= next_round_)))
+    start_round(tables, now, plant_us);
+  if (!round_) return nullptr;
+  if (!is_complete(tables) && now - round_->started < kLongestRound) {
+    if (now - round_->asked > kRoundEvery) ask(tables, now);  // an agent may have changed its controller
+    return nullptr;
+  }
+  finish_round(tables, now);
+  if (!next_readers_.empty()) start_round(tables, now, plant_us);
+  if (now < next_checkpoint_) return nullptr;
+  next_checkpoint_ = now + kRoundsInACheckpoint * pause_for(store_.rows());
+  return checkpoint();
+}
+
+void Collector::start_round(const ledger::Tables& tables, Micros now, Micros plant_us) {
+  readers_ = std::exchange(next_readers_, {});
+  queries_ = std::max<std::uint64_t>(queries_ + 1, plant_us);
+  round_ = Round{.query = queries_ * kQueryStep + self_, .started = now};
+  for (NodeIndex node = 0; !readers_.empty() && node < tables.addresses.size(); ++node) {
+    if (!tables.addresses[node].empty()) round_->awaited.insert(node);
+  }
+  ask(tables, now);
+}
+
+void Collector::ask(const ledger::Tables& tables, Micros now) {
+  round_->asked = now;
+  const bool has_readers = !readers_.empty();
+  links_.send_to_all(Pull{round_->query, store_.digests(), has_readers, tables.revision, tables.time_us});
+  links_.ask_agents({has_readers ? round_->query : 0, tables.time_us});
+}
+
+bool Collector::is_complete(const ledger::Tables& tables) const {
+  const auto is_given_up = [&](NodeIndex node) {
+    if (!tables.plant->has_part(node_part(node))) return true;
+    const Condition condition = tables.health[node_part(node)].condition;
+    return is_out_of_touch(condition) || condition == Condition::failed;
+  };
+  return has_majority() && std::ranges::all_of(round_->awaited, is_given_up);
+}
+
+void Collector::finish_round(const ledger::Tables& tables, Micros now) {
+  // By itself this controller may not know of the process that took over a sink.
+  if (has_majority()) store_.presume_lost(tables);
+  if (!readers_.empty()) {
+    absl::flat_hash_set<std::string_view> agents;
+    tables.addresses.for_each([&](const std::string& address) {
+      if (!address.empty()) agents.insert(address);
+    });
+    Counts counts = store_.counts();
+    counts.unheard_agents = agents.size() - std::min(round_->agents.size(), agents.size());
+    for (const Done& done : std::exchange(readers_, {})) done(counts);
+  }
+  round_.reset();
+  next_round_ = now + pause_for(store_.live_rows());
+}
+
+std::shared_ptr<const Checkpoint> Collector::checkpoint() const {
+  return std::make_shared<const Checkpoint>(Checkpoint{saved_.epoch, store_.records_other_than({})});
+}
+
+}  // namespace hollowmere::delivery

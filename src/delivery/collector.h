@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "delivery/store.h"
+#include "protocol/management.h"
+
+namespace hollowmere::delivery {
+
+// A controller's share of the delivery counts, which decide nothing and so stay out of the log.
+//
+// It works in rounds, each of which pulls what a majority of the controllers knows and asks agents for their tallies.
+// A round starts when a client asks, and now and then unasked, so that little is lost with an agent that dies.
+// `now` is the host's clock, and `plant_us` the same instant in plant time.
+class Collector {
+ public:
+  struct Links {
+    std::function<void(std::uint32_t member, Message)> send;
+    std::function<void(Message)> send_to_all;
+    // This controller's agents. For query 0, those with devices are enough.
+    std::function<void(const protocol::AskTallies&)> ask_agents;
+  };
+  using Done = std::function<void(const Counts&)>;
+
+  Collector(std::uint32_t self, std::uint32_t members, Links links, Checkpoint saved);
+
+  // Call it once the ledger is known to be current.
+  void read(Done done) { next_readers_.push_back(std::move(done)); }
+  [[nodiscard]] std::size_t readers() const { return readers_.size() + next_readers_.size(); }
+
+  void on_tallies(std::uint64_t boot, std::vector<NodeIndex> nodes, protocol::Tallies tallies, Micros plant_us);
+  void on_message(std::uint32_t from, const Message& message, const ledger::Tables& tables);
+  // The ledger has been loaded, or has new verdicts on these parts.
+  void on_snapshot(const ledger::Tables& tables);
+  void on_verdicts(const ledger::Tables& tables, std::span<const PartIndex> parts);
+
+  // Gives a checkpoint when it is time to save one, and otherwise null.
+  std::shared_ptr<const Checkpoint> poll(const ledger::Tables& tables, bool serving, Micros now, Micros plant_us);
+  [[nodiscard]] std::shared_ptr<const Checkpoint> checkpoint() const;
+  [[nodiscard]] const Store& store() const { return store_; }
+
+ private:
+  struct Round {
+    std::uint64_t query = 0;
+    Micros started = 0;
+    Micros asked = 0;
+    absl::flat_hash_set<std::uint32_t> controllers;  // that have answered
+    absl::flat_hash_set<std::uint64_t> agents;       // likewise
+    absl::flat_hash_set<NodeIndex> awaited;          // whose agents have yet to answer
+  };
+
+  void take(const Tally& tally);
+  void start_round(const ledger::Tables& tables, Micros now, Micros plant_us);
+  void ask(const ledger::Tables& tables, Micros now);
+  [[nodiscard]] bool has_majority() const { return 2 * (round_->controllers.size() + 1) > members_; }
+  [[nodiscard]] bool is_complete(const ledger::Tables& tables) const;
+  void finish_round(const ledger::Tables& tables, Micros now);
+
+  std::uint32_t self_;
+  std::uint32_t members_;
+  Links links_;
+  Checkpoint saved_;  // its records only until the first snapshot
+  Store store_;
+  std::optional<Round> round_;
+  std::vector<Done> readers_;  // of this round
+  std::vector<Done> next_readers_;
+  std::uint64_t queries_ = 0;
+  Micros next_round_ = 0;
+  Micros next_checkpoint_ = 0;
+};
+
+}  // namespace hollowmere::delivery

@@ -1,0 +1,47 @@
+#pragma once
+
+// What controllers say to each other about delivery counts. Any of it may be lost, repeated or late.
+
+#include <cstdint>
+#include <variant>
+#include <vector>
+
+#include "delivery/record.h"
+#include "model/chain.h"
+
+namespace hollowmere::delivery {
+
+struct Digest {
+  std::uint64_t boot = 0;
+  std::uint64_t checksum = 0;
+  auto operator<=>(const Digest&) const = default;
+  TAGS(boot = 1, checksum = 2);
+};
+
+// Asks for the records that differ from the sender's.
+struct Pull {
+  std::uint64_t query = 0;
+  std::vector<Digest> digests;  // ascending
+  bool ask_agents = false;      // a client is waiting
+  Revision revision = 0;        // the sender's, which was still the latest at `time_us`
+  Micros time_us = 0;
+  TAGS(query = 1, digests = 2, ask_agents = 3, revision = 4, time_us = 5);
+};
+
+struct Pulled {
+  std::uint64_t query = 0;
+  std::vector<SinkRecord> records;
+  TAGS(query = 1, records = 2);
+};
+
+// An agent's answer, passed on to all.
+struct Tally {
+  std::uint64_t query = 0;
+  SinkRecord record;
+  double traffic = 1;
+  TAGS(query = 1, record = 2, traffic = 3);
+};
+
+using Message = std::variant<Pull, Pulled, Tally>;
+
+}  // namespace hollowmere::delivery

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/tags.h"
+#include "model/delivery.h"
+#include "model/plant.h"
+
+namespace hollowmere::delivery {
+
+// What is known of the sinks in one agent process. It outlives the process. All instants are plant time.
+//
+// Every number in a record is a lower bound, so two records of one process merge by taking the greater of each. The
+// order in which a controller gets them, from agents, from other controllers or from an old disk, makes no difference.
+struct SinkRecord {
+  std::uint64_t boot = 0;        // names the process
+  std::vector<NodeIndex> nodes;  // its switches and edge nodes
+  Micros from_us = 0;            // when it began to count
+  Micros counted_us = 0;         // its last tally
+  Micros silent_us = 0;          // when it fell silent, if that is later than its last tally
+  Micros presumed_us = 0;        // the cycles of its silence have been added up to here, as lost
+  std::shared_ptr<const std::vector<Delivery>> chains = std::make_shared<const std::vector<Delivery>>();  // by id
+  TAGS(boot = 1, nodes = 2, from_us = 3, counted_us = 4, silent_us = 5, presumed_us = 6, chains = 7);
+};
+
+// What each controller keeps on its disk.
+struct Checkpoint {
+  std::uint64_t epoch = 0;  // of its ledger
+  std::vector<SinkRecord> records;
+  TAGS(epoch = 1, records = 2);
+};
+
+// The rows of each process.
+using Tallies = std::vector<std::shared_ptr<const std::vector<Delivery>>>;
+
+// The answer to a read.
+struct Counts {
+  Tallies tallies;
+  std::size_t unheard_agents = 0;  // whose counts are the last that any controller got
+};
+
+// `lost` is what remains of the cycles, so it alone can fall: when a sink that was given up reports what it saw.
+[[nodiscard]] SinkRecord merge(const SinkRecord& one, const SinkRecord& other);
+
+// Any merge that changes a record changes this.
+[[nodiscard]] std::uint64_t checksum(const SinkRecord& record);
+
+// One row for each chain, sorted by id. Too slow for the thread that applies the log.
+[[nodiscard]] std::vector<Delivery> add_up(const Tallies& tallies);
+
+}  // namespace hollowmere::delivery

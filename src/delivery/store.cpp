@@ -1,0 +1,180 @@
+#include "delivery/store.h"
+
+#include <algorithm>
+#include <array>
+#include <deque>
+#include <functional>
+#include <string>
+#include <utility>
+
+#include "protocol/traffic.h"
+
+namespace hollowmere::delivery {
+namespace {
+
+constexpr std::size_t kMostProcesses = 16'384;
+// An agent's controller may be behind this one, so a tally does not prove that it has heard of every earlier end.
+constexpr Micros kMostLag = 5 * kSecond;
+
+bool is_sound(const SinkRecord& record) {
+  return std::ranges::all_of(std::array{record.from_us, record.counted_us, record.silent_us, record.presumed_us},
+                             [](Micros time) { return is_instant(time); }) &&
+         std::ranges::adjacent_find(*record.chains, std::greater_equal(), &Delivery::id) == record.chains->end();
+}
+
+// When the last of its nodes fell silent, or kNever unless the ledger has given up all of them.
+Micros given_up_since(const SinkRecord& record, const ledger::Tables& tables) {
+  Micros since_us = 0;
+  for (const NodeIndex node : record.nodes) {
+    if (!tables.plant->has_part(node_part(node))) continue;
+    const Health& health = tables.health[node_part(node)];
+    if (health.condition < Condition::down && health.condition != Condition::unheard) return kNever;
+    since_us = std::max(since_us, health.since_us);
+  }
+  return since_us;
+}
+
+// A time in which one process's sinks counted nothing, and what was due in it.
+struct Unobserved {
+  void add(const std::string& chain, const Duty& duty, Micros until_us) {
+    const auto periods_since = [&](Micros from_us) {
+      const auto ended_by = [&](Micros time) { return std::max<Micros>(0, time - duty.from_us) / duty.period_us; };
+      return static_cast<std::uint64_t>(std::max<Micros>(0, ended_by(std::min(until_us, to_us)) - ended_by(from_us)));
+    };
+    const std::uint64_t cycles = periods_since(std::max(record.silent_us, record.presumed_us));
+    if (cycles > 0)
+      lost.push_back({.id = chain, .lost = cycles, .longest_gap_cycles = periods_since(record.silent_us)});
+  }
+
+  SinkRecord record;
+  Micros to_us = 0;
+  std::vector<Delivery> lost;
+};
+
+}  // namespace
+
+void Store::merge(const SinkRecord& record) {
+  if (!is_sound(record)) return;
+  const auto [found, is_new] = entries_.try_emplace(record.boot);
+  Entry& entry = found->second;
+  entry.record = is_new ? record : delivery::merge(entry.record, record);
+  entry.checksum = checksum(entry.record);
+  has_newcomer_ |= is_new;
+  if (entries_.size() <= kMostProcesses) return;
+  entries_.erase(
+      std::ranges::min_element(entries_, {}, [](const auto& each) { return each.second.record.counted_us; }));
+}
+
+void Store::find_successors() {
+  if (!std::exchange(has_newcomer_, false)) return;
+  std::vector<Entry*> oldest_first;
+  oldest_first.reserve(entries_.size());
+  for (auto& [boot, entry] : entries_) oldest_first.push_back(&entry);
+  std::ranges::stable_sort(oldest_first, {}, [](const Entry* entry) { return entry->record.from_us; });
+  latest_.clear();
+  for (const Entry* entry : oldest_first) {
+    for (const NodeIndex node : entry->record.nodes) {
+      const auto [latest, is_first] = latest_.try_emplace(node, entry->record.boot);
+      if (is_first) continue;
+      Micros& replaced_us = entries_.at(std::exchange(latest->second, entry->record.boot)).replaced_us;
+      replaced_us = std::min(replaced_us, entry->record.from_us);
+    }
+  }
+}
+
+void Store::note_silences(const ledger::Tables& tables, std::span<const PartIndex> parts) {
+  find_successors();
+  for (const PartIndex part : parts) {
+    if (is_link_part(part) || !latest_.contains(index_of_part(part))) continue;
+    const Health& health = tables.health[part];
+    if (!is_silent(health.condition) && health.condition != Condition::unheard) continue;
+    Entry& entry = entries_.at(latest_.at(index_of_part(part)));
+    entry.record.silent_us = std::max({entry.record.silent_us, entry.record.counted_us + 1, health.since_us});
+    entry.checksum = checksum(entry.record);
+  }
+}
+
+void Store::presume_lost(const ledger::Tables& tables) {
+  find_successors();
+  std::deque<Unobserved> times;
+  absl::flat_hash_map<NodeIndex, std::vector<Unobserved*>> by_node;
+  Micros earliest_us = kNever;
+  for (const auto& [boot, entry] : entries_) {
+    // A process that was replaced with no verdict in between, as by `down` and `up`, missed nothing that was due.
+    const SinkRecord& record = entry.record;
+    const Micros since_us = entry.replaced_us == kNever            ? given_up_since(record, tables)
+                            : record.silent_us > record.counted_us ? record.silent_us
+                                                                   : kNever;
+    const Micros silent_us = std::max({since_us, record.silent_us, record.counted_us + 1});
+    const Micros from_us = std::max(silent_us, record.presumed_us);
+    const Micros to_us = std::min(entry.replaced_us, tables.time_us);
+    if (from_us >= to_us) continue;
+    times.push_back({record, to_us});
+    times.back().record.silent_us = silent_us;
+    for (const NodeIndex node : record.nodes) by_node[node].push_back(&times.back());
+    earliest_us = std::min(earliest_us, from_us);
+  }
+  if (times.empty()) return;
+
+  const auto count = [&](const std::string& chain, const Duty& duty, Micros until_us) {
+    if (!tables.plant->has_part(node_part(duty.sink))) return;
+    const auto found = by_node.find(tables.plant->home(duty.sink));
+    if (found == by_node.end() || !is_counted(chain)) return;
+    for (Unobserved* time : found->second) time->add(chain, duty, until_us);
+  };
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    if (chain && chain->duty) count(chain->id(), *chain->duty, kNever);
+  });
+  tables.for_each_ended(earliest_us,
+                        [&](const ledger::EndedDuty& ended) { count(ended.chain, ended.duty, ended.until_us); });
+
+  for (auto& [record, to_us, lost] : times) {
+    record.presumed_us = to_us;
+    const Tallies both{record.chains, std::make_shared<const std::vector<Delivery>>(std::move(lost))};
+    record.chains = std::make_shared<const std::vector<Delivery>>(add_up(both));
+    merge(record);
+  }
+}
+
+std::vector<Digest> Store::digests() const {
+  std::vector<Digest> digests;
+  digests.reserve(entries_.size());
+  for (const auto& [boot, entry] : entries_) digests.push_back({boot, entry.checksum});
+  return digests;
+}
+
+std::vector<SinkRecord> Store::records_other_than(std::span<const Digest> digests) const {
+  std::vector<SinkRecord> records;
+  for (const auto& [boot, entry] : entries_) {
+    if (!std::binary_search(digests.begin(), digests.end(), Digest{boot, entry.checksum}))
+      records.push_back(entry.record);
+  }
+  return records;
+}
+
+Counts Store::counts() const {
+  Counts counts;
+  for (const auto& [boot, entry] : entries_) counts.tallies.push_back(entry.record.chains);
+  return counts;
+}
+
+std::size_t Store::live_rows() const {
+  std::size_t rows = 0;
+  for (const auto& [boot, entry] : entries_) rows += entry.replaced_us == kNever ? entry.record.chains->size() : 0;
+  return rows;
+}
+
+std::size_t Store::rows() const {
+  std::size_t rows = 0;
+  for (const auto& [boot, entry] : entries_) rows += entry.record.chains->size();
+  return rows;
+}
+
+Micros Store::informed_until(std::uint64_t boot) const {
+  const auto found = entries_.find(boot);
+  return found == entries_.end() ? -kNever : found->second.record.counted_us - kMostLag;
+}
+
+bool Store::is_counted(std::string_view chain) const { return protocol::carries_frames(chain, traffic_); }
+
+}  // namespace hollowmere::delivery

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "delivery/messages.h"
+#include "ledger/tables.h"
+
+namespace hollowmere::delivery {
+
+// One controller's records, one for each agent process. All instants are plant time.
+class Store {
+ public:
+  void merge(const SinkRecord& record);
+  void set_traffic(double traffic) { traffic_ = traffic; }
+
+  // The ledger has new verdicts on these parts.
+  void note_silences(const ledger::Tables& tables, std::span<const PartIndex> parts);
+  // Counts as lost the cycles that were due while a sink had no process, or one that nobody hears. The cycles between
+  // its last tally and its silence are left out, since nobody can tell what became of them.
+  void presume_lost(const ledger::Tables& tables);
+
+  [[nodiscard]] std::vector<Digest> digests() const;
+  [[nodiscard]] std::vector<SinkRecord> records_other_than(std::span<const Digest> digests) const;
+  [[nodiscard]] Counts counts() const;
+  // Of the processes that have not been replaced, and of all.
+  [[nodiscard]] std::size_t live_rows() const;
+  [[nodiscard]] std::size_t rows() const;
+
+  // The process has heard of every duty that ended before then.
+  [[nodiscard]] Micros informed_until(std::uint64_t boot) const;
+  [[nodiscard]] bool is_counted(std::string_view chain) const;
+
+ private:
+  struct Entry {
+    SinkRecord record;
+    std::uint64_t checksum = 0;
+    Micros replaced_us = kNever;  // when another process took over one of its nodes
+  };
+
+  void find_successors();
+
+  std::map<std::uint64_t, Entry> entries_;                // by boot
+  absl::flat_hash_map<NodeIndex, std::uint64_t> latest_;  // the process that has each node
+  bool has_newcomer_ = false;                             // so `latest_` and `replaced_us` are out of date
+  double traffic_ = 1;
+};
+
+}  // namespace hollowmere::delivery

@@ -1,0 +1,132 @@
+#include "delivery/collector.h"
+
+#include <deque>
+#include <tuple>
+
+#include "ledger/fixture.h"
+
+namespace hollowmere::delivery {
+namespace {
+
+using namespace hollowmere::ledger;
+
+constexpr Micros kPeriod = 10 * kMillisecond;
+
+// Three controllers on one ledger, and a chain whose sink is in the switch's process.
+class Counting : public LedgerTest {
+ protected:
+  Counting() {
+    run("c", kEdgeA);
+    for (std::uint32_t member = 0; member < 3; ++member) restart(member, {});
+  }
+
+  void restart(std::uint32_t member, Checkpoint disk) {
+    const auto send = [=, this](std::uint32_t to, Message message) { mail_.emplace_back(member, to, message); };
+    const auto send_to_all = [=](const Message& message) {
+      for (const std::uint32_t step : {1, 2}) send((member + step) % 3, message);
+    };
+    controllers[member].emplace(member, 3, Collector::Links{send, send_to_all, [](auto&) {}}, std::move(disk));
+    controllers[member]->on_snapshot(ledger.tables());
+  }
+
+  void deliver() {
+    for (; !mail_.empty(); mail_.pop_front()) {
+      const auto& [from, to, message] = mail_.front();
+      controllers[to]->on_message(from, message, ledger.tables());
+    }
+  }
+
+  void tally(std::uint64_t boot, Micros from_us, Delivery row) {
+    row.id = "c";
+    controllers[0]->on_tallies(boot, {kSwitch}, {.chains = {row}, .from_us = from_us, .at_us = now()}, now());
+    deliver();
+  }
+
+  void verdict(Condition condition) {
+    const PartIndex part = node_part(kSwitch);
+    apply({SetHealth{{{part, condition, now()}}}});
+    for (auto& controller : controllers) controller->on_verdicts(ledger.tables(), {&part, 1});
+  }
+
+  Delivery read(std::uint32_t member) {
+    std::optional<std::vector<Delivery>> rows;
+    controllers[member]->read([&](const Counts& counts) { rows = add_up(counts.tallies); });
+    for (; !rows; deliver()) controllers[member]->poll(ledger.tables(), true, now(), now());
+    return rows->empty() ? Delivery{} : rows->front();
+  }
+
+  [[nodiscard]] Micros now() const { return ledger.tables().time_us; }
+
+  std::array<std::optional<Collector>, 3> controllers;
+
+ private:
+  std::deque<std::tuple<std::uint32_t, std::uint32_t, Message>> mail_;
+};
+
+TEST_F(Counting, AControllerWithAnOldDiskShowsNoLessThanTheOthers) {
+  pass(kSecond);
+  tally(7, 0, {.on_time = 100});
+  const Checkpoint old = *controllers[1]->checkpoint();
+  pass(kSecond);
+  tally(7, 0, {.on_time = 200});
+  pass(kSecond);
+  tally(8, 2 * kSecond, {.on_time = 100});
+  restart(1, old);
+  const Delivery row = read(1);
+  EXPECT_EQ(row.on_time, 300);
+  EXPECT_EQ(row.cycles(), 300);
+}
+
+TEST_F(Counting, ALateTallyTakesNothingBack) {
+  tally(7, 0, {.on_time = 200, .jitter = 1});
+  tally(7, 0, {.on_time = 199});
+  for (std::uint32_t member = 0; member < 3; ++member) EXPECT_EQ(read(member).cycles(), 201);
+}
+
+TEST_F(Counting, ASinkLosesTheCyclesFromItsSilenceUntilAnotherProcessHasIt) {
+  pass(kSecond);
+  tally(7, 0, {.on_time = 100});
+  pass(300 * kMillisecond);
+  verdict(Condition::suspect);
+  pass(200 * kMillisecond);
+  verdict(Condition::healthy);
+  tally(8, now(), {});
+  pass(kSecond);
+  for (const std::uint32_t member : {0, 1, 2, 0}) {
+    const Delivery row = read(member);
+    EXPECT_EQ(row.on_time, 100);
+    EXPECT_EQ(row.lost, 20);
+    EXPECT_EQ(row.longest_gap_cycles, 20);
+  }
+}
+
+TEST_F(Counting, AnUnheardChainLosesItsCyclesUnlessItsSinkComesBackWithThem) {
+  pass(kSecond);
+  tally(7, 0, {.on_time = 100});
+  verdict(Condition::unheard);
+  for (std::uint32_t member = 0; member < 3; ++member) {
+    pass(kSecond);
+    const Delivery row = read(member);
+    EXPECT_EQ(row.lost, (member + 1) * kSecond / kPeriod);
+    EXPECT_EQ(row.longest_gap_cycles, row.lost);
+  }
+  verdict(Condition::healthy);
+  tally(7, 0, {.on_time = 400});
+  const Delivery row = read(1);
+  EXPECT_EQ(std::tuple(row.on_time, row.lost, row.longest_gap_cycles), std::tuple(400, 0, 0));
+}
+
+TEST_F(Counting, ASinkThatOnlyLacksAControllerLosesNothing) {
+  tally(7, 0, {.on_time = 1});
+  verdict(Condition::unreachable);
+  pass(kSecond);
+  EXPECT_EQ(read(0).lost, 0);
+}
+
+TEST_F(Counting, AClockThatHasJumpedAheadAddsNoCycle) {
+  controllers[0]->on_tallies(7, {kSwitch}, {.chains = {{.id = "c", .lost = 500}}, .at_us = 5 * kSecond}, now());
+  EXPECT_EQ(read(0).cycles(), 0);
+}
+
+}  // namespace
+}  // namespace hollowmere::delivery
