@@ -1,7 +1,10 @@
 #include "admission/plan_request.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <algorithm>
 #include <random>
+
+#include "admission/edit.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -16,7 +19,8 @@ class Attempt {
         options_{.shares = request.shares, .share = request.share} {}
 
   // Reusing a grant stops its chain without draining, so that is tried last.
-  bool place(ledger::Put& put) {
+  bool place(ledger::Put& put, const ChainPtr& present) {
+    if (present && plan_edit(planner_, *request_.plant, *present, put)) return book(put.grants);
     if (!put.grants.empty() && (book(put.grants) || (reuse() && book(put.grants)))) return true;
     options_.near = put.grants.empty() ? nullptr : put.grants.front();
     if (request_.scatter) options_.release_us = random_phase(*put.spec);
@@ -42,7 +46,8 @@ class Attempt {
  private:
   [[nodiscard]] std::int32_t random_phase(const Spec& spec) const {
     std::mt19937_64 random(*request_.scatter + booked_.size());
-    return static_cast<std::int32_t>(random() % (spec.period_us / request_.slot_us)) * request_.slot_us;
+    const std::int32_t slot_us = request_.plant->timing().slot_us;
+    return static_cast<std::int32_t>(random() % (spec.period_us / slot_us)) * slot_us;
   }
 
   bool book(const std::vector<GrantPtr>& grants) {
@@ -81,16 +86,18 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
   };
   request.present.clear();
   request.mismatches.clear();
+  absl::flat_hash_set<std::string_view> retired;
   for (ledger::Step& step : decide.steps) {
-    request.present.push_back(ledger.find(ledger::id_of(step)));
+    request.present.push_back(retired.contains(ledger::id_of(step)) ? nullptr : ledger.find(ledger::id_of(step)));
     if (request.dry_run) request.mismatches.push_back(ledger.mismatch(step));
     ledger::Put* put = std::get_if<ledger::Put>(&step);
+    if (put == nullptr && decide.changeover) retired.insert(ledger::id_of(step));
     if (put == nullptr) continue;
     put->refusal.reset();
-    if (!std::ranges::all_of(put->grants, is_open)) put->grants.clear();
+    if (!std::exchange(put->keeps, {}).empty() || !std::ranges::all_of(put->grants, is_open)) put->grants.clear();
   }
   decide.plant_version = tables.plant_version;
-  request.slot_us = tables.plant->timing().slot_us;
+  request.plant = tables.plant;
   request.unchanged = ledger.unchanged(decide);
   request.reusable = ledger.reusable(decide);
 }
@@ -103,7 +110,7 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
   for (std::size_t index = 0; index < steps.size() && (placed || request.dry_run); progress.done = ++index) {
     if (progress.abandoned) return attempt.finish(false);
     ledger::Put* put = std::get_if<ledger::Put>(&steps[index]);
-    if (put != nullptr && !request.unchanged[index]) placed &= attempt.place(*put);
+    if (put != nullptr && !request.unchanged[index]) placed &= attempt.place(*put, request.present[index]);
   }
   return attempt.finish(placed && !request.dry_run);
 }
@@ -122,6 +129,12 @@ std::vector<Result> preview(const Request& request) {
       result.status = std::make_shared<const Chain>(Chain{present->spec, State::retired});
     } else {
       Chain planned{put->spec};
+      for (const GrantId id : put->keeps) {
+        planned.state = present->state;
+        planned.grants.push_back(*std::ranges::find(present->grants, id, &Holding::id));
+        planned.grants.back().spec = put->spec;
+        planned.grants.back().generation = planned.generation;
+      }
       for (const GrantPtr& grant : put->grants) planned.grants.push_back({.spec = put->spec, .grant = grant});
       result.status = std::make_shared<const Chain>(std::move(planned));
     }

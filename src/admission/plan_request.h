@@ -23,10 +23,10 @@ struct Request {
   std::optional<std::uint64_t> scatter;  // a random number, which picks the phase that is tried first
 
   // Set by read_ledger.
-  std::int32_t slot_us = 0;
-  std::vector<ChainPtr> present;       // for each step: its chain's status, or null
-  std::vector<bool> unchanged;         // as Ledger::unchanged
-  std::vector<GrantPtr> reusable;      // as Ledger::reusable
+  PlantPtr plant;
+  std::vector<ChainPtr> present;   // for each step: its chain's status; null if unknown, or retired by an earlier step
+  std::vector<bool> unchanged;     // as Ledger::unchanged
+  std::vector<GrantPtr> reusable;  // as Ledger::reusable
   std::vector<RefusalPtr> mismatches;  // as Ledger::mismatch; only in a dry run
 };
 

@@ -56,6 +56,9 @@ class Bookings {
     return (*vacancies_)[number];
   }
   [[nodiscard]] float misfit(std::int32_t gap, std::int32_t length) const { return lengths_.misfit(gap, length); }
+  [[nodiscard]] const LoadedPrograms& programs() const { return occupancy_.programs(); }
+  [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const { return occupancy_.booked_for(chain); }
+  [[nodiscard]] bool is_overbooked(ResourceIndex resource) const { return occupancy_.is_overbooked(resource); }
   [[nodiscard]] float district_price(std::uint32_t district) const { return districts_[district].price; }
 
   // The price that the average booked byte pays, and that of compute if it were booked evenly.

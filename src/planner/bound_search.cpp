@@ -37,8 +37,7 @@ BoundSearch::Outcome BoundSearch::find(const Spec& spec, View view, Slots limit,
   for (layer_ = 0; layer_ <= spec.stages.size(); ++layer_) {
     costs_.open_layer(layer_);
     still_to_come_ = 0;
-    for (std::size_t later = layer_; later < spec.stages.size(); ++later)
-      still_to_come_ += costs_.work_on(node_resource(0), later);
+    for (std::size_t later = layer_; later < spec.stages.size(); ++later) still_to_come_ += costs_.least_job(later);
     this_layer_ = std::exchange(next_layer_, {});
     search_layer();
     if (effort_.spent()) return out_of_work;
@@ -75,7 +74,7 @@ void BoundSearch::expand(LabelIndex index) {
   const NodeIndex taken = view_ == apart ? last_host(index) : spec_->source;
   if (layer_ > 0 && view_ != apart && !topology_.is_switch(node) && may_host(node)) run_stage(index);
   for (const Topology::Bay& bay : exits.bays) {
-    if (!costs_.fits_labels(bay.district)) continue;
+    if (costs_.job_in(bay.district).slots == 0) continue;
 
     for (const Arc& arc : bay.arcs) {
       effort_.spend(10);
@@ -92,8 +91,8 @@ NodeIndex BoundSearch::last_host(LabelIndex index) const {
 }
 
 bool BoundSearch::may_host(NodeIndex node) {
-  return costs_.fits_labels(topology_.district_of(node)) &&
-         costs_.node_cost(node, topology_.number_of(node_resource(node)), 0, 0) != kUnusable;
+  const Job job = costs_.job_in(topology_.district_of(node));
+  return job.slots > 0 && costs_.node_cost(node, topology_.number_of(node_resource(node)), job, 0) != kUnusable;
 }
 
 void BoundSearch::run_stage(LabelIndex from) {

@@ -26,6 +26,13 @@ constexpr float kCrumb = 0.01F;
 constexpr float kFreshNode = 0.3F;
 constexpr float kHarmonicNode = 2;
 constexpr float kForeignNode = 4;
+// Added to the price of a node with labels that the job has no use for. Plainer nodes reach it when they are 90% full.
+constexpr float kScarcePrice = 5;
+// Of a start-up that a chain which is out of service would have to wait for.
+constexpr float kColdStart = 100;
+// Another zone is worth one link more each way, and a node that is somewhat dearer.
+constexpr float kZoneHops = 2.5F;
+constexpr float kZoneShare = 0.25F;
 
 }  // namespace
 
@@ -35,6 +42,7 @@ CostModel::CostModel(const Topology& topology, Bookings& bookings, const Marks& 
       bookings_(bookings),
       marks_(marks),
       effort_(effort),
+      kinds_(topology, effort),
       allowances_(topology.transits().size()) {}
 
 void CostModel::open(const Spec& spec, SearchFilter filter, Aim aim) {
@@ -50,31 +58,38 @@ void CostModel::open(const Spec& spec, SearchFilter filter, Aim aim) {
 
 std::int64_t CostModel::work_on(ResourceIndex resource, std::size_t layer) const {
   if (is_link_resource(resource)) return wire_bytes(layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes);
-  return layer < spec_->stages.size() ? ceil_div(spec_->stages[layer].wcet_us, plant_.timing().slot_us) : 0;
+  return ceil_div(wcet_on(spec_->stages[layer], plant_.nodes()[index_of_resource(resource)]), plant_.timing().slot_us);
+}
+
+std::int64_t CostModel::least_job(std::size_t layer) const {
+  if (layer >= spec_->stages.size()) return 0;
+  std::int32_t least = spec_->stages[layer].wcet_us;
+  for (const LabelledTime& time : spec_->stages[layer].wcet_us_on) least = std::min(least, time.us);
+  return ceil_div(least, plant_.timing().slot_us);
 }
 
 void CostModel::open_layer(std::size_t layer) {
   constexpr ResourceIndex kAnyLink = link_resource(0, false);
-  constexpr ResourceIndex kAnyNode = node_resource(0);
   bytes_ = static_cast<float>(work_on(kAnyLink, layer));
   byte_share_ = filter_.empty ? 0 : bytes_ / typical_bytes_;
   if (layer == 0 && aim_ == Aim::cheap && byte_share_ < kCrumb) byte_share_ = 0;
-  job_ = static_cast<std::int32_t>(work_on(kAnyNode, layer));
-  slot_share_ = filter_.empty ? 0 : 1 / bookings_.typical_job(job_);
+  least_job_ = static_cast<float>(least_job(layer));
+  slot_share_ = filter_.empty ? 0 : 1 / bookings_.typical_job(least_job(layer));
   later_jobs_ = 0;
   for (std::size_t later = layer + 1; later < spec_->stages.size(); ++later) {
-    later_jobs_ += static_cast<float>(work_on(kAnyNode, later));
+    later_jobs_ += static_cast<float>(least_job(later));
   }
 
   const float job_pressure = filter_.empty || spec_->stages.empty() ? 0 : bookings_.job_pressure();
   const float detour_weight = layer == spec_->stages.size() ? kDetourWeight : 1;
   hop_cost_ = kHopCost + detour_weight * bookings_.link_pressure() * byte_share_ + kTravelWeight * job_pressure;
   distance_cost_ = hop_cost_ / topology_.link_distance();
-  likely_job_cost_ = kBargain * job_pressure * slot_share_ * job_slots();
+  likely_job_cost_ = kBargain * job_pressure * slot_share_ * least_job_;
 
   stage_ = layer < spec_->stages.size() ? &spec_->stages[layer] : nullptr;
-  labels_fit_.resize(0);
   if (stage_ != nullptr) {
+    kinds_.open(*stage_);
+    if (stage_->must_be_loaded()) program_ = program_key(*spec_, layer);
     allowed_ = stage_->on;
     std::ranges::sort(allowed_);
     effort_.spend(static_cast<std::int64_t>(20 * allowed_.size()));
@@ -94,17 +109,6 @@ CostModel::Strike CostModel::find_strike(ResourceIndex resource) const {
   return found == strikes_.end() ? Strike{} : found->second;
 }
 
-bool CostModel::fits_labels(std::uint32_t district) {
-  const NodeIndex sample = topology_.sample_of(district);
-  for (const auto& [known, fits] : labels_fit_) {
-    if (known == sample) return fits;
-  }
-  const bool fits = analysis::has_labels(plant_.nodes()[sample], *stage_);
-  effort_.spend(static_cast<std::int64_t>(10 + 2 * stage_->needs.size() * plant_.nodes()[sample].labels.size()));
-  if (labels_fit_.size() < labels_fit_.capacity()) labels_fit_.emplace_back(sample, fits);
-  return fits;
-}
-
 // An upper bound on the bytes that are free in one period. The margin is for rounding: the slots have the last word.
 float CostModel::room(const Arc& arc) const {
   const float idle = filter_.empty ? static_cast<float>(arc.capacity) : bookings_.traffic(arc.number).idle;
@@ -120,36 +124,66 @@ float CostModel::link_cost(const Arc& arc) const {
   return cost + ((on_link & kPenalized) != 0 ? kPenalty : 0) + ((on_node & kPenalized) != 0 ? kPenalty : 0);
 }
 
-float CostModel::job_price(std::uint32_t district) const { return bookings_.district_price(district) * slot_share_; }
+Job CostModel::job_in(std::uint32_t district) {
+  const NodeKinds::Fit fit = kinds_.fit(district);
+  return {fit.slots, (bookings_.district_price(district) + (fit.scarce ? kScarcePrice : 0)) * slot_share_};
+}
 
 // The slots that the job is likely to waste on a node, besides its own.
-float CostModel::misfit(const Bookings::Vacancy& vacancy) const {
+float CostModel::misfit(const Bookings::Vacancy& vacancy, std::int32_t job) const {
+  const auto slots = static_cast<float>(job);
   if (aim_ == Aim::quick) {
     // In a hurry a job wants room beside it, to start earlier or to have a second chance.
-    return job_slots() * std::max(0.0F, 1 - static_cast<float>(vacancy.longest - job_) / static_cast<float>(period_));
+    return slots * std::max(0.0F, 1 - static_cast<float>(vacancy.longest - job) / static_cast<float>(period_));
   }
   float least = kUnusable;
   for (const Gap& gap : vacancy.gaps) {
-    if (gap.length >= job_) least = std::min(least, bookings_.misfit(gap.length, job_));
+    if (gap.length >= job) least = std::min(least, bookings_.misfit(gap.length, job));
   }
   const std::int32_t home = vacancy.home_period;
   if (home == period_) return least;
-  if (home == 0) return least + kFreshNode * job_slots();
-  return least + (std::max(home, period_) % std::min(home, period_) == 0 ? kHarmonicNode : kForeignNode) * job_slots();
+  if (home == 0) return least + kFreshNode * slots;
+  return least + (std::max(home, period_) % std::min(home, period_) == 0 ? kHarmonicNode : kForeignNode) * slots;
 }
 
-float CostModel::node_cost(NodeIndex node, std::uint32_t number, float price, std::int64_t own) {
+float CostModel::load_cost(NodeIndex node) const {
+  const std::optional<std::int32_t> loaded_mb = bookings_.programs().find(node, program_);
+  const std::optional<std::int32_t> limit_mb = plant_.nodes()[node].memory_mb;
+  const std::int64_t more_mb = stage_->memory_mb - loaded_mb.value_or(0);
+  if (limit_mb && more_mb > 0 && bookings_.programs().used_mb(node) + more_mb > *limit_mb) return kUnusable;
+  return filter_.prefers_loaded && !loaded_mb && stage_->startup_us > 0 ? kColdStart : 0;
+}
+
+float CostModel::node_cost(NodeIndex node, std::uint32_t number, const Job& job, std::int64_t own) {
   if (!allowed_.empty() && !std::ranges::binary_search(allowed_, node)) return kUnusable;
   float cost = 0;
   if (filter_.empty) {
-    if (std::int64_t{plant_.capacity(node_resource(node))} * period_ < job_ + own) return kUnusable;
+    if (std::int64_t{plant_.capacity(node_resource(node))} * period_ < job.slots + own) return kUnusable;
+    if (stage_->memory_mb > 0 && stage_->memory_mb > plant_.nodes()[node].memory_mb.value_or(INT32_MAX))
+      return kUnusable;
   } else {
     const Bookings::Vacancy& vacancy = bookings_.vacancy(node, number, effort_);
-    if (vacancy.longest < job_ || vacancy.total < job_ + own) return kUnusable;
-    cost = price * (job_slots() + misfit(vacancy));
+    if (vacancy.longest < job.slots || vacancy.total < job.slots + own) return kUnusable;
+    cost = job.cost() + job.price * misfit(vacancy, job.slots);
+    if (stage_->must_be_loaded()) cost += load_cost(node);
+    if (filter_.away_from_zone == plant_.zone_of(node)) cost += kZoneHops * hop_cost_ + kZoneShare * job.cost();
   }
   const Strike strike = strike_on(node_resource(node));
-  return cost + strike.count * (2 * price * job_slots() + kHopCost) + strike.fee;
+  return cost + strike.count * (2 * job.cost() + kHopCost) + strike.fee;
+}
+
+bool CostModel::has_memory(NodeIndex node, std::span<const std::size_t> layers) const {
+  const std::optional<std::int32_t> limit_mb = plant_.nodes()[node].memory_mb;
+  if (!limit_mb) return true;
+  LoadedPrograms own;
+  std::int64_t used_mb = filter_.empty ? 0 : bookings_.programs().used_mb(node);
+  for (const std::size_t layer : layers) {
+    const ProgramUse use{0, program_key(*spec_, layer), spec_->stages[layer].memory_mb};
+    const std::int32_t booked_mb = filter_.empty ? 0 : bookings_.programs().find(node, use.program).value_or(0);
+    used_mb += std::max(0, use.memory_mb - std::max(booked_mb, own.find(0, use.program).value_or(0)));
+    own.add(use);
+  }
+  return used_mb <= *limit_mb;
 }
 
 void CostModel::find_allowance(TransitId id) {
@@ -166,9 +200,9 @@ bool CostModel::add_link(PathCost& path, const Arc& arc, float cost) {
   return add_transit(path, arc.transit);
 }
 
-bool CostModel::add_job(PathCost& path, TransitId after, float cost) {
+bool CostModel::add_job(PathCost& path, const Job& job, TransitId after, float cost) {
   path.rest += cost;
-  path.fixed += job_slots();
+  path.fixed += static_cast<float>(job.slots);
   return add_transit(path, after);
 }
 

@@ -9,6 +9,7 @@
 #include "model/spec.h"
 #include "planner/bookings.h"
 #include "planner/marks.h"
+#include "planner/node_kinds.h"
 #include "planner/route.h"
 
 namespace hollowmere::planner {
@@ -30,6 +31,14 @@ struct PathCost {
   float widest = 0;  // the longest of those guards
 };
 
+// A stage on the nodes of one district.
+struct Job {
+  std::int32_t slots = 0;  // zero if they may not run it
+  float price = 0;         // of each slot
+
+  [[nodiscard]] float cost() const { return price * static_cast<float>(slots); }
+};
+
 // What links and nodes cost one chain. A layer is the way of one of its messages, and the stage that this goes to.
 class CostModel {
  public:
@@ -49,17 +58,19 @@ class CostModel {
   void forget_strikes() { strikes_.clear(); }
 
   [[nodiscard]] bool barred(PartIndex part) const { return (marks_[part] & filter_.barred) != 0; }
-  [[nodiscard]] bool fits_labels(std::uint32_t district);
+  [[nodiscard]] Job job_in(std::uint32_t district);
   [[nodiscard]] std::int64_t work_on(ResourceIndex resource, std::size_t layer) const;
+  // On the quickest kind of node.
+  [[nodiscard]] std::int64_t least_job(std::size_t layer) const;
   // The bytes that would be left in one period.
   [[nodiscard]] float spare(const Arc& arc) const { return room(arc) - bytes_; }
 
   // A cost is kUnusable if there is no room. `own` is what the chain's earlier stages take of the node.
   [[nodiscard]] float link_cost(const Arc& arc) const;
-  [[nodiscard]] float node_cost(NodeIndex node, std::uint32_t number, float price, std::int64_t own);
-  // For one slot of the job.
-  [[nodiscard]] float job_price(std::uint32_t district) const;
-  [[nodiscard]] float job_slots() const { return static_cast<float>(job_); }
+  [[nodiscard]] float node_cost(NodeIndex node, std::uint32_t number, const Job& job, std::int64_t own);
+  // Whether the node can load the programs of all these layers' stages together.
+  [[nodiscard]] bool has_memory(NodeIndex node, std::span<const std::size_t> layers) const;
+  [[nodiscard]] bool needs_memory() const { return stage_->memory_mb > 0; }
   [[nodiscard]] float least_link_cost() const { return hop_cost_; }
 
   // These fail if a transit's jitter can never be proven.
@@ -72,11 +83,11 @@ class CostModel {
     return allowance.spread >= 0;
   }
   [[nodiscard]] bool add_link(PathCost& path, const Arc& arc, float cost);
-  [[nodiscard]] bool add_job(PathCost& path, TransitId after, float cost);
+  [[nodiscard]] bool add_job(PathCost& path, const Job& job, TransitId after, float cost);
 
   // The expected cost of a whole route that has `distance` still to go, before and after this layer's job.
   [[nodiscard]] float score_before_job(const PathCost& path, float distance) const {
-    return score(path, distance, job_slots() + later_jobs_) + likely_job_cost_;
+    return score(path, distance, least_job_ + later_jobs_) + likely_job_cost_;
   }
   [[nodiscard]] float score_after_job(const PathCost& path, float distance) const {
     return score(path, distance, later_jobs_);
@@ -99,7 +110,8 @@ class CostModel {
   };
 
   [[nodiscard]] float room(const Arc& arc) const;
-  [[nodiscard]] float misfit(const Bookings::Vacancy& vacancy) const;
+  [[nodiscard]] float misfit(const Bookings::Vacancy& vacancy, std::int32_t job) const;
+  [[nodiscard]] float load_cost(NodeIndex node) const;
   [[nodiscard]] Strike strike_on(ResourceIndex resource) const {
     return strikes_.empty() ? Strike{} : find_strike(resource);
   }
@@ -112,6 +124,7 @@ class CostModel {
   Bookings& bookings_;
   const Marks& marks_;
   Effort& effort_;
+  NodeKinds kinds_;
   std::vector<Allowance> allowances_;  // by transit
   absl::flat_hash_map<ResourceIndex, Strike> strikes_;
 
@@ -124,13 +137,13 @@ class CostModel {
   float typical_bytes_ = 1;
 
   const Stage* stage_ = nullptr;  // null on the way to the sink
+  ProgramKey program_ = 0;
   std::vector<NodeIndex> allowed_;
-  absl::InlinedVector<std::pair<NodeIndex, bool>, 8> labels_fit_;
   float bytes_ = 0;
   float byte_share_ = 0;
   float hop_cost_ = 0;
   float distance_cost_ = 0;
-  std::int32_t job_ = 0;
+  float least_job_ = 0;
   float slot_share_ = 0;
   float likely_job_cost_ = 0;
   float later_jobs_ = 0;

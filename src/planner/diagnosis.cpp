@@ -7,6 +7,7 @@
 #include "analysis/proof.h"
 #include "model/frames.h"
 #include "planner/link_table.h"
+#include "planner/own_slots.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -21,9 +22,10 @@ std::string name_of_resource(const Plant& plant, ResourceIndex resource) {
 }
 
 std::string describe(const Plant& plant, const Shortage& shortage) {
+  const bool link = is_link_resource(shortage.resource);
+  const std::int64_t unit = link ? 1 : plant.timing().slot_us;
   return fmt::format("{} has {} of the {} {} that the chain needs", name_of_resource(plant, shortage.resource),
-                     shortage.available, shortage.needed,
-                     is_link_resource(shortage.resource) ? "bytes" : "slots in a row");
+                     shortage.available * unit, shortage.needed * unit, link ? "bytes" : "us in a row");
 }
 
 class Diagnosis {
@@ -62,6 +64,8 @@ class Diagnosis {
   Refusal no_room(const Grant& ideal) {
     Refusal refusal{.reason = Reason::no_room, .message = "there is no room now"};
     if (!explain_) return refusal;
+    const OwnSlotsFreed freed(search_.bookings(), spec_, spec_.release_us);
+    if (std::optional<Refusal> no_memory = short_of_memory(false)) return std::move(*no_memory);
     for (std::size_t stage = 0; stage < spec_.stages.size() && !refusal.shortage; ++stage) {
       refusal.shortage = short_of_nodes(spec_.stages[stage], false);
     }
@@ -110,6 +114,7 @@ class Diagnosis {
   Refusal no_route() {
     Refusal refusal{.reason = Reason::impossible, .message = "no route can carry it, even on an empty plant"};
     if (!explain_) return refusal;
+    if (std::optional<Refusal> no_memory = short_of_memory(true)) return std::move(*no_memory);
     for (std::size_t index = 0; index < spec_.stages.size(); ++index) {
       const Stage& stage = spec_.stages[index];
       const std::optional<Shortage> shortage = short_of_nodes(stage, true);
@@ -128,6 +133,12 @@ class Diagnosis {
     Spec modest = spec_;
     modest.max_miss = 1;
     if (any_route(modest) != nullptr) return unprovable();
+    for (Stage& stage : modest.stages) stage.memory_mb = 0;
+    if (any_route(modest) != nullptr) {
+      refusal.field = "stages";
+      refusal.message = "the nodes that its stages can reach lack the memory for their programs";
+      return refusal;
+    }
     modest.bytes = 1;
     for (Stage& stage : modest.stages) stage.out_bytes = 1;
     if (const Route* route = any_route(modest)) {
@@ -142,8 +153,51 @@ class Diagnosis {
     return refusal;
   }
 
-  [[nodiscard]] std::int64_t slots_of(const Stage& stage) const {
-    return ceil_div(stage.wcet_us, plant_.timing().slot_us);
+  [[nodiscard]] std::int64_t slots_of(const Stage& stage, NodeIndex node) const {
+    return ceil_div(wcet_on(stage, plant_.nodes()[node]), plant_.timing().slot_us);
+  }
+
+  // The memory that the stage's program could have on the node.
+  [[nodiscard]] std::int64_t memory_for(std::size_t stage, NodeIndex node, bool empty) const {
+    const std::int64_t limit_mb = plant_.nodes()[node].memory_mb.value_or(INT32_MAX);
+    const LoadedPrograms& programs = search_.bookings().programs();
+    return empty ? limit_mb
+                 : limit_mb - programs.used_mb(node) + programs.find(node, program_key(spec_, stage)).value_or(0);
+  }
+
+  // Calls `visit` for each node that may run the stage, until it returns true.
+  template <class Visit>
+  void for_each_host(const Stage& stage, bool empty, Visit visit) {
+    const std::size_t count = stage.on.empty() ? plant_.nodes().size() : stage.on.size();
+    for (NodeIndex i = 0; i < count; ++i) {
+      const NodeIndex node = stage.on.empty() ? i : stage.on[i];
+      if (plant_.capacity(node_resource(node)) == 0 || !analysis::has_labels(plant_.nodes()[node], stage)) continue;
+      if ((empty || (search_.marks()[node_part(node)] & SearchFilter{}.barred) == 0) && visit(node)) return;
+    }
+  }
+
+  // If for some stage there are nodes with the time, but none of them has the memory.
+  std::optional<Refusal> short_of_memory(bool empty) {
+    for (std::size_t index = 0; index < spec_.stages.size(); ++index) {
+      const Stage& stage = spec_.stages[index];
+      if (stage.memory_mb == 0) continue;
+      std::optional<std::pair<std::int64_t, NodeIndex>> most;
+      for_each_host(stage, empty, [&](NodeIndex node) {
+        if (available_on(node_resource(node), empty, 0) >= slots_of(stage, node))
+          most = std::max(most, std::optional(std::pair(memory_for(index, node, empty), node)));
+        return most && most->first >= stage.memory_mb;
+      });
+      if (!most || most->first >= stage.memory_mb) continue;
+      return Refusal{
+          .reason = empty ? Reason::impossible : Reason::no_room,
+          .message = fmt::format(
+              "{}: edge node {} has {} of the {} MB that stage {} needs, and no node with the time for it has more",
+              empty ? "its program is too large" : "there is no room now", plant_.nodes()[most->second].id, most->first,
+              stage.memory_mb, index),
+          .part = node_part(most->second),
+          .field = fmt::format("stages[{}].memory_mb", index)};
+    }
+    return std::nullopt;
   }
 
   // The bytes for a message's frames, or the longest gap, that a resource has in one period.
@@ -167,23 +221,15 @@ class Diagnosis {
     return best.needed > 0 && best.available >= best.needed ? std::nullopt : std::optional(best);
   }
 
-  // The node with the longest gap. In the whole plant, the first with room will do.
+  // The node with the most to spare. In the whole plant, the first with room will do.
   Shortage best_node(const Stage& stage, bool empty, std::optional<std::uint32_t> district) {
     Shortage closest;
-    const std::size_t count = stage.on.empty() ? plant_.nodes().size() : stage.on.size();
-    for (NodeIndex i = 0; i < count; ++i) {
-      const NodeIndex node = stage.on.empty() ? i : stage.on[i];
-      if (plant_.capacity(node_resource(node)) == 0 ||
-          (district && search_.topology().district_of(node) != *district) ||
-          !analysis::has_labels(plant_.nodes()[node], stage)) {
-        continue;
-      }
-      if (!empty && (search_.marks()[node_part(node)] & SearchFilter{}.barred) != 0) continue;
-      const std::int64_t available = available_on(node_resource(node), empty, slots_of(stage));
-      if (closest.needed > 0 && available <= closest.available) continue;
-      closest = {node_resource(node), slots_of(stage), available};
-      if (!district && available >= closest.needed) break;
-    }
+    for_each_host(stage, empty, [&](NodeIndex node) {
+      if (district && search_.topology().district_of(node) != *district) return false;
+      const Shortage here{node_resource(node), slots_of(stage, node), available_on(node_resource(node), empty, 0)};
+      if (closest.needed == 0 || here.available - here.needed > closest.available - closest.needed) closest = here;
+      return !district && closest.available >= closest.needed;
+    });
     return closest;
   }
 
@@ -206,7 +252,7 @@ class Diagnosis {
     for (const auto& hop : hops) {
       const std::int64_t needed = is_link_resource(hop.resource)
                                       ? wire_bytes(stage == 0 ? spec_.bytes : spec_.stages[stage - 1].out_bytes)
-                                      : slots_of(spec_.stages[stage++]);
+                                      : slots_of(spec_.stages[stage++], index_of_resource(hop.resource));
       const auto known = std::ranges::find(demands, hop.resource, &Shortage::resource);
       if (known == demands.end()) {
         demands.push_back({hop.resource, needed, available_on(hop.resource, empty, needed)});

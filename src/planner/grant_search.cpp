@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <utility>
 
 #include "analysis/proof.h"
@@ -201,6 +202,17 @@ void GrantSearch::learn(const Placer::Miss& miss, Slots allowed, SearchResult& r
   }
 }
 
+// The bound search looks at each stage by itself.
+bool GrantSearch::has_memory(const Grant& grant) const {
+  if (grant.programs.size() < 2) return true;
+  std::map<NodeIndex, std::vector<std::size_t>> layers;
+  std::size_t layer = 0;
+  for (const Hop& hop : grant.hops) {
+    if (!is_link_resource(hop.resource)) layers[index_of_resource(hop.resource)].push_back(layer++);
+  }
+  return std::ranges::all_of(layers, [&](const auto& node) { return costs_.has_memory(node.first, node.second); });
+}
+
 bool GrantSearch::accept(const Spec& spec, Grant grant, SearchResult& result) {
   // The p99 guards are there to show what happens without a proof.
   if (strategy_ != Strategy::p99_guards && analysis::proof_fault(plant(), spec, grant)) {
@@ -208,6 +220,7 @@ bool GrantSearch::accept(const Spec& spec, Grant grant, SearchResult& result) {
     return false;
   }
   bind_to_chain(grant, spec);
+  if (!has_memory(grant)) return false;
   result.grant = std::make_shared<const Grant>(std::move(grant));
   return true;
 }

@@ -61,6 +61,7 @@ class GrantSearch {
   Fit fit(const Spec& spec, SearchFilter filter, const Pass& pass, SearchResult& result);
   void thin_out(std::size_t leg, const Ladder::Rung& rung);
   void learn(const Placer::Miss& miss, Slots allowed, SearchResult& result);
+  [[nodiscard]] bool has_memory(const Grant& grant) const;
   bool accept(const Spec& spec, Grant grant, SearchResult& result);
 
   Strategy strategy_;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -14,12 +14,15 @@ enum Mark : std::uint8_t {
   kDoubted = 2,
   kBanned = 4,     // by this request alone
   kPenalized = 8,  // used only where there is no way round
+  kClashing = 16,  // with the chain's own budget for another instance
 };
 
 // How a search sees the plant.
 struct SearchFilter {
   bool empty = false;  // as if nothing were booked
-  std::uint8_t barred = kClosed | kBanned;
+  std::uint8_t barred = kClosed | kBanned | kClashing;
+  bool prefers_loaded = false;                  // a start-up counts for more than any price
+  std::optional<std::uint32_t> away_from_zone;  // as Plant::zone_of; heeded where that costs little
 };
 
 // The marks on each part.

@@ -6,6 +6,7 @@
 
 #include "analysis/proof.h"
 #include "planner/diagnosis.h"
+#include "planner/own_slots.h"
 #include "planner/standby.h"
 
 namespace hollowmere::planner {
@@ -19,6 +20,7 @@ class Planner::Impl {
   // The options are dropped one by one, the phase first.
   Plan plan(const Spec& spec, const PlanOptions& options) {
     search_.set_hints({options.near.get(), std::max(options.shares, 1U), options.share});
+    if (auto grants = try_on_own_nodes(spec, options)) return std::move(*grants);
     if (auto grants = plan_around(options.avoid, spec, options)) return std::move(*grants);
     Plan plan = plan_anywhere(spec, options);
     if (auto* grants = std::get_if<Grants>(&plan); grants != nullptr && !options.avoid.empty())
@@ -42,6 +44,22 @@ class Planner::Impl {
     Spec in_phase = spec;
     in_phase.release_us = options.release_us;
     return try_as(in_phase, options, filter);
+  }
+
+  // A cut cable costs no start-up if the stages can stay where they are.
+  std::optional<Grants> try_on_own_nodes(const Spec& spec, const PlanOptions& options) {
+    if (!options.replaces || options.twin || spec.standby || startup_of(spec) == 0) return std::nullopt;
+    Spec pinned = spec;
+    for (std::size_t index = 0; index < spec.stages.size(); ++index) {
+      const auto& programs = options.replaces->programs;
+      const auto use = std::ranges::find(programs, program_key(spec, index), &ProgramUse::program);
+      Stage& stage = pinned.stages[index];
+      if (use == programs.end() || stage.startup_us == 0 || !analysis::allows(stage, use->node)) continue;
+      if ((search_.marks()[node_part(use->node)] & kClosed) == 0) stage.on = {use->node};
+    }
+    if (pinned == spec) return std::nullopt;
+    auto grants = try_in_phase(pinned, options, {});
+    return grants ? std::move(grants) : try_as(pinned, options, {});
   }
 
   std::optional<Grants> plan_around(const Parts& parts, const Spec& spec, const PlanOptions& options) {
@@ -127,9 +145,10 @@ class Planner::Impl {
   }
 
   Plan plan_as(const Spec& spec, const PlanOptions& options, SearchFilter filter, Detail detail) {
+    filter.prefers_loaded = options.replaces != nullptr;
     if (options.twin) return plan_standby(search_, spec, *options.twin, filter, detail);
     if (spec.standby) return plan_pair(search_, spec, filter, detail);
-    const SearchResult result = search_.find(spec, filter);
+    const SearchResult result = find_beside_own(search_, spec, filter);
     if (result.grant) return std::vector{result.grant};
     return diagnose(search_, spec, result, detail);
   }

@@ -19,7 +19,9 @@ struct PlanOptions {
   std::optional<std::int32_t> release_us;  // a repair keeps this phase where it can
   GrantPtr twin;                           // plan a standby for this booked grant: the same phase, and disjoint
   std::vector<PartIndex> avoid;            // doubted parts, each used only if nothing else will do
-  bool explain = true;                     // false: a refusal needs only its reason, which is quicker
+  // The chain is out of service, and had this grant. Nodes that have loaded its programs come first, its own foremost.
+  GrantPtr replaces;
+  bool explain = true;  // false: a refusal needs only its reason, which is quicker
 
   // Hints for planners that race. They change where the search looks first, never whether a chain is admitted.
   GrantPtr near;             // lost a race: try its switches first, which is quicker than a whole search

@@ -123,7 +123,7 @@ void Router::find_hosts() {
     }
     const Entry entry = pop(bays_);
 
-    const float bonus = kFitBonus * costs_.job_price(entry.bay->district) * costs_.job_slots();
+    const float bonus = kFitBonus * costs_.job_in(entry.bay->district).cost();
     if (!thorough_ && entry.key - bonus >= best_key_) return;
     if ((hints_.shares > 1 && scan_bay(entry, hints_.shares)) || scan_bay(entry, 1)) {
       compared += size_of(*entry.bay);
@@ -204,8 +204,9 @@ void Router::reach_sink(LabelIndex from) {
 
 void Router::queue_bay(LabelIndex from, const Topology::Bay& bay) {
   PathCost path = labels_[from].path;
-  if (!costs_.fits_labels(bay.district) || !costs_.add_link(path, bay.arcs.front(), costs_.least_link_cost()) ||
-      !costs_.add_job(path, bay.job_transit, costs_.job_price(bay.district) * costs_.job_slots())) {
+  const Job job = costs_.job_in(bay.district);
+  if (job.slots == 0 || !costs_.add_link(path, bay.arcs.front(), costs_.least_link_cost()) ||
+      !costs_.add_job(path, job, bay.job_transit, job.cost())) {
     return;
   }
   push(bays_, {costs_.score_after_job(path, distance_after_host(labels_[from].number)), from, &bay});
@@ -214,15 +215,15 @@ void Router::queue_bay(LabelIndex from, const Topology::Bay& bay) {
 
 bool Router::scan_bay(const Entry& entry, std::uint32_t shares) {
   const std::size_t known = seeds_.size();
-  const float price = costs_.job_price(entry.bay->district);
+  const Job job = costs_.job_in(entry.bay->district);
   Host best;
   effort_.spend(static_cast<std::int64_t>(10 * entry.bay->arcs.size()));
   for (const Arc& arc : entry.bay->arcs) {
     if (shares > 1 && arc.to_number % shares != hints_.share % shares) continue;
-    Host host{&arc, costs_.least_link_cost(), costs_.node_cost(arc.to, arc.to_number, price, 0)};
+    Host host{&arc, costs_.least_link_cost(), costs_.node_cost(arc.to, arc.to_number, job, 0)};
     const auto beats_best = [&] { return host.link_cost + host.node_cost < best.link_cost + best.node_cost; };
     if (!beats_best()) continue;
-    if (layer_ > 0) host.node_cost = node_cost(entry.label, arc.to, price);
+    if (layer_ > 0) host.node_cost = node_cost(entry.label, arc.to, job);
     host.link_cost = link_cost(entry.label, arc);
     if (!beats_best()) continue;
     if (thorough_) {
@@ -240,7 +241,7 @@ void Router::add_host(const Entry& entry, const Host& host) {
   PathCost arrived = labels_[entry.label].path;
   if (!costs_.add_link(arrived, *host.arc, host.link_cost)) return;
   PathCost done = arrived;
-  if (!costs_.add_job(done, entry.bay->job_transit, host.node_cost)) return;
+  if (!costs_.add_job(done, costs_.job_in(entry.bay->district), entry.bay->job_transit, host.node_cost)) return;
   const auto arrival = static_cast<LabelIndex>(labels_.size());
   labels_.push_back({arrived, entry.label, host.arc->resource, node});
   add_seed({done, arrival, node_resource(node), node}, distance_after_host(labels_[entry.label].number));
@@ -249,11 +250,11 @@ void Router::add_host(const Entry& entry, const Host& host) {
 void Router::stay_on_node(LabelIndex from) {
   const NodeIndex node = labels_[from].node;
   const ResourceIndex resource = node_resource(node);
-  const std::uint32_t district = topology_.district_of(node);
-  if (!costs_.fits_labels(district)) return;
-  const float cost = node_cost(from, node, costs_.job_price(district));
+  const Job job = costs_.job_in(topology_.district_of(node));
+  if (job.slots == 0) return;
+  const float cost = node_cost(from, node, job);
   PathCost path = labels_[from].path;
-  if (cost == kUnusable || !costs_.add_job(path, topology_.transit_after(resource), cost)) return;
+  if (cost == kUnusable || !costs_.add_job(path, job, topology_.transit_after(resource), cost)) return;
   const std::vector<Arc>& uplinks = topology_.exits(node).switches;
   add_seed({path, from, resource, node},
            distance_after_host(uplinks.empty() ? Topology::kNoSwitch : uplinks.front().to_number));
@@ -285,10 +286,21 @@ std::int64_t Router::own_use(LabelIndex index, ResourceIndex resource) const {
   return used;
 }
 
-float Router::node_cost(LabelIndex from, NodeIndex node, float price) {
+bool Router::has_memory(LabelIndex index, NodeIndex node) const {
+  if (!costs_.needs_memory()) return true;
+  absl::InlinedVector<std::size_t, kMaxStages> layers{layer_};
+  for (std::size_t layer = layer_; index != 0; index = labels_[index].parent) {
+    if (!is_link_resource(labels_[index].resource)) --layer;
+    if (labels_[index].resource == node_resource(node)) layers.push_back(layer);
+  }
+  return layers.size() == 1 || costs_.has_memory(node, layers);
+}
+
+float Router::node_cost(LabelIndex from, NodeIndex node, const Job& job) {
   const std::uint32_t number = topology_.number_of(node_resource(node));
-  const float cost = costs_.node_cost(node, number, price, own_use(from, node_resource(node)));
-  if (cost == kUnusable && thorough_ && costs_.node_cost(node, number, price, 0) != kUnusable)
+  const float cost =
+      has_memory(from, node) ? costs_.node_cost(node, number, job, own_use(from, node_resource(node))) : kUnusable;
+  if (cost == kUnusable && thorough_ && costs_.node_cost(node, number, job, 0) != kUnusable)
     clashes_.push_back(node_resource(node));
   return cost;
 }

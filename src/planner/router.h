@@ -72,7 +72,9 @@ class Router {
   [[nodiscard]] bool last_layer() const { return layer_ == spec_->stages.size(); }
   bool search(Route& route);
   float link_cost(LabelIndex from, const Arc& arc);
-  float node_cost(LabelIndex from, NodeIndex node, float price);
+  float node_cost(LabelIndex from, NodeIndex node, const Job& job);
+  // Beside the programs of the stages that the way to a label has put there.
+  [[nodiscard]] bool has_memory(LabelIndex index, NodeIndex node) const;
   [[nodiscard]] std::int64_t own_use(LabelIndex index, ResourceIndex resource) const;
   [[nodiscard]] float distance_after_host(std::uint32_t before) const;
 

@@ -1,6 +1,9 @@
 #include "planner/standby.h"
 
 #include <algorithm>
+#include <functional>
+
+#include "planner/own_slots.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -40,7 +43,7 @@ Parts only(Parts parts, Test test) {
 Spec shape_of(Spec spec) {
   spec.bytes = 1;
   spec.max_miss = 1;
-  for (Stage& stage : spec.stages) stage.out_bytes = stage.wcet_us = 1;
+  for (Stage& stage : spec.stages) stage = {.wcet_us = 1, .out_bytes = 1, .needs = stage.needs, .on = stage.on};
   return spec;
 }
 
@@ -110,7 +113,10 @@ Pairing find_second(GrantSearch& search, const Spec& spec, const Grant& twin, co
   pairing.second_spec.release_us = twin.release_us;
   pairing.apart = only(parts_of(search.plant(), twin.hops), [&](PartIndex part) { return !contains(shared, part); });
   const Marking banned(search.marks(), pairing.apart, kBanned);
-  pairing.second = search.find(pairing.second_spec, filter);
+  if (const auto edge = std::ranges::find_if(pairing.apart, std::bind_front(is_edge, std::cref(search.plant())));
+      edge != pairing.apart.end())
+    filter.away_from_zone = search.plant().zone_of(index_of_part(*edge));
+  pairing.second = find_beside_own(search, pairing.second_spec, filter);
   return pairing;
 }
 
@@ -167,7 +173,7 @@ Plan plan_pair(GrantSearch& search, const Spec& spec, SearchFilter filter, Detai
   for (int round = 0; round < kMostPairs && !search.effort().spent(); ++round) {
     const SearchResult first = [&] {
       const Marking marking(search.marks(), penalized, kPenalized);
-      return search.find(spec, filter);
+      return find_beside_own(search, spec, filter);
     }();
     if (!first.grant && round == 0) return diagnose(search, spec, first, detail);
     if (!first.grant) break;

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "ledger/command.h"
+#include "planner/planner.h"
+
+namespace hollowmere::admission {
+
+// Plans a put as an edit: the chain keeps its grants, since they prove the new spec as well. That costs no capacity,
+// no start-up and no cycle. Only a standby that it newly asks for is planned, and not booked. False, with the put
+// unchanged, if the chain has to move.
+bool plan_edit(planner::Planner& planner, const Plant& plant, const Chain& present, ledger::Put& put);
+
+}  // namespace hollowmere::admission
