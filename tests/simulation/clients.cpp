@@ -127,7 +127,7 @@ void Clients::check_step(const Write& write, std::size_t step, const Chain& stat
   world_.require(record_.was_admitted(serial_of(*put->spec)), "{} was acknowledged, and is not in the history",
                  status.id());
   if (write.wait_running) return;  // its status may be a later one
-  world_.require(*status.spec == *put->spec && status.revision == status.generation, "{} got another's answer",
+  world_.require(*status.spec == *put->spec && status.revision == status.spec_revision, "{} got another's answer",
                  status.id());
   if (!put->if_match || decide.changeover) return;
   const ChainPtr before = record_.status_at(status.id(), status.revision - 1);

@@ -49,6 +49,7 @@ void Record::restore(const ledger::Tables& tables) {
   boundaries_ = {last_};
   statuses_.clear();
   std::ranges::fill(booked_, 0);
+  loaded_.clear();
   const auto keep = [this](const ChainPtr& status) {
     if (!status) return;
     note(status);
@@ -82,10 +83,12 @@ void Record::check_transition(const ledger::Change& change, const ledger::Comman
   const Chain& after = *change.after;
   const ChainPtr& before = change.before;
   world_.require(before == status_at(after.id(), after.revision), "{} does not go on from its last status", after.id());
-  const bool is_new = !before || before->generation != after.generation;
+  const bool is_new = !before || before->spec_revision != after.spec_revision;
   if (is_new) {
     world_.require(admitted_.insert(serial_of(*after.spec)).second, "a request for {} took effect twice", after.id());
-    world_.count(before && !before->over() ? "moves" : "admissions");
+    const bool edited = after.generation != after.spec_revision;
+    world_.require(!edited || !before->over(), "{} came back with no new grant", after.id());
+    world_.count(edited ? "edits that kept their grants" : before && !before->over() ? "moves" : "admissions");
   } else if (before->state != after.state) {
     world_.require(!before->over() || after.state == State::retired, "{} came back without a request", after.id());
     world_.require(after.state != State::retired || retires(cause, after.id()), "{} was retired unasked", after.id());
@@ -97,11 +100,30 @@ void Record::check_transition(const ledger::Change& change, const ledger::Comman
   const bool has_new_grant = std::ranges::any_of(after.grants, [&](const Holding& holding) {
     return !before || std::ranges::find(before->grants, holding.id, &Holding::id) == before->grants.end();
   });
-  if (!has_new_grant) return;
+  if (!has_new_grant && !is_new) return;
   if (!is_new) world_.count("grants from repairs and drains");
   const analysis::Audit audit = analysis::audit(ledger_.plant(), {&change.after, 1});
   world_.require(audit.faults.empty(), "revision {} fails its audit: {}", after.revision,
                  fmt::join(audit.faults, "; "));
+}
+
+// By the programs' names, and not by the keys that the grants carry.
+void Record::load_programs(const Chain& chain, std::int64_t sign) {
+  for (const Holding& holding : chain.grants) {
+    std::size_t index = 0;
+    for (const Hop& hop : holding.grant->hops) {
+      if (is_link_resource(hop.resource)) continue;
+      const Stage& stage = holding.spec->stages[index++];
+      const Node& node = ledger_.plant().nodes()[index_of_resource(hop.resource)];
+      auto& programs = loaded_[node.id];
+      auto& sizes = programs[stage.program.empty() ? fmt::format("{} {}", chain.id(), index) : stage.program];
+      sign > 0 ? sizes.insert(stage.memory_mb) : sizes.erase(sizes.find(stage.memory_mb));
+      if (sign < 0 || !node.memory_mb) continue;
+      std::int64_t used_mb = 0;
+      for (const auto& [name, stated] : programs) used_mb += stated.empty() ? 0 : *stated.rbegin();
+      world_.require(used_mb <= *node.memory_mb, "revision {} overbooks the memory of {}", chain.revision, node.id);
+    }
+  }
 }
 
 // The capacity rule of docs/model.md, written out again so that a mistake in the ledger's sums cannot hide.
@@ -120,6 +142,7 @@ void Record::book(const Chain& chain, std::int64_t sign) {
     }
     for (const auto& [key, amount] : own) most[key] = std::max(most[key], amount);
   }
+  load_programs(chain, sign);
   for (const auto& [key, amount] : most) {
     const auto [resource, period, release_us, slot] = key;
     for (std::int32_t shift = 0; shift < timing.slots(); shift += period) {

@@ -44,6 +44,7 @@ class Record {
   void note(const ChainPtr& status);
   void take_changes(const ledger::Command* cause);
   void check_transition(const ledger::Change& change, const ledger::Command* cause);
+  void load_programs(const Chain& chain, std::int64_t sign);
   void book(const Chain& chain, std::int64_t sign);
 
   World& world_;
@@ -54,7 +55,8 @@ class Record {
   std::set<Revision> boundaries_{0};
   std::map<std::string, std::vector<ChainPtr>> statuses_;  // by id, oldest first
   std::set<std::uint32_t> admitted_;
-  std::vector<std::int64_t> booked_;  // by resource and slot
+  std::vector<std::int64_t> booked_;                                                  // by resource and slot
+  std::map<std::string, std::map<std::string, std::multiset<std::int32_t>>> loaded_;  // by node and program
 };
 
 }  // namespace hollowmere::simulation

@@ -24,6 +24,8 @@ Layout small_plant(World& world, unsigned second_link_percent) {
     layout.nodes.push_back({fmt::format("sw{}", cell), NodeKind::network_switch});
     layout.nodes.push_back(
         {.id = fmt::format("edge{}", cell), .kind = NodeKind::edge, .lanes = world.percent(50) ? 1 : 2});
+    if (world.percent(30)) layout.nodes.back().labels = {"quick"};
+    if (world.percent(50)) layout.nodes.back().memory_mb = 4'000;
     layout.nodes.push_back({fmt::format("cam{}", cell), NodeKind::device, fmt::format("cell{}", cell)});
     layout.nodes.push_back({fmt::format("plc{}", cell), NodeKind::device});
     connect(switch_of(cell), switch_of(cell + 1), 20);
@@ -60,8 +62,20 @@ SpecPtr random_spec(World& world, std::string id, std::uint32_t serial) {
   for (Stage& stage : spec.stages) {
     stage = {static_cast<std::int32_t>(world.spread(500, 6'000)), static_cast<std::int32_t>(world.spread(50, 3'000)),
              world.percent(10) ? 30'000 : 0};
+    if (world.percent(30)) stage.memory_mb = static_cast<std::int32_t>(world.between(500, 3'000));
+    if (world.percent(20)) stage.program = fmt::format("model{}", world.below(3));
+    if (world.percent(20)) stage.wcet_us_on = {{"quick", stage.wcet_us / 2}};
     if (world.percent(15)) stage.on = {edge_of(world.below(kCells))};
   }
+  return std::make_shared<const Spec>(std::move(spec));
+}
+
+SpecPtr edited_spec(World& world, Spec spec, std::uint32_t serial) {
+  spec.max_miss = serial * kSerialStep;
+  spec.priority = static_cast<std::uint8_t>(world.below(10));
+  if (world.percent(30)) spec.deadline_us = static_cast<std::int32_t>(world.between(8'000, 80'000));
+  if (world.percent(30)) spec.bytes = static_cast<std::int32_t>(world.between(spec.bytes / 2, 3 * spec.bytes / 2));
+  if (world.percent(20)) spec.standby = !spec.standby;
   return std::make_shared<const Spec>(std::move(spec));
 }
 

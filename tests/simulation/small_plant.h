@@ -21,6 +21,8 @@ Layout small_plant(World& world, unsigned second_link_percent);
 
 // The serial number goes into max_miss, which changes nothing here and tells each request's spec from all others.
 SpecPtr random_spec(World& world, std::string id, std::uint32_t serial);
+// Much like the given one, so that its grants often prove it too.
+SpecPtr edited_spec(World& world, Spec spec, std::uint32_t serial);
 std::uint32_t serial_of(const Spec& spec);
 
 // A chain that fits the empty plant.
