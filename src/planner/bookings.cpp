@@ -15,6 +15,12 @@ float price_at(float used) {
   return 1e-4F + 0.01F * share + share * share * share / (1.05F - share);
 }
 
+constexpr double kValueUnits = 256;
+
+std::uint64_t value_of(float price, std::int64_t load) {
+  return static_cast<std::uint64_t>(kValueUnits * price * static_cast<double>(load));
+}
+
 std::int64_t total_of(const Hop& hop) {
   std::int64_t total = 0;
   for (const Run& run : hop.runs) total += std::int64_t{run.count} * run.amount;
@@ -119,20 +125,22 @@ void Bookings::meter_link(ResourceIndex resource, std::int64_t load) {
   Meter& meter = meters_[resource];
   const std::int64_t capacity = std::int64_t{meter.capacity} * slots_;
   Traffic& traffic = traffic_[meter.number];
-  link_value_ -= traffic.price * static_cast<double>(meter.load);
+  link_value_ -= value_of(traffic.price, meter.load);
   const std::int64_t total = meter.load += load;
   traffic = {price_at(static_cast<float>(total) / static_cast<float>(std::max<std::int64_t>(capacity, 1))),
              static_cast<float>(std::max<std::int64_t>(capacity - total, 0)) / static_cast<float>(slots_)};
-  link_value_ += traffic.price * static_cast<double>(total);
+  link_value_ += value_of(traffic.price, total);
   link_load_ += load;
 }
 
 void Bookings::meter_node(ResourceIndex resource, std::int64_t load, std::int32_t period, bool captive) {
   Meter& meter = meters_[resource];
   Edge& edge = edges_[meter.number];
-  if (meter.load == 0) edge.home_period = period;
   meter.load += load;
-  if (meter.load == 0) edge.home_period = 0;
+  auto* entry = std::ranges::find(edge.loads, period, [](const auto& known) { return known.first; });
+  if (entry == edge.loads.end()) entry = &edge.loads.emplace_back(period, 0);
+  entry->second += load;
+  if (entry->second == 0) edge.loads.erase(entry);
   ++versions_[meter.number];
   District& district = districts_[edge.district];
   district.load += load;
@@ -144,7 +152,9 @@ void Bookings::meter_node(ResourceIndex resource, std::int64_t load, std::int32_
 }
 
 float Bookings::link_pressure() const {
-  return link_load_ <= 0 ? 0 : static_cast<float>(std::max(link_value_, 0.0) / static_cast<double>(link_load_));
+  return link_load_ <= 0
+             ? 0
+             : static_cast<float>(static_cast<double>(link_value_) / kValueUnits / static_cast<double>(link_load_));
 }
 
 float Bookings::job_pressure() const {
@@ -194,19 +204,21 @@ void Bookings::read_free(ResourceIndex resource, std::span<std::int32_t> free, E
   effort.spend(20 + slots_ / 8);
 }
 
-void Bookings::survey(NodeIndex edge, Effort& effort) {
+void Bookings::survey(NodeIndex edge) {
   const std::uint32_t number = topology_.number_of(node_resource(edge));
   Vacancy& vacancy = (*vacancies_)[number];
   if (meters_[node_resource(edge)].load == 0) {
     const std::int32_t lanes = topology_.plant().capacity(node_resource(edge));
     vacancy.gaps.assign(1, {Gap::kAnywhere, std::min(lanes, (1 << 30) / period_) * period_});
   } else {
-    read_free(node_resource(edge), scratch_, effort);
+    Effort uncounted;
+    read_free(node_resource(edge), scratch_, uncounted);
     find_gaps(scratch_, vacancy.gaps);
-    effort.spend(period_);
   }
   vacancy.version = versions_[number];
-  vacancy.home_period = edges_[number].home_period;
+  const auto& loads = edges_[number].loads;
+  const auto weight = [](const auto& entry) { return std::pair(entry.second, entry.first); };
+  vacancy.home_period = loads.empty() ? 0 : std::ranges::max(loads, {}, weight).first;
   vacancy.longest = vacancy.total = 0;
   for (const Gap& gap : vacancy.gaps) {
     vacancy.longest = std::max(vacancy.longest, gap.length);

@@ -27,7 +27,7 @@ class Bookings {
     std::uint32_t version = 0;
     std::int32_t longest = 0;  // of the gaps
     std::int32_t total = 0;
-    std::int32_t home_period = 0;  // of the job that it got when it was last empty; zero if it is empty
+    std::int32_t home_period = 0;  // whose jobs take most of it; zero if it is empty
     Gaps gaps;
   };
 
@@ -48,11 +48,9 @@ class Bookings {
   // By Topology::number_of.
   [[nodiscard]] const Traffic& traffic(std::uint32_t number) const { return traffic_[number]; }
   // Worked out again only if the node has changed since it was last asked for.
-  const Vacancy& vacancy(NodeIndex edge, Effort& effort) {
-    return vacancy(edge, topology_.number_of(node_resource(edge)), effort);
-  }
-  const Vacancy& vacancy(NodeIndex edge, std::uint32_t number, Effort& effort) {
-    if ((*vacancies_)[number].version != versions_[number]) survey(edge, effort);
+  const Vacancy& vacancy(NodeIndex edge) { return vacancy(edge, topology_.number_of(node_resource(edge))); }
+  const Vacancy& vacancy(NodeIndex edge, std::uint32_t number) {
+    if ((*vacancies_)[number].version != versions_[number]) survey(edge);
     return (*vacancies_)[number];
   }
   [[nodiscard]] float misfit(std::int32_t gap, std::int32_t length) const { return lengths_.misfit(gap, length); }
@@ -78,7 +76,7 @@ class Bookings {
   };
   struct Edge {
     std::uint32_t district = 0;
-    std::int32_t home_period = 0;
+    absl::InlinedVector<std::pair<std::int32_t, std::int64_t>, 1> loads;  // by period
   };
   struct District {
     std::int64_t load = 0;
@@ -94,7 +92,7 @@ class Bookings {
   void meter(const Grant& grant, std::int32_t sign);
   void meter_link(ResourceIndex resource, std::int64_t load);
   void meter_node(ResourceIndex resource, std::int64_t load, std::int32_t period, bool captive);
-  void survey(NodeIndex edge, Effort& effort);
+  void survey(NodeIndex edge);
   [[nodiscard]] float typical(const Mean& mean, std::int64_t own) const;
 
   const Topology& topology_;
@@ -107,7 +105,8 @@ class Bookings {
   std::vector<District> districts_;
 
   std::int64_t link_load_ = 0;
-  double link_value_ = 0;  // each link's load times its price
+  // Each link's load times its price, in whole units so that the sum does not depend on the order of the changes.
+  std::uint64_t link_value_ = 0;
   double lane_slots_ = 0;
   Mean frames_;
   Mean jobs_;

@@ -162,7 +162,7 @@ float CostModel::node_cost(NodeIndex node, std::uint32_t number, const Job& job,
     if (stage_->memory_mb > 0 && stage_->memory_mb > plant_.nodes()[node].memory_mb.value_or(INT32_MAX))
       return kUnusable;
   } else {
-    const Bookings::Vacancy& vacancy = bookings_.vacancy(node, number, effort_);
+    const Bookings::Vacancy& vacancy = bookings_.vacancy(node, number);
     if (vacancy.longest < job.slots || vacancy.total < job.slots + own) return kUnusable;
     cost = job.cost() + job.price * misfit(vacancy, job.slots);
     if (stage_->must_be_loaded()) cost += load_cost(node);
@@ -190,7 +190,6 @@ void CostModel::find_allowance(TransitId id) {
   const Transit& transit = topology_.transits()[id];
   allowances_[id] = {spec_->max_miss, static_cast<float>(transit.least()),
                      transit.floor() > spec_->max_miss ? -1 : static_cast<float>(transit.spread(spec_->max_miss))};
-  effort_.spend(40);
 }
 
 bool CostModel::add_link(PathCost& path, const Arc& arc, float cost) {
@@ -237,7 +236,7 @@ Leg CostModel::leg(ResourceIndex resource, NodeIndex to, std::size_t layer) {
     room = this->room(arc);
     leg.cost = bookings_.traffic(arc.number).price * work / typical_bytes_;
   } else if (!filter_.empty) {
-    room = static_cast<float>(bookings_.vacancy(to, effort_).total);
+    room = static_cast<float>(bookings_.vacancy(to).total);
     // A job's further chances also cut up the gaps around it.
     leg.cost = 2 * bookings_.district_price(topology_.district_of(to)) * work / bookings_.typical_job(leg.work);
   }

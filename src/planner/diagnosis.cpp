@@ -30,8 +30,8 @@ std::string describe(const Plant& plant, const Shortage& shortage) {
 
 class Diagnosis {
  public:
-  Diagnosis(GrantSearch& search, const Spec& spec, const SearchResult& failure, Detail detail)
-      : search_(search), plant_(search.plant()), spec_(spec), failure_(failure), explain_(detail == Detail::full) {}
+  Diagnosis(GrantSearch& search, const Spec& spec, const SearchResult& failure)
+      : search_(search), plant_(search.plant()), spec_(spec), failure_(failure) {}
 
   Refusal run() {
     const SearchResult on_empty = ask(spec_, kEmpty);
@@ -63,7 +63,6 @@ class Diagnosis {
 
   Refusal no_room(const Grant& ideal) {
     Refusal refusal{.reason = Reason::no_room, .message = "there is no room now"};
-    if (!explain_) return refusal;
     const OwnSlotsFreed freed(search_.bookings(), spec_, spec_.release_us);
     if (std::optional<Refusal> no_memory = short_of_memory(false)) return std::move(*no_memory);
     for (std::size_t stage = 0; stage < spec_.stages.size() && !refusal.shortage; ++stage) {
@@ -113,7 +112,6 @@ class Diagnosis {
   // Takes the demands away one by one, to find the one that no route can meet.
   Refusal no_route() {
     Refusal refusal{.reason = Reason::impossible, .message = "no route can carry it, even on an empty plant"};
-    if (!explain_) return refusal;
     if (std::optional<Refusal> no_memory = short_of_memory(true)) return std::move(*no_memory);
     for (std::size_t index = 0; index < spec_.stages.size(); ++index) {
       const Stage& stage = spec_.stages[index];
@@ -210,7 +208,7 @@ class Diagnosis {
       search_.bookings().read_free(resource, free, search_.effort());
       available = LinkTable(free, plant_.capacity(resource), search_.effort()).room_for(work);
     } else {
-      available = search_.bookings().vacancy(index_of_resource(resource), search_.effort()).longest;
+      available = search_.bookings().vacancy(index_of_resource(resource)).longest;
     }
     return available;
   }
@@ -267,8 +265,7 @@ class Diagnosis {
 
   [[nodiscard]] Refusal with_guess(Refusal refusal) const {
     const Slots slots = deadline_slots(plant_, spec_) + failure_.late;
-    if (explain_ && slots <= kLongestOfferUs / plant_.timing().slot_us)
-      refusal.best_deadline_us = slots * plant_.timing().slot_us;
+    if (slots <= kLongestOfferUs / plant_.timing().slot_us) refusal.best_deadline_us = slots * plant_.timing().slot_us;
     return refusal;
   }
 
@@ -276,14 +273,13 @@ class Diagnosis {
   const Plant& plant_;
   const Spec& spec_;
   const SearchResult& failure_;
-  bool explain_;
 };
 
 }  // namespace
 
 Refusal diagnose(GrantSearch& search, const Spec& spec, const SearchResult& failure, Detail detail) {
-  if (detail == Detail::none) return {};
-  return Diagnosis(search, spec, failure, detail).run();
+  if (detail == Detail::none) return {.reason = Reason::no_room, .message = "there is no room now"};
+  return Diagnosis(search, spec, failure).run();
 }
 
 }  // namespace hollowmere::planner

@@ -5,7 +5,7 @@
 namespace hollowmere::planner {
 
 // How much of a refusal its caller will read.
-enum class Detail : std::uint8_t { none, reason, full };
+enum class Detail : std::uint8_t { none, full };
 
 // No longer deadline can be asked for.
 inline constexpr Micros kLongestOfferUs = 100 * kSecond;

@@ -5,6 +5,7 @@
 namespace hollowmere::planner {
 
 // Bounds a search by counting its work, so that the result does not depend on a clock. A unit is about a nanosecond.
+// What is cached counts the same whether it is there or not, so the result does not depend on earlier requests either.
 class Effort {
  public:
   void allow(std::int64_t units) { left_ = units; }

@@ -1,6 +1,7 @@
 #include "planner/gaps.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace hollowmere::planner {
 
@@ -38,18 +39,18 @@ void JobLengths::add(std::int32_t length, std::int32_t sign) {
   if (index >= counts_.size()) counts_.resize(index + 1);
   counts_[index] += sign;
   jobs_ += sign;
-  ++changes_;
+  changed_ = true;
 }
 
 void JobLengths::refresh() {
-  if (changes_ <= jobs_ / 8) return;
-  changes_ = 0;
+  if (!std::exchange(changed_, false)) return;
   waste_.assign(counts_.size() + 1, 0);
+  const float share = 1 / static_cast<float>(std::max<std::int64_t>(jobs_, 1));
   std::int64_t longer = jobs_;
   for (std::size_t gap = 0; gap < counts_.size() && longer > 0; ++gap) {
     longer -= counts_[gap];
     // A gap is wasted as often as the job that asks for it is too long.
-    waste_[gap] = static_cast<float>(gap) * static_cast<float>(longer) / static_cast<float>(jobs_);
+    waste_[gap] = static_cast<float>(gap) * static_cast<float>(longer) * share;
   }
 }
 

@@ -23,7 +23,7 @@ void find_gaps(std::span<const std::int32_t> free, Gaps& gaps);
 class JobLengths {
  public:
   void add(std::int32_t length, std::int32_t sign);
-  // Takes in the changes, once there are enough of them to matter.
+  // Takes in the changes.
   void refresh();
 
   // How much worse, in slots, a gap is left by putting a job at one of its ends. An exact fit is below zero.
@@ -36,7 +36,7 @@ class JobLengths {
 
   std::vector<std::int32_t> counts_;  // by length
   std::int64_t jobs_ = 0;
-  std::int64_t changes_ = 0;
+  bool changed_ = false;
   std::vector<float> waste_{0};
 };
 

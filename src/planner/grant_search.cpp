@@ -30,7 +30,8 @@ GrantSearch::GrantSearch(const PlantPtr& plant, Strategy strategy)
 
 void GrantSearch::allow_effort(const Spec& spec, int searches) {
   constexpr std::int64_t kUsualHops = 12;
-  const Topology::Distances to_sink = topology_.distances_to(spec.sink, effort_);
+  ladders_.begin_request();
+  const Topology::Distances to_sink = topology_.distances_to(spec.sink);
   std::uint16_t distance = Topology::kNoWay;
   for (const Topology::Arc& arc : topology_.exits(spec.source).switches)
     distance = std::min(distance, to_sink[arc.to_number]);

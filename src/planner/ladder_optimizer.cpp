@@ -25,11 +25,15 @@ void append_bytes(std::string& key, std::span<const Item> items) {
 LadderOptimizer::LadderOptimizer(const Topology& topology, Strategy strategy, Effort& effort)
     : topology_(topology), strategy_(strategy), effort_(effort) {}
 
-void LadderOptimizer::open(const Spec& spec, const Route& route, bool exact) {
+void LadderOptimizer::begin_request() {
+  ++request_;
   if (known_size_ > kMostKnownChances) {
     known_.clear();
     known_size_ = 0;
   }
+}
+
+void LadderOptimizer::open(const Spec& spec, const Route& route, bool exact) {
   route_ = &route;
   risk_ = allowed_risk(spec);
   may_enrich_ = analysis::treats_as_independent(topology_.plant(), spec);
@@ -185,13 +189,18 @@ const Ladder& LadderOptimizer::look_up() {
   key_.resize(key_start_);
   append_bytes<Richness>(key_, richness_);
   effort_.spend(100 + std::ssize(key_));
-  if (const auto found = known_.find(key_); found != known_.end()) return found->second;
+  if (const auto found = known_.find(key_); found != known_.end()) {
+    Known& known = found->second;
+    if (std::exchange(known.request, request_) != request_) effort_.spend(known.effort);
+    return effort_.spent() ? none_ : known.ladder;
+  }
+  const std::int64_t effort_before = effort_.left();
   Ladder ladder = build();
   // A ladder that was cut short says nothing about a later request.
-  if (effort_.spent() && ladder.span >= kForever) return none_;
+  if (effort_.spent()) return none_;
   known_size_ += 32 + key_.size() / 8;
   for (const Ladder::Rung& rung : ladder.rungs) known_size_ += 8 + rung.offsets.size() / 2;
-  return known_.emplace(key_, std::move(ladder)).first->second;
+  return known_.emplace(key_, Known{std::move(ladder), effort_before - effort_.left(), request_}).first->second.ladder;
 }
 
 Ladder LadderOptimizer::build() const {

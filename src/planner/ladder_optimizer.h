@@ -18,6 +18,8 @@ class LadderOptimizer {
   // Both must outlive this.
   LadderOptimizer(const Topology& topology, Strategy strategy, Effort& effort);
 
+  // Call this before each request. Ladders that are known from earlier ones then count as work again.
+  void begin_request();
   // The route must stay as it is until the next call. Without `exact`, similar routes share their ladders, which
   // can cost up to a slot on each hop.
   void open(const Spec& spec, const Route& route, bool exact);
@@ -39,6 +41,11 @@ class LadderOptimizer {
     std::size_t next = 0;
     float merit = 0;
   };
+  struct Known {
+    Ladder ladder;
+    std::int64_t effort;    // that it took to build
+    std::uint64_t request;  // the last to pay that
+  };
   struct Upgrade {
     std::size_t hop;
     Richness richness;
@@ -59,7 +66,8 @@ class LadderOptimizer {
   const Topology& topology_;
   Strategy strategy_;
   Effort& effort_;
-  absl::node_hash_map<std::string, Ladder> known_;
+  absl::node_hash_map<std::string, Known> known_;
+  std::uint64_t request_ = 0;
   std::size_t known_size_ = 0;
   const Ladder none_;
 

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <algorithm>
-#include <map>
 
 #include "analysis/proof.h"
 #include "planner/diagnosis.h"
@@ -22,10 +21,7 @@ class Planner::Impl {
     search_.set_hints({options.near.get(), std::max(options.shares, 1U), options.share});
     if (auto grants = try_on_own_nodes(spec, options)) return std::move(*grants);
     if (auto grants = plan_around(options.avoid, spec, options)) return std::move(*grants);
-    Plan plan = plan_anywhere(spec, options);
-    if (auto* grants = std::get_if<Grants>(&plan); grants != nullptr && !options.avoid.empty())
-      avoid_what_can_be(*grants, spec, options);
-    return plan;
+    return plan_anywhere(spec, options);
   }
 
  private:
@@ -70,34 +66,10 @@ class Planner::Impl {
     return grants ? std::move(grants) : try_as(spec, options, filter);
   }
 
-  // One doubted part that the chain needs, such as its camera's switch, is no reason to use the others. Links come
-  // first, since a doubt about a link is the surer one.
-  void avoid_what_can_be(Grants& grants, const Spec& spec, const PlanOptions& options) {
-    const auto is_used = [&](PartIndex part) {
-      return std::ranges::any_of(grants, [&](const GrantPtr& grant) { return uses(search_.plant(), *grant, part); });
-    };
-    // Of each kind, first all that are not in use, and then each of the others.
-    std::map<std::pair<bool, std::optional<PartIndex>>, Parts> groups;
-    for (const PartIndex part : options.avoid)
-      groups[{!is_link_part(part), is_used(part) ? std::optional(part) : std::nullopt}].push_back(part);
-    Parts avoided;
-    for (const auto& [rank, group] : groups) {
-      Parts more = avoided;
-      more.insert(more.end(), group.begin(), group.end());
-      if (more.size() == options.avoid.size()) return;  // that has failed already
-      if (std::ranges::any_of(group, is_used)) {
-        auto better = plan_around(more, spec, options);
-        if (!better) continue;
-        grants = std::move(*better);
-      }
-      avoided = std::move(more);
-    }
-  }
-
   Plan plan_anywhere(const Spec& spec, const PlanOptions& options) {
     if (auto grants = try_in_phase(spec, options, {})) return std::move(*grants);
     allow_effort(spec, options);
-    Plan plan = plan_as(spec, options, {}, options.explain ? Detail::full : Detail::reason);
+    Plan plan = plan_as(spec, options, {}, options.explain ? Detail::full : Detail::none);
     if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && refusal->best_deadline_us) {
       refusal->best_deadline_us = confirm_offer(spec, options, *refusal->best_deadline_us);
       if (refusal->best_deadline_us)

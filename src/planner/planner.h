@@ -18,10 +18,10 @@ enum class Strategy : std::uint8_t { ladders, proven_guards, widened_slots, p99_
 struct PlanOptions {
   std::optional<std::int32_t> release_us;  // a repair keeps this phase where it can
   GrantPtr twin;                           // plan a standby for this booked grant: the same phase, and disjoint
-  std::vector<PartIndex> avoid;            // doubted parts, each used only if nothing else will do
+  std::vector<PartIndex> avoid;            // doubted parts, used only if there is no way round them all
   // The chain is out of service, and had this grant. Nodes that have loaded its programs come first, its own foremost.
   GrantPtr replaces;
-  bool explain = true;  // false: a refusal needs only its reason, which is quicker
+  bool explain = true;  // false: every refusal is a plain no_room, which is much quicker
 
   // Hints for planners that race. They change where the search looks first, never whether a chain is admitted.
   GrantPtr near;             // lost a race: try its switches first, which is quicker than a whole search
@@ -33,7 +33,7 @@ struct PlanOptions {
 using Plan = std::variant<std::vector<GrantPtr>, Refusal>;
 
 // Chooses nodes, routes and slots against its own picture of what is booked. Not thread-safe: each thread has one.
-// It reads no clock, so the same calls give the same plans.
+// It reads no clock, and a plan depends on what is booked and closed but not on how that came about.
 class Planner {
  public:
   explicit Planner(const PlantPtr& plant, Strategy strategy = Strategy::ladders);

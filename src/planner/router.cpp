@@ -56,7 +56,7 @@ bool Router::search(Route& route) {
       !costs_.add_transit(path, topology_.transit_after(node_resource(spec.source)))) {
     return false;
   }
-  to_sink_ = topology_.distances_to(spec.sink, effort_);
+  to_sink_ = topology_.distances_to(spec.sink);
   sink_to_edges_ = topology_.exits(spec.sink).bays.empty() ? Topology::kNoWay : 0;
   for (const Arc& arc : topology_.exits(spec.sink).switches) {
     sink_to_edges_ = std::min<float>(sink_to_edges_, topology_.distances_to_edges()[arc.to_number]);

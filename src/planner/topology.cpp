@@ -250,7 +250,7 @@ std::vector<std::uint16_t> Topology::spread(const std::vector<Reach>& starts) co
   return table;
 }
 
-Topology::Distances Topology::distances_to(NodeIndex device, Effort& effort) {
+Topology::Distances Topology::distances_to(NodeIndex device) {
   std::vector<std::uint16_t>& table = to_approach_[approach_of_[device]];
   if (table.empty()) {
     if (cached_entries_ > kMostCachedEntries) {
@@ -259,7 +259,6 @@ Topology::Distances Topology::distances_to(NodeIndex device, Effort& effort) {
     }
     table = spread(approach_to(device));
     cached_entries_ += table.size();
-    effort.spend(static_cast<std::int64_t>(15 * table.size()));
   }
   return table;
 }

@@ -73,7 +73,7 @@ class Topology {
   [[nodiscard]] NodeIndex sample_of(std::uint32_t district) const { return samples_[district]; }
 
   // Valid until the next call. Worked out when first asked for, and shared by the devices behind the same links.
-  Distances distances_to(NodeIndex device, Effort& effort);
+  Distances distances_to(NodeIndex device);
   // The same measure, from a switch to the nearest edge node.
   [[nodiscard]] Distances distances_to_edges() const { return to_edges_; }
   // The distance that an average link adds, and the share of that which is its guard.

@@ -102,6 +102,7 @@ TEST(Exact, APlantIsNearlyAsFullAtTheFirstRefusalAsTheOptimum) {
     std::vector<Spec> chains;
     for (std::int32_t slots = 0, job = dice.between(2, 5); (slots += job) <= 16; job = dice.between(2, 5)) {
       chains.push_back(workshop::chain(device, device, 100 * (6 + job + dice.between(0, 2)), {100 * job}, 800));
+      chains.back().id = std::to_string(chains.size());
       if (dice.one_in(2)) chains.back().release_us = 100 * dice.between(0, 7);
     }
     Planner planner(plant);

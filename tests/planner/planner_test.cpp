@@ -6,72 +6,18 @@
 #include <set>
 
 #include "analysis/proof.h"
-#include "model/occupancy.h"
+#include "planner/desk.h"
 #include "planner/exact.h"
 #include "planner/workshop.h"
 
 namespace hollowmere::planner {
 namespace {
 
+using workshop::Cell;
 using workshop::chain;
+using workshop::Desk;
 using workshop::Dice;
 using workshop::Sketch;
-
-// A planner, and a table of its own against which every grant is checked.
-class Desk {
- public:
-  explicit Desk(const PlantPtr& made, Strategy strategy = Strategy::ladders)
-      : plant(made), planner(made, strategy), booked_(made) {}
-
-  Plan put(const Spec& spec, const PlanOptions& options = {}) {
-    Plan plan = planner.plan(spec, options);
-    if (const auto* grants = std::get_if<0>(&plan)) {
-      for (const GrantPtr& grant : *grants) {
-        EXPECT_EQ(analysis::proof_fault(*plant, spec, *grant), std::nullopt);
-        EXPECT_TRUE(booked_.book(*grant));
-        EXPECT_TRUE(planner.book(*grant));
-      }
-    }
-    return plan;
-  }
-
-  std::vector<GrantPtr> admit(const Spec& spec, const PlanOptions& options = {}) {
-    Plan plan = put(spec, options);
-    if (const auto* refusal = std::get_if<Refusal>(&plan)) throw std::runtime_error("refused: " + refusal->message);
-    return std::get<0>(plan);
-  }
-
-  Refusal refuse(const Spec& spec, const PlanOptions& options = {}) { return std::get<Refusal>(put(spec, options)); }
-
-  void release(const Grant& grant) {
-    booked_.release(grant);
-    planner.release(grant);
-  }
-
-  PlantPtr plant;
-  Planner planner;
-
- private:
-  Occupancy booked_;
-};
-
-// A camera, a PLC and some edge nodes on one switch.
-struct Cell {
-  explicit Cell(int edge_count = 1, std::int32_t lanes = 1, Timing timing = workshop::kTiming, double p99_us = 0)
-      : sketch(timing) {
-    const JitterIndex jitter = p99_us > 0 ? sketch.exponential(p99_us) : kNoJitter;
-    sketch.link(camera, hub, 1'000, jitter);
-    sketch.link(plc, hub, 1'000, jitter);
-    for (int i = 0; i < edge_count; ++i)
-      sketch.link(edges.emplace_back(sketch.edge(lanes, {"gpu"})), hub, 1'000, jitter);
-  }
-
-  Sketch sketch;
-  NodeIndex hub = sketch.network_switch();
-  NodeIndex camera = sketch.device();
-  NodeIndex plc = sketch.device();
-  std::vector<NodeIndex> edges;
-};
 
 TEST(Planner, AnExactDeadlineIsAdmittedAndOneLessGetsItAsAnOffer) {
   const Cell cell;
@@ -115,7 +61,7 @@ TEST(Planner, FillsALinkWithWholeFramesWhateverASlotHolds) {
     spec.bytes = 20 * slot_bytes;
     Desk desk(sketch.plant());
     int admitted = 0;
-    for (; desk.put(spec).index() == 0; spec.id += "+") ++admitted;
+    while (desk.put(spec).index() == 0) ++admitted;
     EXPECT_GE(admitted, 18) << slot_bytes;
     const Refusal refusal = desk.refuse(spec);
     EXPECT_LT(refusal.shortage.value().available, refusal.shortage.value().needed);
@@ -205,15 +151,29 @@ TEST(Planner, AClosedPartIsNamedAndADoubtedOneIsALastResort) {
   EXPECT_TRUE(uses(*desk.plant, *desk.admit(spec, options).front(), node_part(cell.edges[0])));
 }
 
-TEST(Planner, ADoubtedPartThatIsNeededIsNoReasonToUseAnother) {
-  const Cell cell(2);
-  Desk desk(cell.sketch.plant());
-  const auto link_of = [&](NodeIndex node) { return link_part(desk.plant->ports(node).front().link); };
-  for (const NodeIndex edge : cell.edges) {
-    for (const PlanOptions& options : {PlanOptions{.avoid = {node_part(cell.hub), node_part(edge)}},
-                                       PlanOptions{.avoid = {link_of(cell.camera), link_of(edge)}}}) {
-      const Plan plan = desk.planner.plan(chain(cell.camera, cell.plc, 9'000, {1'500}), options);
-      EXPECT_FALSE(uses(*desk.plant, *std::get<0>(plan).front(), node_part(edge)));
+TEST(Planner, APlanDependsOnWhatIsBookedAndNotOnHowThatCameAbout) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    Dice dice(seed);
+    const workshop::RandomPlant made =
+        workshop::random_plant(dice, {.cycle_us = 2'000, .slot_us = 100, .hyperperiod_us = 12'000}, 8);
+    Planner worn(made.plant);
+    std::vector<GrantPtr> held;
+    for (int step = 0; step < 80; ++step) {
+      Spec spec = workshop::random_chain(dice, made, dice.pick<std::int32_t>({2'000, 3'000, 12'000}), 2);
+      spec.deadline_us = dice.between(1'000, 9'000);
+      spec.id = std::to_string(step);
+      Planner fresh(made.plant);
+      for (const GrantPtr& grant : held) fresh.book(grant);
+      const Plan expected = fresh.plan(spec, {.explain = false});
+      const Plan plan = worn.plan(spec, {.explain = false});
+      ASSERT_EQ(plan.index(), expected.index()) << "seed " << seed;
+      if (plan.index() != 0) continue;
+      ASSERT_EQ(*std::get<0>(plan).front(), *std::get<0>(expected).front()) << "seed " << seed;
+      worn.book(held.emplace_back(std::get<0>(plan).front()));
+      if (held.size() <= 16) continue;
+      std::swap(held.back(), held[dice.between(0, 16)]);
+      worn.release(*held.back());
+      held.pop_back();
     }
   }
 }

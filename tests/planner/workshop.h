@@ -61,8 +61,7 @@ class Sketch {
 // 100 bytes, or 142 on the wire, from the source and from each stage.
 inline Spec chain(NodeIndex source, NodeIndex sink, std::int32_t deadline_us,
                   const std::vector<std::int32_t>& wcets_us = {}, std::int32_t period_us = kTiming.cycle_us) {
-  Spec spec{
-      .id = "c", .source = source, .sink = sink, .deadline_us = deadline_us, .bytes = 100, .period_us = period_us};
+  Spec spec{.source = source, .sink = sink, .deadline_us = deadline_us, .bytes = 100, .period_us = period_us};
   for (const std::int32_t wcet_us : wcets_us) spec.stages.push_back({.wcet_us = wcet_us, .out_bytes = 100});
   return spec;
 }
