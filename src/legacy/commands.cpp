@@ -116,10 +116,12 @@ Outcome Replay::run(const Decide& decide) {
   const auto contested = make_room(decide, grants);
   if (!contested) return {.again = true};
 
-  std::vector<ChainPtr> statuses(changing.size());
+  std::vector<ChainPtr> statuses;
+  statuses.reserve(changing.size());
+  for (const Step& step : decide.steps) statuses.push_back(find(id_in(step)));
   for (std::size_t at = 0; at < changing.size(); ++at) {
-    if (decide.steps[at].index() == 0) continue;
     const ChainPtr before = find(id_in(decide.steps[at]));
+    if (decide.steps[at].index() == 0 || !before) continue;  // an earlier step may have pushed out a retired one
     Chain after = *before;
     after.state = State::retired;
     after.trouble.reset();
@@ -129,10 +131,9 @@ Outcome Replay::run(const Decide& decide) {
     statuses[at] = publish(before, std::move(after));
   }
   for (std::size_t at = 0; at < changing.size(); ++at) {
-    if (statuses[at]) continue;
-    const ChainPtr before = statuses[at] = find(id_in(decide.steps[at]));
     const Put* put = changing[at];
     if (put == nullptr) continue;
+    const ChainPtr before = find(put->spec->id);
     Chain after{.spec = put->spec, .generation = tables_.revision + 1, .duty = before ? before->duty : std::nullopt};
     if (before && (!put->interrupt || decide.changeover || contested->empty())) after.grants = before->grants;
     hold(after, put->grants, 0);

@@ -166,6 +166,7 @@ ledger::Outcome today(const Outcome& old, const Plant& plant) {
 
 delivery::SinkRecord today(const SinkRecord& old) {
   std::vector<live::Delivery> rows;
+  rows.reserve(old.chains.size());
   for (const Delivery& one : old.chains) {
     rows.push_back({.id = one.id,
                     .on_time = one.on_time,

@@ -56,7 +56,8 @@ def churn(cluster: Cluster, tag: str, doomed: str) -> None:
     cluster.up()
 
     # It needs most of its camera's link, so it can be placed again only in exchange for its failed grant.
-    greedy = cluster.put(chain(f"{tag}-greedy", source=f"{tag}-cam", bytes=8000, on=["edge-1", "edge-2"]), wait="running")
+    spec = chain(f"{tag}-greedy", source=f"{tag}-cam", bytes=8000, on=["edge-1", "edge-2"])
+    greedy = cluster.put(spec, wait="running")
     victim = cluster.agent(harness.edge_nodes(greedy)[0])
     cluster.kill(victim)
     harness.wait_for(lambda: harness.edge_nodes(cluster.status(f"{tag}-greedy")) != harness.edge_nodes(greedy))

@@ -21,7 +21,8 @@ class Upgrade(harness.TestCase):
         harness.run("up", "--dir", cluster.dir)
 
         served = json.loads((FIXTURE / "ledger.json").read_text())["chains"]
-        self.assertEqual([status["spec"] for status in cluster.verify()["chains"]], [status["spec"] for status in served])
+        found = cluster.verify()["chains"]
+        self.assertEqual([status["spec"] for status in found], [status["spec"] for status in served])
         again = cluster.request("PUT", "/v1/chains/keyed", chain("keyed"), headers={"Idempotency-Key": "fixture"})
         self.assertEqual((again.status, again.body["state"]), (200, "admitted"))
         cluster.put(chain("new"), wait="running")
