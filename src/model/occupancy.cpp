@@ -1,6 +1,7 @@
 #include "model/occupancy.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/check.h"
 #include "model/sharing.h"
@@ -60,8 +61,7 @@ bool Occupancy::is_overbooked(ResourceIndex resource) const {
 }
 
 std::span<const std::int32_t> Occupancy::row(ResourceIndex resource) const {
-  const std::int32_t* amounts = rows_[resource].amounts.get();
-  return {amounts, amounts != nullptr ? static_cast<std::size_t>(plant_->timing().slots()) : 0};
+  return {rows_[resource].amounts.get(), static_cast<std::size_t>(rows_[resource].slots)};
 }
 
 void Occupancy::prefetch(std::span<const Grant* const> grants) const {
@@ -77,7 +77,7 @@ void Occupancy::prefetch(std::span<const Grant* const> grants) const {
     const std::int32_t period = grant->period_us / plant_->timing().slot_us;
     for (const Hop& hop : grant->hops) {
       const std::int32_t* row = rows_[hop.resource].amounts.get();
-      if (row == nullptr) continue;
+      if (rows_[hop.resource].slots < period) continue;
       for (const Run& run : hop.runs) {
         const std::int32_t first = run.first % period;
         const std::int32_t count = std::min(run.count, kMostSlots);
@@ -97,13 +97,23 @@ bool Occupancy::add_beside(const Grant& grant, std::span<const GrantPtr> sibling
                          : add(budget_beyond(grant, sharers), grant.period_us, sign);
 }
 
+void Occupancy::Row::make_room_for(std::int32_t period) {
+  if (slots == period || (slots > 0 && slots % period == 0)) return;
+  const std::int32_t longer = slots == 0 ? period : std::lcm(slots, period);
+  auto repeated = std::make_unique<std::int32_t[]>(longer);
+  for (std::int32_t start = 0; slots > 0 && start < longer; start += slots)
+    std::copy_n(amounts.get(), slots, repeated.get() + start);
+  amounts = std::move(repeated);
+  slots = longer;
+}
+
 bool Occupancy::add(std::span<const Hop> hops, std::int32_t period_us, std::int32_t sign) {
-  const std::int32_t slots = plant_->timing().slots();
   const std::int32_t period = period_us / plant_->timing().slot_us;
   bool within = true;
   for (const Hop& hop : hops) {
-    auto& row = rows_[hop.resource].amounts;
-    if (!row) row = std::make_unique<std::int32_t[]>(slots);
+    rows_[hop.resource].make_room_for(period);
+    std::int32_t* row = rows_[hop.resource].amounts.get();
+    const std::int32_t slots = rows_[hop.resource].slots;
     const std::int64_t capacity = rows_[hop.resource].capacity;
     for (const Run& run : hop.runs) {
       for (std::int32_t start = run.first % period; start < slots; start += period) {

@@ -28,7 +28,8 @@ class Occupancy {
   // Starts fetching from memory what booking or releasing a wave of grants will touch.
   void prefetch(std::span<const Grant* const> grants) const;
 
-  // One amount for each slot; empty if nothing was ever booked there.
+  // The amounts in the first slots, which repeat from then on: a row is only as long as the least common multiple of
+  // the periods that were ever booked there. Empty if there were none.
   [[nodiscard]] std::span<const std::int32_t> row(ResourceIndex resource) const;
   // In any slot, or in the node's memory.
   [[nodiscard]] bool is_overbooked(ResourceIndex resource) const;
@@ -40,6 +41,9 @@ class Occupancy {
   struct Row {
     std::unique_ptr<std::int32_t[]> amounts;
     std::int32_t capacity = 0;  // the plant's, kept here to save a cache miss
+    std::int32_t slots = 0;
+
+    void make_room_for(std::int32_t period);
   };
 
   bool add_beside(const Grant& grant, std::span<const GrantPtr> siblings, std::int32_t sign);

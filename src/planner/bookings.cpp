@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "model/frames.h"
 
@@ -199,7 +200,10 @@ void Bookings::read_free(ResourceIndex resource, std::span<std::int32_t> free, E
   if (const std::span<const std::int32_t> row = occupancy_.row(resource); row.empty()) {
     std::ranges::fill(free, capacity);
   } else {
-    fold(row.data(), slots_, capacity, free.data(), period_);
+    // Over the hyperperiod, a slot of the period meets every slot of the row that is the same modulo this.
+    const std::int64_t common = std::gcd(std::ssize(row), period_);
+    fold(row.data(), std::ssize(row), capacity, free.data(), common);
+    for (std::int64_t start = common; start < period_; start += common) std::copy_n(free.data(), common, &free[start]);
   }
   effort.spend(20 + slots_ / 8);
 }

@@ -50,7 +50,8 @@ std::int32_t free_in(const Plant& plant, const Occupancy& booked, ResourceIndex 
                      std::int32_t period) {
   const std::span<const std::int32_t> row = booked.row(resource);
   std::int32_t used = 0;
-  for (std::size_t at = slot % period; at < row.size(); at += period) used = std::max(used, row[at]);
+  for (std::int32_t at = slot % period; !row.empty() && at < plant.timing().slots(); at += period)
+    used = std::max(used, row[at % row.size()]);
   return plant.capacity(resource) - used;
 }
 
