@@ -26,6 +26,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
         follower_(steps_.size(), kNone),
         waiting_(steps_.size()) {
     reply_.plant = plant_;
+    call.progress->total = steps_.size();
     reply_.results.resize(steps_.size());
     absl::flat_hash_map<std::string_view, std::size_t> last_of;
     for (std::size_t index = 0; index < steps_.size(); ++index) {
@@ -74,6 +75,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
       return false;
     }
     progress_us_ = monotonic_now();
+    ++call_->progress->done;
     count_decision(call_->context, id_of(steps_[step]), reply);
     reply_.results[step] = reply.refusal ? controller::Result{nullptr, reply.refusal} : std::move(reply.results.at(0));
     // A later step on this id might overtake one whose outcome is unknown, and the rest would only time out too.

@@ -56,6 +56,7 @@ class Call : public std::enable_shared_from_this<Call> {
   bool changes = false;  // it is neither a read nor a dry run
   std::string body;
   ExecutorPtr executor;
+  planning::ProgressPtr progress;              // set if the call may take long
   std::vector<std::shared_ptr<void>> tickets;  // its shares of the server's bounds
 
   // Parses the body the first time.

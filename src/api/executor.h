@@ -6,6 +6,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/priority.h"
 #include "base/time.h"
 
 namespace boost::asio {
@@ -20,7 +21,7 @@ class Executor {
   using Task = std::function<void()>;
 
   // For `spins`, see net/spin.h.
-  Executor(const char* name, unsigned threads, bool spins = false);
+  Executor(const char* name, unsigned threads, Priority priority = Priority::normal, bool spins = false);
   ~Executor();
   Executor(const Executor&) = delete;
   Executor& operator=(const Executor&) = delete;

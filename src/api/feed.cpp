@@ -17,6 +17,8 @@ constexpr std::size_t kRoundBytes = 3 << 20;
 constexpr std::size_t kWriteCostBytes = 64 << 10;
 constexpr Micros kRoundPause = 500;
 constexpr std::size_t kMaxWatchers = 10'000;
+// For all watchers together. One that does not read keeps its last piece of the history in memory.
+constexpr std::size_t kCatchUpEvents = 10 * kMaxWatchers;
 constexpr Micros kBookmarkEvery = kSecond;
 // A write costs about the same for one event as for many, so with more watchers the events gather for longer.
 constexpr Micros kGatherPerWatcher = 25;
@@ -125,7 +127,8 @@ std::size_t Feed::bring_up(WatcherPtr watcher) {
 
 void Feed::catch_up(WatcherPtr watcher, Revision until) {
   history_reader_->post([this, watcher = std::move(watcher), until] {
-    const auto batch = render(watcher->cursor, std::min(kBatchEvents, until - watcher->cursor));
+    const std::size_t share = std::min(kBatchEvents, kCatchUpEvents / std::max<std::size_t>(tally_.watchers, 1));
+    const auto batch = render(watcher->cursor, std::min(share, until - watcher->cursor));
     if (!batch || batch->last == watcher->cursor) return watcher->exchange.end();
     watcher->cursor = batch->last;
     send(watcher, {batch->lines});

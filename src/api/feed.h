@@ -56,7 +56,7 @@ class Feed {
   void end_all();
 
   server::Service& service_;
-  const ExecutorPtr history_reader_ = std::make_shared<Executor>("api-history", 1);
+  const ExecutorPtr history_reader_ = std::make_shared<Executor>("api-history", 1, Priority::background);
   Tally& tally_;
   const std::shared_ptr<Signal> signal_;
 

@@ -1,7 +1,9 @@
 #include "api/http.h"
 
+#include <absl/strings/match.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 
 #include <atomic>
@@ -31,6 +33,10 @@ constexpr std::size_t kSmallRead = 4 << 10;
 constexpr std::size_t kLargeRead = 128 << 10;
 // Between requests, and while an answer is being worked out, a connection is given this many timeouts.
 constexpr int kIdleTimeouts = 20;
+constexpr Micros kReportEvery = kSecond;
+// Otherwise the kernel takes megabytes for each client that does not read. Thousands of those use up its memory for
+// TCP, which stalls every other connection of the machine.
+constexpr int kMostUnsentBytes = 32 << 10;
 
 // What a listener's connections have in common.
 struct Site {
@@ -74,6 +80,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void start() {
     error_code ignored;
     socket_.set_option(tcp::no_delay(true), ignored);
+    setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMostUnsentBytes, sizeof kMostUnsentBytes);
     allow(1);
     watch_deadline();
     if (!site_->tls) return next_request();
@@ -84,12 +91,22 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void respond(Response response) {
+    progress_ = nullptr;
+    if (reporting_) {
+      after_report_ = [this, response = std::move(response)]() mutable { respond(std::move(response)); };
+      return;
+    }
     write_head(response, response.status == 304 ? "" : fmt::format("Content-Length: {}\r\n", response.body.size()));
     if (!head_only_) body_ = std::move(response.body);
     write({asio::buffer(head_), asio::buffer(body_)}, [this] { finish(); });
   }
 
   void begin(Response start, Executor::Task sent) {
+    progress_ = nullptr;
+    if (reporting_) {
+      after_report_ = [this, start = std::move(start), sent = std::move(sent)] { begin(start, sent); };
+      return;
+    }
     keep_alive_ = keep_alive_ && chunked_;
     write_head(start, chunked_ ? "Transfer-Encoding: chunked\r\n" : "");
     if (head_only_) return write({asio::buffer(head_)}, [this] { finish(); });
@@ -139,7 +156,28 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     if (!parser_->is_done()) return read();
     allow(kIdleTimeouts);
+    progress_ = welcome_->progress;
+    if (progress_) report_later();
     std::exchange(welcome_, {})->run(std::move(parser_->get().body()));
+  }
+
+  void report_later() {
+    loop_->post_after(kReportEvery, [weak = weak_from_this(), progress = progress_] {
+      const auto self = weak.lock();
+      if (self && self->progress_ == progress) self->report();
+    });
+  }
+
+  void report() {
+    allow(kIdleTimeouts);
+    if (!wants_reports_) return report_later();
+    head_ = fmt::format("HTTP/1.1 102 Processing\r\nProgress: {}/{}\r\n\r\n", progress_->done.load(),
+                        progress_->total.load());
+    reporting_ = true;
+    write({asio::buffer(head_)}, [this] {
+      reporting_ = false;
+      after_report_ ? std::exchange(after_report_, nullptr)() : report_later();
+    });
   }
 
   void screen() {
@@ -147,6 +185,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     head_only_ = message.method() == beast::http::verb::head;
     keep_alive_ = parser_->keep_alive();
     chunked_ = message.version() >= 11;
+    wants_reports_ = chunked_ && absl::StrContains(header(message, "Prefer").value_or(""), "processing");
     // With any other coding the body could not be read, and might be taken for the next request.
     if (const auto coding = header(message, "Transfer-Encoding"); coding && !beast::iequals(*coding, "chunked")) {
       return reject(400, "Transfer-Encoding: only chunked is supported");
@@ -269,6 +308,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void close() {
+    if (progress_) std::exchange(progress_, nullptr)->abandoned = true;
     error_code ignored;
     socket_.close(ignored);
     timer_.cancel();
@@ -287,6 +327,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool keep_alive_ = false;
   bool chunked_ = true;  // the client knows HTTP/1.1
   bool head_only_ = false;
+
+  planning::ProgressPtr progress_;  // until the answer of a call that may take long begins
+  bool wants_reports_ = false;
+  bool reporting_ = false;  // a report is being written, so the answer has to wait
+  Executor::Task after_report_;
 
   std::string head_;
   std::string body_;

@@ -14,6 +14,7 @@
 
 #include "api/executor.h"
 #include "api/server.h"
+#include "planning/progress.h"
 
 namespace hollowmere::api::http {
 
@@ -69,6 +70,9 @@ class Handler {
   struct Welcome {
     std::size_t body_limit = 0;
     std::function<void(std::string body)> run;
+    // Set for a call that may take long. It then has no time limit, and a client that sent "Prefer: processing" is told
+    // every second how far it has got. It is abandoned when that client turns out to have gone.
+    planning::ProgressPtr progress;
   };
 
   virtual ~Handler() = default;

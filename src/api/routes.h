@@ -15,9 +15,10 @@ enum class Access : std::uint8_t { anyone, read, full };
 
 // Where a call runs, so that none waits behind a much longer one.
 enum class Weight : std::uint8_t {
-  light,  // on its connection's thread, unless its body is large
-  heavy,  // its work grows with the plant: on the pool
-  huge,   // it builds a copy of the ledger: one at a time, on a thread of their own
+  light,   // on its connection's thread, unless its body is large
+  heavy,   // its work grows with the plant: on the pool
+  huge,    // it reads the whole ledger or plant: on threads that give way to all others
+  search,  // it also plans, so it has no bound in time: on such threads of its own
 };
 
 struct Route {
@@ -28,6 +29,7 @@ struct Route {
   Weight weight = Weight::light;
   std::vector<std::string_view> parameters;
   std::size_t body_limit = 0;
+  bool reports_progress = false;
 };
 
 std::span<const Route> routes();

@@ -28,6 +28,7 @@ constexpr std::size_t kHeavyBytes = 256 << 20;
 constexpr std::size_t kHeavyCallBytes = 512 << 10;
 
 constexpr std::size_t kHugeCalls = 16;
+constexpr unsigned kHugeThreads = 4;
 
 // An amount that calls in progress share.
 class Budget {
@@ -58,7 +59,7 @@ unsigned thread_count(const Settings& settings) {
 
 std::vector<ExecutorPtr> make_loops(unsigned count) {
   std::vector<ExecutorPtr> loops(count);
-  for (ExecutorPtr& loop : loops) loop = std::make_shared<Executor>("api-loop", 1, true);
+  for (ExecutorPtr& loop : loops) loop = std::make_shared<Executor>("api-loop", 1, Priority::normal, true);
   return loops;
 }
 
@@ -69,7 +70,7 @@ class Server::Parts : public http::Handler {
   Parts(server::Service& service, const Settings& settings)
       : settings_(settings),
         loops_(make_loops(thread_count(settings))),
-        pool_(std::make_shared<Executor>("api-pool", std::max(2U, thread_count(settings) / 2))),
+        pool_(std::make_shared<Executor>("api-pool", std::max(2U, thread_count(settings) / 2), Priority::lower)),
         feed_(service, tally_),
         context_{service, pool_, tally_, feed_, pages_, surveys_, counts_, activity_} {
     tidy();
@@ -79,7 +80,7 @@ class Server::Parts : public http::Handler {
     listener_.reset();
     std::vector<ExecutorPtr> all = feed_.executors();
     all.insert(all.end(), loops_.begin(), loops_.end());
-    all.insert(all.end(), {pool_, slow_lane_});
+    all.insert(all.end(), {pool_, huge_lane_, search_lane_});
     for (const ExecutorPtr& executor : all) executor->halt();
     for (const ExecutorPtr& executor : all) executor->stop();
   }
@@ -161,10 +162,13 @@ class Server::Parts : public http::Handler {
       call->tickets.push_back(heavy_bytes_.take(most_bytes + kHeavyCallBytes));
     }
     if (route.weight == Weight::huge) call->tickets.push_back(huge_calls_.take(1));
+    if (route.weight == Weight::search) call->tickets.push_back(searches_.take(1));
     if (std::ranges::count(call->tickets, nullptr) > 0) {
       return turn_away({Reason::busy, "too many large requests are in progress; try again"});
     }
-    return Welcome{route.body_limit, [this, &route, call = std::move(call)](std::string body) {
+    if (route.reports_progress) call->progress = std::make_shared<planning::Progress>();
+    return Welcome{route.body_limit,
+                   [this, &route, call](std::string body) {
                      call->body = std::move(body);
                      // A body in chunks was counted at the limit until now.
                      if (!call->request.content_length && !call->tickets.empty()) {
@@ -173,17 +177,24 @@ class Server::Parts : public http::Handler {
                      }
                      if (route.weight == Weight::light && call->body.size() <= kLightBodyBytes)
                        return call->run(route.handle);
-                     call->executor = route.weight == Weight::huge ? slow_lane_ : pool_;
+                     call->executor = lane_of(route.weight);
                      call->post(route.handle);
-                   }};
+                   },
+                   call->progress};
+  }
+
+  [[nodiscard]] const ExecutorPtr& lane_of(Weight weight) const {
+    return weight == Weight::search ? search_lane_ : weight == Weight::huge ? huge_lane_ : pool_;
   }
 
   const Settings settings_;
   Budget heavy_bytes_{kHeavyBytes};
   Budget huge_calls_{kHugeCalls};
+  Budget searches_{kHugeCalls};
   const std::vector<ExecutorPtr> loops_;
   const ExecutorPtr pool_;
-  const ExecutorPtr slow_lane_ = std::make_shared<Executor>("api-slow", 1);
+  const ExecutorPtr huge_lane_ = std::make_shared<Executor>("api-huge", kHugeThreads, Priority::background);
+  const ExecutorPtr search_lane_ = std::make_shared<Executor>("api-search", kHugeThreads, Priority::background);
   Tally tally_;
   Feed feed_;
   Pages pages_;

@@ -79,6 +79,7 @@ void count_decision(const Context& context, std::string_view id, const controlle
 }
 
 void decide(Call& call, controller::Write write, Call::OnReply then) {
+  write.progress = call.progress;
   const bool counted = !write.dry_run;
   const bool timed = counted && !write.wait_running;
   call.ask_anyway(std::move(write), [=, then = std::move(then), start = monotonic_now()](Call& call, auto& reply) {

@@ -119,16 +119,9 @@ std::vector<Changeover::Item*> Changeover::to_send() {
 void Changeover::send(std::span<Item* const> items, bool atomic) {
   std::vector<client::Change> changes(items.size());
   std::ranges::transform(items, changes.begin(), [](const Item* item) { return item->change; });
-  std::optional<client::Response> response;
-  client_.send({"POST", dry_run_ ? "/v1/changeovers?dry_run=true" : "/v1/changeovers",
-                client::write_changeover(changes, atomic, *plant_)},
-               [&](client::Response reply) { response = std::move(reply); });
-  Meter meter;
-  client_.loop().run_until([&] {
-    meter.show(fmt::format("Waiting for the decision on {}", counted(items.size(), "change")));
-    return response.has_value();
-  });
-  const json::value body = client::body_of(*response);
+  const json::value body =
+      client::body_of(client_.call({"POST", dry_run_ ? "/v1/changeovers?dry_run=true" : "/v1/changeovers",
+                                    client::write_changeover(changes, atomic, *plant_)}));
   revision_ = integer_of(body, "revision");
   for (std::size_t i = 0; i < items.size(); ++i) {
     items[i]->result = client::list_of(body, "results").at(i);

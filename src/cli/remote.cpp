@@ -60,7 +60,8 @@ std::vector<Option> with_connection(std::vector<Option> options) {
        {"--credentials", "The client's directory from `certs`, with token and ca.pem [$HOLLOWMERE_CREDENTIALS]"},
        {"--token-file", "Or a file that holds the token [the token itself: $HOLLOWMERE_TOKEN]"},
        {"--ca-file", "And the authority that signed the controllers' certificates [$HOLLOWMERE_CA_FILE]"},
-       {"--request-timeout", "How long one request may take, with its retries", Option::optional, "30s"}});
+       {"--request-timeout", "How long one request may go without progress, with its retries", Option::optional,
+        "30s"}});
   return options;
 }
 
@@ -79,6 +80,9 @@ Target target_of(const Arguments& arguments) {
   target.settings.wait_for_controllers = false;
   target.settings.on_delay = [](const client::Response& failure) {
     remark(fmt::format("Still trying: {}", message_of(client::ApiError(failure))));
+  };
+  target.settings.on_progress = [](std::size_t done, std::size_t total) {
+    remark(fmt::format("Planned {} of {}", done, total));
   };
   return target;
 }

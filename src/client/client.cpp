@@ -1,6 +1,8 @@
 #include "client/client.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <algorithm>
 
@@ -46,6 +48,7 @@ struct Client::Call {
   bool changes = false;
   Micros tolerance = kFirstTolerance;
   std::size_t failures = 0;
+  std::size_t steps_done = 0;  // by the last report
   Response failure{0, "", false};
   ConnectionPtr connection;
   std::list<CallPtr>::iterator place;
@@ -83,6 +86,7 @@ std::string Client::head(const Request& request) {
   } else {
     fmt::format_to(out, "Idempotency-Key: {}\r\n", request.key);
   }
+  if (request.method == "POST") text += "Prefer: processing\r\n";
   if (request.if_match) fmt::format_to(out, "If-Match: {}\r\n", *request.if_match);
   fmt::format_to(out, "Content-Type: application/json\r\nContent-Length: {}\r\n", request.body.size());
   return text;
@@ -161,11 +165,21 @@ void Client::attempt(Peer& peer, const CallPtr& call) {
   Call* const raw = call.get();
   Connection::OnPart on_part;
   if (call->on_line) on_part = [&peer, raw](std::string& body) { take_lines(peer, *raw, body); };
-  call->connection->exchange(std::make_shared<const std::string>(fmt::format("{}Host: {}\r\n\r\n{}", call->head,
-                                                                             peer.endpoint.address.text(), call->body)),
-                             std::move(on_part), [this, &peer, raw](Response response) {
-                               answered(peer, CallPtr(*raw->place), std::move(response));
-                             });
+  call->connection->exchange(
+      std::make_shared<const std::string>(
+          fmt::format("{}Host: {}\r\n\r\n{}", call->head, peer.endpoint.address.text(), call->body)),
+      std::move(on_part),
+      [this, &peer, raw](Response response) { answered(peer, CallPtr(*raw->place), std::move(response)); },
+      [this, raw](std::string_view progress) { take_progress(*raw, progress); });
+}
+
+void Client::take_progress(Call& call, std::string_view progress) const {
+  const std::pair<std::string, std::string> counts = absl::StrSplit(std::string(progress), '/');
+  std::size_t done = 0;
+  std::size_t total = 0;
+  if (!absl::SimpleAtoi(counts.first, &done) || !absl::SimpleAtoi(counts.second, &total) || total == 0) return;
+  if (std::exchange(call.steps_done, done) != done) call.give_up_at = monotonic_now() + settings_.patience_us;
+  if (settings_.on_progress) settings_.on_progress(done, total);
 }
 
 void Client::take_lines(Peer& peer, const Call& call, std::string& body) {
@@ -248,15 +262,17 @@ void Client::probe(Peer& peer, Micros now) {
   peer.probe_due = now + kProbeTimeout;
   if (!peer.probed_at) peer.probed_at = now;
   auto request = fmt::format("GET /healthz?ready=true HTTP/1.1\r\nHost: {}\r\n\r\n", peer.endpoint.address.text());
-  peer.probe->exchange(std::make_shared<const std::string>(std::move(request)), nullptr,
-                       [&peer](const Response& reply) {
-                         peer.probe_due = monotonic_now() + kProbeAfter;
-                         if (reply.status != 0) peer.idle.push_back(peer.probe);
-                         peer.probe.reset();
-                         if (reply.status != 200) return;
-                         peer.quiet_since = peer.ready_at = monotonic_now();
-                         peer.probed_at.reset();
-                       });
+  peer.probe->exchange(
+      std::make_shared<const std::string>(std::move(request)), nullptr,
+      [&peer](const Response& reply) {
+        peer.probe_due = monotonic_now() + kProbeAfter;
+        if (reply.status != 0) peer.idle.push_back(peer.probe);
+        peer.probe.reset();
+        if (reply.status != 200) return;
+        peer.quiet_since = peer.ready_at = monotonic_now();
+        peer.probed_at.reset();
+      },
+      nullptr);
 }
 
 // Leaving helps only if another controller has shown since that it works. That also keeps a stall of this process

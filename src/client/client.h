@@ -18,9 +18,10 @@ struct Settings {
   std::vector<Endpoint> endpoints;  // at least one
   std::string token;
   std::string ca_file;
-  Micros patience_us = 30 * kSecond;  // for one request, with all its attempts
+  Micros patience_us = 30 * kSecond;  // for one request with all its attempts, from its last progress
   bool wait_for_controllers = true;   // otherwise a request fails at once if every endpoint turns its connection down
   std::function<void(const Response&)> on_delay;  // told once, when a request has kept failing for two seconds
+  std::function<void(std::size_t done, std::size_t total)> on_progress;  // told every second of a long request
 
   [[nodiscard]] Settings only(std::size_t endpoint) const;
 };
@@ -85,6 +86,7 @@ class Client {
   void begin(const CallPtr& call, bool first);
   void dispatch();
   void attempt(Peer& peer, const CallPtr& call);
+  void take_progress(Call& call, std::string_view progress) const;
   static void take_lines(Peer& peer, const Call& call, std::string& body);
   void answered(Peer& peer, const CallPtr& call, Response response);
   void abandon(Peer& peer, const CallPtr& call, const std::string& why);

@@ -36,11 +36,12 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
     buffer_.reserve(kSmallRead);
   }
 
-  void exchange(std::shared_ptr<const std::string> request, OnPart on_part,
-                std::function<void(Response)> done) override {
+  void exchange(std::shared_ptr<const std::string> request, OnPart on_part, std::function<void(Response)> done,
+                OnProgress on_progress) override {
     request_ = std::move(request);
     on_part_ = std::move(on_part);
     done_ = std::move(done);
+    on_progress_ = std::move(on_progress);
     sent_ = false;
     socket_.is_open() ? write() : dial();
   }
@@ -98,11 +99,15 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
     tls_->async_handshake(asio::ssl::stream_base::client, then(&BeastConnection::write));
   }
 
-  void write() {
-    sent_ = true;
+  void expect_response() {
     parser_.emplace();
     parser_->eager(!on_part_);  // an eager parser waits for the next chunk before it hands one over
     parser_->body_limit(on_part_ ? std::numeric_limits<std::uint64_t>::max() : kMaxBody);
+  }
+
+  void write() {
+    sent_ = true;
+    expect_response();
     // A server may answer 401 or 413 and close before it has read the body, so a failed write still looks for a reply.
     auto next = [self = shared_from_this()](error_code /*error*/, std::size_t /*bytes*/) {
       if (!self->abandoned_) self->read();
@@ -124,12 +129,18 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
       if (on_part_ || message.body().size() > kSmallRead) buffer_.reserve(kLargeRead);
       return read();
     }
+    if (message.result() == http::status::processing) {
+      if (on_progress_) on_progress_(std::string(message["Progress"]));
+      expect_response();
+      return read();
+    }
     if (!parser_->keep_alive()) close();
     finish({static_cast<int>(message.result_int()), std::move(message.body())});
   }
 
   void finish(Response response) {
     on_part_ = nullptr;
+    on_progress_ = nullptr;
     std::exchange(done_, nullptr)(std::move(response));
   }
 
@@ -147,6 +158,7 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
   std::optional<http::response_parser<http::string_body>> parser_;
   std::shared_ptr<const std::string> request_;
   OnPart on_part_;
+  OnProgress on_progress_;
   std::function<void(Response)> done_;
   bool sent_ = false;
   bool abandoned_ = false;

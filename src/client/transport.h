@@ -32,12 +32,14 @@ struct Response {
 class Connection {
  public:
   using OnPart = std::function<void(std::string& body)>;
+  // The header "Progress" of a "102 Processing", such as "120/3000".
+  using OnProgress = std::function<void(std::string_view progress)>;
 
   virtual ~Connection() = default;
 
   // If `on_part` is set, it sees the body of a 200 as it grows, and erases what it has used.
-  virtual void exchange(std::shared_ptr<const std::string> request, OnPart on_part,
-                        std::function<void(Response)> done) = 0;
+  virtual void exchange(std::shared_ptr<const std::string> request, OnPart on_part, std::function<void(Response)> done,
+                        OnProgress on_progress) = 0;
   // Ends it for good. No handler is called afterwards.
   virtual void abandon() = 0;
   // False until TCP has connected. Nothing of the exchange has been sent then.

@@ -1,8 +1,8 @@
 #include "server/planner_threads.h"
 
-#include <unistd.h>
 #include <array>
 
+#include "base/priority.h"
 #include "planning/pool.h"
 
 namespace hollowmere::server {
@@ -10,10 +10,11 @@ namespace {
 
 struct Kind {
   const char* name;
-  int niceness;
+  Priority priority;
 };
-// By lane. Against a repair on the same core, an admission gets a third of the time and a background job a tenth.
-constexpr std::array kKinds{Kind{"plan-repair", 0}, Kind{"plan-admission", 3}, Kind{"plan-background", 10}};
+// By lane.
+constexpr std::array kKinds{Kind{"plan-repair", Priority::normal}, Kind{"plan-admission", Priority::lower},
+                            Kind{"plan-background", Priority::background}};
 
 }  // namespace
 
@@ -25,8 +26,7 @@ void PlannerThreads::start(const OnFatal& on_fatal) {
   for (Thread& thread : threads_) {
     const Kind& kind = kKinds.at(static_cast<std::size_t>(thread.lane));
     thread.loop.start(kind.name, on_fatal);
-    // On Linux this is the calling thread's alone, and anyone may lower it.
-    thread.loop.post([&kind] { std::ignore = nice(kind.niceness); });
+    thread.loop.post([&kind] { set_thread_priority(kind.priority); });
   }
 }
 
