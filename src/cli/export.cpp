@@ -1,0 +1,145 @@
+#include <algorithm>
+#include <filesystem>
+
+#include "analysis/audit.h"
+#include "base/error.h"
+#include "cli/remote.h"
+#include "cli/terminal.h"
+#include "format/read.h"
+#include "timetable/csv.h"
+#include "timetable/tsnkit.h"
+
+namespace hollowmere::cli {
+namespace {
+
+namespace json = boost::json;
+
+struct Snapshot {
+  PlantPtr plant;
+  std::vector<ChainPtr> chains;
+};
+
+Snapshot fetch_snapshot(const Arguments& arguments) {
+  client::Client client(settings_of(arguments));
+  // The ledger belongs to a plant that was the same before and after it was read.
+  for (PlantPtr before = client::fetch_plant(client);;) {
+    const client::Response ledger = client.call({.target = "/v1/ledger"});
+    if (ledger.status != 200) throw client::ApiError(ledger);
+    const PlantPtr plant = client::fetch_plant(client);
+    if (plant->layout() == before->layout()) return {plant, format::parse_ledger(ledger.body, *plant)};
+    before = plant;
+  }
+}
+
+Snapshot snapshot_of(const Arguments& arguments) {
+  if (!arguments.has("PLANT")) return fetch_snapshot(arguments);
+  if (!arguments.has("LEDGER")) throw InputError("give a ledger after the plant, or neither to ask the cluster");
+  const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
+  return {plant, format::load_ledger(arguments.text("LEDGER"), *plant)};
+}
+
+std::vector<timetable::Timetable> chosen_tables(const Arguments& arguments, const Snapshot& snapshot) {
+  const Plant& plant = *snapshot.plant;
+  const std::string node = arguments.text("--node");
+  const std::string link = arguments.text("--link");
+  if (arguments.has("--node") && !plant.find_node(node)) throw InputError("--node: there is no node " + harmless(node));
+  if (arguments.has("--link") && !plant.find_link(link)) throw InputError("--link: there is no link " + harmless(link));
+  std::vector<const Holding*> holdings;
+  for (const ChainPtr& chain : snapshot.chains) {
+    for (const Holding& holding : chain->grants) holdings.push_back(&holding);
+  }
+  std::vector<timetable::Timetable> tables = timetable::lay_out(plant, holdings);
+  const auto node_of = [&](const timetable::Timetable& table) { return plant.from(table.resource); };
+  std::erase_if(tables, [&](const timetable::Timetable& table) {
+    const bool on_link = is_link_resource(table.resource) && plant.part_id(part_of(table.resource)) == link;
+    return (!node.empty() && plant.nodes()[node_of(table)].id != node) || (!link.empty() && !on_link);
+  });
+  std::ranges::stable_sort(tables, {}, node_of);
+  return tables;
+}
+
+json::object json_of(const Plant& plant, const timetable::Timetable& table) {
+  const bool is_port = is_link_resource(table.resource);
+  json::object out{{"node", plant.nodes()[plant.from(table.resource)].id}};
+  if (is_port) {
+    out["link"] = plant.part_id(part_of(table.resource));
+    out["to"] = plant.nodes()[plant.to(table.resource)].id;
+  }
+  json::array& windows = out["windows"].emplace_array();
+  for (const timetable::Window& window : table.windows) {
+    json::object row{{"start_ns", window.start_ns},
+                     {"end_ns", window.end_ns},
+                     {"chain", window.holding->spec->id},
+                     {"grant", window.holding->id},
+                     {"phase", name_of(window.holding->phase)},
+                     {"hop", window.hop}};
+    if (is_port) row["bytes"] = window.bytes;
+    windows.push_back(std::move(row));
+  }
+  return out;
+}
+
+void print_timetables(const Arguments& arguments, const Snapshot& snapshot) {
+  const Plant& plant = *snapshot.plant;
+  const std::vector<timetable::Timetable> tables = chosen_tables(arguments, snapshot);
+  if (arguments.json()) {
+    print_bytes(fmt::format(R"({{"cycle_ns":{},"timetables":[)", Micros{plant.timing().hyperperiod_us} * 1'000));
+    for (const auto& table : tables)
+      print_bytes((&table == tables.data() ? "" : ",") + json_text(json_of(plant, table)));
+    return print_bytes("]}\n");
+  }
+  print_bytes(timetable::kCsvHeader);
+  for (const timetable::Timetable& table : tables) print_bytes(timetable::csv_rows(plant, table));
+}
+
+void save_for_tsnkit(const Arguments& arguments, const Snapshot& snapshot) {
+  const std::filesystem::path folder = arguments.text("--tsnkit");
+  std::vector<const Holding*> present;
+  for (const ChainPtr& chain : snapshot.chains) {
+    const bool has_one = !chain->grants.empty() && chain->grants.front().phase != Phase::draining;
+    if (has_one) present.push_back(&chain->grants.front());
+  }
+  const timetable::TsnkitFiles files = timetable::tsnkit_files(*snapshot.plant, present);
+  for (const auto& [name, text] : files.texts) format::save_text(folder / name, text);
+  if (arguments.json()) {
+    return print_json({{"chains", present.size()}, {"streams", files.streams}, {"too_full", files.too_full}});
+  }
+  say("{}: {} as {}.", folder.string(), counted(present.size(), "chain"), counted(files.streams, "stream"));
+  if (files.too_full == 0) return;
+  say("In {} the frames leave no gaps, so TSNKit's ticks of 100 ns may push one out.",
+      counted(files.too_full, "place"));
+}
+
+int export_timetables(const Arguments& arguments) {
+  const bool for_tsnkit = arguments.has("--tsnkit");
+  if (for_tsnkit && arguments.text("--tsnkit").empty()) throw InputError("--tsnkit is empty; use . for this folder");
+  if (for_tsnkit && (arguments.has("--node") || arguments.has("--link"))) {
+    throw InputError("--tsnkit writes whole paths, so it cannot go with --node or --link");
+  }
+  const Snapshot snapshot = snapshot_of(arguments);
+  (for_tsnkit ? save_for_tsnkit : print_timetables)(arguments, snapshot);
+  const analysis::Audit audit = analysis::audit(*snapshot.plant, snapshot.chains);
+  if (!audit.faults.empty()) {
+    remark(fmt::format("Do not use this timetable: the ledger fails `verify` with {}, such as: {}",
+                       counted(audit.faults.size(), "fault"), audit.faults.front()));
+  } else if (audit.cutting_frames > 0) {
+    remark(fmt::format("Do not use this timetable yet: it has {} that may cut frames.",
+                       counted(audit.cutting_frames, "grant")));
+  }
+  return audit.faults.empty() && audit.cutting_frames == 0 ? kOk : kFaultOrChanges;
+}
+
+const Registration kExport({
+    "Plant",
+    "export",
+    "Write each port's and node's timetable as CSV, or for TSNKit",
+    with_connection({{"PLANT", "The plant's file [default: ask the cluster]"},
+                     {"LEDGER", "A ledger from `schedule` or GET /v1/ledger, or - for standard input"},
+                     {"--node", "Only this node's lanes and the ports from which it sends"},
+                     {"--link", "Only the two ports of this link"},
+                     {"--tsnkit", "Write TSNKit's files into this folder instead"}}),
+    export_timetables,
+});
+
+}  // namespace
+}  // namespace hollowmere::cli
