@@ -177,6 +177,7 @@ delivery::SinkRecord today(const SinkRecord& old) {
                     .longest_gap_cycles = one.longest_gap_cycles});
   }
   std::vector<live::Delivery> unseen;
+  unseen.reserve(old.unseen.size());
   for (const SinkRecord::Unseen& one : old.unseen) {
     unseen.push_back({.id = one.chain, .lost = one.cycles, .longest_gap_cycles = one.cycles});
   }
