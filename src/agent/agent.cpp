@@ -73,16 +73,13 @@ class Agent::Parts {
   void on_controller(std::uint32_t controller, std::string_view bytes) {
     speaker_ = controller;
     try {
-      for (Decoder decoder(bytes); session.open(controller) && !decoder.done();) {
+      for (Decoder decoder(bytes); !decoder.done();) {
         auto message = decoder.get<protocol::ToAgent>();
-        if (!std::holds_alternative<protocol::TryElsewhere>(message)) session.heard(controller, now_);
-        require(session.current() || message.index() <= protocol::ToAgent(protocol::Table{}).index(),
-                "a change came before the table");
-        std::visit([this](auto& held) { take(std::move(held)); }, message);
+        if (session.accept(controller, message)) std::visit([this](auto& held) { take(std::move(held)); }, message);
       }
     } catch (const DecodeError& error) {
       output_.remarks.push_back(fmt::format("Controller {} makes no sense: {}.", controller, error.what()));
-      session.failed(controller, now_);
+      session.failed(controller, host_time(now_.local));
     }
   }
 
@@ -129,18 +126,20 @@ class Agent::Parts {
       counters.usual_stall_us = watch_.stalls_us();
     }
     if (serving()) serve(tick);
-    has_news_ |= pulse_.due(now_.local);
-    if (std::exchange(has_news_, false)) session.report(watch_.pulse(now_));
+    if (std::exchange(has_news_, false) || session.heartbeat_due(host_time(now_.local))) {
+      session.report(has_table_ ? watch_.reports(now_) : protocol::LinkReports{}, host_time(now_.local),
+                     clock_.known() ? std::optional(plant_time(now_.plant)) : std::nullopt);
+    }
     if (sweep_.due(now_.local)) {
       routes.sweep(now_);
       sinks.sweep(now_.plant);
     }
-    session.poll(now_, clock_.known() ? std::optional(now_.plant) : std::nullopt, output_);
+    session.poll(host_time(now_.local), output_);
     return std::exchange(output_, {});
   }
 
   [[nodiscard]] Micros next_poll() const {
-    return std::min({tick_.next(), pulse_.next(), session.next_poll(),
+    return std::min({tick_.next(), micros(session.next_poll()),
                      serving() ? std::min(starter.next_poll(), watch_.next_look()) : kNever});
   }
 
@@ -157,22 +156,13 @@ class Agent::Parts {
   void serve(bool tick) {
     starter.poll(now_);
     if (tick) {
-      if (session.current()) current_local_ = now_.local;
-      watch_.send_keep_alives(now_, foreseen_stall(), session.current());
+      watch_.send_keep_alives(now_, 0, true);
       carrier.tick(now_);
     }
     if (tick || now_.local >= watch_.next_look()) has_news_ |= watch_.judge(now_);
     for (auto& [address, neighbour] : site.neighbours()) {
       if (tick || neighbour.hurried()) neighbour.flush(now_.local, output_.datagrams);
     }
-  }
-
-  // An agent that has just lost its controller is about to load a table. On a crowded host that takes several ticks.
-  [[nodiscard]] Micros foreseen_stall() const {
-    constexpr Micros kForEachGrant = 100;
-    constexpr Micros kLongest = 50 * kMillisecond;
-    if (session.current() || now_.local - current_local_ > kSecond) return 0;
-    return std::min(kLongest, kForEachGrant * static_cast<Micros>(routes.size()));
   }
 
   void refresh(Micros local, Micros stall_us) {
@@ -182,15 +172,19 @@ class Agent::Parts {
     stale_until_ = local + kTableWait;
   }
 
-  void take(protocol::TryElsewhere /*message*/) { session.failed(speaker_, now_); }
-
   void take(protocol::Rejected message) {
     output_.rejected = std::move(message.message);
-    session.failed(speaker_, now_);
+    session.failed(speaker_, host_time(now_.local));
   }
 
+  void take(const protocol::Ack& ack) {
+    if (ack.clock) take(*ack.clock);
+  }
+
+  void take(const protocol::Welcome& welcome) { take(welcome.clock); }
+
   void take(const protocol::Clock& message) {
-    require(is_instant(message.plant_us) && is_instant(message.echo_local_us.value_or(0)), "the time is out of range");
+    require(message.is_valid(), "the time is out of range");
     const Micros before = now_.plant;
     const bool stepped = clock_.correct(message, now_.local);
     now_.plant = clock_.at(now_.local);
@@ -209,7 +203,6 @@ class Agent::Parts {
   void take(protocol::Table table) {
     require(site.known() && clock_.known(), "the table came before the clock or the plant");
     require(is_instant(table.at_us), "the time is out of range");
-    session.got_table();
     absl::flat_hash_set<GrantId> kept;
     for (const protocol::Install& install : table.grants) kept.insert(install.holding.id);
     for (const GrantId grant : routes.ids()) {
@@ -274,13 +267,11 @@ class Agent::Parts {
   // Each process has a phase of its own, so that a machine's agents do not all wake together.
   Micros phase_;
   Beat tick_{settings.tick_us, phase_};
-  Beat pulse_{protocol::kPulseEvery, phase_};
   Beat sweep_{kSweepEvery, phase_};
 
   bool has_table_ = false;
-  bool has_news_ = false;  // for the next pulse, which then does not wait for its beat
+  bool has_news_ = false;  // for the next heartbeat, which then does not wait for its beat
   Micros table_local_ = 0;
-  Micros current_local_ = 0;  // the last tick at which it followed a controller
   Micros counting_from_ = 0;
   Micros stale_until_ = -kNever;
   Micros wake_local_ = kNever;
@@ -295,7 +286,7 @@ void Agent::on_controller(std::uint32_t controller, std::string_view bytes, Micr
 }
 
 void Agent::on_controller_closed(std::uint32_t controller, Micros now) {
-  parts_->session.failed(controller, parts_->catch_up(now));
+  parts_->session.failed(controller, host_time(parts_->catch_up(now).local));
 }
 
 void Agent::on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us) {

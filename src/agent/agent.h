@@ -40,7 +40,7 @@ struct Datagram {
 struct Output {
   // These three in order. There is at most one connection to each controller.
   std::vector<std::uint32_t> hang_up;  // and report nothing more from those connections
-  std::optional<std::uint32_t> connect;
+  std::vector<std::uint32_t> connect;
   std::vector<std::pair<std::uint32_t, std::string>> to_controllers;  // a frame waits until its connection is open
   std::vector<Datagram> datagrams;
   std::vector<std::string> remarks;     // rare events, as sentences for the operator's log

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 
 #include "base/time.h"
-#include "protocol/management.h"
+#include "protocol/clock.h"
 
 namespace hollowmere::agent {
 
@@ -28,23 +29,29 @@ class PlantClock {
     return latest_;
   }
 
+  // Plant time less the local clock.
+  [[nodiscard]] Micros offset() const { return offset_.value_or(0); }
+  // How wrong it can be: the shortest of the recent round trips to a controller.
+  [[nodiscard]] Micros error() const { return std::ranges::min(round_trips_); }
+
   // Returns whether a clock that was known has stepped.
-  //
-  // The controller read its clock after the echoed pulse left and before now, which bounds the offset from both sides.
-  // Moving only as far as the bounds demand means that a slow answer, with its wide bounds, changes nothing.
   bool correct(const protocol::Clock& clock, Micros local) {
-    const Micros least = clock.plant_us - local;
-    const Micros most = clock.echo_local_us ? std::max(least, clock.plant_us - *clock.echo_local_us) : kNever;
-    const Micros offset = std::clamp(offset_.value_or(least), least, most);
+    const Micros offset = protocol::corrected_offset(offset_, clock, local);
     const bool stepped = offset_ && std::abs(offset - *offset_) > kStep;
-    if (stepped || !offset_) latest_ = local + offset;
+    if (stepped || !offset_) {
+      latest_ = local + offset;
+      round_trips_.fill(kStep);
+    }
     offset_ = offset;
+    if (clock.echo_local_us) round_trips_[answers_++ % round_trips_.size()] = local - *clock.echo_local_us;
     return stepped;
   }
 
  private:
   std::optional<Micros> offset_;
   Micros latest_ = 0;
+  std::array<Micros, 8> round_trips_{};
+  std::size_t answers_ = 0;
 };
 
 }  // namespace hollowmere::agent

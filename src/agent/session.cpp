@@ -3,156 +3,175 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <utility>
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "model/timers.h"
 
 namespace hollowmere::agent {
 namespace {
 
-constexpr Micros kPatience = 3 * protocol::kPulseEvery;
-// It keeps the connection while it looks for another. A controller that was only slow then has no crowd to greet again.
-constexpr Micros kLongestSilence = kSecond;
-// All that a silent controller costs an agent that greets it. One that is well has nearly always answered by then.
-constexpr Micros kGreetNextAfter = 100 * kMillisecond;
-// By then the leader must take it on, or its nodes would be `unreachable` before it had its table.
-constexpr Micros kInsistAfter = 300 * kMillisecond;
-// A greeting may have gone to a machine that was off, and would never be answered.
-constexpr Micros kGreetAgainAfter = 600 * kMillisecond;
-// But the oldest one keeps its place in the queue: the cause may be a crowd, or a very large table.
-constexpr Micros kLongestGreeting = 3 * kSecond;
-// So much of its own stall counts against its controller. A stall of the whole machine then changes nothing, and a
-// starved agent still leaves a dead controller in about the usual time.
-constexpr Micros kMostOfAStall = 60 * kMillisecond;
-// Quick while an election may be about to end, and then easy on controllers that are starting.
-constexpr Micros kQuickRetry = 20 * kMillisecond;
-constexpr Micros kSlowRetry = 90 * kMillisecond;
-constexpr std::uint64_t kQuickRounds = 5;
+using protocol::Offer;
 
-std::uint64_t lot_of(const Settings& settings) {
-  CHECK(settings.controllers > 0 && !settings.nodes.empty());
-  return XXH3_64bits(settings.nodes.front().data(), settings.nodes.front().size());
+// In heartbeats sent since a controller's last answer. With one, that answer is only on its way.
+constexpr int kPrompt = 1;
+constexpr int kTolerated = timers::kMissedHeartbeats - 1;
+constexpr int kGivenUp = timers::kConnectionTimeout / timers::kHeartbeatEvery;
+
+std::uint64_t lot_of(const Settings& settings, std::uint64_t draw) {
+  CHECK(!settings.nodes.empty());
+  return XXH3_64bits_withSeed(settings.nodes.front().data(), settings.nodes.front().size(), draw);
 }
 
-// Agents go round the controllers in different strides, so that those of a lost one spread over all the others.
-std::uint32_t stride_of(const Settings& settings) {
-  std::uint32_t stride = 1 + lot_of(settings) / settings.controllers % std::max(settings.controllers - 1, 1U);
-  while (std::gcd(stride, settings.controllers) != 1) --stride;
-  return stride;
+// How long until one of the silences is old enough for its next verdict.
+Duration until_next_verdict(const protocol::LinkReports& links, PlantTime now) {
+  Duration least(kNever);
+  for (const protocol::LinkReport& report : links.reports) {
+    const Duration age = now - plant_time(report.since_us);
+    if (report.state != protocol::LinkState::silent || age >= timers::kFailAfter) continue;
+    least = std::min(least, (age < timers::kDownAfter ? timers::kDownAfter : timers::kFailAfter) - age);
+  }
+  return least;
 }
 
 }  // namespace
 
+Offer Session::Line::offer(int most_missed) const {
+  return missed <= most_missed ? said.value_or(Offer::none) : Offer::none;
+}
+
 Session::Session(const Settings& settings)
-    : settings_(settings), lines_(settings.controllers), next_(lot_of(settings) % settings.controllers) {}
-
-void Session::listen(const Moment& now) {
-  listened_ += std::min(now.local - std::exchange(listened_local_, now.local), kMostOfAStall);
+    : settings_(settings),
+      lines_(settings.controllers),
+      preference_(settings.controllers),
+      stretch_(1 + std::ldexp(static_cast<double>(lot_of(settings, settings.controllers)), -64)) {
+  CHECK(settings.controllers > 0);
+  std::iota(preference_.begin(), preference_.end(), 0);
+  std::ranges::sort(preference_, {}, [&](std::uint32_t controller) { return lot_of(settings, controller); });
 }
 
-void Session::heard(std::uint32_t controller, const Moment& now) {
-  listen(now);
-  lines_[controller].heard = listened_;
-  if (std::exchange(followed_, controller) == controller) return;
-  for (Line& line : lines_) line.open = &line == &lines_[controller];
-  next_ = controller;
-  if (current()) got_table();
+Offer Session::own_offer(int most_missed) const { return own_ ? lines_[*own_].offer(most_missed) : Offer::none; }
+
+Duration Session::stretched(Duration duration) const {
+  return std::chrono::duration_cast<Duration>(duration * stretch_);
 }
 
-void Session::got_table() {
-  lines_[*followed_].has_table = had_table_ = true;
-  failures_ = 0;
-  searching_since_ = kNever;
+bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message) {
+  Line& line = lines_[controller];
+  if (!line.open) return false;
+  if (std::holds_alternative<protocol::Rejected>(message)) return true;
+  line.missed = 0;
+  if (const auto* ack = std::get_if<protocol::Ack>(&message)) {
+    if (ack->offer > Offer::follower) throw DecodeError("an offer is unknown");
+    line.said = ack->offer;
+    return controller == own_;
+  }
+  if (controller != own_) return false;
+  if (stage_ == Stage::subscribed) {
+    const auto* welcome = std::get_if<protocol::Welcome>(&message);
+    if (welcome == nullptr || welcome->number != subscriptions_) return false;
+    stage_ = Stage::welcomed;
+  } else if (std::holds_alternative<protocol::Table>(message)) {
+    stage_ = Stage::current;
+    had_table_ = true;
+  } else if (!current() && !std::holds_alternative<protocol::Slice>(message)) {
+    throw DecodeError("a change came before the table");
+  }
+  return true;
 }
 
-void Session::failed(std::uint32_t controller, const Moment& now) {
-  if (!std::exchange(lines_[controller].open, false)) return;
-  if (followed_) search_from(after(controller));
-  const std::uint64_t rounds = ++failures_ / settings_.controllers;
-  const Micros pause = rounds == 0 ? 0 : rounds <= kQuickRounds ? kQuickRetry : kSlowRetry;
-  const bool was_due = greet_local_ < now.local;
-  greet_local_ = was_due ? now.local + pause : std::min(greet_local_, now.local + pause);
-}
-
-void Session::search_from(std::uint32_t controller) {
-  followed_.reset();
-  next_ = controller;
-  greet_local_ = -kNever;
+void Session::failed(std::uint32_t controller, HostTime now) {
+  Line& line = lines_[controller];
+  if (!line.open) return;
+  line = {.connected = line.connected, .closed_at = now};
+  if (controller != own_) return;
+  own_.reset();
+  stage_ = Stage::subscribed;
 }
 
 void Session::renew() {
-  for (Line& line : lines_) line.open = false;
-  search_from(next_);
+  if (own_) subscribe(*own_);
 }
 
 void Session::set_cut(bool cut) {
-  if (std::exchange(cut_, cut) != cut) renew();
+  if (std::exchange(cut_, cut) == cut) return;
+  for (std::uint32_t controller = 0; controller < lines_.size(); ++controller) failed(controller, kLongAgo);
+}
+
+void Session::tell(std::uint32_t controller, const protocol::ToController& message) {
+  Encoder(lines_[controller].outgoing).put(message);
 }
 
 void Session::send(const protocol::ToController& message) {
-  for (Line& line : lines_) {
-    if (line.open && line.has_table) Encoder(line.outgoing).put(message);
-  }
+  if (current()) tell(*own_, message);
 }
 
-void Session::report(protocol::Pulse pulse) {
-  const bool accuses = !pulse.silences.empty();
-  const std::string bytes = encode(protocol::ToController(std::move(pulse)));
-  accusation_ = accuses ? bytes : "";
-  for (Line& line : lines_) {
-    if (line.open && (accuses || line.has_table || (followed_ && had_table_))) line.outgoing += bytes;
+void Session::report(protocol::LinkReports links, HostTime now, std::optional<PlantTime> plant_now) {
+  if (now >= next_beat_) {
+    next_beat_ = now + timers::kHeartbeatEvery - (now - next_beat_) % timers::kHeartbeatEvery;
+    for (Line& line : lines_) line.missed += line.said ? 1 : 0;
   }
-}
-
-void Session::give_up_silent(const Moment& now) {
-  if (followed_ && listened_ - lines_[*followed_].heard > kPatience) search_from(after(*followed_));
-  const auto oldest =
-      std::ranges::min_element(lines_, {}, [](const Line& line) { return line.is_greeting() ? line.heard : kNever; });
-  for (std::uint32_t controller = 0; controller < lines_.size(); ++controller) {
+  next_news_ = plant_now ? now + until_next_verdict(links, *plant_now) : host_time(kNever);
+  protocol::ToController message = protocol::Heartbeat{
+      micros(now), plant_now ? std::optional(micros(*plant_now)) : std::nullopt, std::move(links), own_};
+  // Each answer wakes this process, so it asks only where the answer could matter: its own controller, any that it
+  // would rather have, and now and then the rest, to know that the connection still works.
+  bool could_matter = true;
+  for (const std::uint32_t controller : preference_) {
     const Line& line = lines_[controller];
-    const Micros patience = line.has_table ? kLongestSilence : &line == &*oldest ? kLongestGreeting : kGreetAgainAfter;
-    if (listened_ - line.heard > patience) failed(controller, now);
+    std::get<protocol::Heartbeat>(message).wants_ack = could_matter || !line.said || line.missed >= kGivenUp / 2;
+    if (line.open) tell(controller, message);
+    if (controller == own_ && own_offer(kPrompt) == Offer::follower) could_matter = false;
   }
 }
 
-std::uint32_t Session::after(std::uint32_t controller) const {
-  return (controller + stride_of(settings_)) % settings_.controllers;
+void Session::subscribe(std::uint32_t controller) {
+  if (own_ && own_ != controller) tell(*own_, protocol::Unsubscribe{});
+  own_ = controller;
+  stage_ = Stage::subscribed;
+  tell(controller, protocol::Subscribe{++subscriptions_, had_table_});
 }
 
-void Session::greet_next(const Moment& now, std::optional<Micros> plant_us, Output& output) {
-  while (lines_[next_].open) next_ = after(next_);
-  searching_since_ = std::min(searching_since_, listened_);
-  // A controller that has yet to answer may only have a crowd to greet, which the leader should be spared.
-  const bool all_refuse = failures_ >= lines_.size() && std::ranges::none_of(lines_, &Line::is_greeting);
-  const protocol::Hello hello{.nodes = settings_.nodes,
-                              .address = settings_.address,
-                              .boot = settings_.boot,
-                              .insist = all_refuse || listened_ - searching_since_ >= kInsistAfter,
-                              .plant_us = plant_us};
-  lines_[next_] = {.open = true,
-                   .connected = true,
-                   .heard = listened_,
-                   .outgoing = encode(protocol::ToController(hello)) + accusation_};
-  output.connect = std::exchange(next_, after(next_));
-  greet_local_ = now.local + kGreetNextAfter;
+void Session::choose(HostTime now) {
+  const auto offer_of = [&](std::uint32_t controller) {
+    return lines_[controller].offer(controller == own_ ? kTolerated : kPrompt);
+  };
+  const std::uint32_t best = *std::ranges::max_element(preference_, {}, offer_of);
+  const bool served = own_offer(kTolerated) != Offer::none;
+  if (std::exchange(served_, served) != served) {
+    outbid_since_.reset();
+    if (!served) next_news_ = now;
+  }
+  if (best == own_ || offer_of(best) == Offer::none) return outbid_since_.reset();
+  if (!outbid_since_) outbid_since_ = now;
+  // When the leader has stalled, it is the first to offer service again. The followers' offers come a heartbeat later.
+  const Duration for_followers = offer_of(best) == Offer::leader ? timers::kHeartbeatEvery * 3 / 2 : Duration::zero();
+  if (now - *outbid_since_ >= (served ? stretched(timers::kRebalanceAfter) : for_followers)) subscribe(best);
 }
 
-Micros Session::next_poll() const {
-  return cut_ || followed_ || std::ranges::all_of(lines_, &Line::open) ? kNever : greet_local_;
-}
-
-void Session::poll(const Moment& now, std::optional<Micros> plant_us, Output& output) {
-  listen(now);
-  if (cut_) return;
-  give_up_silent(now);
-  for (std::uint32_t controller = 0; controller < lines_.size(); ++controller) {
+void Session::dial(HostTime now, Output& output) {
+  const Duration pause = stretched(served_ ? timers::kRedialAfter : timers::kHeartbeatEvery / 2);
+  for (const std::uint32_t controller : preference_) {
     Line& line = lines_[controller];
-    if (!line.open && std::exchange(line, {}).connected) output.hang_up.push_back(controller);
+    if (line.missed >= kGivenUp) failed(controller, kLongAgo);
+    if (line.open) continue;
+    if (std::exchange(line.connected, false)) output.hang_up.push_back(controller);
+    if (now - line.closed_at < pause) continue;
+    line = {.open = true, .connected = true};
+    output.connect.push_back(controller);
+    tell(controller, protocol::Hello{.nodes = settings_.nodes, .address = settings_.address, .boot = settings_.boot});
   }
-  if (now.local >= next_poll()) greet_next(now, plant_us, output);
-  for (std::uint32_t controller = 0; controller < lines_.size(); ++controller) {
+}
+
+void Session::poll(HostTime now, Output& output) {
+  if (cut_) return;
+  choose(now);
+  dial(now, output);
+  if (!served_ && !output.connect.empty()) next_news_ = now;
+  for (const std::uint32_t controller : preference_) {
     std::string& outgoing = lines_[controller].outgoing;
     if (!outgoing.empty()) output.to_controllers.emplace_back(controller, std::exchange(outgoing, {}));
   }

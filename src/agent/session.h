@@ -6,66 +6,74 @@
 #include <vector>
 
 #include "agent/agent.h"
-#include "agent/clocks.h"
+#include "base/clocks.h"
 
 namespace hollowmere::agent {
 
-// Follows one controller. Without one it greets them in turn, does not wait for one before it greets the next, and
-// follows the first that answers. If that is the one that had fallen silent, it goes on without a new table.
+// Keeps a connection to every controller, sends heartbeats to all, and subscribes to the one with the best offer.
+//
+// A controller's silence is counted in heartbeats sent, so a stall of this process is not held against it.
 class Session {
  public:
   explicit Session(const Settings& settings);
 
-  // Whether frames from its connection count. Those of one that was given up do not.
-  [[nodiscard]] bool open(std::uint32_t controller) const { return lines_[controller].open; }
-  // Whether it has had a Table from the controller that it follows, and so follows the ledger.
-  [[nodiscard]] bool current() const { return followed_ && lines_[*followed_].has_table; }
+  // Whether it has had a Table from the controller that it subscribes to, and so follows the ledger.
+  [[nodiscard]] bool current() const { return stage_ == Stage::current; }
 
-  // The controller has said something other than a refusal. The others are let go.
-  void heard(std::uint32_t controller, const Moment& now);
-  void got_table();
-  void failed(std::uint32_t controller, const Moment& now);
-  // Gives up every connection, and greets the last controller again at once.
+  // Every message from a controller comes here first. Returns whether the agent should act on it, which leaves out
+  // all but a rejection from the other controllers. Throws DecodeError if it is out of order.
+  bool accept(std::uint32_t controller, const protocol::ToAgent& message);
+  // The connection has closed, or must.
+  void failed(std::uint32_t controller, HostTime now);
+  // Asks for the whole table again, and acts on nothing that is already on its way.
   void renew();
   // While it is cut, nothing passes either way.
   void set_cut(bool cut);
 
   // Only to the controller that gave it its table.
   void send(const protocol::ToController& message);
-  // It does not wait for a table, once there has been one. If it accuses, it also goes with each Hello.
-  void report(protocol::Pulse pulse);
-  void poll(const Moment& now, std::optional<Micros> plant_us, Output& output);
-  [[nodiscard]] Micros next_poll() const;
+  [[nodiscard]] bool heartbeat_due(HostTime now) const { return now >= std::min(next_beat_, next_news_); }
+  // Sends a heartbeat. Call it when one is due, and when a link's state has changed.
+  void report(protocol::LinkReports links, HostTime now, std::optional<PlantTime> plant_now);
+  // Call it at least at each tick, and at `next_poll`.
+  void poll(HostTime now, Output& output);
+  [[nodiscard]] HostTime next_poll() const { return next_news_; }
 
  private:
-  struct Line {
-    [[nodiscard]] bool is_greeting() const { return open && !has_table; }
+  enum class Stage : std::uint8_t { subscribed, welcomed, current };
 
+  struct Line {
     bool open = false;
-    bool connected = false;  // as far as the shell has been told
-    bool has_table = false;  // at most one open line has
-    Micros heard = 0;        // or greeted, on the clock of `listened_`
+    bool connected = false;               // as far as the shell has been told
+    std::optional<protocol::Offer> said;  // in its last Ack
+    int missed = 0;                       // heartbeats since then
+    HostTime closed_at = kLongAgo;
     std::string outgoing;
+
+    // None, if it has missed more than so many heartbeats.
+    [[nodiscard]] protocol::Offer offer(int most_missed) const;
   };
 
-  void listen(const Moment& now);
-  void search_from(std::uint32_t controller);
-  void give_up_silent(const Moment& now);
-  [[nodiscard]] std::uint32_t after(std::uint32_t controller) const;
-  void greet_next(const Moment& now, std::optional<Micros> plant_us, Output& output);
+  [[nodiscard]] protocol::Offer own_offer(int most_missed) const;
+  [[nodiscard]] Duration stretched(Duration duration) const;
+  void dial(HostTime now, Output& output);
+  void choose(HostTime now);
+  void subscribe(std::uint32_t controller);
+  void tell(std::uint32_t controller, const protocol::ToController& message);
 
   const Settings& settings_;
-  std::vector<Line> lines_;  // by controller
-  std::optional<std::uint32_t> followed_;
+  std::vector<Line> lines_;                // by controller
+  std::vector<std::uint32_t> preference_;  // this agent's own order of the controllers, which spreads the agents
+  double stretch_;                         // from 1 to 2
+  std::optional<std::uint32_t> own_;       // the controller that it subscribes to
+  Stage stage_ = Stage::subscribed;
+  std::uint64_t subscriptions_ = 0;
   bool had_table_ = false;
   bool cut_ = false;
-  std::uint32_t next_;  // whose turn it is to be greeted
-  Micros greet_local_ = -kNever;
-  std::uint64_t failures_ = 0;  // these two since the last Table
-  Micros searching_since_ = kNever;
-  Micros listened_ = 0;  // a clock that leaves out most of this process's stalls
-  Micros listened_local_ = 0;
-  std::string accusation_;  // the latest Pulse, encoded, if it accuses
+  bool served_ = false;                   // its own controller's offer stood at the last poll
+  std::optional<HostTime> outbid_since_;  // another has had a better one since then
+  HostTime next_beat_ = kLongAgo;
+  HostTime next_news_ = kLongAgo;  // when a heartbeat is due out of turn
 };
 
 }  // namespace hollowmere::agent

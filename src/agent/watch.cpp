@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "model/timers.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -16,14 +17,13 @@ constexpr Micros kStallsFade = 5 * kSecond;
 constexpr Micros kStallMargin = 4;
 // Leaves the verdict and the repair their share of the two seconds.
 constexpr Micros kMostPatience = 400 * kMillisecond;
-static_assert(protocol::kLossAfter > kMaxLag);
 constexpr Micros kFlapWindow = 30 * kSecond;
 
 bool is_watched(const Port& port) { return !port.host->silent && (port.twin != nullptr || port.neighbour != nullptr); }
 
 bool flaps(const Port& port, const Moment& now) {
   return now.local - port.outages_local.front() < kFlapWindow &&
-         now.local - port.outages_local.back() < protocol::kHoldFor;
+         now.local - port.outages_local.back() < micros(timers::kHoldFor);
 }
 
 }  // namespace
@@ -141,7 +141,7 @@ void Watch::acquit(Port& port, const Moment& now) {
   if (!std::exchange(port.lossy, false) && port.twin == nullptr && now.awake - port.heard.awake <= kMaxLag) return;
   std::ranges::rotate(port.outages_local, port.outages_local.begin() + 1);
   port.outages_local.back() = now.local;
-  if (flaps(port, now)) flapping_until_ = now.local + protocol::kHoldFor;
+  if (flaps(port, now)) flapping_until_ = now.local + micros(timers::kHoldFor);
 }
 
 // A node that hears nobody is probably the one at fault. If it named its links one by one, the chains on the first
@@ -177,11 +177,6 @@ bool Watch::judge(Moment now) {
     accusing_ |= accused;
     if (watched && !accused && is_recent(port->heard, now) && !is_recent(port->heard, next_tick))
       next_look_ = std::min(next_look_, tick_local_ + due_awake(port->heard) - ticked);
-    // A verdict should not wait for the next beat.
-    for (const Micros mark : protocol::kSilenceMarks) {
-      const Micros beyond = now.plant - port->heard.plant - mark;
-      changed_ |= accused && beyond >= 0 && beyond < 2 * settings_.tick_us;
-    }
     if (std::exchange(port->accused, accused) == accused) continue;
     changed_ = true;
     if (!accused) continue;
@@ -192,20 +187,22 @@ bool Watch::judge(Moment now) {
   return std::exchange(changed_, false);
 }
 
-protocol::Pulse Watch::pulse(const Moment& now) const {
-  protocol::Pulse pulse{.local_us = now.local, .plant_us = now.plant};
-  for (const auto& [link, heard] : content_) pulse.content.push_back(link);
-  if (hears_all(now) && now.local >= flapping_until_) return pulse;
-  for (const Port* port : site_.ports()) {
-    if (port->accused) pulse.silences.push_back({port->index, port->host->index, port->heard.plant});
-    if (flaps(*port, now)) pulse.flapping.push_back(port->index);
-    if (!port->accused && port->heard.local == port->introduced_local) pulse.awaited.push_back(port->index);
-  }
-  std::ranges::sort(pulse.awaited);
+protocol::LinkReports Watch::reports(const Moment& now) const {
+  using protocol::LinkState;
+  protocol::LinkReports all;
   for (const Host* host : site_.hosts()) {
-    if (host->silent) pulse.mute.push_back(host->index);
+    if (!host->silent) all.nodes.push_back(host->index);
   }
-  return pulse;
+  if (hears_all(now) && now.local >= flapping_until_) return all;
+  for (const Port* port : site_.ports()) {
+    const bool starting = port->heard.local == port->introduced_local;
+    const LinkState state = port->accused       ? LinkState::silent
+                            : flaps(*port, now) ? LinkState::held
+                                                : LinkState::starting;
+    if (!port->host->silent && (state != LinkState::starting || starting))
+      all.reports.push_back({port->index, port->host->index, state, port->heard.plant});
+  }
+  return all;
 }
 
 }  // namespace hollowmere::agent

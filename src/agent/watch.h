@@ -34,7 +34,7 @@ class Watch {
   bool judge(Moment now);
   // When a link becomes overdue before the next tick, by the local clock.
   [[nodiscard]] Micros next_look() const { return next_look_; }
-  [[nodiscard]] protocol::Pulse pulse(const Moment& now) const;
+  [[nodiscard]] protocol::LinkReports reports(const Moment& now) const;
 
  private:
   using Hosts = absl::flat_hash_set<const Host*>;

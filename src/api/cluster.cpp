@@ -37,7 +37,7 @@ std::map<NodeIndex, AgentRow> agent_rows(const Cluster& cluster, const ledger::T
     ++row->nodes;
     row->worst = std::max(row->worst, tables.health[node_part(node)].condition);
   }
-  for (const Cluster::Agent& agent : cluster.agents) {
+  for (const health::AgentStatus& agent : cluster.agents) {
     if (agent.first_node >= tables.addresses.size()) continue;
     const auto found = by_address.find(tables.addresses[agent.first_node]);
     if (found != by_address.end()) found->second->controller = agent.controller;
@@ -116,7 +116,7 @@ void add_cluster_summary(Object& out, const controller::Reply& reply, const serv
   } else {
     for (const char* name : {"revision", "epoch", "plant", "chains"}) out.add(name, std::nullopt);
   }
-  out.objects("controllers", cluster.members, [&](Object& entry, const Cluster::Member& member) {
+  out.objects("controllers", cluster.members, [&](Object& entry, const health::MemberStatus& member) {
     entry.add("index", &member - cluster.members.data())
         .add("health", !member.heard ? "unreachable" : (member.quarantined ? "quarantined" : "healthy"))
         .add("applied", member.applied)

@@ -6,11 +6,11 @@
 #include "admission/admissions.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
-#include "controller/agent_hub.h"
-#include "controller/lookout.h"
 #include "controller/reads.h"
 #include "controller/repair_queue.h"
 #include "delivery/collector.h"
+#include "feed/feed.h"
+#include "health/monitor.h"
 
 namespace hollowmere::controller {
 namespace {
@@ -37,6 +37,15 @@ void count(const ledger::Change& change, Counters& counters, std::map<std::strin
   counters.replacement_sum_us += took;
 }
 
+void count(const ledger::SetHealth& set, const ledger::Tables& before, Counters& counters) {
+  for (const auto& verdict : set.verdicts) {
+    if (!is_link_part(verdict.part) || !before.plant->has_part(verdict.part)) continue;
+    const Condition was = before.health[verdict.part].condition;
+    if (!is_silent(was) && is_silent(verdict.condition)) ++counters.suspicions;
+    if (is_silent(was) && was != Condition::failed && !is_silent(verdict.condition)) ++counters.false_alarms;
+  }
+}
+
 }  // namespace
 
 // Passes each event to the parts that it concerns, and decides what is worked on first.
@@ -47,11 +56,10 @@ class Controller::Parts final : private admission::Context {
         deliveries(settings.self, settings.members,
                    {[this](replica::Member to, delivery::Message message) { core.send(to, std::move(message)); },
                     [this](delivery::Message message) { core.send_to_all(std::move(message)); },
-                    [this](const protocol::AskTallies& ask) { hub.ask_tallies(ask); }},
+                    [this](const protocol::AskTallies& ask) { feed.ask_tallies(ask); }},
                    std::move(notes)) {}
 
   void on_role(const replica::Role& role) {
-    if (role.leader != core.role.leader) core.role_since = core.now;
     if (role.leader && role.term != std::exchange(led_term_, role.term)) ++core.counters.leader_changes;
     core.role = role;
   }
@@ -59,10 +67,7 @@ class Controller::Parts final : private admission::Context {
   void on_snapshot(const replica::Snapshot& snapshot) {
     proposer.on_snapshot();
     auto loaded = std::make_unique<ledger::Ledger>(ledger::decode_tables(*snapshot.data), core.settings.remembered);
-    if (core.ledger && core.tables().epoch != loaded->tables().epoch) {
-      lookout.forget_evidence();
-      hub.dismiss_all();
-    }
+    if (core.ledger && core.tables().epoch != loaded->tables().epoch) monitor.forget_evidence();
     core.out.garbage.emplace_back(std::exchange(core.ledger, std::move(loaded)));
     deliveries.on_snapshot(core.tables());
     core.applied = snapshot.index;
@@ -89,7 +94,6 @@ class Controller::Parts final : private admission::Context {
       spread_changes();
       const Proposer::Apply apply_one = [this](const ledger::Command& command) { return apply(command); };
       for (const Batch& batch : entry->batches) proposer.on_batch(batch, apply_one);
-      hub.feed();
       if (logged.data->size() >= kSlowToFree) core.out.garbage.push_back(std::move(entry));
     }
     log_bytes_ += logged.data->size();
@@ -102,8 +106,7 @@ class Controller::Parts final : private admission::Context {
   void on_gossip(replica::Member from, Gossip gossip) {
     std::visit(
         Overloaded{[&](const Proposal& proposal) { proposer.on_proposal(proposal); },
-                   [&](Census& census) { lookout.on_census(from, std::move(census)); },
-                   [&](const Unheard& unheard) { lookout.on_unheard(unheard); },
+                   [&](health::PeerMessage& message) { monitor.on_peer(situation(), from, std::move(message)); },
                    [&](const delivery::Message& message) { deliveries.on_message(from, message, core.tables()); }},
         gossip);
   }
@@ -111,7 +114,7 @@ class Controller::Parts final : private admission::Context {
   void on_request(RequestId id, Request request) {
     const std::size_t waiting = admissions.size() + reads.size() + deliveries.readers();
     if (const auto* read = std::get_if<ReadCluster>(&request)) {
-      auto cluster = std::make_shared<Cluster>(lookout.describe());
+      auto cluster = std::make_shared<Cluster>(describe());
       cluster->waiting = waiting;
       const bool caught_up = core.ledger && !core.role.quarantined;
       core.reply(id,
@@ -129,9 +132,9 @@ class Controller::Parts final : private admission::Context {
   Outbox poll() {
     if (core.now >= next_chores_) do_chores();
     if (core.ledger) {
-      hub.propose_starts();
-      lookout.work(repairs.is_short_of_room());
-      repairs.work(lookout.doubts());
+      monitor.work(situation());
+      if (core.serving()) feed.work(*core.ledger, host_time(core.now), plant_time(core.plant_now()));
+      repairs.work({});
       if (!repairs.is_urgent()) admissions.work();
       if (core.serving()) reads.work();
       core.out.notes = deliveries.poll(core.tables(), core.serving(), core.now, core.plant_now());
@@ -139,7 +142,7 @@ class Controller::Parts final : private admission::Context {
       proposer.flush();
       core.out.chores = core.ledger->take_chores();
     }
-    hub.flush();
+    collect_output();
     core.counters.plans = admissions.counters().plans;
     core.counters.lost_races = admissions.counters().lost_races;
     core.out.tasks = core.pool.take_tasks(core.now);
@@ -148,23 +151,23 @@ class Controller::Parts final : private admission::Context {
 
   [[nodiscard]] Micros next_poll() const {
     if (repairs.has_work() || admissions.has_work()) return core.now;
-    const bool expecting =
-        core.ledger && (core.ledger->next_expiry() != kNever || !proposer.is_idle() || hub.is_joining());
+    const bool expecting = core.ledger && (core.ledger->next_expiry() != kNever || !proposer.is_idle());
     return expecting ? std::min({core.now + kTick, next_chores_, proposer.next_flush()}) : next_chores_;
   }
 
   Core core;
   Proposer proposer{core};
-  Lookout lookout{core, proposer};
+  health::Monitor monitor{core.settings.self, core.settings.members, proposer, core.clock};
   delivery::Collector deliveries;
-  AgentHub hub{core,
-               proposer,
-               deliveries.store(),
-               {[this](const Report& report) { lookout.on_pulse(report); },
-                [this](const Report& agent, protocol::Tallies tallies) {
-                  deliveries.on_tallies(agent.boot, agent.nodes, std::move(tallies), core.plant_now());
-                },
-                [this] { return lookout.fair_share(); }, [this] { return lookout.is_cut_off(); }}};
+  feed::Feed feed{proposer,
+                  deliveries.store(),
+                  {[this](std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
+                     return monitor.on_heartbeat(situation(), boot, heartbeat);
+                   },
+                   [this](std::uint64_t boot, const std::vector<NodeIndex>& nodes, protocol::Tallies tallies) {
+                     deliveries.on_tallies(boot, nodes, std::move(tallies), core.plant_now());
+                   }},
+                  Duration(core.settings.least_hold_us)};
   admission::Admissions admissions{*this, proposer, core.pool, core.settings.self, core.settings.members};
   Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
   RepairQueue repairs{core, proposer};
@@ -180,6 +183,32 @@ class Controller::Parts final : private admission::Context {
                     .revision = answer.revision,
                     .repeated = answer.repeated,
                     .results = std::move(answer.results)});
+  }
+
+  [[nodiscard]] health::Monitor::Situation situation() const {
+    return {host_time(core.now), core.ledger ? &core.tables() : nullptr, core.role, core.applied, core.caught_up(),
+            feed.subscribers()};
+  }
+
+  [[nodiscard]] Cluster describe() const {
+    Cluster cluster{.self = core.settings.self,
+                    .role = core.role,
+                    .members = monitor.members(situation()),
+                    .agents = monitor.agents(situation()),
+                    .counters = core.counters};
+    if (const auto now = core.clock.read(host_time(core.now))) cluster.plant_us = micros(*now);
+    if (!core.serving()) cluster.role.leader.reset();
+    return cluster;
+  }
+
+  void collect_output() {
+    health::Monitor::Output health = monitor.take_output();
+    for (auto& [peer, message] : health.to_peers) core.send(peer, std::move(message));
+    core.out.verdicts = std::move(health.verdicts);
+    core.out.hurry = health.hurry;
+    feed::Feed::Output fed = feed.take_output(host_time(core.now));
+    core.out.to_agents = std::move(fed.frames);
+    core.out.close = std::move(fed.close);
   }
 
   void answer_reads(std::vector<Reads::Read> ready) {
@@ -208,7 +237,7 @@ class Controller::Parts final : private admission::Context {
   ledger::Outcome apply(const ledger::Command& command) {
     std::vector<PartIndex> parts;
     if (const auto* set = std::get_if<ledger::SetHealth>(&command.action)) {
-      lookout.on_verdicts(*set);
+      count(*set, core.tables(), core.counters);
       for (const auto& verdict : set->verdicts) parts.push_back(verdict.part);
     } else if (const auto* modes = std::get_if<ledger::SetMode>(&command.action)) {
       parts = modes->parts;
@@ -223,7 +252,7 @@ class Controller::Parts final : private admission::Context {
     admissions.on_parts(parts);
     // A chain's need can change while its status does not.
     for (const ChainPtr& chain : core.ledger->chains_on(parts)) repairs.consider(*chain);
-    if (const auto* agent = std::get_if<ledger::Register>(&command.action)) hub.on_registered(agent->nodes);
+    if (const auto* agent = std::get_if<ledger::Register>(&command.action)) feed.on_registered(agent->nodes);
     if (core.tables().plant_version != plant_version) {
       core.pool.on_new_plant();
       on_new_plant();
@@ -240,13 +269,13 @@ class Controller::Parts final : private admission::Context {
       admissions.on_change(change.after);
       count(change, core.counters, displaced_at_);
       core.out.events.push_back(change.after);
-      hub.on_change(std::move(change));
+      feed.on_change(change, host_time(core.now));
     }
   }
 
   void on_new_plant() {
     core.picture.reset(core.ledger->view());
-    hub.start_over();
+    feed.start_over(core.tables());
     core.out.plant = core.tables().plant;
   }
 
@@ -265,10 +294,8 @@ class Controller::Parts final : private admission::Context {
       if (refusal) core.reply(read.id, {refusal});
       return refusal != nullptr;
     });
-    hub.tend();
     if (!core.ledger) return;
     repairs.retry();
-    if (++chores_ % 2 == 0) lookout.send_census(hub.reports(), hub.size());
   }
 
   std::map<std::string, Micros> displaced_at_;
@@ -276,7 +303,6 @@ class Controller::Parts final : private admission::Context {
   std::size_t log_bytes_ = 0;
   std::size_t log_entries_ = 0;
   Micros next_chores_ = 0;
-  std::uint64_t chores_ = 0;
   bool freeing_ = false;
 };
 
@@ -313,12 +339,12 @@ void Controller::on_request(RequestId id, Request request, Micros now) {
 
 void Controller::on_agent(SessionId session, std::string_view bytes, Micros now) {
   parts_->core.now = now;
-  parts_->hub.on_frame(session, bytes);
+  parts_->feed.on_frame(session, bytes);
 }
 
 void Controller::on_agent_closed(SessionId session, Micros now) {
   parts_->core.now = now;
-  parts_->hub.on_closed(session);
+  parts_->feed.on_closed(session);
 }
 
 void Controller::on_planned(planning::Finished finished, Micros now) {
@@ -331,7 +357,9 @@ Outbox Controller::poll(Micros now) {
   return parts_->poll();
 }
 
-Micros Controller::next_poll() const { return std::min(parts_->next_poll(), parts_->hub.next_flush()); }
+Micros Controller::next_poll() const {
+  return std::min(parts_->next_poll(), parts_->core.serving() ? micros(parts_->feed.next_work()) : kNever);
+}
 
 const ledger::Ledger* Controller::ledger() const { return parts_->core.ledger.get(); }
 

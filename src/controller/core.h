@@ -5,7 +5,7 @@
 #include "controller/controller.h"
 #include "controller/gossip.h"
 #include "controller/picture.h"
-#include "controller/plant_clock.h"
+#include "health/plant_clock.h"
 #include "planning/pool.h"
 
 namespace hollowmere::controller {
@@ -16,10 +16,8 @@ struct Core {
 
   Settings settings;
   Micros now = 0;  // the host's clock
-  PlantClock clock;
+  health::PlantClock clock;
   replica::Role role;
-  Micros admit_from = 0;  // until then another controller is catching up
-  Micros role_since = 0;  // when the leader last changed, or was lost
   replica::Index applied = 0;
   replica::Term applied_term = 0;
   std::unique_ptr<ledger::Ledger> ledger;
@@ -30,12 +28,13 @@ struct Core {
 
   [[nodiscard]] const ledger::Tables& tables() const { return ledger->tables(); }
   [[nodiscard]] const Plant& plant() const { return ledger->plant(); }
-  [[nodiscard]] Micros plant_now() const { return clock.read(now).value_or(0); }
+  [[nodiscard]] Micros plant_now() const { return micros(clock.read(host_time(now)).value_or(PlantTime())); }
 
   // It has a leader, and has applied all that earlier leaders committed.
-  [[nodiscard]] bool serving() const {
-    return ledger && !role.quarantined && role.leader && applied_term == role.term && clock.is_set();
+  [[nodiscard]] bool caught_up() const {
+    return ledger && !role.quarantined && role.leader && applied_term == role.term;
   }
+  [[nodiscard]] bool serving() const { return caught_up() && clock.source() != health::TimeSource::none; }
   [[nodiscard]] bool leading() const { return serving() && role.leader == settings.self; }
 
   void send(replica::Member to, Gossip gossip);

@@ -9,7 +9,7 @@
 #include "controller/log_entry.h"
 #include "controller/request.h"
 #include "delivery/messages.h"
-#include "protocol/management.h"
+#include "health/peer_messages.h"
 
 namespace hollowmere::controller {
 
@@ -20,32 +20,7 @@ struct Proposal {
   TAGS(term = 1, batch = 2);
 };
 
-// An agent's latest pulse.
-struct Report {
-  std::vector<NodeIndex> nodes;  // those that it named, ascending
-  std::uint64_t boot = 0;
-  Micros heard_us = 0;  // in plant time
-  protocol::Pulse pulse;
-  TAGS(nodes = 1, boot = 2, heard_us = 3, pulse = 4);
-};
-
-// Sent to all, so that a new leader has the evidence already.
-struct Census {
-  Cluster::Member sender;
-  bool serving = false;
-  std::optional<Micros> plant_us;
-  std::vector<Report> reports;
-  Micros served_for_us = 0;  // by this controller or others, with no break but a quick election
-  TAGS(sender = 1, serving = 2, plant_us = 3, reports = 4, served_for_us = 5);
-};
-
-// From the leader, to a controller whose Census does not reach it.
-struct Unheard {
-  replica::Term term = 0;
-  TAGS(term = 1);
-};
-
-using Gossip = std::variant<Proposal, Census, delivery::Message, Unheard>;
+using Gossip = std::variant<Proposal, health::PeerMessage, delivery::Message>;
 
 struct Envelope {
   std::uint64_t epoch = 0;  // of the sender's ledger

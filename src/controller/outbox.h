@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "controller/gossip.h"
-#include "controller/grounds.h"
 #include "controller/request.h"
+#include "health/verdict_log.h"
 #include "planning/worker.h"
 
 namespace hollowmere::controller {
@@ -43,7 +43,7 @@ struct Outbox {
   // still being saved may be dropped.
   std::optional<Compact> compact;
   std::shared_ptr<const delivery::Checkpoint> notes;  // for the next start, in place of the last
-  std::vector<Grounds> verdicts;                      // to be logged, off this thread
+  std::vector<health::VerdictRecord> verdicts;        // to be logged, off this thread
   // Large things that the controller no longer needs, to be let go of off this thread.
   std::vector<std::shared_ptr<const void>> garbage;
   std::vector<ledger::Chore> chores;  // off this thread too

@@ -13,6 +13,7 @@
 #include "admission/write.h"
 #include "base/tags.h"
 #include "delivery/record.h"
+#include "health/status.h"
 #include "ledger/tables.h"
 #include "replica/replica.h"
 
@@ -68,26 +69,12 @@ struct Counters {
 };
 
 struct Cluster {
-  struct Member {
-    bool heard = false;
-    bool quarantined = true;
-    replica::Index applied = 0;
-    Revision revision = 0;
-    std::size_t agents = 0;
-    TAGS(heard = 1, quarantined = 2, applied = 3, revision = 4, agents = 5);
-  };
-  struct Agent {
-    NodeIndex first_node = 0;
-    std::size_t nodes = 0;
-    replica::Member controller = 0;
-  };
-
   replica::Member self = 0;
   replica::Role role;
   std::optional<Micros> plant_us;
-  std::vector<Member> members;
-  std::vector<Agent> agents;  // those that some controller hears
-  std::size_t waiting = 0;    // requests in progress here
+  std::vector<health::MemberStatus> members;
+  std::vector<health::AgentStatus> agents;  // those that some controller hears
+  std::size_t waiting = 0;                  // requests in progress here
   Counters counters;
 };
 

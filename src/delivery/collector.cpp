@@ -7,6 +7,8 @@
 
 #include "base/overloaded.h"
 
+#include "model/timers.h"
+
 namespace hollowmere::delivery {
 namespace {
 
@@ -47,7 +49,7 @@ void Collector::on_verdicts(const ledger::Tables& tables, std::span<const PartIn
 void Collector::on_tallies(std::uint64_t boot, std::vector<NodeIndex> nodes, protocol::Tallies tallies,
                            Micros plant_us) {
   // A clock that has jumped ahead counts cycles that were never due, and a count is never taken back.
-  if (tallies.at_us > plant_us + protocol::kLossAfter) return;
+  if (tallies.at_us > plant_us + micros(timers::kDownAfter)) return;
   Tally tally{tallies.query,
               {.boot = boot,
                .nodes = std::move(nodes),

@@ -23,4 +23,43 @@ inline constexpr Duration kHoldFor = 5s;
 static_assert(kDownAfter > kMaxLag, "a link that is down has surely lost frames");
 static_assert(kFailAfter > 2 * kMostPatience, "every link of a dead node is reported before the first has failed");
 
+// --- Heartbeats: from each agent to every controller, and between controllers.
+
+inline constexpr Duration kHeartbeatEvery = 100ms;
+// A peer that has said nothing for so many heartbeats is overdue. An agent then leaves its controller, a follower
+// offers agents no service, and an agent's word no longer shows that the way to it is open.
+inline constexpr int kMissedHeartbeats = 3;
+inline constexpr Duration kOverdueAfter = kMissedHeartbeats * kHeartbeatEvery;
+// An agent's word stands for this long, and then its nodes are unreachable. Those that nobody can witness fail at the
+// same age as a link.
+inline constexpr Duration kLease = kFailAfter;
+
+static_assert(kLease >= 2 * kOverdueAfter, "a controller that misses an agent asks the others before the lease ends");
+static_assert(kLease > kMostPatience + kHeartbeatEvery, "one end's report stands until the other end has noticed too");
+
+// --- An agent's connections. Each of the last two is stretched by up to as much again, so that agents form no crowd.
+
+// A connection that has answered before, and now has not for so long, is opened afresh.
+inline constexpr Duration kConnectionTimeout = 2s;
+// The pause before it is, while the agent has a controller. Without one, it tries at each heartbeat.
+inline constexpr Duration kRedialAfter = 500ms;
+// An agent leaves a controller that works for a better one only after this long.
+inline constexpr Duration kRebalanceAfter = 1500ms;
+
+static_assert(kRebalanceAfter > kFailAfter, "a new leader keeps its agents until the repairs that were due are done");
+
+// --- The two seconds.
+
+inline constexpr Duration kPromise = 2s;
+// From a fault until a witness has said that the silence is final: at most one tick more.
+inline constexpr Duration kVerdict = kFailAfter + 20ms;
+// The worst that one fault of a controller adds. A follower that is cut off from the leader withdraws its offer, its
+// agents learn that from their next heartbeat, and they wait for two more before they turn to the leader. A silent
+// controller, or an election, takes less.
+inline constexpr Duration kFailover = kOverdueAfter + 3 * kHeartbeatEvery;
+// What is left for planning, three commits, the new table and the probe.
+inline constexpr Duration kRepair = 400ms;
+
+static_assert(kVerdict + kFailover + kRepair <= kPromise);
+
 }  // namespace hollowmere::timers

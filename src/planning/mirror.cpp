@@ -2,19 +2,9 @@
 
 #include <algorithm>
 
+#include "model/chain_diff.h"
+
 namespace hollowmere::planning {
-namespace {
-
-// Calls `visit` for each grant of `chain` that `other` lacks.
-template <class Visit>
-void for_each_only_in(const ChainPtr& chain, const ChainPtr& other, Visit visit) {
-  if (!chain) return;
-  for (const Holding& holding : chain->grants) {
-    if (!other || std::ranges::find(other->grants, holding.id, &Holding::id) == other->grants.end()) visit(holding);
-  }
-}
-
-}  // namespace
 
 void add_updates(std::span<const ledger::Change> changes, std::vector<Update>& updates) {
   for (const auto& [before, after] : changes) {

@@ -1,9 +1,9 @@
 #pragma once
 
-// What an agent and its controller say to each other, over one ordered connection. A frame holds any number of
-// messages, encoded one after another. All instants are plant time unless their name says otherwise.
+// What agents and controllers say to each other. An agent keeps one ordered connection to each controller, sends its
+// heartbeats on all of them, and subscribes to its table on one. A frame holds any number of messages, encoded one
+// after another. All instants are plant time unless their name says otherwise.
 
-#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -13,55 +13,41 @@
 #include "base/tags.h"
 #include "model/chain.h"
 #include "model/delivery.h"
+#include "protocol/clock.h"
+#include "protocol/link_report.h"
 
 namespace hollowmere::protocol {
 
 inline constexpr std::uint32_t kVersion = 3;
-// An agent sends a Pulse this often, and at once when its evidence changes. Each is answered with a Clock.
-inline constexpr Micros kPulseEvery = 100 * kMillisecond;
-// A link has failed once a Pulse shows it silent for this long.
-inline constexpr Micros kFailAfter = 900 * kMillisecond;
-// By now it has lost frames, even if it turns out that a host has only stalled.
-inline constexpr Micros kLossAfter = 270 * kMillisecond;
-// A verdict can turn on these ages of a silence, so both the agent and its controller pass them on at once.
-inline constexpr std::array kSilenceMarks{kLossAfter, kFailAfter};
-// A link that flaps takes no new grant for this long.
-inline constexpr Micros kHoldFor = 5 * kSecond;
 
-// The first message. The answer is TryElsewhere, Rejected, or a Clock, a Slice and a Table that is at least as new as
-// anything committed before the Hello. So an agent never goes back, whichever controller it turns to.
+// The first message on each connection.
 struct Hello {
   std::uint32_t version = kVersion;
   std::vector<std::string> nodes;  // switches and edge nodes; devices follow their Plant::home
   std::string address;             // where its neighbours send frames
   std::uint64_t boot = 0;          // random for each start of the process
-  bool insist = false;             // it has tried every controller, so a leader should not send it to a follower
-  std::optional<Micros> plant_us;  // its clock, if it has one: controllers that all restarted go on from it
-  TAGS(version = 1, nodes = 2, address = 3, boot = 4, insist = 5, plant_us = 6);
+  TAGS(version = 1, nodes = 2, address = 3, boot = 4);
 };
 
-// One end of a link hears nothing from the other, or hears a clock that is off by more than clock_error_us.
-struct Silence {
-  LinkIndex link = 0;
-  NodeIndex witness = 0;
-  Micros since_us = 0;  // when it was last heard, but at most 400 ms before the witness noticed
-  bool operator==(const Silence&) const = default;
-
-  TAGS(link = 1, witness = 2, since_us = 3);
+// Sent at a fixed pace, and at once when a link's state changes or its silence reaches the age of a verdict.
+struct Heartbeat {
+  Micros local_us = 0;                      // the agent's monotonic clock
+  std::optional<Micros> plant_us;           // once it has been told the time
+  LinkReports links;                        // empty until it has had a Table
+  std::optional<std::uint32_t> controller;  // the one that it subscribes to
+  bool wants_ack = false;
+  TAGS(local_us = 1, plant_us = 2, links = 3, controller = 4, wants_ack = 5);
 };
 
-// All of the agent's present evidence. A link that it does not list is vouched for. An agent that has had a Table
-// before may send it after the first Clock, and with the Hello if it has a Silence. None is answered before the Table.
-struct Pulse {
-  Micros local_us = 0;  // its monotonic clock, which also orders its pulses
-  std::vector<Silence> silences;
-  std::vector<NodeIndex> mute;      // its nodes that a simulated fault has stopped: they neither accuse nor vouch
-  Micros plant_us = 0;              // as in the Hello, which a stalled controller may have read late
-  std::vector<LinkIndex> flapping;  // they have just lost frames for the third time in 30 s
-  std::vector<LinkIndex> awaited;   // ascending; one end is new, and has yet to be heard or accused
-  std::vector<LinkIndex> content;   // the agent at the other end has no controller, and says that it misses nobody
-  TAGS(local_us = 1, silences = 2, mute = 3, plant_us = 4, flapping = 5, awaited = 6, content = 7);
+// The answer is Rejected, or a Welcome, a Slice and a Table that is at least as new as anything committed before this
+// message, and from then on every change. So an agent never goes back, whichever controller it turns to.
+struct Subscribe {
+  std::uint64_t number = 0;  // counts up
+  bool had_table = false;    // since the process started
+  TAGS(number = 1, had_table = 2);
 };
+
+struct Unsubscribe {};
 
 // Sent by the source's agent until the grant is active or removed: again after each Table, and every half second, or
 // every tenth for a rescue.
@@ -82,9 +68,7 @@ struct Tallies {
   TAGS(query = 1, chains = 2, from_us = 3, at_us = 4, traffic = 5);
 };
 
-using ToController = std::variant<Hello, Pulse, Started, Tallies>;
-
-struct TryElsewhere {};
+using ToController = std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies>;
 
 // The Hello is wrong, for example because it names a node that the plant lacks.
 struct Rejected {
@@ -92,10 +76,24 @@ struct Rejected {
   TAGS(message = 1);
 };
 
-struct Clock {
-  std::optional<Micros> echo_local_us;  // from the Pulse that it answers
-  Micros plant_us = 0;
-  TAGS(echo_local_us = 1, plant_us = 2);
+// Whether a controller should be subscribed to. The better offer is the greater.
+enum class Offer : std::uint8_t {
+  none,      // its ledger is not current
+  leader,    // it is, but the leader has other work, and its agents would be lost with it just when repairs are due
+  follower,  // it is
+};
+
+struct Ack {
+  Offer offer = Offer::none;
+  std::optional<Clock> clock;  // if this controller knows the time
+  TAGS(offer = 1, clock = 2);
+};
+
+// What came before it on this connection, other than an Ack, belongs to an earlier subscription.
+struct Welcome {
+  std::uint64_t number = 0;  // of the Subscribe
+  Clock clock;
+  TAGS(number = 1, clock = 2);
 };
 
 // The agent's share of the plant. Sent again when that, or a neighbour's address, changes.
@@ -180,6 +178,6 @@ struct AskTallies {
 };
 
 using ToAgent =
-    std::variant<TryElsewhere, Rejected, Clock, Slice, Table, Install, Update, Remove, BeginDuty, EndDuty, AskTallies>;
+    std::variant<Rejected, Ack, Welcome, Slice, Table, Install, Update, Remove, BeginDuty, EndDuty, AskTallies>;
 
 }  // namespace hollowmere::protocol

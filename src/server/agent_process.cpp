@@ -14,8 +14,8 @@
 #include "format/document.h"
 #include "format/fields.h"
 #include "net/command_socket.h"
+#include "net/connection.h"
 #include "server/agent_socket.h"
-#include "server/controller_lines.h"
 
 namespace hollowmere::server {
 namespace {
@@ -79,7 +79,6 @@ class AgentProcess {
         agent_.on_datagram(from, bytes, now, waited_us);
       });
       carry_out(agent_.poll(now));
-      lines_.open_spares(now);
       socket_.wake_on_datagram(agent_.expects_probe());
       loop_.turn(agent_.next_poll());
     }
@@ -90,10 +89,20 @@ class AgentProcess {
   void carry_out(const agent::Output& output) {
     socket_.send(output.datagrams);
     if (output.rejected) throw InputError("a controller rejects this agent: " + *output.rejected);
-    for (const std::uint32_t controller : output.hang_up) lines_.hang_up(controller);
-    if (output.connect) lines_.take_up(*output.connect);
-    for (const auto& [controller, frame] : output.to_controllers) lines_.send(controller, frame);
+    for (const std::uint32_t controller : output.hang_up) std::exchange(connections_[controller], nullptr)->close();
+    for (const std::uint32_t controller : output.connect) dial(controller);
+    for (const auto& [controller, frame] : output.to_controllers) connections_[controller]->send(frame);
     for (const std::string& remark : output.remarks) log(Level::info, "agent", {{"message", remark}});
+  }
+
+  void dial(std::uint32_t controller) {
+    net::Handlers handlers;
+    handlers.on_frame = [this, controller](std::string_view frame) {
+      agent_.on_controller(controller, frame, monotonic_now());
+    };
+    handlers.on_close = std::bind_front(&AgentProcess::on_close, this, controller);
+    connections_[controller] = net::connect(loop_, options_.controllers[controller], net::Channel::agent, credentials_,
+                                            net::Limits{}, std::move(handlers));
   }
 
   void on_close(std::uint32_t controller, const std::string& why) {
@@ -147,13 +156,7 @@ class AgentProcess {
   AgentSocket socket_;
   agent::Agent agent_;
   std::optional<net::CommandSocket> faults_;
-  ControllerLines lines_{loop_,
-                         options_.controllers,
-                         credentials_,
-                         {[this](std::uint32_t controller, std::string_view frame) {
-                            agent_.on_controller(controller, frame, monotonic_now());
-                          },
-                          std::bind_front(&AgentProcess::on_close, this)}};
+  std::vector<net::ConnectionPtr> connections_{options_.controllers.size()};
   Micros quiet_until_ = 0;
 };
 

@@ -127,7 +127,7 @@ void ControllerHost::deliver(controller::Outbox& outbox, const std::vector<Done>
   sessions_.send(std::move(outbox.to_agents), outbox.close);
   if (!outbox.verdicts.empty()) {
     sweeper_.post([verdicts = std::move(outbox.verdicts)] {
-      for (const controller::Grounds& grounds : verdicts) log(Level::info, "verdict", describe(grounds));
+      for (const health::VerdictRecord& verdict : verdicts) log(Level::info, "verdict", describe(verdict));
     });
   }
   if (!outbox.garbage.empty()) sweeper_.post([garbage = std::move(outbox.garbage)] {});

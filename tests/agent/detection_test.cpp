@@ -3,12 +3,15 @@
 #include "agent/clocks.h"
 #include "base/codec.h"
 #include "base/error.h"
+#include "model/timers.h"
 #include "rig.h"
 
 namespace hollowmere::agent {
 namespace {
 
 using Names = std::vector<std::string>;
+using protocol::LinkState;
+
 constexpr Micros kMs = kMillisecond;
 
 // Whether the whole plant shares one process.
@@ -26,9 +29,9 @@ TEST_P(Detection, NeighboursReportASilentNodeAfterFourIntervalsAndUntilItIsHeard
   EXPECT_EQ(rig.silences(), Names{});
   rig.run(30 * kMs);
   EXPECT_EQ(rig.silences(), (Names{"sw1:l1", "sw2:l2"}));
-  EXPECT_NEAR(rig.at(kSw1).pulse.silences.front().since_us, failed_at, 10 * kMs);
+  EXPECT_NEAR(rig.reports(kSw1, LinkState::silent).front().since_us, failed_at, 10 * kMs);
   rig.run(100 * kMs);
-  EXPECT_EQ(rig.at(kEdge1).pulse.mute, std::vector<NodeIndex>{kEdge1});
+  EXPECT_EQ(std::ranges::count(rig.at(kEdge1).links.nodes, kEdge1), 0);
   rig.fault(kEdge1, {Fault::Kind::restore, {"edge1"}});
   rig.run(25 * kMs);
   EXPECT_EQ(rig.silences(), Names{});
@@ -99,8 +102,8 @@ TEST(Witness, ANodeThatHearsNobodyNamesAllItsLinksAtOnce) {
   rig.at(kSw1).paused = true;
   rig.run(10 * kMs);
   rig.at(kSw2).paused = true;
-  for (int waited = 0; waited < 100 && rig.at(kEdge1).pulse.silences.empty(); ++waited) rig.run(kMs);
-  EXPECT_EQ(rig.at(kEdge1).pulse.silences.size(), 2);
+  for (int waited = 0; waited < 100 && rig.reports(kEdge1, LinkState::silent).empty(); ++waited) rig.run(kMs);
+  EXPECT_EQ(rig.reports(kEdge1, LinkState::silent).size(), 2);
 }
 
 void stall(Rig& rig, NodeIndex node, Micros duration) {
@@ -152,7 +155,7 @@ TEST(Witness, WaitsForItsOtherLinksOnlyWithinTheSameBound) {
   rig.run(200 * kMs);
   rig.at(kSw2).paused = true;
   rig.run(220 * kMs);
-  EXPECT_EQ(rig.at(kEdge1).pulse.silences.size(), 1);
+  EXPECT_EQ(rig.reports(kEdge1, LinkState::silent).size(), 1);
 }
 
 TEST(Witness, SeesNoFlapInStallsThatLoseNoFrame) {
@@ -160,38 +163,24 @@ TEST(Witness, SeesNoFlapInStallsThatLoseNoFrame) {
   for (int i = 0; i < 5; ++i) {
     rig.run(50 * kMs);
     stall(rig, kEdge1, i < 2 ? 60 * kMs : 240 * kMs);
-    EXPECT_TRUE(rig.at(kSw1).pulse.flapping.empty());
+    EXPECT_TRUE(rig.links_in(kSw1, LinkState::held).empty());
   }
   EXPECT_GE(rig.at(kSw1).agent->counters().accusations, 3);
   for (int i = 0; i < 3; ++i) stall(rig, kEdge2, 300 * kMs);
-  EXPECT_EQ(rig.at(kSw1).pulse.flapping, std::vector<LinkIndex>{3});
+  EXPECT_EQ(rig.links_in(kSw1, LinkState::held), std::vector<LinkIndex>{3});
 }
 
 TEST_P(Detection, ALinkFlapsForAWhileAfterItsThirdOutage) {
   for (int i = 0; i < 3; ++i) {
-    EXPECT_TRUE(rig.at(kEdge1).pulse.flapping.empty());
+    EXPECT_TRUE(rig.links_in(kEdge1, LinkState::held).empty());
     rig.fault(kSw1, {Fault::Kind::silence, {}, {"l1"}});
     rig.run(70 * kMs);
     rig.fault(kSw1, {Fault::Kind::restore, {}, {"l1"}});
     rig.run(100 * kMs);
   }
-  for (const NodeIndex end : {kSw1, kEdge1}) EXPECT_GE(std::ranges::count(rig.at(end).pulse.flapping, 1), 1);
-  rig.run(protocol::kHoldFor);
-  EXPECT_TRUE(rig.at(kSw1).pulse.flapping.empty());
-}
-
-TEST(Witness, LetsANeighbourLoadALargeTableButNotForEver) {
-  Rig rig(false, 0);
-  rig.run(50 * kMs);
-  for (GrantId id = 1; id <= 400; ++id) rig.send(Way{.id = id, .generation = id}.install(rig.plant_time()));
-  rig.run(50 * kMs);
-  rig.answers = [](auto, auto&) { return false; };
-  rig.at(kEdge1).frames.push_back(encode(protocol::ToAgent(protocol::TryElsewhere{})));
-  rig.run(20 * kMs);
-  stall(rig, kEdge1, 120 * kMs);
-  EXPECT_EQ(rig.at(kSw1).agent->counters().accusations, 0);
-  rig.run(kSecond);
-  EXPECT_LT(time_to_notice(rig, kEdge1), 60 * kMs);
+  for (const NodeIndex end : {kSw1, kEdge1}) EXPECT_GE(std::ranges::count(rig.links_in(end, LinkState::held), 1), 1);
+  rig.run(micros(timers::kHoldFor));
+  EXPECT_TRUE(rig.links_in(kSw1, LinkState::held).empty());
 }
 
 TEST(Witness, IsNoSlowerAfterASingleStallOrAfterFaults) {
@@ -209,16 +198,16 @@ TEST(Witness, DatesASilenceThatItSleptThroughAsEarlyAsLeavesTheAccusedHalfASecon
   rig.run(20 * kMs);
   rig.at(kEdge1).paused = true;
   stall(rig, kSw1, 700 * kMs);
-  ASSERT_EQ(rig.at(kSw1).pulse.silences.size(), 1);
+  ASSERT_EQ(rig.reports(kSw1, LinkState::silent).size(), 1);
   const Micros noticed = rig.plant_time() - 55 * kMs;
-  EXPECT_NEAR(rig.at(kSw1).pulse.silences[0].since_us + protocol::kFailAfter, noticed + 500 * kMs, 15 * kMs);
+  EXPECT_NEAR(rig.reports(kSw1, LinkState::silent)[0].since_us + micros(timers::kFailAfter), noticed + 500 * kMs,
+              15 * kMs);
 }
 
 TEST(Witness, AccusesBeforeAControllerHasTakenItOn) {
   Rig rig;
   rig.run(50 * kMs);
   rig.answers = [](auto, const protocol::Hello& hello) { return hello.nodes[0] != "sw1"; };
-  rig.at(kSw1).frames.push_back(encode(protocol::ToAgent(protocol::TryElsewhere{})));
   rig.at(kEdge1).paused = true;
   rig.run(60 * kMs);
   EXPECT_EQ(rig.silences(), (Names{"sw1:l1", "sw2:l2"}));
@@ -230,10 +219,10 @@ TEST(Start, NothingIsSentBeforeTheFirstTableAndANewNeighbourGetsTime) {
   rig.run(900 * kMs);
   EXPECT_FALSE(rig.at(kEdge1).agent->serving());
   EXPECT_EQ(rig.silences(), Names{});
-  EXPECT_EQ(rig.at(kSw1).pulse.awaited, std::vector<LinkIndex>{1});
+  EXPECT_EQ(rig.links_in(kSw1, LinkState::starting), std::vector<LinkIndex>{1});
   rig.run(200 * kMs);
   EXPECT_EQ(rig.silences(), (Names{"sw1:l1", "sw2:l2"}));
-  EXPECT_TRUE(rig.at(kSw1).pulse.awaited.empty());
+  EXPECT_TRUE(rig.links_in(kSw1, LinkState::starting).empty());
 }
 
 TEST(Start, AfterALongStallItServesOnlyWithTheCurrentTableOrWithoutAnyController) {
@@ -257,33 +246,20 @@ TEST(Start, AfterALongStallItServesOnlyWithTheCurrentTableOrWithoutAnyController
   }
 }
 
-TEST(Session, AStarvedAgentLeavesASilentControllerInTheUsualTime) {
-  Rig rig(true);
-  rig.run(50 * kMs);
-  Rig::Process& process = rig.at(kSw1);
-  process.connected = false;
-  for (int stall = 0; stall < 7; ++stall) {
-    process.paused = true;
-    rig.run(50 * kMs);
-    process.paused = false;
-    rig.run(kMs);
-  }
-  EXPECT_EQ(process.hellos.size(), 2);
-}
-
-TEST(Session, LeavesAtOnceWhenSentAwayOrWhenAFrameMakesNoSense) {
+TEST(Session, ReadsNoMoreFromAConnectionOnWhichAFrameMakesNoSense) {
   Rig rig(true);
   rig.run(50 * kMs);
   protocol::Install broken = Way{}.install(0);
   broken.path.pop_back();
-  std::size_t hellos = 1;
-  for (const std::string& frame : {encode(protocol::ToAgent(protocol::TryElsewhere{})), std::string("\xff\xff"),
-                                   encode(protocol::ToAgent(broken))}) {
-    rig.at(kSw1).frames.push_back(frame);
-    rig.run(kMs);
-    EXPECT_EQ(rig.at(kSw1).hellos.size(), ++hellos);
+  Rig::Process& process = rig.at(kSw1);
+  for (const std::string& frame : {std::string("\xff\xff"), encode(protocol::ToAgent(broken))}) {
+    const std::uint64_t tables = process.agent->counters().tables;
+    const std::uint32_t before = process.controller;
+    process.frames.emplace_back(before, frame);
+    rig.run(20 * kMs);
+    EXPECT_NE(process.controller, before);
+    EXPECT_EQ(process.agent->counters().tables, tables + 1);
   }
-  EXPECT_NEAR(*rig.at(kSw1).hellos.back().second.plant_us, rig.plant_time(), 2 * kMs);
 }
 
 TEST(PlantTime, IgnoresSlowAnswersAndRunsBackwardsOnlyInAStep) {

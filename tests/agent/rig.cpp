@@ -91,8 +91,8 @@ void Rig::run(Micros duration) {
 }
 
 void Rig::turn(Process& process) {
-  for (const std::string& frame : std::exchange(process.frames, {}))
-    process.agent->on_controller(process.controller, frame, now_);
+  for (const auto& [controller, frame] : std::exchange(process.frames, {}))
+    process.agent->on_controller(controller, frame, now_);
   for (const auto& [from, came, bytes] : std::exchange(process.datagrams, {}))
     process.agent->on_datagram(from, bytes, now_, now_ - came);
   Output output = process.agent->poll(now_);
@@ -101,35 +101,33 @@ void Rig::turn(Process& process) {
       at(std::stoi(datagram.to)).datagrams.emplace_back(address_of(process), now_, datagram.bytes);
     }
   }
-  process.controller = output.connect.value_or(process.controller);
   for (const auto& [controller, frame] : output.to_controllers) {
     for (Decoder decoder(frame); !decoder.done();) serve(process, decoder.get<ToController>(), controller);
   }
 }
 
 void Rig::serve(Process& process, const ToController& message, std::uint32_t controller) {
-  const auto reply = [&](const ToAgent& answer) {
-    if (process.connected && controller == process.controller) process.frames.push_back(encode(answer));
-  };
-  const auto greet = [&](const Hello& hello) {
-    process.hellos.emplace_back(controller, hello);
-    process.connected = answers(controller, hello);
+  if (const auto* hello = std::get_if<Hello>(&message)) process.hello = *hello;
+  if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) process.links = heartbeat->links;
+  if (!answers(controller, process.hello)) return;
+  const auto reply = [&](const ToAgent& answer) { process.frames.emplace_back(controller, encode(answer)); };
+  const auto greet = [&](const Subscribe& subscription) {
+    process.controller = controller;
+    process.connected = true;
     Table table{.at_us = plant_time(), .ended = ended};
     for (const auto& [id, install] : grants) table.grants.push_back(install);
     for (const auto& [generation, duty] : duties) {
       if (&process == &at(kPlc)) table.duties.push_back(duty);
     }
-    reply(Clock{std::nullopt, plant_time()});
+    reply(Welcome{subscription.number, {std::nullopt, plant_time()}});
     reply(slice_for(process));
     reply(table);
   };
-  const auto answer = [&](const Pulse& pulse) {
-    process.pulse = pulse;
-    reply(Clock{pulse.local_us, plant_time()});
+  const auto answer = [&](const Heartbeat& heartbeat) {
+    if (heartbeat.wants_ack) reply(Ack{Offer::follower, Clock{heartbeat.local_us, plant_time()}});
   };
-  std::visit(
-      Overloaded{greet, answer, [&](const Started& report) { started.push_back(report); }, [](const Tallies&) {}},
-      message);
+  std::visit(Overloaded{greet, answer, [&](const Started& report) { started.push_back(report); }, [](const auto&) {}},
+             message);
 }
 
 Slice Rig::slice_for(const Process& process) {
@@ -159,7 +157,7 @@ void Rig::send(const ToAgent& message) {
              message);
   for (Process& process : processes_) {
     const bool for_another_sink = std::holds_alternative<BeginDuty>(message) && &process != &at(kPlc);
-    if (process.connected && !for_another_sink) process.frames.push_back(encode(message));
+    if (process.connected && !for_another_sink) process.frames.emplace_back(process.controller, encode(message));
   }
 }
 
@@ -185,10 +183,23 @@ Delivery Rig::delivery(const std::string& chain) {
   return {};
 }
 
+std::vector<LinkReport> Rig::reports(NodeIndex node, LinkState state) {
+  std::vector<LinkReport> reports = at(node).links.reports;
+  std::erase_if(reports, [&](const LinkReport& report) { return report.state != state; });
+  return reports;
+}
+
+std::vector<LinkIndex> Rig::links_in(NodeIndex node, LinkState state) {
+  std::vector<LinkIndex> links;
+  for (const LinkReport& report : reports(node, state)) links.push_back(report.link);
+  return links;
+}
+
 std::vector<std::string> Rig::silences() const {
   std::vector<std::string> all;
   for (const Process& process : processes_) {
-    for (const Silence& silence : process.pulse.silences) {
+    for (const LinkReport& silence : process.links.reports) {
+      if (silence.state != LinkState::silent) continue;
       all.push_back(layout_.nodes[silence.witness].id + ":" + layout_.links[silence.link].id);
     }
   }

@@ -40,11 +40,11 @@ class Rig {
     std::unique_ptr<Agent> agent;
     bool paused = false;
     bool connected = false;
-    std::uint32_t controller = 0;  // the last that it greeted, which `frames` are from
+    std::uint32_t controller = 0;  // the last that it subscribed to
     std::vector<std::tuple<std::string, Micros, std::string>> datagrams;
-    std::vector<std::string> frames;
-    std::vector<std::pair<std::uint32_t, protocol::Hello>> hellos;
-    protocol::Pulse pulse;
+    std::vector<std::pair<std::uint32_t, std::string>> frames;
+    protocol::Hello hello;
+    protocol::LinkReports links;  // in its last heartbeat
   };
 
   // By default each switch and edge node has a process.
@@ -63,6 +63,8 @@ class Rig {
   // The same, and the sink counts from then.
   Micros admit(const Way& way);
   Delivery delivery(const std::string& chain = "c");
+  std::vector<protocol::LinkReport> reports(NodeIndex node, protocol::LinkState state);
+  std::vector<LinkIndex> links_in(NodeIndex node, protocol::LinkState state);
   // Each witness's links, as in "sw1:l1".
   [[nodiscard]] std::vector<std::string> silences() const;
 

@@ -1,265 +1,190 @@
 #include "agent/session.h"
 
 #include <gtest/gtest.h>
-#include <map>
+#include <array>
 #include <set>
 
 #include "base/codec.h"
-#include "rig.h"
+#include "base/overloaded.h"
 
 namespace hollowmere::agent {
 namespace {
 
-constexpr Micros kMs = kMillisecond;
+using namespace std::chrono_literals;
+using protocol::Offer;
 
-// A session among five controllers, which are silent unless the test says otherwise.
-class Search : public testing::Test {
+// A session among five controllers, which answer at once unless the test says otherwise.
+class Sessions : public testing::Test {
  protected:
-  struct Greeting {
-    std::uint32_t controller;
-    Micros at;
-    bool insists;
+  struct Controller {
+    std::optional<Offer> offer = Offer::follower;  // silent without one
+    bool refuses = false;
+    bool connected = false;
+    int hellos = 0;
+    int acks = 0;
+    std::vector<HostTime> heartbeats;
   };
 
-  void run(Micros duration) {
-    for (const Micros end = now.local + duration; now.local < end; now.local += kMs) {
+  Sessions() { run(200ms); }
+
+  void run(Duration duration) {
+    for (const HostTime end = now + duration; now < end; now += 1ms) {
+      if (session.heartbeat_due(now)) session.report(links, now, PlantTime(now.time_since_epoch()));
       Output output;
-      session.poll(now, std::nullopt, output);
-      for (const std::uint32_t controller : output.hang_up) EXPECT_EQ(connections.erase(controller), 1);
-      EXPECT_TRUE(!output.connect || connections.insert(*output.connect).second);
-      for (const auto& [controller, frame] : output.to_controllers) read(controller, frame);
+      session.poll(now, output);
+      for (const std::uint32_t index : output.hang_up) {
+        EXPECT_TRUE(std::exchange(controllers[index].connected, false));
+        subscribed.erase(index);
+      }
+      for (const std::uint32_t index : output.connect) EXPECT_FALSE(std::exchange(controllers[index].connected, true));
+      for (const auto& [index, frame] : output.to_controllers) {
+        for (Decoder decoder(frame); !decoder.done();) serve(index, decoder.get<protocol::ToController>());
+      }
     }
   }
 
-  void read(std::uint32_t controller, std::string_view frame) {
-    EXPECT_TRUE(connections.contains(controller));
-    for (Decoder decoder(frame); !decoder.done();) {
-      const auto message = decoder.get<protocol::ToController>();
-      if (std::holds_alternative<protocol::Pulse>(message)) ++pulses[controller];
-      const auto* hello = std::get_if<protocol::Hello>(&message);
-      if (hello == nullptr) continue;
-      greetings.push_back({controller, now.local, hello->insist});
-      if (refusing.contains(controller)) session.failed(controller, now);
-    }
+  void serve(std::uint32_t index, const protocol::ToController& message) {
+    Controller& controller = controllers[index];
+    EXPECT_TRUE(controller.connected);
+    const Overloaded take{[&](const protocol::Hello&) {
+                            ++controller.hellos;
+                            if (controller.refuses) session.failed(index, now);
+                          },
+                          [&](const protocol::Heartbeat& heartbeat) {
+                            controller.heartbeats.push_back(now);
+                            if (!heartbeat.wants_ack || !controller.offer) return;
+                            ++controller.acks;
+                            session.accept(index, protocol::Ack{*controller.offer});
+                          },
+                          [&](const protocol::Subscribe& subscription) {
+                            subscribed.insert(index);
+                            number = subscription.number;
+                            if (!controller.offer || !welcomes) return;
+                            EXPECT_TRUE(session.accept(index, protocol::Welcome{number}));
+                            EXPECT_TRUE(session.accept(index, protocol::Table{}));
+                          },
+                          [&](protocol::Unsubscribe) { subscribed.erase(index); }, [](const auto&) {}};
+    std::visit(take, message);
   }
 
-  void answer(std::uint32_t controller) {
-    ASSERT_TRUE(session.open(controller));
-    session.heard(controller, now);
-    session.got_table();
-    greetings.clear();
+  std::uint32_t own() {
+    EXPECT_EQ(subscribed.size(), 1);
+    return *subscribed.begin();
   }
-
-  // Returns the controller that it follows, which says no more.
-  std::uint32_t settle() {
-    run(kMs);
-    const std::uint32_t controller = greetings.at(0).controller;
-    answer(controller);
-    return controller;
-  }
-
-  std::ptrdiff_t greetings_to(std::uint32_t controller) {
-    return std::ranges::count(greetings, controller, &Greeting::controller);
-  }
-
-  std::set<std::uint32_t> insisted_at() {
-    std::set<std::uint32_t> controllers;
-    for (const Greeting& greeting : greetings) {
-      if (greeting.insists) controllers.insert(greeting.controller);
-    }
-    return controllers;
+  void all_offer(std::optional<Offer> offer) {
+    for (Controller& controller : controllers) controller.offer = offer;
   }
 
   Settings settings{.nodes = {"sw"}, .controllers = 5};
   Session session{settings};
-  Moment now;
-  std::set<std::uint32_t> refusing;
-  std::set<std::uint32_t> connections;
-  std::vector<Greeting> greetings;
-  std::map<std::uint32_t, int> pulses;
+  HostTime now{1s};
+  protocol::LinkReports links;
+  std::array<Controller, 5> controllers;
+  std::set<std::uint32_t> subscribed;
+  std::uint64_t number = 0;
+  bool welcomes = true;
 };
 
-TEST_F(Search, EachFurtherSilentControllerCostsATenthOfASecondAndAllGetTheAccusation) {
-  const std::uint32_t lost = settle();
-  session.report({.silences = {{}}});
-  run(300 * kMs);
-  EXPECT_TRUE(greetings.empty());
-  run(310 * kMs);
-  ASSERT_EQ(greetings.size(), 4);
-  EXPECT_EQ(connections.size(), 5);
-  EXPECT_EQ(greetings[3].at - greetings[0].at, 300 * kMs);
-  session.report({.silences = {{}}});
-  run(kMs);
-  for (const std::uint32_t controller : connections) EXPECT_EQ(pulses[controller], 2);
-  run(380 * kMs);
-  EXPECT_EQ(greetings_to(lost), 0);
-  run(150 * kMs);
-  EXPECT_EQ(greetings_to(lost), 1);
-}
-
-TEST_F(Search, TheControllerThatItHadLostGetsTheAccusationAgainWithTheNewGreeting) {
-  const std::uint32_t lost = settle();
-  session.report({.silences = {{}}});
-  run(1'140 * kMs);
-  EXPECT_EQ(greetings_to(lost), 1);
-  EXPECT_EQ(pulses[lost], 2);
-}
-
-TEST_F(Search, GreetsItsOwnControllerAgainAtOnceWhenTheKeptConnectionCloses) {
-  const std::uint32_t own = settle();
-  run(650 * kMs);
-  session.failed(own, now);
-  run(kMs);
-  EXPECT_EQ(greetings_to(own), 1);
-}
-
-TEST_F(Search, GoesOnWithItsOwnControllerIfThatSpeaksAgainFirst) {
-  const std::uint32_t own = settle();
-  run(550 * kMs);
-  EXPECT_FALSE(session.current());
-  session.report({});
-  run(kMs);
-  EXPECT_EQ(pulses, (std::map<std::uint32_t, int>{{own, 1}}));
-  session.heard(own, now);
+TEST_F(Sessions, EveryControllerGetsEveryHeartbeatButOnlyItsOwnAnswersEach) {
+  for (Controller& controller : controllers) controller = {.connected = true};
+  run(10s);
   EXPECT_TRUE(session.current());
-  run(kMs);
-  EXPECT_EQ(connections, std::set{own});
-}
-
-TEST_F(Search, LeavesItsOwnControllerForGoodWhenAnotherAnswersAndPulsesWhileItWaitsForItsTable) {
-  const std::uint32_t own = settle();
-  run(350 * kMs);
-  const std::uint32_t other = greetings.at(0).controller;
-  session.heard(other, now);
-  EXPECT_FALSE(session.open(own));
-  EXPECT_FALSE(session.current());
-  session.report({});
-  run(kMs);
-  EXPECT_EQ(pulses, (std::map<std::uint32_t, int>{{other, 1}}));
-}
-
-TEST_F(Search, OneThatHasNeverHadATableVouchesForNothing) {
-  run(kMs);
-  session.heard(greetings.at(0).controller, now);
-  session.report({});
-  run(kMs);
-  EXPECT_TRUE(pulses.empty());
-}
-
-TEST_F(Search, FollowsTheFirstThatAnswersAndLetsTheOthersGo) {
-  run(350 * kMs);
-  const std::uint32_t first = greetings.at(0).controller;
-  const std::uint32_t second = greetings.at(1).controller;
-  answer(second);
-  EXPECT_FALSE(session.open(first));
-  session.failed(first, now);
-  session.report({});
-  run(250 * kMs);
-  EXPECT_TRUE(session.current());
-  EXPECT_EQ(connections, std::set{second});
-  EXPECT_EQ(pulses, (std::map<std::uint32_t, int>{{second, 1}}));
-  EXPECT_TRUE(greetings.empty());
-}
-
-TEST_F(Search, KeepsItsPlaceInOneQueueAndGreetsTheOthersAfresh) {
-  run(2'900 * kMs);
-  const std::uint32_t first = greetings.at(0).controller;
-  for (std::uint32_t each = 0; each < 5; ++each) EXPECT_EQ(greetings_to(each) >= 4, each != first);
-  EXPECT_EQ(greetings_to(first), 1);
-  run(300 * kMs);
-  EXPECT_EQ(greetings_to(first), 2);
-}
-
-TEST_F(Search, TurnsToEachControllerAndThenInsists) {
-  refusing = {0, 1, 2, 3, 4};
-  run(30 * kMs);
-  ASSERT_EQ(greetings.size(), 6);
-  for (std::uint32_t each = 0; each < 5; ++each) {
-    EXPECT_EQ(greetings_to(each), each == greetings[0].controller ? 2 : 1);
-    EXPECT_FALSE(greetings[each].insists);
+  for (std::uint32_t index = 0; index < controllers.size(); ++index) {
+    EXPECT_EQ(controllers[index].heartbeats.size(), 100);
+    EXPECT_EQ(controllers[index].acks, index == own() ? 100 : 10);
+    EXPECT_EQ(controllers[index].hellos, 0);
   }
-  EXPECT_TRUE(greetings[5].insists);
 }
 
-TEST_F(Search, WaitsOutAnElectionWithoutWaitingForTheSilentLeader) {
-  const std::uint32_t leader = settle();
-  refusing = {0, 1, 2, 3, 4};
-  refusing.erase(leader);
-  run(700 * kMs);
-  EXPECT_GT(greetings.size(), 16);
-  EXPECT_EQ(greetings_to(leader), 0);
+TEST_F(Sessions, ASilenceIsToldAtOnceWhenItIsOldEnoughForAVerdict) {
+  const HostTime since = now - 45ms;
+  links.reports.push_back({.since_us = micros(since)});
+  run(1s);
+  for (const Duration age : {270ms, 900ms}) EXPECT_EQ(std::ranges::count(controllers[3].heartbeats, since + age), 1);
 }
 
-TEST_F(Search, InsistsOnlyWhenThoseThatMayHaveACrowdToGreetHaveHadTheirTime) {
-  refusing = {2};
-  run(kSecond);
-  for (const Greeting& greeting : greetings) EXPECT_EQ(greeting.insists, greeting.at >= 300 * kMs);
-  EXPECT_TRUE(greetings.back().insists);
+TEST_F(Sessions, LeavesASilentControllerAfterThreeHeartbeatsHoweverManyOthersAreSilent) {
+  const std::uint32_t lost = own();
+  all_offer(std::nullopt);
+  controllers[(lost + 2) % 5].offer = Offer::follower;
+  run(190ms);
+  EXPECT_EQ(own(), lost);
+  run(120ms);
+  EXPECT_EQ(own(), (lost + 2) % 5);
+  EXPECT_TRUE(session.current());
 }
 
-TEST_F(Search, InsistsAtOnceIfItsOwnControllerIsSilentAndAllOthersRefuse) {
-  const std::uint32_t own = settle();
-  refusing = {0, 1, 2, 3, 4};
-  refusing.erase(own);
-  run(400 * kMs);
-  EXPECT_EQ(insisted_at(), refusing);
+TEST_F(Sessions, AStallOfItsOwnOrOfAllControllersCostsNoTable) {
+  now += 5s;
+  run(1s);
+  all_offer(std::nullopt);
+  run(1s);
+  all_offer(Offer::follower);
+  run(5s);
+  EXPECT_EQ(number, 1);
 }
 
-TEST_F(Search, InsistsEverywhereBeforeItIsUnreachableThoughAnotherIsSilentToo) {
-  const std::uint32_t own = settle();
-  refusing = {(own + 1) % 5, (own + 2) % 5, (own + 3) % 5};
-  run(800 * kMs);
-  EXPECT_TRUE(std::ranges::includes(insisted_at(), refusing));
+TEST_F(Sessions, TurnsToTheLeaderOnlyWhileNoFollowerIsCurrent) {
+  const std::uint32_t first = own();
+  const std::uint32_t leader = (first + 1) % 5;
+  all_offer(Offer::none);
+  controllers[leader].offer = Offer::leader;
+  run(100ms);
+  controllers[first].offer = Offer::follower;
+  run(1s);
+  EXPECT_EQ(number, 1);
+
+  controllers[first].offer = Offer::none;
+  run(300ms);
+  EXPECT_EQ(own(), leader);
+  controllers[first].offer = Offer::follower;
+  run(1'400ms);
+  EXPECT_EQ(own(), leader);
+  run(1'800ms);
+  EXPECT_EQ(own(), first);
 }
 
-TEST_F(Search, IsEasyOnControllersThatKeepRefusing) {
-  refusing = {0, 1, 2, 3, 4};
-  run(kSecond);
-  greetings.clear();
-  run(900 * kMs);
-  EXPECT_EQ(greetings.size(), 10);
-}
-
-TEST_F(Search, NoAnswerToAGreetingFromBeforeAStallOrACutCounts) {
-  run(250 * kMs);
-  const std::set<std::uint32_t> before = connections;
+TEST_F(Sessions, ActsOnNothingFromAnEarlierSubscriptionOrAnotherController) {
+  welcomes = false;
   session.renew();
-  for (const std::uint32_t controller : before) EXPECT_FALSE(session.open(controller));
+  run(1ms);
+  EXPECT_FALSE(session.current());
+  EXPECT_FALSE(session.accept(own(), protocol::Welcome{number - 1}));
+  EXPECT_FALSE(session.accept(own(), protocol::Table{}));
+  EXPECT_FALSE(session.accept((own() + 1) % 5, protocol::Welcome{number}));
+  EXPECT_TRUE(session.accept(own(), protocol::Welcome{number}));
+  EXPECT_THROW(session.accept(own(), protocol::Remove{}), DecodeError);
+}
+
+TEST_F(Sessions, OpensAConnectionAfreshOnlyIfItHasAnsweredBefore) {
+  Controller& silent = controllers[own()];
+  silent.offer.reset();
+  run(10s);
+  EXPECT_EQ(silent.hellos, 2);
+}
+
+TEST_F(Sessions, IsEasyOnAControllerThatIsDownUnlessItHasNoOther) {
+  const std::uint32_t down = (own() + 1) % 5;
+  controllers[down].refuses = true;
+  session.failed(down, now);
+  run(10s);
+  EXPECT_NEAR(std::exchange(controllers[down].hellos, 0), 15, 6);
+  all_offer(Offer::none);
+  run(10s);
+  EXPECT_NEAR(controllers[down].hellos, 150, 55);
+}
+
+TEST_F(Sessions, NothingPassesDuringACutAndNoConnectionOutlivesIt) {
+  const std::size_t before = controllers[0].heartbeats.size();
   session.set_cut(true);
-  run(kSecond);
-  EXPECT_EQ(connections, before);
+  EXPECT_FALSE(session.accept(own(), protocol::Remove{}));
+  run(1s);
+  EXPECT_EQ(controllers[0].heartbeats.size(), before);
+  EXPECT_TRUE(controllers[0].connected);
   session.set_cut(false);
-  run(kMs);
-  EXPECT_EQ(connections, std::set{greetings.at(3).controller});
-}
-
-TEST(Session, ServesSoonThoughTheControllersAreSilentUntilItInsists) {
-  Rig rig(true);
-  rig.answers = [](auto, const protocol::Hello& hello) { return hello.insist; };
-  rig.run(1100 * kMs);
-  const auto& hellos = rig.at(kSw1).hellos;
-  ASSERT_EQ(hellos.size(), 4);
-  for (std::uint32_t i = 0; i < 3; ++i) EXPECT_EQ(hellos[i].first, (hellos[0].first + i) % 3);
-  EXPECT_TRUE(rig.at(kSw1).agent->serving());
-}
-
-TEST(Session, HasANewTableSoonAfterAnElectionWithoutGoingBackToTheSilentLeader) {
-  Rig rig(true);
-  rig.run(50 * kMs);
-  Rig::Process& process = rig.at(kSw1);
-  const std::uint32_t leader = process.hellos.back().first;
-  process.connected = false;
-  bool elected = false;
-  rig.answers = [&](auto controller, auto&) {
-    if (controller != leader && !elected) process.frames.push_back(encode(protocol::ToAgent(protocol::TryElsewhere{})));
-    return controller != leader && elected;
-  };
-  rig.run(550 * kMs);
-  EXPECT_GT(process.hellos.size(), 8);
-  elected = true;
-  rig.run(50 * kMs);
-  EXPECT_EQ(process.agent->counters().tables, 2);
-  EXPECT_EQ(std::ranges::count(process.hellos, leader, [](const auto& hello) { return hello.first; }), 1);
+  run(5ms);
+  EXPECT_TRUE(session.current());
+  EXPECT_EQ(controllers[0].hellos, 2);
 }
 
 }  // namespace

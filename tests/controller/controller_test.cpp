@@ -5,7 +5,6 @@
 
 #include "base/codec.h"
 #include "controller/gossip.h"
-#include "controller/plant_clock.h"
 #include "support/inline_workers.h"
 #include "support/small_plant.h"
 
@@ -192,6 +191,7 @@ TEST_F(Controllers, ARequestThatAFalseAlarmLeavesNoRoomForIsAdmittedAfterIt) {
 
 TEST_F(Controllers, InAFloodANewGrantWaitsForItsAgentsNextWriteButARepairDoesNot) {
   members[1]->on_agent(1, encode(protocol::ToController(protocol::Hello{.nodes = {"sw"}, .address = "here"})), now);
+  members[1]->on_agent(1, encode(protocol::ToController(protocol::Subscribe{1})), now);
   pass(20 * kMillisecond);
   put(1, "c");
   pass(50 * kMillisecond);
@@ -214,31 +214,6 @@ TEST_F(Controllers, ADryRunReservesNothing) {
     EXPECT_EQ(replies.at(request).results.at(0).status->grants.size(), 1U);
   }
   EXPECT_EQ(ledger().tables().revision, 0U);
-}
-
-TEST(Clock, FollowsTheQuickestReadingAndNeverLagsTheLog) {
-  PlantClock clock;
-  clock.follow(5 * kSecond, 0);
-  clock.follow(5 * kSecond, 300 * kMillisecond);  // it was held up
-  EXPECT_EQ(clock.read(kSecond), 6 * kSecond);
-  clock.lead(8 * kSecond, kSecond);
-  EXPECT_EQ(clock.read(kSecond), 8 * kSecond);
-}
-
-TEST(Clock, AnAgentMovesOnlyAYoungClock) {
-  PlantClock clock;
-  clock.lead(5 * kSecond, 0);
-  clock.hint(60 * kSecond, kSecond);  // it kept running while all controllers were down
-  EXPECT_EQ(clock.read(kSecond), 60 * kSecond);
-  clock.hint(900 * kSecond, 21 * kSecond);
-  EXPECT_EQ(clock.read(21 * kSecond), 80 * kSecond);
-}
-
-TEST(Clock, ReadingsThatAreAllHeldUpDoNotSetItBack) {
-  PlantClock clock;
-  clock.follow(5 * kSecond, 0);
-  for (Micros now = kSecond; now <= 6 * kSecond; now += 100 * kMillisecond) clock.follow(4 * kSecond + now, now);
-  EXPECT_GT(clock.read(6 * kSecond), 11 * kSecond - 10 * kMillisecond);
 }
 
 }  // namespace

@@ -32,7 +32,7 @@ class Repairs : public LedgerTest {
   // Gives `core` a copy of the ledger.
   void lead() {
     core.role = {.leader = 0, .quarantined = false};
-    core.clock.lead(0, 0);
+    core.clock.lead({}, {});
     core.ledger = std::make_unique<Ledger>(decode_tables(encode_tables(ledger.tables())));
     core.picture.reset(core.ledger->view());
   }

@@ -17,20 +17,19 @@ using Step = std::variant<ToAgent, Record, std::string, std::uint8_t>;
 void run_agent(std::string_view script) {
   Micros now = kSecond;
   std::uint64_t datagrams = 0;
-  std::uint32_t greeted = 0;
-  agent::Agent agent({.nodes = {"sw"}, .address = "here", .boot = 1}, now);
-  const Overloaded take{[&](const ToAgent& message) { agent.on_controller(greeted, encode(message), now); },
+  agent::Agent agent({.nodes = {"sw"}, .address = "here", .controllers = 1, .boot = 1}, now);
+  const Overloaded take{[&](const ToAgent& message) { agent.on_controller(0, encode(message), now); },
                         [&](const Record& record) {
                           agent.on_datagram("edge", encode(Header{kVersion, 1, ++datagrams}) + encode(record), now);
                         },
                         [&](const std::string& bytes) {
                           agent.on_datagram("edge", bytes, now);
-                          agent.on_controller(greeted, bytes, now);
+                          agent.on_controller(0, bytes, now);
                         },
                         [&](std::uint8_t ms) { now += ms * kMillisecond; }};
   Decoder decoder(script);
   for (int steps = 0; steps < 60 && !decoder.done(); ++steps) {
-    greeted = agent.poll(now).connect.value_or(greeted);
+    std::ignore = agent.poll(now);
     std::visit(take, decoder.get<Step>());
   }
   std::ignore = agent.tallies(now);
@@ -52,7 +51,8 @@ std::vector<std::string> agent_seeds() {
   const Duty duty{0, simulator::kPlc, holding.spec->period_us, holding.spec->deadline_us, 10'000};
   const std::uint8_t tick = 10;
   std::string script;
-  for (const Step& step : std::initializer_list<Step>{ToAgent(Clock{{}, 0}),
+  for (const Step& step : std::initializer_list<Step>{ToAgent(Ack{Offer::follower}),
+                                                      ToAgent(Welcome{1}),
                                                       ToAgent(slice),
                                                       ToAgent(Table{}),
                                                       ToAgent(Install{holding, {0, 1, 2, 2, 1, 3}}),

@@ -80,15 +80,16 @@ void play(LoneController& lone, std::string_view script) {
 
 // Two agents join, a chain starts, and then a link falls silent.
 std::string script() {
-  const Said calm{false, Pulse{1}};
-  const Said also_calm{true, Pulse{1}};
+  const Said calm{false, Heartbeat{1, kSecond, {{0, 1, 3}}, 0, true}};
+  const Said also_calm{true, Heartbeat{1, kSecond, {{2}}}};
   const std::uint8_t tick = 6;
   std::string bytes;
   for (const Step& step : std::initializer_list<Step>{
            Said{false, Hello{.nodes = {"sw"}, .address = "a", .boot = 1}},
-           Said{true, Hello{.nodes = {"edge"}, .address = "b", .boot = 2, .plant_us = 5}}, tick, calm, also_calm, tick,
-           calm, also_calm, tick, PutChain{}, Said{false, Started{"chain", 1, 200'000}},
-           Said{false, Tallies{1, {{"chain", 9}}}}, tick, Said{false, Pulse{2, {{1, 1, 100'000}}, {3}}}, tick,
+           Said{true, Hello{.nodes = {"edge"}, .address = "b", .boot = 2}}, Said{false, Subscribe{1}},
+           Said{true, Subscribe{1, true}}, tick, calm, also_calm, tick, calm, also_calm, tick, PutChain{},
+           Said{false, Started{"chain", 1, 200'000}}, Said{false, Tallies{1, {{"chain", 9}}}}, tick,
+           Said{false, Heartbeat{2, kSecond, {{0, 1}, {{1, 1, LinkState::silent, 900'000}}}}}, tick,
            std::string("\x01\x08\x00\x00", 4)}) {
     Encoder(bytes).put(step);
   }

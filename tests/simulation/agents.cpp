@@ -67,7 +67,7 @@ void Agents::turn(std::size_t number) {
   for (const std::string& remark : output.remarks) world_.trace("{}: {}", plant_->nodes()[host.node].id, remark);
   world_.require(!output.rejected, "an agent is rejected: {}", output.rejected.value_or(""));
   for (const Member member : output.hang_up) controllers_.hang_up(*host.sessions.extract(member).mapped());
-  if (output.connect) connect(host, *output.connect);
+  for (const Member member : output.connect) connect(host, member);
   for (auto& [member, frame] : output.to_controllers) controllers_.send(*host.sessions.at(member), std::move(frame));
   for (agent::Datagram& datagram : output.datagrams) {
     Host& neighbour = hosts_.at(std::stoul(datagram.to));

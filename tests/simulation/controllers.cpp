@@ -7,6 +7,8 @@ namespace hollowmere::simulation {
 namespace {
 
 constexpr Micros kHop = 150;  // to a client or an agent; constant, so that a connection keeps its order
+constexpr Micros kConnectTimeout = kSecond;
+constexpr Micros kRetransmit = 200 * kMillisecond;
 
 }  // namespace
 
@@ -32,6 +34,8 @@ void Controllers::boot(Member member) {
   if (group[member].lost_data) notes_[member] = {};
   shells_[member].core = std::make_unique<controller::Controller>(settings, notes_[member]);
   shells_[member].powered = true;
+  for (OnFrame& on_frame : std::exchange(shells_[member].half_open, {}))
+    world_.after(world_.between(kHop, kRetransmit), [on_frame = std::move(on_frame)] { on_frame(std::nullopt); });
   std::vector<Planner>& planners = shells_[member].planners;
   for (const planning::Lane lane : planning::lanes_of_workers(settings.workers))
     planners.push_back({planning::Worker(planners.size()), lane});
@@ -42,9 +46,13 @@ void Controllers::crash(Member member) {
   count(shell.core->counters());
   for (const auto& [id, on_reply] : shell.calls) world_.after(kHop, [on_reply = on_reply] { on_reply(std::nullopt); });
   shells_[member].powered = world_.percent(50);
-  if (!shells_[member].powered) return;
-  for (const auto& [id, on_frame] : shell.sessions)
-    world_.after(kHop, [on_frame = on_frame] { on_frame(std::nullopt); });
+  for (const auto& [id, on_frame] : shell.sessions) {
+    if (shells_[member].powered) {
+      world_.after(kHop, [on_frame = on_frame] { on_frame(std::nullopt); });
+    } else {
+      shells_[member].half_open.push_back(on_frame);
+    }
+  }
 }
 
 void Controllers::notice(Member member, const replica::Notice& notice) {
@@ -65,8 +73,9 @@ Controllers::Session Controllers::connect(Member member, OnFrame on_frame) {
   const Process& process = group[member].process;
   if (process.up()) {
     shells_[member].sessions.emplace(numbers_ + 1, std::move(on_frame));
-  } else if (shells_[member].powered) {
-    world_.after(kHop, [on_frame = std::move(on_frame)] { on_frame(std::nullopt); });
+  } else {
+    world_.after(shells_[member].powered ? kHop : kConnectTimeout,
+                 [on_frame = std::move(on_frame)] { on_frame(std::nullopt); });
   }
   return {member, process.life(), ++numbers_};
 }

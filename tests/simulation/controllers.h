@@ -64,8 +64,9 @@ class Controllers final : public Tenant {
     std::map<controller::SessionId, OnFrame> sessions;
     bool cut = false;
     std::set<controller::SessionId> broken;
-    bool powered = true;  // otherwise no socket closes, and no connection is refused
-    Revision told = 0;    // to watchers
+    bool powered = true;             // otherwise no socket closes, and no connection is refused
+    std::vector<OnFrame> half_open;  // since the power went; the next heartbeat after it is back gets a reset
+    Revision told = 0;               // to watchers
   };
 
   bool passes(Member member, controller::SessionId session);

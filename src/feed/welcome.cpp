@@ -1,9 +1,9 @@
-#include "controller/welcome.h"
+#include "feed/welcome.h"
 
 #include "base/codec.h"
-#include "controller/agent_view.h"
+#include "protocol/agent_view.h"
 
-namespace hollowmere::controller {
+namespace hollowmere::feed {
 namespace {
 
 struct Draft {
@@ -17,7 +17,7 @@ using DraftsByNode = std::vector<Draft*>;
 
 void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& drafts) {
   for (const Holding& holding : chain.grants) {
-    const std::vector<NodeIndex> path = path_of(plant, *holding.grant);
+    const std::vector<NodeIndex> path = protocol::path_of(plant, *holding.grant);
     const bool rescue = chain.state == State::displaced && holding.phase == Phase::installing;
     for (const NodeIndex node : path) {
       if (drafts[node] == nullptr) continue;
@@ -30,15 +30,14 @@ void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& draft
   if (sink != nullptr) sink->table.duties.push_back({chain.id(), *chain.duty});
 }
 
-std::string finish(Draft draft, const ledger::Tables& tables, Micros plant_us) {
+std::string finish(Draft draft, const ledger::Tables& tables) {
   std::string bytes;
   const auto tell = [&](const protocol::ToAgent& message) { Encoder(bytes).put(message); };
   const auto end_of = [](const ledger::EndedDuty& ended) {
     return protocol::EndDuty{ended.chain, ended.duty.generation, ended.until_us};
   };
   for (const ledger::EndedDuty* ended : draft.missed) draft.table.ended.push_back(end_of(*ended));
-  tell(protocol::Clock{std::nullopt, plant_us});
-  tell(slice_for(tables, draft.joiner.hosted));
+  tell(protocol::slice_for(tables, draft.joiner.hosted));
   tell(std::move(draft.table));
   // A duty may also have begun while the agent was out of touch.
   for (const ledger::EndedDuty* ended : draft.missed) {
@@ -50,8 +49,8 @@ std::string finish(Draft draft, const ledger::Tables& tables, Micros plant_us) {
 
 }  // namespace
 
-std::vector<std::string> welcome(const ledger::Ledger& ledger, const delivery::Store& counts,
-                                 std::span<const Joiner> joiners, Micros plant_us) {
+std::vector<std::string> welcome(const ledger::Ledger& ledger, std::span<const Joiner> joiners,
+                                 const delivery::Store& counts) {
   const ledger::Tables& tables = ledger.tables();
   std::vector<Draft> drafts;
   drafts.reserve(joiners.size());
@@ -74,8 +73,8 @@ std::vector<std::string> welcome(const ledger::Ledger& ledger, const delivery::S
   });
   std::vector<std::string> messages;
   messages.reserve(drafts.size());
-  for (Draft& draft : drafts) messages.push_back(finish(std::move(draft), tables, plant_us));
+  for (Draft& draft : drafts) messages.push_back(finish(std::move(draft), tables));
   return messages;
 }
 
-}  // namespace hollowmere::controller
+}  // namespace hollowmere::feed

@@ -1,8 +1,8 @@
-#include "controller/flood_gauge.h"
+#include "feed/flood_gauge.h"
 
 #include <gtest/gtest.h>
 
-namespace hollowmere::controller {
+namespace hollowmere::feed {
 namespace {
 
 class Flood : public testing::Test {
@@ -30,4 +30,4 @@ TEST_F(Flood, TheHoldIsBoundedAndEndsSoonAfterTheFlood) {
 }
 
 }  // namespace
-}  // namespace hollowmere::controller
+}  // namespace hollowmere::feed

@@ -9,15 +9,15 @@
 #include "delivery/store.h"
 #include "ledger/ledger.h"
 
-namespace hollowmere::controller {
+namespace hollowmere::feed {
 
 struct Joiner {
   std::span<const NodeIndex> hosted;  // no two have a node in common
   Micros informed_until = kNever;     // it may have missed the duties that ended from then on
 };
 
-// For each, encoded: a Clock, its Slice, its Table, and the duties that it may have missed.
-std::vector<std::string> welcome(const ledger::Ledger& ledger, const delivery::Store& counts,
-                                 std::span<const Joiner> joiners, Micros plant_us);
+// For each, encoded: its Slice, its Table, and the duties that it may have missed.
+std::vector<std::string> welcome(const ledger::Ledger& ledger, std::span<const Joiner> joiners,
+                                 const delivery::Store& counts);
 
-}  // namespace hollowmere::controller
+}  // namespace hollowmere::feed

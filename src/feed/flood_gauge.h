@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 
-namespace hollowmere::controller {
+namespace hollowmere::feed {
 
 // Tells a flood of new grants from ordinary work.
 //
@@ -35,4 +35,4 @@ class FloodGauge {
   Micros busy_until_ = -kNever;
 };
 
-}  // namespace hollowmere::controller
+}  // namespace hollowmere::feed

@@ -8,14 +8,14 @@
 #include "ledger/ledger.h"
 #include "protocol/management.h"
 
-namespace hollowmere::controller {
+namespace hollowmere::protocol {
 
 // The nodes named, and the devices that live with them.
 std::vector<NodeIndex> hosted_by(const Plant& plant, const std::vector<NodeIndex>& named);
 
-protocol::Slice slice_for(const ledger::Tables& tables, std::span<const NodeIndex> hosted);
+Slice slice_for(const ledger::Tables& tables, std::span<const NodeIndex> hosted);
 
 // The node before each hop, and then the sink.
 std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant);
 
-}  // namespace hollowmere::controller
+}  // namespace hollowmere::protocol

@@ -1,8 +1,8 @@
-#include "controller/agent_view.h"
+#include "protocol/agent_view.h"
 
 #include <algorithm>
 
-namespace hollowmere::controller {
+namespace hollowmere::protocol {
 
 std::vector<NodeIndex> hosted_by(const Plant& plant, const std::vector<NodeIndex>& named) {
   std::vector<NodeIndex> hosted;
@@ -18,9 +18,9 @@ std::vector<NodeIndex> hosted_by(const Plant& plant, const std::vector<NodeIndex
   return hosted;
 }
 
-protocol::Slice slice_for(const ledger::Tables& tables, std::span<const NodeIndex> hosted) {
+Slice slice_for(const ledger::Tables& tables, std::span<const NodeIndex> hosted) {
   const Plant& plant = *tables.plant;
-  protocol::Slice slice{plant.timing(), plant.layout().profiles};
+  Slice slice{plant.timing(), plant.layout().profiles};
   for (const NodeIndex node : hosted) {
     slice.nodes.push_back({node, plant.nodes()[node]});
     for (const Plant::Port& port : plant.ports(node)) {
@@ -38,4 +38,4 @@ std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant) {
   return path;
 }
 
-}  // namespace hollowmere::controller
+}  // namespace hollowmere::protocol

@@ -1,0 +1,101 @@
+#include "health/evidence.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "model/timers.h"
+
+namespace hollowmere::health {
+namespace {
+
+using protocol::LinkReport;
+using protocol::LinkState;
+
+bool is_own_word(const Plant& plant, NodeIndex node, const LinkReport& report) {
+  if (!plant.has_part(link_part(report.link)) || report.witness != node) return false;
+  const Link& link = plant.links()[report.link];
+  return (link.a == node || link.b == node) && report.state > LinkState::up && report.state <= LinkState::silent &&
+         is_instant(report.since_us);
+}
+
+bool say_the_same(const Testimony& a, const Testimony& b) {
+  const auto gist_in = [](const Testimony& testimony) {
+    return [&testimony](const LinkReport& report) {
+      return std::tuple(report.link, report.state, condition_after(testimony.sent() - plant_time(report.since_us)));
+    };
+  };
+  return std::ranges::equal(a.reports, b.reports, {}, gist_in(a), gist_in(b));
+}
+
+}  // namespace
+
+const LinkReport* Testimony::report_on(LinkIndex link) const {
+  const auto found = std::ranges::find(reports, link, &LinkReport::link);
+  return found == reports.end() ? nullptr : &*found;
+}
+
+Condition condition_after(Duration silence) {
+  if (silence >= timers::kFailAfter) return Condition::failed;
+  return silence >= timers::kDownAfter ? Condition::down : Condition::suspect;
+}
+
+bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now) {
+  if (!heartbeat.plant_us) return false;
+  std::vector<LinkReport> reports = heartbeat.links.reports;
+  std::ranges::stable_sort(reports, {}, &LinkReport::witness);
+  bool changed = false;
+  for (const NodeIndex node : heartbeat.links.nodes) {
+    const auto own = std::ranges::equal_range(reports, node, {}, &LinkReport::witness);
+    changed |=
+        take(plant, {node, boot, *heartbeat.plant_us, heartbeat.controller, {own.begin(), own.end()}}, false, now);
+  }
+  return changed;
+}
+
+bool Evidence::hear_relayed(const Plant& plant, Testimony testimony, PlantTime now) {
+  return take(plant, std::move(testimony), true, now);
+}
+
+bool Evidence::take(const Plant& plant, Testimony testimony, bool relayed, PlantTime now) {
+  if (!plant.has_part(node_part(testimony.node)) || !is_instant(testimony.sent_us)) return false;
+  std::erase_if(testimony.reports,
+                [&](const LinkReport& report) { return !is_own_word(plant, testimony.node, report); });
+  // A clock that is ahead buys no longer lease, and the ages of its silences stay what they are.
+  const Micros ahead_us = std::max<Micros>(0, testimony.sent_us - micros(now));
+  testimony.sent_us -= ahead_us;
+  for (LinkReport& report : testimony.reports) report.since_us -= ahead_us;
+
+  if (nodes_.size() <= testimony.node) nodes_.resize(plant.nodes().size());
+  Entry& entry = nodes_[testimony.node];
+  const bool same_connection = !relayed && !entry.relayed && entry.testimony.boot == testimony.boot;
+  if (!same_connection && testimony.sent_us < entry.testimony.sent_us) return false;
+  const bool changed = !say_the_same(entry.testimony, testimony);
+  entry = {std::move(testimony), relayed};
+  return changed;
+}
+
+std::vector<Inquiry> Evidence::inquiries(const Plant& plant, PlantTime now) const {
+  // Early enough for the answer to come before the node is overdue.
+  constexpr Duration kAskAfter = timers::kOverdueAfter - timers::kHeartbeatEvery * 3 / 2;
+  std::vector<Inquiry> inquiries;
+  for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
+    const bool direct = node < nodes_.size() && !nodes_[node].relayed && now - of(node).sent() < kAskAfter;
+    if (!direct && plant.has_part(node_part(node))) inquiries.push_back({node, of(node).sent_us});
+  }
+  return inquiries;
+}
+
+std::vector<Testimony> Evidence::answer(const std::vector<Inquiry>& inquiries) const {
+  std::vector<Testimony> newer;
+  for (const auto& [node, known_us] : inquiries) {
+    if (of(node).sent_us > known_us) newer.push_back(of(node));
+  }
+  return newer;
+}
+
+const Testimony& Evidence::of(NodeIndex node) const {
+  static const Testimony kNothing;
+  return node < nodes_.size() ? nodes_[node].testimony : kNothing;
+}
+
+}  // namespace hollowmere::health

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/clocks.h"
+#include "model/health.h"
+#include "protocol/management.h"
+
+namespace hollowmere::health {
+
+// What the latest heartbeat that listed a node said of it.
+struct Testimony {
+  NodeIndex node = 0;
+  std::uint64_t boot = 0;                   // of its agent
+  Micros sent_us = -kNever;                 // by the agent's own stamp, so one that was held up is no newer for that
+  std::optional<std::uint32_t> controller;  // that its agent subscribes to
+  std::vector<protocol::LinkReport> reports;
+  TAGS(node = 1, boot = 2, sent_us = 3, controller = 4, reports = 5);
+
+  [[nodiscard]] bool exists() const { return sent_us != -kNever; }
+  [[nodiscard]] PlantTime sent() const { return plant_time(sent_us); }
+  // Null if it vouches for the link.
+  [[nodiscard]] const protocol::LinkReport* report_on(LinkIndex link) const;
+};
+
+// A node that a controller does not hear itself, and asks the others about.
+struct Inquiry {
+  NodeIndex node = 0;
+  Micros known_us = 0;  // the Testimony that it has
+  TAGS(node = 1, known_us = 2);
+};
+
+// Suspect, down or failed.
+Condition condition_after(Duration silence);
+
+// All that one controller has heard from the agents.
+class Evidence {
+ public:
+  // These two return whether a link's verdict may have changed. What does not fit the plant is left out.
+  bool hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now);
+  bool hear_relayed(const Plant& plant, Testimony testimony, PlantTime now);
+
+  // Empty while every agent reaches this controller.
+  [[nodiscard]] std::vector<Inquiry> inquiries(const Plant& plant, PlantTime now) const;
+  [[nodiscard]] std::vector<Testimony> answer(const std::vector<Inquiry>& inquiries) const;
+
+  // An empty one for a node that has never been heard.
+  [[nodiscard]] const Testimony& of(NodeIndex node) const;
+
+  // This controller has started, or been stalled, at this time. It may have missed what was said before.
+  PlantTime listening_since;
+
+ private:
+  struct Entry {
+    Testimony testimony;
+    bool relayed = false;
+  };
+
+  bool take(const Plant& plant, Testimony testimony, bool relayed, PlantTime now);
+
+  std::vector<Entry> nodes_;
+};
+
+}  // namespace hollowmere::health

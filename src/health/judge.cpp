@@ -1,0 +1,271 @@
+#include "health/judge.h"
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "model/timers.h"
+
+namespace hollowmere::health {
+namespace {
+
+using protocol::LinkReport;
+using protocol::LinkState;
+
+struct Verdict {
+  Condition condition = Condition::healthy;
+  PlantTime since;
+};
+
+// All conditions short of silence let a message pass.
+Condition silence_of(Condition condition) { return is_silent(condition) ? condition : Condition::healthy; }
+
+// Only links are witnessed. Nodes are judged from them, and from when their agents were last heard.
+class Evaluation {
+ public:
+  Evaluation(const Plant& plant, const Evidence& evidence, const SharedVector<Health>& present, PlantTime now)
+      : plant_(plant),
+        evidence_(evidence),
+        present_(present),
+        now_(now),
+        links_(plant.links().size()),
+        missed_(plant.nodes().size(), Condition::healthy),
+        ways_(plant.nodes().size()) {
+    for (LinkIndex link = 0; link < links_.size(); ++link) links_[link] = judge_link(link);
+    find_missed_agents();
+    find_ways();
+    list_last_words();
+  }
+
+  [[nodiscard]] ledger::SetHealth verdicts() const {
+    ledger::SetHealth set;
+    const auto add = [&](PartIndex part, const Verdict& verdict) {
+      if (verdict.condition != present_[part].condition && plant_.has_part(part))
+        set.verdicts.push_back({part, verdict.condition, micros(verdict.since)});
+    };
+    for (LinkIndex link = 0; link < links_.size(); ++link) add(link_part(link), links_[link]);
+    for (NodeIndex node = 0; node < ways_.size(); ++node) add(node_part(node), judge_node(node));
+    return set;
+  }
+
+ private:
+  [[nodiscard]] Verdict present(PartIndex part) const {
+    return {present_[part].condition, plant_time(present_[part].since_us)};
+  }
+  [[nodiscard]] Duration unheard_for(NodeIndex node) const { return now_ - evidence_.of(node).sent(); }
+  [[nodiscard]] bool is_heard(NodeIndex node) const { return unheard_for(node) < timers::kOverdueAfter; }
+  [[nodiscard]] bool has_lease(NodeIndex node) const { return unheard_for(node) < timers::kLease; }
+
+  [[nodiscard]] const LinkReport* report_of(NodeIndex witness, LinkIndex link) const {
+    return has_lease(witness) ? evidence_.of(witness).report_on(link) : nullptr;
+  }
+  // A witness that has just started says nothing of its link either way.
+  [[nodiscard]] bool is_starting(NodeIndex witness, LinkIndex link) const {
+    const LinkReport* report = report_of(witness, link);
+    return report != nullptr && report->state == LinkState::starting;
+  }
+
+  // A link is what the worse of its ends says. With no word from either, it stays as it is.
+  [[nodiscard]] Verdict judge_link(LinkIndex link) const {
+    const Verdict was = present(link_part(link));
+    std::optional<Verdict> worst;
+    for (const NodeIndex end : {plant_.links()[link].a, plant_.links()[link].b}) {
+      const std::optional<Verdict> word = word_of(end, link, was);
+      if (word && (!worst || word->condition > worst->condition)) worst = word;
+    }
+    return worst.value_or(was);
+  }
+
+  [[nodiscard]] std::optional<Verdict> word_of(NodeIndex end, LinkIndex link, const Verdict& was) const {
+    if (!has_lease(end) || is_starting(end, link)) return std::nullopt;
+    const LinkReport* report = report_of(end, link);
+    const PlantTime sent = evidence_.of(end).sent();
+    if (report != nullptr && report->state == LinkState::silent) {
+      // Only the witness's own dates count, so a verdict is the same whoever hears of it, and however late. One that
+      // has restarted or been stalled dates the silence afresh, but the ledger knows better.
+      const PlantTime since = std::min(plant_time(report->since_us), is_silent(was.condition) ? was.since : sent);
+      return Verdict{std::max(condition_after(sent - since), silence_of(was.condition)), since};
+    }
+    // The last heartbeat of an agent that died still vouches for its links.
+    if (is_silent(was.condition) && sent < was.since + timers::kHeartbeatEvery) return std::nullopt;
+    if (report == nullptr) return Verdict{Condition::healthy, now_};
+    return Verdict{report->state == LinkState::held ? Condition::held : Condition::degraded, now_};
+  }
+
+  // The nodes that were last heard in the same heartbeat as this one, and are joined to it.
+  [[nodiscard]] std::vector<NodeIndex> agent_of(NodeIndex start, std::vector<bool>& seen) const {
+    std::vector<NodeIndex> nodes{start};
+    seen[start] = true;
+    for (std::size_t next = 0; next < nodes.size(); ++next) {
+      for (const Plant::Port& port : plant_.ports(nodes[next])) {
+        if (seen[port.to] || !share_heartbeat(start, port.to)) continue;
+        seen[port.to] = true;
+        nodes.push_back(port.to);
+      }
+    }
+    return nodes;
+  }
+
+  [[nodiscard]] bool share_heartbeat(NodeIndex a, NodeIndex b) const {
+    return evidence_.of(a).boot == evidence_.of(b).boot && evidence_.of(a).sent_us == evidence_.of(b).sent_us;
+  }
+
+  // An agent is missed if every neighbour that is heard has lost it, and its heartbeats stopped at the same time.
+  // That holds from the first reports on. Returns the best of those links, or healthy if it is not missed.
+  [[nodiscard]] Condition missed(const std::vector<NodeIndex>& agent) const {
+    Condition best = Condition::failed;
+    bool together = false;
+    for (const NodeIndex node : agent) {
+      for (const Plant::Port& port : plant_.ports(node)) {
+        if (share_heartbeat(node, port.to) || !has_lease(port.to) || is_starting(port.to, port.link)) continue;
+        const Verdict& link = links_[port.link];
+        if (!is_silent(link.condition)) {
+          if (is_heard(port.to)) return Condition::healthy;
+          continue;
+        }
+        best = std::min(best, link.condition);
+        const Testimony& own = evidence_.of(node);
+        const bool outlived_it = own.report_on(port.link) != nullptr;
+        together |= !outlived_it && std::chrono::abs(own.sent() - link.since) < timers::kOverdueAfter;
+      }
+    }
+    return together ? best : Condition::healthy;
+  }
+
+  void find_missed_agents() {
+    std::vector<bool> seen(missed_.size());
+    for (LinkIndex link = 0; link < links_.size(); ++link) {
+      if (!is_silent(links_[link].condition)) continue;
+      for (const NodeIndex end : {plant_.links()[link].a, plant_.links()[link].b}) {
+        if (seen[end] || !evidence_.of(end).exists()) continue;
+        const std::vector<NodeIndex> agent = agent_of(end, seen);
+        const Condition condition = missed(agent);
+        for (const NodeIndex node : agent) missed_[node] = condition;
+      }
+    }
+  }
+
+  [[nodiscard]] bool is_alive(NodeIndex node) const { return is_heard(node) && !is_silent(missed_[node]); }
+
+  // For each node, the best way to it from one that is alive. A way is as bad as its worst silence.
+  void find_ways() {
+    std::vector<NodeIndex> pending;
+    for (NodeIndex node = 0; node < ways_.size(); ++node) {
+      if (is_alive(node)) {
+        ways_[node] = Condition::healthy;
+      } else {
+        pending.push_back(node);
+      }
+    }
+    for (std::size_t next = 0; next < pending.size(); ++next) {
+      const NodeIndex node = pending[next];
+      const std::optional<Condition> before = ways_[node];
+      for (const Plant::Port& port : plant_.ports(node)) {
+        const Condition link = silence_of(links_[port.link].condition);
+        if (!ways_[port.to] || (!is_silent(link) && is_starting(port.to, port.link))) continue;
+        const Condition way = std::max({*ways_[port.to], link, missed_[node]});
+        ways_[node] = std::min(way, ways_[node].value_or(way));
+      }
+      if (ways_[node] == before) continue;
+      for (const Plant::Port& port : plant_.ports(node)) {
+        if (!ways_[port.to] || *ways_[port.to] > *ways_[node]) pending.push_back(port.to);
+      }
+    }
+  }
+
+  // Its agent has yet to be started.
+  [[nodiscard]] bool is_new(NodeIndex node) const {
+    return !evidence_.of(node).exists() && present_[node_part(node)].condition == Condition::unreachable;
+  }
+
+  void list_last_words() {
+    for (NodeIndex node = 0; node < ways_.size(); ++node) {
+      if (!plant_.has_part(node_part(node)) || plant_.nodes()[node].kind == NodeKind::device || is_new(node)) continue;
+      ++plant_size_;
+      if (!is_heard(node)) last_words_.push_back(evidence_.of(node).sent());
+    }
+    std::ranges::sort(last_words_);
+  }
+
+  // Then the controllers may be the island. Regions that fall silent one after another are judged one by one.
+  [[nodiscard]] bool fell_silent_with_most_of_the_plant(NodeIndex node) const {
+    const PlantTime last = evidence_.of(node).sent();
+    const auto together = std::ranges::upper_bound(last_words_, last + timers::kLease) -
+                          std::ranges::lower_bound(last_words_, last - timers::kLease);
+    return 2 * together > plant_size_;
+  }
+
+  [[nodiscard]] Verdict best_link(NodeIndex node) const {
+    std::optional<Verdict> best;
+    for (const Plant::Port& port : plant_.ports(node)) {
+      if (!best || links_[port.link].condition < best->condition) best = links_[port.link];
+      if (!is_silent(best->condition)) break;
+    }
+    return best.value_or(Verdict{});
+  }
+
+  // A node is no better than its best link, even if its agent is heard.
+  [[nodiscard]] Verdict judge_node(NodeIndex node) const {
+    const Verdict link = best_link(node);
+    const Verdict own = is_alive(node) ? Verdict{Condition::healthy, now_} : judge_silent_node(node);
+    return silence_of(link.condition) > own.condition ? link : own;
+  }
+
+  [[nodiscard]] Verdict judge_silent_node(NodeIndex node) const {
+    const Verdict was = present(node_part(node));
+    const Testimony& last = evidence_.of(node);
+    const PlantTime since = last.exists() ? last.sent() : evidence_.listening_since;
+    const Duration silence = now_ - since;
+    // It takes a controller this long to catch up on what it has missed.
+    const bool informed = now_ - evidence_.listening_since >= timers::kOverdueAfter;
+
+    const bool island = fell_silent_with_most_of_the_plant(node);
+    // If the controllers may be the island, only the word of a node's own witnesses counts.
+    const Condition way = informed && !island ? ways_[node].value_or(missed_[node]) : missed_[node];
+    if (is_silent(way)) {
+      const Condition floor = has_lease(node) ? Condition::suspect : silence_of(was.condition);
+      return {std::max(floor, std::min(way, condition_after(silence))), since};
+    }
+    if (has_lease(node)) return {Condition::healthy, now_};
+    const bool reached = ways_[node] == Condition::healthy;
+    if (!informed || silence < timers::kLease || (was.condition == Condition::failed && !reached)) return was;
+
+    const bool has_witness =
+        std::ranges::any_of(plant_.ports(node), [&](const auto& port) { return is_heard(port.to); });
+    const bool unheard = (island || !ways_[node]) && !has_witness && !is_new(node);
+    return {unheard ? Condition::unheard : Condition::unreachable, since};
+  }
+
+  const Plant& plant_;
+  const Evidence& evidence_;
+  const SharedVector<Health>& present_;
+  PlantTime now_;
+  std::vector<Verdict> links_;
+  std::vector<Condition> missed_;               // by node
+  std::vector<std::optional<Condition>> ways_;  // by node; nothing if there is no way at all
+  std::ptrdiff_t plant_size_ = 0;               // in switches and edge nodes
+  std::vector<PlantTime> last_words_;           // of those that are not heard, ascending
+};
+
+// The usual case, which spares a large plant the walk over every link.
+bool all_is_well(const Plant& plant, const Evidence& evidence, const SharedVector<Health>& present, PlantTime now) {
+  for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
+    const Testimony& last = evidence.of(node);
+    if (!last.reports.empty() || (now - last.sent() >= timers::kOverdueAfter && plant.has_part(node_part(node))))
+      return false;
+  }
+  for (PartIndex part = 0; part < present.size(); ++part) {
+    if (present[part].condition != Condition::healthy) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+ledger::SetHealth judge(const Plant& plant, const Evidence& evidence, const SharedVector<Health>& present,
+                        PlantTime now) {
+  if (all_is_well(plant, evidence, present, now)) return {};
+  return Evaluation(plant, evidence, present, now).verdicts();
+}
+
+}  // namespace hollowmere::health

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/shared_vector.h"
+#include "health/evidence.h"
+#include "ledger/command.h"
+
+namespace hollowmere::health {
+
+// The verdicts in which the evidence differs from the present health, which is by part. It changes nothing, and
+// remembers nothing. docs/failures.md has its rules.
+ledger::SetHealth judge(const Plant& plant, const Evidence& evidence, const SharedVector<Health>& present,
+                        PlantTime now);
+
+}  // namespace hollowmere::health

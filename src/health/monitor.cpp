@@ -1,0 +1,166 @@
+#include "health/monitor.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "health/judge.h"
+#include "model/timers.h"
+
+namespace hollowmere::health {
+namespace {
+
+using protocol::Offer;
+
+std::size_t count_agents(const ledger::Tables& tables) {
+  absl::flat_hash_set<std::string_view> addresses;
+  tables.addresses.for_each([&](const std::string& address) {
+    if (!address.empty()) addresses.insert(address);
+  });
+  return addresses.size();
+}
+
+}  // namespace
+
+protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
+  const bool has_clock = heartbeat.plant_us && is_instant(*heartbeat.plant_us);
+  clock_.take_vote(boot, has_clock ? std::optional(plant_time(*heartbeat.plant_us)) : std::nullopt, at.now);
+  if (!clock_.is_sure() || at.tables == nullptr) return {};
+  const PlantTime now = *clock_.read(at.now);
+  if (evidence_.hear(*at.tables->plant, boot, heartbeat, now)) note_news(at, heartbeat.links.reports);
+  return {offer(at), protocol::Clock{heartbeat.local_us, micros(now)}};
+}
+
+void Monitor::note_news(const Situation& at, const std::vector<protocol::LinkReport>& reports) {
+  next_ruling_ = at.now;
+  const PlantTime now = *clock_.read(at.now);
+  const auto has_chains_out = [&](const protocol::LinkReport& report) {
+    if (report.state != protocol::LinkState::silent || !at.tables->plant->has_part(link_part(report.link)))
+      return false;
+    const Health& health = at.tables->health[link_part(report.link)];
+    return health.condition != Condition::failed || now - plant_time(health.since_us) < timers::kPromise;
+  };
+  out_.hurry |= !leads(at) && std::ranges::any_of(reports, has_chains_out);
+}
+
+// A follower's ledger is current if it has all that the leader had a moment ago. That is not so if it has no leader,
+// is cut off from it in either direction, or cannot keep up. Its agents are then better served elsewhere.
+Offer Monitor::offer(const Situation& at) {
+  if (!at.caught_up) return Offer::none;
+  if (leads(at)) return Offer::leader;
+  while (!marks_.empty() && at.now - marks_.front().asked >= timers::kOverdueAfter) marks_.pop_front();
+  return !marks_.empty() && at.applied >= marks_.front().applied ? Offer::follower : Offer::none;
+}
+
+void Monitor::on_peer(const Situation& at, replica::Member from, PeerMessage message) {
+  if (Pong* answer = std::get_if<Pong>(&message)) return take(at, from, std::move(*answer));
+  const Ping& ping = std::get<Ping>(message);
+  peers_[from] = {ping.sender, at.now, ping.local_us};
+  pong(at, from, evidence_.answer(ping.inquiries));
+}
+
+void Monitor::pong(const Situation& at, replica::Member to, std::vector<Testimony> testimonies) {
+  out_.to_peers.emplace_back(to, Pong{{peers_[to].echo_us, micros(clock_.read(at.now).value_or(PlantTime()))},
+                                      clock_.source(),
+                                      leads(at) ? std::optional(at.applied) : std::nullopt,
+                                      std::move(testimonies)});
+}
+
+void Monitor::take(const Situation& at, replica::Member from, Pong pong) {
+  if (!pong.clock.is_valid() || pong.source == TimeSource::none || pong.source > TimeSource::controller) return;
+  const HostTime asked = host_time(pong.clock.echo_local_us.value_or(0));
+  // It was meant for an earlier process, whose clock may have been another.
+  if (asked > at.now || asked < first_ping_) return;
+  const bool from_leader = pong.leader_applied && at.role.leader == from;
+  clock_.hear(pong.clock, pong.source, from_leader, at.now);
+  if (from_leader) {
+    if (marks_.size() > timers::kMissedHeartbeats) marks_.pop_front();
+    marks_.push_back({asked, *pong.leader_applied});
+  }
+  if (!clock_.is_sure()) return;
+  for (Testimony& testimony : pong.testimonies) {
+    const NodeIndex node = testimony.node;
+    if (evidence_.hear_relayed(*at.tables->plant, std::move(testimony), *clock_.read(at.now)))
+      note_news(at, evidence_.of(node).reports);
+  }
+}
+
+void Monitor::keep_time(const Situation& at) {
+  if (at.caught_up && !clock_.is_sure())
+    clock_.count_votes(count_agents(*at.tables), plant_time(at.tables->time_us), at.now);
+  if (leads(at)) clock_.lead(plant_time(at.tables->time_us), at.now);
+}
+
+void Monitor::work(const Situation& at) {
+  for (VerdictRecord& record : std::exchange(committed_, {}))
+    out_.verdicts.emplace_back(std::move(record)).commit = at.now - ruled_at_;
+  keep_time(at);
+  const std::optional<PlantTime> now = clock_.read(at.now);
+  if (now) {
+    const Duration gap = *now - std::exchange(last_work_, now).value_or(plant_time(-kNever));
+    // What was heard would lie in the future.
+    if (gap < -timers::kHeartbeatEvery) evidence_ = {};
+    if (std::chrono::abs(gap) > 2 * timers::kHeartbeatEvery) evidence_.listening_since = *now;
+  }
+
+  // A new leader answers at once, since its followers can serve no agent before.
+  const std::pair office(at.role.term, clock_.source());
+  const bool is_news = leads(at) && std::exchange(announced_, office) != office;
+  const bool ping = at.now >= next_ping_;
+  if (ping) next_ping_ = at.now + timers::kHeartbeatEvery - (at.now - next_ping_) % timers::kHeartbeatEvery;
+  first_ping_ = std::min(first_ping_, at.now);
+  std::vector<Inquiry> inquiries;
+  if (ping && clock_.is_sure()) inquiries = evidence_.inquiries(*at.tables->plant, *now);
+  for (replica::Member member = 0; member < peers_.size(); ++member) {
+    if (member == self_) continue;
+    if (ping) out_.to_peers.emplace_back(member, Ping{micros(at.now), own_status(at), inquiries});
+    if (is_news && peers_[member].heard != kLongAgo) pong(at, member, {});
+  }
+  if (leads(at) && now && !ruling_ && (is_news || at.now >= next_ruling_)) rule(at, *now);
+}
+
+void Monitor::rule(const Situation& at, PlantTime now) {
+  next_ruling_ = at.now + timers::kHeartbeatEvery / 2;
+  const Plant& plant = *at.tables->plant;
+  ledger::SetHealth set = judge(plant, evidence_, at.tables->health, now);
+  if (set.verdicts.empty()) return;
+  std::vector<VerdictRecord> records;
+  records.reserve(set.verdicts.size());
+  for (const auto& verdict : set.verdicts) records.push_back(record_of(verdict, plant, evidence_, now));
+  ruling_ = true;
+  log_.propose({std::move(set)}, [this, records = std::move(records)](const ledger::CommitResult& result) mutable {
+    ruling_ = false;
+    if (result.kind == ledger::CommitResult::applied) committed_ = std::move(records);
+  });
+  ruled_at_ = at.now;
+}
+
+MemberStatus Monitor::own_status(const Situation& at) {
+  return {true, at.role.quarantined, at.applied, at.tables != nullptr ? at.tables->revision : 0, at.subscribers};
+}
+
+std::vector<MemberStatus> Monitor::members(const Situation& at) const {
+  std::vector<MemberStatus> members;
+  for (const Peer& peer : peers_) members.emplace_back(peer.status).heard = at.now - peer.heard < timers::kOverdueAfter;
+  members[self_] = own_status(at);
+  return members;
+}
+
+std::vector<AgentStatus> Monitor::agents(const Situation& at) const {
+  std::vector<AgentStatus> agents;
+  if (at.tables == nullptr || !clock_.is_sure()) return agents;
+  const std::vector<Node>& nodes = at.tables->plant->nodes();
+  const PlantTime now = *clock_.read(at.now);
+  absl::flat_hash_map<std::uint64_t, std::size_t> by_boot;
+  for (NodeIndex node = 0; node < nodes.size(); ++node) {
+    const Testimony& last = evidence_.of(node);
+    if (nodes[node].kind == NodeKind::device || now - last.sent() >= timers::kLease) continue;
+    const auto [found, is_new] = by_boot.try_emplace(last.boot, agents.size());
+    if (is_new) agents.push_back({node, 0, last.controller});
+    ++agents[found->second].nodes;
+  }
+  return agents;
+}
+
+}  // namespace hollowmere::health

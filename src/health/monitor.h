@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "health/peer_messages.h"
+#include "health/verdict_log.h"
+#include "ledger/command_log.h"
+#include "ledger/tables.h"
+#include "replica/replica.h"
+
+namespace hollowmere::health {
+
+// One controller's view of the cluster's health: the agents' evidence, the other controllers, and plant time.
+// As the leader, it puts its verdicts into the log.
+class Monitor {
+ public:
+  // What the controller around it knows at one moment.
+  struct Situation {
+    HostTime now;
+    const ledger::Tables* tables = nullptr;  // null until the first snapshot
+    replica::Role role;
+    replica::Index applied = 0;
+    bool caught_up = false;  // it has a leader, and has applied all that earlier leaders committed
+    std::size_t subscribers = 0;
+  };
+  struct Output {
+    std::vector<std::pair<replica::Member, PeerMessage>> to_peers;
+    std::vector<VerdictRecord> verdicts;  // that the ledger has taken
+    bool hurry = false;                   // chains are out, so a silent leader should be replaced soon
+  };
+
+  // Only this sets the clock.
+  Monitor(replica::Member self, std::uint32_t members, ledger::CommandLog& log, PlantClock& clock)
+      : self_(self), log_(log), clock_(clock), peers_(members) {}
+
+  // It lists only nodes that the agent may speak for. Returns the answer.
+  protocol::Ack on_heartbeat(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat);
+  // These two need the tables.
+  void on_peer(const Situation& at, replica::Member from, PeerMessage message);
+  void work(const Situation& at);
+  // The ledger has begun a new history.
+  void forget_evidence() { evidence_ = {}; }
+  [[nodiscard]] Output take_output() { return std::exchange(out_, {}); }
+
+  [[nodiscard]] std::vector<MemberStatus> members(const Situation& at) const;
+  // Those whose lease holds.
+  [[nodiscard]] std::vector<AgentStatus> agents(const Situation& at) const;
+
+ private:
+  struct Peer {
+    MemberStatus status;
+    HostTime heard = kLongAgo;
+    Micros echo_us = 0;  // from its last Ping
+  };
+  // The leader had applied so much, some time after this controller asked.
+  struct Mark {
+    HostTime asked;
+    replica::Index applied = 0;
+  };
+
+  [[nodiscard]] bool leads(const Situation& at) const { return at.caught_up && at.role.leader == self_; }
+  [[nodiscard]] static MemberStatus own_status(const Situation& at);
+  [[nodiscard]] protocol::Offer offer(const Situation& at);
+  void pong(const Situation& at, replica::Member to, std::vector<Testimony> testimonies);
+  void take(const Situation& at, replica::Member from, Pong pong);
+  void note_news(const Situation& at, const std::vector<protocol::LinkReport>& reports);
+  void keep_time(const Situation& at);
+  void rule(const Situation& at, PlantTime now);
+
+  replica::Member self_;
+  ledger::CommandLog& log_;
+  PlantClock& clock_;
+  Evidence evidence_;
+  std::vector<Peer> peers_;
+  std::deque<Mark> marks_;  // oldest first
+  Output out_;
+  std::vector<VerdictRecord> committed_;  // since the last `work`
+  HostTime ruled_at_;
+  HostTime first_ping_ = host_time(kNever);
+  HostTime next_ping_ = kLongAgo;
+  HostTime next_ruling_ = kLongAgo;
+  std::optional<PlantTime> last_work_;
+  std::pair<replica::Term, TimeSource> announced_;  // as the leader
+  bool ruling_ = false;                             // verdicts are on their way into the log
+};
+
+}  // namespace hollowmere::health

@@ -1,0 +1,32 @@
+#pragma once
+
+// The heartbeats between controllers. Any of them may be lost, repeated or late.
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "health/evidence.h"
+#include "health/plant_clock.h"
+#include "health/status.h"
+
+namespace hollowmere::health {
+
+struct Ping {
+  Micros local_us = 0;
+  MemberStatus sender;
+  std::vector<Inquiry> inquiries;
+  TAGS(local_us = 1, sender = 2, inquiries = 3);
+};
+
+struct Pong {
+  protocol::Clock clock;  // echoes the Ping
+  TimeSource source = TimeSource::none;
+  std::optional<replica::Index> leader_applied;  // only from a leader
+  std::vector<Testimony> testimonies;
+  TAGS(clock = 1, source = 2, leader_applied = 3, testimonies = 4);
+};
+
+using PeerMessage = std::variant<Ping, Pong>;
+
+}  // namespace hollowmere::health

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "base/clocks.h"
+#include "protocol/clock.h"
+
+namespace hollowmere::health {
+
+// Where a controller has its plant time from. The better source is the greater.
+enum class TimeSource : std::uint8_t {
+  none,
+  log,         // the last entry. It is behind by however long all controllers were down, so no agent is told of it
+  agents,      // their vote
+  controller,  // one that has kept it, or has led since the vote
+};
+
+// A controller's plant time, as an offset from the host's monotonic clock. Followers go by the leader's.
+//
+// After all controllers restart, only the agents know the time, and their chains run by it. They then vote once, and
+// the median wins. At no other time does an agent's clock count.
+class PlantClock {
+ public:
+  [[nodiscard]] std::optional<PlantTime> read(HostTime now) const;
+  [[nodiscard]] TimeSource source() const { return source_; }
+  // Whether agents may go by it.
+  [[nodiscard]] bool is_sure() const { return source_ >= TimeSource::agents; }
+
+  // From another controller.
+  void hear(const protocol::Clock& clock, TimeSource source, bool from_leader, HostTime now);
+  // Never behind the log. A log that has no time yet is a new cluster's.
+  void lead(PlantTime logged, HostTime now);
+
+  // From an agent, which may have no clock yet.
+  void take_vote(std::uint64_t boot, std::optional<PlantTime> vote, HostTime now);
+  // Sets the clock if the vote is over. The ledger knows of so many agents.
+  void count_votes(std::size_t agents, PlantTime logged, HostTime now);
+
+ private:
+  void raise(Micros offset_us);
+
+  TimeSource source_ = TimeSource::none;
+  std::optional<Micros> offset_us_;
+  std::map<std::uint64_t, std::optional<Micros>> votes_;  // offsets, by the agent's boot number
+  std::size_t clocks_ = 0;                                // how many of them have a value
+  std::optional<HostTime> closes_at_;                     // once an agent has called
+  HostTime last_voter_at_;
+  std::optional<HostTime> waiting_since_;  // as the leader
+};
+
+}  // namespace hollowmere::health

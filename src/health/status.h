@@ -1,0 +1,29 @@
+#pragma once
+
+// Controllers and agents, as the cluster's status shows them.
+
+#include <cstddef>
+#include <optional>
+
+#include "base/tags.h"
+#include "model/chain.h"
+#include "replica/types.h"
+
+namespace hollowmere::health {
+
+struct MemberStatus {
+  bool heard = false;
+  bool quarantined = true;
+  replica::Index applied = 0;
+  Revision revision = 0;
+  std::size_t agents = 0;  // that subscribe to it
+  TAGS(heard = 1, quarantined = 2, applied = 3, revision = 4, agents = 5);
+};
+
+struct AgentStatus {
+  NodeIndex first_node = 0;  // of its switches and edge nodes
+  std::size_t nodes = 0;
+  std::optional<replica::Member> controller;  // that it subscribes to
+};
+
+}  // namespace hollowmere::health

@@ -1,0 +1,31 @@
+#pragma once
+
+// How an agent, or a follower, keeps its plant time in step with a controller's.
+
+#include <algorithm>
+#include <optional>
+
+#include "base/tags.h"
+#include "base/time.h"
+
+namespace hollowmere::protocol {
+
+struct Clock {
+  std::optional<Micros> echo_local_us;  // the asker's monotonic clock when it asked
+  Micros plant_us = 0;
+  TAGS(echo_local_us = 1, plant_us = 2);
+
+  [[nodiscard]] bool is_valid() const { return is_instant(plant_us) && is_instant(echo_local_us.value_or(0)); }
+};
+
+// Plant time less the monotonic clock, after an answer that came at `local_us`.
+//
+// The controller read its clock after the question left and before now, which bounds the offset from both sides.
+// Moving only as far as the bounds demand means that a slow answer, with its wide bounds, changes nothing.
+inline Micros corrected_offset(std::optional<Micros> offset, const Clock& clock, Micros local_us) {
+  const Micros least = clock.plant_us - local_us;
+  const Micros most = clock.echo_local_us ? std::max(least, clock.plant_us - *clock.echo_local_us) : kNever;
+  return std::clamp(offset.value_or(least), least, most);
+}
+
+}  // namespace hollowmere::protocol

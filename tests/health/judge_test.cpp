@@ -1,0 +1,285 @@
+#include "health/judge.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <boost/json/value.hpp>
+#include <map>
+#include <set>
+
+#include "health/verdict_log.h"
+#include "model/timers.h"
+
+namespace hollowmere::health {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::LinkState;
+
+// A ring of six switches, each with a camera in its own agent and an edge node in another.
+constexpr NodeIndex kCells = 6;
+constexpr NodeIndex sw(NodeIndex cell) { return 3 * (cell % kCells); }
+constexpr NodeIndex edge(NodeIndex cell) { return sw(cell) + 1; }
+constexpr NodeIndex cam(NodeIndex cell) { return sw(cell) + 2; }
+constexpr LinkIndex ring_link(NodeIndex cell) { return sw(cell); }  // to the next switch
+constexpr LinkIndex edge_link(NodeIndex cell) { return sw(cell) + 1; }
+
+Plant ring() {
+  Layout layout{.timing = {10'000, 125, 10'000}};
+  for (NodeIndex cell = 0; cell < kCells; ++cell) {
+    layout.nodes.push_back({fmt::format("sw{}", cell), NodeKind::network_switch});
+    layout.nodes.push_back({.id = fmt::format("edge{}", cell), .kind = NodeKind::edge, .lanes = 1});
+    layout.nodes.push_back({fmt::format("cam{}", cell), NodeKind::device});
+    for (const NodeIndex far : {sw(cell + 1), edge(cell), cam(cell)})
+      layout.links.push_back({fmt::format("l{}", layout.links.size()), sw(cell), far, 1'000, 1, 15'000});
+  }
+  return Plant(std::move(layout));
+}
+
+// Plays the agents: each that is alive reports the links that it has missed for 50 ms.
+class Verdicts : public ::testing::Test {
+ protected:
+  Verdicts() {
+    health.grow(plant.part_bound());
+    pass(1s);
+  }
+
+  void pass(Duration time) {
+    for (const PlantTime end = now + time; now < end;) {
+      now += 10ms;
+      for (NodeIndex home = 0; home < plant.nodes().size(); ++home) {
+        if (plant.home(home) == home && !dead.contains(home) && !out_of_touch.contains(home)) beat(home);
+      }
+      for (const auto& [part, condition, since_us] : judge(plant, evidence, health, now).verdicts)
+        health.edit(part) = {.condition = condition, .since_us = since_us};
+    }
+  }
+
+  void beat(NodeIndex home) {
+    protocol::LinkReports links{home == sw(home / 3) ? std::vector{home, home + 2} : std::vector{home}};
+    for (const Plant::Port& port : plant.ports(home)) {
+      std::optional<PlantTime> since;
+      if (cut.contains(port.link)) since = cut.at(port.link);
+      if (dead.contains(port.to)) since = std::min(since.value_or(now), dead.at(port.to));
+      if (const auto told = says.find({home, port.link}); told != says.end()) {
+        links.reports.push_back({port.link, home, told->second, micros(now)});
+      } else if (since && now - *since >= 50ms) {
+        links.reports.push_back({port.link, home, LinkState::silent, micros(*since)});
+      }
+    }
+    evidence.hear(plant, home + 1, {.plant_us = micros(now), .links = links}, now);
+  }
+
+  void kill(std::initializer_list<NodeIndex> cells) {
+    for (const NodeIndex cell : cells) dead[sw(cell)] = dead[edge(cell)] = now;
+  }
+  Condition node(NodeIndex index) { return health[node_part(index)].condition; }
+  Condition link(LinkIndex index) { return health[link_part(index)].condition; }
+  std::size_t count(Condition condition) {
+    std::size_t parts = 0;
+    health.for_each([&](const Health& each) { parts += each.condition == condition ? 1 : 0; });
+    return parts;
+  }
+  bool all_is_well() { return count(Condition::healthy) == health.size(); }
+
+  Plant plant = ring();
+  SharedVector<Health> health;
+  Evidence evidence;
+  PlantTime now;
+  std::map<NodeIndex, PlantTime> dead;
+  std::map<LinkIndex, PlantTime> cut;
+  std::set<NodeIndex> out_of_touch;
+  std::map<std::pair<NodeIndex, LinkIndex>, LinkState> says;
+};
+
+TEST_F(Verdicts, ASilenceIsSuspectThenDownThenFailedByItsAgeAlone) {
+  const PlantTime began = dead[edge(0)] = now;
+  for (const auto& [age, condition] : std::map<Duration, Condition>{{40ms, Condition::healthy},
+                                                                    {50ms, Condition::suspect},
+                                                                    {260ms, Condition::suspect},
+                                                                    {270ms, Condition::down},
+                                                                    {890ms, Condition::down},
+                                                                    {900ms, Condition::failed}}) {
+    pass(began + age - now);
+    EXPECT_EQ(link(edge_link(0)), condition);
+    EXPECT_EQ(node(edge(0)), condition);
+    EXPECT_EQ(node(sw(0)), Condition::healthy);
+  }
+  EXPECT_EQ(health[link_part(edge_link(0))].since_us, micros(began));
+  dead.clear();
+  pass(10ms);
+  EXPECT_TRUE(all_is_well());
+}
+
+TEST_F(Verdicts, ADeadSwitchAndItsDevicesAreSuspectWithItsLinks) {
+  dead[sw(0)] = now;
+  pass(50ms);
+  for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::suspect);
+  pass(850ms);
+  for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::failed);
+}
+
+TEST_F(Verdicts, ASwitchThatHasLostAllItsCablesStillServesItsOwnDevices) {
+  cut = {{ring_link(0), now}, {ring_link(5), now}, {edge_link(0), now}};
+  for (int look = 0; look < 200; ++look) {
+    pass(10ms);
+    ASSERT_EQ(node(sw(0)), Condition::healthy);
+  }
+  EXPECT_EQ(node(edge(0)), Condition::failed);
+
+  dead[sw(0)] = now;
+  pass(900ms);
+  EXPECT_EQ(node(cam(0)), Condition::failed);
+}
+
+TEST_F(Verdicts, NodesThatNobodyWitnessesFailWithTheBordersOfTheirRegion) {
+  kill({0, 1, 2});
+  pass(900ms);
+  for (const NodeIndex index : {sw(1), edge(1), cam(1), edge(0)}) EXPECT_EQ(node(index), Condition::failed);
+}
+
+TEST_F(Verdicts, LosingOnlyTheControllersFailsNothing) {
+  cut[ring_link(0)] = now;
+  pass(2s);
+  out_of_touch = {sw(1), edge(1), sw(2)};
+  pass(5s);
+  for (const NodeIndex index : {sw(1), edge(1), cam(1), sw(2)}) EXPECT_EQ(node(index), Condition::unreachable);
+  EXPECT_EQ(count(Condition::failed), 1);
+}
+
+TEST_F(Verdicts, BesideAnAgentThatIsOutOfTouchOnlyOneThatFellSilentAllAtOnceHasFailed) {
+  out_of_touch = {sw(1), sw(3), edge(3), sw(4)};
+  pass(2s);
+  kill({0});
+  cut[ring_link(2)] = now;
+  pass(900ms);
+  for (const NodeIndex index : {sw(0), edge(0)}) EXPECT_EQ(node(index), Condition::failed);
+  for (const NodeIndex index : {sw(1), sw(3), edge(3)}) EXPECT_FALSE(is_silent(node(index)));
+}
+
+TEST_F(Verdicts, WhenMostOfThePlantFallsSilentOnlyWitnessedNodesFail) {
+  kill({0, 1, 2, 3});
+  pass(1s);
+  for (const NodeIndex index : {sw(0), sw(3)}) EXPECT_EQ(node(index), Condition::failed);
+  for (const NodeIndex index : {sw(1), edge(1), cam(1), edge(0)}) EXPECT_EQ(node(index), Condition::unheard);
+  pass(10s);
+  EXPECT_EQ(node(sw(1)), Condition::unheard);
+  dead.clear();
+  pass(10ms);
+  EXPECT_TRUE(all_is_well());
+}
+
+TEST_F(Verdicts, RegionsThatFallSilentOneAfterAnotherAreJudgedOneByOne) {
+  for (const NodeIndex first : {0, 2}) {
+    kill({first, first + 1});
+    pass(1'500ms);
+  }
+  for (NodeIndex index = 0; index < sw(4); ++index) EXPECT_EQ(node(index), Condition::failed);
+  kill({4, 5});
+  pass(1s);
+  for (NodeIndex index = 0; index < plant.nodes().size(); ++index)
+    EXPECT_EQ(node(index), index < sw(4) ? Condition::failed : Condition::unheard);
+}
+
+TEST_F(Verdicts, AnAgentThatAloneIsHeardDoesNotFailTheRestOfThePlant) {
+  cut[edge_link(0)] = now;
+  pass(2s);
+  for (NodeIndex index = 0; index < plant.nodes().size(); ++index) {
+    if (index != edge(0)) out_of_touch.insert(index);
+  }
+  pass(3s);
+  EXPECT_EQ(node(sw(0)), Condition::unreachable);
+  EXPECT_EQ(node(sw(3)), Condition::unheard);
+}
+
+TEST_F(Verdicts, ASuspicionWhoseWitnessesFallSilentGrowsNoOlder) {
+  cut[ring_link(0)] = now;
+  pass(100ms);
+  out_of_touch = {sw(0), sw(1)};
+  pass(10s);
+  EXPECT_EQ(link(ring_link(0)), Condition::suspect);
+}
+
+TEST_F(Verdicts, AWitnessThatHasJustStartedNeitherClearsANeighbourNorPutsOffItsVerdict) {
+  dead[edge(0)] = now;
+  pass(100ms);
+  says[{sw(0), edge_link(0)}] = LinkState::starting;
+  pass(700ms);
+  EXPECT_EQ(link(edge_link(0)), Condition::suspect);
+  says[{sw(0), edge_link(0)}] = LinkState::silent;
+  pass(100ms);
+  EXPECT_EQ(link(edge_link(0)), Condition::failed);
+
+  says[{sw(2), ring_link(2)}] = LinkState::starting;
+  dead[sw(3)] = now;
+  pass(900ms);
+  EXPECT_EQ(node(sw(3)), Condition::failed);
+}
+
+TEST_F(Verdicts, ALinkIsWhatTheWorseOfItsEndsSays) {
+  says[{sw(0), edge_link(0)}] = LinkState::held;
+  pass(10ms);
+  EXPECT_EQ(link(edge_link(0)), Condition::held);
+  says[{edge(0), edge_link(0)}] = LinkState::degraded;
+  pass(2s);
+  EXPECT_EQ(link(edge_link(0)), Condition::degraded);
+  EXPECT_EQ(node(edge(0)), Condition::healthy);
+  says.clear();
+  pass(10ms);
+  EXPECT_TRUE(all_is_well());
+}
+
+TEST_F(Verdicts, AControllerThatHasJustStartedOrWokenBlamesNobodyForWhatItMissed) {
+  for (const bool restarted : {true, false}) {
+    now += 5s;
+    if (restarted) evidence = {};
+    evidence.listening_since = now;
+    out_of_touch = {sw(0), edge(0)};
+    pass(250ms);
+    EXPECT_TRUE(all_is_well());
+    pass(700ms);
+    EXPECT_EQ(node(sw(0)), Condition::unreachable);
+    out_of_touch.clear();
+    pass(10ms);
+  }
+}
+
+TEST_F(Verdicts, AHeartbeatThatIsReadLateIsNoSignOfLifeAndOneFromTheFutureBuysNoLongerLease) {
+  out_of_touch = {edge(0), edge(1)};
+  const Micros sent_us = micros(now);
+  evidence.hear(plant, edge(1) + 1, {.plant_us = micros(now + 1h), .links = {{edge(1)}}}, now);
+  pass(800ms);
+  evidence.hear(plant, edge(0) + 1, {.plant_us = sent_us, .links = {{edge(0)}}}, now);
+  pass(100ms);
+  for (const NodeIndex index : {edge(0), edge(1)}) EXPECT_EQ(node(index), Condition::unreachable);
+}
+
+TEST_F(Verdicts, AControllerThatHearsNoAgentGetsTheirWordFromAnotherAndOtherwiseAsksNothing) {
+  EXPECT_TRUE(evidence.inquiries(plant, now).empty());
+  dead[edge(0)] = now;
+  pass(900ms);
+  Evidence other;
+  for (Testimony& testimony : evidence.answer(other.inquiries(plant, now))) other.hear_relayed(plant, testimony, now);
+  EXPECT_TRUE(evidence.answer(other.inquiries(plant, now)).empty());
+  EXPECT_EQ(other.inquiries(plant, now).size(), plant.nodes().size());
+
+  SharedVector<Health> unspoilt;
+  unspoilt.grow(plant.part_bound());
+  const auto verdicts = judge(plant, other, unspoilt, now).verdicts;
+  ASSERT_EQ(verdicts.size(), 2);
+  const boost::json::object line = describe(record_of(verdicts.front(), plant, other, now));
+  EXPECT_EQ(line.at("condition"), "failed");
+  EXPECT_EQ(line.at("witnesses").at(0).at("silent_us"), micros(timers::kFailAfter));
+}
+
+TEST_F(Verdicts, ANodeSpeaksOnlyOfItsOwnLinks) {
+  const auto counts = [&](protocol::LinkReport report) {
+    return evidence.hear(plant, 1, {.plant_us = micros(now), .links = {{edge(0)}, {report}}}, now);
+  };
+  EXPECT_FALSE(counts({edge_link(1), edge(0)}));
+  EXPECT_FALSE(counts({edge_link(0), sw(0)}));
+  EXPECT_FALSE(counts({99, edge(0)}));
+  EXPECT_TRUE(counts({edge_link(0), edge(0)}));
+}
+
+}  // namespace
+}  // namespace hollowmere::health

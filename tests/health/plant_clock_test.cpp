@@ -1,0 +1,66 @@
+#include "health/plant_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace hollowmere::health {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr HostTime kStart(100s);
+constexpr PlantTime kLogged(5s);
+constexpr PlantTime kTrue(60s);
+
+// All controllers have restarted. Returns the time that they agree on, as of the start.
+PlantTime after_votes(const std::vector<std::optional<PlantTime>>& votes, std::size_t agents) {
+  PlantClock clock;
+  clock.lead(kLogged, kStart);
+  EXPECT_FALSE(clock.read(kStart));
+  for (std::size_t boot = 0; boot < votes.size(); ++boot) clock.take_vote(boot, votes[boot], kStart);
+  HostTime now = kStart;
+  for (; !clock.is_sure() && now < kStart + 2s; now += 10ms) clock.count_votes(agents, kLogged + (now - kStart), now);
+  EXPECT_LE(now, kStart + 1s);
+  return *clock.read(kStart);
+}
+
+TEST(PlantClock, GoesOnFromTheAgentsTimeWhateverOneOfThemSays) {
+  EXPECT_EQ(after_votes({kTrue + 1h, kTrue, kTrue}, 100), kTrue);
+  EXPECT_EQ(after_votes({kTrue - 30s, kTrue, kTrue}, 100), kTrue);
+  EXPECT_EQ(after_votes({kTrue + 1h, kTrue}, 2), kTrue);
+  EXPECT_EQ(after_votes({kTrue + 1h, std::nullopt}, 100), kLogged);
+  EXPECT_EQ(after_votes({kTrue}, 1), kTrue);
+  EXPECT_EQ(after_votes({PlantTime(1s), PlantTime(1s)}, 2), kLogged);
+}
+
+TEST(PlantClock, NoAgentMovesARunningClockNorThatOfARestartedFollower) {
+  PlantClock clock;
+  for (std::uint64_t boot = 0; boot < 3; ++boot) clock.take_vote(boot, kTrue + 1h, kStart);
+  clock.count_votes(3, kLogged, kStart + 1s);
+  clock.hear({micros(kStart), micros(kTrue)}, TimeSource::controller, true, kStart);
+  EXPECT_EQ(clock.read(kStart), kTrue);
+  for (std::uint64_t boot = 0; boot < 3; ++boot) clock.take_vote(boot, kTrue + 1h, kStart);
+  clock.count_votes(3, kLogged, kStart + 5s);
+  clock.lead(kLogged, kStart);
+  EXPECT_EQ(clock.read(kStart), kTrue);
+}
+
+TEST(PlantClock, AFollowerGoesByTheLeaderAloneAndAnAnswerThatWasHeldUpChangesNothing) {
+  PlantClock clock;
+  clock.hear({micros(kStart), micros(kTrue)}, TimeSource::controller, true, kStart);
+  clock.hear({micros(kStart), micros(kTrue + 1ms)}, TimeSource::controller, true, kStart + 300ms);
+  clock.hear({micros(kStart), micros(kTrue + 1h)}, TimeSource::controller, false, kStart);
+  EXPECT_EQ(clock.read(kStart), kTrue);
+}
+
+TEST(PlantClock, ARestartedLeaderTakesTheTimeFromOneThatHasKeptIt) {
+  PlantClock clock;
+  clock.lead(kLogged, kStart - 1s);
+  clock.lead(kLogged, kStart);
+  EXPECT_EQ(clock.source(), TimeSource::log);
+  clock.hear({micros(kStart), micros(kTrue)}, TimeSource::controller, false, kStart);
+  EXPECT_TRUE(clock.is_sure());
+  EXPECT_EQ(clock.read(kStart), kTrue);
+}
+
+}  // namespace
+}  // namespace hollowmere::health
