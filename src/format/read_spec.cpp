@@ -107,7 +107,7 @@ LinkIndex read_link(const Field& field, const Plant& plant) {
 
 Spec read_spec(const Field& field, const Plant& plant, std::string_view id, bool admitted) {
   const Fields fields(field, {"id", "source", "sink", "deadline_us", "bytes", "stages", "period_us", "release_us",
-                              "max_miss", "priority", "standby"});
+                              "max_miss", "priority", "standby", "protection", "survival_us"});
   Spec spec;
   spec.id = read_id(field, fields, id);
   spec.source = read_node_of_kind(fields.get("source"), plant, NodeKind::device, "a device");
@@ -130,6 +130,13 @@ Spec read_spec(const Field& field, const Plant& plant, std::string_view id, bool
   }
   if (const auto standby = find_written(fields, "standby", spec.written, Written::standby)) {
     spec.standby = standby->boolean();
+  }
+  if (const auto protection = find_written(fields, "protection", spec.written, Written::protection))
+    spec.protection = static_cast<Protection>(protection->one_of({"none", "edge", "full"}));
+  if (const auto survival = fields.find("survival_us")) {
+    spec.survival_us = survival->integer<std::int32_t>(0, kMaxTimeUs);
+    if (spec.protection == Protection::none)
+      survival->fail(R"(needs a protection of "edge" or "full", which says what is to be survived)");
   }
   return spec;
 }

@@ -51,9 +51,18 @@ struct Grant {
   // These follow from the spec too (bind_to_chain).
   ChainKey chain = kNoChain;
   std::vector<ProgramUse> programs;  // of the stages that must be loaded
+  // Of a protected chain: the parts of the path that the topology has no way around. Ascending.
+  std::vector<PartIndex> unavoidable;
+  // A fallback carries nothing until one of the parts that it covers fails, and is booked in the reserve. Its first
+  // hops are those of a grant of its chain. The node after those keeps each frame, and the rest may start late.
+  std::vector<PartIndex> covers;  // ascending
+  std::uint32_t kept_at = 0;      // the first hop of its own
   bool operator==(const Grant&) const = default;
 
-  TAGS(release_us = 1, period_us = 2, hops = 3, cuts_frames = 4, chain = 5, programs = 6);
+  [[nodiscard]] bool is_fallback() const { return !covers.empty(); }
+
+  TAGS(release_us = 1, period_us = 2, hops = 3, cuts_frames = 4, chain = 5, programs = 6, unavoidable = 7, covers = 8,
+       kept_at = 9);
 };
 
 using GrantPtr = std::shared_ptr<const Grant>;

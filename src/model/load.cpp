@@ -7,6 +7,7 @@
 #include <numeric>
 #include <vector>
 
+#include "model/reserve.h"
 #include "model/sharing.h"
 
 namespace hollowmere {
@@ -29,22 +30,44 @@ void add_run(std::vector<std::int64_t>& steps, const Run& run, std::size_t perio
 }  // namespace
 
 void for_each_load(const Plant& plant, std::span<const Grant* const> grants, const LoadVisitor& visit) {
-  std::map<ResourceIndex, std::vector<std::pair<const Hop*, std::size_t>>> users;
+  struct Users {
+    std::vector<std::pair<const Hop*, std::size_t>> hops;  // with their periods
+    std::map<PartIndex, std::vector<Draw>> draws;
+  };
+  std::map<ResourceIndex, Users> users;
   absl::flat_hash_map<ChainKey, std::vector<const Grant*>> by_chain;
   std::deque<std::vector<Hop>> unshared;
   for (const Grant* grant : grants) {
+    if (grant->is_fallback()) continue;
     std::vector<const Grant*>& siblings = by_chain[grant->chain];
     for (const Hop& hop : siblings.empty() ? grant->hops : unshared.emplace_back(budget_beyond(*grant, siblings)))
-      users[hop.resource].emplace_back(&hop, grant->period_us / plant.timing().slot_us);
+      users[hop.resource].hops.emplace_back(&hop, grant->period_us / plant.timing().slot_us);
     if (grant->chain != kNoChain) siblings.push_back(grant);
   }
+  for (const Grant* grant : grants) {
+    if (grant->is_fallback()) by_chain[grant->chain].push_back(grant);
+  }
+  for (const auto& [chain, siblings] : by_chain) {
+    for (const Draw& draw : draws_of(siblings, plant.timing().slot_us))
+      users[draw.resource].draws[draw.part].push_back(draw);
+  }
+
   std::vector<std::int64_t> slots;
-  for (const auto& [resource, hops] : users) {
-    slots.assign(plant.timing().slots(), 0);
-    for (const auto& [hop, period] : hops) {
+  std::vector<std::int64_t> reserve;
+  for (const auto& [resource, own] : users) {
+    reserve.assign(plant.timing().slots(), 0);
+    for (const auto& [part, draws] : own.draws) {
+      slots.assign(reserve.size(), 0);
+      for (const Draw& draw : draws) add_run(slots, {draw.first, draw.count, draw.amount}, draw.period);
+      std::partial_sum(slots.begin(), slots.end(), slots.begin());
+      std::ranges::transform(reserve, slots, reserve.begin(), std::ranges::max);
+    }
+    slots.assign(reserve.size(), 0);
+    for (const auto& [hop, period] : own.hops) {
       for (const Run& run : hop->runs) add_run(slots, run, period);
     }
     std::partial_sum(slots.begin(), slots.end(), slots.begin());
+    std::ranges::transform(slots, reserve, slots.begin(), std::plus());
     visit(resource, slots);
   }
 }

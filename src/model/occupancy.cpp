@@ -1,7 +1,9 @@
 #include "model/occupancy.h"
 
 #include <algorithm>
+#include <iterator>
 #include <numeric>
+#include <utility>
 
 #include "base/check.h"
 #include "model/sharing.h"
@@ -18,8 +20,20 @@ void Occupancy::set_plant(PlantPtr plant) {
 }
 
 bool Occupancy::book(const GrantPtr& grant) {
-  bool within = add_beside(*grant, booked_for(grant->chain), 1);
-  if (grant->chain != kNoChain) by_chain_[grant->chain].push_back(grant);
+  bool within = true;
+  if (grant->chain == kNoChain) {
+    CHECK(!grant->is_fallback());
+    within = add(grant->hops, grant->period_us, 1);
+  } else {
+    auto& booked = by_chain_[grant->chain];
+    const std::vector<Draw> before = draws_of(booked);
+    within = add_beside(*grant, booked, 1);
+    booked.push_back(grant);
+    if (const std::vector<Draw> after = draws_of(booked); after != before) {
+      change_draws(before, after);
+      within = is_within(*grant);
+    }
+  }
   for (const ProgramUse& use : grant->programs) {
     programs_.add(use);
     within &= has_memory(use.node);
@@ -39,10 +53,74 @@ void Occupancy::release(const Grant& grant) {
   const auto own =
       std::ranges::find_if(booked, [&](const GrantPtr& one) { return one.get() == &grant || *one == grant; });
   CHECK(own != booked.end());
+  const std::vector<Draw> before = draws_of(booked);
   const GrantPtr kept_alive = std::move(*own);
   booked.erase(own);
   add_beside(grant, booked, -1);
+  if (!before.empty() || std::ranges::any_of(booked, &Grant::is_fallback)) change_draws(before, draws_of(booked));
   if (booked.empty()) by_chain_.erase(chain);
+}
+
+std::vector<Draw> Occupancy::draws_of(std::span<const GrantPtr> siblings) const {
+  if (std::ranges::none_of(siblings, &Grant::is_fallback)) return {};
+  absl::InlinedVector<const Grant*, 8> grants;
+  for (const GrantPtr& grant : siblings) grants.push_back(grant.get());
+  return hollowmere::draws_of(grants, plant_->timing().slot_us);
+}
+
+void Occupancy::change_draws(const std::vector<Draw>& before, const std::vector<Draw>& after) {
+  std::vector<Draw> changed;
+  for (const bool adds : {true, false}) {
+    changed.clear();
+    std::ranges::set_difference(adds ? after : before, adds ? before : after, std::back_inserter(changed));
+    for (auto first = changed.begin(); first != changed.end();) {
+      const auto last = std::find_if(first, changed.end(), [&](const Draw& draw) {
+        return draw.resource != first->resource || draw.part != first->part;
+      });
+      change_reserve({std::exchange(first, last), last}, adds);
+    }
+  }
+}
+
+// The draws are for one resource and one part.
+void Occupancy::change_reserve(std::span<const Draw> draws, bool adds) {
+  const ResourceIndex resource = draws.front().resource;
+  Row& row = rows_[resource];
+  for (const Draw& draw : draws) row.make_room_for(draw.period);
+  Reserve& reserve = reserves_[resource];
+  const auto add_to_row = [&](std::int64_t sign) {
+    const std::span<const std::int32_t> most = reserve.row();
+    for (std::int32_t start = 0; !most.empty() && start < row.slots; start += std::ssize(most)) {
+      for (std::size_t slot = 0; slot < most.size(); ++slot)
+        row.amounts[start + slot] = static_cast<std::int32_t>(row.amounts[start + slot] + sign * most[slot]);
+    }
+  };
+  add_to_row(-1);
+  adds ? reserve.add(draws, row.slots) : reserve.remove(draws);
+  add_to_row(1);
+  if (reserve.empty()) reserves_.erase(resource);
+}
+
+const Reserve* Occupancy::reserve(ResourceIndex resource) const {
+  const auto found = reserves_.find(resource);
+  return found == reserves_.end() ? nullptr : &found->second;
+}
+
+bool Occupancy::is_within(const Grant& grant) const {
+  const std::int32_t period = grant.period_us / plant_->timing().slot_us;
+  for (const Hop& hop : grant.hops) {
+    const Row& row = rows_[hop.resource];
+    for (const Run& run : hop.runs) {
+      for (std::int32_t start = run.first % period; start < row.slots; start += period) {
+        for (std::int32_t slot = 0; slot < std::min(run.count, row.slots); ++slot) {
+          // As unsigned, a sum that has overflowed still reads as too much.
+          const auto amount = static_cast<std::uint32_t>(row.amounts[(start + slot) % row.slots]);
+          if (amount > static_cast<std::uint32_t>(row.capacity)) return false;
+        }
+      }
+    }
+  }
+  return true;
 }
 
 std::span<const GrantPtr> Occupancy::booked_for(ChainKey chain) const {
@@ -89,9 +167,10 @@ void Occupancy::prefetch(std::span<const Grant* const> grants) const {
 }
 
 bool Occupancy::add_beside(const Grant& grant, std::span<const GrantPtr> siblings, std::int32_t sign) {
+  if (grant.is_fallback()) return true;
   absl::InlinedVector<const Grant*, 4> sharers;
   for (const GrantPtr& sibling : siblings) {
-    if (can_share(grant, *sibling)) sharers.push_back(sibling.get());
+    if (!sibling->is_fallback() && can_share(grant, *sibling)) sharers.push_back(sibling.get());
   }
   return sharers.empty() ? add(grant.hops, grant.period_us, sign)
                          : add(budget_beyond(grant, sharers), grant.period_us, sign);

@@ -8,11 +8,13 @@
 
 #include "model/grant.h"
 #include "model/programs.h"
+#include "model/reserve.h"
 
 namespace hollowmere {
 
 // The amount booked in every slot of every resource, over one hyperperiod, and the programs in each node's memory.
-// Grants of one chain share what they can (model/sharing.h). The result does not depend on the order of the calls.
+// Grants of one chain share what they can (model/sharing.h), and fallbacks share the reserve, which the amounts
+// include. The result does not depend on the order of the calls.
 class Occupancy {
  public:
   explicit Occupancy(PlantPtr plant);
@@ -21,6 +23,7 @@ class Occupancy {
   void set_plant(PlantPtr plant);
 
   // Books even past the capacity, and says whether all that it added, in slots and in memory, is within it.
+  // A fallback needs less beside its chain's grants, so those come first.
   bool book(const GrantPtr& grant);
   bool book(const Grant& grant) { return book(std::make_shared<const Grant>(grant)); }
   // An equal grant must have been booked.
@@ -33,6 +36,8 @@ class Occupancy {
   [[nodiscard]] std::span<const std::int32_t> row(ResourceIndex resource) const;
   // In any slot, or in the node's memory.
   [[nodiscard]] bool is_overbooked(ResourceIndex resource) const;
+  // Null if there is none. Valid until the next change.
+  [[nodiscard]] const Reserve* reserve(ResourceIndex resource) const;
   [[nodiscard]] const LoadedPrograms& programs() const { return programs_; }
   // Valid until the next change.
   [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const;
@@ -48,11 +53,16 @@ class Occupancy {
 
   bool add_beside(const Grant& grant, std::span<const GrantPtr> siblings, std::int32_t sign);
   bool add(std::span<const Hop> hops, std::int32_t period_us, std::int32_t sign);
+  [[nodiscard]] std::vector<Draw> draws_of(std::span<const GrantPtr> siblings) const;
+  void change_draws(const std::vector<Draw>& before, const std::vector<Draw>& after);
+  void change_reserve(std::span<const Draw> draws, bool adds);
+  [[nodiscard]] bool is_within(const Grant& grant) const;
   [[nodiscard]] bool has_memory(NodeIndex node) const;
 
   PlantPtr plant_;
   std::vector<Row> rows_;
   absl::flat_hash_map<ChainKey, absl::InlinedVector<GrantPtr, 1>> by_chain_;
+  absl::flat_hash_map<ResourceIndex, Reserve> reserves_;
   LoadedPrograms programs_;
 };
 

@@ -53,7 +53,9 @@ struct Refusal {
   std::optional<PartIndex> part;                 // the unhealthy part at fault
   std::string field;                             // the field at fault
   std::vector<std::string> chains;               // the chains at fault
-  TAGS(reason = 1, message = 2, shortage = 3, best_deadline_us = 4, part = 5, field = 6, chains = 7);
+  std::optional<std::int32_t> best_survival_us;  // the least that could be promised now
+  TAGS(reason = 1, message = 2, shortage = 3, best_deadline_us = 4, part = 5, field = 6, chains = 7,
+       best_survival_us = 8);
 };
 
 using RefusalPtr = std::shared_ptr<const Refusal>;

@@ -27,7 +27,8 @@ struct Written {
     needs = 32,
     startup = 64,
     wcet_us_on = 128,
-    memory = 256
+    memory = 256,
+    protection = 512
   };
 
   std::uint16_t fields = 0;
@@ -66,6 +67,13 @@ struct Stage {
        memory_mb = 9);
 };
 
+// The single failures that a chain must survive, however full the plant is.
+enum class Protection : std::uint8_t {
+  none,
+  edge,  // of any edge node
+  full,  // of any node or link
+};
+
 // What a client asks for, already checked against the plant, with every default filled in.
 struct Spec {
   std::string id;
@@ -80,10 +88,12 @@ struct Spec {
   Written written;
   double max_miss = kMaxMiss;
   std::vector<Stage> stages;
+  Protection protection = Protection::none;
+  std::optional<std::int32_t> survival_us;  // the longest gap in results that such a failure may cause
   bool operator==(const Spec&) const = default;
 
   TAGS(id = 1, source = 2, sink = 3, deadline_us = 4, bytes = 5, period_us = 6, release_us = 7, priority = 8,
-       standby = 9, written = 10, max_miss = 11, stages = 12);
+       standby = 9, written = 10, max_miss = 11, stages = 12, protection = 13, survival_us = 14);
 };
 
 using SpecPtr = std::shared_ptr<const Spec>;

@@ -67,43 +67,65 @@ TEST_F(SharingTest, AnEditThatWasProvenOnOtherGrantsIsPlannedAgain) {
   EXPECT_TRUE(apply(request(edit)).again);
 }
 
+// The capacity rule, slot by slot, for grants that use only the camera's link.
+std::vector<std::int64_t> sum_from_scratch(const std::vector<GrantPtr>& booked) {
+  std::vector<std::int64_t> worst(10);
+  for (PartIndex failed = 0; failed < 4; ++failed) {
+    std::map<std::tuple<ChainKey, std::int32_t, std::int32_t, std::int32_t>, std::int32_t> most;
+    for (const GrantPtr& grant : booked) {
+      if (grant->is_fallback() && std::ranges::count(grant->covers, failed) == 0) continue;
+      std::map<std::int32_t, std::int32_t> own;
+      for (const Hop& hop : grant->hops) {
+        const hollowmere::Run& run = hop.runs[0];
+        for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot) own[slot] += run.amount;
+      }
+      for (const auto& [slot, amount] : own) {
+        std::int32_t& held = most[{grant->chain, grant->period_us / 1'000, grant->release_us, slot}];
+        held = std::max(held, amount);
+      }
+    }
+    std::vector<std::int64_t> sums(10);
+    for (const auto& [key, amount] : most) {
+      const auto [chain, period, release_us, slot] = key;
+      for (std::int32_t shift = 0; shift < 10; shift += period) sums[(slot + shift) % 10] += amount;
+    }
+    std::ranges::transform(worst, sums, worst.begin(), std::ranges::max);
+  }
+  return worst;
+}
+
 TEST(Occupancy, AgreesWithASumFromScratchInAnyOrder) {
   const PlantPtr plant = small_plant();
   std::mt19937 random(1);
   const auto below = [&](int bound) { return static_cast<std::int32_t>(random() % bound); };
-  Occupancy occupancy(plant);
-  std::vector<GrantPtr> booked;
-  for (int step = 0; step < 2'000; ++step) {
-    if (below(8) < std::ssize(booked)) {
-      std::swap(booked[below(booked.size())], booked.back());
-      occupancy.release(Grant(*booked.back()));
-      booked.pop_back();
-    } else {
-      Grant grant{.release_us = 1'000 * below(2), .period_us = 10'000, .chain = ChainKey(1 + below(2))};
-      for (int hop = below(2); hop < 2; ++hop)
-        grant.hops.push_back({kCameraLink, {{1 + below(12), 1 + below(6), 1 + below(9)}}});
-      occupancy.book(booked.emplace_back(std::make_shared<const Grant>(std::move(grant))));
-    }
-    std::map<std::tuple<ChainKey, std::int32_t, std::int32_t>, std::int32_t> most;
-    std::vector<const Grant*> all;
-    for (const GrantPtr& grant : booked) {
-      all.push_back(grant.get());
-      std::map<std::int32_t, std::int32_t> own;
-      for (const Hop& hop : grant->hops) {
-        for (std::int32_t slot = 0; slot < hop.runs[0].count; ++slot)
-          own[hop.runs[0].first + slot] += hop.runs[0].amount;
+  for (int round = 0; round < 100; ++round) {
+    Occupancy occupancy(plant);
+    std::vector<GrantPtr> booked;
+    for (int step = 0; step < 60; ++step) {
+      if (below(16) < std::ssize(booked)) {
+        std::swap(booked[below(booked.size())], booked.back());
+        occupancy.release(Grant(*booked.back()));
+        booked.pop_back();
+      } else {
+        Grant grant{.release_us = 1'000 * below(2),
+                    .period_us = below(3) == 0 ? 10'000 : 5'000,
+                    .chain = ChainKey(1 + below(3))};
+        for (int hop = below(2); hop < 2; ++hop)
+          grant.hops.push_back({kCameraLink, {{1 + below(12), 1 + below(6), 1 + below(9)}}});
+        for (PartIndex part = 0; part < 4; ++part) {
+          if (below(4) == 0) grant.covers.push_back(part);
+        }
+        occupancy.book(booked.emplace_back(std::make_shared<const Grant>(std::move(grant))));
       }
-      for (const auto& [slot, amount] : own) {
-        std::int32_t& held = most[{grant->chain, grant->release_us, slot}];
-        held = std::max(held, amount);
-      }
+      const std::vector<std::int64_t> expected = sum_from_scratch(booked);
+      const std::span<const std::int32_t> row = occupancy.row(kCameraLink);
+      for (std::size_t slot = 0; slot < 10; ++slot) ASSERT_EQ(row[slot % row.size()], expected[slot]) << round;
+      std::vector<const Grant*> all;
+      std::ranges::transform(booked, std::back_inserter(all), &GrantPtr::get);
+      for_each_load(*plant, all, [&](ResourceIndex, std::span<const std::int64_t> slots) {
+        EXPECT_TRUE(std::ranges::equal(slots, expected)) << round;
+      });
     }
-    std::vector<std::int64_t> expected(10);
-    for (const auto& [key, amount] : most) expected[std::get<2>(key) % 10] += amount;
-    ASSERT_TRUE(std::ranges::equal(occupancy.row(kCameraLink), expected)) << step;
-    for_each_load(*plant, all, [&](ResourceIndex, std::span<const std::int64_t> slots) {
-      EXPECT_TRUE(std::ranges::equal(slots, expected)) << step;
-    });
   }
 }
 

@@ -1,0 +1,36 @@
+#pragma once
+
+// What a chain survives, and at what cost in cycles.
+
+#include <span>
+#include <vector>
+
+#include "model/grant.h"
+#include "model/spec.h"
+
+namespace hollowmere {
+
+// Every node and link of the path, ascending.
+std::vector<PartIndex> parts_on(const Plant& plant, const Grant& grant);
+
+// Whether the level of protection names parts of this kind.
+bool is_named_by(Protection protection, const Plant& plant, PartIndex part);
+
+// How many hops at the start are the same, slot for slot.
+std::uint32_t common_hops(const Grant& a, const Grant& b);
+
+// The cycles that can be lost when the part fails and the fallback takes over from its twin, times the period.
+Micros gap_us(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part);
+
+struct Exposure {
+  std::vector<PartIndex> exposed;  // whose loss would stop the chain; ascending
+  // Those that its protection names and the topology has a way around, and those whose loss would take longer than
+  // survival_us.
+  std::vector<PartIndex> missing;
+  Micros gap_us = 0;  // the longest that the loss of any other part can cause
+};
+
+// For a chain that has these grants and fallbacks. A fallback counts only if its twin is among them.
+Exposure exposure_of(const Plant& plant, const Spec& spec, std::span<const Grant* const> grants);
+
+}  // namespace hollowmere
