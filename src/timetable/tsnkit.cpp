@@ -33,10 +33,6 @@ std::size_t far_end(const Plant& plant, ResourceIndex port) {
   return first->out == port ? plant.to(port) : plant.nodes().size() + index_of_resource(port);
 }
 
-std::string link_cell(const Plant& plant, ResourceIndex port) {
-  return fmt::format("\"({}, {})\"", plant.from(port), far_end(plant, port));
-}
-
 bool can_forward(const Plant& plant, ResourceIndex port, ResourceIndex next) {
   return is_link_resource(next) && link_of(plant, port).mbps == link_of(plant, next).mbps &&
          transit_us(plant, port) >= kHopUs && far_end(plant, port) == plant.to(port);
@@ -95,7 +91,7 @@ class Writer {
   }
 
   void add_port(const Timetable& table) {
-    const std::string link = link_cell(plant_, table.resource);
+    const std::string link = link_cell(table.resource);
     const double cycle = plant_.timing().hyperperiod_us * 1e3;
     write(topology_, "{},{},1,{},0\n", link, queues_on_[table.resource], kHopUs * 1'000);
     for (const Window& window : table.windows) {
@@ -127,23 +123,33 @@ class Writer {
     fmt::format_to(std::back_inserter(text), pattern, std::forward<Values>(values)...);
   }
 
+  // TSNKit wants its nodes numbered without gaps, and knows only those on a link.
+  std::size_t number_of(std::size_t node) { return numbers_.try_emplace(node, numbers_.size()).first->second; }
+
+  std::string link_cell(ResourceIndex port) {
+    const std::size_t from = number_of(plant_.from(port));
+    return fmt::format("\"({}, {})\"", from, number_of(far_end(plant_, port)));
+  }
+
   void add_stretch(const Holding& holding, std::uint32_t first, std::uint32_t end, Passage passage, Micros due_us) {
     const Grant& grant = *holding.grant;
     const ResourceIndex in = grant.hops[first].resource;
     const ResourceIndex out = grant.hops[end - 1].resource;
+    const std::size_t source = number_of(plant_.from(in));
+    const std::size_t sink = number_of(far_end(plant_, out));
     const Micros deadline_ns = (due_us - passage.start_us) * 1'000;
     const std::int64_t frames = std::max<std::int64_t>(ceil_div(passage.payload, kFramePayload), 1);
     for (std::int64_t frame = 0; frame < frames; ++frame, ++streams_) {
       if (streams_ == kMaxStreams) throw TooLarge(fmt::format("TSNKit's form would have over {} streams", kMaxStreams));
       const std::int64_t bytes = wire_bytes(std::min(passage.payload - frame * kFramePayload, kFramePayload));
-      write(tasks_, "{},{},[{}],{},{},{},{}\n", streams_, plant_.from(in), far_end(plant_, out),
+      write(tasks_, "{},{},[{}],{},{},{},{}\n", streams_, source, sink,
             static_cast<double>(bytes) * kMbps / link_of(plant_, in).mbps, Micros{grant.period_us} * 1'000, deadline_ns,
             deadline_ns);
       write(offsets_, "{},0,{}\n", streams_, passage.start_us % grant.period_us * 1'000);
       write(names_, "{},{},{},{},{},{}\n", streams_, csv_cell(holding.spec->id), frame, bytes,
             csv_cell(plant_.nodes()[plant_.from(in)].id), csv_cell(plant_.nodes()[plant_.to(out)].id));
       for (std::uint32_t hop = first; hop < end; ++hop) {
-        const std::string link = link_cell(plant_, grant.hops[hop].resource);
+        const std::string link = link_cell(grant.hops[hop].resource);
         write(routes_, "{},{}\n", streams_, link);
         write(queues_, "{},0,{},{}\n", streams_, link, queue_of_.at({&holding, hop}));
       }
@@ -154,6 +160,7 @@ class Writer {
   // A hop has a queue to itself, since a budget is never another's to use.
   absl::flat_hash_map<std::pair<const Holding*, std::uint32_t>, std::uint32_t> queue_of_;
   absl::flat_hash_map<ResourceIndex, std::uint32_t> queues_on_;
+  absl::flat_hash_map<std::size_t, std::size_t> numbers_;
   std::size_t streams_ = 0;
   std::size_t too_full_ = 0;
   std::string tasks_ = "stream,src,dst,size,period,deadline,jitter\n";

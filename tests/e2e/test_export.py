@@ -52,7 +52,7 @@ class ExportTest(harness.TestCase):
         self.assertEqual(self.windows(chains, "--node", "cam"), [("a", 980e3, 1020e3), ("a", 1980e3, 2020e3)])
         self.export(chains, "--tsnkit", self.folder / "kit")
         gates = rows_of((self.folder / "kit/schedule-GCL.csv").read_text())
-        self.assertEqual([(row["start"], row["end"]) for row in gates if row["link"] == "(2, 0)"],
+        self.assertEqual([(row["start"], row["end"]) for row in gates if row["link"] == "(0, 2)"],
                          [("980000", "1020000"), ("1980000", "2020000"), ("0", "20000")])
 
     def test_tsnkit_gets_a_stream_for_each_frame_on_each_stretch_of_one_speed(self):
@@ -64,12 +64,12 @@ class ExportTest(harness.TestCase):
                                  for name in ("task.csv", "schedule-OFFSET.csv", "schedule-GCL.csv"))
         self.assertEqual([(task["src"], task["dst"], float(task["size"]), int(start["offset"]), int(task["deadline"]))
                           for task, start in zip(tasks, offsets)],
-                         [("2", "[0]", 1542, 0, 38000), ("2", "[0]", 142, 0, 38000),
-                          ("0", "[1]", 154.2, 40000, 58000), ("0", "[1]", 14.2, 40000, 58000),
-                          ("1", "[0]", 8.4, 140000, 38000), ("0", "[3]", 84, 180000, 1318000),
-                          ("2", "[3]", 100, 400000, 1098000)])
+                         [("0", "[1]", 1542, 0, 38000), ("0", "[1]", 142, 0, 38000),
+                          ("1", "[2]", 154.2, 40000, 58000), ("1", "[2]", 14.2, 40000, 58000),
+                          ("2", "[1]", 8.4, 140000, 38000), ("1", "[3]", 84, 180000, 1318000),
+                          ("0", "[3]", 100, 400000, 1098000)])
         # 1,233.6 and 113.6 ns, each up to a tick.
-        self.assertIn({"link": "(0, 1)", "queue": "0", "start": "40000", "end": "41500", "cycle": "2000000"}, gates)
+        self.assertIn({"link": "(1, 2)", "queue": "0", "start": "40000", "end": "41500", "cycle": "2000000"}, gates)
 
     def test_a_ledger_that_is_not_proven_in_whole_frames_is_flagged(self):
         cut = status("a", 1500, [[[[0, 2, 771]], [[3, 2, 771]]]])
