@@ -77,7 +77,7 @@ void read_delays(std::string_view text) {
                    .histogram = has(2),
                    .mark = has(3) ? DecimalMark::comma : DecimalMark::unstated};
   if (has(4)) hints.samples = 1'000;
-  if (has(5)) hints.interval_us = kSecond;
+  if (has(7)) hints.interval_us = kSecond;
   const Delays delays = parse_delays(text.substr(1), hints);
   const auto table =
       analysis::bound_tail(std::span(delays.series).first(std::min<std::size_t>(delays.series.size(), 3)), 0.95);
