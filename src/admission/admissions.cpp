@@ -26,6 +26,7 @@ constexpr int kMostRaces = 32;
 constexpr Micros kWaitForFrames = timers::kMaxLag.count() + 10 * kMillisecond;
 
 bool is_put(const ledger::Step& step) { return std::holds_alternative<Put>(step); }
+std::size_t count_puts(const Decide& decide) { return std::ranges::count_if(decide.steps, is_put); }
 
 }  // namespace
 
@@ -34,7 +35,7 @@ bool Admissions::Pending::is_long() const { return puts > kFewPuts; }
 void Admissions::add(RequestId id, Write write) {
   Pending pending{.write = std::move(write), .arrived = context_.now(), .since = context_.now()};
   if (Decide* decide = std::get_if<Decide>(&pending.write.command.action)) {
-    pending.puts = std::ranges::count_if(decide->steps, is_put);
+    pending.puts = count_puts(*decide);
     if (pending.puts > 0 || pending.write.dry_run)
       pending.request = std::make_shared<Request>(Request{std::move(*decide), pending.write.dry_run});
   }
@@ -69,8 +70,7 @@ void Admissions::start(Iterator entry) {
     if (plant_changes_.has(id)) {
       plant_changes_.end(id, context_.ledger(), *change);
     } else if (plant_changes_.begin(id, context_.ledger(), *change)) {
-      deferred_.emplace_back(id, Deferral{context_.now() + kWaitForFrames});
-      return;
+      return defer(id, {context_.now() + kWaitForFrames});
     }
   }
   propose(entry, pending.write.command, nullptr);
@@ -119,10 +119,8 @@ void Admissions::on_planned(RequestId id, planning::Hold hold, Answer* previewed
   if (hold && previewed != nullptr) return finish(entry, std::move(*previewed));
   if (!hold || !context_.serving()) return enqueue(entry, true);
   const Decide& decide = pending.request->decide;
-  if (const auto deferral = deferrals_.of(decide, pending.arrived)) {
-    deferred_.emplace_back(id, *deferral);
-    return;
-  }
+  if (const auto deferral = deferrals_.of(decide, pending.arrived)) return defer(id, *deferral);
+  if (!pending.is_long() && right_of_way_.must_yield(decide, context_.now())) return defer(id);
   propose(entry, {decide, pending.write.command.claim}, std::move(hold));
 }
 
@@ -174,6 +172,11 @@ void Admissions::finish(Iterator entry, Answer answer) {
   plant_changes_.forget(entry->first);
   context_.answer(entry->first, std::move(answer));
   pending_.erase(entry);
+}
+
+void Admissions::on_applied(const ledger::Command& command, const ledger::Outcome& outcome) {
+  const Decide* decide = std::get_if<Decide>(&command.action);
+  if (decide != nullptr && count_puts(*decide) > kFewPuts) right_of_way_.on_applied(*decide, outcome, context_.now());
 }
 
 void Admissions::on_change(const ChainPtr& chain) {

@@ -8,6 +8,7 @@
 #include "admission/dispatcher.h"
 #include "admission/plan_request.h"
 #include "admission/plant_change.h"
+#include "admission/right_of_way.h"
 #include "admission/starts.h"
 #include "ledger/command_log.h"
 
@@ -28,6 +29,8 @@ class Admissions {
 
   // A dry run sees the ledger as it is here, so the caller first lets it catch up.
   void add(RequestId id, Write write);
+  // For every command in the log.
+  void on_applied(const ledger::Command& command, const ledger::Outcome& outcome);
   void on_change(const ChainPtr& chain);
   // Their health may have changed.
   void on_parts(std::span<const PartIndex> parts) { deferrals_.on_parts(parts); }
@@ -58,6 +61,8 @@ class Admissions {
   using Iterator = std::map<RequestId, Pending>::iterator;
 
   void enqueue(Iterator entry, bool first);
+  // By default until the next call of tend().
+  void defer(RequestId id, Deferral deferral = {}) { deferred_.emplace_back(id, deferral); }
   void start(Iterator entry);
   void plan(Iterator entry);
   void on_planned(RequestId id, planning::Hold hold, Answer* previewed);
@@ -80,6 +85,7 @@ class Admissions {
   std::size_t proposed_ = 0;
   Dispatcher dispatcher_{pool_};
   Deferrals deferrals_{context_};
+  RightOfWay right_of_way_;
   PlantChanges plant_changes_;
   Starts starts_{context_};
   Counters counters_;

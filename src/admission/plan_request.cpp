@@ -115,6 +115,15 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
   return attempt.finish(placed && !request.dry_run);
 }
 
+std::vector<GrantPtr> grants_of(const ledger::Decide& decide) {
+  std::vector<GrantPtr> grants;
+  for (const ledger::Step& step : decide.steps) {
+    if (const auto* put = std::get_if<ledger::Put>(&step))
+      grants.insert(grants.end(), put->grants.begin(), put->grants.end());
+  }
+  return grants;
+}
+
 std::vector<Result> preview(const Request& request) {
   std::vector<Result> results;
   for (std::size_t index = 0; index < request.decide.steps.size(); ++index) {

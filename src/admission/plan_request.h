@@ -37,6 +37,9 @@ void read_ledger(const ledger::Ledger& ledger, Request& request);
 // If all are placed and it is no dry run, their grants stay booked and are returned; otherwise nothing does.
 std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, planning::Progress& progress);
 
+// Of all its puts.
+std::vector<GrantPtr> grants_of(const ledger::Decide& decide);
+
 // What a planned dry run would do, step by step.
 std::vector<Result> preview(const Request& request);
 

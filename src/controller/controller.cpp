@@ -244,6 +244,7 @@ class Controller::Parts final : private admission::Context {
     }
     const std::uint64_t plant_version = core.tables().plant_version;
     ledger::Outcome outcome = core.ledger->apply(command);
+    admissions.on_applied(command, outcome);
     spread_changes();
     std::erase_if(parts, [&](PartIndex part) { return !core.plant().has_part(part); });
     deliveries.on_verdicts(core.tables(), parts);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admission/plan_request.h"
 #include "base/codec.h"
 
 namespace hollowmere::controller {
@@ -42,12 +43,7 @@ Proposer::Done Proposer::hold_until_applied(const ledger::Command& command) {
   const auto* decide = std::get_if<ledger::Decide>(&command.action);
   if (decide == nullptr || decide->plant_version != core_.tables().plant_version) return {};
   if (ledger::first_refused(*decide) != nullptr) return {};
-  planning::Grants grants;
-  for (const ledger::Step& step : decide->steps) {
-    if (const auto* put = std::get_if<ledger::Put>(&step))
-      grants.insert(grants.end(), put->grants.begin(), put->grants.end());
-  }
-  return [hold = core_.pool.hold(std::move(grants))](const CommitResult& /*result*/) {};
+  return [hold = core_.pool.hold(admission::grants_of(*decide))](const CommitResult& /*result*/) {};
 }
 
 // Whether the batch goes into the next entry.

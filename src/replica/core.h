@@ -32,6 +32,7 @@ class Core {
   void submit(Term term, Bytes data);
   void compact(Index index, Source state);
   void hurry(Micros now);
+  void applier_ran(Micros now);
   [[nodiscard]] Output flush(Micros now);
   [[nodiscard]] Micros deadline() const;
   [[nodiscard]] Status status() const;
@@ -88,7 +89,7 @@ class Core {
   void on(const Header& header, const Vote& vote);
   void take_office();
   [[nodiscard]] bool fit_to_campaign() const;
-  [[nodiscard]] bool fit_to_lead() const;
+  [[nodiscard]] std::optional<std::string_view> unfit_to_lead() const;
   [[nodiscard]] Micros random_below(Micros limit) { return static_cast<Micros>(random_() % limit); }
 
   // core_log.cpp
@@ -130,6 +131,7 @@ class Core {
   Micros leader_heard_at_ = 0;
   Micros leader_silence_ = 0;  // the longest of late, fading
   Micros hurried_until_ = 0;
+  Micros applier_stuck_at_ = kNever;
   bool leader_hears_ = false;
   Micros election_at_ = 0;
   unsigned leaderless_terms_ = 0;

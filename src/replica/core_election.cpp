@@ -10,6 +10,8 @@ namespace {
 
 // A leader can commit on its followers' disks alone, but meanwhile its own entries pile up in memory.
 constexpr Micros kStuckDisk = 5 * kSecond;
+// Its rounds take milliseconds. After this long, and an election, a repair can still be made within its two seconds.
+constexpr Micros kStuckApplier = 500 * kMillisecond;
 constexpr Micros kHurryFor = kSecond;
 constexpr Micros kSilencesFade = 5 * kSecond;  // to about a third
 constexpr unsigned kMaxDoublings = 4;
@@ -56,6 +58,11 @@ void Core::hurry(Micros now) {
   if (leader_ && !leads()) wait_for_leader();
 }
 
+void Core::applier_ran(Micros now) {
+  advance(now);
+  applier_stuck_at_ = clock_ + kStuckApplier;
+}
+
 void Core::lose_leader() {
   leader_.reset();
   wait_for_election();
@@ -79,7 +86,7 @@ void Core::step_down(std::string_view why) {
 
 void Core::run_timers() {
   if (leads()) {
-    if (!fit_to_lead()) step_down(writes_.busy_for(now_) < kStuckDisk ? "no majority follows" : "the disk is stuck");
+    if (const auto why = unfit_to_lead()) step_down(*why);
   } else if (clock_ >= election_at_) {
     leader_.reset();
     const auto request = fit_to_campaign() ? consensus_->campaign() : std::nullopt;
@@ -92,15 +99,19 @@ void Core::run_timers() {
 bool Core::fit_to_campaign() const {
   const auto settled =
       std::ranges::count_if(peers_, [&](const Peer& peer) { return alive(peer) && !peer.recovery.quarantined; });
-  return snapshot_index_ > 0 && vote_is_durable() && !(quarantined_ && settled > options_.members / 2);
+  return snapshot_index_ > 0 && clock_ < applier_stuck_at_ && vote_is_durable() &&
+         !(quarantined_ && settled > options_.members / 2);
 }
 
-bool Core::fit_to_lead() const {
-  if (options_.members == 1) return true;
+std::optional<std::string_view> Core::unfit_to_lead() const {
+  if (options_.members == 1) return std::nullopt;
+  if (writes_.busy_for(now_) >= kStuckDisk) return "the disk is stuck";
+  if (clock_ >= applier_stuck_at_) return "the thread that applies the log is stuck";
   const auto followers = std::ranges::count_if(peers_, [&](const Peer& peer) {
     return peer.progress && clock_ - peer.followed_at < 2 * options_.election_timeout;
   });
-  return followers >= options_.members / 2 && writes_.busy_for(now_) < kStuckDisk;
+  if (followers < options_.members / 2) return "no majority follows";
+  return std::nullopt;
 }
 
 // Each request goes out once, to the boots known now. So all who vote in a cold start were up at this one moment, and

@@ -19,6 +19,8 @@ void Replica::log_written(Micros now) {
 
 void Replica::snapshot_written(Micros now) { core_->snapshot_written(now); }
 void Replica::snapshot_read(Snapshot snapshot, Micros now) { core_->snapshot_read(std::move(snapshot), now); }
+void Replica::applier_ran(Micros now) { core_->applier_ran(now); }
+
 void Replica::hurry(Micros now) { core_->hurry(now); }
 void Replica::submit(Term term, Bytes data) { core_->submit(term, std::move(data)); }
 void Replica::compact(Index index, Source state) { core_->compact(index, std::move(state)); }

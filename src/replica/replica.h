@@ -86,6 +86,10 @@ class Replica {
   // after three of its longest recent silences, if a majority is in the same hurry.
   void hurry(Micros now);
 
+  // The thread that applies the log has finished a round. From the first call on, a member for which these stop gives
+  // up the lead and does not stand, since its heartbeats would only keep a working one from taking over.
+  void applier_ran(Micros now);
+
   // Timers fire only here, so read the sockets first.
   [[nodiscard]] Output flush(Micros now);
   [[nodiscard]] Micros deadline() const;

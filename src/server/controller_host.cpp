@@ -103,6 +103,7 @@ Micros ControllerHost::round() {
   controller::Outbox outbox = core_.poll(monotonic_now());
   for (controller::Outbox::Submit& submit : outbox.submits) replica_.submit(submit.term, std::move(submit.entry));
   if (outbox.hurry) replica_.hurry();
+  replica_.applier_ran();
   for (const auto& [peer, bytes] : outbox.to_peers) peers_.send(peer, bytes);
   if (outbox.notes) replica_.save_notes([notes = std::move(outbox.notes)] { return encode(*notes); });
   if (outbox.compact) take_snapshot(*std::exchange(outbox.compact, {}));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <mutex>
 
@@ -29,6 +30,8 @@ class ReplicaHost {
   void rouse();
   void submit(replica::Term term, replica::Bytes entry);
   void hurry();
+  // For Replica::applier_ran. It wakes no thread.
+  void applier_ran() { applier_ran_.store(true, std::memory_order_relaxed); }
   void compact(replica::Index index, replica::Source state);
   // If the disk is slow, later notes take their place.
   void save_notes(std::function<std::string()> encode);
@@ -51,6 +54,7 @@ class ReplicaHost {
   Peers peers_;
   Peers bulk_peers_;
   OnNotices on_notices_;
+  std::atomic<bool> applier_ran_ = false;
   legacy::Upgrade upgrade_;  // the snapshot writer's
   bool upgrading_ = false;
   std::size_t in_upgrade_ = 0;  // lots of notices

@@ -30,6 +30,28 @@ class Changeover : public testing::Test {
   Client client{server};
 };
 
+TEST_F(Changeover, TellsItsProgressToAClientThatAsksForIt) {
+  post(2, 2, "Prefer: processing\r\n");
+  const std::vector<ScriptedService::Write> writes = service.take_writes(2);
+  writes[0].admit();
+  ASSERT_TRUE(eventually([&] {
+    const Answer report = client.read_head();
+    return report.status == 102 && report.head.find("Progress: 1/2") != std::string::npos;
+  }));
+  writes[1].admit();
+  ASSERT_TRUE(eventually([&] { return client.read_head().status == 200; }));
+}
+
+TEST_F(Changeover, ADryRunIsAbandonedWhenItsClientHasGone) {
+  std::optional<Client> leaver(server);
+  leaver->request("POST", "/v1/changeovers?dry_run=true", R"({"changes": [{"op": "retire", "id": "c"}]})",
+                  "Prefer: processing\r\n");
+  const planning::ProgressPtr progress = service.take_writes().at(0).write.progress;
+  EXPECT_FALSE(progress->abandoned);
+  leaver.reset();
+  EXPECT_TRUE(eventually([&] { return progress->abandoned.load(); }));
+}
+
 TEST_F(Changeover, KeepsEachIdsOrderWhateverIsBusyOrLate) {
   constexpr std::size_t kChanges = 6'000;
   constexpr std::size_t kIds = 1'500;

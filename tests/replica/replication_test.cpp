@@ -64,6 +64,23 @@ TEST(Replication, InAHurryOnlyALeaderThatHasBeenSteadyIsGivenUpSooner) {
   EXPECT_TRUE(replaces(run, 70 * kMillisecond, true));
 }
 
+TEST(Replication, ALeaderWhoseApplierIsStuckGivesUpOfficeAndDoesNotStandAgain) {
+  Running run({.members = 3});
+  const auto run_appliers = [&](Member from) {
+    for (int round = 0; round < 20; ++round) {
+      for (Member member = from; member < 3; ++member)
+        run.group[member].replica->applier_ran(run.group[member].process.now());
+      run.world.run_for(50 * kMillisecond);
+    }
+  };
+  run_appliers(0);
+  EXPECT_EQ(run.group.leader(), 0U);
+  run_appliers(1);
+  EXPECT_EQ(run.group.leader(), 1U);
+  run_appliers(2);
+  EXPECT_EQ(run.group.leader(), 2U);
+}
+
 TEST(Replication, AHugeEntryTravelsInPieces) {
   Running run({.members = 3});
   const replica::Term term = run.term();

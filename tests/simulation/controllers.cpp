@@ -124,6 +124,7 @@ void Controllers::turn(Member member) {
   Group::Host& host = group[member];
   controller::Outbox outbox = shells_[member].core->poll(host.process.now());
   for (controller::Outbox::Submit& submit : outbox.submits) host.replica->submit(submit.term, std::move(submit.entry));
+  host.replica->applier_ran(host.process.now());
   if (outbox.hurry) host.replica->hurry(host.process.now());
   for (auto& [peer, bytes] : outbox.to_peers) {
     group.carry(member, peer, [this, member, peer = peer, bytes = bytes_of(std::move(bytes))] {

@@ -30,8 +30,9 @@ ledger::Put Clients::put(const std::string& id) {
 
 ledger::Command Clients::changeover() {
   ledger::Decide decide{.changeover = true};
+  const bool large = world_.percent(10);  // enough to be planned in the background
   std::set<std::string> named;
-  for (std::uint32_t left = 2 + world_.below(5); left > 0; --left) {
+  for (std::uint32_t left = large ? 20 : 2 + world_.below(5); left > 0; --left) {
     const std::string id = some_id();
     if (!named.insert(id).second) continue;
     const bool retires = record_.status_at(id, record_.revision()) && world_.percent(60);

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "ledger/command.h"
+
+namespace hollowmere::admission {
+
+// A large changeover needs thousands of slots to stay free while it is planned, so a steady stream of small requests
+// would beat it every time. Every controller sees in the log that it has lost, and holds back the plans that touch its
+// links and nodes until it has been decided.
+class RightOfWay {
+ public:
+  // For each large Decide that the ledger has applied, whoever proposed it.
+  void on_applied(const ledger::Decide& decide, const ledger::Outcome& outcome, Micros now);
+  [[nodiscard]] bool must_yield(const ledger::Decide& decide, Micros now) const;
+
+ private:
+  absl::flat_hash_set<ResourceIndex> wanted_;
+  Micros until_ = 0;
+};
+
+}  // namespace hollowmere::admission
