@@ -18,7 +18,7 @@ void Starts::hold(RequestId id, Answer answer, Micros arrived) {
     if (!status || !is_starting(*status)) continue;
     // The decision may be an old one, repeated for its key.
     const ChainPtr present = context_.ledger().find(status->id());
-    if (!present || present->generation != status->generation) continue;
+    if (!present || present->spec_revision != status->spec_revision) continue;
     status = present;
     if (!is_starting(*present)) continue;
     waiters_[status->id()].push_back({id, step});
@@ -38,7 +38,7 @@ void Starts::on_change(const ChainPtr& chain) {
     Answer& answer = held->second.answer;
     ChainPtr& status = answer.results[waiter.step].status;
     // A put that another has superseded gets the last status of its own spec, which is not `running`.
-    if (chain->generation == status->generation) status = chain;
+    if (chain->spec_revision == status->spec_revision) status = chain;
     if (status == chain && is_starting(*chain)) return false;
     answer.revision = context_.ledger().tables().revision;
     if (--held->second.starting > 0) return true;
