@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <numeric>
+#include <utility>
 
 #include "model/frames.h"
 
@@ -71,6 +72,7 @@ Bookings::Bookings(const PlantPtr& plant, const Topology& topology)
       occupancy_(plant),
       slots_(plant->timing().slots()),
       traffic_(2 * plant->links().size()),
+      link_versions_(traffic_.size()),
       meters_(plant->resource_bound()),
       edges_(topology.edge_count()),
       versions_(edges_.size(), 1),
@@ -125,6 +127,7 @@ void Bookings::meter(const Grant& grant, std::int32_t sign) {
 void Bookings::meter_link(ResourceIndex resource, std::int64_t load) {
   Meter& meter = meters_[resource];
   const std::int64_t capacity = std::int64_t{meter.capacity} * slots_;
+  ++link_versions_[meter.number];
   Traffic& traffic = traffic_[meter.number];
   link_value_ -= value_of(traffic.price, meter.load);
   const std::int64_t total = meter.load += load;
@@ -144,6 +147,7 @@ void Bookings::meter_node(ResourceIndex resource, std::int64_t load, std::int32_
   if (entry->second == 0) edge.loads.erase(entry);
   ++versions_[meter.number];
   District& district = districts_[edge.district];
+  ++district.version;
   district.load += load;
   district.captive += captive ? load : 0;
   // Where tight chains have come, more will, and they cannot go elsewhere. So their load counts twice.
@@ -166,8 +170,9 @@ void Bookings::focus(std::int32_t period) {
   lengths_.refresh();
   if (period == period_) return;
   period_ = period;
-  vacancies_ = &vacancies_by_period_[period];
-  vacancies_->resize(edges_.size());
+  surveys_ = &surveys_by_period_[period];
+  surveys_->nodes.resize(edges_.size());
+  surveys_->districts.resize(districts_.size());
   scratch_.resize(period);
 }
 
@@ -187,6 +192,7 @@ void Bookings::prefetch(std::span<const Grant* const> grants) const {
       const std::uint32_t number = meters_[hop.resource].number;
       if (is_link_resource(hop.resource)) {
         hollowmere::prefetch<Access::write>(&traffic_[number]);
+        hollowmere::prefetch<Access::write>(&link_versions_[number]);
       } else {
         hollowmere::prefetch<Access::write>(&edges_[number]);
         hollowmere::prefetch<Access::write>(&versions_[number]);
@@ -210,7 +216,7 @@ void Bookings::read_free(ResourceIndex resource, std::span<std::int32_t> free, E
 
 void Bookings::survey(NodeIndex edge) {
   const std::uint32_t number = topology_.number_of(node_resource(edge));
-  Vacancy& vacancy = (*vacancies_)[number];
+  Vacancy& vacancy = surveys_->nodes[number];
   if (meters_[node_resource(edge)].load == 0) {
     const std::int32_t lanes = topology_.plant().capacity(node_resource(edge));
     vacancy.gaps.assign(1, {Gap::kAnywhere, std::min(lanes, (1 << 30) / period_) * period_});
@@ -228,6 +234,22 @@ void Bookings::survey(NodeIndex edge) {
     vacancy.longest = std::max(vacancy.longest, gap.length);
     vacancy.total += gap.length;
   }
+}
+
+void Bookings::survey_district(std::uint32_t district) {
+  DistrictSurvey& survey = surveys_->districts[district] = {.version = districts_[district].version};
+  for (const NodeIndex edge : topology_.members_of(district))
+    survey.longest = std::max(survey.longest, vacancy(edge).longest);
+}
+
+bool Bookings::has_frames(ResourceIndex resource, std::uint32_t number, std::int64_t bytes) {
+  LinkSurvey& survey = surveys_->links[number];
+  if (std::exchange(survey.version, link_versions_[number]) != link_versions_[number]) {
+    Effort uncounted;
+    read_free(resource, scratch_, uncounted);
+    survey.room = LinkTable(scratch_, topology_.plant().capacity(resource), uncounted).frame_room();
+  }
+  return survey.room.bytes() >= bytes;
 }
 
 float Bookings::typical(const Mean& mean, std::int64_t own) const {

@@ -8,6 +8,7 @@
 
 #include "model/occupancy.h"
 #include "planner/gaps.h"
+#include "planner/link_table.h"
 #include "planner/topology.h"
 
 namespace hollowmere::planner {
@@ -50,9 +51,16 @@ class Bookings {
   // Worked out again only if the node has changed since it was last asked for.
   const Vacancy& vacancy(NodeIndex edge) { return vacancy(edge, topology_.number_of(node_resource(edge))); }
   const Vacancy& vacancy(NodeIndex edge, std::uint32_t number) {
-    if ((*vacancies_)[number].version != versions_[number]) survey(edge);
-    return (*vacancies_)[number];
+    if (surveys_->nodes[number].version != versions_[number]) survey(edge);
+    return surveys_->nodes[number];
   }
+  // The longest gap on any of its nodes.
+  std::int32_t longest_gap(std::uint32_t district) {
+    if (surveys_->districts[district].version != districts_[district].version) survey_district(district);
+    return surveys_->districts[district].longest;
+  }
+  // Whether a link's free bytes lie so that they can take a message's frames, in whatever order.
+  bool has_frames(ResourceIndex resource, std::uint32_t number, std::int64_t bytes);
   [[nodiscard]] float misfit(std::int32_t gap, std::int32_t length) const { return lengths_.misfit(gap, length); }
   [[nodiscard]] const LoadedPrograms& programs() const { return occupancy_.programs(); }
   [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const { return occupancy_.booked_for(chain); }
@@ -83,6 +91,21 @@ class Bookings {
     std::int64_t captive = 0;  // the part of it whose deadlines needed a ladder
     double capacity = 0;
     float price = 0;
+    std::uint32_t version = 1;
+  };
+  struct DistrictSurvey {
+    std::uint32_t version = 0;
+    std::int32_t longest = 0;
+  };
+  struct LinkSurvey {
+    std::uint32_t version = 0;
+    FrameRoom room;
+  };
+  // What has been worked out for one period. Each part holds while its version is the resource's.
+  struct Surveys {
+    std::vector<Vacancy> nodes;
+    std::vector<DistrictSurvey> districts;
+    absl::flat_hash_map<std::uint32_t, LinkSurvey> links;  // only those that are nearly full
   };
   struct Mean {
     std::int64_t sum = 0;
@@ -93,12 +116,14 @@ class Bookings {
   void meter_link(ResourceIndex resource, std::int64_t load);
   void meter_node(ResourceIndex resource, std::int64_t load, std::int32_t period, bool captive);
   void survey(NodeIndex edge);
+  void survey_district(std::uint32_t district);
   [[nodiscard]] float typical(const Mean& mean, std::int64_t own) const;
 
   const Topology& topology_;
   Occupancy occupancy_;
   std::int32_t slots_;
   std::vector<Traffic> traffic_;
+  std::vector<std::uint32_t> link_versions_;
   std::vector<Meter> meters_;  // by resource
   std::vector<Edge> edges_;
   std::vector<std::uint32_t> versions_;
@@ -114,8 +139,8 @@ class Bookings {
   std::map<std::int32_t, std::int64_t> periods_;  // how many grants have each
 
   std::int32_t period_ = 0;
-  absl::flat_hash_map<std::int32_t, std::vector<Vacancy>> vacancies_by_period_;
-  std::vector<Vacancy>* vacancies_ = nullptr;
+  absl::flat_hash_map<std::int32_t, Surveys> surveys_by_period_;
+  Surveys* surveys_ = nullptr;
   std::vector<std::int32_t> scratch_;
 };
 

@@ -1,5 +1,6 @@
 #include "planner/bound_search.h"
 
+#include <xxhash.h>
 #include <algorithm>
 #include <functional>
 #include <utility>
@@ -16,6 +17,11 @@ constexpr double kNegligible = 1e-10;
 constexpr double kNegligibleIfHopeful = 1e-3;
 constexpr Slots kHopefulGuards = 32;
 
+std::uint64_t key_of(TransitId id, bool to_sink) {
+  const std::uint64_t name = 2 * std::uint64_t{id} + (to_sink ? 1 : 0);
+  return XXH3_64bits(&name, sizeof name);
+}
+
 }  // namespace
 
 BoundSearch::BoundSearch(const Topology& topology, CostModel& costs, Effort& effort)
@@ -31,6 +37,7 @@ BoundSearch::Outcome BoundSearch::find(const Spec& spec, View view, Slots limit,
   least_ = std::min(limit + 1, kForever);
   shapes_.assign(1, {0, {0}, 0});
   extensions_.clear();
+  comparisons_.clear();
   labels_.clear();
   next_layer_ = {};
   queue({0, extended(0, topology_.transit_after(node_resource(spec.source)), false), 0, 0, spec.source}, next_layer_);
@@ -74,8 +81,7 @@ void BoundSearch::expand(LabelIndex index) {
   const NodeIndex taken = view_ == apart ? last_host(index) : spec_->source;
   if (layer_ > 0 && view_ != apart && !topology_.is_switch(node) && may_host(node)) run_stage(index);
   for (const Topology::Bay& bay : exits.bays) {
-    if (costs_.job_in(bay.district).slots == 0) continue;
-
+    if (!costs_.has_gap_in(bay.district, costs_.job_in(bay.district))) continue;
     for (const Arc& arc : bay.arcs) {
       effort_.spend(10);
       if (arc.to == taken || costs_.link_cost(arc) == kUnusable || !may_host(arc.to)) continue;
@@ -92,7 +98,7 @@ NodeIndex BoundSearch::last_host(LabelIndex index) const {
 
 bool BoundSearch::may_host(NodeIndex node) {
   const Job job = costs_.job_in(topology_.district_of(node));
-  return job.slots > 0 && costs_.node_cost(node, topology_.number_of(node_resource(node)), job, 0) != kUnusable;
+  return job.slots > 0 && costs_.node_cost(node, topology_.number_of(node_resource(node)), job) != kUnusable;
 }
 
 void BoundSearch::run_stage(LabelIndex from) {
@@ -133,19 +139,22 @@ void BoundSearch::queue(const Label& label, Layer& layer) {
   std::ranges::push_heap(layer.heap, std::greater{});
 }
 
-bool BoundSearch::no_later(const Label& one, const Label& other) const {
+bool BoundSearch::no_later(const Label& one, const Label& other) {
   if (one.shape == other.shape) return one.service <= other.service;
   const Shape& early = shapes_[one.shape];
   const Shape& late = shapes_[other.shape];
   const Slots lead = other.service + late.start - one.service - early.start;
   effort_.spend(5);
   if (lead < 0 || one.service + early.safe > other.service + late.safe) return false;
+  effort_.spend(15);
+  const auto [known, fresh] = comparisons_.try_emplace({one.shape, other.shape, lead}, false);
+  if (!fresh) return known->second;
   effort_.spend(std::ssize(late.risks));
   for (Slots slot = 0; slot < std::ssize(late.risks); ++slot) {
     const double risk = early.risks[std::min(slot + lead, std::ssize(early.risks) - 1)];
     if (risk > late.risks[slot] * (1 + 1e-9) + negligible_) return false;
   }
-  return true;
+  return known->second = true;
 }
 
 BoundSearch::ShapeIndex BoundSearch::extended(ShapeIndex shape, TransitId id, bool to_sink) {
@@ -153,7 +162,8 @@ BoundSearch::ShapeIndex BoundSearch::extended(ShapeIndex shape, TransitId id, bo
   if (shapes_[shape].safe >= kForever) return shape;
   if (view_ == hopeful) id = topology_.mildest_like(id);
   effort_.spend(15);
-  const auto [entry, fresh] = extensions_.try_emplace({shape, id, to_sink}, shapes_.size());
+  const std::uint64_t key = shapes_[shape].key + key_of(id, to_sink);
+  const auto [entry, fresh] = extensions_.try_emplace(key, shapes_.size());
   if (!fresh) return entry->second;
   const Transit transit = topology_.transits()[id].delayed(to_sink ? odd_us(topology_.plant(), *spec_) : 0);
   effort_.spend(300 + 30 * std::ssize(transit.steps()) + 6 * std::ssize(shapes_[shape].risks));
@@ -165,6 +175,7 @@ BoundSearch::ShapeIndex BoundSearch::extended(ShapeIndex shape, TransitId id, bo
     *(longer.risks.end() - 2) = longer.risks.back();
     longer.risks.pop_back();
   }
+  longer.key = key;
   shapes_.push_back(std::move(longer));
   return entry->second;
 }

@@ -37,7 +37,8 @@ class BoundSearch {
   struct Shape {
     Slots start = 0;
     std::vector<double> risks;
-    Slots safe = 0;  // the first time at which the risk is allowed, or kForever
+    Slots safe = 0;         // the first time at which the risk is allowed, or kForever
+    std::uint64_t key = 0;  // the sum of a hash for each transit so far, since their order makes no difference
   };
   struct Label {
     Slots service;  // of all hops so far
@@ -62,7 +63,7 @@ class BoundSearch {
   void reach_sink(LabelIndex from);
   Label after_link(LabelIndex from, const Arc& arc, bool to_sink);
   void queue(const Label& label, Layer& layer);
-  [[nodiscard]] bool no_later(const Label& one, const Label& other) const;
+  [[nodiscard]] bool no_later(const Label& one, const Label& other);
   ShapeIndex extended(ShapeIndex shape, TransitId id, bool to_sink);
   Slots reach_of(const Shape& shape, const Transit& transit);
   Shape convolved(const Shape& shape, const Transit& transit);
@@ -82,7 +83,8 @@ class BoundSearch {
   Slots still_to_come_ = 0;  // at least, for the jobs from this layer on
   LabelIndex best_ = 0;
   std::vector<Shape> shapes_;
-  absl::flat_hash_map<std::tuple<ShapeIndex, TransitId, bool>, ShapeIndex> extensions_;
+  absl::flat_hash_map<std::uint64_t, ShapeIndex> extensions_;  // by key
+  absl::flat_hash_map<std::tuple<ShapeIndex, ShapeIndex, Slots>, bool> comparisons_;
   std::vector<Label> labels_;
   Layer this_layer_;
   Layer next_layer_;

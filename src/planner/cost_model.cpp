@@ -1,6 +1,7 @@
 #include "planner/cost_model.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "analysis/hop_timing.h"
 #include "analysis/proof.h"
@@ -20,6 +21,10 @@ constexpr float kDetourWeight = 6;
 constexpr float kTravelWeight = 0.02F;
 // The search stops looking further once it has a job for about this share of the plant's average price.
 constexpr float kBargain = 1.2F;
+// A way is past the horizon if it is late even when its jitter costs only these shares of a guard on each hop: without
+// ladders, and with them. Both are below what routes were seen to need.
+constexpr float kLeastGuard = 0.8F;
+constexpr float kLeastPooled = 0.11F;
 // Messages this much smaller than the typical frame take the first link with room, and leave the others whole.
 constexpr float kCrumb = 0.01F;
 // What a job pays extra, in its own lengths, for starting on an empty node or among jobs of another period.
@@ -52,9 +57,13 @@ void CostModel::open(const Spec& spec, SearchFilter filter, Aim aim) {
   aim_ = aim;
   period_ = spec.period_us / plant_.timing().slot_us;
   deadline_ = aim == Aim::any ? kUnusable : aim == Aim::quick ? 0 : deadline;
+  horizon_ = kUnusable;
+  reached_horizon_ = false;
   savable_ = analysis::treats_as_independent(plant_, spec) ? 0.85F : 0;
   typical_bytes_ = bookings_.typical_bytes(wire_bytes(spec.bytes));
 }
+
+void CostModel::set_horizon() { horizon_ = static_cast<float>(deadline_slots(plant_, *spec_)); }
 
 std::int64_t CostModel::work_on(ResourceIndex resource, std::size_t layer) const {
   if (is_link_resource(resource)) return wire_bytes(layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes);
@@ -70,7 +79,8 @@ std::int64_t CostModel::least_job(std::size_t layer) const {
 
 void CostModel::open_layer(std::size_t layer) {
   constexpr ResourceIndex kAnyLink = link_resource(0, false);
-  bytes_ = static_cast<float>(work_on(kAnyLink, layer));
+  exact_bytes_ = work_on(kAnyLink, layer);
+  bytes_ = static_cast<float>(exact_bytes_);
   byte_share_ = filter_.empty ? 0 : bytes_ / typical_bytes_;
   if (layer == 0 && aim_ == Aim::cheap && byte_share_ < kCrumb) byte_share_ = 0;
   least_job_ = static_cast<float>(least_job(layer));
@@ -118,7 +128,14 @@ float CostModel::room(const Arc& arc) const {
 float CostModel::link_cost(const Arc& arc) const {
   const std::uint8_t on_link = marks_[link_part(index_of_resource(arc.resource))];
   const std::uint8_t on_node = marks_[node_part(arc.to)];
-  if (((on_link | on_node) & filter_.barred) != 0 || spare(arc) < 0) return kUnusable;
+  const float left = spare(arc);
+  if (((on_link | on_node) & filter_.barred) != 0 || left < 0) return kUnusable;
+  // Less than a frame is of no use in each slot, and only in slots that hold something.
+  const float booked = static_cast<float>(arc.capacity) * static_cast<float>(period_) - left - bytes_;
+  if (left < static_cast<float>(kFullFrame * period_) && booked > 0 && !filter_.empty &&
+      !bookings_.has_frames(arc.resource, arc.number, exact_bytes_)) {
+    return kUnusable;
+  }
   const Strike strike = strike_on(arc.resource);
   const float cost = (hop_cost_ + bookings_.traffic(arc.number).price * byte_share_) * (1 + strike.count) + strike.fee;
   return cost + ((on_link & kPenalized) != 0 ? kPenalty : 0) + ((on_node & kPenalized) != 0 ? kPenalty : 0);
@@ -130,20 +147,20 @@ Job CostModel::job_in(std::uint32_t district) {
 }
 
 // The slots that the job is likely to waste on a node, besides its own.
-float CostModel::misfit(const Bookings::Vacancy& vacancy, std::int32_t job) const {
+float CostModel::misfit(const Gaps& gaps, std::int32_t home_period, std::int32_t job) const {
   const auto slots = static_cast<float>(job);
-  if (aim_ == Aim::quick) {
-    // In a hurry a job wants room beside it, to start earlier or to have a second chance.
-    return slots * std::max(0.0F, 1 - static_cast<float>(vacancy.longest - job) / static_cast<float>(period_));
-  }
   float least = kUnusable;
-  for (const Gap& gap : vacancy.gaps) {
-    if (gap.length >= job) least = std::min(least, bookings_.misfit(gap.length, job));
+  for (const Gap& gap : gaps) {
+    if (gap.length < job) continue;
+    // In a hurry a job wants room beside it, to start earlier or to have a second chance.
+    least = std::min(least, aim_ == Aim::quick ? slots * std::max(0.0F, 1 - static_cast<float>(gap.length - job) /
+                                                                                static_cast<float>(period_))
+                                               : bookings_.misfit(gap.length, job));
   }
-  const std::int32_t home = vacancy.home_period;
-  if (home == period_) return least;
-  if (home == 0) return least + kFreshNode * slots;
-  return least + (std::max(home, period_) % std::min(home, period_) == 0 ? kHarmonicNode : kForeignNode) * slots;
+  if (aim_ == Aim::quick || home_period == period_) return least;
+  if (home_period == 0) return least + kFreshNode * slots;
+  const bool harmonic = std::max(home_period, period_) % std::min(home_period, period_) == 0;
+  return least + (harmonic ? kHarmonicNode : kForeignNode) * slots;
 }
 
 float CostModel::load_cost(NodeIndex node) const {
@@ -154,22 +171,34 @@ float CostModel::load_cost(NodeIndex node) const {
   return filter_.prefers_loaded && !loaded_mb && stage_->startup_us > 0 ? kColdStart : 0;
 }
 
-float CostModel::node_cost(NodeIndex node, std::uint32_t number, const Job& job, std::int64_t own) {
+float CostModel::node_cost(NodeIndex node, std::uint32_t number, const Job& job, std::span<const std::int32_t> own) {
   if (!allowed_.empty() && !std::ranges::binary_search(allowed_, node)) return kUnusable;
   float cost = 0;
   if (filter_.empty) {
-    if (std::int64_t{plant_.capacity(node_resource(node))} * period_ < job.slots + own) return kUnusable;
+    const std::int64_t needed = std::accumulate(own.begin(), own.end(), std::int64_t{job.slots});
+    if (std::int64_t{plant_.capacity(node_resource(node))} * period_ < needed) return kUnusable;
     if (stage_->memory_mb > 0 && stage_->memory_mb > plant_.nodes()[node].memory_mb.value_or(INT32_MAX))
       return kUnusable;
   } else {
     const Bookings::Vacancy& vacancy = bookings_.vacancy(node, number);
-    if (vacancy.longest < job.slots || vacancy.total < job.slots + own) return kUnusable;
-    cost = job.cost() + job.price * misfit(vacancy, job.slots);
+    if (vacancy.longest < job.slots) return kUnusable;
+    const float waste = own.empty() ? misfit(vacancy.gaps, vacancy.home_period, job.slots)
+                                    : misfit(left_beside(vacancy.gaps, own).value_or(Gaps{}), period_, job.slots);
+    if (waste == kUnusable) return kUnusable;
+    cost = job.cost() + job.price * waste;
     if (stage_->must_be_loaded()) cost += load_cost(node);
     if (filter_.away_from_zone == plant_.zone_of(node)) cost += kZoneHops * hop_cost_ + kZoneShare * job.cost();
   }
   const Strike strike = strike_on(node_resource(node));
   return cost + strike.count * (2 * job.cost() + kHopCost) + strike.fee;
+}
+
+std::int64_t CostModel::places_on(NodeIndex node, const Job& job) {
+  if (node_cost(node, topology_.number_of(node_resource(node)), job) == kUnusable) return 0;
+  if (filter_.empty) return std::int64_t{plant_.capacity(node_resource(node))} * period_ / job.slots;
+  std::int64_t places = 0;
+  for (const Gap& gap : bookings_.vacancy(node).gaps) places += gap.length / job.slots;
+  return places;
 }
 
 bool CostModel::has_memory(NodeIndex node, std::span<const std::size_t> layers) const {
@@ -208,11 +237,17 @@ bool CostModel::add_job(PathCost& path, const Job& job, TransitId after, float c
 // With k chances on each hop, about 1/k of the time that ladders can save is still lost. So the deadline sets k, and k
 // multiplies the cost of the links. Past ten chances the estimate is too rough to rule a route out, and time comes
 // first.
-float CostModel::score(const PathCost& path, float distance, float jobs) const {
+float CostModel::score(const PathCost& path, float distance, float jobs) {
+  const float guards = path.spread + distance * topology_.guard_share();
+  const float lost = path.widest * kLeastGuard + (guards - path.widest) * (savable_ > 0 ? kLeastPooled : kLeastGuard);
+  if (path.fixed + path.spread + distance - guards + jobs + lost > horizon_) {
+    reached_horizon_ = true;
+    return kUnusable;
+  }
   const float links = path.links + distance * distance_cost_;
   const float over = path.fixed + path.spread + distance + jobs - deadline_;
   if (over <= 0) return path.rest + links;
-  const float savable = savable_ * (path.spread + distance * topology_.guard_share() - path.widest);
+  const float savable = savable_ * (guards - path.widest);
   if (over < 0.9F * savable) return path.rest + links * savable / (savable - over);
   return path.rest + links * (savable > 0 ? 10 : 1) + kLateCost * (over - 0.9F * savable);
 }

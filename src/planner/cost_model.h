@@ -50,6 +50,9 @@ class CostModel {
   // The bookings' focus must be the spec's period.
   void open(const Spec& spec, SearchFilter filter, Aim aim);
   void open_layer(std::size_t layer);
+  // Until the next open(), ways that are much too slow for the deadline are of no use.
+  void set_horizon();
+  [[nodiscard]] bool reached_horizon() const { return reached_horizon_; }
 
   // Makes a resource dearer, and slower by the time that a message had to wait there.
   void strike(ResourceIndex resource, Slots wait);
@@ -58,6 +61,7 @@ class CostModel {
   void forget_strikes() { strikes_.clear(); }
 
   [[nodiscard]] bool barred(PartIndex part) const { return (marks_[part] & filter_.barred) != 0; }
+  [[nodiscard]] bool any_closed() const { return marks_.any_closed(); }
   [[nodiscard]] Job job_in(std::uint32_t district);
   [[nodiscard]] std::int64_t work_on(ResourceIndex resource, std::size_t layer) const;
   // On the quickest kind of node.
@@ -65,9 +69,16 @@ class CostModel {
   // The bytes that would be left in one period.
   [[nodiscard]] float spare(const Arc& arc) const { return room(arc) - bytes_; }
 
-  // A cost is kUnusable if there is no room. `own` is what the chain's earlier stages take of the node.
+  // A cost is kUnusable if there is no room. `own` has the jobs of the chain's earlier stages on the node.
   [[nodiscard]] float link_cost(const Arc& arc) const;
-  [[nodiscard]] float node_cost(NodeIndex node, std::uint32_t number, const Job& job, std::int64_t own);
+  [[nodiscard]] float node_cost(NodeIndex node, std::uint32_t number, const Job& job,
+                                std::span<const std::int32_t> own = {});
+  // How many such jobs the node has room for.
+  [[nodiscard]] std::int64_t places_on(NodeIndex node, const Job& job);
+  // False if the job may not run there, or no node has a gap for it.
+  [[nodiscard]] bool has_gap_in(std::uint32_t district, const Job& job) {
+    return job.slots > 0 && (filter_.empty || bookings_.longest_gap(district) >= job.slots);
+  }
   // Whether the node can load the programs of all these layers' stages together.
   [[nodiscard]] bool has_memory(NodeIndex node, std::span<const std::size_t> layers) const;
   [[nodiscard]] bool needs_memory() const { return stage_->memory_mb > 0; }
@@ -85,11 +96,12 @@ class CostModel {
   [[nodiscard]] bool add_link(PathCost& path, const Arc& arc, float cost);
   [[nodiscard]] bool add_job(PathCost& path, const Job& job, TransitId after, float cost);
 
-  // The expected cost of a whole route that has `distance` still to go, before and after this layer's job.
-  [[nodiscard]] float score_before_job(const PathCost& path, float distance) const {
+  // The expected cost of a whole route that has `distance` still to go, before and after this layer's job. It is
+  // kUnusable if the deadline is far from reaching, and the search is to stay within that horizon.
+  [[nodiscard]] float score_before_job(const PathCost& path, float distance) {
     return score(path, distance, least_job_ + later_jobs_) + likely_job_cost_;
   }
-  [[nodiscard]] float score_after_job(const PathCost& path, float distance) const {
+  [[nodiscard]] float score_after_job(const PathCost& path, float distance) {
     return score(path, distance, later_jobs_);
   }
 
@@ -110,14 +122,14 @@ class CostModel {
   };
 
   [[nodiscard]] float room(const Arc& arc) const;
-  [[nodiscard]] float misfit(const Bookings::Vacancy& vacancy, std::int32_t job) const;
+  [[nodiscard]] float misfit(const Gaps& gaps, std::int32_t home_period, std::int32_t job) const;
   [[nodiscard]] float load_cost(NodeIndex node) const;
   [[nodiscard]] Strike strike_on(ResourceIndex resource) const {
     return strikes_.empty() ? Strike{} : find_strike(resource);
   }
   [[nodiscard]] Strike find_strike(ResourceIndex resource) const;
   void find_allowance(TransitId id);
-  [[nodiscard]] float score(const PathCost& path, float distance, float jobs) const;
+  [[nodiscard]] float score(const PathCost& path, float distance, float jobs);
 
   const Topology& topology_;
   const Plant& plant_;
@@ -133,12 +145,15 @@ class CostModel {
   Aim aim_ = Aim::cheap;
   std::int32_t period_ = 0;
   float deadline_ = 0;
+  float horizon_ = kUnusable;
+  bool reached_horizon_ = false;
   float savable_ = 0;  // the share of the guards that ladders can save
   float typical_bytes_ = 1;
 
   const Stage* stage_ = nullptr;  // null on the way to the sink
   ProgramKey program_ = 0;
   std::vector<NodeIndex> allowed_;
+  std::int64_t exact_bytes_ = 0;
   float bytes_ = 0;
   float byte_share_ = 0;
   float hop_cost_ = 0;

@@ -181,7 +181,7 @@ class Diagnosis {
       if (stage.memory_mb == 0) continue;
       std::optional<std::pair<std::int64_t, NodeIndex>> most;
       for_each_host(stage, empty, [&](NodeIndex node) {
-        if (available_on(node_resource(node), empty, 0) >= slots_of(stage, node))
+        if (available_on(node_resource(node), empty) >= slots_of(stage, node))
           most = std::max(most, std::optional(std::pair(memory_for(index, node, empty), node)));
         return most && most->first >= stage.memory_mb;
       });
@@ -199,14 +199,14 @@ class Diagnosis {
   }
 
   // The bytes for a message's frames, or the longest gap, that a resource has in one period.
-  std::int64_t available_on(ResourceIndex resource, bool empty, std::int64_t work) {
+  std::int64_t available_on(ResourceIndex resource, bool empty) {
     const std::int64_t period = spec_.period_us / plant_.timing().slot_us;
     if (empty) return period * plant_.capacity(resource);
     std::int64_t available = 0;
     if (is_link_resource(resource)) {
       std::vector<std::int32_t> free(period);
       search_.bookings().read_free(resource, free, search_.effort());
-      available = LinkTable(free, plant_.capacity(resource), search_.effort()).room_for(work);
+      available = LinkTable(free, plant_.capacity(resource), search_.effort()).frame_room().bytes();
     } else {
       available = search_.bookings().vacancy(index_of_resource(resource)).longest;
     }
@@ -224,7 +224,7 @@ class Diagnosis {
     Shortage closest;
     for_each_host(stage, empty, [&](NodeIndex node) {
       if (district && search_.topology().district_of(node) != *district) return false;
-      const Shortage here{node_resource(node), slots_of(stage, node), available_on(node_resource(node), empty, 0)};
+      const Shortage here{node_resource(node), slots_of(stage, node), available_on(node_resource(node), empty)};
       if (closest.needed == 0 || here.available - here.needed > closest.available - closest.needed) closest = here;
       return !district && closest.available >= closest.needed;
     });
@@ -253,7 +253,7 @@ class Diagnosis {
                                       : slots_of(spec_.stages[stage++], index_of_resource(hop.resource));
       const auto known = std::ranges::find(demands, hop.resource, &Shortage::resource);
       if (known == demands.end()) {
-        demands.push_back({hop.resource, needed, available_on(hop.resource, empty, needed)});
+        demands.push_back({hop.resource, needed, available_on(hop.resource, empty)});
       } else {
         known->needed += needed;
       }

@@ -33,6 +33,16 @@ void find_gaps(std::span<const std::int32_t> free, Gaps& gaps) {
   std::ranges::max_element(gaps, {}, &Gap::length)->length += std::min(whole_lanes, (1 << 30) / period) * period;
 }
 
+std::optional<Gaps> left_beside(Gaps gaps, std::span<const std::int32_t> jobs) {
+  for (const std::int32_t job : jobs) {
+    auto* best =
+        std::ranges::min_element(gaps, {}, [&](const Gap& gap) { return std::pair(gap.length < job, gap.length); });
+    if (best == gaps.end() || best->length < job) return std::nullopt;
+    best->length -= job;
+  }
+  return gaps;
+}
+
 void JobLengths::add(std::int32_t length, std::int32_t sign) {
   constexpr std::int32_t kLongest = 8'191;
   const auto index = static_cast<std::size_t>(std::min(length, kLongest));

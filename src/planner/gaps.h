@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -18,6 +19,9 @@ using Gaps = absl::InlinedVector<Gap, 3>;
 
 // Splits the free lanes in each slot of one period into gaps.
 void find_gaps(std::span<const std::int32_t> free, Gaps& gaps);
+
+// The gaps' lengths once each job in turn has taken the smallest that has room for it, if all find one.
+std::optional<Gaps> left_beside(Gaps gaps, std::span<const std::int32_t> jobs);
 
 // Learns the lengths of the booked jobs, and from them how much of a gap is likely to stay unused.
 class JobLengths {

@@ -13,7 +13,7 @@ namespace {
 // From the tidiest placement to any at all.
 constexpr std::array kPasses{Pass{Aim::cheap, false, 3}, Pass{Aim::cheap, true, 4}, Pass{Aim::quick, true, 9}};
 constexpr int kLaddersPerRoute = 6;
-constexpr std::int64_t kEffortForAnOffer = 200'000;
+constexpr std::int64_t kEffortForABound = 100'000;
 
 }  // namespace
 
@@ -47,10 +47,12 @@ void GrantSearch::allow_effort(const Spec& spec, int searches) {
 bool GrantSearch::find_route(const Spec& spec, SearchFilter filter, Aim aim, bool thorough) {
   bookings_.focus(spec.period_us / plant().timing().slot_us);
   costs_.open(spec, filter, aim);
+  if (!filter.empty && aim != Aim::any) costs_.set_horizon();
   return (!thorough && router_.find(spec, false, route_)) || router_.find(spec, true, route_);
 }
 
 const Route* GrantSearch::any_route(const Spec& spec, SearchFilter filter, bool thorough) {
+  router_.begin_search();
   costs_.forget_strikes();
   return find_route(spec, filter, Aim::any, thorough) ? &route_ : nullptr;
 }
@@ -78,29 +80,51 @@ SearchResult GrantSearch::find_with_split_deadline(const Spec& spec, SearchFilte
 SearchResult GrantSearch::find(const Spec& spec, SearchFilter filter) {
   if (strategy_ == Strategy::split_deadline) return find_with_split_deadline(spec, filter);
   SearchResult result;
+  router_.begin_search();
   if (!filter.empty && (hints_.near != nullptr || hints_.shares > 1)) try_hints(spec, filter, result);
-  if (result.grant) return result;
-  const std::int64_t kept_for_quick = effort_.left() / 2;
-  bool bounded = false;
-  int quick_tries = 0;
-  const auto over = [&] { return result.grant || result.ruled_out || !result.routed || effort_.spent(); };
+  Progress progress{.kept_for_quick = effort_.left() / 2};
   for (const Pass& pass : kPasses) {
-    const bool quick = pass.aim == Aim::quick;
-    costs_.forget_strikes();
-    // An empty plant has nothing to keep tidy.
-    for (int tried = 0; tried < pass.tries && (quick || (!filter.empty && effort_.left() > kept_for_quick)); ++tried) {
-      const bool routed = find_route(spec, filter, pass.aim, false);
-      result.routed |= routed;
-      const Fit outcome = routed ? fit(spec, filter, pass, result) : Fit::no_slots;
-      quick_tries += quick && outcome == Fit::no_slots && !effort_.spent() ? 1 : 0;
-      if (!over() && outcome == Fit::too_slow && quick && !std::exchange(bounded, true))
-        try_quickest(spec, filter, result);
-      if (over()) return concluded(std::move(result), quick_tries);
-      if (!routed || (outcome == Fit::too_slow && !quick)) break;
-    }
+    if (!result.grant && !result.ruled_out && !progress.no_route) run_pass(spec, filter, pass, progress, result);
   }
-  if (!bounded) try_quickest(spec, filter, result);
-  return concluded(std::move(result), quick_tries);
+  if (!result.grant && !progress.bounded && (result.routed || progress.reached_horizon) && !effort_.spent())
+    try_quickest(spec, filter, result);
+  if (!result.grant && filter.wants_offer && result.late >= kForever && progress.reached_horizon)
+    find_offer(spec, filter, result);
+  // A search that has found no slots on several of the quickest routes has its answer, even if it could not try them
+  // all.
+  result.gave_up |= !result.grant && !result.ruled_out && effort_.spent() && progress.quick_tries < 2;
+  return result;
+}
+
+void GrantSearch::run_pass(const Spec& spec, SearchFilter filter, const Pass& pass, Progress& progress,
+                           SearchResult& result) {
+  const bool quick = pass.aim == Aim::quick;
+  // An empty plant has nothing to keep tidy.
+  if (!quick && filter.empty) return;
+  costs_.forget_strikes();
+  for (int tried = 0; tried < pass.tries && effort_.left() > (quick ? 0 : progress.kept_for_quick); ++tried) {
+    if (!find_route(spec, filter, pass.aim, false)) {
+      const bool too_far = costs_.reached_horizon() && !router_.has_ruled_out();
+      progress.reached_horizon |= too_far;
+      // Only the quickest ways are sure to stay within the horizon.
+      progress.no_route = !result.routed && (quick || !too_far);
+      return;
+    }
+    result.routed = true;
+    const Fit outcome = fit(spec, filter, pass, result);
+    if (effort_.spent()) return;
+    progress.quick_tries += quick && outcome == Fit::no_slots ? 1 : 0;
+    if (outcome == Fit::too_slow && !result.grant && quick && !std::exchange(progress.bounded, true))
+      try_quickest(spec, filter, result);
+    if (result.grant || result.ruled_out || (outcome == Fit::too_slow && !quick)) return;
+  }
+}
+
+// Tries the quickest route past the horizon, to learn how late it is.
+void GrantSearch::find_offer(const Spec& spec, SearchFilter filter, SearchResult& result) {
+  costs_.forget_strikes();
+  costs_.open(spec, filter, Aim::quick);
+  if (router_.find(spec, false, route_)) fit(spec, filter, kPasses.back(), result);
 }
 
 void GrantSearch::try_hints(const Spec& spec, SearchFilter filter, SearchResult& result) {
@@ -110,29 +134,25 @@ void GrantSearch::try_hints(const Spec& spec, SearchFilter filter, SearchResult&
   if (router_.find(spec, false, route_, hints_)) fit(spec, filter, kPasses.front(), result);
 }
 
-// A search that has found no slots on several of the quickest routes has its answer, even if it could not try them all.
-SearchResult GrantSearch::concluded(SearchResult result, int quick_tries) const {
-  result.gave_up |= !result.grant && !result.ruled_out && effort_.spent() && quick_tries < 2;
-  return result;
-}
-
 // The router's times are estimates. This settles whether any route can meet the deadline, and tries the quickest.
 void GrantSearch::try_quickest(const Spec& spec, SearchFilter filter, SearchResult& result) {
   const Slots deadline = deadline_slots(plant(), spec);
   const auto quickest = [&](BoundSearch::View view, Slots limit) {
-    return bound_search_.find(spec, view, limit, route_);
+    // On an empty plant the answer decides whether the chain is impossible. Otherwise it is only one more try.
+    const std::int64_t kept = filter.empty ? 0 : std::max<std::int64_t>(effort_.left() - kEffortForABound, 0);
+    effort_.spend(kept);
+    const BoundSearch::Outcome outcome = bound_search_.find(spec, view, limit, route_);
+    effort_.spend(-kept);
+    return outcome;
   };
   BoundSearch::Outcome bound = quickest(BoundSearch::hopeful, deadline);
   if (bound == BoundSearch::found) bound = quickest(BoundSearch::exact, deadline);
   if (bound == BoundSearch::none) {
     result.ruled_out = true;
-    if (filter.empty) return;
-    // With a little more work, a quicker route than the router's may give a better deadline to offer.
-    const std::int64_t left = effort_.left();
-    effort_.allow(std::min(left, kEffortForAnOffer));
-    if (quickest(BoundSearch::exact, deadline + result.late - 1) == BoundSearch::found)
+    // A quicker route than the router's may give a better deadline to offer.
+    if (filter.wants_offer && result.late < kForever &&
+        quickest(BoundSearch::exact, deadline + result.late - 1) == BoundSearch::found)
       fit(spec, filter, kPasses.back(), result);
-    effort_.allow(left - std::min(left, kEffortForAnOffer) + effort_.left());
     return;
   }
   if (bound != BoundSearch::found) return;

@@ -52,10 +52,19 @@ class GrantSearch {
 
  private:
   enum class Fit : std::uint8_t { done, no_slots, too_slow };
+  // What one pass leaves for the next.
+  struct Progress {
+    std::int64_t kept_for_quick = 0;  // of the effort
+    int quick_tries = 0;              // that found no slots
+    bool no_route = false;
+    bool reached_horizon = false;
+    bool bounded = false;  // the bound search has run
+  };
 
   bool find_route(const Spec& spec, SearchFilter filter, Aim aim, bool thorough);
   SearchResult find_with_split_deadline(const Spec& spec, SearchFilter filter);
-  [[nodiscard]] SearchResult concluded(SearchResult result, int quick_tries) const;
+  void run_pass(const Spec& spec, SearchFilter filter, const Pass& pass, Progress& progress, SearchResult& result);
+  void find_offer(const Spec& spec, SearchFilter filter, SearchResult& result);
   void try_hints(const Spec& spec, SearchFilter filter, SearchResult& result);
   void try_quickest(const Spec& spec, SearchFilter filter, SearchResult& result);
   Fit fit(const Spec& spec, SearchFilter filter, const Pass& pass, SearchResult& result);

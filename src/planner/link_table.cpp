@@ -1,9 +1,7 @@
 #include "planner/link_table.h"
 
 #include <algorithm>
-#include <numeric>
-
-#include "model/frames.h"
+#include <utility>
 
 namespace hollowmere::planner {
 namespace {
@@ -161,11 +159,26 @@ std::int64_t LinkTable::available(const Leg& leg, const Ladder::Rung& rung, Slot
   return leg.work - unsent;
 }
 
-std::int64_t LinkTable::room_for(std::int64_t bytes) const {
+FrameRoom LinkTable::frame_room() const {
+  FrameRoom found;
+  const auto add_place = [&](std::int64_t room) {
+    found.full_frames += room / kFullFrame;
+    found.largest_rest = std::max(found.largest_rest, room % kFullFrame);
+  };
   // Starting after the fullest slot cuts no series in two.
-  const Slots start = std::ranges::min_element(free_) - free_.begin() + 1;
-  const std::int64_t unsent = dry_run(bytes, start, period()).unsent;
-  return unsent > 0 ? bytes - unsent : std::accumulate(free_.begin(), free_.end(), std::int64_t{0});
+  std::size_t at = std::ranges::min_element(free_) - free_.begin();
+  std::int64_t series = 0;
+  for (Slots left = period(); left > 0; --left) {
+    at = next(at);
+    if (free_[at] == capacity_) {
+      series += capacity_;
+    } else if (series > 0 || free_[at] > 0) {
+      add_place(std::exchange(series, 0));
+      add_place(free_[at]);
+    }
+  }
+  add_place(series);
+  return found;
 }
 
 }  // namespace hollowmere::planner

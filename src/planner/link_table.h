@@ -4,9 +4,19 @@
 #include <span>
 #include <vector>
 
+#include "model/frames.h"
 #include "planner/timetable.h"
 
 namespace hollowmere::planner {
+
+// The room for frames in one period of a link.
+struct FrameRoom {
+  std::int64_t full_frames = 0;
+  std::int64_t largest_rest = 0;  // of the places that are left beside those
+
+  // On the wire, of the largest message that fits.
+  [[nodiscard]] std::int64_t bytes() const { return full_frames * kFullFrame + largest_rest; }
+};
 
 // The free bytes of one direction of a link. A frame lies within one slot's amount, or within a series of slots that
 // its grant holds whole.
@@ -23,8 +33,7 @@ class LinkTable : public Timetable {
 
   // How much of the message the worst of a rung's chances can send if it may not wait.
   [[nodiscard]] std::int64_t available(const Leg& leg, const Ladder::Rung& rung, Slots ready) const;
-  // How much of a message of so many bytes one period has room for. Past its size, all the free bytes count.
-  [[nodiscard]] std::int64_t room_for(std::int64_t bytes) const;
+  [[nodiscard]] FrameRoom frame_room() const;
 
  private:
   // The slots in which one chance must send the message.

@@ -21,7 +21,8 @@ enum Mark : std::uint8_t {
 struct SearchFilter {
   bool empty = false;  // as if nothing were booked
   std::uint8_t barred = kClosed | kBanned | kClashing;
-  bool prefers_loaded = false;                  // a start-up counts for more than any price
+  bool wants_offer = false;     // a failure is to say how late it would be, which takes a search past the deadline
+  bool prefers_loaded = false;  // a start-up counts for more than any price
   std::optional<std::uint32_t> away_from_zone;  // as Plant::zone_of; heeded where that costs little
 };
 

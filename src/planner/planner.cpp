@@ -67,7 +67,13 @@ class Planner::Impl {
   }
 
   Plan plan_anywhere(const Spec& spec, const PlanOptions& options) {
+    no_phase_helps_ = false;
     if (auto grants = try_in_phase(spec, options, {})) return std::move(*grants);
+    // In another phase of its own, a chain would find other slots free.
+    const auto in_phase = [&](const GrantPtr& own) { return own->release_us == options.release_us; };
+    if (no_phase_helps_ && !options.explain &&
+        std::ranges::all_of(search_.bookings().booked_for(chain_key(spec.id)), in_phase))
+      return diagnose(search_, spec, {}, Detail::none);
     allow_effort(spec, options);
     Plan plan = plan_as(spec, options, {}, options.explain ? Detail::full : Detail::none);
     if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && refusal->best_deadline_us) {
@@ -118,14 +124,17 @@ class Planner::Impl {
 
   Plan plan_as(const Spec& spec, const PlanOptions& options, SearchFilter filter, Detail detail) {
     filter.prefers_loaded = options.replaces != nullptr;
+    filter.wants_offer = detail == Detail::full;
     if (options.twin) return plan_standby(search_, spec, *options.twin, filter, detail);
     if (spec.standby) return plan_pair(search_, spec, filter, detail);
     const SearchResult result = find_beside_own(search_, spec, filter);
     if (result.grant) return std::vector{result.grant};
+    no_phase_helps_ = !result.routed || result.ruled_out;
     return diagnose(search_, spec, result, detail);
   }
 
   GrantSearch search_;
+  bool no_phase_helps_ = false;  // the last search for one grant failed before it came to slots
 };
 
 Planner::Planner(const PlantPtr& plant, Strategy strategy) : impl_(std::make_unique<Impl>(plant, strategy)) {}

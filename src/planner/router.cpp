@@ -1,6 +1,7 @@
 #include "planner/router.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace hollowmere::planner {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 constexpr std::size_t kInSight = 1100;
 constexpr std::size_t kCompared = 160;
 constexpr int kSecondThoughts = 24;
+constexpr int kFarFromHome = 48;
 // An exact fit can make a job cheaper, by about this share, than its district's price says.
 constexpr float kFitBonus = 0.3F;
 
@@ -32,12 +34,17 @@ Entry pop(std::vector<Entry>& heap) {
 }  // namespace
 
 Router::Router(Topology& topology, CostModel& costs, Effort& effort)
-    : topology_(topology), costs_(costs), effort_(effort), visits_(topology.switch_count()) {}
+    : topology_(topology),
+      costs_(costs),
+      effort_(effort),
+      precheck_(topology, costs, effort),
+      visits_(topology.switch_count()) {}
 
 bool Router::find(const Spec& spec, bool thorough, Route& route, const Hints& hints) {
   spec_ = &spec;
   hints_ = hints;
   thorough_ = thorough;
+  if (thorough && ruled_out()) return false;
   // Only the cheapest way to each switch is kept, and that may have used up what a later layer cannot do without.
   for (std::size_t round = 0; !search(route); ++round) {
     if (!thorough || clashes_.empty() || round > spec.stages.size()) return false;
@@ -46,6 +53,19 @@ bool Router::find(const Spec& spec, bool thorough, Route& route, const Hints& hi
     for (const ResourceIndex resource : clashes_) costs_.penalize(resource);
   }
   return true;
+}
+
+bool Router::ruled_out() {
+  if (!precheck_outcome_) precheck_outcome_ = precheck_.rules_out(*spec_);
+  return *precheck_outcome_;
+}
+
+// Most searches end near home, so only one that has passed so many switches for nothing asks whether it can end at all.
+bool Router::is_in_vain(int switches) {
+  if (switches != kFarFromHome || !seeds_.empty()) return false;
+  const bool in_vain = ruled_out();
+  costs_.open_layer(layer_);
+  return in_vain;
 }
 
 bool Router::search(Route& route) {
@@ -110,6 +130,7 @@ void Router::begin_layer(std::size_t layer) {
 // search turns to the bays once it has enough in sight.
 void Router::find_hosts() {
   std::size_t compared = 0;
+  int passed = 0;
   while ((!switches_.empty() || !bays_.empty()) && !effort_.spent()) {
     const bool enough_in_sight = !thorough_ && in_sight_ >= kInSight;
     if (!switches_.empty() && (bays_.empty() || (!enough_in_sight && switches_.front().key < bays_.front().key))) {
@@ -117,6 +138,7 @@ void Router::find_hosts() {
       if (!thorough_ && entry.key >= best_key_) {
         switches_.clear();
       } else if (entry.key <= visits_[labels_[entry.label].number].key) {
+        if (is_in_vain(++passed)) return;
         expand(entry.label);
       }
       continue;
@@ -137,11 +159,12 @@ void Router::find_hosts() {
 // A switch's links that lead no closer to the sink cost at least one hop more, so they wait in the queue as one entry.
 // Mostly the sink is reached before their turn.
 void Router::find_sink() {
-  for (int thoughts = 0; !switches_.empty() && !effort_.spent();) {
+  for (int thoughts = 0, passed = 0; !switches_.empty() && !effort_.spent();) {
     const Entry entry = pop(switches_);
     const std::uint32_t number = labels_[entry.label].number;
     if (!entry.detours && entry.key > visits_[number].key) continue;
     if (entry.key >= best_key_ || (!thorough_ && !seeds_.empty() && ++thoughts > kSecondThoughts)) return;
+    if (is_in_vain(++passed)) return;
     const Topology::Exits& exits = topology_.exits(labels_[entry.label].node);
     const std::uint16_t distance = to_sink_[number];
     effort_.spend(static_cast<std::int64_t>(60 + 8 * exits.switches.size()));
@@ -159,10 +182,9 @@ void Router::expand(LabelIndex index) {
   const NodeIndex node = labels_[index].node;
   const Topology::Exits& exits = topology_.exits(node);
   const bool spurs_too = thorough_ || labels_[index].number == Topology::kNoSwitch;
-  effort_.spend(static_cast<std::int64_t>(60 + 15 * exits.switches.size() + 30 * exits.bays.size()));
-  for (const Arc& arc : std::span(exits.switches).first(spurs_too ? exits.switches.size() : exits.trunks)) {
-    reach_switch(index, arc);
-  }
+  const std::size_t count = spurs_too ? exits.switches.size() : exits.towards_edges;
+  effort_.spend(static_cast<std::int64_t>(60 + 15 * count + 30 * exits.bays.size()));
+  for (const Arc& arc : std::span(exits.switches).first(count)) reach_switch(index, arc);
   if (last_layer()) return reach_sink(index);
   for (const Topology::Bay& bay : exits.bays) queue_bay(index, bay);
 }
@@ -183,7 +205,7 @@ void Router::reach_switch(LabelIndex from, const Arc& arc) {
   PathCost path = labels_[from].path;
   if (cost == kUnusable || !costs_.add_link(path, arc, cost)) return;
   const float key = costs_.score_before_job(path, distance);
-  if ((visit.round == round_ && key >= visit.key) || (last_layer() && key >= best_key_)) return;
+  if (key == kUnusable || (visit.round == round_ && key >= visit.key) || (last_layer() && key >= best_key_)) return;
   visit.round = round_;
   visit.key = key;
   push(switches_, {key, static_cast<LabelIndex>(labels_.size()), nullptr});
@@ -205,11 +227,13 @@ void Router::reach_sink(LabelIndex from) {
 void Router::queue_bay(LabelIndex from, const Topology::Bay& bay) {
   PathCost path = labels_[from].path;
   const Job job = costs_.job_in(bay.district);
-  if (job.slots == 0 || !costs_.add_link(path, bay.arcs.front(), costs_.least_link_cost()) ||
+  if (!costs_.has_gap_in(bay.district, job) || !costs_.add_link(path, bay.arcs.front(), costs_.least_link_cost()) ||
       !costs_.add_job(path, job, bay.job_transit, job.cost())) {
     return;
   }
-  push(bays_, {costs_.score_after_job(path, distance_after_host(labels_[from].number)), from, &bay});
+  const float key = costs_.score_after_job(path, distance_after_host(labels_[from].number));
+  if (key == kUnusable) return;
+  push(bays_, {key, from, &bay});
   in_sight_ += size_of(bay);
 }
 
@@ -220,7 +244,7 @@ bool Router::scan_bay(const Entry& entry, std::uint32_t shares) {
   effort_.spend(static_cast<std::int64_t>(10 * entry.bay->arcs.size()));
   for (const Arc& arc : entry.bay->arcs) {
     if (shares > 1 && arc.to_number % shares != hints_.share % shares) continue;
-    Host host{&arc, costs_.least_link_cost(), costs_.node_cost(arc.to, arc.to_number, job, 0)};
+    Host host{&arc, costs_.least_link_cost(), costs_.node_cost(arc.to, arc.to_number, job)};
     const auto beats_best = [&] { return host.link_cost + host.node_cost < best.link_cost + best.node_cost; };
     if (!beats_best()) continue;
     if (layer_ > 0) host.node_cost = node_cost(entry.label, arc.to, job);
@@ -261,9 +285,11 @@ void Router::stay_on_node(LabelIndex from) {
 }
 
 void Router::add_seed(const Label& label, float distance) {
+  const float key = costs_.score_after_job(label.path, distance);
+  if (key == kUnusable) return;
   seeds_.push_back(static_cast<LabelIndex>(labels_.size()));
   labels_.push_back(label);
-  if (const float key = costs_.score_after_job(label.path, distance); key < best_key_) {
+  if (key < best_key_) {
     best_key_ = key;
     best_seed_ = seeds_.back();
   }
@@ -275,15 +301,17 @@ float Router::distance_after_host(std::uint32_t before) const {
   return static_cast<float>(to_sink_[before]) + topology_.link_distance();
 }
 
-// What the way to a label has itself taken of a resource.
-std::int64_t Router::own_use(LabelIndex index, ResourceIndex resource) const {
-  std::int64_t used = 0;
+// The work that the way to a label has itself put on a resource, in order.
+Router::Works Router::own_use(LabelIndex index, ResourceIndex resource) const {
+  Works works;
   for (std::size_t layer = layer_; index != 0; index = labels_[index].parent) {
     if (!is_link_resource(labels_[index].resource)) --layer;
-    if (labels_[index].resource == resource) used += costs_.work_on(resource, layer);
+    if (labels_[index].resource == resource)
+      works.insert(works.begin(),
+                   static_cast<std::int32_t>(std::min<std::int64_t>(costs_.work_on(resource, layer), INT32_MAX)));
     effort_.spend(3);
   }
-  return used;
+  return works;
 }
 
 bool Router::has_memory(LabelIndex index, NodeIndex node) const {
@@ -300,7 +328,7 @@ float Router::node_cost(LabelIndex from, NodeIndex node, const Job& job) {
   const std::uint32_t number = topology_.number_of(node_resource(node));
   const float cost =
       has_memory(from, node) ? costs_.node_cost(node, number, job, own_use(from, node_resource(node))) : kUnusable;
-  if (cost == kUnusable && thorough_ && costs_.node_cost(node, number, job, 0) != kUnusable)
+  if (cost == kUnusable && thorough_ && costs_.node_cost(node, number, job) != kUnusable)
     clashes_.push_back(node_resource(node));
   return cost;
 }
@@ -308,7 +336,8 @@ float Router::node_cost(LabelIndex from, NodeIndex node, const Job& job) {
 float Router::link_cost(LabelIndex from, const Arc& arc) {
   const float cost = costs_.link_cost(arc);
   if (cost == kUnusable || costs_.spare(arc) >= bytes_sent_) return cost;
-  if (costs_.spare(arc) >= static_cast<float>(own_use(from, arc.resource))) return cost;
+  const Works own = own_use(from, arc.resource);
+  if (costs_.spare(arc) >= std::accumulate(own.begin(), own.end(), 0.0F)) return cost;
   clashes_.push_back(arc.resource);
   return kUnusable;
 }

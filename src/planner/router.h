@@ -1,10 +1,10 @@
 #pragma once
 
 #include <cstdint>
-
+#include <optional>
 #include <vector>
 
-#include "planner/cost_model.h"
+#include "planner/precheck.h"
 
 namespace hollowmere::planner {
 
@@ -22,12 +22,17 @@ class Router {
   // All must outlive this.
   Router(Topology& topology, CostModel& costs, Effort& effort);
 
+  // Call this before the first search for a spec, and again if what it may use has changed.
+  void begin_search() { precheck_outcome_.reset(); }
+  // Whether a failed search has shown that there is no route, however slow.
+  [[nodiscard]] bool has_ruled_out() const { return precheck_outcome_.value_or(false); }
   // The cost model must be open for the spec. A thorough search finds a route whenever each hop by itself has room.
   bool find(const Spec& spec, bool thorough, Route& route, const Hints& hints = {});
 
  private:
   using Arc = Topology::Arc;
   using LabelIndex = std::uint32_t;
+  using Works = absl::InlinedVector<std::int32_t, kMaxStages + 1>;
 
   // A way to a node, which ends with `resource`.
   struct Label {
@@ -71,16 +76,20 @@ class Router {
 
   [[nodiscard]] bool last_layer() const { return layer_ == spec_->stages.size(); }
   bool search(Route& route);
+  bool ruled_out();
+  bool is_in_vain(int switches);
   float link_cost(LabelIndex from, const Arc& arc);
   float node_cost(LabelIndex from, NodeIndex node, const Job& job);
   // Beside the programs of the stages that the way to a label has put there.
   [[nodiscard]] bool has_memory(LabelIndex index, NodeIndex node) const;
-  [[nodiscard]] std::int64_t own_use(LabelIndex index, ResourceIndex resource) const;
+  [[nodiscard]] Works own_use(LabelIndex index, ResourceIndex resource) const;
   [[nodiscard]] float distance_after_host(std::uint32_t before) const;
 
   Topology& topology_;
   CostModel& costs_;
   Effort& effort_;
+  Precheck precheck_;
+  std::optional<bool> precheck_outcome_;
   std::vector<Visit> visits_;  // by switch number
   std::uint32_t round_ = 0;    // counts the layers of all searches
 

@@ -59,6 +59,7 @@ Topology::Topology(PlantPtr plant)
   find_kinds();
   find_districts();
   find_exits();
+  sort_exits();
   number_resources();
   find_approaches();
 }
@@ -133,8 +134,10 @@ void Topology::find_districts() {
       if (growing.size >= (growing.last_visit == visit ? kLargestDistrict : kSmallestDistrict)) {
         growing = {static_cast<std::uint32_t>(samples_.size()), 0, visit, growing.sample};
         samples_.push_back(growing.sample);
+        members_.emplace_back();
       }
       districts_[edge] = growing.district;
+      members_[growing.district].push_back(edge);
       ++growing.size;
       growing.last_visit = visit;
     }
@@ -175,11 +178,63 @@ void Topology::find_exits() {
       }
     }
   }
+}
+
+// A pocket is a group of switches without edge nodes that hangs on one other switch, such as a ring of cells. Returns
+// that switch for each switch in a pocket. This is Tarjan's search for articulation points.
+std::vector<NodeIndex> Topology::find_pockets() const {
+  struct Open {
+    NodeIndex node;
+    std::size_t rank;    // in the order of the search
+    std::size_t lowest;  // the least rank to which it or a switch below it is linked
+    bool has_edges;      // it or a switch below it
+    std::size_t next_arc = 0;
+  };
+  constexpr std::size_t kUnseen = SIZE_MAX;
+  std::vector<NodeIndex> entrances(exits_.size(), kNoSwitch);
+  std::vector<std::size_t> ranks(exits_.size(), kUnseen);
+  std::vector<NodeIndex> order;
+  std::vector<Open> stack;
+  const auto enter = [&](NodeIndex node) {
+    stack.push_back({node, order.size(), order.size(), !exits_[node].bays.empty()});
+    ranks[node] = order.size();
+    order.push_back(node);
+  };
+  for (NodeIndex root = 0; root < exits_.size(); ++root) {
+    if (is_switch(root) && ranks[root] == kUnseen && !exits_[root].bays.empty()) enter(root);
+    while (!stack.empty()) {
+      if (Open& top = stack.back(); top.next_arc < exits_[top.node].switches.size()) {
+        const NodeIndex to = exits_[top.node].switches[top.next_arc++].to;
+        top.lowest = std::min(top.lowest, ranks[to]);
+        if (ranks[to] == kUnseen) enter(to);
+        continue;
+      }
+      const Open done = stack.back();
+      stack.pop_back();
+      if (stack.empty()) break;
+      Open& parent = stack.back();
+      parent.lowest = std::min(parent.lowest, done.lowest);
+      parent.has_edges |= done.has_edges;
+      if (done.has_edges || done.lowest < parent.rank) continue;
+      // What is in a pocket needs its rank no longer, so each switch is taken off once.
+      for (; order.size() > done.rank; order.pop_back()) entrances[order.back()] = parent.node;
+    }
+  }
+  return entrances;
+}
+
+void Topology::sort_exits() {
+  const std::vector<NodeIndex> entrances = find_pockets();
   std::vector<bool> spurs(exits_.size());
   for (NodeIndex node = 0; node < exits_.size(); ++node) spurs[node] = is_switch(node) && is_spur(node);
-  for (Exits& exits : exits_) {
-    const auto rest = std::ranges::stable_partition(exits.switches, [&](const Arc& out) { return !spurs[out.to]; });
-    exits.trunks = static_cast<std::uint32_t>(exits.switches.size() - rest.size());
+  for (NodeIndex node = 0; node < exits_.size(); ++node) {
+    Exits& exits = exits_[node];
+    const auto first = exits.switches.begin();
+    const auto trunks_end =
+        std::stable_partition(first, exits.switches.end(), [&](const Arc& out) { return !spurs[out.to]; });
+    exits.trunks = static_cast<std::uint32_t>(trunks_end - first);
+    exits.towards_edges = static_cast<std::uint32_t>(
+        std::stable_partition(first, trunks_end, [&](const Arc& out) { return entrances[out.to] != node; }) - first);
   }
 }
 

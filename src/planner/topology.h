@@ -32,8 +32,10 @@ class Topology {
   };
 
   struct Exits {
-    std::vector<Arc> switches;  // those that lead to spurs come last
-    std::uint32_t trunks = 0;   // how many do not
+    std::vector<Arc> switches;
+    // So many of those, from the first, can lead to an edge node, and so many are not spurs.
+    std::uint32_t towards_edges = 0;
+    std::uint32_t trunks = 0;
     std::vector<Bay> bays;
   };
 
@@ -69,6 +71,7 @@ class Topology {
   // district, so that single nodes can be filled to the brim while every neighbourhood keeps room.
   [[nodiscard]] std::uint32_t district_of(NodeIndex edge) const { return districts_[edge]; }
   [[nodiscard]] std::size_t district_count() const { return samples_.size(); }
+  [[nodiscard]] std::span<const NodeIndex> members_of(std::uint32_t district) const { return members_[district]; }
   // An edge node with the district's labels. Districts with the same labels have the same one.
   [[nodiscard]] NodeIndex sample_of(std::uint32_t district) const { return samples_[district]; }
 
@@ -94,6 +97,8 @@ class Topology {
   void find_exits();
   void number_resources();
   void find_approaches();
+  void sort_exits();
+  [[nodiscard]] std::vector<NodeIndex> find_pockets() const;
   [[nodiscard]] bool is_spur(NodeIndex node) const;
   [[nodiscard]] std::vector<Reach> approach_to(NodeIndex node) const;
   [[nodiscard]] std::vector<std::uint16_t> spread(const std::vector<Reach>& starts) const;
@@ -106,7 +111,8 @@ class Topology {
   std::vector<TransitId> transit_after_;  // by resource
   std::vector<Exits> exits_;
   std::vector<std::uint32_t> districts_;
-  std::vector<NodeIndex> samples_;  // by district
+  std::vector<std::vector<NodeIndex>> members_;  // by district
+  std::vector<NodeIndex> samples_;               // by district
   std::vector<std::uint32_t> resource_numbers_;
   std::uint32_t edge_count_ = 0;
   float link_distance_ = 1;
