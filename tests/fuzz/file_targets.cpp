@@ -103,7 +103,7 @@ const Registration kScenario(
      R"({"at_ms":3,"op":"skew","nodes":["edge"],"offset_us":-5})"});
 const Registration kLedger("ledger", {read_ledger, ledger_seeds});
 const Registration kDelays("delays", read_delays,
-                           {" title\ntime;\"delay (ms)\"\n1;0.5\n2;7\n", "51\t0.75\n2\t0.25\n3\t0\n",
+                           {" title\ntime;\"delay (ms)\"\n1;0.5\n2;7\n", "51\t0.750\n2\t0.250\n3\t0\n",
                             " count,lower,upper\n5,1,2\n3,2,4\n", "     0:   0:   17\n    1:   0:    4\n",
                             (" # Histogram\n000000 000003\n000001 000090\n# Min Latencies: 00000\n"
                              "# Max Latencies: 00061\n# Histogram Overflows: 00003\n")});
