@@ -71,3 +71,9 @@ I charged a new program the share of a node's free slots that its memory stands 
 
 All within 0.7%, with no trend, so it is gone. Best fit fills one node at a time, and once its memory is full the node simply
 waits for chains of the programs that it has.
+
+## A hash that was not random enough
+
+A stage without a `program` got the key XXH3(chain id, seed = stage). The simulation's checker, which counts memory by names,
+soon found a node overbooked: for inputs of up to three bytes XXH3 only adds the seed to a constant before one xor, so the first
+stage of `c16` had the key of the second of `c17`. The key is now a hash of the chain's key and the stage together.

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 #include <algorithm>
+#include <array>
 
 namespace hollowmere {
 
@@ -17,8 +18,10 @@ ChainKey chain_key(std::string_view id) { return std::max<ChainKey>(XXH3_64bits(
 
 ProgramKey program_key(const Spec& spec, std::size_t stage) {
   const std::string& name = spec.stages[stage].program;
-  return name.empty() ? XXH3_64bits_withSeed(spec.id.data(), spec.id.size(), stage + 1)
-                      : XXH3_64bits(name.data(), name.size());
+  if (!name.empty()) return XXH3_64bits(name.data(), name.size());
+  // Not the stage as a seed: short ids collide across neighbouring seeds.
+  const std::array<std::uint64_t, 2> own{chain_key(spec.id), stage};
+  return XXH3_64bits(own.data(), sizeof own);
 }
 
 }  // namespace hollowmere

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "ledger/fixture.h"
 #include "model/load.h"
@@ -151,6 +152,15 @@ TEST(Occupancy, CountsAProgramOnceAtTheMostThatAnyStageStates) {
   occupancy.release(*large);
   EXPECT_EQ(occupancy.programs().used_mb(kEdgeA), 5'000);
   EXPECT_FALSE(occupancy.is_overbooked(node_resource(kEdgeA)));
+}
+
+TEST(Programs, StagesOfChainsWithShortSimilarIdsShareNone) {
+  std::set<ProgramKey> keys;
+  for (int number = 0; number < 100; ++number) {
+    const Spec spec{.id = "c" + std::to_string(number), .stages = std::vector<Stage>(kMaxStages)};
+    for (std::size_t stage = 0; stage < kMaxStages; ++stage) keys.insert(program_key(spec, stage));
+  }
+  EXPECT_EQ(keys.size(), 100 * kMaxStages);
 }
 
 }  // namespace

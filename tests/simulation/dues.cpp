@@ -6,7 +6,8 @@ void Dues::note(const ledger::Change& change) {
   const Chain& after = *change.after;
   Due& due = dues_[after.id()];
   due.over = after.over();
-  if (!change.before || !change.before->duty || change.before->duty == after.duty) return;
+  if (!change.before || !change.before->duty) return;
+  if (after.duty && after.duty->generation == change.before->duty->generation) return;
   const Duty& duty = *change.before->duty;
   const Micros lasted = (after.duty ? after.duty->from_us : after.changed_us) - duty.from_us;
   // A move may cut the last period short, and a retire may give up the frames that are on their way.
