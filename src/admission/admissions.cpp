@@ -49,7 +49,7 @@ void Admissions::enqueue(Iterator entry, bool first) {
 
 bool Admissions::has_work() const {
   return !(ready_.empty() && ready_in_bulk_.empty()) && context_.serving() && proposed_ * members_ < kMostProposed &&
-         dispatcher_.has_room(context_.now());
+         pool_.free_thread(planning::Lane::admission);
 }
 
 void Admissions::work() {
@@ -94,7 +94,8 @@ void Admissions::plan(Iterator entry) {
     const auto put = std::ranges::find_if(request.decide.steps, is_put);
     const auto zone = pending.puts > 0 ? ledger.plant().zone_of(std::get<Put>(*put).spec->source) : 0;
     job.lane = planning::Lane::admission;
-    job.thread = dispatcher_.choose(zone, context_.now());
+    // Chains from one zone compete for the same slots, so they go to one thread, which sees its own plans.
+    job.thread = pool_.free_thread(job.lane, zone);
   }
   const auto previewed =
       request.dry_run ? std::make_shared<Answer>(Answer{.revision = ledger.tables().revision}) : nullptr;
@@ -103,8 +104,7 @@ void Admissions::plan(Iterator entry) {
     if (previewed && !workspace.progress.abandoned) previewed->results = preview(*request);
     return booked;
   };
-  job.done = [this, id = entry->first, thread = job.thread, previewed](planning::Hold hold) {
-    if (thread) dispatcher_.on_finished(*thread, context_.now());
+  job.done = [this, id = entry->first, previewed](planning::Hold hold) {
     on_planned(id, std::move(hold), previewed.get());
   };
   pending.job = pool_.submit(std::move(job));

@@ -5,12 +5,12 @@
 #include <vector>
 
 #include "admission/deferral.h"
-#include "admission/dispatcher.h"
 #include "admission/plan_request.h"
 #include "admission/plant_change.h"
 #include "admission/right_of_way.h"
 #include "admission/starts.h"
 #include "ledger/command_log.h"
+#include "planning/pool.h"
 
 namespace hollowmere::admission {
 
@@ -83,7 +83,6 @@ class Admissions {
   std::deque<RequestId> ready_in_bulk_;
   std::vector<std::pair<RequestId, Deferral>> deferred_;
   std::size_t proposed_ = 0;
-  Dispatcher dispatcher_{pool_};
   Deferrals deferrals_{context_};
   RightOfWay right_of_way_;
   PlantChanges plant_changes_;

@@ -14,6 +14,9 @@ constexpr std::size_t kLongJob = 256;
 constexpr std::size_t kLaneBytes = std::size_t{512} << 20;
 // Loading a planner takes as long as a thousand plans or so, which makes it worth keeping for the next job.
 constexpr Micros kKeepIdleFor = 60 * kSecond;
+// Enough to keep a thread busy until the controller's thread comes round again.
+constexpr double kQueueFor = 8 * kMillisecond;
+constexpr std::size_t kLongestQueue = 128;
 // With no job for it, a worker is woken only for this many updates.
 constexpr std::size_t kWorthWaking = 256;
 
@@ -41,7 +44,16 @@ WorkerIndex Pool::first_of(Lane lane) const {
   return std::ranges::find(threads_, lane, &Thread::lane) - threads_.begin();
 }
 
-std::size_t Pool::backlog(Lane lane, std::size_t thread) const { return threads_[first_of(lane) + thread].backlog; }
+std::optional<std::size_t> Pool::free_thread(Lane lane, std::size_t affinity) const {
+  const WorkerIndex first = first_of(lane);
+  for (std::size_t next = 0; next < width(lane); ++next) {
+    const std::size_t index = (affinity + next) % width(lane);
+    const Thread& thread = threads_[first + index];
+    if (thread.backlog < kLongestQueue && static_cast<double>(thread.backlog) * thread.pace_us < kQueueFor)
+      return index;
+  }
+  return std::nullopt;
+}
 
 ProgressPtr Pool::submit(Job job) {
   CHECK(ledger_ != nullptr);
@@ -96,6 +108,7 @@ void Pool::on_finished(Finished finished) {
   Thread& thread = threads_[running.worker];
   thread.backlog -= running.job.size;
   thread.used = now_;
+  thread.pace_us += (static_cast<double>(finished.took) / static_cast<double>(running.job.size) - thread.pace_us) / 32;
   // The worker has booked the grants even of an abandoned job, and lets go of them with the hold.
   Hold held = running.generation == generation_ ? hold(std::move(finished.booked), running.worker) : nullptr;
   if (running.job.progress->abandoned) held = nullptr;

@@ -48,8 +48,9 @@ class Pool {
   ProgressPtr submit(Job job);
   // How many jobs of the lane run at once. It can change with the plant.
   [[nodiscard]] std::size_t width(Lane lane) const { return width_[static_cast<std::size_t>(lane)]; }
-  // The sizes of a thread's unfinished jobs, added up.
-  [[nodiscard]] std::size_t backlog(Lane lane, std::size_t thread) const;
+  // A thread that would begin a new job within some milliseconds, if there is one; for the same `affinity` the same
+  // thread where possible. Its queue is first come, first served, so work that could wait should wait for this.
+  [[nodiscard]] std::optional<std::size_t> free_thread(Lane lane, std::size_t affinity = 0) const;
   // For grants that were made elsewhere.
   [[nodiscard]] Hold hold(Grants grants) { return hold(std::move(grants), std::nullopt); }
 
@@ -67,9 +68,10 @@ class Pool {
  private:
   struct Thread {
     Lane lane = Lane::background;
-    bool loaded = false;  // it has a planner, and is told of every change
-    std::size_t backlog = 0;
-    std::size_t unsent = 0;  // updates among its tasks
+    bool loaded = false;            // it has a planner, and is told of every change
+    std::size_t backlog = 0;        // the sizes of its unfinished jobs
+    double pace_us = kMillisecond;  // for one plan, of late
+    std::size_t unsent = 0;         // updates among its tasks
     Micros used = 0;
   };
   struct Running {

@@ -42,6 +42,7 @@ using Task = std::variant<task::Load, task::Updates, task::SetOpen, task::Run>;
 struct Finished {
   JobId id = 0;
   Grants booked;
+  Micros took = 0;  // by the clock of the host, which sets it
 };
 
 // A planner that mirrors the ledger, for a thread of its own.

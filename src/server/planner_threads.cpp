@@ -57,8 +57,10 @@ void PlannerThreads::run(Thread& thread, planning::Task task) {
     if (stopping_) return;
     thread.running = job->progress;
   }
+  const Micros began = monotonic_now();
   std::optional<planning::Finished> finished = thread.worker.run(std::move(task));
   if (!finished) return;
+  finished->took = monotonic_now() - began;
   std::unique_lock lock(mutex_);
   finished_.push_back(std::move(*finished));
   if (finished_.size() > 1) return;

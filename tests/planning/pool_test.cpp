@@ -104,6 +104,21 @@ TEST_F(Pools, AResultIsWorthlessIfItWasAbandonedOrThePlantHasChanged) {
   }
 }
 
+TEST_F(Pools, AThreadWhosePlansAreSlowIsGivenFewAtATime) {
+  const auto queue_with = [&](Micros took) {
+    std::size_t queued = 0;
+    for (int round = 0; round < 100; ++round) {
+      const auto nothing = [](Workspace& /*workspace*/) { return Grants(); };
+      for (queued = 0; pool.free_thread(Lane::admission) == 0; ++queued)
+        pool.submit({.lane = Lane::admission, .work = nothing, .done = [](const Hold& /*hold*/) {}, .thread = 0});
+      for (const Finished& finished : workers.run(pool.take_tasks(now))) pool.on_finished({finished.id, {}, took});
+    }
+    return queued;
+  };
+  EXPECT_GT(queue_with(30), 100U);
+  EXPECT_EQ(queue_with(10 * kMillisecond), 1U);
+}
+
 TEST_F(Pools, LongJobsLeaveAThreadToAShortOneInEveryLane) {
   const std::size_t width = pool.width(Lane::background);
   EXPECT_EQ(started_with({2 * width, {Lane::background, 10'000}}), width - 1);

@@ -180,7 +180,8 @@ void Controllers::plan(Member member, std::uint32_t number, std::vector<planning
     if (!finished) continue;
     world_.count("jobs on planner threads");
     const Micros slowest = planner.lane == planning::Lane::background ? kSlowestInBackground : slowest_plan_;
-    planner.busy_until = std::max(planner.busy_until, world_.now()) + world_.spread(20, slowest);
+    finished->took = world_.spread(20, slowest);
+    planner.busy_until = std::max(planner.busy_until, world_.now()) + finished->took;
     group[member].process.give_after(planner.busy_until - world_.now(), [this, member, job = std::move(*finished)] {
       shells_[member].core->on_planned(job, group[member].process.now());
     });
