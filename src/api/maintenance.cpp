@@ -9,15 +9,15 @@
 #include "api/routes.h"
 #include "api/writes.h"
 #include "base/error.h"
-#include "controller/forecast.h"
 #include "format/read.h"
+#include "repair/what_if.h"
 
 namespace hollowmere::api {
 namespace {
 
-using controller::Forecast;
 using format::Field;
 using format::Fields;
+using repair::Forecast;
 
 constexpr std::size_t kMaxZones = 1'000;
 
@@ -66,7 +66,7 @@ void answer_progress(Call& call, const ledger::Tables& tables, const std::vector
     return tables.health[part].mode == Mode::draining && riders.contains(part);
   });
   const std::vector<Forecast::Loss> stuck =
-      draining.empty() ? std::vector<Forecast::Loss>() : controller::what_if(tables, draining, true).lost;
+      draining.empty() ? std::vector<Forecast::Loss>() : repair::what_if(tables, draining, true).lost;
   absl::flat_hash_set<ChainPtr> listed;
   for (const Forecast::Loss& loss : stuck) listed.insert(loss.chain);
 
@@ -121,7 +121,7 @@ void post_what_if(Call& call) {
   call.json();
   call.with_ledger([](Call& call, const ledger::View& view) {
     const Fields body(Field(call.json()), {"nodes", "links", "zones", "drain"});
-    const Forecast forecast = controller::what_if(*view, read_parts(body, *view->plant), body.flag("drain"));
+    const Forecast forecast = repair::what_if(*view, read_parts(body, *view->plant), body.flag("drain"));
     call.answer(json([&](Object& out) {
       out.add("revision", view->revision);
       add_ids(out, "covered", forecast.covered);

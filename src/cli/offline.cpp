@@ -2,56 +2,57 @@
 
 #include <chrono>
 
+#include "admission/plan_request.h"
 #include "base/check.h"
-#include "controller/picture.h"
-#include "controller/repairs.h"
 
 namespace hollowmere::cli {
+namespace {
+
+std::vector<PartIndex> parts_of(const Event& event) {
+  std::vector<PartIndex> parts;
+  parts.reserve(event.nodes.size() + event.links.size());
+  for (const NodeIndex node : event.nodes) parts.push_back(node_part(node));
+  for (const LinkIndex link : event.links) parts.push_back(link_part(link));
+  return parts;
+}
+
+}  // namespace
 
 Offline::Offline(const PlantPtr& plant, planner::Strategy strategy)
-    : ledger_(ledger::genesis(plant, 1, true)), planner_(plant, strategy) {}
+    : rehearsal_(ledger::genesis(plant, 1, true), progress_, strategy) {}
 
 void Offline::play(const Event& event) {
   switch (event.op) {
     case Event::Op::put:
-      put(event.chain);
-      break;
+      return put(event.chain);
     case Event::Op::retire:
-      tally_.retired += ledger_.apply({ledger::Decide{.steps = {ledger::Retire{event.id}}}}).refusal ? 0 : 1;
-      break;
+      tally_.retired += rehearsal_.apply({ledger::Decide{.steps = {ledger::Retire{event.id}}}}).refusal ? 0 : 1;
+      return;
     case Event::Op::fail:
-      set_condition(event, Condition::failed);
-      break;
+      return fail(event);
     case Event::Op::skew:
-      if (std::abs(event.offset_us) > tables().plant->timing().clock_error_us) set_condition(event, Condition::failed);
-      break;
+      if (std::abs(event.offset_us) > tables().plant->timing().clock_error_us) fail(event);
+      return;
     case Event::Op::cut:
-      set_condition(event, Condition::unreachable);
-      break;
+      return cut(event);
     case Event::Op::restore:
-      set_condition(event, Condition::healthy);
-      break;
+      return rehearsal_.restore(parts_of(event));
   }
-  drain();
 }
 
 void Offline::put(const SpecPtr& spec) {
   ++tally_.puts;
-  ledger::Put put{.spec = spec};
-  if (const ChainPtr known = ledger_.find(spec->id); !known || known->over() || *known->spec != *spec) {
+  admission::Request request{.decide = {.steps = {ledger::Put{.spec = spec}}}};
+  admission::read_ledger(rehearsal_.ledger(), request);
+  if (!request.unchanged.front()) {
     const auto begun = std::chrono::steady_clock::now();
-    planner::Plan plan = planner_.plan(*spec);
+    const std::vector<GrantPtr> booked = admission::plan_request(rehearsal_.planner(), request, progress_);
     tally_.planning_us.push_back(
         std::chrono::duration<float, std::micro>(std::chrono::steady_clock::now() - begun).count());
-    if (Refusal* refusal = std::get_if<Refusal>(&plan)) {
-      put.refusal = std::make_shared<const Refusal>(std::move(*refusal));
-    } else {
-      put.grants = std::move(std::get<std::vector<GrantPtr>>(plan));
-    }
+    // The planner follows the ledger, which is about to hold them.
+    for (const GrantPtr& grant : booked) rehearsal_.planner().release(*grant);
   }
-  ledger::Decide decide{.plant_version = tables().plant_version};
-  decide.steps.emplace_back(std::move(put));
-  const ledger::Outcome outcome = ledger_.apply({std::move(decide)});
+  const ledger::Outcome outcome = rehearsal_.apply({std::move(request.decide)});
   CHECK(!outcome.again);
   if (outcome.refusal) {
     tally_.refused.push_back({spec->id, *outcome.refusal});
@@ -59,56 +60,23 @@ void Offline::put(const SpecPtr& spec) {
     return;
   }
   ++tally_.admitted;
-  start(*outcome.statuses.front());
 }
 
-void Offline::set_condition(const Event& event, Condition condition) {
-  std::vector<PartIndex> parts;
-  parts.reserve(event.nodes.size() + event.links.size());
-  for (const NodeIndex node : event.nodes) parts.push_back(node_part(node));
-  for (const LinkIndex link : event.links) parts.push_back(link_part(link));
+void Offline::fail(const Event& event) {
+  for (const ChainPtr& hit : rehearsal_.fail(parts_of(event))) {
+    if (hit->state != State::displaced) continue;
+    ++tally_.displaced;
+    tally_.revoked += rehearsal_.ledger().find(hit->id())->state == State::revoked ? 1 : 0;
+  }
+}
+
+void Offline::cut(const Event& event) {
   ledger::SetHealth set;
-  for (const PartIndex part : parts) {
-    if (condition == Condition::unreachable && tables().health[part].condition == Condition::failed) continue;
-    set.verdicts.push_back({part, condition, tables().time_us});
-    planner_.set_open(part, condition == Condition::healthy);
+  for (const PartIndex part : parts_of(event)) {
+    if (!is_silent(tables().health[part].condition))
+      set.verdicts.push_back({part, Condition::unreachable, tables().time_us});
   }
-  ledger_.apply({std::move(set)});
-  // Every displaced chain gets one path in the first round, and missing standbys are found in the second.
-  for (int round = 0; round < 2; ++round) {
-    drain();
-    repair(controller::most_urgent_first(tables(), tables().sorted_chains()));
-  }
-}
-
-void Offline::repair(const std::vector<ChainPtr>& chains) {
-  controller::Round round = controller::plan_repairs(tables(), planner_, chains);
-  // The planner follows the ledger, which is about to hold them.
-  for (const GrantPtr& grant : round.booked) planner_.release(*grant);
-  ledger_.apply({std::move(round.repair)});
-  for (const ChainPtr& before : chains) {
-    const ChainPtr after = ledger_.find(before->id());
-    tally_.displaced += before->state == State::displaced ? 1 : 0;
-    tally_.revoked += after->state == State::revoked ? 1 : 0;
-    start(*after);
-  }
-}
-
-void Offline::start(const Chain& chain) {
-  for (const Holding& holding : chain.grants) {
-    if (holding.phase != Phase::installing) continue;
-    const Grant& grant = *holding.grant;
-    const Micros release_us = ceil_div(tables().time_us, grant.period_us) * grant.period_us + grant.release_us;
-    ledger_.apply({ledger::Started{chain.id(), holding.id, release_us}});
-  }
-}
-
-void Offline::drain() {
-  while (ledger_.next_expiry() != kNever) ledger_.advance(ledger_.next_expiry());
-  for (const auto& [before, after] : ledger_.take_changes()) {
-    controller::for_each_only_in(before, after, [&](const Holding& holding) { planner_.release(*holding.grant); });
-    controller::for_each_only_in(after, before, [&](const Holding& holding) { planner_.book(*holding.grant); });
-  }
+  rehearsal_.apply({std::move(set)});
 }
 
 }  // namespace hollowmere::cli

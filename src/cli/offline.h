@@ -4,14 +4,13 @@
 #include <optional>
 #include <vector>
 
-#include "ledger/ledger.h"
 #include "model/scenario.h"
-#include "planner/planner.h"
+#include "repair/rehearsal.h"
 
 namespace hollowmere::cli {
 
 // A controller's planner and ledger without a cluster or a clock: a grant starts as soon as it is made, an old one is
-// freed at once, and a failure is known at once.
+// freed at once, and a failure runs its course before the next event.
 class Offline {
  public:
   static constexpr std::size_t kRefusalsOfAFullPlant = 30;
@@ -36,17 +35,15 @@ class Offline {
   void play(const Event& event);
 
   [[nodiscard]] const Tally& tally() const { return tally_; }
-  [[nodiscard]] const ledger::Tables& tables() const { return ledger_.tables(); }
+  [[nodiscard]] const ledger::Tables& tables() const { return rehearsal_.ledger().tables(); }
 
  private:
   void put(const SpecPtr& spec);
-  void set_condition(const Event& event, Condition condition);
-  void repair(const std::vector<ChainPtr>& chains);
-  void start(const Chain& chain);
-  void drain();
+  void fail(const Event& event);
+  void cut(const Event& event);
 
-  ledger::Ledger ledger_;
-  planner::Planner planner_;
+  planning::Progress progress_;
+  repair::Rehearsal rehearsal_;
   Tally tally_;
 };
 

@@ -108,6 +108,8 @@ std::string note_on(const boost::json::value& status) {
   if (field_of(status, "reason").is_string()) {
     return fmt::format("{}: {}", text_of(status, "reason"), text_of(status, "message"));
   }
+  if (client::flag_of(status, "unheard")) return "no controller hears its path";
+  if (field_of(status, "degraded").is_string()) return "is on the degraded link " + text_of(status, "degraded");
   return client::flag_of(status, "standby_missing") ? "has no standby" : "";
 }
 

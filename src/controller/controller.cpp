@@ -6,11 +6,13 @@
 #include "admission/admissions.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "controller/core.h"
+#include "controller/proposer.h"
 #include "controller/reads.h"
-#include "controller/repair_queue.h"
 #include "delivery/collector.h"
 #include "feed/feed.h"
 #include "health/monitor.h"
+#include "repair/service.h"
 
 namespace hollowmere::controller {
 namespace {
@@ -81,7 +83,7 @@ class Controller::Parts final : private admission::Context {
     core.pool.on_new_ledger(*core.ledger);
     on_new_plant();
     admissions.on_new_ledger();
-    repairs.consider_all();
+    repairs.reset(*core.ledger);
   }
 
   void on_entry(const replica::Entry& logged, std::shared_ptr<const LogEntry> entry) {
@@ -134,8 +136,8 @@ class Controller::Parts final : private admission::Context {
     if (core.ledger) {
       monitor.work(situation());
       if (core.serving()) feed.work(*core.ledger, host_time(core.now), plant_time(core.plant_now()));
-      repairs.work({});
-      if (!repairs.is_urgent()) admissions.work();
+      repairs.work(*core.ledger, host_time(core.now), core.leading());
+      admissions.work();
       if (core.serving()) reads.work();
       core.out.notes = deliveries.poll(core.tables(), core.serving(), core.now, core.plant_now());
       free_drained();
@@ -150,9 +152,10 @@ class Controller::Parts final : private admission::Context {
   }
 
   [[nodiscard]] Micros next_poll() const {
-    if (repairs.has_work() || admissions.has_work()) return core.now;
+    if (admissions.has_work()) return core.now;
     const bool expecting = core.ledger && (core.ledger->next_expiry() != kNever || !proposer.is_idle());
-    return expecting ? std::min({core.now + kTick, next_chores_, proposer.next_flush()}) : next_chores_;
+    const Micros due = std::min(next_chores_, micros(repairs.next_due().value_or(host_time(kNever))));
+    return expecting ? std::min({core.now + kTick, due, proposer.next_flush()}) : due;
   }
 
   Core core;
@@ -170,7 +173,7 @@ class Controller::Parts final : private admission::Context {
                   Duration(core.settings.least_hold_us)};
   admission::Admissions admissions{*this, proposer, core.pool, core.settings.self, core.settings.members};
   Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
-  RepairQueue repairs{core, proposer};
+  repair::Service repairs{proposer, core.pool};
 
  private:
   [[nodiscard]] const ledger::Ledger& ledger() const override { return *core.ledger; }
@@ -235,24 +238,18 @@ class Controller::Parts final : private admission::Context {
   }
 
   ledger::Outcome apply(const ledger::Command& command) {
-    std::vector<PartIndex> parts;
     if (const auto* set = std::get_if<ledger::SetHealth>(&command.action)) {
       count(*set, core.tables(), core.counters);
-      for (const auto& verdict : set->verdicts) parts.push_back(verdict.part);
-    } else if (const auto* modes = std::get_if<ledger::SetMode>(&command.action)) {
-      parts = modes->parts;
     }
     const std::uint64_t plant_version = core.tables().plant_version;
     ledger::Outcome outcome = core.ledger->apply(command);
     admissions.on_applied(command, outcome);
     spread_changes();
-    std::erase_if(parts, [&](PartIndex part) { return !core.plant().has_part(part); });
+    const std::vector<PartIndex> parts = ledger::parts_changed_by(command, core.plant());
     deliveries.on_verdicts(core.tables(), parts);
-    for (const PartIndex part : parts) core.picture.planner().set_open(part, core.tables().health[part].takes_grants());
     core.pool.on_parts(parts);
     admissions.on_parts(parts);
-    // A chain's need can change while its status does not.
-    for (const ChainPtr& chain : core.ledger->chains_on(parts)) repairs.consider(*chain);
+    repairs.on_parts(*core.ledger, parts, host_time(core.now));
     if (const auto* agent = std::get_if<ledger::Register>(&command.action)) feed.on_registered(agent->nodes);
     if (core.tables().plant_version != plant_version) {
       core.pool.on_new_plant();
@@ -264,9 +261,8 @@ class Controller::Parts final : private admission::Context {
   void spread_changes() {
     std::vector<ledger::Change> changes = core.ledger->take_changes();
     core.pool.on_changes(changes);
-    planning::follow(core.picture.planner(), changes);
     for (ledger::Change& change : changes) {
-      repairs.consider(*change.after);
+      repairs.on_change(*core.ledger, *change.after);
       admissions.on_change(change.after);
       count(change, core.counters, displaced_at_);
       core.out.events.push_back(change.after);
@@ -275,7 +271,6 @@ class Controller::Parts final : private admission::Context {
   }
 
   void on_new_plant() {
-    core.picture.reset(core.ledger->view());
     feed.start_over(core.tables());
     core.out.plant = core.tables().plant;
   }
@@ -295,8 +290,6 @@ class Controller::Parts final : private admission::Context {
       if (refusal) core.reply(read.id, {refusal});
       return refusal != nullptr;
     });
-    if (!core.ledger) return;
-    repairs.retry();
   }
 
   std::map<std::string, Micros> displaced_at_;

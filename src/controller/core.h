@@ -4,7 +4,6 @@
 
 #include "controller/controller.h"
 #include "controller/gossip.h"
-#include "controller/picture.h"
 #include "health/plant_clock.h"
 #include "planning/pool.h"
 
@@ -21,7 +20,6 @@ struct Core {
   replica::Index applied = 0;
   replica::Term applied_term = 0;
   std::unique_ptr<ledger::Ledger> ledger;
-  Picture picture;
   planning::Pool pool;
   Counters counters;
   Outbox out;

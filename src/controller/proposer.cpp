@@ -29,15 +29,6 @@ void Proposer::propose(ledger::Command command, Done done) {
   open_.callbacks.push_back(std::move(done));
 }
 
-void Proposer::propose(ledger::Command command, Pledge pledge) {
-  planning::Hold hold = core_.pool.hold(pledge.held);
-  propose(std::move(command),
-          [hold, pledge = std::move(pledge), planner = core_.picture.present()](CommitResult result) {
-            for (const GrantPtr& grant : pledge.held) planner->release(*grant);
-            if (pledge.done) pledge.done(std::move(result));
-          });
-}
-
 // The leader's planners keep off what the others have planned, from when it is appended.
 Proposer::Done Proposer::hold_until_applied(const ledger::Command& command) {
   const auto* decide = std::get_if<ledger::Decide>(&command.action);

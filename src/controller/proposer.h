@@ -19,16 +19,9 @@ using ledger::CommitResult;
 // that the batch will never be. A request can then be planned again with no risk of taking effect twice.
 class Proposer final : public ledger::CommandLog {
  public:
-  // What to do when one command of a batch is applied.
-  struct Pledge {
-    std::vector<GrantPtr> held;  // booked in the picture until then
-    Done done;                   // may be empty
-  };
-
   explicit Proposer(Core& core) : core_(core) {}
 
-  void propose(ledger::Command command, Done done) override;
-  void propose(ledger::Command command, Pledge pledge = {});
+  void propose(ledger::Command command, Done done = {}) override;
   void barrier(std::function<void()> done) override { open_.barriers.push_back(std::move(done)); }
   [[nodiscard]] bool is_idle() const { return flights_.empty(); }
 

@@ -99,6 +99,8 @@ Chain read_status(const Field& field, const Plant& plant) {
     chain.trouble = read_trouble(fields, *reason);
   }
   chain.standby_missing = fields.flag("standby_missing");
+  if (const auto link = fields.find("degraded")) chain.degraded = read_link(*link, plant);
+  chain.unheard = fields.flag("unheard");
   return chain;
 }
 

@@ -277,6 +277,8 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant) {
     put_details(out, **chain.trouble, plant);
   }
   if (chain.standby_missing) out += R"(,"standby_missing":true)";
+  if (chain.degraded) put(out, R"(,"degraded":)", plant.links()[*chain.degraded].id);
+  if (chain.unheard) out += R"(,"unheard":true)";
   out += '}';
 }
 

@@ -137,15 +137,23 @@ Outcome Ledger::run(const Decide& decide) {
   }
   const std::optional<Resources> contested = make_room(decide, grants);
   if (!contested) return {.again = true};
+  if (competes(grants)) {
+    for (const GrantPtr& grant : grants) occupancy_.release(*grant);
+    return {.again = true, .waits = true};
+  }
   const auto in_the_way = [&](const Holding& holding) {
     return std::ranges::any_of(holding.grant->hops, [&](const Hop& hop) { return contested->contains(hop.resource); });
   };
 
   // Those that free come first, so that no revision is overbooked.
   Outcome outcome{.statuses = std::vector<ChainPtr>(decide.steps.size())};
+  std::ranges::transform(decide.steps, outcome.statuses.begin(), [&](const Step& step) {
+    return std::holds_alternative<Retire>(step) ? find(id_of(step)) : nullptr;
+  });
   for (std::size_t index = 0; index < decide.steps.size(); ++index) {
     if (!std::holds_alternative<Retire>(decide.steps[index])) continue;
     const ChainPtr before = find(id_of(decide.steps[index]));
+    if (!before) continue;  // it was retired long ago, and an earlier step has pushed it out of the remembered ones
     Chain chain = *before;
     chain.state = State::retired;
     chain.trouble.reset();

@@ -16,6 +16,17 @@ const Put* first_refused(const Decide& decide) {
   return nullptr;
 }
 
+std::vector<PartIndex> parts_changed_by(const Command& command, const Plant& plant) {
+  std::vector<PartIndex> parts;
+  if (const auto* set = std::get_if<SetHealth>(&command.action)) {
+    for (const SetHealth::Verdict& verdict : set->verdicts) parts.push_back(verdict.part);
+  } else if (const auto* modes = std::get_if<SetMode>(&command.action)) {
+    parts = modes->parts;
+  }
+  std::erase_if(parts, [&](PartIndex part) { return !plant.has_part(part); });
+  return parts;
+}
+
 Claim make_claim(std::string_view key, std::string_view request) {
   const XXH128_hash_t hash = XXH3_128bits(key.data(), key.size());
   return {hash.high64, hash.low64, XXH3_64bits(request.data(), request.size())};

@@ -77,22 +77,29 @@ struct SetMode {
   TAGS(parts = 1, mode = 2);
 };
 
-// One round of repairs.
+// One round of repairs. Each item takes effect whole or not at all, and only if its chain still needs it.
 struct Repair {
-  // When a chain's failed grants are freed: before the round books anything, or only if its new ones take their place.
-  enum class Freeing : std::uint8_t { never, first, in_exchange };
+  // Another chain's provisional grant.
+  struct Victim {
+    std::string id;
+    GrantId grant = 0;
+    TAGS(id = 1, grant = 2);
+  };
   struct Item {
     std::string id;
-    Revision generation = 0;
-    Freeing frees_dead = Freeing::never;
+    Revision spec_revision = 0;
     std::vector<GrantPtr> grants;
-    GrantId twin = 0;  // if it is a standby for that grant
+    GrantId twin = 0;               // if it is a standby for that grant
+    std::vector<GrantId> replaces;  // the chain's own grants that it gives up for the new ones
+    std::vector<Victim> preempts;   // they give way if the new ones do not fit beside them
+    // Instead of grants. For a chain that is revoked already, it is a fuller account of the reason.
     std::optional<RefusalPtr> revocation;
-    TAGS(id = 1, generation = 2, frees_dead = 3, grants = 4, twin = 5, revocation = 6);
+    TAGS(id = 1, spec_revision = 2, grants = 3, twin = 4, replaces = 5, preempts = 6, revocation = 7);
   };
   std::vector<Item> items;
   std::uint64_t plant_version = 0;
-  TAGS(items = 1, plant_version = 2);
+  std::uint64_t basis = 0;  // a revocation stands only if Tables::reliefs still has this value
+  TAGS(items = 1, plant_version = 2, basis = 3);
 };
 
 struct SetPlant {
@@ -137,6 +144,9 @@ struct Command {
   TAGS(action = 1, claim = 2);
 };
 
+// The parts of the plant whose health or mode the command sets.
+std::vector<PartIndex> parts_changed_by(const Command& command, const Plant& plant);
+
 struct Outcome {
   static constexpr std::uint32_t kNoStep = UINT32_MAX;
 
@@ -146,7 +156,8 @@ struct Outcome {
   std::uint32_t refused_step = 0;
   std::vector<ChainPtr> statuses;  // one for each step of a Decide that took effect
   Unstored<bool> repeated;         // its key had been decided before
-  TAGS(again = 1, revision = 2, refusal = 3, refused_step = 4, statuses = 5);
+  bool waits = false;              // with `again`: it competes for room with a displaced chain, which comes first
+  TAGS(again = 1, revision = 2, refusal = 3, refused_step = 4, statuses = 5, waits = 6);
 };
 
 }  // namespace hollowmere::ledger

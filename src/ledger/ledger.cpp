@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "ledger/features.h"
 #include "ledger/lifecycle.h"
@@ -30,6 +31,7 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
       if (!occupancy_.book(holding.grant)) throw DecodeError("the stored ledger is overbooked");
     }
     if (const Micros expiry = first_expiry(*chain); expiry != kNever) expiries_.emplace(expiry, chain->id());
+    contention_.update(tables_, *chain);
   });
   for (std::size_t at = tables_.decisions.begin_position(); at < tables_.decisions.end_position(); ++at) {
     const Claim& claim = tables_.decisions.label(at);
@@ -107,7 +109,7 @@ View Ledger::view() {
       tables_.epoch, tables_.revision, tables_.time_us, tables_.next_grant, tables_.plant_version, tables_.openings,
       tables_.plant, tables_.chains.freeze(), tables_.retired.freeze(), tables_.decisions.freeze(),
       tables_.health.freeze(), tables_.addresses.freeze(), tables_.closed_parts, tables_.changeovers.freeze(),
-      tables_.changeover_statuses, tables_.ended.freeze(), tables_.feature_version});
+      tables_.changeover_statuses, tables_.ended.freeze(), tables_.feature_version, tables_.reliefs});
 }
 
 std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) const {
@@ -162,6 +164,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
     if (!before || !holds(*before, holding.id)) added.emplace_back(holding.id, holding.grant);
   }
   settle(tables_, after);
+  if (contention_.update(tables_, after)) ++tables_.openings;  // what had to wait for it may go ahead
   for (const auto& [id, grant] : added) {
     if (!holds(after, id)) occupancy_.release(*grant);
   }
@@ -169,8 +172,8 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
     if (before->spec_revision == after.spec_revision && same_status(*before, after)) return before;
     for (const Holding& holding : before->grants) {
       if (holds(after, holding.id)) continue;
+      count_opening(holding.grant.get());
       occupancy_.release(*holding.grant);
-      ++tables_.openings;
     }
     if (const Micros expiry = first_expiry(*before); expiry != kNever) expiries_.erase({expiry, before->id()});
   }
@@ -178,6 +181,8 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
     expiries_.emplace(expiry, after.id());
     ++tables_.openings;
   }
+  CHECK(is_consistent(after));
+  CHECK(!before || !before->over() || after.over() || after.generation > before->revision);
   after.revision = ++tables_.revision;
   after.changed_us = tables_.time_us;
   if (before && before->duty && (!after.duty || after.duty->generation != before->duty->generation)) {

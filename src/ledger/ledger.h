@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "ledger/chain_store.h"
+#include "ledger/contention.h"
+#include "ledger/lifecycle.h"
 #include "ledger/tables.h"
 #include "model/occupancy.h"
 
@@ -57,6 +59,8 @@ class Ledger {
   // The grants whose room the request may take if it has to: those that a changeover retires, those of a move that may
   // interrupt its chain, and those that a move supersedes before they start.
   [[nodiscard]] std::vector<GrantPtr> reusable(const Decide& decide) const;
+  // Whether the request's grants would take room that a displaced chain is waiting for. Applying it checks this again.
+  [[nodiscard]] bool must_wait(const Decide& decide) const;
   // When advance() next has a grant to free, or kNever.
   [[nodiscard]] Micros next_expiry() const { return expiries_.empty() ? kNever : expiries_.begin()->first; }
 
@@ -81,7 +85,13 @@ class Ledger {
   void add_grants(Chain& chain, const std::vector<GrantPtr>& grants, GrantId twin = 0);
   ChainPtr edit(const Put& put);
   ChainPtr admit(const Put& put, bool interrupts);
+  [[nodiscard]] bool competes(std::span<const GrantPtr> grants) const;
   void resettle(const std::vector<PartIndex>& parts);
+  void free_lost_grants(const std::vector<PartIndex>& parts);
+  void revoke(const ChainPtr& before, const Repair::Item& item, bool is_current);
+  [[nodiscard]] bool place(const ChainPtr& before, const Need& need, const Repair::Item& item);
+  [[nodiscard]] bool preempt(const Chain& chain, const Repair::Item& item, std::vector<GrantPtr> yielding);
+  void count_opening(const Grant* freed = nullptr);
   ChainPtr publish(const ChainPtr& before, Chain after);
   [[nodiscard]] std::size_t prefetch_expiries() const;
   void remember(const Claim& claim, const Outcome& outcome);
@@ -92,6 +102,7 @@ class Ledger {
   std::size_t remembered_;
   ChainStore store_;
   Occupancy occupancy_;
+  Contention contention_;
   // Positions in tables_.decisions. Split up, so that no rehash holds up a decision for long.
   std::array<absl::flat_hash_map<Key, std::size_t>, 64> decided_;
   absl::btree_set<std::pair<Micros, std::string>> expiries_;  // each chain's next grant to finish draining

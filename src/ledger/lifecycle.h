@@ -12,20 +12,32 @@ namespace hollowmere::ledger {
 struct Need {
   enum Kind : std::uint8_t {
     path,     // it has no grant on a path that works
+    escape,   // it works, but over a degraded link
     standby,  // it has one, and asks for two
-    retreat,  // it works, but on a part that is being drained
+    retreat,  // it works, but on a part that is being drained, or on a grant that cuts frames
   };
 
   Kind kind = path;
-  bool last_chance = false;       // its path has failed for good: re-place it now or revoke it
+  // How far the verdict on a lost path has come: suspect, down or failed. Healthy if no verdict is on its way.
+  Condition verdict = Condition::healthy;
   const Holding* best = nullptr;  // into the chain; null if it has no grant left
+
+  // It will be placed or revoked within the two seconds, and comes before new requests until then.
+  [[nodiscard]] bool is_waiting() const { return is_silent(verdict); }
+  [[nodiscard]] bool is_final() const { return verdict == Condition::failed; }
 };
 
 std::optional<Need> need_of(const Tables& tables, const Chain& chain);
-bool needs_path(const Tables& tables, const Chain& chain);
 
-// Whether the grant's path has failed for good.
-bool is_dead(const Tables& tables, const Holding& holding);
+// Whether the grant is not worth keeping in case the alarm is false, so that its chain may exchange it for another.
+bool is_lost(const Tables& tables, const Holding& holding);
+// Whether a lost grant is freed as soon as any chain is waiting for room.
+bool is_forfeit(const Tables& tables, const Chain& chain, const Holding& holding);
+
+// Whether the grant is a repair that is still within its own two seconds.
+bool is_provisional(const Tables& tables, const Holding& holding);
+// Whether `chain`, rather than be revoked, may take the room of that grant of `other`.
+bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, const Holding& holding);
 
 // When a draining grant's last instance has passed its deadline.
 inline Micros drained_at(const Holding& holding) { return holding.stop_us + holding.spec->deadline_us; }
@@ -36,6 +48,9 @@ void settle(const Tables& tables, Chain& chain);
 
 // When the duty of `before` stops being due, given that `after` has another or none.
 Micros end_of_duty(const Chain& before, const Chain& after);
+
+// The invariants of a settled status.
+bool is_consistent(const Chain& chain);
 
 // Whether two statuses of one generation look the same to clients and agents.
 bool same_status(const Chain& a, const Chain& b);

@@ -23,14 +23,16 @@ struct Head {
   std::uint64_t plant_version = 0;
   std::uint64_t openings = 0;
   std::uint32_t feature_version = 0;
-  TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7);
+  std::uint64_t reliefs = 0;
+  TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7,
+       reliefs = 8);
 };
 
 // Of a Head or of Tables.
 template <class Self>
 auto head_of(Self& self) {
   return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings,
-                  self.feature_version);
+                  self.feature_version, self.reliefs);
 }
 
 template <class T>

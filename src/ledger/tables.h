@@ -50,6 +50,7 @@ struct Tables {
   std::size_t changeover_statuses = 0;
   SharedVector<EndedDuty> ended;      // oldest first
   std::uint32_t feature_version = 1;  // see features.h
+  std::uint64_t reliefs = 0;          // counts the openings that might help a displaced chain that is waiting
 
   void add_decision(const Claim& claim, Outcome outcome);
   [[nodiscard]] Outcome outcome_at(std::size_t position) const;

@@ -29,10 +29,12 @@ Outcome Ledger::run(const SetHealth& set) {
   for (const SetHealth::Verdict& verdict : set.verdicts) {
     if (!plant().has_part(verdict.part) || tables_.health[verdict.part].condition == verdict.condition) continue;
     tables_.set_health(verdict.part, {verdict.condition, tables_.health[verdict.part].mode, verdict.since_us});
-    if (verdict.condition == Condition::healthy) ++tables_.openings;
+    if (verdict.condition <= Condition::held) count_opening();
     changed.push_back(verdict.part);
   }
   resettle(changed);
+  std::erase_if(changed, [&](PartIndex part) { return tables_.health[part].condition < Condition::down; });
+  free_lost_grants(changed);
   return {};
 }
 
@@ -45,56 +47,8 @@ Outcome Ledger::run(const SetMode& set) {
     health.mode = set.mode;
     tables_.set_health(part, health);
   }
-  if (set.mode == Mode::open) ++tables_.openings;
+  if (set.mode == Mode::open) count_opening();
   resettle(set.parts);
-  return {};
-}
-
-Outcome Ledger::run(const Repair& repair) {
-  if (repair.plant_version != tables_.plant_version) return {.again = true};
-  // A chain may have recovered, moved or ended since the round was planned.
-  const auto still_in_need = [&](const Repair::Item& item) -> std::pair<ChainPtr, Need> {
-    const ChainPtr chain = find(item.id);
-    const auto need = chain && chain->generation == item.generation ? need_of(tables_, *chain) : std::nullopt;
-    return need ? std::pair(chain, *need) : std::pair(ChainPtr(), Need{});
-  };
-  for (const Repair::Item& item : repair.items) {
-    const auto [before, need] = still_in_need(item);
-    if (!before || item.frees_dead != Repair::Freeing::first || !need.last_chance) continue;
-    Chain chain = *before;
-    if (item.revocation) {
-      chain.state = State::revoked;
-      chain.trouble = item.revocation;
-      chain.grants.clear();
-    }
-    std::erase_if(chain.grants, [&](const Holding& holding) { return is_dead(tables_, holding); });
-    publish(before, std::move(chain));
-  }
-  for (const Repair::Item& item : repair.items) {
-    const auto [before, need] = still_in_need(item);
-    if (!before || item.grants.empty()) continue;
-    if (item.twin != (need.kind == Need::standby ? need.best->id : 0)) continue;
-    const auto is_closed = [&](PartIndex part) {
-      const Health& health = tables_.health[part];
-      return !health.takes_grants() && !(need.last_chance && health.is_last_resort());
-    };
-    const auto is_barred = [&](const GrantPtr& grant) { return any_part(plant(), *grant, is_closed); };
-    if (std::ranges::any_of(item.grants, is_barred)) continue;
-    Chain chain = *before;
-    if (item.frees_dead == Repair::Freeing::in_exchange && need.last_chance) {
-      std::vector<GrantPtr> dead;
-      chain.grants.clear();
-      for (const Holding& holding : before->grants) {
-        is_dead(tables_, holding) ? dead.push_back(holding.grant) : chain.grants.push_back(holding);
-      }
-      if (!book_instead(item.grants, dead)) continue;
-    } else if (!book_all(item.grants)) {
-      if (!need.last_chance || !book_instead(item.grants, grants_of(chain))) continue;
-      chain.grants.clear();
-    }
-    add_grants(chain, item.grants, item.twin);
-    publish(before, std::move(chain));
-  }
   return {};
 }
 
@@ -124,7 +78,8 @@ Outcome Ledger::run(const SetPlant& set) {
     if (!is_link_part(part)) tables_.addresses.edit(index_of_part(part)).clear();
   }
   ++tables_.plant_version;
-  ++tables_.openings;
+  contention_.on_new_plant(*next);
+  count_opening();
   return {};
 }
 

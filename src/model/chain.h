@@ -28,6 +28,15 @@ std::string_view name_of(State state);
 std::string_view name_of(Phase phase);
 std::optional<State> state_named(std::string_view name);
 
+// The failure that took a chain's path.
+struct Displacement {
+  PartIndex cause = 0;
+  Micros since_us = 0;  // when that part fell silent
+  bool operator==(const Displacement&) const = default;
+
+  TAGS(cause = 1, since_us = 2);
+};
+
 // A grant that holds capacity in the ledger.
 struct Holding {
   GrantId id = 0;
@@ -35,10 +44,11 @@ struct Holding {
   SpecPtr spec;
   GrantPtr grant;
   Phase phase = Phase::installing;
-  Micros start_us = 0;  // its first release, once it is active
-  Micros stop_us = 0;   // when draining
-  GrantId twin = 0;     // the grant that it was planned to be disjoint from, if any
-  TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8);
+  Micros start_us = 0;                  // its first release, once it is active
+  Micros stop_us = 0;                   // when draining
+  GrantId twin = 0;                     // the grant that it was planned to be disjoint from, if any
+  std::optional<Displacement> repairs;  // if it was made for a displaced chain
+  TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9);
 };
 
 // What a sink expects: one frame released in each period from `from_us` on, on whichever grant of the generation.
@@ -65,12 +75,15 @@ struct Chain {
   std::optional<std::shared_ptr<const Refusal>> trouble;  // why it is displaced or revoked
   bool standby_missing = false;                           // it asks for a standby and has no working one
   Revision spec_revision = 0;                             // the revision at which this spec was admitted
+  std::optional<Displacement> displacement;               // while it is displaced
+  std::optional<LinkIndex> degraded;  // a link on its path that is worse than it can bear, until it has left
+  bool unheard = false;               // no node of its path is heard, so nobody knows whether it runs
 
   [[nodiscard]] const std::string& id() const { return spec->id; }
   [[nodiscard]] bool over() const { return state == State::revoked || state == State::retired; }
 
   TAGS(spec = 1, state = 2, revision = 3, generation = 4, changed_us = 5, grants = 6, duty = 7, trouble = 8,
-       standby_missing = 9, spec_revision = 10);
+       standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;

@@ -62,4 +62,14 @@ inline constexpr Duration kRepair = 400ms;
 
 static_assert(kVerdict + kFailover + kRepair <= kPromise);
 
+// --- Repairs. Their times count from the start of the silence.
+
+// A repair is provisional until kPromise. Until this time a revocation is planned again if room has opened meanwhile.
+// Afterwards it stands, so that churn cannot put it off for ever.
+inline constexpr Duration kRecheckUntil = 1500ms;
+// One failure's reports come within about an agent's tick of each other. The leader waits so long for the next.
+inline constexpr Duration kGatherFor = 10ms;
+
+static_assert(kFailAfter < kRecheckUntil && kRecheckUntil + kRepair <= kPromise);
+
 }  // namespace hollowmere::timers

@@ -188,5 +188,14 @@ TEST_F(Admission, ANewEpochLeavesEveryOldRevisionBehind) {
   EXPECT_EQ(restored.find("c")->state, State::running);
 }
 
+TEST_F(Admission, AChangeoverMayRetireAChainThatItsEarlierStepsMakeForgotten) {
+  for (std::size_t number = 0; number < kKept; ++number) {
+    apply(request(put_on(std::to_string(number), kEdgeA)));
+    apply(request(Retire{std::to_string(number)}));
+  }
+  apply(request(put_on("new", kEdgeA)));
+  EXPECT_EQ(apply({Decide{{Retire{"new"}, Retire{"0"}}, true, {}, 1}}).statuses.at(1)->state, State::retired);
+}
+
 }  // namespace
 }  // namespace hollowmere::ledger

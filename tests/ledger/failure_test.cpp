@@ -25,7 +25,7 @@ TEST_F(Failure, ASuspectPathGetsASecondGrantAndLosesTheFirstOnlyWhenItHasFailed)
   const ChainPtr bystander = ledger.find("bystander");
   judge(kEdgeA, Condition::suspect);
   EXPECT_EQ(state("c"), State::displaced);
-  EXPECT_FALSE(need("c")->last_chance);
+  EXPECT_FALSE(need("c")->is_final());
 
   rescue_on(kEdgeB);
   EXPECT_EQ(state("c"), State::running);
@@ -57,9 +57,8 @@ TEST_F(Failure, AChainDoesNotGoBackToAFlappingPart) {
 
 TEST_F(Failure, OnlyAFailedPathCanBeRevokedAndThatFreesItInOneRevision) {
   run("c", kEdgeA);
-  const Repair::Item revoke{.frees_dead = Repair::Freeing::first,
-                            .revocation = make_refusal(Reason::path_failed, "no other place")};
-  for (const Condition condition : {Condition::unreachable, Condition::suspect}) {
+  const Repair::Item revoke{.revocation = make_refusal(Reason::path_failed, "no other place")};
+  for (const Condition condition : {Condition::unreachable, Condition::suspect, Condition::down}) {
     judge(kEdgeA, condition);
     repair("c", revoke);
     EXPECT_NE(state("c"), State::revoked);
@@ -79,7 +78,7 @@ TEST_F(Failure, AnUnreachableAgentKeepsItsChainsButCannotStartOne) {
   apply({SetHealth{{{node_part(kEdgeA), Condition::unreachable}, {node_part(kEdgeB), Condition::unreachable}}}});
   EXPECT_EQ(state("c"), State::running);
   EXPECT_EQ(state("new"), State::displaced);
-  EXPECT_FALSE(need("new")->last_chance);
+  EXPECT_FALSE(need("new")->is_final());
 }
 
 TEST_F(Failure, AFalseAlarmNeitherRevokesNorRestartsAGrantThatIsStartingUp) {
@@ -88,10 +87,10 @@ TEST_F(Failure, AFalseAlarmNeitherRevokesNorRestartsAGrantThatIsStartingUp) {
   apply(request(Put{.spec = share(spec), .grants = {grant_on(kEdgeA)}}));
   start("c");
   judge(kEdgeA, Condition::failed);
-  repair("c", {.frees_dead = Repair::Freeing::first, .grants = {grant_on(kEdgeB)}});
+  repair("c", {.grants = {grant_on(kEdgeB)}});
 
   judge(kEdgeB, Condition::suspect);
-  EXPECT_FALSE(need("c")->last_chance);
+  EXPECT_FALSE(need("c")->is_final());
   repair("c", {.grants = {grant_on(kEdgeC)}});
   judge(kEdgeB, Condition::healthy);
   EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
@@ -112,11 +111,11 @@ TEST_F(Failure, ANodeThatIsRemovedAndAddedAgainIsTheOneThatSpecsName) {
 
 TEST_F(Failure, ARepairForASpecThatHasBeenReplacedIsDropped) {
   run("c", kEdgeA);
-  judge(kEdgeA, Condition::failed);
-  const Revision generation = ledger.find("c")->generation;
+  const Revision first = ledger.find("c")->spec_revision;
   apply(request(put_on("c", kEdgeB, 7)));
-  apply({Repair{{{.id = "c", .generation = generation, .grants = {grant_on(kEdgeC)}}}, 1}});
-  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+  judge(kEdgeB, Condition::suspect);
+  apply({Repair{{{.id = "c", .spec_revision = first, .grants = {grant_on(kEdgeC)}}}, 1}});
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}, {kEdgeA, Phase::active}}));
 }
 
 TEST_F(Failure, AStandbyKeepsTheChainRunningAndIsReplaced) {

@@ -42,12 +42,14 @@ class LedgerTest : public ::testing::Test {
     start(id);
   }
 
-  void judge(NodeIndex edge, Condition condition) { apply({SetHealth{{{link_part(link_to(edge)), condition}}}}); }
+  void judge(NodeIndex edge, Condition condition, Micros since_us = 0) {
+    apply({SetHealth{{{link_part(link_to(edge)), condition, since_us}}}});
+  }
 
-  void repair(const std::string& id, Repair::Item item) {
+  Outcome repair(const std::string& id, Repair::Item item) {
     item.id = id;
-    item.generation = ledger.find(id)->generation;
-    apply({Repair{{std::move(item)}, 1}});
+    item.spec_revision = ledger.find(id)->spec_revision;
+    return apply({Repair{{std::move(item)}, 1, ledger.tables().reliefs}});
   }
 
   State state(const std::string& id) { return ledger.find(id)->state; }

@@ -1,8 +1,7 @@
-#include "controller/forecast.h"
+#include "admission/plant_change.h"
 
 #include <gtest/gtest.h>
 
-#include "admission/plant_change.h"
 #include "ledger/ledger.h"
 #include "support/small_plant.h"
 
@@ -11,9 +10,9 @@ namespace {
 
 using namespace hollowmere::testing;
 
-class Forecasts : public ::testing::Test {
+class PlantChanges : public ::testing::Test {
  protected:
-  Forecasts() {
+  PlantChanges() {
     run("low", kEdgeA, 1);
     run("high", kEdgeB, 9);
   }
@@ -35,18 +34,7 @@ class Forecasts : public ::testing::Test {
   Layout layout = small_layout();
 };
 
-TEST_F(Forecasts, TheHigherPriorityGetsTheLastPlace) {
-  for (const bool drain : {false, true}) {
-    const Forecast forecast = what_if(ledger.tables(), {node_part(kEdgeA), node_part(kEdgeB)}, drain);
-    ASSERT_EQ(forecast.replaced.size(), 1U);
-    ASSERT_EQ(forecast.lost.size(), 1U);
-    EXPECT_EQ(forecast.replaced[0]->id(), "high");
-    EXPECT_EQ(forecast.lost[0].chain->id(), "low");
-  }
-  EXPECT_EQ(ledger.tables().closed_parts, 0U);
-}
-
-TEST_F(Forecasts, APlantChangeNamesTheChainsThatItWouldBreak) {
+TEST_F(PlantChanges, APlantChangeNamesTheChainsThatItWouldBreak) {
   layout.links[link_to(kEdgeA)].slot_bytes = 1'041;
   EXPECT_EQ(broken_by(layout), std::vector<std::string>{"low"});
   layout = small_layout();
@@ -57,7 +45,7 @@ TEST_F(Forecasts, APlantChangeNamesTheChainsThatItWouldBreak) {
   EXPECT_EQ(broken_by(layout), (std::vector<std::string>{"high", "low"}));
 }
 
-TEST_F(Forecasts, APlantChangeKeepsTheIndicesOfWhatStays) {
+TEST_F(PlantChanges, APlantChangeKeepsTheIndicesOfWhatStays) {
   layout.nodes[kEdgeC].id = "edge-d";
   std::swap(layout.links.front(), layout.links.back());
   ledger.apply({std::get<ledger::SetPlant>(admission::change_plant(ledger.tables(), layout))});

@@ -1,0 +1,147 @@
+// The ledger's rules for displaced chains: who gets room first, who gives way, and when a revocation stands.
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "base/check.h"
+#include "ledger/ledger.h"
+#include "ledger/lifecycle.h"
+#include "model/timers.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+// The chain is displaced by its own failure again, and is then placed or revoked like any other.
+Chain without_repair(const Plant& plant, Chain chain, GrantId grant, const Chain& winner) {
+  const auto holding = std::ranges::find(chain.grants, grant, &Holding::id);
+  const PartIndex cause = holding->repairs->cause;
+  Refusal trouble{.reason = Reason::path_failed, .part = cause};
+  trouble.message = fmt::format("{} {} on its path has failed, and {}, of a higher priority, needed its new place",
+                                is_link_part(cause) ? "link" : "node", plant.part_id(cause), winner.id());
+  chain.trouble = std::make_shared<const Refusal>(std::move(trouble));
+  chain.displacement = holding->repairs;
+  chain.grants.erase(holding);
+  return chain;
+}
+
+}  // namespace
+
+bool Ledger::competes(std::span<const GrantPtr> grants) const {
+  return std::ranges::any_of(
+      grants, [&](const GrantPtr& grant) { return contention_.is_contested(tables_, occupancy_, *grant); });
+}
+
+bool Ledger::must_wait(const Decide& decide) const {
+  return decide.plant_version == tables_.plant_version && std::ranges::any_of(decide.steps, [&](const Step& step) {
+           const Put* put = std::get_if<Put>(&step);
+           return put != nullptr && competes(put->grants);
+         });
+}
+
+// Of a part, or of a grant that is about to be released.
+void Ledger::count_opening(const Grant* freed) {
+  ++tables_.openings;
+  if (contention_.empty()) return;
+  // A failure frees thousands of grants at once, which are not worth weighing one by one.
+  if (freed == nullptr || !tables_.takes_grant(*freed) || contention_.is_contested(tables_, occupancy_, *freed))
+    ++tables_.reliefs;
+}
+
+// While nobody waits for room they stay, and a chain that is still starting elsewhere can go back to its own.
+void Ledger::free_lost_grants(const std::vector<PartIndex>& parts) {
+  if (contention_.empty()) return;
+  for (const ChainPtr& before : chains_on(parts)) {
+    Chain chain = *before;
+    if (std::erase_if(chain.grants, [&](const Holding& holding) { return is_forfeit(tables_, *before, holding); }) > 0)
+      publish(before, std::move(chain));
+  }
+}
+
+Outcome Ledger::run(const Repair& repair) {
+  if (repair.plant_version != tables_.plant_version) return {.again = true};
+  // What this round frees itself, its planner has known of.
+  const bool is_current = repair.basis == tables_.reliefs;
+  Outcome outcome;
+  for (const Repair::Item& item : repair.items) {
+    // A chain may have recovered, moved or ended since the round was planned.
+    const ChainPtr before = find(item.id);
+    if (!before || before->spec_revision != item.spec_revision) continue;
+    if (item.revocation) {
+      revoke(before, item, is_current);
+    } else if (const auto need = need_of(tables_, *before)) {
+      outcome.waits |= !place(before, *need, item);
+    }
+  }
+  return outcome;
+}
+
+void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_current) {
+  if (before->state != State::revoked) {
+    const auto need = need_of(tables_, *before);
+    if (!need || !need->is_final()) return;
+    const bool has_time =
+        before->displacement && tables_.time_us < before->displacement->since_us + micros(timers::kRecheckUntil);
+    if (has_time && !is_current) return;
+  }
+  Chain chain = *before;
+  chain.state = State::revoked;
+  chain.trouble = item.revocation;
+  chain.grants.clear();
+  publish(before, std::move(chain));
+}
+
+// False if the chain has a path, and must wait for those that have none. An item that has lost a race does nothing.
+bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item& item) {
+  if (item.grants.empty() || item.twin != (need.kind == Need::standby ? need.best->id : 0)) return true;
+  const auto is_closed = [&](PartIndex part) {
+    const Health& health = tables_.health[part];
+    return !health.takes_grants() && !(need.is_final() && health.is_last_resort());
+  };
+  if (std::ranges::any_of(item.grants, [&](const GrantPtr& grant) { return any_part(plant(), *grant, is_closed); }))
+    return true;
+
+  Chain chain = *before;
+  std::vector<GrantPtr> replaced;
+  std::erase_if(chain.grants, [&](const Holding& holding) {
+    const bool goes =
+        std::ranges::count(item.replaces, holding.id) > 0 && (need.is_final() || is_lost(tables_, holding));
+    if (goes) replaced.push_back(holding.grant);
+    return goes;
+  });
+  if (!book_instead(item.grants, replaced) && !(need.is_final() && preempt(*before, item, replaced))) return true;
+  if (need.kind != Need::path && competes(item.grants)) {
+    for (const GrantPtr& grant : item.grants) occupancy_.release(*grant);
+    return false;
+  }
+  add_grants(chain, item.grants, item.twin);
+  // What stands in for a provisional grant, or beside it, is provisional too.
+  for (Holding& added : std::span(chain.grants).last(item.grants.size()))
+    added.repairs = need.kind == Need::path ? before->displacement : need.best->repairs;
+  publish(before, std::move(chain));
+  return true;
+}
+
+// Books the item's grants if they fit without the yielding ones and without its victims, which then lose theirs.
+bool Ledger::preempt(const Chain& chain, const Repair::Item& item, std::vector<GrantPtr> yielding) {
+  std::vector<const Repair::Victim*> victims;
+  for (const Repair::Victim& victim : item.preempts) {
+    const ChainPtr other = find(victim.id);
+    if (!other) continue;
+    const auto holding = std::ranges::find(other->grants, victim.grant, &Holding::id);
+    if (holding == other->grants.end() || !may_preempt(tables_, chain, *other, *holding)) continue;
+    if (std::ranges::count(yielding, holding->grant) > 0) continue;
+    yielding.push_back(holding->grant);
+    victims.push_back(&victim);
+  }
+  if (victims.empty() || !book_instead(item.grants, yielding)) return false;
+  // Those that free come first, so that no revision is overbooked.
+  for (const Repair::Victim* victim : victims) {
+    const ChainPtr other = find(victim->id);
+    if (std::ranges::count(other->grants, victim->grant, &Holding::id) == 0) continue;  // it went with its twin
+    CHECK(other->spec->priority < chain.spec->priority);
+    publish(other, without_repair(plant(), *other, victim->grant, chain));
+  }
+  return true;
+}
+
+}  // namespace hollowmere::ledger

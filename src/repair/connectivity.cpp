@@ -1,0 +1,77 @@
+#include "repair/connectivity.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "analysis/proof.h"
+
+namespace hollowmere::repair {
+
+// An edge node joins the islands on its links too, since a stage may receive on one link and send on another.
+Connectivity::Connectivity(ledger::View view, bool last_resort) : view_(std::move(view)), last_resort_(last_resort) {
+  const Plant& plant = *view_->plant;
+  island_of_.assign(plant.nodes().size(), kNone);
+  const auto is_new = [&](NodeIndex node) {
+    return island_of_[node] == kNone && plant.nodes()[node].kind != NodeKind::device;
+  };
+  std::vector<NodeIndex> reached;
+  for (NodeIndex start = 0; start < plant.nodes().size(); ++start) {
+    if (!is_new(start) || !is_open(node_part(start))) continue;
+    island_of_[start] = edges_.size();
+    std::vector<NodeIndex>& edges = edges_.emplace_back();
+    for (reached = {start}; !reached.empty();) {
+      const NodeIndex node = reached.back();
+      reached.pop_back();
+      if (plant.nodes()[node].kind == NodeKind::edge) edges.push_back(node);
+      for (const Plant::Port& port : plant.ports(node)) {
+        if (!is_new(port.to) || !is_open(port)) continue;
+        island_of_[port.to] = island_of_[start];
+        reached.push_back(port.to);
+      }
+    }
+  }
+}
+
+bool Connectivity::is_open(PartIndex part) const {
+  const Health& health = view_->health[part];
+  return health.takes_grants() || (last_resort_ && health.is_last_resort());
+}
+
+bool Connectivity::is_open(const Plant::Port& port) const {
+  return is_open(link_part(port.link)) && is_open(node_part(port.to));
+}
+
+std::optional<std::string> Connectivity::why_cut_off(const Spec& spec) const {
+  const Plant& plant = *view_->plant;
+  const auto can_run_in = [&](std::uint32_t island, const Stage& stage) {
+    const auto may_run = [&](NodeIndex node) {
+      return island_of_[node] == island && analysis::has_labels(plant.nodes()[node], stage);
+    };
+    return std::ranges::any_of(stage.on.empty() ? edges_[island] : stage.on, may_run);
+  };
+  const auto reaches_sink = [&](std::uint32_t island) {
+    return std::ranges::any_of(plant.ports(spec.sink),
+                               [&](const Plant::Port& port) { return is_open(port) && island_of_[port.to] == island; });
+  };
+  std::optional<std::size_t> homeless;  // stage
+  if (is_open(node_part(spec.source)) && is_open(node_part(spec.sink))) {
+    for (const Plant::Port& port : plant.ports(spec.source)) {
+      if (!is_open(port)) continue;
+      if (port.to == spec.sink && spec.stages.empty()) return std::nullopt;
+      const std::uint32_t island = island_of_[port.to];
+      if (island == kNone || !reaches_sink(island)) continue;
+      const auto stage =
+          std::ranges::find_if_not(spec.stages, [&](const Stage& each) { return can_run_in(island, each); });
+      if (stage == spec.stages.end()) return std::nullopt;
+      homeless = stage - spec.stages.begin();
+    }
+  }
+  const std::string& source = plant.nodes()[spec.source].id;
+  if (homeless)
+    return fmt::format("only nodes that are failed, doubted, cordoned or cut off from {} could run stage {}", source,
+                       *homeless);
+  return fmt::format("only parts that are failed, doubted or cordoned lead from {} to {}", source,
+                     plant.nodes()[spec.sink].id);
+}
+
+}  // namespace hollowmere::repair

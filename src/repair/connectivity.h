@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "ledger/tables.h"
+
+namespace hollowmere::repair {
+
+// Which switches can still reach each other over parts that take grants. One pass over the plant then spares a search
+// for each chain that a failure has cut off.
+class Connectivity {
+ public:
+  // With `last_resort`, parts that are held back count as open.
+  Connectivity(ledger::View view, bool last_resort);
+
+  // Why the chain can have no path, whatever is booked; or nothing if it may have one.
+  [[nodiscard]] std::optional<std::string> why_cut_off(const Spec& spec) const;
+
+ private:
+  static constexpr std::uint32_t kNone = UINT32_MAX;
+
+  [[nodiscard]] bool is_open(PartIndex part) const;
+  [[nodiscard]] bool is_open(const Plant::Port& port) const;
+
+  ledger::View view_;
+  bool last_resort_;
+  std::vector<std::uint32_t> island_of_;       // by node; kNone for devices and closed nodes
+  std::vector<std::vector<NodeIndex>> edges_;  // by island
+};
+
+}  // namespace hollowmere::repair

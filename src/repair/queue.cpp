@@ -1,0 +1,254 @@
+#include "repair/queue.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace hollowmere::repair {
+namespace {
+
+using ledger::Need;
+using Result = Task::Result;
+
+// A round's command must not hold up the thread that applies it for long.
+constexpr std::size_t kLargestRound = 512;
+// For chains that are not out of service. A failure should not wait long for such a round, and it is worth explaining
+// so few revocations before they are made.
+constexpr std::size_t kSmallRound = 16;
+// Retries rest for so many times as long as they took, so that a stuck drain idles on a busy plant too.
+constexpr int kRestFactor = 20;
+constexpr Duration kLongestRest = std::chrono::seconds(10);
+
+std::vector<PartIndex> held_parts(const ledger::Tables& tables) {
+  std::vector<PartIndex> parts;
+  for (PartIndex part = 0; part < tables.health.size(); ++part) {
+    if (tables.health[part].is_last_resort()) parts.push_back(part);
+  }
+  return parts;
+}
+
+}  // namespace
+
+Queue::Urgency Queue::urgency_of(Class rank, const Chain& chain) {
+  return {rank, -chain.spec->priority, chain.spec->deadline_us, chain.id()};
+}
+
+void Queue::reset(const ledger::Ledger& ledger) {
+  *this = {};
+  ledger.tables().chains.for_each([&](const ChainPtr& chain) {
+    if (chain) on_change(ledger.tables(), *chain);
+  });
+}
+
+void Queue::remove(const std::string& id) {
+  const auto entry = entries_.find(id);
+  due_.erase(entry->second.urgency);
+  for (Parked& parked : parked_) parked.ids.erase(id);
+  entries_.erase(entry);
+}
+
+void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
+  if (std::ranges::any_of(chain.grants, [&](const Holding& holding) { return is_provisional(tables, holding); })) {
+    repaired_.insert(chain.id());
+  } else if (!repaired_.empty()) {
+    repaired_.erase(chain.id());
+  }
+
+  const std::optional<Need> need = need_of(tables, chain);
+  const auto cause = chain.displacement ? std::optional(chain.displacement->cause) : std::nullopt;
+  bool refused = false;
+  if (const auto known = entries_.empty() ? entries_.end() : entries_.find(chain.id()); known != entries_.end()) {
+    Entry& entry = known->second;
+    if (entry.stage == Entry::Stage::planning) return;  // it is looked at again when its round is over
+    entry.cause = cause;
+    if (need && entry.need == std::tuple(chain.spec_revision, need->kind, need->verdict)) return;
+    refused = entry.refused;
+    remove(chain.id());
+  }
+  if (!need) return;
+  constexpr std::array kClassOfKind{Class::first_try, Class::escape, Class::standby, Class::retreat};
+  const Class rank = need->is_final()                              ? Class::last_chance
+                     : refused && need->verdict == Condition::down ? Class::second_try
+                                                                   : kClassOfKind.at(need->kind);
+  const Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain),
+                                               .need = {chain.spec_revision, need->kind, need->verdict},
+                                               .cause = cause,
+                                               .refused = refused};
+  due_.insert(entry.urgency);
+}
+
+void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts) {
+  if (parts.empty()) return;
+  std::vector<ChainPtr> chains = ledger.chains_on(parts);
+  // A chain that has given up its grant is on the part no more, and still waits for its verdict.
+  const absl::flat_hash_set<PartIndex> changed(parts.begin(), parts.end());
+  for (const auto& [id, entry] : entries_) {
+    if (entry.cause && changed.contains(*entry.cause)) chains.push_back(ledger.find(id));
+  }
+  for (const ChainPtr& chain : chains) {
+    if (chain) on_change(ledger.tables(), *chain);
+  }
+}
+
+std::optional<HostTime> Queue::next_due(const ledger::Tables& tables) const {
+  if (round_) return std::nullopt;
+  if (!due_.empty()) return kLongAgo;
+  std::optional<HostTime> due;
+  for (std::size_t line = 0; line < parked_.size(); ++line) {
+    const Parked& parked = parked_[line];
+    if (!parked.ids.empty() && parked.seen != counts_of(tables)[line])
+      due = std::min(due.value_or(parked.rest_until), parked.rest_until);
+  }
+  return due;
+}
+
+bool Queue::should_yield() const {
+  return round_ && round_->rank > Class::second_try && !due_.empty() &&
+         std::get<Class>(*due_.begin()) <= Class::second_try;
+}
+
+// They are woken all together, once everything more urgent has been tried.
+void Queue::wake_parked(const ledger::Tables& tables, HostTime now) {
+  constexpr std::array kClassOfLine{Class::waiting_retry, Class::retry};
+  for (std::size_t line = 0; line < parked_.size(); ++line) {
+    Parked& parked = parked_[line];
+    const bool is_next = due_.empty() || std::get<Class>(*due_.begin()) > kClassOfLine[line];
+    if (!is_next || now < parked.rest_until || parked.seen == counts_of(tables)[line]) continue;
+    for (const std::string& id : std::exchange(parked.ids, {})) {
+      Entry& entry = entries_.at(id);
+      entry.stage = Entry::Stage::due;
+      std::get<Class>(entry.urgency) = kClassOfLine[line];
+      due_.insert(entry.urgency);
+    }
+  }
+}
+
+std::vector<Victim> Queue::provisional_grants(const ledger::Ledger& ledger, int below_priority) {
+  std::vector<Victim> found;
+  absl::erase_if(repaired_, [&](const std::string& id) {
+    const ChainPtr chain = ledger.find(id);
+    bool is_over = true;
+    for (const Holding& holding : chain->grants) {
+      if (!is_provisional(ledger.tables(), holding)) continue;
+      is_over = false;
+      if (chain->spec->priority < below_priority) found.push_back({chain, holding.id, holding.grant});
+    }
+    return is_over;
+  });
+  std::ranges::sort(found, {},
+                    [](const Victim& victim) { return std::pair(-victim.chain->spec->priority, victim.id); });
+  return found;
+}
+
+std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Round::Options& options) {
+  const ledger::Tables& tables = ledger.tables();
+  const ChainPtr first = ledger.find(std::get<std::string>(*due_.begin()));
+  std::vector<Victim> candidates;
+  if (rank == Class::last_chance) {
+    candidates = provisional_grants(ledger, first->spec->priority);
+    options.held = held_parts(tables);
+  }
+  const auto spares = [&](const Chain& chain) {
+    return [&](const Victim& victim) {
+      return !may_preempt(tables, chain, *victim.chain,
+                          *std::ranges::find(victim.chain->grants, victim.id, &Holding::id));
+    };
+  };
+  options.victims = candidates;
+  const auto spared = static_cast<std::ptrdiff_t>(std::erase_if(options.victims, spares(*first)));
+  // The chains of a round share their last resorts, so they must have the same right to them.
+  absl::flat_hash_map<std::pair<PartIndex, Micros>, bool> alike;
+  const auto is_alike = [&](const Chain& chain) {
+    if (candidates.empty() || &chain == first.get()) return true;
+    const Displacement cause = chain.displacement.value_or(Displacement{});
+    const auto [known, is_new] = alike.try_emplace({cause.cause, cause.since_us});
+    if (is_new) known->second = std::ranges::count_if(candidates, spares(chain)) == spared;
+    return known->second;
+  };
+  const bool one_priority = !candidates.empty() || !options.held.empty();
+
+  options.sifts = entries_.at(first->id()).refused || (rank <= Class::second_try && mostly_refused_);
+  // Sifting drafts many chains for the same last gaps, so its rounds are only as large as they have been of use.
+  std::size_t left = rank > Class::second_try ? kSmallRound
+                     : options.sifts          ? std::clamp(2 * settled_, 4 * kSmallRound, kLargestRound)
+                                              : kLargestRound;
+  std::vector<Task> tasks;
+  for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == rank && left > 0; --left) {
+    const ChainPtr chain = ledger.find(std::get<std::string>(*next));
+    if (one_priority && chain->spec->priority != first->spec->priority) break;
+    if (!is_alike(*chain)) {
+      ++next;
+      continue;
+    }
+    const std::optional<Need> need = need_of(tables, *chain);
+    CHECK(need.has_value() == (rank != Class::explanation));
+    tasks.push_back({chain, need.value_or(Need{})});
+    entries_.at(chain->id()).stage = Entry::Stage::planning;
+    next = due_.erase(next);
+  }
+  return tasks;
+}
+
+std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime now) {
+  if (round_) return nullptr;
+  wake_parked(ledger.tables(), now);
+  if (due_.empty()) {
+    mostly_refused_ = false;
+    return nullptr;
+  }
+  const Class rank = std::get<Class>(*due_.begin());
+  const auto last_chances = std::ranges::distance(due_.begin(), due_.lower_bound({Class::first_try, INT32_MIN, 0, ""}));
+  Round::Options options{.explains = last_chances <= static_cast<std::ptrdiff_t>(kSmallRound)};
+  std::vector<Task> tasks = take_tasks(ledger, rank, options);
+  round_ = {rank, now, counts_of(ledger.tables())};
+  return std::make_shared<Round>(ledger.tables(), std::move(tasks), std::move(options));
+}
+
+void Queue::park(const Task& task) {
+  const std::size_t line = task.need.is_waiting() ? 0 : 1;
+  Entry& entry = entries_.at(task.chain->id());
+  entry.stage = Entry::Stage::parked;
+  entry.refused = true;
+  if (parked_[line].ids.empty()) parked_[line].seen = round_->counts[line];
+  parked_[line].ids.insert(task.chain->id());
+}
+
+void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now) {
+  CHECK(round_.has_value());
+  const auto count = [&](Result result) { return std::ranges::count(round.tasks(), result, &Task::result); };
+  mostly_refused_ = count(Result::no_room) > count(Result::placed);
+  settled_ = round.tasks().size() - count(Result::untried);
+  if (round_->rank == Class::waiting_retry || round_->rank == Class::retry) {
+    HostTime& until = parked_[round_->rank == Class::retry ? 1 : 0].rest_until;
+    until = std::min(std::max(until, now) + kRestFactor * (now - round_->at), now + kLongestRest);
+  }
+  for (const Task& task : round.tasks()) {
+    const std::string& id = task.chain->id();
+    const ChainPtr chain = ledger.find(id);
+    Entry& entry = entries_.at(id);
+    const bool refused = task.result == Result::no_room || task.result == Result::cut_off;
+    const bool is_revoked =
+        chain && chain->state == State::revoked && chain->spec_revision == task.chain->spec_revision;
+    const bool lacks_numbers =
+        task.chain->over() ? task.result == Result::untried : task.result == Result::no_room && !task.why;
+    if (is_revoked && lacks_numbers) {
+      entry = {.urgency = urgency_of(Class::explanation, *chain)};
+      due_.insert(entry.urgency);
+      continue;
+    }
+    if (task.result == Result::placed && chain != task.chain) {
+      entry = {.urgency = entry.urgency};  // whatever it needs now is a new need
+    } else if (!task.chain->over() && !task.need.is_final() && (refused || (waits && task.result == Result::placed))) {
+      park(task);
+    } else {
+      // It was not tried, or it lost a race.
+      entry.stage = Entry::Stage::due;
+      entry.refused |= refused;
+      due_.insert(entry.urgency);
+    }
+    chain ? on_change(ledger.tables(), *chain) : remove(id);
+  }
+  round_.reset();
+}
+
+}  // namespace hollowmere::repair

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "base/clocks.h"
+#include "ledger/ledger.h"
+#include "repair/round.h"
+
+namespace hollowmere::repair {
+
+// The repair policy: which chains are planned next, and with what means. The leader, what-if and schedule all use it.
+//
+// A chain is tried once at each step of its verdict. One that finds no place is then parked until room has opened.
+// It has one round under way at a time, and searches nothing itself.
+class Queue {
+ public:
+  // Forgets the round under way, and takes in every chain.
+  void reset(const ledger::Ledger& ledger);
+  void on_change(const ledger::Tables& tables, const Chain& chain);
+  // Their health or mode has changed, which can change a chain's need though its status stays the same.
+  void on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts);
+
+  // When next_round() has one, if the ledger stays as it is.
+  [[nodiscard]] std::optional<HostTime> next_due(const ledger::Tables& tables) const;
+  // Whether a chain that is out of service is waiting for a round of less urgent ones to end.
+  [[nodiscard]] bool should_yield() const;
+
+  // Null if nothing is due.
+  [[nodiscard]] std::shared_ptr<Round> next_round(const ledger::Ledger& ledger, HostTime now);
+  // Its command has been applied, or never will be. `waits` is from the command's outcome.
+  void on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now);
+
+ private:
+  // Lower goes first. A round has chains of one class.
+  enum class Class : std::uint8_t {
+    last_chance,
+    first_try,
+    second_try,  // its path is down now, so it may use its own room and that of the chains that have left
+    escape,
+    waiting_retry,
+    standby,
+    retreat,
+    retry,
+    explanation,
+  };
+  // Then by priority, and then those with the fewest places, which are the tightest.
+  using Urgency = std::tuple<Class, int, std::int32_t, std::string>;
+
+  struct Entry {
+    enum class Stage : std::uint8_t { due, planning, parked };
+
+    Urgency urgency;
+    // A chain is due again when any of these changes.
+    std::tuple<Revision, ledger::Need::Kind, Condition> need;
+    std::optional<PartIndex> cause;
+    Stage stage = Stage::due;
+    bool refused = false;  // at an earlier try
+  };
+
+  // Chains that found no place, and a count of the openings that they have seen.
+  struct Parked {
+    absl::flat_hash_set<std::string> ids;
+    std::uint64_t seen = 0;
+    HostTime rest_until = kLongAgo;
+  };
+  using Counts = std::array<std::uint64_t, 2>;  // beside parked_
+
+  static Counts counts_of(const ledger::Tables& tables) { return {tables.reliefs, tables.openings}; }
+  static Urgency urgency_of(Class rank, const Chain& chain);
+  void remove(const std::string& id);
+  void park(const Task& task);
+  void wake_parked(const ledger::Tables& tables, HostTime now);
+  [[nodiscard]] std::vector<Victim> provisional_grants(const ledger::Ledger& ledger, int below_priority);
+  [[nodiscard]] std::vector<Task> take_tasks(const ledger::Ledger& ledger, Class rank, Round::Options& options);
+
+  absl::flat_hash_map<std::string, Entry> entries_;
+  absl::btree_set<Urgency> due_;
+  std::array<Parked, 2> parked_;               // those that wait for a verdict, and the others
+  absl::flat_hash_set<std::string> repaired_;  // every chain with a provisional grant, and some that had one
+
+  struct Started {
+    Class rank;
+    HostTime at;
+    Counts counts;
+  };
+  std::optional<Started> round_;
+  // How the last round went, which is the best guess at the next.
+  bool mostly_refused_ = false;
+  std::size_t settled_ = 0;
+};
+
+}  // namespace hollowmere::repair

@@ -1,0 +1,143 @@
+#include "repair/rehearsal.h"
+
+#include <absl/container/btree_set.h>
+#include <algorithm>
+
+#include "model/timers.h"
+#include "planning/mirror.h"
+
+namespace hollowmere::repair {
+namespace {
+
+// What the controllers would miss, in ascending order: a node takes its links and the devices that it hosts with it,
+// and a node whose links to other agents are all silent is silent too.
+std::vector<PartIndex> silenced_by(const Plant& plant, const std::vector<PartIndex>& broken) {
+  absl::btree_set<PartIndex> silent;
+  const auto is_cut_off = [&](NodeIndex node) {
+    bool has_neighbour = false;
+    for (const Plant::Port& port : plant.ports(node)) {
+      if (plant.home(port.to) == node) continue;
+      if (!silent.contains(link_part(port.link))) return false;
+      has_neighbour = true;
+    }
+    return has_neighbour;
+  };
+  for (std::vector<PartIndex> next = broken; !next.empty();) {
+    const PartIndex part = next.back();
+    next.pop_back();
+    if (!silent.insert(part).second) continue;
+    const std::uint32_t index = index_of_part(part);
+    if (is_link_part(part)) {
+      for (const NodeIndex end : {plant.links()[index].a, plant.links()[index].b}) {
+        if (plant.home(end) == end && is_cut_off(end)) next.push_back(node_part(end));
+      }
+      continue;
+    }
+    for (const Plant::Port& port : plant.ports(index)) {
+      next.push_back(link_part(port.link));
+      if (plant.home(port.to) == index) next.push_back(node_part(port.to));
+    }
+  }
+  return {silent.begin(), silent.end()};
+}
+
+ledger::SetHealth verdict_on(const ledger::Tables& tables, const std::vector<PartIndex>& parts, Condition condition,
+                             Micros since_us) {
+  ledger::SetHealth set;
+  for (const PartIndex part : parts) {
+    if (condition == Condition::healthy || tables.health[part].condition < condition)
+      set.verdicts.push_back({part, condition, since_us});
+  }
+  return set;
+}
+
+}  // namespace
+
+Rehearsal::Rehearsal(ledger::Tables tables, planning::Progress& progress, planner::Strategy strategy)
+    : ledger_(std::move(tables)), planner_(planning::planner_for(ledger_.tables(), strategy)), progress_(progress) {}
+
+ledger::Outcome Rehearsal::apply(const ledger::Command& command) {
+  ledger::Outcome outcome = commit(command);
+  // With no clock to pace them, retries after each of a scenario's requests could take for ever.
+  std::holds_alternative<ledger::Decide>(command.action) ? drain() : settle();
+  return outcome;
+}
+
+std::vector<ChainPtr> Rehearsal::fail(const std::vector<PartIndex>& parts) {
+  broken_.insert(broken_.end(), parts.begin(), parts.end());
+  std::vector<PartIndex> fresh;
+  const std::vector<PartIndex> before = std::exchange(silent_, silenced_by(ledger_.plant(), broken_));
+  std::ranges::set_difference(silent_, before, std::back_inserter(fresh));
+
+  const Micros since_us = ledger_.tables().time_us;
+  std::vector<ChainPtr> hit = ledger_.chains_on(fresh);
+  commit({verdict_on(ledger_.tables(), fresh, Condition::suspect, since_us)});
+  for (ChainPtr& chain : hit) chain = ledger_.find(chain->id());
+  repair();
+  for (const auto& [condition, after] :
+       {std::pair(Condition::down, timers::kDownAfter), std::pair(Condition::failed, timers::kFailAfter)}) {
+    ledger_.advance(since_us + micros(after));
+    commit({verdict_on(ledger_.tables(), fresh, condition, since_us)});
+    repair();
+  }
+  settle();
+  return hit;
+}
+
+void Rehearsal::restore(const std::vector<PartIndex>& parts) {
+  std::erase_if(broken_, [&](PartIndex part) { return std::ranges::count(parts, part) > 0; });
+  std::vector<PartIndex> back = std::exchange(silent_, silenced_by(ledger_.plant(), broken_));
+  back.insert(back.end(), parts.begin(), parts.end());
+  std::erase_if(back, [&](PartIndex part) { return std::ranges::binary_search(silent_, part); });
+  apply({verdict_on(ledger_.tables(), back, Condition::healthy, ledger_.tables().time_us)});
+}
+
+ledger::Outcome Rehearsal::commit(const ledger::Command& command) {
+  ledger::Outcome outcome = ledger_.apply(command);
+  const std::vector<PartIndex> parts = ledger::parts_changed_by(command, ledger_.plant());
+  for (const PartIndex part : parts) planner_.set_open(part, ledger_.tables().health[part].takes_grants());
+  follow_changes();
+  queue_.on_parts(ledger_, parts);
+  return outcome;
+}
+
+void Rehearsal::follow_changes() {
+  for (auto changes = ledger_.take_changes(); !changes.empty(); changes = ledger_.take_changes()) {
+    planning::follow(planner_, changes);
+    for (const ledger::Change& change : changes) queue_.on_change(ledger_.tables(), *change.after);
+    for (const ledger::Change& change : changes) {
+      for (const Holding& holding : change.after->grants) {
+        if (holding.phase != Phase::installing) continue;
+        const Grant& grant = *holding.grant;
+        const Micros period_start_us = ceil_div(ledger_.tables().time_us, grant.period_us) * grant.period_us;
+        if (ledger_.tables().takes_grant(grant) || holding.repairs)
+          ledger_.apply({ledger::Started{change.after->id(), holding.id, period_start_us + grant.release_us}});
+      }
+    }
+  }
+}
+
+// No time passes, so a retry never has to rest.
+void Rehearsal::repair() {
+  while (!progress_.abandoned) {
+    const std::shared_ptr<Round> round = queue_.next_round(ledger_, HostTime());
+    if (!round) return;
+    const ledger::View view = ledger_.view();
+    planning::Workspace workspace{planner_, view, progress_};
+    round->draft(workspace);
+    round->merge(workspace);
+    progress_.done += round->command().items.size();
+    queue_.on_round(ledger_, *round, commit({round->command()}).waits, HostTime());
+  }
+}
+
+void Rehearsal::drain() {
+  while (ledger_.next_expiry() != kNever) ledger_.advance(ledger_.next_expiry());
+  follow_changes();
+}
+
+void Rehearsal::settle() {
+  for (repair(); ledger_.next_expiry() != kNever; repair()) drain();
+}
+
+}  // namespace hollowmere::repair

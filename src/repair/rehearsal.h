@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "ledger/ledger.h"
+#include "planning/job.h"
+#include "repair/queue.h"
+
+namespace hollowmere::repair {
+
+// A ledger, a planner that follows it, and the leader's repairs, all on one thread and without a cluster. A grant
+// starts as soon as it is made, and the clock is moved on by hand.
+class Rehearsal {
+ public:
+  // `progress` counts the chains that are settled, and can abandon the work. It must outlive this.
+  Rehearsal(ledger::Tables tables, planning::Progress& progress,
+            planner::Strategy strategy = planner::Strategy::ladders);
+
+  [[nodiscard]] const ledger::Ledger& ledger() const { return ledger_; }
+  // Leave it as it is found.
+  [[nodiscard]] planner::Planner& planner() { return planner_; }
+
+  // Applies the command and frees the grants that drain. Unless it is a client's request, repairs follow.
+  ledger::Outcome apply(const ledger::Command& command);
+  // The parts fall silent together, with all that depends on them, and the verdict takes its course. Returns the
+  // chains that were on them, as they were at the first alarm.
+  std::vector<ChainPtr> fail(const std::vector<PartIndex>& parts);
+  // They work again, and so does what was silent only because of them.
+  void restore(const std::vector<PartIndex>& parts);
+
+ private:
+  ledger::Outcome commit(const ledger::Command& command);
+  void follow_changes();
+  void repair();
+  void drain();
+  void settle();
+
+  ledger::Ledger ledger_;
+  planner::Planner planner_;
+  planning::Progress& progress_;
+  Queue queue_;
+  std::vector<PartIndex> broken_;
+  std::vector<PartIndex> silent_;  // those, and what depends on them
+};
+
+}  // namespace hollowmere::repair

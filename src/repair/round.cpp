@@ -1,0 +1,257 @@
+#include "repair/round.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/core.h>
+#include <algorithm>
+#include <functional>
+
+namespace hollowmere::repair {
+namespace {
+
+using ledger::Need;
+using Result = Task::Result;
+
+// A "no" costs the longest search. After so many in a row of work, the rest are left to a round that sifts in parallel.
+constexpr std::size_t kMostRefusals = 16;
+
+planner::Plan plan_for(planner::Planner& planner, const Chain& chain, const Need& need, bool explain) {
+  planner::PlanOptions options{.explain = explain};
+  if (need.best != nullptr) {
+    options.release_us = need.best->grant->release_us;
+    if (need.kind == Need::path) options.replaces = need.best->grant;
+    if (need.kind == Need::standby) options.twin = need.best->grant;
+  } else if (chain.duty && chain.duty->generation == chain.generation) {
+    options.release_us = static_cast<std::int32_t>(chain.duty->from_us % chain.duty->period_us);
+  }
+  if (need.kind != Need::path || !chain.spec->standby) return planner.plan(*chain.spec, options);
+  // One path for each displaced chain comes before a second for any.
+  Spec alone = *chain.spec;
+  alone.standby = false;
+  return planner.plan(alone, options);
+}
+
+RefusalPtr revocation_of(const Task& task) {
+  const Refusal& cause = **task.chain->trouble;
+  Refusal refusal = task.why ? *task.why : Refusal{};
+  const std::string detail = task.why ? ": " + refusal.message : "";
+  const bool is_told = task.chain->state == State::revoked;
+  refusal.message = fmt::format("{}{}{}", cause.message, is_told ? "" : ", and there is no other place", detail);
+  refusal.reason = Reason::path_failed;
+  refusal.part = cause.part;
+  return std::make_shared<const Refusal>(std::move(refusal));
+}
+
+bool overlap(const Grant& one, const Grant& other) {
+  return std::ranges::any_of(
+      one.hops, [&](const Hop& hop) { return std::ranges::count(other.hops, hop.resource, &Hop::resource) > 0; });
+}
+
+bool holds(const Chain& chain, GrantId grant) { return std::ranges::count(chain.grants, grant, &Holding::id) > 0; }
+
+}  // namespace
+
+RefusalPtr explain(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need) {
+  Trial trial(planner);
+  for (const Holding& holding : chain.grants) {
+    if (need.is_final() || ledger::is_lost(tables, holding)) trial.release(holding.grant);
+  }
+  planner::Plan plan = plan_for(planner, chain, need, true);
+  Refusal* refusal = std::get_if<Refusal>(&plan);
+  return refusal != nullptr ? std::make_shared<const Refusal>(std::move(*refusal)) : nullptr;
+}
+
+Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options options)
+    : tasks_(std::move(tasks)),
+      options_(std::move(options)),
+      group_of_(tasks_.size()),
+      stale_(tasks_.size()),
+      command_{.plant_version = tables.plant_version, .basis = tables.reliefs} {
+  absl::flat_hash_map<std::size_t, std::size_t> numbers;
+  for (std::size_t index = 0; index < tasks_.size(); ++index) {
+    const Chain& chain = *tasks_[index].chain;
+    if (chain.over()) {
+      tasks_[index].result = Result::no_room;
+      continue;
+    }
+    const std::size_t key = options_.sifts ? index : tables.plant->zone_of(chain.spec->source);
+    const auto [number, is_new] = numbers.try_emplace(key, groups_.size());
+    if (is_new) groups_.emplace_back();
+    groups_[number->second].push_back(index);
+  }
+  std::ranges::stable_sort(groups_, std::greater(), &std::vector<std::size_t>::size);
+  for (std::size_t group = 0; group < groups_.size(); ++group) {
+    for (const std::size_t index : groups_[group]) group_of_[index] = group;
+  }
+}
+
+bool Round::has_last_resort(const ledger::Tables& tables, const Task& task) const {
+  const auto is_kept = [&](const Holding& holding) { return !ledger::is_lost(tables, holding); };
+  return task.need.is_final() &&
+         (!options_.victims.empty() || !options_.held.empty() || std::ranges::any_of(task.chain->grants, is_kept));
+}
+
+void Round::open_held_parts(planning::Workspace& workspace, bool open) const {
+  for (const PartIndex part : options_.held) {
+    if (workspace.view->health[part].is_last_resort()) workspace.planner.set_open(part, open);
+  }
+}
+
+// Keeps the task's draft if it has one that fits, and otherwise searches. Its grants stay booked in the trial.
+bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means means) {
+  const std::size_t before = trial.mark();
+  task.replaces.clear();
+  for (const Holding& holding : task.chain->grants) {
+    if (means == Means::usual && !ledger::is_lost(tables, holding)) continue;
+    trial.release(holding.grant);
+    task.replaces.push_back(holding.id);
+  }
+  const std::size_t freed = trial.mark();
+  const auto is_closed = [&](PartIndex part) {
+    return !tables.health[part].takes_grants() &&
+           !(means == Means::last_resort && tables.health[part].is_last_resort());
+  };
+  const auto fits = [&](const GrantPtr& grant) {
+    return !any_part(*tables.plant, *grant, is_closed) && trial.book(grant);
+  };
+  if (!task.grants.empty() && std::ranges::all_of(task.grants, fits)) return true;
+  trial.undo_to(freed);
+  planner::Plan plan = plan_for(trial.planner(), *task.chain, task.need, false);
+  auto* grants = std::get_if<planning::Grants>(&plan);
+  if (grants == nullptr) {
+    trial.undo_to(before);
+    return false;
+  }
+  task.grants = std::move(*grants);
+  for (const GrantPtr& grant : task.grants) trial.book(grant);
+  return true;
+}
+
+// A chain on its last chance is drafted with all that it may use, so that one search settles a "no".
+void Round::draft(planning::Workspace& workspace) {
+  if (next_group_ >= groups_.size()) return;
+  std::call_once(surveyed_, [&] { connectivity_.emplace(workspace.view, !options_.held.empty()); });
+  std::optional<Trial> without_victims;
+  for (std::size_t group = next_group_++; group < groups_.size(); group = next_group_++) {
+    bool searches = false;
+    for (const std::size_t index : groups_[group]) {
+      Task& task = tasks_[index];
+      std::optional<std::string> why = connectivity_->why_cut_off(*task.chain->spec);
+      searches |= !why;
+      if (!why) continue;
+      task.result = Result::cut_off;
+      task.why = make_refusal(Reason::path_unhealthy, std::move(*why));
+    }
+    if (!searches) continue;
+    if (!without_victims) {
+      without_victims.emplace(workspace.planner);
+      for (const Victim& victim : options_.victims) without_victims->release(victim.grant);
+      open_held_parts(workspace, true);
+    }
+    draft_group(workspace, groups_[group]);
+  }
+  if (without_victims) open_held_parts(workspace, false);
+}
+
+void Round::draft_group(planning::Workspace& workspace, const std::vector<std::size_t>& group) {
+  Trial trial(workspace.planner);
+  std::size_t refusals = 0;
+  for (const std::size_t index : group) {
+    Task& task = tasks_[index];
+    if (refusals == kMostRefusals || workspace.progress.abandoned) return;
+    if (task.result == Result::cut_off) continue;
+    const bool placed = place(*workspace.view, trial, task, task.need.is_final() ? Means::last_resort : Means::usual);
+    task.result = placed ? Result::placed : Result::no_room;
+    refusals += placed ? 0 : 1;
+  }
+}
+
+void Round::refresh(const ledger::Ledger& ledger) {
+  for (std::size_t index = 0; index < tasks_.size(); ++index)
+    stale_[index] = ledger.find(tasks_[index].chain->id()) != tasks_[index].chain;
+  std::erase_if(options_.victims, [&](const Victim& victim) {
+    const ChainPtr chain = ledger.find(victim.chain->id());
+    return !chain || !holds(*chain, victim.id);
+  });
+}
+
+void Round::merge(planning::Workspace& workspace) {
+  Trial trial(workspace.planner);
+  const std::vector<Task*> desperate = merge_drafts(workspace, trial);
+  if (!desperate.empty()) use_last_resort(workspace, trial, desperate);
+  write_command(workspace);
+}
+
+void Round::discard() {
+  for (Task& task : tasks_) task.result = Result::untried;
+}
+
+// Returns the tasks that only a last resort can help.
+std::vector<Task*> Round::merge_drafts(planning::Workspace& workspace, Trial& trial) {
+  const ledger::Tables& tables = *workspace.view;
+  std::vector<Task*> desperate;
+  // A drafted "no" stands as long as the drafts before it in its group do.
+  std::vector<bool> upset(groups_.size());
+  std::size_t refusals = 0;
+  bool stopped = false;
+  for (std::size_t index = 0; index < tasks_.size(); ++index) {
+    Task& task = tasks_[index];
+    const bool stands = task.chain->over() || task.result == Result::cut_off ||
+                        (task.result == Result::no_room && !upset[group_of_[index]]);
+    if (stands && !stale_[index]) continue;
+    // No chain is placed before an earlier one has been tried.
+    stopped |= task.result == Result::untried || refusals == kMostRefusals || workspace.progress.abandoned;
+    const planning::Grants drafted = task.grants;
+    if (stopped || stale_[index]) {
+      task.result = Result::untried;
+    } else if (place(tables, trial, task, Means::usual)) {
+      task.result = Result::placed;
+    } else {
+      task.result = Result::no_room;
+      ++refusals;
+      if (has_last_resort(tables, task)) desperate.push_back(&task);
+    }
+    if (!drafted.empty() && (task.result != Result::placed || task.grants != drafted)) upset[group_of_[index]] = true;
+  }
+  return desperate;
+}
+
+void Round::use_last_resort(planning::Workspace& workspace, Trial& trial, const std::vector<Task*>& tasks) {
+  for (const Victim& victim : options_.victims) trial.release(victim.grant);
+  open_held_parts(workspace, true);
+  for (Task* task : tasks) {
+    if (place(*workspace.view, trial, *task, Means::last_resort)) task->result = Result::placed;
+  }
+  open_held_parts(workspace, false);
+  for (const Victim& victim : options_.victims) {
+    const std::size_t before = trial.mark();
+    if (trial.book(victim.grant)) continue;
+    trial.undo_to(before);
+    preempted_.push_back(&victim);
+  }
+}
+
+void Round::write_command(planning::Workspace& workspace) {
+  for (Task& task : tasks_) {
+    const Chain& chain = *task.chain;
+    ledger::Repair::Item item{.id = chain.id(), .spec_revision = chain.spec_revision};
+    if (task.result == Result::placed) {
+      item.grants = task.grants;
+      item.replaces = task.replaces;
+      if (task.need.kind == Need::standby) item.twin = task.need.best->id;
+      for (const Victim* victim : preempted_) {
+        if (overlap(*task.grants.front(), *victim->grant)) item.preempts.push_back({victim->chain->id(), victim->id});
+      }
+    } else if (task.result != Result::untried && (chain.over() || task.need.is_final())) {
+      if (chain.over() && workspace.progress.abandoned) task.result = Result::untried;
+      if (task.result == Result::no_room && options_.explains)
+        task.why = explain(*workspace.view, workspace.planner, chain, task.need);
+      if (chain.over() && !task.why) continue;
+      item.revocation = revocation_of(task);
+    } else {
+      continue;
+    }
+    command_.items.push_back(std::move(item));
+  }
+}
+
+}  // namespace hollowmere::repair

@@ -1,0 +1,73 @@
+#include "repair/what_if.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <algorithm>
+
+#include "repair/rehearsal.h"
+
+namespace hollowmere::repair {
+namespace {
+
+// The chains and the health, without the history.
+ledger::Tables scratch_copy(const ledger::Tables& tables, bool with_displaced) {
+  ledger::Tables copy = ledger::genesis(tables.plant, tables.epoch, true);
+  copy.revision = tables.revision;
+  copy.time_us = tables.time_us;
+  copy.next_grant = tables.next_grant;
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    if (chain && (with_displaced || chain->state != State::displaced)) copy.chains.push_back(chain);
+  });
+  for (PartIndex part = 0; part < tables.health.size(); ++part) copy.set_health(part, tables.health[part]);
+  return copy;
+}
+
+Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& parts) {
+  Forecast forecast;
+  for (const ChainPtr& hit : rehearsal.fail(parts)) {
+    if (hit->over()) continue;
+    const ChainPtr after = rehearsal.ledger().find(hit->id());
+    if (after->state == State::revoked) {
+      forecast.lost.push_back({hit, *after->trouble});
+    } else if (hit->state == State::displaced) {
+      forecast.replaced.push_back(hit);
+    } else if (hit->spec->standby) {
+      forecast.covered.push_back(hit);
+    }
+  }
+  return forecast;
+}
+
+Forecast forecast_drain(Rehearsal& rehearsal, const std::vector<PartIndex>& parts, planning::Progress& progress) {
+  const ledger::Ledger& ledger = rehearsal.ledger();
+  const std::vector<ChainPtr> riders = ledger.chains_on(parts);
+  rehearsal.apply({ledger::SetMode{parts, Mode::draining}});
+  const std::vector<ChainPtr> left = ledger.chains_on(parts);
+  absl::flat_hash_set<std::string_view> stuck;
+  Forecast forecast;
+  for (const ChainPtr& chain : left) {
+    const auto need = need_of(ledger.tables(), *chain);
+    if (!need || progress.abandoned) continue;
+    const RefusalPtr why = explain(ledger.tables(), rehearsal.planner(), *chain, *need);
+    if (!why) continue;
+    stuck.insert(chain->id());
+    forecast.lost.push_back({chain, why});
+    ++progress.done;
+  }
+  std::ranges::copy_if(riders, std::back_inserter(forecast.replaced),
+                       [&](const ChainPtr& chain) { return !chain->over() && !stuck.contains(chain->id()); });
+  return forecast;
+}
+
+}  // namespace
+
+Forecast what_if(const ledger::Tables& tables, const std::vector<PartIndex>& parts, bool drain,
+                 planning::Progress* progress) {
+  planning::Progress unwatched;
+  planning::Progress& watched = progress != nullptr ? *progress : unwatched;
+  // A drain waits for chains that are displaced, and their verdict would never come here.
+  Rehearsal rehearsal(scratch_copy(tables, !drain), watched);
+  watched.total = rehearsal.ledger().chains_on(parts).size();
+  return drain ? forecast_drain(rehearsal, parts, watched) : forecast_failure(rehearsal, parts);
+}
+
+}  // namespace hollowmere::repair

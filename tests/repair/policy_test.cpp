@@ -1,0 +1,280 @@
+#include "fixture.h"
+#include "repair/what_if.h"
+
+namespace hollowmere::repair {
+namespace {
+
+// Each edge node of the small plant holds one chain.
+class Repairs : public ::testing::Test {
+ protected:
+  using Grants = std::vector<std::pair<NodeIndex, Phase>>;
+
+  Outcome put_on(NodeIndex edge, const std::string& id, std::uint8_t priority, std::int32_t wcet_us = 6'000) {
+    Spec spec = chain_spec(id, wcet_us);
+    spec.priority = priority;
+    planner::Planner planner = planning::planner_for(ledger.tables());
+    for (const NodeIndex other : {kEdgeA, kEdgeB, kEdgeC}) planner.set_open(node_part(other), other == edge);
+    const Put put{.spec = share(spec), .grants = std::get<planning::Grants>(planner.plan(spec))};
+    return leader.apply({Decide{.steps = {put}, .plant_version = 1}});
+  }
+
+  void run_on(NodeIndex edge, const std::string& id, std::uint8_t priority) {
+    ASSERT_FALSE(put_on(edge, id, priority).again);
+    start(id);
+  }
+
+  void start(const std::string& id) {
+    const ChainPtr chain = ledger.find(id);
+    for (const Holding& holding : chain->grants) leader.apply({Started{id, holding.id, ledger.tables().time_us}});
+  }
+
+  void retire(const std::string& id) {
+    leader.apply({Decide{.steps = {Retire{id}}}});
+    leader.pass(50 * kMillisecond);
+  }
+
+  void judge(NodeIndex edge, Condition condition, Micros since_us = 0) {
+    leader.apply({SetHealth{{{link_part(link_to(edge)), condition, since_us}}}});
+  }
+
+  void judge_and_mend(NodeIndex edge, Condition condition, Micros since_us = 0) {
+    judge(edge, condition, since_us);
+    leader.mend();
+  }
+
+  // The lower priority's node is reported first, and it runs in the last place before the higher is displaced.
+  void let_low_take_the_last_place(Micros high_silent_since_us = 0) {
+    run_on(kEdgeA, "high", 9);
+    run_on(kEdgeB, "low", 0);
+    judge_and_mend(kEdgeB, Condition::suspect);
+    start("low");
+    judge_and_mend(kEdgeA, Condition::suspect, high_silent_since_us);
+    ASSERT_EQ(state("low"), State::running);
+    ASSERT_EQ(state("high"), State::displaced);
+  }
+
+  State state(const std::string& id) { return ledger.find(id)->state; }
+  std::string reason(const std::string& id) { return ledger.find(id)->trouble.value()->message; }
+  Grants grants(const std::string& id) {
+    Grants found;
+    for (const Holding& holding : ledger.find(id)->grants) found.emplace_back(edge_of(holding), holding.phase);
+    return found;
+  }
+
+  Ledger ledger{genesis(small_plant(), 1, true)};
+  Leader leader{ledger, 2};
+};
+
+TEST_F(Repairs, ReportsThatComeTogetherArePlannedTogether) {
+  run_on(kEdgeA, "high", 9);
+  run_on(kEdgeB, "low", 0);
+  judge(kEdgeB, Condition::suspect);
+  leader.pass(5 * kMillisecond);
+  EXPECT_FALSE(leader.plan());
+  judge_and_mend(kEdgeA, Condition::suspect);
+  EXPECT_EQ(grants("high").front(), std::pair(kEdgeC, Phase::installing));
+}
+
+TEST_F(Repairs, AHigherPriorityTakesOverARepairOfTheSameFailure) {
+  let_low_take_the_last_place();
+  for (const NodeIndex edge : {kEdgeB, kEdgeA}) judge_and_mend(edge, Condition::down);
+  EXPECT_EQ(state("low"), State::running);  // the higher one's alarm may yet be false
+  for (const NodeIndex edge : {kEdgeB, kEdgeA}) judge_and_mend(edge, Condition::failed);
+  EXPECT_EQ(grants("high"), (Grants{{kEdgeC, Phase::installing}}));
+  EXPECT_EQ(state("low"), State::revoked);
+  EXPECT_TRUE(reason("low").starts_with("link to-edge-b on its path has failed, and high, of a higher priority"));
+}
+
+TEST_F(Repairs, ARepairDoesNotGiveWayToALaterFailure) {
+  let_low_take_the_last_place(600 * kMillisecond);
+  judge_and_mend(kEdgeB, Condition::failed);
+  judge_and_mend(kEdgeA, Condition::failed, 600 * kMillisecond);
+  EXPECT_EQ(state("low"), State::running);
+  EXPECT_EQ(state("high"), State::revoked);
+}
+
+TEST_F(Repairs, ARepairDoesNotGiveWayAfterItsTwoSeconds) {
+  let_low_take_the_last_place();
+  leader.pass(2 * kSecond);
+  for (const NodeIndex edge : {kEdgeB, kEdgeA}) judge_and_mend(edge, Condition::failed);
+  EXPECT_EQ(state("low"), State::running);
+  EXPECT_EQ(state("high"), State::revoked);
+}
+
+TEST_F(Repairs, TheLedgerLetsNoUntouchedChainGiveWay) {
+  run_on(kEdgeA, "high", 9);
+  run_on(kEdgeB, "untouched", 0);
+  judge(kEdgeA, Condition::failed);
+  const ChainPtr untouched = ledger.find("untouched");
+  leader.apply({Repair{{{.id = "high",
+                         .spec_revision = ledger.find("high")->spec_revision,
+                         .grants = {untouched->grants[0].grant},
+                         .preempts = {{"untouched", untouched->grants[0].id}}}},
+                       1}});
+  EXPECT_EQ(ledger.find("untouched"), untouched);
+  EXPECT_EQ(grants("high"), Grants{});
+}
+
+TEST_F(Repairs, AnEqualPriorityKeepsItsRepair) {
+  run_on(kEdgeA, "late", 5);
+  run_on(kEdgeB, "early", 5);
+  judge_and_mend(kEdgeB, Condition::suspect);
+  for (const NodeIndex edge : {kEdgeB, kEdgeA}) judge_and_mend(edge, Condition::failed);
+  EXPECT_EQ(grants("early"), (Grants{{kEdgeC, Phase::installing}}));
+  EXPECT_EQ(state("late"), State::revoked);
+  EXPECT_TRUE(ledger.find("late")->trouble.value()->shortage);
+}
+
+TEST_F(Repairs, ANewRequestWaitsForAPlaceThatComesFreeWhileAChainIsDisplaced) {
+  run_on(kEdgeA, "high", 9);
+  run_on(kEdgeB, "leaving", 5);
+  run_on(kEdgeC, "staying", 5);
+  judge_and_mend(kEdgeA, Condition::suspect);
+  retire("leaving");
+  const Outcome outcome = put_on(kEdgeB, "new", 0);
+  EXPECT_TRUE(outcome.again && outcome.waits);
+  leader.mend();
+  EXPECT_EQ(grants("high").front(), std::pair(kEdgeB, Phase::installing));
+  EXPECT_FALSE(put_on(kEdgeC, "small", 0, 1'000).again);
+}
+
+TEST_F(Repairs, ARevocationIsPlannedAgainIfRoomHasOpenedMeanwhile) {
+  run_on(kEdgeA, "c", 5);
+  run_on(kEdgeB, "leaving", 5);
+  run_on(kEdgeC, "staying", 5);
+  judge(kEdgeA, Condition::failed);
+  leader.pass(900 * kMillisecond);
+  ASSERT_TRUE(leader.plan());
+  retire("leaving");
+  leader.mend();
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+}
+
+TEST_F(Repairs, ChurnCannotPutARevocationOffForEver) {
+  run_on(kEdgeA, "c", 5);
+  run_on(kEdgeB, "one", 5);
+  run_on(kEdgeC, "other", 5);
+  judge(kEdgeA, Condition::failed);
+  leader.pass(900 * kMillisecond);
+  while (state("c") != State::revoked && leader.plan()) {
+    leader.apply({SetMode{{node_part(kEdgeB)}, Mode::open}});
+    leader.pass(50 * kMillisecond);
+    leader.commit();
+    ASSERT_LT(ledger.tables().time_us, 2 * kSecond);
+  }
+  EXPECT_EQ(state("c"), State::revoked);
+}
+
+TEST_F(Repairs, AChainWithNoPlaceKeepsItsGrantUntilTheVerdictIsFinal) {
+  run_on(kEdgeA, "c", 5);
+  for (const NodeIndex edge : {kEdgeB, kEdgeC}) judge(edge, Condition::failed);
+  for (const Condition condition : {Condition::suspect, Condition::down}) judge_and_mend(kEdgeA, condition);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}}));
+  judge_and_mend(kEdgeA, Condition::healthy);
+  EXPECT_EQ(state("c"), State::running);
+}
+
+TEST_F(Repairs, AChainWhoseExchangeLosesARaceKeepsItsGrant) {
+  run_on(kEdgeA, "c", 5);
+  judge(kEdgeA, Condition::down);
+  leader.pass(10 * kMillisecond);
+  ASSERT_TRUE(leader.plan());
+  leader.apply({SetMode{{node_part(kEdgeB), node_part(kEdgeC)}, Mode::cordoned}});
+  leader.mend();
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}}));
+}
+
+TEST_F(Repairs, AChainThatHasGivenUpItsGrantIsRevokedWhenTheVerdictIsFinalAndNoSooner) {
+  run_on(kEdgeA, "c", 5);
+  judge(kEdgeC, Condition::failed);
+  judge_and_mend(kEdgeA, Condition::down);
+  ASSERT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+  leader.apply({SetHealth{{{node_part(kEdgeB), Condition::unreachable}}}});
+  leader.mend();
+  EXPECT_EQ(state("c"), State::displaced);
+  judge_and_mend(kEdgeA, Condition::failed);
+  EXPECT_EQ(state("c"), State::revoked);
+}
+
+TEST_F(Repairs, AHeldLinkIsUsedOnlyInsteadOfARevocation) {
+  run_on(kEdgeA, "c", 5);
+  judge(kEdgeB, Condition::held);
+  judge(kEdgeC, Condition::failed);
+  judge_and_mend(kEdgeA, Condition::down);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}}));
+  judge_and_mend(kEdgeA, Condition::failed);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+}
+
+TEST_F(Repairs, AMoveWhoseTargetDiesTakesItsOldRoomInsteadOfARevocation) {
+  run_on(kEdgeB, "c", 5);
+  put_on(kEdgeA, "c", 5, 7'000);
+  judge(kEdgeC, Condition::failed);
+  judge_and_mend(kEdgeA, Condition::failed);
+  EXPECT_EQ(grants("c").front(), std::pair(kEdgeB, Phase::installing));
+  start("c");
+  EXPECT_EQ(state("c"), State::running);
+}
+
+TEST_F(Repairs, AChainLeavesADegradedLinkWithoutABreakOrSaysThatItIsThere) {
+  run_on(kEdgeA, "c", 5);
+  run_on(kEdgeB, "leaving", 5);
+  run_on(kEdgeC, "staying", 5);
+  judge_and_mend(kEdgeA, Condition::degraded);
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(ledger.find("c")->degraded, link_to(kEdgeA));
+  retire("leaving");
+  leader.mend();
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}, {kEdgeA, Phase::active}}));
+  start("c");
+  EXPECT_EQ(ledger.find("c")->degraded, std::nullopt);
+}
+
+TEST_F(Repairs, AChainOfWhichNothingIsHeardKeepsItsGrantAndSaysSo) {
+  run_on(kEdgeA, "c", 5);
+  for (const NodeIndex node : {kSwitch, kCamera, kPlc, kEdgeA}) {
+    EXPECT_FALSE(ledger.find("c")->unheard);
+    leader.apply({SetHealth{{{node_part(node), Condition::unheard}}}});
+  }
+  leader.mend();
+  EXPECT_TRUE(ledger.find("c")->unheard);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}}));
+  leader.apply({SetHealth{{{node_part(kSwitch), Condition::healthy}}}});
+  EXPECT_FALSE(ledger.find("c")->unheard);
+}
+
+TEST_F(Repairs, AStuckDrainIdlesUntilRoomOpensAndRestsUnderChurn) {
+  run_on(kEdgeA, "c", 5);
+  run_on(kEdgeB, "leaving", 5);
+  run_on(kEdgeC, "staying", 5);
+  leader.job_time = std::chrono::milliseconds(10);
+  leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
+  for (int tick = 0; tick < 100; ++tick) leader.mend();
+  EXPECT_EQ(leader.jobs, 1U);
+  for (int tick = 0; tick < 100; ++tick) {
+    leader.apply({SetMode{{node_part(kEdgeC)}, Mode::open}});
+    leader.mend();
+  }
+  EXPECT_LE(leader.jobs, 7U);
+  retire("leaving");
+  leader.pass(kSecond);
+  leader.mend();
+  EXPECT_EQ(grants("c").front(), std::pair(kEdgeB, Phase::installing));
+}
+
+TEST_F(Repairs, WhatIfGivesTheLastPlaceToTheHigherPriority) {
+  run_on(kEdgeA, "low", 1);
+  run_on(kEdgeB, "high", 9);
+  for (const bool drain : {false, true}) {
+    const Forecast forecast = what_if(ledger.tables(), {node_part(kEdgeA), node_part(kEdgeB)}, drain);
+    ASSERT_EQ(forecast.replaced.size(), 1U);
+    ASSERT_EQ(forecast.lost.size(), 1U);
+    EXPECT_EQ(forecast.replaced[0]->id(), "high");
+    EXPECT_EQ(forecast.lost[0].chain->id(), "low");
+    EXPECT_TRUE(forecast.lost[0].why->shortage);
+  }
+  EXPECT_EQ(ledger.tables().closed_parts, 0U);
+}
+
+}  // namespace
+}  // namespace hollowmere::repair
