@@ -119,14 +119,11 @@ void Admissions::on_planned(RequestId id, planning::Hold hold, Answer* previewed
   if (hold && previewed != nullptr) return finish(entry, std::move(*previewed));
   if (!hold || !context_.serving()) return enqueue(entry, true);
   const Decide& decide = pending.request->decide;
-  if (context_.ledger().must_wait(decide)) return wait_for_repairs(id);
+  if (context_.ledger().must_wait(decide)) return defer(id);
   if (const auto deferral = deferrals_.of(decide, pending.arrived)) return defer(id, *deferral);
   if (!pending.is_long() && right_of_way_.must_yield(decide, context_.now())) return defer(id);
   propose(entry, {decide, pending.write.command.claim}, std::move(hold));
 }
-
-// It competes with a displaced chain, and is planned again at the next tending.
-void Admissions::wait_for_repairs(RequestId id) { deferred_.emplace_back(id, Deferral{context_.now()}); }
 
 void Admissions::propose(Iterator entry, ledger::Command command, planning::Hold hold) {
   ++proposed_;
@@ -149,7 +146,7 @@ void Admissions::on_committed(RequestId id, CommitResult result) {
   if (result.kind == CommitResult::applied) {
     if (!result.outcome.again || result.outcome.refusal) return answer(entry, std::move(result.outcome));
     pending.caught_up = true;
-    if (result.outcome.waits) return wait_for_repairs(id);
+    if (result.outcome.waits) return defer(id);
     ++counters_.lost_races;
     if (++pending.races > kMostRaces)
       return finish(entry, {make_refusal(Reason::busy, "other requests kept taking the same slots; try again")});

@@ -66,7 +66,6 @@ class Admissions {
   void start(Iterator entry);
   void plan(Iterator entry);
   void on_planned(RequestId id, planning::Hold hold, Answer* previewed);
-  void wait_for_repairs(RequestId id);
   void propose(Iterator entry, ledger::Command command, planning::Hold hold);
   void on_committed(RequestId id, ledger::CommitResult result);
   void answer(Iterator entry, ledger::Outcome outcome);

@@ -46,6 +46,14 @@ bool may_run(const Plant& plant, const Stage& stage, NodeIndex node) {
          analysis::has_labels(plant.nodes()[node], stage);
 }
 
+// A repair may lead over a link of the same failure that has yet to be reported. So it counts only once it runs, unless
+// that takes long.
+bool is_contender(const Tables& tables, const Chain& chain) {
+  if (chain.state != State::displaced) return false;
+  const auto need = need_of(tables, chain);
+  return need && need->kind == Need::path ? need->is_waiting() : startup_of(*chain.spec) == 0;
+}
+
 // Visits `start` and then the switches around it, nearest first, until `visit` returns true. Says whether it did.
 template <class Visit>
 bool walk_outward(const Plant& plant, NodeIndex start, Visit visit) {
@@ -66,8 +74,7 @@ bool walk_outward(const Plant& plant, NodeIndex start, Visit visit) {
 }  // namespace
 
 bool Contention::update(const Tables& tables, const Chain& chain) {
-  const auto need = chain.state == State::displaced ? need_of(tables, chain) : std::nullopt;
-  const bool waits = need && need->is_waiting();
+  const bool waits = is_contender(tables, chain);
   const auto known = waiting_.empty() ? waiting_.end() : waiting_.find(chain.id());
   const bool waited = known != waiting_.end();
   if (waited && waits && known->second == chain.spec) return false;

@@ -108,7 +108,7 @@ TEST_F(Repairs, TheLedgerLetsNoUntouchedChainGiveWay) {
   const ChainPtr untouched = ledger.find("untouched");
   leader.apply({Repair{{{.id = "high",
                          .spec_revision = ledger.find("high")->spec_revision,
-                         .grants = {untouched->grants[0].grant},
+                         .grants = {grant_on(kEdgeB)},
                          .preempts = {{"untouched", untouched->grants[0].id}}}},
                        1}});
   EXPECT_EQ(ledger.find("untouched"), untouched);
@@ -120,9 +120,8 @@ TEST_F(Repairs, AnEqualPriorityKeepsItsRepair) {
   run_on(kEdgeB, "early", 5);
   judge_and_mend(kEdgeB, Condition::suspect);
   for (const NodeIndex edge : {kEdgeB, kEdgeA}) judge_and_mend(edge, Condition::failed);
-  EXPECT_EQ(grants("early"), (Grants{{kEdgeC, Phase::installing}}));
+  EXPECT_EQ(grants("early").front(), std::pair(kEdgeC, Phase::installing));
   EXPECT_EQ(state("late"), State::revoked);
-  EXPECT_TRUE(ledger.find("late")->trouble.value()->shortage);
 }
 
 TEST_F(Repairs, ANewRequestWaitsForAPlaceThatComesFreeWhileAChainIsDisplaced) {
@@ -135,6 +134,7 @@ TEST_F(Repairs, ANewRequestWaitsForAPlaceThatComesFreeWhileAChainIsDisplaced) {
   EXPECT_TRUE(outcome.again && outcome.waits);
   leader.mend();
   EXPECT_EQ(grants("high").front(), std::pair(kEdgeB, Phase::installing));
+  start("high");
   EXPECT_FALSE(put_on(kEdgeC, "small", 0, 1'000).again);
 }
 

@@ -29,7 +29,7 @@ bool cuts_a_drain_short(const ledger::Change& change) {
 
 Breakdowns::Breakdowns(World& world, Record& record, Controllers& controllers, Agents& agents)
     : world_(world), record_(record), controllers_(controllers), agents_(agents), plant_(record.tables().plant) {
-  record.on_change = [this](const ledger::Change& change) { note(change); };
+  record.on_change.emplace_back([this](const ledger::Change& change) { note(change); });
   watch();
 }
 

@@ -38,7 +38,7 @@ void Clients::rage(Micros mean_gap) {
 }
 
 void Clients::change_plant() {
-  if (const auto command = plant_change()) attempt(begin(Write{*command}));
+  if (const auto command = plant_change()) send(*command);
 }
 
 Clients::Call& Clients::begin(controller::Request request) {

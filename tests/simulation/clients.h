@@ -18,6 +18,8 @@ class Clients {
   void admit_steady_chains();
   void rage(Micros mean_gap);
   void change_plant();
+  // Asks any controller, and does not wait for the answer.
+  void send(ledger::Command command) { attempt(begin(controller::Write{std::move(command)})); }
   // No new request is made. Those with a key go on until they have an answer.
   void stop() { stopped_ = true; }
   [[nodiscard]] bool idle() const;

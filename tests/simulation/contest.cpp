@@ -1,5 +1,6 @@
 #include "simulation/contest.h"
 
+#include "planning/mirror.h"
 #include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
@@ -8,7 +9,12 @@ namespace {
 constexpr NodeIndex kDoomed = edge_of(0);
 constexpr NodeIndex kRefuge = edge_of(1);
 constexpr Micros kJudgedAfter = 2 * kSecond;
-constexpr Micros kCommit = 5 * kMillisecond;
+
+bool is_on(const Plant& plant, const Chain& chain, NodeIndex node) {
+  return std::ranges::any_of(chain.grants, [&](const Holding& holding) {
+    return holding.phase != Phase::draining && uses(plant, *holding.grant, node_part(node));
+  });
+}
 
 }  // namespace
 
@@ -23,28 +29,20 @@ Layout Contest::plant(World& world) {
   return layout;
 }
 
-// It fills a lane of the doomed node.
-SpecPtr Contest::admit(std::uint8_t priority, std::uint32_t side) {
-  Spec spec = *modest_spec(fmt::format("priority{}", priority), clients_.next_serial());
+Spec Contest::lane_filler(std::string id, std::uint8_t priority, std::vector<NodeIndex> on) {
+  Spec spec = *modest_spec(std::move(id), clients_.next_serial());
   spec.priority = priority;
   spec.source = camera_of(world_.below(kCells));
   spec.sink = plc_of(world_.below(kCells));
-  spec.stages = {{.wcet_us = spec.period_us * 9 / 10, .out_bytes = 100, .on = {kDoomed, kRefuge}}};
-  auto shared = std::make_shared<const Spec>(std::move(spec));
-  const std::vector closed{node_part(kRefuge), link_part(record_.tables().plant->ports(kDoomed)[side].link)};
-  clients_.ask({ledger::SetMode{closed, Mode::cordoned}});
-  world_.require(!clients_.ask({ledger::Decide{{ledger::Put{shared}}}}, true).refusal, "a free lane takes no chain");
-  clients_.ask({ledger::SetMode{closed, Mode::open}});
-  return shared;
+  spec.stages = {{.wcet_us = spec.period_us * 9 / 10, .out_bytes = 100, .on = std::move(on)}};
+  return spec;
 }
 
-std::ptrdiff_t Contest::in_refuge(const std::vector<SpecPtr>& chains) const {
-  const auto is_there = [&](const Holding& holding) {
-    return uses(*record_.tables().plant, *holding.grant, node_part(kRefuge));
-  };
-  return std::ranges::count_if(chains, [&](const SpecPtr& spec) {
-    return std::ranges::any_of(record_.status_at(spec->id, record_.revision())->grants, is_there);
-  });
+void Contest::admit(const Spec& spec, const std::vector<PartIndex>& closed) {
+  clients_.ask({ledger::SetMode{closed, Mode::cordoned}});
+  world_.require(!clients_.ask({ledger::Decide{{ledger::Put{std::make_shared<const Spec>(spec)}}}}, true).refusal,
+                 "a free lane takes no chain");
+  clients_.ask({ledger::SetMode{closed, Mode::open}});
 }
 
 void Contest::run() {
@@ -55,26 +53,79 @@ void Contest::run() {
   for (std::uint8_t priority = 0; priority < chains; ++priority) {
     // The last to deserve the room and the first not to are always on different links.
     side = priority == chains - room ? 1 - side : world_.below(2);
-    (priority < chains - room ? lower_ : higher_).push_back(admit(priority, side));
+    const Spec spec = lane_filler(fmt::format("priority{}", priority), priority, {kDoomed, kRefuge});
+    admit(spec, {node_part(kRefuge), link_part(plant->ports(kDoomed)[side].link)});
+    contenders_.push_back({std::make_shared<const Spec>(spec)});
   }
-  drill_.run([this] {
-    breakdowns_.strike_for_good(kDoomed);
-    if (in_refuge(lower_) > 0) return world_.count("contests settled by an earlier false alarm");
-    watch(world_.now() + kJudgedAfter);
-  });
+  has_tenant_ = world_.percent(40);
+  if (has_tenant_) admit(lane_filler("tenant", 0, {kRefuge}), {});
+  record_.on_change.emplace_back([this](const ledger::Change& change) { on_change(change); });
+  drill_.run([this] { strike(); });
+  record_.on_change.pop_back();
 }
 
-void Contest::watch(Micros until) {
-  const auto is_open = [&](NodeIndex node) { return record_.tables().health[node_part(node)].takes_grants(); };
-  for (const SpecPtr& spec : higher_) {
-    if (!is_open(spec->source) || !is_open(spec->sink)) stranded_at_ = world_.now();
+void Contest::strike() {
+  breakdowns_.strike_for_good(kDoomed);
+  struck_ = true;
+  // After a false alarm a chain may have moved for good.
+  for (Contender& contender : contenders_)
+    contender.touched =
+        is_on(*record_.tables().plant, *record_.status_at(contender.spec->id, record_.revision()), kDoomed);
+  if (has_tenant_)
+    world_.after(world_.between(0, kSecond), [this] { clients_.send({ledger::Decide{{ledger::Retire{"tenant"}}}}); });
+  if (world_.percent(75)) {
+    world_.after(world_.spread(30 * kMillisecond, 200 * kMillisecond),
+                 [this, until = world_.now() + kSecond] { send_newcomers(until); });
   }
-  if (in_refuge(lower_) > 0) {
-    world_.require(world_.now() - stranded_at_ <= kCommit, "a lower priority has the last room");
-    return world_.count("contests in which a higher priority's camera or PLC was closed");
+  world_.after(kJudgedAfter, [this] { count_winners(); });
+}
+
+void Contest::send_newcomers(Micros until) {
+  if (world_.now() >= until) return;
+  Spec spec = lane_filler("", static_cast<std::uint8_t>(world_.below(10)), {kRefuge});
+  spec.id = fmt::format("newcomer{}", serial_of(spec));
+  clients_.send({ledger::Decide{{ledger::Put{std::make_shared<const Spec>(std::move(spec))}}}});
+  world_.count("newcomers in contests");
+  world_.after(world_.spread(2 * kMillisecond, 200 * kMillisecond), [this, until] { send_newcomers(until); });
+}
+
+void Contest::on_change(const ledger::Change& change) {
+  const Chain& after = *change.after;
+  const auto contender =
+      std::ranges::find(contenders_, after.id(), [](const Contender& each) { return each.spec->id; });
+  if (contender == contenders_.end() || change.before->state == after.state) return;
+  if (after.state == State::displaced) contender->displaced_at = after.revision;
+  if (after.state == State::revoked && struck_) require_no_place_for(*contender);
+}
+
+// It is planned once more, on the plant as it is but without the lower priorities and the later requests.
+void Contest::require_no_place_for(const Contender& revoked) {
+  const ledger::Tables& tables = record_.tables();
+  planner::Planner planner = planning::planner_for(tables);
+  std::vector<std::string> rivals;
+  for (const ChainPtr& chain : tables.sorted_chains()) {
+    const bool is_lower = std::ranges::any_of(contenders_, [&](const Contender& other) {
+      return other.spec->id == chain->id() && other.touched && other.spec->priority < revoked.spec->priority;
+    });
+    if (!is_lower && chain->generation < revoked.displaced_at) continue;
+    for (const Holding& holding : chain->grants) planner.release(*holding.grant);
+    if (is_on(*tables.plant, *chain, kRefuge)) rivals.push_back(chain->id());
   }
-  if (world_.now() < until) return world_.after(kMillisecond, [this, until] { watch(until); });
-  world_.count("contests won by the higher priorities", in_refuge(higher_) == std::ssize(higher_) ? 1 : 0);
+  planner.set_open(node_part(kDoomed), false);
+  world_.require(std::holds_alternative<Refusal>(planner.plan(*revoked.spec, {.explain = false})),
+                 "{} is revoked, though it has a right to room that is free or with: {}", revoked.spec->id,
+                 fmt::join(rivals, ", "));
+  world_.count(rivals.empty() ? "revocations in contests that left nobody an advantage"
+                              : "revocations in contests of a chain that had no way to the room");
+}
+
+void Contest::count_winners() {
+  const Plant& plant = *record_.tables().plant;
+  const bool won =
+      std::ranges::all_of(std::span(contenders_).last(plant.nodes()[kRefuge].lanes), [&](const Contender& each) {
+        return is_on(plant, *record_.status_at(each.spec->id, record_.revision()), kRefuge);
+      });
+  world_.count("contests won by the higher priorities", won ? 1 : 0);
 }
 
 }  // namespace hollowmere::simulation

@@ -73,7 +73,7 @@ void Record::take_changes(const ledger::Command* cause) {
     book(after, 1);
     check_transition(change, cause);
     note(change.after);
-    if (on_change) on_change(change);
+    for (const auto& observer : on_change) observer(change);
   }
   world_.count("revisions checked", revision() - first);
   boundaries_.insert(revision());

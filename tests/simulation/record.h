@@ -38,7 +38,7 @@ class Record {
   void require_true(const Chain& status, std::string_view where) const;
 
   // Called for each revision.
-  std::function<void(const ledger::Change&)> on_change;
+  std::vector<std::function<void(const ledger::Change&)>> on_change;
 
  private:
   void note(const ChainPtr& status);
