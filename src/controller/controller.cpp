@@ -12,6 +12,7 @@
 #include "delivery/collector.h"
 #include "feed/feed.h"
 #include "health/monitor.h"
+#include "ledger/features.h"
 #include "repair/service.h"
 
 namespace hollowmere::controller {
@@ -108,6 +109,7 @@ class Controller::Parts final : private admission::Context {
   void on_gossip(replica::Member from, Gossip gossip) {
     std::visit(
         Overloaded{[&](const Proposal& proposal) { proposer.on_proposal(proposal); },
+                   [&](FeatureOffer offer) { features.on_offer(from, offer, core.now); },
                    [&](health::PeerMessage& message) { monitor.on_peer(situation(), from, std::move(message)); },
                    [&](const delivery::Message& message) { deliveries.on_message(from, message, core.tables()); }},
         gossip);
@@ -160,6 +162,8 @@ class Controller::Parts final : private admission::Context {
 
   Core core;
   Proposer proposer{core};
+  FeatureGate features{core.settings.self, core.settings.members, ledger::supported_feature_version(), proposer,
+                       [this](replica::Member to, FeatureOffer offer) { core.send(to, offer); }};
   health::Monitor monitor{core.settings.self, core.settings.members, proposer, core.clock};
   delivery::Collector deliveries;
   feed::Feed feed{proposer,
@@ -284,6 +288,7 @@ class Controller::Parts final : private admission::Context {
 
   void do_chores() {
     next_chores_ = core.now + kChoresEvery;
+    if (core.serving()) features.tend(core.tables().feature_version, *core.role.leader, core.now);
     admissions.tend();
     reads.expire([this](const Reads::Read& read) {
       const RefusalPtr refusal = core.overdue(read.arrived);

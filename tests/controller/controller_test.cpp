@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "controller/gossip.h"
+#include "ledger/features.h"
 #include "support/inline_workers.h"
 #include "support/small_plant.h"
 
@@ -103,6 +104,17 @@ class Controllers : public ::testing::Test {
   bool delaying = false;
   std::vector<std::tuple<replica::Member, replica::Member, std::string>> delayed;
 };
+
+TEST_F(Controllers, RaiseTheFeatureVersionThatAllOfThemSupport) {
+  ledger::Tables earlier = ledger::genesis(small_plant(), 1, true);
+  earlier.feature_version = 0;
+  const replica::Snapshot snapshot{++index, term, std::make_shared<const std::string>(ledger::encode_tables(earlier))};
+  for (const auto& member : members) member->on_notice(snapshot, now);
+  pass(200 * kMillisecond);
+  for (const auto& member : members) {
+    EXPECT_EQ(member->ledger()->tables().feature_version, ledger::supported_feature_version());
+  }
+}
 
 TEST_F(Controllers, RacersAllGetAPlaceWhileThereIsOne) {
   const std::vector racers{put(0, "a"), put(1, "b"), put(2, "c")};
