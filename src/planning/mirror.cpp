@@ -1,10 +1,30 @@
 #include "planning/mirror.h"
 
+#include <absl/container/inlined_vector.h>
 #include <algorithm>
+
+#include "base/prefetch.h"
 
 #include "model/chain_diff.h"
 
 namespace hollowmere::planning {
+namespace {
+
+void prefetch_for(const planner::Planner& planner, std::span<const Update* const> wave) {
+  absl::InlinedVector<const Grant*, kWave> grants;
+  for (const Update* update : wave) grants.push_back(update->grant.get());
+  prefetch_hops(grants);
+  planner.prefetch(grants);
+}
+
+void follow_all(planner::Planner& planner, const std::vector<Update>& updates) {
+  std::vector<const Update*> all;
+  all.reserve(updates.size());
+  for (const Update& update : updates) all.push_back(&update);
+  follow(planner, all);
+}
+
+}  // namespace
 
 void add_updates(std::span<const ledger::Change> changes, std::vector<Update>& updates) {
   for (const auto& [before, after] : changes) {
@@ -13,26 +33,33 @@ void add_updates(std::span<const ledger::Change> changes, std::vector<Update>& u
   }
 }
 
-void follow(planner::Planner& planner, const Update& update) {
-  if (update.books) {
-    planner.book(update.grant);
-  } else {
-    planner.release(*update.grant);
-  }
+void follow(planner::Planner& planner, std::span<const Update* const> updates) {
+  in_waves(updates, [&](std::span<const Update* const> wave) {
+    prefetch_for(planner, wave);
+    for (const Update* update : wave) {
+      if (update->books) {
+        planner.book(update->grant);
+      } else {
+        planner.release(*update->grant);
+      }
+    }
+  });
 }
 
 void follow(planner::Planner& planner, std::span<const ledger::Change> changes) {
   std::vector<Update> updates;
   add_updates(changes, updates);
-  for (const Update& update : updates) follow(planner, update);
+  follow_all(planner, updates);
 }
 
 planner::Planner planner_for(const ledger::Tables& tables, planner::Strategy strategy) {
   planner::Planner planner(tables.plant, strategy);
+  std::vector<Update> updates;
   tables.chains.for_each([&](const ChainPtr& chain) {
     if (!chain) return;
-    for (const Holding& holding : chain->grants) follow(planner, {holding.grant, true});
+    for (const Holding& holding : chain->grants) updates.push_back({holding.grant, true});
   });
+  follow_all(planner, updates);
   for (PartIndex part = 0; part < tables.health.size(); ++part) {
     if (!tables.health[part].takes_grants()) planner.set_open(part, false);
   }

@@ -56,6 +56,7 @@ class Worker {
  private:
   void load(const task::Load& load);
   [[nodiscard]] bool concerns_it(const Update& update) const;
+  void catch_up(const std::vector<Update>& updates);
   Finished run_job(const task::Run& job);
 
   WorkerIndex index_;
