@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <compare>
 #include <cstdint>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -35,6 +36,7 @@ class Reserve {
   [[nodiscard]] bool empty() const { return by_part_.empty(); }
   // It repeats over the hyperperiod.
   [[nodiscard]] std::span<const std::int32_t> row() const { return most_; }
+  [[nodiscard]] std::int64_t total() const { return std::accumulate(most_.begin(), most_.end(), std::int64_t{0}); }
   // What this part's failure would draw on each slot of the row.
   void read_draws(PartIndex part, std::vector<std::int32_t>& drawn) const;
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "model/frames.h"
+#include "model/sharing.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -79,12 +80,12 @@ Bookings::Bookings(const PlantPtr& plant, const Topology& topology)
       districts_(topology.district_count(), {.price = price_at(0)}) {
   for (NodeIndex node = 0; node < plant->nodes().size(); ++node) {
     for (const Plant::Port& port : plant->ports(node)) {
-      meters_[port.out] = {0, plant->capacity(port.out), topology.number_of(port.out)};
+      meters_[port.out] = {0, 0, plant->capacity(port.out), topology.number_of(port.out)};
       meter_link(port.out, 0);
     }
     if (plant->nodes()[node].kind != NodeKind::edge) continue;
     const ResourceIndex lanes = node_resource(node);
-    meters_[lanes] = {0, plant->capacity(lanes), topology.number_of(lanes)};
+    meters_[lanes] = {0, 0, plant->capacity(lanes), topology.number_of(lanes)};
     edges_[meters_[lanes].number].district = topology.district_of(node);
     const double capacity = static_cast<double>(plant->capacity(lanes)) * slots_;
     districts_[topology.district_of(node)].capacity += capacity;
@@ -92,35 +93,77 @@ Bookings::Bookings(const PlantPtr& plant, const Topology& topology)
   }
 }
 
+// What one grant adds depends on its chain's others, so they are metered together.
 bool Bookings::book(const GrantPtr& grant) {
-  meter(*grant, 1);
-  return occupancy_.book(grant);
+  const bool is_metered = !grant->is_fallback();
+  if (is_metered) meter(occupancy_.booked_for(grant->chain), -1);
+  const bool fits = occupancy_.book(grant);
+  if (is_metered) meter(grant->chain == kNoChain ? std::span(&grant, 1) : occupancy_.booked_for(grant->chain), 1);
+  count(*grant, 1);
+  return fits;
 }
 
 void Bookings::release(const Grant& grant) {
-  meter(grant, -1);
+  const bool is_metered = !grant.is_fallback();
+  if (is_metered) meter(occupancy_.booked_for(grant.chain), -1);
+  if (grant.chain == kNoChain) meter(grant.hops, grant.period_us, -1, has_ladder(grant));
   occupancy_.release(grant);
+  if (is_metered) meter(occupancy_.booked_for(grant.chain), 1);
+  count(grant, -1);
 }
 
-void Bookings::meter(const Grant& grant, std::int32_t sign) {
+// After the grant has been booked or released.
+void Bookings::count(const Grant& grant, std::int32_t sign) {
+  if (grant.is_fallback()) return meter_reserve(grant);
+  for (const GrantPtr& sibling : occupancy_.booked_for(grant.chain)) {
+    if (sibling->is_fallback()) meter_reserve(*sibling);
+  }
   const std::int32_t period = grant.period_us / topology_.plant().timing().slot_us;
   auto& users = periods_[period];
   users += sign;
   if (users == 0) periods_.erase(period);
   const std::int64_t repeats = sign * (slots_ / period);
-  const bool captive = has_ladder(grant);
+  frames_ = {frames_.sum + total_of(grant.hops.front()) * repeats, frames_.count + sign};
   for (const Hop& hop : grant.hops) {
+    if (is_link_resource(hop.resource)) continue;
+    jobs_ = {jobs_.sum + total_of(hop) * repeats, jobs_.count + sign};
+    for (const Run& run : hop.runs) lengths_.add(run.count, sign);
+  }
+}
+
+void Bookings::meter(std::span<const GrantPtr> chain, std::int32_t sign) {
+  const bool captive =
+      std::ranges::any_of(chain, [](const GrantPtr& grant) { return !grant->is_fallback() && has_ladder(*grant); });
+  absl::InlinedVector<const Grant*, 4> before;
+  for (const GrantPtr& grant : chain) {
+    if (grant->is_fallback()) continue;
+    if (std::ranges::any_of(before, [&](const Grant* other) { return can_share(*grant, *other); })) {
+      meter(budget_beyond(*grant, before), grant->period_us, sign, captive);
+    } else {
+      meter(grant->hops, grant->period_us, sign, captive);
+    }
+    before.push_back(grant.get());
+  }
+}
+
+void Bookings::meter(std::span<const Hop> hops, std::int32_t period_us, std::int32_t sign, bool captive) {
+  const std::int32_t period = period_us / topology_.plant().timing().slot_us;
+  for (const Hop& hop : hops) {
     // A grant that is still on its way out can lie on a part that has been removed.
     if (meters_[hop.resource].capacity == 0) continue;
-    const std::int64_t load = total_of(hop) * repeats;
-    if (is_link_resource(hop.resource)) {
-      meter_link(hop.resource, load);
-      if (&hop == &grant.hops.front()) frames_ = {frames_.sum + load, frames_.count + sign};
-    } else {
-      meter_node(hop.resource, load, period, captive);
-      jobs_ = {jobs_.sum + load, jobs_.count + sign};
-      for (const Run& run : hop.runs) lengths_.add(run.count, sign);
-    }
+    const std::int64_t load = total_of(hop) * sign * (slots_ / period);
+    is_link_resource(hop.resource) ? meter_link(hop.resource, load) : meter_node(hop.resource, load, period, captive);
+  }
+}
+
+void Bookings::meter_reserve(const Grant& grant) {
+  for (const Hop& hop : grant.hops) {
+    const Reserve* reserve = occupancy_.reserve(hop.resource);
+    Meter& meter = meters_[hop.resource];
+    if (meter.capacity == 0 || (reserve == nullptr && meter.reserved == 0)) continue;
+    const std::int64_t load = reserve == nullptr ? 0 : reserve->total() * (slots_ / std::ssize(reserve->row()));
+    const std::int64_t more = load - std::exchange(meter.reserved, load);
+    is_link_resource(hop.resource) ? meter_link(hop.resource, more) : meter_node(hop.resource, more, 0, false);
   }
 }
 
@@ -137,10 +180,12 @@ void Bookings::meter_link(ResourceIndex resource, std::int64_t load) {
   link_load_ += load;
 }
 
+// The reserve has the period zero.
 void Bookings::meter_node(ResourceIndex resource, std::int64_t load, std::int32_t period, bool captive) {
   Meter& meter = meters_[resource];
   Edge& edge = edges_[meter.number];
   meter.load += load;
+  node_load_ += load;
   auto* entry = std::ranges::find(edge.loads, period, [](const auto& known) { return known.first; });
   if (entry == edge.loads.end()) entry = &edge.loads.emplace_back(period, 0);
   entry->second += load;
@@ -163,7 +208,7 @@ float Bookings::link_pressure() const {
 }
 
 float Bookings::job_pressure() const {
-  return price_at(static_cast<float>(static_cast<double>(jobs_.sum) / std::max(lane_slots_, 1.0)));
+  return price_at(static_cast<float>(static_cast<double>(node_load_) / std::max(lane_slots_, 1.0)));
 }
 
 void Bookings::focus(std::int32_t period) {
@@ -203,7 +248,9 @@ void Bookings::prefetch(std::span<const Grant* const> grants) const {
 
 void Bookings::read_free(ResourceIndex resource, std::span<std::int32_t> free, Effort& effort) const {
   const std::int32_t capacity = topology_.plant().capacity(resource);
-  if (const std::span<const std::int32_t> row = occupancy_.row(resource); row.empty()) {
+  if (borrowing_ != nullptr && !borrowing_->adds_compute() && !is_link_resource(resource)) {
+    std::ranges::fill(free, 0);
+  } else if (const std::span<const std::int32_t> row = occupancy_.row(resource); row.empty()) {
     std::ranges::fill(free, capacity);
   } else {
     // Over the hyperperiod, a slot of the period meets every slot of the row that is the same modulo this.
@@ -211,12 +258,24 @@ void Bookings::read_free(ResourceIndex resource, std::span<std::int32_t> free, E
     fold(row.data(), std::ssize(row), capacity, free.data(), common);
     for (std::int64_t start = common; start < period_; start += common) std::copy_n(free.data(), common, &free[start]);
   }
+  if (borrowing_ != nullptr) borrowing_->add_to(resource, free);
   effort.spend(20 + slots_ / 8);
 }
 
-void Bookings::survey(NodeIndex edge) {
+const Bookings::Vacancy& Bookings::borrowed_vacancy(NodeIndex edge) {
+  const bool borrows = borrowing_->has_any(node_resource(edge));
+  if (borrows || borrowing_->adds_compute()) {
+    survey(edge, borrowed_);
+  } else {
+    borrowed_ = {};
+  }
+  borrowed_.is_last_choice = !borrows;
+  if (borrows) borrowed_.home_period = period_;
+  return borrowed_;
+}
+
+void Bookings::survey(NodeIndex edge, Vacancy& vacancy) {
   const std::uint32_t number = topology_.number_of(node_resource(edge));
-  Vacancy& vacancy = surveys_->nodes[number];
   if (meters_[node_resource(edge)].load == 0) {
     const std::int32_t lanes = topology_.plant().capacity(node_resource(edge));
     vacancy.gaps.assign(1, {Gap::kAnywhere, std::min(lanes, (1 << 30) / period_) * period_});
@@ -226,6 +285,7 @@ void Bookings::survey(NodeIndex edge) {
     find_gaps(scratch_, vacancy.gaps);
   }
   vacancy.version = versions_[number];
+  vacancy.is_last_choice = reserved(node_resource(edge)) > 0;
   const auto& loads = edges_[number].loads;
   const auto weight = [](const auto& entry) { return std::pair(entry.second, entry.first); };
   vacancy.home_period = loads.empty() ? 0 : std::ranges::max(loads, {}, weight).first;
@@ -243,6 +303,7 @@ void Bookings::survey_district(std::uint32_t district) {
 }
 
 bool Bookings::has_frames(ResourceIndex resource, std::uint32_t number, std::int64_t bytes) {
+  if (borrowing_ != nullptr) return true;
   LinkSurvey& survey = surveys_->links[number];
   if (std::exchange(survey.version, link_versions_[number]) != link_versions_[number]) {
     Effort uncounted;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/occupancy.h"
+#include "planner/borrowing.h"
 #include "planner/gaps.h"
 #include "planner/link_table.h"
 #include "planner/topology.h"
@@ -29,6 +30,9 @@ class Bookings {
     std::int32_t longest = 0;  // of the gaps
     std::int32_t total = 0;
     std::int32_t home_period = 0;  // whose jobs take most of it; zero if it is empty
+    // For a grant: it holds reserve, which is the more useful the more of it lies together. For a fallback: it has
+    // none.
+    bool is_last_choice = false;
     Gaps gaps;
   };
 
@@ -40,6 +44,8 @@ class Bookings {
 
   // Sets the period, in slots, to which everything below refers.
   void focus(std::int32_t period);
+  // Until this is called with null, everything below counts the borrowed room as free, and nothing may be booked.
+  void lend(const Borrowing* borrowing) { borrowing_ = borrowing; }
 
   // What a new grant can take in each slot of the period, in every repeat of it.
   void read_free(ResourceIndex resource, std::span<std::int32_t> free, Effort& effort) const;
@@ -48,20 +54,33 @@ class Bookings {
   void prefetch(std::span<const Grant* const> grants) const;
   // By Topology::number_of.
   [[nodiscard]] const Traffic& traffic(std::uint32_t number) const { return traffic_[number]; }
-  // Worked out again only if the node has changed since it was last asked for.
+  // An upper bound on a link's free bytes in one period.
+  [[nodiscard]] float idle_bytes(ResourceIndex resource, std::uint32_t number) const {
+    const float idle = traffic_[number].idle * static_cast<float>(period_);
+    return borrowing_ == nullptr ? idle : idle + static_cast<float>(borrowing_->most(resource, period_));
+  }
+  // Over the hyperperiod: a resource's reserve, and what neither grants nor the reserve take.
+  [[nodiscard]] std::int64_t reserved(ResourceIndex resource) const { return meters_[resource].reserved; }
+  [[nodiscard]] std::int64_t unbooked(ResourceIndex resource) const {
+    return std::int64_t{meters_[resource].capacity} * slots_ - meters_[resource].load;
+  }
+  // Valid until the next call. Worked out again only if the node has changed since it was last asked for.
   const Vacancy& vacancy(NodeIndex edge) { return vacancy(edge, topology_.number_of(node_resource(edge))); }
   const Vacancy& vacancy(NodeIndex edge, std::uint32_t number) {
-    if (surveys_->nodes[number].version != versions_[number]) survey(edge);
+    if (borrowing_ != nullptr) return borrowed_vacancy(edge);
+    if (surveys_->nodes[number].version != versions_[number]) survey(edge, surveys_->nodes[number]);
     return surveys_->nodes[number];
   }
   // The longest gap on any of its nodes.
   std::int32_t longest_gap(std::uint32_t district) {
+    if (borrowing_ != nullptr) return INT32_MAX;
     if (surveys_->districts[district].version != districts_[district].version) survey_district(district);
     return surveys_->districts[district].longest;
   }
   // Whether a link's free bytes lie so that they can take a message's frames, in whatever order.
   bool has_frames(ResourceIndex resource, std::uint32_t number, std::int64_t bytes);
   [[nodiscard]] float misfit(std::int32_t gap, std::int32_t length) const { return lengths_.misfit(gap, length); }
+  [[nodiscard]] const Occupancy& occupancy() const { return occupancy_; }
   [[nodiscard]] const LoadedPrograms& programs() const { return occupancy_.programs(); }
   [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const { return occupancy_.booked_for(chain); }
   [[nodiscard]] bool is_overbooked(ResourceIndex resource) const { return occupancy_.is_overbooked(resource); }
@@ -79,6 +98,7 @@ class Bookings {
   // Loads are over the hyperperiod.
   struct Meter {
     std::int64_t load = 0;
+    std::int64_t reserved = 0;  // part of the load
     std::int32_t capacity = 0;  // the plant's and the topology's, kept here to save two cache misses
     std::uint32_t number = 0;
   };
@@ -112,10 +132,14 @@ class Bookings {
     std::int64_t count = 0;
   };
 
-  void meter(const Grant& grant, std::int32_t sign);
+  void count(const Grant& grant, std::int32_t sign);
+  void meter(std::span<const GrantPtr> chain, std::int32_t sign);
+  void meter(std::span<const Hop> hops, std::int32_t period_us, std::int32_t sign, bool captive);
+  void meter_reserve(const Grant& grant);
   void meter_link(ResourceIndex resource, std::int64_t load);
   void meter_node(ResourceIndex resource, std::int64_t load, std::int32_t period, bool captive);
-  void survey(NodeIndex edge);
+  void survey(NodeIndex edge, Vacancy& vacancy);
+  const Vacancy& borrowed_vacancy(NodeIndex edge);
   void survey_district(std::uint32_t district);
   [[nodiscard]] float typical(const Mean& mean, std::int64_t own) const;
 
@@ -133,6 +157,7 @@ class Bookings {
   // Each link's load times its price, in whole units so that the sum does not depend on the order of the changes.
   std::uint64_t link_value_ = 0;
   double lane_slots_ = 0;
+  std::int64_t node_load_ = 0;
   Mean frames_;
   Mean jobs_;
   JobLengths lengths_;
@@ -142,6 +167,8 @@ class Bookings {
   absl::flat_hash_map<std::int32_t, Surveys> surveys_by_period_;
   Surveys* surveys_ = nullptr;
   std::vector<std::int32_t> scratch_;
+  const Borrowing* borrowing_ = nullptr;
+  Vacancy borrowed_;
 };
 
 }  // namespace hollowmere::planner

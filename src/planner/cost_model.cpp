@@ -31,6 +31,7 @@ constexpr float kCrumb = 0.01F;
 constexpr float kFreshNode = 0.3F;
 constexpr float kHarmonicNode = 2;
 constexpr float kForeignNode = 4;
+constexpr float kLastChoice = 8;  // for mixing grants and reserve on one node
 // Added to the price of a node with labels that the job has no use for. Plainer nodes reach it when they are 90% full.
 constexpr float kScarcePrice = 5;
 // Of a start-up that a chain which is out of service would have to wait for.
@@ -121,8 +122,8 @@ CostModel::Strike CostModel::find_strike(ResourceIndex resource) const {
 
 // An upper bound on the bytes that are free in one period. The margin is for rounding: the slots have the last word.
 float CostModel::room(const Arc& arc) const {
-  const float idle = filter_.empty ? static_cast<float>(arc.capacity) : bookings_.traffic(arc.number).idle;
-  return 1.00001F * idle * static_cast<float>(period_);
+  return 1.00001F * (filter_.empty ? static_cast<float>(arc.capacity) * static_cast<float>(period_)
+                                   : bookings_.idle_bytes(arc.resource, arc.number));
 }
 
 float CostModel::link_cost(const Arc& arc) const {
@@ -185,7 +186,7 @@ float CostModel::node_cost(NodeIndex node, std::uint32_t number, const Job& job,
     const float waste = own.empty() ? misfit(vacancy.gaps, vacancy.home_period, job.slots)
                                     : misfit(left_beside(vacancy.gaps, own).value_or(Gaps{}), period_, job.slots);
     if (waste == kUnusable) return kUnusable;
-    cost = job.cost() + job.price * waste;
+    cost = job.cost() * (vacancy.is_last_choice ? 1 + kLastChoice : 1) + job.price * waste;
     if (stage_->must_be_loaded()) cost += load_cost(node);
     if (filter_.away_from_zone == plant_.zone_of(node)) cost += kZoneHops * hop_cost_ + kZoneShare * job.cost();
   }

@@ -85,6 +85,7 @@ SearchResult GrantSearch::find(const Spec& spec, SearchFilter filter) {
   Progress progress{.kept_for_quick = effort_.left() / 2};
   for (const Pass& pass : kPasses) {
     if (!result.grant && !result.ruled_out && !progress.no_route) run_pass(spec, filter, pass, progress, result);
+    if (filter.gives_up_early) return result;
   }
   if (!result.grant && !progress.bounded && (result.routed || progress.reached_horizon) && !effort_.spent())
     try_quickest(spec, filter, result);

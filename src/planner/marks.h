@@ -22,6 +22,7 @@ struct SearchFilter {
   bool empty = false;  // as if nothing were booked
   std::uint8_t barred = kClosed | kBanned | kClashing;
   bool wants_offer = false;     // a failure is to say how late it would be, which takes a search past the deadline
+  bool gives_up_early = false;  // it is one of several ways to try, so only the tidiest placements are
   bool prefers_loaded = false;  // a start-up counts for more than any price
   std::optional<std::uint32_t> away_from_zone;  // as Plant::zone_of; heeded where that costs little
 };

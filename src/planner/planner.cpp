@@ -6,6 +6,7 @@
 #include "analysis/proof.h"
 #include "planner/diagnosis.h"
 #include "planner/own_slots.h"
+#include "planner/protection.h"
 #include "planner/standby.h"
 
 namespace hollowmere::planner {
@@ -19,6 +20,7 @@ class Planner::Impl {
   // The options are dropped one by one, the phase first.
   Plan plan(const Spec& spec, const PlanOptions& options) {
     search_.set_hints({options.near.get(), std::max(options.shares, 1U), options.share});
+    if (!options.protects.empty()) return plan_protection(search_, spec, options.protects);
     if (auto grants = try_on_own_nodes(spec, options)) return std::move(*grants);
     if (auto grants = plan_around(options.avoid, spec, options)) return std::move(*grants);
     return plan_anywhere(spec, options);
@@ -126,6 +128,7 @@ class Planner::Impl {
     filter.prefers_loaded = options.replaces != nullptr;
     filter.wants_offer = detail == Detail::full;
     if (options.twin) return plan_standby(search_, spec, *options.twin, filter, detail);
+    if (spec.protection != Protection::none) return plan_protected(search_, spec, filter, detail);
     if (spec.standby) return plan_pair(search_, spec, filter, detail);
     const SearchResult result = find_beside_own(search_, spec, filter);
     if (result.grant) return std::vector{result.grant};

@@ -21,6 +21,8 @@ struct PlanOptions {
   std::vector<PartIndex> avoid;            // doubted parts, used only if there is no way round them all
   // The chain is out of service, and had this grant. Nodes that have loaded its programs come first, its own foremost.
   GrantPtr replaces;
+  // The booked grants and fallbacks that a protected chain keeps, its best grant first. Only what they lack is planned.
+  std::vector<GrantPtr> protects;
   bool explain = true;  // false: every refusal is a plain no_room, which is much quicker
 
   // Hints for planners that race. They change where the search looks first, never whether a chain is admitted.
@@ -29,7 +31,8 @@ struct PlanOptions {
   std::uint32_t share = 0;
 };
 
-// Proven grants that fit together: two if the spec asks for a standby and no twin is given, otherwise one.
+// Proven grants that fit together, to be booked in this order: a grant, its standby or second copy if the spec asks for
+// one, and its fallbacks. With a twin, only the standby; with `protects`, only what is to be added.
 using Plan = std::variant<std::vector<GrantPtr>, Refusal>;
 
 // Chooses nodes, routes and slots against its own picture of what is booked. Not thread-safe: each thread has one.

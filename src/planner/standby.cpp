@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "model/protection.h"
 #include "planner/own_slots.h"
 
 namespace hollowmere::planner {
@@ -154,6 +155,21 @@ class Reservation {
 };
 
 }  // namespace
+
+std::vector<PartIndex> unavoidable_parts(GrantSearch& search, const Spec& spec, const Grant& grant) {
+  const Plant& plant = search.plant();
+  Parts parts =
+      only(parts_of(plant, grant.hops), [&](PartIndex part) { return is_named_by(spec.protection, plant, part); });
+  Overlap overlap(search, spec);
+  // One route apart settles most of them at once.
+  if (const std::optional<Parts> shared = overlap.least_with(parts)) parts = *shared;
+  const Parts needless = overlap.needless(parts);
+  parts = only(std::move(parts), [&](PartIndex part) { return !contains(needless, part); });
+  parts.insert(parts.end(), {node_part(spec.source), node_part(spec.sink)});
+  std::ranges::sort(parts);
+  parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
+  return parts;
+}
 
 Plan plan_standby(GrantSearch& search, const Spec& spec, const Grant& twin, SearchFilter filter, Detail detail) {
   const std::optional<Parts> shared = Overlap(search, spec).least_with(parts_of(search.plant(), twin.hops));

@@ -13,4 +13,8 @@ Plan plan_standby(GrantSearch& search, const Spec& spec, const Grant& twin, Sear
 // Plans a grant and its standby together. The first must leave a way for the second.
 Plan plan_pair(GrantSearch& search, const Spec& spec, SearchFilter filter, Detail detail);
 
+// The parts of the grant that the spec's protection names and no route can do without, whatever its load and its time,
+// and the source and the sink. Ascending.
+std::vector<PartIndex> unavoidable_parts(GrantSearch& search, const Spec& spec, const Grant& grant);
+
 }  // namespace hollowmere::planner

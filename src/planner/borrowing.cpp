@@ -1,0 +1,48 @@
+#include "planner/borrowing.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace hollowmere::planner {
+
+bool Borrowing::has_any(ResourceIndex resource) const {
+  return reserve(resource) != nullptr || std::ranges::count(own_, resource, &Hop::resource) > 0;
+}
+
+void Borrowing::add_to(ResourceIndex resource, std::span<std::int32_t> free) const {
+  const std::size_t period = free.size();
+  for (const Hop& hop : own_) {
+    if (hop.resource != resource) continue;
+    for (const Run& run : hop.runs) {
+      for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot) free[slot % period] += run.amount;
+    }
+  }
+  const Reserve* shared = reserve(resource);
+  if (shared == nullptr) return;
+  // Over the hyperperiod, a slot of the period meets every slot of the row that is the same modulo this.
+  const std::span<const std::int32_t> row = shared->row();
+  const std::size_t common = std::gcd(row.size(), period);
+  left_.assign(common, INT32_MAX);
+  for (const PartIndex part : covers_) {
+    shared->read_draws(part, drawn_);
+    for (std::size_t start = 0; start < row.size(); start += common) {
+      for (std::size_t slot = 0; slot < common; ++slot)
+        left_[slot] = std::min(left_[slot], row[start + slot] - drawn_[start + slot]);
+    }
+  }
+  for (std::size_t start = 0; start < period; start += common) {
+    for (std::size_t slot = 0; slot < common; ++slot) free[start + slot] += left_[slot];
+  }
+}
+
+std::int64_t Borrowing::most(ResourceIndex resource, std::int32_t period) const {
+  std::int64_t total = 0;
+  for (const Hop& hop : own_) {
+    if (hop.resource != resource) continue;
+    for (const Run& run : hop.runs) total += std::int64_t{run.count} * run.amount;
+  }
+  const Reserve* shared = reserve(resource);
+  return shared == nullptr ? total : total + ceil_div(shared->total() * period, std::ssize(shared->row()));
+}
+
+}  // namespace hollowmere::planner

@@ -1,0 +1,175 @@
+#include "planner/detour.h"
+
+#include <algorithm>
+#include <iterator>
+#include <tuple>
+
+#include "analysis/proof.h"
+#include "model/protection.h"
+#include "model/sharing.h"
+#include "planner/borrowing.h"
+
+namespace hollowmere::planner {
+namespace {
+
+constexpr std::size_t kMostSpares = 3;
+
+// For as long as it lives, searches see the borrowed room as free.
+class Lent {
+ public:
+  Lent(Bookings& bookings, const Borrowing& borrowing) : bookings_(bookings) { bookings_.lend(&borrowing); }
+  ~Lent() { bookings_.lend(nullptr); }
+  Lent(const Lent&) = delete;
+  Lent& operator=(const Lent&) = delete;
+
+ private:
+  Bookings& bookings_;
+};
+
+}  // namespace
+
+Detours::Detours(GrantSearch& search, const Spec& spec, std::span<const GrantPtr> own)
+    : search_(search), plant_(search.plant()), spec_(spec), own_(own), twin_(*own.front()) {}
+
+// A way that starts late shares only the hop on which the source sends.
+std::vector<Hop> Detours::own_budget(std::int32_t late) const {
+  if (late > 0) return {twin_.hops.front()};
+  std::vector<Hop> budget;
+  std::vector<const Grant*> before;
+  for (const GrantPtr& grant : own_) {
+    if (grant->is_fallback() || !can_share(twin_, *grant)) continue;
+    std::ranges::move(budget_beyond(*grant, before), std::back_inserter(budget));
+    before.push_back(grant.get());
+  }
+  return budget;
+}
+
+std::optional<Grant> Detours::mirrored(const Route& route) const {
+  const auto is_alike = [](const Leg& leg, const Hop& hop) { return leg.is_link() || leg.resource == hop.resource; };
+  if (!std::ranges::equal(route, twin_.hops, is_alike)) return std::nullopt;
+  Grant copy = twin_;
+  for (std::size_t index = 0; index < route.size(); ++index) copy.hops[index].resource = route[index].resource;
+  return copy;
+}
+
+std::optional<ResourceIndex> Detours::link_between(NodeIndex from, NodeIndex to) const {
+  const bool from_has_fewer = plant_.ports(from).size() < plant_.ports(to).size();
+  for (const Plant::Port& port : plant_.ports(from_has_fewer ? from : to)) {
+    if (port.to == (from_has_fewer ? to : from) && (search_.marks()[link_part(port.link)] & SearchFilter{}.barred) == 0)
+      return from_has_fewer ? port.out : port.in;
+  }
+  return std::nullopt;
+}
+
+std::optional<Grant> Detours::mirrored(NodeIndex failed, NodeIndex spare) const {
+  Grant copy = twin_;
+  const auto instead = [&](NodeIndex node) { return node == failed ? spare : node; };
+  for (Hop& hop : copy.hops) {
+    const NodeIndex from = plant_.from(hop.resource);
+    const NodeIndex to = plant_.to(hop.resource);
+    if (from != failed && to != failed) continue;
+    const auto resource = from == to ? node_resource(spare) : link_between(instead(from), instead(to));
+    if (!resource) return std::nullopt;
+    hop.resource = *resource;
+  }
+  return copy;
+}
+
+const Topology::Exits& Detours::exits_before(NodeIndex node) const {
+  const auto job = std::ranges::find(twin_.hops, node_resource(node), &Hop::resource);
+  return search_.topology().exits(plant_.from(std::prev(job)->resource));
+}
+
+std::size_t Detours::neighbours_of(NodeIndex node) const {
+  std::size_t count = 0;
+  for (const Topology::Bay& bay : exits_before(node).bays) count += bay.arcs.size();
+  return count;
+}
+
+std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const PartIndex> covers,
+                                           bool adds_compute) const {
+  const auto job = std::ranges::find(twin_.hops, node_resource(failed), &Hop::resource);
+  const Stage& stage = spec_.stages[std::count_if(twin_.hops.begin(), job,
+                                                  [](const Hop& hop) { return !is_link_resource(hop.resource); })];
+  const std::int32_t period = twin_.period_us / plant_.timing().slot_us;
+  const std::int32_t wcet_us = wcet_on(stage, plant_.nodes()[failed]);
+  const Occupancy& occupancy = search_.bookings().occupancy();
+  const Borrowing borrowing(occupancy, {}, covers, false);
+  std::vector<std::int32_t> lent;
+  // By the slots added, the same zone, the reserve that is there already, and the room for more.
+  std::vector<std::tuple<std::int32_t, bool, std::int64_t, std::int64_t, NodeIndex>> ranked;
+  for (const Topology::Bay& bay : exits_before(failed).bays) {
+    const Node& kind = plant_.nodes()[search_.topology().sample_of(bay.district)];
+    if (!analysis::has_labels(kind, stage) || wcet_on(stage, kind) > wcet_us) continue;
+    for (const Topology::Arc& arc : bay.arcs) {
+      const ResourceIndex lanes = node_resource(arc.to);
+      const std::int64_t reserved = search_.bookings().reserved(lanes);
+      if (reserved == 0 && !adds_compute) continue;
+      if (arc.to == failed || (search_.marks()[node_part(arc.to)] & SearchFilter{}.barred) != 0) continue;
+      if (!analysis::allows(stage, arc.to)) continue;
+      lent.assign(period, 0);
+      if (reserved > 0) borrowing.add_to(lanes, lent);
+      std::int32_t added = 0;
+      for (const Run& run : job->runs) {
+        for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot) added += lent[slot % period]-- <= 0;
+      }
+      if (added > 0 && (!adds_compute || search_.bookings().unbooked(lanes) < added)) continue;
+      ranked.emplace_back(added, plant_.zone_of(arc.to) == plant_.zone_of(failed), -reserved,
+                          -search_.bookings().unbooked(lanes), arc.to);
+    }
+  }
+  const auto end = ranked.begin() + static_cast<std::ptrdiff_t>(std::min(ranked.size(), kMostSpares));
+  std::ranges::partial_sort(ranked, end);
+  std::vector<NodeIndex> spares;
+  std::transform(ranked.begin(), end, std::back_inserter(spares), [](const auto& entry) { return std::get<4>(entry); });
+  return spares;
+}
+
+std::optional<Grant> Detours::searched(const Spec& pinned, std::span<const PartIndex> covers, std::int32_t late,
+                                       bool adds_compute) const {
+  Spec sooner = pinned;
+  sooner.release_us = twin_.release_us;
+  sooner.deadline_us -= late * spec_.period_us;
+  if (sooner.deadline_us <= 0) return std::nullopt;
+  const std::vector<Hop> own = own_budget(late);
+  const Borrowing borrowing(search_.bookings().occupancy(), own, covers, adds_compute);
+  const Lent lent(search_.bookings(), borrowing);
+  SearchFilter filter{.gives_up_early = !adds_compute};
+  if (!covers.empty() && !is_link_part(covers.front()))
+    filter.away_from_zone = plant_.zone_of(index_of_part(covers.front()));
+  const GrantPtr found = search_.find(sooner, filter).grant;
+  return found ? std::optional(*found) : std::nullopt;
+}
+
+const Route* Detours::route_beside(const Spec& pinned) const {
+  const std::vector<Hop> own = own_budget(0);
+  const Borrowing borrowing(search_.bookings().occupancy(), own, {}, false);
+  const Lent lent(search_.bookings(), borrowing);
+  std::vector<PartIndex> parts = parts_on(plant_, twin_);
+  std::erase_if(parts, [&](PartIndex part) {
+    return std::ranges::binary_search(twin_.unavoidable, part) || is_named_by(Protection::edge, plant_, part);
+  });
+  const Marking penalized(search_.marks(), std::move(parts), kPenalized);
+  return search_.any_route(pinned, {});
+}
+
+Grant Detours::as_fallback(Grant way, std::span<const PartIndex> covers, std::int32_t late) const {
+  // The source sends each frame once. A way that leaves it by another link starts with that link.
+  if (way.hops.front().resource == twin_.hops.front().resource) way.hops.front() = twin_.hops.front();
+  way.kept_at = common_hops(way, twin_);
+  way.covers.assign(covers.begin(), covers.end());
+  const std::int32_t shift = late * (way.period_us / plant_.timing().slot_us);
+  for (Hop& hop : std::span(way.hops).subspan(way.kept_at)) {
+    for (Run& run : hop.runs) run.first += shift;
+  }
+  return way;
+}
+
+GrantPtr Detours::proven(Grant grant) const {
+  if (analysis::proof_fault(plant_, spec_, grant)) return nullptr;
+  grant.unavoidable = twin_.unavoidable;
+  bind_to_chain(grant, spec_);
+  return std::make_shared<const Grant>(std::move(grant));
+}
+
+}  // namespace hollowmere::planner

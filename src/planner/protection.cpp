@@ -1,0 +1,294 @@
+#include "planner/protection.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+#include <functional>
+#include <iterator>
+
+#include "model/protection.h"
+#include "planner/detour.h"
+#include "planner/own_slots.h"
+#include "planner/standby.h"
+
+namespace hollowmere::planner {
+namespace {
+
+using Parts = std::vector<PartIndex>;
+using Grants = std::vector<GrantPtr>;
+
+constexpr int kMostFirstGrants = 4;
+// One spare among so many like nodes on a switch costs less than the links to a spare elsewhere would.
+constexpr std::size_t kLargeBay = 16;
+// A fallback that starts about this late loses no cycle. A first grant gives up at most this share of the deadline for
+// that, and nothing if it would not come halfway.
+constexpr Micros kWantedLateness = 40 * kMillisecond;
+constexpr double kMostSpared = 0.4;
+constexpr std::int32_t kSurvivalSteps = 16;
+
+bool contains(const Parts& parts, PartIndex part) { return std::ranges::binary_search(parts, part); }
+
+bool is_edge(const Plant& plant, PartIndex part) { return is_named_by(Protection::edge, plant, part); }
+
+// The spec with each stage tied to the grant's node.
+Spec pinned_to(Spec spec, const Grant& grant) {
+  std::size_t stage = 0;
+  for (const Hop& hop : grant.hops) {
+    if (!is_link_resource(hop.resource)) spec.stages[stage++].on = {index_of_resource(hop.resource)};
+  }
+  return spec;
+}
+
+Exposure exposure_with(const Plant& plant, const Spec& spec, const Grants& grants) {
+  absl::InlinedVector<const Grant*, 8> all;
+  std::ranges::transform(grants, std::back_inserter(all), &GrantPtr::get);
+  return exposure_of(plant, spec, all);
+}
+
+std::int32_t periods_to_spare(const Spec& spec) {
+  const auto periods =
+      static_cast<std::int32_t>(std::min<Micros>(spec.deadline_us * kMostSpared, kWantedLateness) / spec.period_us);
+  return Micros{periods} * spec.period_us < kWantedLateness / 2 ? 0 : periods;
+}
+
+// Adds protection to one chain's grants, a piece at a time. The pieces stay booked for as long as this lives.
+class Protector {
+ public:
+  // The first `booked` of the grants are booked already. It makes the gap as short as it can, whatever the spec asks.
+  Protector(GrantSearch& search, Spec spec, Grants grants, std::size_t booked)
+      : search_(search), plant_(search.plant()), spec_(std::move(spec)), grants_(std::move(grants)), booked_(booked) {
+    spec_.survival_us.reset();
+    for (const GrantPtr& grant : std::span(grants_).subspan(booked_)) search_.bookings().book(grant);
+  }
+  ~Protector() {
+    for (; grants_.size() > booked_; grants_.pop_back()) search_.bookings().release(*grants_.back());
+  }
+  Protector(const Protector&) = delete;
+  Protector& operator=(const Protector&) = delete;
+
+  // Gives the part for whose loss there is no room, if any.
+  std::optional<PartIndex> run() {
+    const bool is_alone = std::ranges::count_if(grants_, std::not_fn(&Grant::is_fallback)) == 1;
+    if (is_alone && spec_.protection == Protection::full) add_second_copy();
+    for (Parts parts = missing(); !parts.empty(); parts = missing()) {
+      // A fallback for an edge node often avoids more, and one for a switch avoids its links.
+      const PartIndex part = std::ranges::min(
+          parts, {}, [&](PartIndex one) { return std::pair(!is_edge(plant_, one), is_link_part(one)); });
+      if (!add_fallback(part, parts)) return part;
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] Grants added() const {
+    Grants added(grants_.begin() + static_cast<std::ptrdiff_t>(booked_), grants_.end());
+    std::ranges::stable_partition(added, std::not_fn(&Grant::is_fallback));
+    return added;
+  }
+
+ private:
+  [[nodiscard]] Parts missing() const { return exposure_with(plant_, spec_, grants_).missing; }
+  [[nodiscard]] const Grant& twin() const { return *grants_.front(); }
+  [[nodiscard]] Detours detours() const { return {search_, spec_, grants_}; }
+
+  bool take(const GrantPtr& grant) {
+    if (!grant) return false;
+    if (!search_.bookings().book(grant)) return search_.bookings().release(*grant), false;
+    grants_.push_back(grant);
+    return true;
+  }
+
+  // The links and switches in need that the route does without.
+  [[nodiscard]] Parts avoided_by(const Route* route, Parts parts) const {
+    std::erase_if(parts, [&](PartIndex part) {
+      const auto uses_it = [&](const Leg& leg) {
+        return part_of(leg.resource) == part || node_part(plant_.to(leg.resource)) == part;
+      };
+      return route == nullptr || std::ranges::any_of(*route, uses_it);
+    });
+    return parts;
+  }
+
+  // On links, one spare serves as many as one other, so a copy that always flows costs no more than a fallback would.
+  void add_second_copy() {
+    const Parts parts = missing();
+    if (std::ranges::all_of(parts, [&](PartIndex part) { return is_edge(plant_, part); })) return;
+    const Spec pinned = pinned_to(spec_, twin());
+    search_.allow_effort(spec_);
+    const Route* route = detours().route_beside(pinned);
+    const Parts avoided = avoided_by(route, parts);
+    if (avoided.empty()) return;
+    if (auto copy = detours().mirrored(*route); copy && take(detours().proven(std::move(*copy)))) return;
+    const Marking banned(search_.marks(), avoided, kBanned);
+    if (auto copy = detours().searched(pinned, {}, 0, false)) take(detours().proven(std::move(*copy)));
+  }
+
+  bool add_fallback(PartIndex part, const Parts& missing) {
+    Parts covers;
+    if (!is_edge(plant_, part)) {
+      search_.allow_effort(spec_);
+      covers = avoided_by(detours().route_beside(pinned_to(spec_, twin())), missing);
+      if (contains(covers, part) && add_fallback_for(part, covers)) return true;
+    }
+    // A neighbour cannot tell a dead node from a dead link to it.
+    const auto is_or_touches = [&](PartIndex other) {
+      if (other == part || is_link_part(part) || !is_link_part(other)) return other == part;
+      const Link& link = plant_.links()[index_of_part(other)];
+      return node_part(link.a) == part || node_part(link.b) == part;
+    };
+    Parts narrow;
+    std::ranges::copy_if(missing, std::back_inserter(narrow), is_or_touches);
+    return narrow != covers && add_fallback_for(part, narrow);
+  }
+
+  // The reserve that is there comes first, and then more of it. The same slots on a like node are quickest to find, and
+  // fill a spare without a hole.
+  bool add_fallback_for(PartIndex part, const Parts& covers) {
+    const Marking banned(search_.marks(), covers, kBanned);
+    if (!is_edge(plant_, part)) return add_searched(covers, false) || add_searched(covers, true);
+    if (add_mirrored(part, covers, false)) return true;
+    if (detours().neighbours_of(index_of_part(part)) >= kLargeBay)
+      return add_mirrored(part, covers, true) || add_searched(covers, false) || add_searched(covers, true);
+    return add_searched(covers, false) || add_mirrored(part, covers, true) || add_searched(covers, true);
+  }
+
+  [[nodiscard]] Micros gap_of(const Grant& fallback) const {
+    Micros gap = 0;
+    for (const PartIndex part : fallback.covers) gap = std::max(gap, gap_us(plant_, twin(), fallback, part));
+    return gap;
+  }
+
+  // Takes the way as late as loses no cycle, or else as late as the deadline and the room allow, down to `least`.
+  bool take_latest(const Grant& way, const Parts& covers, std::int32_t least) {
+    const auto periods = [&](Micros us) { return static_cast<std::int32_t>(us / spec_.period_us); };
+    const Run& last = way.hops.back().runs.front();
+    const std::int32_t most =
+        periods(spec_.deadline_us + way.release_us - Micros{last.first} * plant_.timing().slot_us);
+    const std::int32_t wanted = periods(gap_of(detours().as_fallback(way, covers, 0)));
+    for (std::int32_t late = std::min(wanted, most); late >= std::min(least, wanted); --late) {
+      if (take(detours().proven(detours().as_fallback(way, covers, late)))) return true;
+    }
+    return false;
+  }
+
+  bool add_mirrored(PartIndex part, const Parts& covers, bool adds_compute) {
+    for (const NodeIndex spare : detours().spares_for(index_of_part(part), covers, adds_compute)) {
+      const std::optional<Grant> way = detours().mirrored(index_of_part(part), spare);
+      if (way && take_latest(*way, covers, 0)) return true;
+    }
+    return false;
+  }
+
+  // The latest start is tried first. A way that is found for one start may allow a later one.
+  bool add_searched(const Parts& covers, bool adds_compute) {
+    const std::int32_t latest = periods_to_spare(spec_);
+    for (const std::int32_t late : {latest, 0}) {
+      search_.allow_effort(spec_);
+      const std::optional<Grant> way = detours().searched(spec_, covers, late, adds_compute);
+      if (way && take_latest(*way, covers, late)) return true;
+      if (latest == 0) break;
+    }
+    return false;
+  }
+
+  GrantSearch& search_;
+  const Plant& plant_;
+  Spec spec_;
+  Grants grants_;
+  std::size_t booked_;
+};
+
+std::string describe(const Plant& plant, PartIndex part) {
+  return fmt::format("{} {}", is_link_part(part) ? "link" : "node", plant.part_id(part));
+}
+
+Refusal no_other_way(const Plant& plant, PartIndex part) {
+  return {.reason = Reason::no_room,
+          .message = fmt::format("it could not survive the loss of {}: every other way is full or too slow",
+                                 describe(plant, part)),
+          .part = part,
+          .field = "protection"};
+}
+
+Refusal too_long_a_gap(const Plant& plant, const Exposure& best) {
+  return {.reason = Reason::no_room,
+          .message = fmt::format("the loss of {} would leave a longer gap than survival_us; the best survival time on "
+                                 "offer is {} us, and a standby leaves none",
+                                 describe(plant, best.missing.front()), best.gap_us),
+          .part = best.missing.front(),
+          .field = "survival_us",
+          .best_survival_us = best.gap_us};
+}
+
+Grants with_unavoidable(GrantSearch& search, const Spec& spec, const Grants& grants) {
+  search.allow_effort(spec, 2);
+  const Parts unavoidable = unavoidable_parts(search, spec, *grants.front());
+  Grants marked;
+  for (const GrantPtr& grant : grants) {
+    Grant copy = *grant;
+    copy.unavoidable = unavoidable;
+    marked.push_back(std::make_shared<const Grant>(std::move(copy)));
+  }
+  return marked;
+}
+
+Plan plan_first(GrantSearch& search, const Spec& spec, SearchFilter filter, Detail detail) {
+  search.allow_effort(spec, spec.standby ? 2 : 1);
+  if (spec.standby) return plan_pair(search, spec, filter, detail);
+  const SearchResult result = find_beside_own(search, spec, filter);
+  if (result.grant) return std::vector{result.grant};
+  return diagnose(search, spec, result, detail);
+}
+
+// The first grant leaves `spared` periods of the deadline for its fallbacks to start late. It can stand in the way of
+// its own protection, and then the next one keeps off the part that was not survived.
+Plan plan_sparing(GrantSearch& search, const Spec& spec, std::int32_t spared, SearchFilter filter, Detail detail) {
+  Spec sooner = spec;
+  sooner.deadline_us -= spared * spec.period_us;
+  std::optional<Refusal> refusal;
+  Parts penalized;
+  for (int round = 0; round < kMostFirstGrants; ++round) {
+    Plan first = [&] {
+      const Marking marking(search.marks(), penalized, kPenalized);
+      return plan_first(search, sooner, filter, round == 0 ? detail : Detail::none);
+    }();
+    if (std::holds_alternative<Refusal>(first)) return refusal ? std::move(*refusal) : std::move(first);
+    Protector protector(search, spec, with_unavoidable(search, spec, std::get<Grants>(first)), 0);
+    const std::optional<PartIndex> unsurvived = protector.run();
+    if (!unsurvived) return protector.added();
+    if (!refusal) refusal = no_other_way(search.plant(), *unsurvived);
+    if (spec.standby || std::ranges::count(penalized, *unsurvived) > 0) break;
+    penalized.push_back(*unsurvived);
+  }
+  return std::move(*refusal);
+}
+
+}  // namespace
+
+Plan plan_protection(GrantSearch& search, const Spec& spec, std::span<const GrantPtr> kept) {
+  Protector protector(search, spec, {kept.begin(), kept.end()}, kept.size());
+  if (const std::optional<PartIndex> unsurvived = protector.run()) return no_other_way(search.plant(), *unsurvived);
+  Grants added = protector.added();
+  const Exposure exposure = exposure_with(search.plant(), spec, {kept.begin(), kept.end()});
+  if (!added.empty() || exposure.missing.empty()) return added;
+  return too_long_a_gap(search.plant(), exposure);
+}
+
+// The steps towards a survival time do not depend on it, so a request for the one on offer takes the same steps.
+Plan plan_protected(GrantSearch& search, const Spec& spec, SearchFilter filter, Detail detail) {
+  std::int32_t spared = spec.standby ? 0 : periods_to_spare(spec);
+  Plan plan = plan_sparing(search, spec, spared, filter, spared == 0 ? detail : Detail::none);
+  if (std::holds_alternative<Refusal>(plan) && spared > 0)
+    plan = plan_sparing(search, spec, spared = 0, filter, detail);
+  const std::int32_t periods = (spec.deadline_us - 1) / spec.period_us;
+  std::optional<Exposure> best;
+  while (const Grants* grants = std::get_if<Grants>(&plan)) {
+    Exposure exposure = spec.survival_us ? exposure_with(search.plant(), spec, *grants) : Exposure{};
+    if (exposure.missing.empty()) return plan;
+    if (!best || exposure.gap_us < best->gap_us) best = std::move(exposure);
+    spared += 1 + periods / kSurvivalSteps;
+    if (spared > periods) break;
+    plan = plan_sparing(search, spec, spared, filter, Detail::none);
+  }
+  return best ? too_long_a_gap(search.plant(), *best) : std::move(plan);
+}
+
+}  // namespace hollowmere::planner
