@@ -4,33 +4,17 @@
 #include <fmt/format.h>
 #include <boost/json/serialize.hpp>
 #include <csignal>
-#include <thread>
 
 #include "base/error.h"
 #include "client/calls.h"
-#include "client/interrupt.h"
+#include "cluster/fault_socket.h"
 #include "cluster/process.h"
 #include "format/text.h"
-#include "net/command_socket.h"
 
 namespace hollowmere::lab {
 namespace {
 
 constexpr Micros kPatience = 20 * kSecond;
-
-// A process that has just been started takes a moment to listen, and to learn its share of the plant.
-void tell(const cluster::Process& process, const std::string& line) {
-  for (const Micros end = monotonic_now() + kPatience;; std::this_thread::sleep_for(std::chrono::milliseconds(5))) {
-    client::throw_if_interrupted();
-    try {
-      net::send_command(process.fault_socket, line);
-      return;
-    } catch (const std::runtime_error&) {
-      if (!cluster::is_running(process)) throw std::runtime_error(cluster::obituary(process));
-      if (monotonic_now() > end) throw;
-    }
-  }
-}
 
 }  // namespace
 
@@ -193,7 +177,7 @@ void FaultInjector::instruct(std::size_t agent, const char* op, const Named& nam
   for (const LinkIndex link : named.links) links.emplace_back(plant_->links()[link].id);
   boost::json::object command{{"op", op}, {"nodes", nodes}, {"links", links}};
   if (std::string_view(op) == "skew") command["offset_us"] = offset_us;
-  tell(manifest_.agents[agent], boost::json::serialize(command));
+  cluster::tell(manifest_.agents[agent], boost::json::serialize(command));
 }
 
 void FaultInjector::instruct_in_full(std::size_t agent) const {
@@ -225,8 +209,8 @@ FaultInjector::Done FaultInjector::apply(const Event& event) {
   }
   for (const std::size_t index : controllers) {
     const cluster::Process& process = manifest_.controllers[index];
-    if (event.op == Event::Op::cut) tell(process, "cut");
-    if (restores && !restarted_.contains(&process)) tell(process, "restore");
+    if (event.op == Event::Op::cut) cluster::tell(process, "cut");
+    if (restores && !restarted_.contains(&process)) cluster::tell(process, "restore");
   }
   return {at, controllers};
 }

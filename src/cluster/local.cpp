@@ -11,6 +11,7 @@
 #include "client/calls.h"
 #include "client/interrupt.h"
 #include "cluster/crowd.h"
+#include "cluster/fault_socket.h"
 #include "cluster/grouping.h"
 #include "cluster/members.h"
 #include "cluster/ports.h"
@@ -112,7 +113,13 @@ class Launch {
       start_missing(manifest_.agents, started_agents_);
       cores.confine_agents();
       start_missing(manifest_.controllers, started_controllers_);
-      if (!fresh_) follow_plant(end);
+      if (!fresh_) {
+        end_cuts(manifest_.controllers, manifest_.agents);
+        const PlantPtr running = follow_plant(end);
+        for (const Process& agent : manifest_.agents) {
+          if (std::ranges::count(started_agents_, agent.pid, &Process::pid) == 0) restore_parts(agent, *running);
+        }
+      }
       await_controllers(manifest_, end, true);
       cores.confine_controllers();
     } catch (...) {
@@ -201,11 +208,11 @@ class Launch {
     manifest_.save();
   }
 
-  // The running plant may have gained or lost nodes since the agents were shared out.
-  void follow_plant(Micros end) {
+  // The running plant may have gained or lost nodes since the agents were shared out. Returns it.
+  PlantPtr follow_plant(Micros end) {
     await_controllers(manifest_, end, false);
     client::Client client(manifest_.client_settings());
-    const PlantPtr running = client::fetch_plant(client);
+    PlantPtr running = client::fetch_plant(client);
     if (plant_ && text_of(*running) != text_of(*plant_)) {
       progress_(fmt::format("The cluster keeps its own plant, which differs from {}. `hollowmere plant -f` changes it.",
                             options_.plant_file.string()));
@@ -226,6 +233,7 @@ class Launch {
     std::erase_if(hosts, [&](const std::string& node) { return !unhosted.contains(node); });
     add_agents(manifest_, hosts, std::max(allowance, manifest_.agents.size() + 1) - manifest_.agents.size());
     start_missing(manifest_.agents, started_agents_);
+    return running;
   }
 
   void undo() {

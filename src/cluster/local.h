@@ -25,7 +25,8 @@ struct UpOptions {
   Micros timeout_us = 120 * kSecond;
 };
 
-// Starts what is not running, and returns once every controller is ready. If it throws, it has stopped what it started.
+// Starts what is not running, undoes simulated faults, and returns once every controller is ready. If it throws, it has
+// stopped what it started.
 Manifest up(const UpOptions& options, const Progress& progress);
 
 // Stops everything and keeps the data. Returns the number of processes that it ended.

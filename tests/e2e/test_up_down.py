@@ -57,6 +57,16 @@ class UpTest(harness.TestCase):
         self.assertEqual(pids(cluster.manifest)[1:], pids(before)[1:])
         self.assertEqual(cluster.request("GET", "/v1/chains/c1", controller=0).status, 200)
 
+    def test_undoes_the_faults_that_a_replay_left(self):
+        cluster = self.start(agents=2)
+        faults = [{"op": "fail", "how": "pause", "links": ["sw-1:sw-2", "cam-2:cell"], "nodes": ["edge-2"]},
+                  {"op": "skew", "nodes": ["edge-3"], "offset_us": 5000}, {"op": "cut", "controllers": [2]}]
+        cluster.replay([{"at_ms": 1, **fault} for fault in faults])
+        harness.wait_for(lambda: any(part.get("link") == "sw-1:sw-2" for part in cluster.get("/v1/cluster")["parts"]))
+        cluster.up()
+        harness.wait_for(lambda: cluster.cli("status", expect=None).returncode == 0, "a healthy cluster")
+        self.assertEqual(cluster.get("/v1/cluster")["parts"], [])
+
     def test_follows_a_plant_that_gained_and_lost_nodes(self):
         cluster = self.start()
         changed = json.loads(json.dumps(harness.plant()).replace("edge-3", "edge-9"))

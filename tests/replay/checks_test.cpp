@@ -1,4 +1,4 @@
-// The demo's checks are worth something only if its checks can fail.
+// The demo is worth something only if its checks can fail.
 
 #include "replay/checks.h"
 
