@@ -8,8 +8,6 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
-#include "net/spin.h"
-
 namespace hollowmere::api {
 
 namespace asio = boost::asio;
@@ -20,18 +18,14 @@ thread_local const Executor* running = nullptr;
 
 }  // namespace
 
-Executor::Executor(const char* name, unsigned threads, Priority priority, bool spins)
+Executor::Executor(const char* name, unsigned threads, Priority priority)
     : context_(std::make_unique<asio::io_context>(static_cast<int>(threads))) {
   for (unsigned index = 0; index < threads; ++index) {
-    threads_.emplace_back([this, name, priority, spins, work = asio::make_work_guard(*context_)] {
+    threads_.emplace_back([this, name, priority, work = asio::make_work_guard(*context_)] {
       pthread_setname_np(pthread_self(), name);
       set_thread_priority(priority);
       running = this;
-      if (!spins) context_->run();
-      while (context_->run_one() > 0) {
-        while (net::spin(*context_, monotonic_now() + net::kSpinFor)) {
-        }
-      }
+      context_->run();
     });
   }
 }

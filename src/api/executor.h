@@ -20,8 +20,7 @@ class Executor {
  public:
   using Task = std::function<void()>;
 
-  // For `spins`, see net/spin.h.
-  Executor(const char* name, unsigned threads, Priority priority = Priority::normal, bool spins = false);
+  Executor(const char* name, unsigned threads, Priority priority = Priority::normal);
   ~Executor();
   Executor(const Executor&) = delete;
   Executor& operator=(const Executor&) = delete;

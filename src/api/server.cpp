@@ -59,7 +59,7 @@ unsigned thread_count(const Settings& settings) {
 
 std::vector<ExecutorPtr> make_loops(unsigned count) {
   std::vector<ExecutorPtr> loops(count);
-  for (ExecutorPtr& loop : loops) loop = std::make_shared<Executor>("api-loop", 1, Priority::normal, true);
+  for (ExecutorPtr& loop : loops) loop = std::make_shared<Executor>("api-loop", 1);
   return loops;
 }
 

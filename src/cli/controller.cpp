@@ -9,7 +9,6 @@
 #include "cli/command.h"
 #include "net/command_socket.h"
 #include "net/own_address.h"
-#include "net/spin.h"
 #include "server/controller_host.h"
 
 namespace hollowmere::cli {
@@ -94,8 +93,7 @@ void serve(const Arguments& arguments, const Setup& setup, net::Loop& loop, cons
        {"tls", !setup.api.key_file.empty()},
        {"planners", setup.threads.planners}});
   host.start(on_fatal);
-  net::SpinGovernor governor(usable_cores());
-  while (!loop.stopped()) loop.turn(governor.review(monotonic_now()));
+  while (!loop.stopped()) loop.turn();
 }
 
 int run_controller(const Arguments& arguments) {

@@ -10,7 +10,7 @@
 #include "base/error.h"
 #include "client/calls.h"
 #include "client/interrupt.h"
-#include "cluster/crowd.h"
+#include "cluster/cpu_share.h"
 #include "cluster/fault_socket.h"
 #include "cluster/grouping.h"
 #include "cluster/members.h"
@@ -108,10 +108,8 @@ class Launch {
     try {
       for (const char* folder : {"logs", "faults"}) fs::create_directory(manifest_.dir / folder);
       if (fresh_) seed();
-      const CoreDivision cores(manifest_);
       // Agents first: controllers that heard only some of them would find the others failed.
       start_missing(manifest_.agents, started_agents_);
-      cores.confine_agents();
       start_missing(manifest_.controllers, started_controllers_);
       if (!fresh_) {
         end_cuts(manifest_.controllers, manifest_.agents);
@@ -121,7 +119,6 @@ class Launch {
         }
       }
       await_controllers(manifest_, end, true);
-      cores.confine_controllers();
     } catch (...) {
       undo();
       throw;

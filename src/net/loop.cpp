@@ -3,14 +3,11 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
-#include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <optional>
-
-#include "net/spin.h"
 
 namespace hollowmere::net {
 
@@ -20,17 +17,14 @@ struct Loop::State {
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> busy = asio::make_work_guard(context);
   std::optional<asio::signal_set> signals;
-  std::atomic<Micros> awake_until = 0;
 };
 
 Loop::Loop() : state_(std::make_unique<State>()) {}
 Loop::~Loop() = default;
 
 void Loop::turn(Micros until) {
-  if (!spin(context(), std::min(until, state_->awake_until.load()))) {
-    const Micros wait = std::min(until - monotonic_now(), 3600 * kSecond);
-    if (wait > 0) context().run_one_for(std::chrono::microseconds(wait));
-  }
+  const Micros wait = std::min(until - monotonic_now(), 3600 * kSecond);
+  if (wait > 0) context().run_one_for(std::chrono::microseconds(wait));
   // Enough for a look at each of a few sockets, even if the thread loses its core meanwhile.
   constexpr int kLeastHandlers = 32;
   const Micros enough = monotonic_now() + kMillisecond;
@@ -39,15 +33,6 @@ void Loop::turn(Micros until) {
   }
 }
 
-// A loop that is woken needs no second call for a while. One that would otherwise doze off soon gets another.
-void Loop::rouse() {
-  const Micros now = monotonic_now();
-  if (!may_spin() || state_->awake_until > now + kSpinFor / 2) return;
-  state_->awake_until = now + kSpinFor;
-  post([] {});
-}
-
-void Loop::stay_awake() { state_->awake_until = monotonic_now() + kSpinFor; }
 void Loop::post(std::function<void()> task) { asio::post(context(), std::move(task)); }
 void Loop::stop() { context().stop(); }
 bool Loop::stopped() const { return state_->context.stopped(); }

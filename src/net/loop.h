@@ -21,11 +21,7 @@ class Loop {
   // runs what is ready. Under a flood it returns after about a millisecond, so that the caller's own work goes on.
   void turn(Micros until = kNever);
 
-  // More work is likely soon: see net/spin.h.
-  void stay_awake();
-
-  // These four are safe from any thread. The first is stay_awake, and wakes the loop ahead of its work.
-  void rouse();
+  // These three are safe from any thread.
   void post(std::function<void()> task);
   void stop();
   [[nodiscard]] bool stopped() const;

@@ -60,7 +60,6 @@ void ControllerHost::start(const OnFatal& on_fatal) {
 void ControllerHost::apply(std::vector<EntryReader::Read> reads) {
   thread_.post([this, reads = std::move(reads)]() mutable {
     for (auto& [notice, decoded] : reads) core_.on_notice(notice, monotonic_now(), std::move(decoded));
-    thread_.loop().stay_awake();
   });
 }
 
@@ -75,13 +74,11 @@ void ControllerHost::simulate(std::string_view fault) {
 }
 
 void ControllerHost::call(controller::Request request, std::function<void(controller::Reply)> done) {
-  const bool needs_log = !std::holds_alternative<controller::ReadCluster>(request);
   std::unique_lock lock(calls_mutex_);
   calls_.push_back({std::move(request), std::move(done)});
   if (calls_.size() > 1) return;
   lock.unlock();
   thread_.post([] {});
-  if (needs_log) replica_.rouse();
 }
 
 PlantPtr ControllerHost::plant() const {
@@ -141,7 +138,6 @@ void ControllerHost::take_calls(Micros now) {
     const std::lock_guard lock(calls_mutex_);
     calls.swap(calls_);
   }
-  if (!calls.empty()) thread_.loop().stay_awake();
   for (Call& call : calls) {
     waiting_.emplace(next_request_, std::move(call.done));
     core_.on_request(next_request_++, std::move(call.request), now);

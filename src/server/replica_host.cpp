@@ -47,14 +47,8 @@ void ReplicaHost::stop() {
   snapshot_writer_.stop();
 }
 
-void ReplicaHost::rouse() {
-  thread_.loop().rouse();
-  log_writer_.loop().rouse();
-}
-
 void ReplicaHost::submit(replica::Term term, replica::Bytes entry) {
   thread_.post([this, term, entry = std::move(entry)] { replica_.submit(term, entry); });
-  log_writer_.loop().rouse();
 }
 
 void ReplicaHost::hurry() {
@@ -102,11 +96,9 @@ Micros ReplicaHost::round() {
 // A write that throws is never reported as done, so nothing is confirmed on the strength of it.
 void ReplicaHost::store(replica::Output& output) {
   if (output.log_write) {
-    thread_.loop().stay_awake();
     log_writer_.post([this, write = std::move(*output.log_write)] {
       store_.write(write);
       thread_.post([this] { replica_.log_written(monotonic_now()); });
-      log_writer_.loop().stay_awake();
     });
   }
   if (output.snapshot_write) {

@@ -26,8 +26,6 @@ class ReplicaHost {
   void start(OnNotices on_notices, const OnFatal& on_fatal);
   void stop();
 
-  // An entry is on its way: the threads that it will pass wake up side by side, and not one after another.
-  void rouse();
   void submit(replica::Term term, replica::Bytes entry);
   void hurry();
   // For Replica::applier_ran. It wakes no thread.

@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "cluster/crowd.h"
 #include "workload/generate.h"
 
 namespace hollowmere::cluster {
@@ -42,19 +41,6 @@ TEST(Grouping, AnAgentOfALargePlantHasFewNeighbours) {
     if (a != b) pairs.emplace(std::minmax(a, b));
   }
   EXPECT_LT(pairs.size(), 7 * groups.size() / 4);
-}
-
-TEST(Crowd, AgentsGiveUpCoresOnlyIfTheyAreVeryManyAndCanSpareThem) {
-  const auto given = [](std::size_t agents, double traffic, std::size_t cores) {
-    Manifest manifest{.traffic = traffic};
-    manifest.controllers.resize(3);
-    manifest.agents.assign(agents, Process{.nodes = std::vector<std::string>(13)});
-    return cores_for_controllers(manifest, cores);
-  };
-  EXPECT_EQ(given(1000, 0.01, 32), 14);
-  EXPECT_EQ(given(1000, 1, 32), 0);
-  EXPECT_EQ(given(1000, 0.01, 16), 0);
-  EXPECT_EQ(given(524, 0.01, 32), 0);
 }
 
 }  // namespace

@@ -135,6 +135,7 @@ class Networks(harness.TestCase):
         shell("ip link set lo down")
         time.sleep(3)  # every connection is given up
         shell("ip link set lo up")
+        wait_for(lambda: json.loads(self.cli("status", expect=None).stdout).get("ready"), "leader and agent", PROMPT_S)
         self.run_chain("c1")
 
     def test_a_silent_name_holds_up_no_agent_and_no_command(self):
