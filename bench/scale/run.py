@@ -100,6 +100,24 @@ class Rows:
         yield from self.replay_site([{"at_ms": 4000, "op": "fail", "how": "pause", "controllers": ["leader"],
                                       "nodes": random.Random(1).sample(edges, 100)}])
 
+    def starved(self) -> Figures:
+        """In the burst, one follower stalls and 300 edge nodes fall silent, while the other has a single core."""
+        edges = [node["id"] for node in self.site.plant()["nodes"] if node["kind"] == "edge"]
+        events = self.site.events()
+        with self.start_site(self.arguments.agents) as cluster:
+            cluster.replay([event for event in events if event["at_ms"] == 0])
+            time.sleep(10)  # the agents spread out
+            leader = cluster.cli_json("status")["leader"]
+            stalled, starved = (index for index in range(3) if index != leader)
+            for task in Path(f"/proc/{cluster.manifest['controllers'][starved]['pid']}/task").iterdir():
+                os.sched_setaffinity(int(task.name), {max(os.sched_getaffinity(0))})
+            faults = [{"at_ms": 4000, "op": "fail", "how": "pause", "controllers": [stalled],
+                       "nodes": random.Random(1).sample(edges, 300)},
+                      {"at_ms": 7000, "op": "restore", "controllers": ["all"]}]
+            burst = [event for event in events if event["at_ms"] > 0]
+            report = cluster.replay(sorted(burst + faults, key=itemgetter("at_ms")))
+            yield {key: report[key] for key in ("changes", "waits_ms", "faults", "false_alarms")}
+
     def herd(self) -> Figures:
         """With TLS, a minority of followers stall for 3 s, and all their agents look for another controller."""
         for count in (3, 5):
@@ -307,8 +325,8 @@ def backbones(folder: Path, used: int) -> Workload:
 
 
 def main() -> None:
-    names = ["one-client", "saturation", "threads", "controllers", "burst", "burst-with-faults", "herd", "frames",
-             "hot-link", "restart", "soak", "stalls", "agents", "commands"]
+    names = ["one-client", "saturation", "threads", "controllers", "burst", "burst-with-faults", "starved", "herd",
+             "frames", "hot-link", "restart", "soak", "stalls", "agents", "commands"]
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("rows", nargs="+", choices=names)
     parser.add_argument("--works", type=Path, help="a folder with plant.json and scenario.jsonl (default: generated)")

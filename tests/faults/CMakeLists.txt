@@ -3,3 +3,4 @@ add_python_tests()
 set_tests_properties(faults.test_faults PROPERTIES COST 100)
 
 add_preloaded_library(restless_clock)
+add_preloaded_library(stepped_clock)

@@ -12,6 +12,12 @@ from endpoint import Access, wait_for
 BINARY = os.path.abspath(os.environ.get("HOLLOWMERE", Path(__file__).parents[2] / "build/bin/hollowmere"))
 
 
+def preloading(name):
+    """The loader splits its variable at spaces, so it gets the folder and the name apart."""
+    library = Path(BINARY).with_name(name).resolve(strict=True)
+    return {"LD_LIBRARY_PATH": str(library.parent), "LD_PRELOAD": library.name}
+
+
 class Process:
     """Held by a pidfd, so that no signal can reach a later process with the same number."""
 
@@ -37,11 +43,11 @@ class Process:
         if self._child:
             self._child.wait()
 
-    def start(self):
+    def start(self, **variables):
         os.close(self._handle)
         with open(self.entry["log"], "ab") as log:
             self._child = subprocess.Popen(self.entry["argv"], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                           env=self._environment)
+                                           env=self._environment | variables)
         self._handle = os.pidfd_open(self._child.pid)
 
     def ask(self, line):
@@ -70,9 +76,7 @@ class LocalCluster:
         (self.folder / "plant.json").write_text(json.dumps(plant))
         environment = dict(os.environ)
         if restless_clocks:
-            # The loader splits this variable at spaces, so it gets the folder and the name apart.
-            library = Path(BINARY).with_name("restless_clock.so").resolve(strict=True)
-            environment.update(LD_LIBRARY_PATH=str(library.parent), LD_PRELOAD=library.name)
+            environment.update(preloading("restless_clock.so"))
         hosts = sum(node["kind"] != "device" for node in plant["nodes"])
         subprocess.run([BINARY, "up", self.folder / "plant.json", "--dir", self.folder / "cluster", "--controllers",
                         str(controllers), "--agents", str(hosts), *["--tls"] * tls],
@@ -102,6 +106,11 @@ class LocalCluster:
             if reply.code == 200 and reply.body["leader"] == index:
                 return index
         return None
+
+    def controller_of(self, node, asked=0):
+        """The one that the node's agent subscribes to, if any."""
+        agents = (self.ask(asked, "/v1/cluster").body or {}).get("agents", [])
+        return next((agent.get("controller") for agent in agents if agent["node"] == node), None)
 
     def idle_controllers(self):
         """Those that cannot serve a linearizable read, or are still in quarantine."""

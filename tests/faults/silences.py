@@ -8,10 +8,8 @@ from collections import deque
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from functools import partial
-from itertools import cycle
 
 import arena
-from dialling import from_its_own, order_of_tries
 from endpoint import wait_for
 from injector import RECOVERY_S, ControllerStage
 from record import now
@@ -25,10 +23,6 @@ FAULT_S = 3.5
 
 
 class SilenceStage(ControllerStage):
-    def __init__(self, cluster, record, seed):
-        super().__init__(cluster, record, seed)
-        self._orders = {}
-
     def scenes(self):
         return [partial(self.lose_node, node) for node in WITNESSES]
 
@@ -37,16 +31,11 @@ class SilenceStage(ControllerStage):
         wait_for(lambda: self.cluster.ask(0, "/v1/cluster").body.get("ready"), RECOVERY_S)
         self.hold(1, 1.5)  # The clients put chains on the node again.
 
-    def order(self, witness):
-        """The witness's own controller first. Mostly the rest follow as it would try them, and else in any order."""
-        agent = self.cluster.agent_of(witness)
-        if witness not in self._orders:
-            with self.cut("partial cut", self.everyone, ["cut agents"]):
-                self._orders[witness] = order_of_tries(agent, len(self.everyone))
-            self.recover()
-        first, *rest = from_its_own(self.cluster, witness, self._orders[witness])
-        shuffled = self.rng.sample(rest, len(rest))
-        return [first, *self.rng.choice([rest, rest, rest, shuffled])]
+    def next_to_silence(self, witness, silent):
+        """Mostly the witness's own controller, so that the silence chases it, and else any."""
+        others = [index for index in self.everyone if index not in silent]
+        own = self.cluster.controller_of(witness, asked=others[0])
+        return own if own in others and self.rng.random() < 0.75 else self.rng.choice(others)
 
     def silence(self, index, how):
         """It lasts until the result is closed."""
@@ -59,11 +48,11 @@ class SilenceStage(ControllerStage):
             raise RuntimeError(f"controller {index} was not back in {RECOVERY_S} s")
         time.sleep(PROBE_S)
 
-    def silence_in_turn(self, order, hows, step_s, since, until):
+    def silence_in_turn(self, witness, step_s, since, until):
         time.sleep(max(0, since - now()))
         silent, due = deque(), since
         try:
-            for index, how in cycle(zip(order, hows)):
+            while True:
                 if len(silent) == self.minority:
                     due += step_s
                     time.sleep(max(0, min(due, until) - now()))
@@ -72,19 +61,18 @@ class SilenceStage(ControllerStage):
                     oldest, fault = silent.popleft()
                     fault.close()
                     self.await_return(oldest)
-                silent.append((index, self.silence(index, how)))
+                index = self.next_to_silence(witness, dict(silent))
+                silent.append((index, self.silence(index, self.rng.choice(["pause", "cut agents"]))))
         finally:
             for _, fault in silent:
                 fault.close()
 
     def lose_node(self, node):
         """The silences begin between just before the fault and just before its verdict."""
-        order = self.order(WITNESSES[node])
-        hows = [self.rng.choice(["pause", "cut agents"]) for _ in order]
         how, step_s = self.rng.choice(["kill", "pause"]), self.rng.uniform(0.3, 0.7)
         delay_s = self.rng.uniform(0, LEAD_S + 0.85)
         with ThreadPoolExecutor(1) as thread:
-            silences = thread.submit(self.silence_in_turn, order, hows, step_s, now() + delay_s,
+            silences = thread.submit(self.silence_in_turn, WITNESSES[node], step_s, now() + delay_s,
                                      now() + LEAD_S + FAULT_S)
             time.sleep(LEAD_S)
             with self.stopped(how, self.cluster.agent_of(node), nodes=[node]):

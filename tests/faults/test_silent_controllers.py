@@ -1,12 +1,6 @@
-"""A witness gets its word through while a majority of controllers would answer it, whichever ones those are.
-
-The silent minority is always the controller that the witness is trying, and the one that it would try next. So an
-agent that waits for one after another never gets through, and no clock is needed to tell.
-"""
+"""A witness gets its word through while a majority of controllers would answer it, whichever ones those are."""
 from collections import deque
-from itertools import cycle
 
-from dialling import dialled, from_its_own, order_of_tries
 from test_manual import ManualTest, job
 
 
@@ -17,31 +11,36 @@ class SilentControllers(ManualTest):
         for index in indexes:
             self.cluster.controllers[index].command(command)
 
-    def learn_order(self, agent):
-        self.tell("cut agents", range(self.CONTROLLERS))
-        order = order_of_tries(agent, self.CONTROLLERS)
-        self.tell("restore", range(self.CONTROLLERS))
-        self.until(lambda: self.expect(200, "GET", "/v1/cluster")["ready"])
-        return order
-
-    def test_the_only_witness_is_heard_though_the_silence_keeps_ahead_of_it(self):
-        witness = self.cluster.agent_of("east")
-        order = self.learn_order(witness)
+    def test_the_only_witness_is_heard_though_each_controller_that_it_turns_to_falls_silent(self):
         self.run_chain("pinned", job("busy"))
         self.await_frames("pinned")
-        turns = cycle(from_its_own(self.cluster, "east", order))
-        silent = deque([next(turns), next(turns)])
+        silent = deque()
 
         def is_revoked():
-            if dialled(witness) == [silent[1]]:
-                self.tell("restore", [silent.popleft()])
-                silent.append(next(turns))
-                self.tell("cut agents", [silent[1]])
+            own = self.cluster.controller_of("east")
+            if own is not None and own not in silent:
+                if len(silent) == 2:
+                    self.tell("restore", [silent.popleft()])
+                silent.append(own)
+                self.tell("cut agents", [own])
             return self.get("pinned")["state"] == "revoked"
 
-        self.tell("cut agents", silent)
         try:
+            is_revoked()
             with self.fault("silence", "busy"):
                 self.until(is_revoked)
         finally:
             self.tell("restore", silent)
+
+    def test_a_leader_that_hears_no_agent_judges_by_what_the_others_hear(self):
+        healthy = self.run_chain("healthy", job("safe-1"))
+        self.run_chain("pinned", job("spare-1"))
+        leader = self.until(lambda: [index for index in [self.cluster.leader()] if index is not None])
+        self.tell("cut agents", leader)
+        try:
+            with self.fault("silence", "spare-1"):
+                self.assertEqual(self.await_clear_of("pinned", "spare-1")["state"], "revoked")
+                self.run_chain("new", job("safe-2"))
+        finally:
+            self.tell("restore", leader)
+        self.assertEqual(self.get("healthy")["grants"], healthy["grants"])
