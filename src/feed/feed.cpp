@@ -9,6 +9,7 @@
 #include "feed/welcome.h"
 #include "ledger/lifecycle.h"
 #include "model/chain_diff.h"
+#include "model/timers.h"
 #include "protocol/agent_view.h"
 
 namespace hollowmere::feed {
@@ -113,7 +114,7 @@ void Feed::admit(Session& session, const ledger::Tables& tables) {
 }
 
 void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
-  for (Start& start : std::exchange(starts_, {})) propose_start(ledger, std::move(start));
+  for (Start& start : std::exchange(starts_, {})) propose_start(ledger, std::move(start), plant_now);
   for (const auto& [id, number] : std::exchange(admitting_, {})) {
     if (Session* session = find_subscriber(id, number)) admit(*session, ledger.tables());
   }
@@ -127,7 +128,7 @@ void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
   }
 }
 
-void Feed::propose_start(const ledger::Ledger& ledger, Start start) {
+void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime now) {
   protocol::Started& started = start.started;
   const ChainPtr chain = ledger.find(started.chain);
   if (!chain || !is_instant(started.first_release_us)) return;
@@ -135,6 +136,11 @@ void Feed::propose_start(const ledger::Ledger& ledger, Start start) {
   if (holding == chain->grants.end() || holding->phase != Phase::installing) return;
   const Session* source = owners_[holding->spec->source];
   if (source == nullptr || source->id != start.session) return;
+  // A source whose clock has jumped ahead must not put its chain's start, and the end of the old grant, into the
+  // future.
+  const Micros period_us = holding->spec->period_us;
+  const Micros ahead_us = started.first_release_us - micros(now) - period_us;
+  if (ahead_us > micros(timers::kOverdueAfter)) started.first_release_us -= ahead_us / period_us * period_us;
   log_.propose({ledger::Started{std::move(started.chain), started.grant, started.first_release_us}}, {});
 }
 

@@ -82,7 +82,7 @@ class Feed {
   // Null if it has closed or subscribed afresh.
   Session* find_subscriber(SessionId id, std::uint64_t number);
   void admit(Session& session, const ledger::Tables& tables);
-  void propose_start(const ledger::Ledger& ledger, Start start);
+  void propose_start(const ledger::Ledger& ledger, Start start, PlantTime now);
   void join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now);
   [[nodiscard]] bool has_devices(const Session& session) const;
   void stop_feeding(Session& session);

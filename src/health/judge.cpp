@@ -125,7 +125,8 @@ class Evaluation {
         }
         best = std::min(best, link.condition);
         const Testimony& own = evidence_.of(node);
-        const bool outlived_it = own.report_on(port.link) != nullptr;
+        const LinkReport* report = own.report_on(port.link);
+        const bool outlived_it = report != nullptr && report->state == LinkState::silent;
         together |= !outlived_it && std::chrono::abs(own.sent() - link.since) < timers::kOverdueAfter;
       }
     }

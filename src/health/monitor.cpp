@@ -29,7 +29,10 @@ protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, con
   if (!clock_.is_sure() || at.tables == nullptr) return {};
   const PlantTime now = *clock_.read(at.now);
   if (evidence_.hear(*at.tables->plant, boot, heartbeat, now)) note_news(at, heartbeat.links.reports);
-  return {offer(at), protocol::Clock{heartbeat.local_us, micros(now)}};
+  // Out of touch with the leader, it would not notice a step of its own clock.
+  const Offer service = offer(at);
+  return service == Offer::none ? protocol::Ack{}
+                                : protocol::Ack{service, protocol::Clock{heartbeat.local_us, micros(now)}};
 }
 
 void Monitor::note_news(const Situation& at, const std::vector<protocol::LinkReport>& reports) {

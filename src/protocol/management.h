@@ -85,7 +85,7 @@ enum class Offer : std::uint8_t {
 
 struct Ack {
   Offer offer = Offer::none;
-  std::optional<Clock> clock;  // if this controller knows the time
+  std::optional<Clock> clock;  // with any offer
   TAGS(offer = 1, clock = 2);
 };
 

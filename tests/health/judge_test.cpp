@@ -111,6 +111,8 @@ TEST_F(Verdicts, ASilenceIsSuspectThenDownThenFailedByItsAgeAlone) {
 }
 
 TEST_F(Verdicts, ADeadSwitchAndItsDevicesAreSuspectWithItsLinks) {
+  says[{sw(0), ring_link(0)}] = says[{sw(0), ring_link(5)}] = says[{sw(0), edge_link(0)}] = LinkState::held;
+  pass(10ms);
   dead[sw(0)] = now;
   pass(50ms);
   for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::suspect);
