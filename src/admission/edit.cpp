@@ -4,6 +4,7 @@
 
 #include "analysis/proof.h"
 #include "ledger/ledger.h"
+#include "model/protection.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -16,13 +17,27 @@ bool still_serves(const Plant& plant, const Spec& spec, const Grant& grant) {
   return rebound.programs == grant.programs;
 }
 
+// What a chain has to survive follows from its level of protection, and from the nodes that its stages may use.
+bool still_protects(const Plant& plant, const Spec& before, const Spec& spec, std::span<const Grant* const> grants) {
+  if (spec.protection == Protection::none) return true;
+  const auto same_nodes = [](const Stage& a, const Stage& b) { return a.needs == b.needs && a.on == b.on; };
+  if (spec.protection > before.protection || spec.standby != before.standby ||
+      !std::ranges::equal(spec.stages, before.stages, same_nodes)) {
+    return false;
+  }
+  return exposure_of(plant, spec, grants).missing.size() <= exposure_of(plant, before, grants).missing.size();
+}
+
 }  // namespace
 
 bool plan_edit(planner::Planner& planner, const Plant& plant, const Chain& present, ledger::Put& put) {
   std::vector<GrantId> ids = ledger::present_grants(present);
   const auto grant_of = [&](GrantId id) { return std::ranges::find(present.grants, id, &Holding::id)->grant; };
-  const auto serves = [&](GrantId id) { return still_serves(plant, *put.spec, *grant_of(id)); };
-  if (ids.empty() || !std::ranges::all_of(ids, serves)) return false;
+  std::vector<const Grant*> grants;
+  for (const GrantId id : ids) {
+    if (!still_serves(plant, *put.spec, *grants.emplace_back(grant_of(id).get()))) return false;
+  }
+  if (ids.empty() || !still_protects(plant, *present.spec, *put.spec, grants)) return false;
   std::vector<GrantPtr> standby;
   if (put.spec->standby && !present.spec->standby) {
     planner::Plan plan = planner.plan(*put.spec, {.twin = grant_of(ids.front()), .explain = false});

@@ -21,32 +21,38 @@ class Planner::Impl {
   Plan plan(const Spec& spec, const PlanOptions& options) {
     search_.set_hints({options.near.get(), std::max(options.shares, 1U), options.share});
     if (!options.protects.empty()) return plan_protection(search_, spec, options.protects);
-    if (auto grants = try_on_own_nodes(spec, options)) return std::move(*grants);
-    if (auto grants = plan_around(options.avoid, spec, options)) return std::move(*grants);
-    return plan_anywhere(spec, options);
+    if (!options.alone && !options.twin) return plan_whole(spec, options);
+    Spec plain = spec;
+    plain.standby = false;
+    plain.protection = Protection::none;
+    Plan plan = plan_whole(plain, options);
+    if (auto* grants = std::get_if<Grants>(&plan); grants != nullptr && spec.protection != Protection::none)
+      *grants = with_unavoidable(search_, spec, *grants);
+    return plan;
   }
 
  private:
   using Grants = std::vector<GrantPtr>;
-  using Parts = std::vector<PartIndex>;
 
-  std::optional<Grants> try_as(const Spec& spec, const PlanOptions& options, const SearchFilter& filter) {
+  std::optional<Grants> try_as(const Spec& spec, const PlanOptions& options) {
     allow_effort(spec, options);
-    Plan plan = plan_as(spec, options, filter, Detail::none);
+    Plan plan = plan_as(spec, options, Detail::none);
     return plan.index() == 0 ? std::optional(std::get<Grants>(std::move(plan))) : std::nullopt;
   }
 
-  std::optional<Grants> try_in_phase(const Spec& spec, const PlanOptions& options, const SearchFilter& filter) {
+  std::optional<Grants> try_in_phase(const Spec& spec, const PlanOptions& options) {
     if (!options.release_us || spec.release_us || options.twin || !fits_period(*options.release_us, spec))
       return std::nullopt;
     Spec in_phase = spec;
     in_phase.release_us = options.release_us;
-    return try_as(in_phase, options, filter);
+    return try_as(in_phase, options);
   }
 
   // A cut cable costs no start-up if the stages can stay where they are.
   std::optional<Grants> try_on_own_nodes(const Spec& spec, const PlanOptions& options) {
-    if (!options.replaces || options.twin || spec.standby || startup_of(spec) == 0) return std::nullopt;
+    if (!options.replaces || options.twin || spec.standby || spec.protection != Protection::none ||
+        startup_of(spec) == 0)
+      return std::nullopt;
     Spec pinned = spec;
     for (std::size_t index = 0; index < spec.stages.size(); ++index) {
       const auto& programs = options.replaces->programs;
@@ -56,28 +62,25 @@ class Planner::Impl {
       if ((search_.marks()[node_part(use->node)] & kClosed) == 0) stage.on = {use->node};
     }
     if (pinned == spec) return std::nullopt;
-    auto grants = try_in_phase(pinned, options, {});
-    return grants ? std::move(grants) : try_as(pinned, options, {});
+    auto grants = try_in_phase(pinned, options);
+    return grants ? std::move(grants) : try_as(pinned, options);
   }
 
-  std::optional<Grants> plan_around(const Parts& parts, const Spec& spec, const PlanOptions& options) {
-    if (parts.empty()) return std::nullopt;
-    const Marking doubted(search_.marks(), parts, kDoubted);
-    const SearchFilter filter{.barred = static_cast<std::uint8_t>(SearchFilter{}.barred | kDoubted)};
-    auto grants = try_in_phase(spec, options, filter);
-    return grants ? std::move(grants) : try_as(spec, options, filter);
+  Plan plan_whole(const Spec& spec, const PlanOptions& options) {
+    if (auto grants = try_on_own_nodes(spec, options)) return std::move(*grants);
+    return plan_anywhere(spec, options);
   }
 
   Plan plan_anywhere(const Spec& spec, const PlanOptions& options) {
     no_phase_helps_ = false;
-    if (auto grants = try_in_phase(spec, options, {})) return std::move(*grants);
+    if (auto grants = try_in_phase(spec, options)) return std::move(*grants);
     // In another phase of its own, a chain would find other slots free.
     const auto in_phase = [&](const GrantPtr& own) { return own->release_us == options.release_us; };
     if (no_phase_helps_ && !options.explain &&
         std::ranges::all_of(search_.bookings().booked_for(chain_key(spec.id)), in_phase))
       return diagnose(search_, spec, {}, Detail::none);
     allow_effort(spec, options);
-    Plan plan = plan_as(spec, options, {}, options.explain ? Detail::full : Detail::none);
+    Plan plan = plan_as(spec, options, options.explain ? Detail::full : Detail::none);
     if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && refusal->best_deadline_us) {
       refusal->best_deadline_us = confirm_offer(spec, options, *refusal->best_deadline_us);
       if (refusal->best_deadline_us)
@@ -101,7 +104,7 @@ class Planner::Impl {
     Plan plan;
     const auto admits = [&](Micros deadline_us) {
       spec.deadline_us = static_cast<std::int32_t>(deadline_us);
-      plan = plan_as(spec, options, {}, Detail::none);
+      plan = plan_as(spec, options, Detail::none);
       return plan.index() == 0;
     };
     allow_effort(spec, options);
@@ -124,9 +127,8 @@ class Planner::Impl {
     return proven_us < offer_us && admits(proven_us) ? proven_us : offer_us;
   }
 
-  Plan plan_as(const Spec& spec, const PlanOptions& options, SearchFilter filter, Detail detail) {
-    filter.prefers_loaded = options.replaces != nullptr;
-    filter.wants_offer = detail == Detail::full;
+  Plan plan_as(const Spec& spec, const PlanOptions& options, Detail detail) {
+    const SearchFilter filter{.wants_offer = detail == Detail::full, .prefers_loaded = options.replaces != nullptr};
     if (options.twin) return plan_standby(search_, spec, *options.twin, filter, detail);
     if (spec.protection != Protection::none) return plan_protected(search_, spec, filter, detail);
     if (spec.standby) return plan_pair(search_, spec, filter, detail);
@@ -150,6 +152,11 @@ bool Planner::book(const GrantPtr& grant) { return impl_->search().bookings().bo
 void Planner::release(const Grant& grant) { impl_->search().bookings().release(grant); }
 
 void Planner::prefetch(std::span<const Grant* const> grants) const { impl_->search().bookings().prefetch(grants); }
+
+bool Planner::is_booked(const Grant& grant) const {
+  const std::span<const GrantPtr> booked = impl_->search().bookings().booked_for(grant.chain);
+  return std::ranges::any_of(booked, [&](const GrantPtr& one) { return *one == grant; });
+}
 
 void Planner::set_open(PartIndex part, bool open) { impl_->search().marks().set(part, kClosed, !open); }
 

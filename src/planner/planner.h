@@ -18,7 +18,7 @@ enum class Strategy : std::uint8_t { ladders, proven_guards, widened_slots, p99_
 struct PlanOptions {
   std::optional<std::int32_t> release_us;  // a repair keeps this phase where it can
   GrantPtr twin;                           // plan a standby for this booked grant: the same phase, and disjoint
-  std::vector<PartIndex> avoid;            // doubted parts, used only if there is no way round them all
+  bool alone = false;                      // one grant, whose standby or protection is planned later
   // The chain is out of service, and had this grant. Nodes that have loaded its programs come first, its own foremost.
   GrantPtr replaces;
   // The booked grants and fallbacks that a protected chain keeps, its best grant first. Only what they lack is planned.
@@ -48,6 +48,7 @@ class Planner {
   bool book(const GrantPtr& grant);
   bool book(const Grant& grant) { return book(std::make_shared<const Grant>(grant)); }
   void release(const Grant& grant);
+  [[nodiscard]] bool is_booked(const Grant& grant) const;
   // Starts fetching from memory what booking or releasing a wave of grants will touch.
   void prefetch(std::span<const Grant* const> grants) const;
 

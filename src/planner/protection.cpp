@@ -218,18 +218,6 @@ Refusal too_long_a_gap(const Plant& plant, const Exposure& best) {
           .best_survival_us = best.gap_us};
 }
 
-Grants with_unavoidable(GrantSearch& search, const Spec& spec, const Grants& grants) {
-  search.allow_effort(spec, 2);
-  const Parts unavoidable = unavoidable_parts(search, spec, *grants.front());
-  Grants marked;
-  for (const GrantPtr& grant : grants) {
-    Grant copy = *grant;
-    copy.unavoidable = unavoidable;
-    marked.push_back(std::make_shared<const Grant>(std::move(copy)));
-  }
-  return marked;
-}
-
 Plan plan_first(GrantSearch& search, const Spec& spec, SearchFilter filter, Detail detail) {
   search.allow_effort(spec, spec.standby ? 2 : 1);
   if (spec.standby) return plan_pair(search, spec, filter, detail);
@@ -262,6 +250,18 @@ Plan plan_sparing(GrantSearch& search, const Spec& spec, std::int32_t spared, Se
 }
 
 }  // namespace
+
+Grants with_unavoidable(GrantSearch& search, const Spec& spec, const Grants& grants) {
+  search.allow_effort(spec, 2);
+  const Parts unavoidable = unavoidable_parts(search, spec, *grants.front());
+  Grants marked;
+  for (const GrantPtr& grant : grants) {
+    Grant copy = *grant;
+    copy.unavoidable = unavoidable;
+    marked.push_back(std::make_shared<const Grant>(std::move(copy)));
+  }
+  return marked;
+}
 
 Plan plan_protection(GrantSearch& search, const Spec& spec, std::span<const GrantPtr> kept) {
   Protector protector(search, spec, {kept.begin(), kept.end()}, kept.size());

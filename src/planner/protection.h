@@ -9,6 +9,9 @@
 
 namespace hollowmere::planner {
 
+// The same grants of a protected chain, with Grant::unavoidable filled in.
+std::vector<GrantPtr> with_unavoidable(GrantSearch& search, const Spec& spec, const std::vector<GrantPtr>& grants);
+
 // Adds to a chain's booked grants and fallbacks, of which the first is a grant, what its protection lacks.
 Plan plan_protection(GrantSearch& search, const Spec& spec, std::span<const GrantPtr> kept);
 
