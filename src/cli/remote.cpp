@@ -110,6 +110,7 @@ std::string note_on(const boost::json::value& status) {
   }
   if (client::flag_of(status, "unheard")) return "no controller hears its path";
   if (field_of(status, "degraded").is_string()) return "is on the degraded link " + text_of(status, "degraded");
+  if (client::flag_of(status, "protection_missing")) return "lacks some of its protection";
   return client::flag_of(status, "standby_missing") ? "has no standby" : "";
 }
 

@@ -1,8 +1,10 @@
 #include <fmt/format.h>
+#include <algorithm>
 
 #include "base/check.h"
 #include "format/read.h"
 #include "format/text.h"
+#include "model/protection.h"
 
 namespace hollowmere::format {
 namespace {
@@ -41,6 +43,20 @@ Run read_run(const Field& field) {
           run[2].integer<std::int32_t>(1, kMaxSlotBytes)};
 }
 
+std::vector<PartIndex> read_parts(const Field& field, const Plant& plant) {
+  const Fields lists(field);
+  std::vector<PartIndex> parts;
+  if (const auto nodes = lists.find("nodes")) {
+    for (const Field node : nodes->items()) parts.push_back(node_part(read_node(node, plant)));
+  }
+  if (const auto links = lists.find("links")) {
+    for (const Field link : links->items()) parts.push_back(link_part(read_link(link, plant)));
+  }
+  std::ranges::sort(parts);
+  parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
+  return parts;
+}
+
 GrantPtr read_grant(const Fields& fields, const Plant& plant, const Spec& spec) {
   auto grant = std::make_shared<Grant>();
   grant->release_us = fields.get("release_us").integer<std::int32_t>(0, kMaxTimeUs);
@@ -66,6 +82,24 @@ Holding read_holding(const Fields& fields, const Plant& plant, const Chain& chai
     holding.generation = chain.generation - 1;
   }
   holding.grant = read_grant(fields, plant, *holding.spec);
+  return holding;
+}
+
+// The chain's other grants have been read. Only `covers` must be stated, and the rest can be told from those.
+Holding read_fallback(const Fields& fields, const Plant& plant, const Chain& chain) {
+  Holding holding = read_holding(fields, plant, chain);
+  Grant grant = *holding.grant;
+  grant.covers = read_parts(fields.get("covers"), plant);
+  if (grant.covers.empty()) fields.get("covers").fail("names no part");
+  for (const Holding& other : chain.grants) {
+    if (other.grant->is_fallback() || common_hops(*other.grant, grant) <= grant.kept_at) continue;
+    grant.kept_at = common_hops(*other.grant, grant);
+    holding.twin = other.id;
+  }
+  if (const auto twin = fields.find("grant")) holding.twin = twin->integer(0, INT64_MAX);
+  if (const auto kept_at = fields.find("kept_at")) grant.kept_at = kept_at->integer<std::uint32_t>(0, UINT16_MAX);
+  if (grant.kept_at >= grant.hops.size()) fields.get("hops").fail("has no hop of its own");
+  holding.grant = std::make_shared<const Grant>(std::move(grant));
   return holding;
 }
 
@@ -95,6 +129,13 @@ Chain read_status(const Field& field, const Plant& plant) {
   if (const auto grants = fields.find("grants")) {
     for (const Field grant : grants->items()) chain.grants.push_back(read_holding(Fields(grant), plant, chain));
   }
+  if (const auto fallbacks = fields.find("fallbacks")) {
+    for (const Field fallback : fallbacks->items())
+      chain.grants.push_back(read_fallback(Fields(fallback), plant, chain));
+  }
+  if (const auto exposed = fields.find("exposed")) chain.exposed = read_parts(*exposed, plant);
+  if (const auto gap = fields.find("gap_us")) chain.gap_us = gap->integer(0, INT64_MAX);
+  chain.protection_missing = fields.flag("protection_missing");
   if (const auto reason = fields.find("reason"); reason && !reason->value().is_null() && !reason->text().empty()) {
     chain.trouble = read_trouble(fields, *reason);
   }

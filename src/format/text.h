@@ -23,7 +23,7 @@ void write_number(std::string& out, Integer number) {
 
 // Writes `[a,b,c]`, calling `write_item` for each.
 template <class Items, class WriteItem>
-void write_list(std::string& out, const Items& items, WriteItem write_item) {
+void write_list(std::string& out, Items&& items, WriteItem write_item) {
   out += '[';
   bool first = true;
   for (const auto& item : items) {

@@ -1,6 +1,7 @@
 #include "format/write.h"
 
 #include <array>
+#include <ranges>
 
 #include "base/prefetch.h"
 
@@ -133,22 +134,39 @@ void open_grant(std::string& out, const Grant& grant, const Plant& plant) {
   write_list(out, grant.hops, [&](const Hop& hop) { write_hop(out, hop, plant); });
 }
 
+void put_parts(std::string& out, std::string_view key, const std::vector<PartIndex>& parts, const Plant& plant) {
+  out += key;
+  for (const bool links : {false, true}) {
+    out += links ? R"(,"links":)" : R"({"nodes":)";
+    write_list(out, parts | std::views::filter([&](PartIndex part) { return is_link_part(part) == links; }),
+               [&](PartIndex part) { write_string(out, plant.part_id(part)); });
+  }
+  out += '}';
+}
+
 // Grants stand in the order of their health, so the second may be a dead one that only awaits its verdict.
 bool is_standby(const Chain& chain, const Holding& second) {
   const Holding& first = chain.grants.front();
   return chain.spec->standby && (!chain.standby_missing || second.twin == first.id || first.twin == second.id);
 }
 
-void write_holdings(std::string& out, const Chain& chain, const Plant& plant) {
+// Either its fallbacks, or its other grants.
+void write_holdings(std::string& out, const Chain& chain, const Plant& plant, bool fallbacks) {
   int serving = 0;
-  write_list(out, chain.grants, [&](const Holding& holding) {
+  const auto is_wanted = [&](const Holding& holding) { return holding.grant->is_fallback() == fallbacks; };
+  write_list(out, chain.grants | std::views::filter(is_wanted), [&](const Holding& holding) {
     open_grant(out, *holding.grant, plant);
     put(out, R"(,"id":)", holding.id);
     put(out, R"(,"phase":)", name_of(holding.phase));
+    if (fallbacks) {
+      put_parts(out, R"(,"covers":)", holding.grant->covers, plant);
+      put(out, R"(,"grant":)", holding.twin);
+      put(out, R"(,"kept_at":)", holding.grant->kept_at);
+    }
     if (holding.generation != chain.generation || (holding.phase == Phase::draining && *holding.spec != *chain.spec)) {
       out += R"(,"spec":)";
       write_spec(out, *holding.spec, plant);
-    } else if (holding.phase != Phase::draining && ++serving == 2 && is_standby(chain, holding)) {
+    } else if (!fallbacks && holding.phase != Phase::draining && ++serving == 2 && is_standby(chain, holding)) {
       out += R"(,"standby":true)";
     }
     out += '}';
@@ -166,6 +184,7 @@ void put_details(std::string& out, const Refusal& refusal, const Plant& plant) {
     put(out, R"(,"unit":)", is_link_resource(shortage->resource) ? "bytes" : "slots");
   }
   if (refusal.best_deadline_us) put(out, R"(,"best_deadline_us":)", *refusal.best_deadline_us);
+  if (refusal.best_survival_us) put(out, R"(,"best_survival_us":)", *refusal.best_survival_us);
   if (refusal.part) put(out, is_link_part(*refusal.part) ? R"(,"link":)" : R"(,"node":)", plant.part_id(*refusal.part));
   if (!refusal.field.empty()) put(out, R"(,"field":)", refusal.field);
   if (!refusal.chains.empty()) put(out, R"(,"chains":)", refusal.chains);
@@ -243,6 +262,11 @@ void write_spec(std::string& out, const Spec& spec, const Plant& plant) {
   if (spec.max_miss != kMaxMiss || written.has(Written::max_miss)) put(out, R"(,"max_miss":)", spec.max_miss);
   if (spec.priority != Spec().priority || written.has(Written::priority)) put(out, R"(,"priority":)", +spec.priority);
   if (spec.standby || written.has(Written::standby)) put(out, R"(,"standby":)", spec.standby);
+  if (spec.protection != Protection::none || written.has(Written::protection)) {
+    static constexpr std::array<std::string_view, 3> kLevels{"none", "edge", "full"};
+    put(out, R"(,"protection":)", kLevels.at(static_cast<std::size_t>(spec.protection)));
+  }
+  if (spec.survival_us) put(out, R"(,"survival_us":)", *spec.survival_us);
   out += '}';
 }
 
@@ -271,7 +295,17 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant) {
   out += R"(,"spec":)";
   write_spec(out, *chain.spec, plant);
   out += R"(,"grants":)";
-  write_holdings(out, chain, plant);
+  write_holdings(out, chain, plant, false);
+  const bool is_protected = chain.spec->protection != Protection::none;
+  if (is_protected || std::ranges::any_of(chain.grants, &Grant::is_fallback, &Holding::grant)) {
+    out += R"(,"fallbacks":)";
+    write_holdings(out, chain, plant, true);
+  }
+  if (is_protected && (chain.state == State::admitted || chain.state == State::running)) {
+    put_parts(out, R"(,"exposed":)", chain.exposed, plant);
+    put(out, R"(,"gap_us":)", chain.gap_us);
+  }
+  if (chain.protection_missing) out += R"(,"protection_missing":true)";
   if (chain.trouble) {
     put(out, R"(,"reason":)", name_of((*chain.trouble)->reason));
     put_details(out, **chain.trouble, plant);

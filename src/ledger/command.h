@@ -89,12 +89,13 @@ struct Repair {
     std::string id;
     Revision spec_revision = 0;
     std::vector<GrantPtr> grants;
-    GrantId twin = 0;               // if it is a standby for that grant
+    GrantId twin = 0;               // if they are a standby, a second copy or fallbacks for that grant
     std::vector<GrantId> replaces;  // the chain's own grants that it gives up for the new ones
     std::vector<Victim> preempts;   // they give way if the new ones do not fit beside them
     // Instead of grants. For a chain that is revoked already, it is a fuller account of the reason.
     std::optional<RefusalPtr> revocation;
-    TAGS(id = 1, spec_revision = 2, grants = 3, twin = 4, replaces = 5, preempts = 6, revocation = 7);
+    bool promotes = false;  // failing the grants, the fallback that carries the chain becomes its grant
+    TAGS(id = 1, spec_revision = 2, grants = 3, twin = 4, replaces = 5, preempts = 6, revocation = 7, promotes = 8);
   };
   std::vector<Item> items;
   std::uint64_t plant_version = 0;

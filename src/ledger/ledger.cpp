@@ -145,12 +145,13 @@ bool Ledger::book_instead(const std::vector<GrantPtr>& grants, const std::vector
   return fits;
 }
 
-// The grants are booked already. A second one is the first one's standby.
+// The grants are booked already. They are twins of `twin`, or else all but the first are twins of the first.
 void Ledger::add_grants(Chain& chain, const std::vector<GrantPtr>& grants, GrantId twin) {
   for (const GrantPtr& grant : grants) {
     chain.grants.push_back(
         {.id = tables_.next_grant, .generation = chain.generation, .spec = chain.spec, .grant = grant, .twin = twin});
-    twin = tables_.next_grant++;
+    if (twin == 0) twin = tables_.next_grant;
+    ++tables_.next_grant;
   }
 }
 

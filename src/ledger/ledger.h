@@ -91,6 +91,8 @@ class Ledger {
   void revoke(const ChainPtr& before, const Repair::Item& item, bool is_current);
   [[nodiscard]] bool place(const ChainPtr& before, const Need& need, const Repair::Item& item);
   [[nodiscard]] bool preempt(const Chain& chain, const Repair::Item& item, std::vector<GrantPtr> yielding);
+  void promote(const ChainPtr& before, const Need& need);
+  [[nodiscard]] bool book_from_reserve(const Chain& chain, const GrantPtr& grant);
   void count_opening(const Grant* freed = nullptr);
   ChainPtr publish(const ChainPtr& before, Chain after);
   [[nodiscard]] std::size_t prefetch_expiries() const;

@@ -2,102 +2,20 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <functional>
 
+#include "ledger/roster.h"
+#include "model/protection.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
 namespace {
 
-// A path is as bad as its worst part.
-enum class Grade : std::uint8_t { good, cuts_frames, held, evacuated, degraded, suspect, stranded, down, failed };
-
-struct Ranked {
-  const Holding* holding = nullptr;
-  Grade grade = Grade::good;
-  PartIndex worst_part = 0;
-
-  [[nodiscard]] bool works() const { return grade < Grade::suspect; }
-  [[nodiscard]] bool active() const { return holding->phase == Phase::active; }
-  [[nodiscard]] bool delivers() const { return works() && active(); }
-  // If the alarm is false, it is quicker than any new grant: it runs already, or its stages have been starting up.
-  [[nodiscard]] bool awaits_verdict() const {
-    return (grade == Grade::suspect || grade == Grade::down) && (active() || startup_of(*holding->spec) > 0);
-  }
-  [[nodiscard]] bool should_move() const {
-    return grade == Grade::cuts_frames || grade == Grade::evacuated || grade == Grade::degraded;
-  }
-};
-
-Grade grade_of(const Health& health, Phase phase) {
-  if (health.condition == Condition::failed) return Grade::failed;
-  if (health.condition == Condition::down) return Grade::down;
-  if (health.condition == Condition::suspect) return Grade::suspect;
-  // An agent that no controller reaches goes on with what it has, but cannot take anything new.
-  if (is_out_of_touch(health.condition) && phase == Phase::installing) return Grade::stranded;
-  if (health.condition == Condition::degraded) return Grade::degraded;
-  if (health.mode == Mode::draining) return Grade::evacuated;
-  return health.condition == Condition::held ? Grade::held : Grade::good;
-}
-
-// A silent switch explains the silence of the nodes on it, and any node that of its links.
-int blame_of(const Plant& plant, PartIndex part) {
-  if (is_link_part(part)) return 0;
-  const NodeKind kind = plant.nodes()[index_of_part(part)].kind;
-  return kind == NodeKind::network_switch ? 3 : kind == NodeKind::edge ? 2 : 1;
-}
-
-Ranked rank(const Tables& tables, const Holding& holding) {
-  Ranked ranked{&holding, holding.grant->cuts_frames ? Grade::cuts_frames : Grade::good};
-  if (tables.closed_parts == 0) return ranked;
-  const Plant& plant = *tables.plant;
-  any_part(plant, *holding.grant, [&](PartIndex part) {
-    const Grade grade = grade_of(tables.health[part], holding.phase);
-    if (grade > ranked.grade || (grade == ranked.grade && grade >= Grade::suspect &&
-                                 blame_of(plant, part) > blame_of(plant, ranked.worst_part))) {
-      ranked = {&holding, grade, part};
-    }
-    return false;
-  });
-  return ranked;
-}
-
-bool has_failed(const Tables& tables, const Holding& holding) { return rank(tables, holding).grade == Grade::failed; }
-
 bool awaits_verdict(const Health& health) {
   return health.condition == Condition::suspect || health.condition == Condition::down;
 }
 
-// The grants for the present spec that are not draining. The first `kept` are the ones that the chain should end up
-// with: the best, and for a standby the best that is disjoint from it. Among equals the older wins, so a chain goes
-// back to its own grant after a false alarm.
-struct Roster {
-  absl::InlinedVector<Ranked, 4> grants;
-  std::size_t kept = 0;
-
-  Roster(const Tables& tables, const Chain& chain) {
-    for (const Holding& holding : chain.grants) {
-      if (holding.generation == chain.generation && holding.phase != Phase::draining) {
-        grants.push_back(rank(tables, holding));
-      }
-    }
-    if (grants.empty()) return;
-    std::ranges::sort(grants, {}, [](const Ranked& r) { return std::tuple(r.grade, !r.active(), r.holding->id); });
-    kept = 1;
-    if (!chain.spec->standby) return;
-    const Holding& best = *grants[0].holding;
-    const auto partner = std::find_if(grants.begin() + 1, grants.end(), [&](const Ranked& other) {
-      return other.works() && (other.holding->twin == best.id || best.twin == other.holding->id);
-    });
-    if (partner == grants.end()) return;
-    std::rotate(grants.begin() + 1, partner, partner + 1);
-    kept = 2;
-  }
-
-  [[nodiscard]] bool works() const { return kept > 0 && grants[0].works(); }
-  [[nodiscard]] bool delivers() const { return std::ranges::any_of(grants, &Ranked::delivers); }
-  // Every grant that the chain is to keep is running.
-  [[nodiscard]] bool complete() const { return kept > 0 && grants[0].delivers() && grants[kept - 1].delivers(); }
-};
+bool is_protected(const Chain& chain) { return chain.spec->protection != Protection::none; }
 
 bool has_taken_over(const Chain& chain) { return chain.duty && chain.duty->generation == chain.generation; }
 
@@ -124,7 +42,7 @@ void keep_present_grants(const Roster& roster, Micros now, std::vector<Holding>&
       if (ranked.grade == Grade::failed && roster.delivers()) continue;
       if (!ranked.active() && !ranked.awaits_verdict() && roster.works()) continue;
       // A suspect grant runs on until the verdict, in case the alarm is false.
-      if (ranked.delivers() && roster.complete()) {
+      if (ranked.delivers() && ranked.own_grade != Grade::suspect && roster.complete()) {
         // The kept grant may have another phase, so they overlap by whole periods.
         const Micros started =
             std::max({now, roster.grants[0].holding->start_us, roster.grants[roster.kept - 1].holding->start_us});
@@ -138,15 +56,84 @@ void keep_present_grants(const Roster& roster, Micros now, std::vector<Holding>&
 
 void keep_leaving_grants(const Tables& tables, const Chain& chain, std::vector<Holding>& grants) {
   for (const Holding& holding : chain.grants) {
+    if (holding.grant->is_fallback()) continue;
     if (holding.phase == Phase::draining) {
       if (drained_at(holding) > tables.time_us) grants.push_back(holding);
     } else if (holding.phase == Phase::active && chain.over()) {
       grants.push_back(drained_from(holding, tables.time_us));
     } else if (holding.phase == Phase::active && holding.generation != chain.generation &&
-               !has_failed(tables, holding)) {
+               rank(tables, chain, holding).grade != Grade::failed) {
       grants.push_back(has_taken_over(chain) ? drained_from(holding, chain.duty->from_us) : holding);
     }
   }
+}
+
+// Whether better fallbacks of the same grant, which are ready, cover all that this one does.
+bool is_replaced(const Tables& tables, const Chain& chain, const Ranked& fallback) {
+  const auto is_covered = [&](PartIndex part) {
+    return std::ranges::any_of(chain.grants, [&](const Holding& other) {
+      return other.id > fallback.holding->id && other.twin == fallback.holding->twin && other.phase == Phase::active &&
+             std::ranges::binary_search(other.grant->covers, part) &&
+             rank(tables, chain, other).grade <= fallback.grade;
+    });
+  };
+  return std::ranges::all_of(fallback.holding->grant->covers, is_covered) &&
+         !is_carrying(tables, chain, *fallback.holding);
+}
+
+// A fallback stays, drains and goes with the grant that it belongs to.
+void keep_fallbacks(const Tables& tables, const Chain& chain, std::vector<Holding>& grants) {
+  for (const Holding& holding : chain.grants) {
+    if (!holding.grant->is_fallback() || holding.spec->protection == Protection::none) continue;
+    const auto twin = std::ranges::find(grants, holding.twin, &Holding::id);
+    const Ranked ranked = rank(tables, chain, holding);
+    if (twin == grants.end() || ranked.grade >= Grade::stranded) continue;
+    if (twin->phase != Phase::draining) {
+      if (!is_replaced(tables, chain, ranked)) grants.push_back(holding);
+    } else if (holding.phase != Phase::installing) {
+      grants.push_back(drained_from(holding, twin->stop_us));
+    }
+  }
+}
+
+// The best grant, and those of its twins that pass the test.
+template <class Test>
+std::vector<const Holding*> family_of(const Tables& tables, const Chain& chain, const Roster& roster, Test test) {
+  std::vector<const Holding*> family;
+  for (std::size_t index = 0; index < roster.kept; ++index) {
+    if (index == 0 || test(roster.grants[index])) family.push_back(roster.grants[index].holding);
+  }
+  for (const Holding& holding : chain.grants) {
+    if (holding.grant->is_fallback() && std::ranges::count(family, holding.twin, &Holding::id) > 0 &&
+        test(rank(tables, chain, holding))) {
+      family.push_back(&holding);
+    }
+  }
+  return family;
+}
+
+Exposure exposure_of(const Tables& tables, const Chain& chain, const std::vector<const Holding*>& family) {
+  std::vector<const Grant*> grants(family.size());
+  std::ranges::transform(family, grants.begin(), [](const Holding* holding) { return holding->grant.get(); });
+  return exposure_of(*tables.plant, *chain.spec, grants);
+}
+
+void note_exposure(const Tables& tables, const Roster& roster, Chain& chain) {
+  if (!is_protected(chain)) return;
+  if (!roster.works() || roster.grants[0].fallback != nullptr) {
+    // Whatever carries it now has nothing behind it.
+    chain.protection_missing = true;
+    if (roster.works()) chain.exposed = parts_on(*tables.plant, *roster.grants[0].fallback->grant);
+    return;
+  }
+  // Until a chain first runs, its status says what it is going to have.
+  const auto counts = [&](const Ranked& ranked) {
+    return ranked.works() && (ranked.active() || !has_taken_over(chain));
+  };
+  Exposure exposure = exposure_of(tables, chain, family_of(tables, chain, roster, counts));
+  chain.exposed = std::move(exposure.exposed);
+  chain.gap_us = exposure.gap_us;
+  chain.protection_missing = !exposure.missing.empty();
 }
 
 // Once a displaced chain has seen its path fail, that stays its reason: the two seconds do not start again.
@@ -219,35 +206,61 @@ bool came_no_later(const Tables& tables, const Displacement& first, const Displa
 std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
   if (chain.over()) return std::nullopt;
   if (tables.closed_parts == 0 && chain.state != State::displaced && !chain.spec->standby &&
-      !chain.grants.front().grant->cuts_frames) {
+      !chain.protection_missing && !chain.grants.front().grant->cuts_frames) {
     return std::nullopt;
   }
   const Roster roster(tables, chain);
   const Holding* best = roster.kept > 0 ? roster.grants[0].holding : nullptr;
   if (!roster.works()) return Need{Need::path, verdict_on(tables, chain, roster), best};
-  if (roster.grants[0].should_move())
-    return Need{.kind = roster.grants[0].grade == Grade::degraded ? Need::escape : Need::retreat, .best = best};
-  if (!chain.spec->standby || (roster.kept == 2 && !roster.grants[1].should_move())) return std::nullopt;
-  // Until its own grant is down the alarm may be false, and other chains of the same failure may be unreported.
-  if (std::ranges::count(roster.grants, Grade::suspect, &Ranked::grade) > 0) return std::nullopt;
-  return Need{.kind = Need::standby, .best = best};
+  const Ranked& first = roster.grants[0];
+  if (first.fallback != nullptr) {
+    const Condition verdict = first.own_grade == Grade::failed ? Condition::failed
+                              : first.own_grade == Grade::down ? Condition::down
+                                                               : Condition::suspect;
+    return Need{Need::carried, verdict, best, first.fallback};
+  }
+  if (first.should_move())
+    return Need{.kind = first.grade == Grade::degraded ? Need::escape : Need::retreat, .best = best};
+  // Until a grant is down the alarm may be false, and other chains of the same failure may be unreported.
+  const auto is_suspect = [&](const Holding& holding) {
+    return holding.phase != Phase::draining && rank(tables, chain, holding).own_grade == Grade::suspect;
+  };
+  const bool lacks_standby = chain.spec->standby && (roster.kept < 2 || roster.grants[1].should_move());
+  const bool lacks =
+      lacks_standby ||
+      (is_protected(chain) &&
+       !exposure_of(tables, chain, family_of(tables, chain, roster, std::mem_fn(&Ranked::is_sound))).missing.empty());
+  if (!lacks || std::ranges::any_of(chain.grants, is_suspect)) return std::nullopt;
+  return Need{.kind = lacks_standby ? Need::standby : Need::protection, .best = best};
 }
 
-bool is_lost(const Tables& tables, const Holding& holding) {
-  const Ranked ranked = rank(tables, holding);
+std::vector<GrantPtr> sound_grants(const Tables& tables, const Chain& chain) {
+  std::vector<GrantPtr> grants;
+  for (const Holding* holding : family_of(tables, chain, Roster(tables, chain), std::mem_fn(&Ranked::is_sound)))
+    grants.push_back(holding->grant);
+  return grants;
+}
+
+bool is_carrying(const Tables& tables, const Chain& chain, const Holding& fallback) {
+  const auto twin = std::ranges::find(chain.grants, fallback.twin, &Holding::id);
+  return twin != chain.grants.end() && rank(tables, chain, *twin).fallback == &fallback;
+}
+
+bool is_lost(const Tables& tables, const Chain& chain, const Holding& holding) {
+  const Ranked ranked = rank(tables, chain, holding);
   return ranked.grade >= Grade::down ||
          (!ranked.works() && holding.phase == Phase::installing && !ranked.awaits_verdict());
 }
 
 bool is_forfeit(const Tables& tables, const Chain& chain, const Holding& holding) {
-  const Grade grade = rank(tables, holding).grade;
+  const Grade grade = rank(tables, chain, holding).grade;
   // A chain whose stages are slow to start would be out for long if it gave up its own grant for a false alarm.
   return grade == Grade::failed ||
          (grade == Grade::down && startup_of(*chain.spec) == 0 && !chain.over() && Roster(tables, chain).works());
 }
 
 bool is_provisional(const Tables& tables, const Holding& holding) {
-  return holding.repairs && holding.phase != Phase::draining &&
+  return holding.repairs && !holding.grant->is_fallback() && holding.phase != Phase::draining &&
          tables.time_us < holding.repairs->since_us + micros(timers::kPromise);
 }
 
@@ -257,10 +270,19 @@ bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, c
 }
 
 void settle(const Tables& tables, Chain& chain) {
+  // If the grants that it was moving to are lost, it stays.
+  if (std::ranges::any_of(chain.grants, &Holding::superseded)) {
+    const Roster roster(tables, chain);
+    if (roster.kept > 0 && roster.grants[0].holding->superseded) {
+      for (Holding& holding : chain.grants) holding.superseded = false;
+    }
+  }
   std::vector<Holding> grants;
   grants.reserve(chain.grants.size());
   chain.degraded.reset();
-  chain.unheard = false;
+  chain.unheard = chain.protection_missing = false;
+  chain.exposed.clear();
+  chain.gap_us = 0;
   if (chain.over()) {
     chain.duty.reset();
     chain.displacement.reset();
@@ -276,10 +298,12 @@ void settle(const Tables& tables, Chain& chain) {
       chain.displacement.reset();
     }
     note_health(tables, roster, chain);
+    note_exposure(tables, roster, chain);
     chain.standby_missing = chain.spec->standby && (roster.kept < 2 || (has_taken_over(chain) && !roster.complete()));
     keep_present_grants(roster, tables.time_us, grants);
   }
   keep_leaving_grants(tables, chain, grants);
+  keep_fallbacks(tables, chain, grants);
   const auto stays = [](const Holding& holding) { return holding.phase != Phase::draining; };
   if (!std::ranges::is_partitioned(grants, stays)) std::ranges::stable_partition(grants, stays);
   chain.grants = std::move(grants);
@@ -326,6 +350,7 @@ bool same_status(const Chain& a, const Chain& b) {
   const auto look = [](const Holding& holding) { return std::pair(holding.id, holding.phase); };
   return a.state == b.state && a.standby_missing == b.standby_missing && a.trouble == b.trouble && a.duty == b.duty &&
          a.displacement == b.displacement && a.degraded == b.degraded && a.unheard == b.unheard &&
+         a.exposed == b.exposed && a.gap_us == b.gap_us && a.protection_missing == b.protection_missing &&
          std::ranges::equal(a.grants, b.grants, {}, look, look);
 }
 

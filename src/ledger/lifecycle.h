@@ -11,26 +11,36 @@ namespace hollowmere::ledger {
 // What a chain lacks, most pressing first.
 struct Need {
   enum Kind : std::uint8_t {
-    path,     // it has no grant on a path that works
-    escape,   // it works, but over a degraded link
-    standby,  // it has one, and asks for two
-    retreat,  // it works, but on a part that is being drained, or on a grant that cuts frames
+    path,        // it has no grant on a path that works
+    carried,     // the same, but a fallback carries it
+    escape,      // it works, but over a degraded link
+    standby,     // it has one, and asks for two
+    protection,  // it would not survive all that it asks to
+    retreat,     // it works, but on a part that is being drained, or on a grant that cuts frames
   };
 
   Kind kind = path;
   // How far the verdict on a lost path has come: suspect, down or failed. Healthy if no verdict is on its way.
   Condition verdict = Condition::healthy;
-  const Holding* best = nullptr;  // into the chain; null if it has no grant left
+  const Holding* best = nullptr;      // into the chain; null if it has no grant left
+  const Holding* fallback = nullptr;  // that carries it
 
   // It will be placed or revoked within the two seconds, and comes before new requests until then.
-  [[nodiscard]] bool is_waiting() const { return is_silent(verdict); }
+  [[nodiscard]] bool is_waiting() const { return kind == path && is_silent(verdict); }
   [[nodiscard]] bool is_final() const { return verdict == Condition::failed; }
+  // It is placed now, by any means, or revoked.
+  [[nodiscard]] bool is_last_chance() const { return kind == path && is_final(); }
 };
 
 std::optional<Need> need_of(const Tables& tables, const Chain& chain);
 
+// What a chain that needs protection can build on: its best grant, and then the twins of that which can stay.
+std::vector<GrantPtr> sound_grants(const Tables& tables, const Chain& chain);
+// Whether the agents send the chain's frames over this fallback.
+bool is_carrying(const Tables& tables, const Chain& chain, const Holding& fallback);
+
 // Whether the grant is not worth keeping in case the alarm is false, so that its chain may exchange it for another.
-bool is_lost(const Tables& tables, const Holding& holding);
+bool is_lost(const Tables& tables, const Chain& chain, const Holding& holding);
 // Whether a lost grant is freed as soon as any chain is waiting for room.
 bool is_forfeit(const Tables& tables, const Chain& chain, const Holding& holding);
 

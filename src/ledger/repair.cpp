@@ -69,7 +69,12 @@ Outcome Ledger::run(const Repair& repair) {
     if (item.revocation) {
       revoke(before, item, is_current);
     } else if (const auto need = need_of(tables_, *before)) {
-      outcome.waits |= !place(before, *need, item);
+      const bool waits = !place(before, *need, item);
+      if (item.promotes && need->kind == Need::carried && need->is_final() && find(item.id) == before) {
+        promote(before, *need);
+      } else {
+        outcome.waits |= waits;
+      }
     }
   }
   return outcome;
@@ -78,7 +83,7 @@ Outcome Ledger::run(const Repair& repair) {
 void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_current) {
   if (before->state != State::revoked) {
     const auto need = need_of(tables_, *before);
-    if (!need || !need->is_final()) return;
+    if (!need || !need->is_last_chance()) return;
     const bool has_time =
         before->displacement && tables_.time_us < before->displacement->since_us + micros(timers::kRecheckUntil);
     if (has_time && !is_current) return;
@@ -92,10 +97,12 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
 
 // False if the chain has a path, and must wait for those that have none. An item that has lost a race does nothing.
 bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item& item) {
-  if (item.grants.empty() || item.twin != (need.kind == Need::standby ? need.best->id : 0)) return true;
+  const bool moves_whole = need.kind == Need::protection && item.twin == 0;
+  const bool adds_twins = need.kind == Need::standby || (need.kind == Need::protection && !moves_whole);
+  if (item.grants.empty() || item.twin != (adds_twins ? need.best->id : 0)) return true;
   const auto is_closed = [&](PartIndex part) {
     const Health& health = tables_.health[part];
-    return !health.takes_grants() && !(need.is_final() && health.is_last_resort());
+    return !health.takes_grants() && !(need.is_last_chance() && health.is_last_resort());
   };
   if (std::ranges::any_of(item.grants, [&](const GrantPtr& grant) { return any_part(plant(), *grant, is_closed); }))
     return true;
@@ -103,16 +110,17 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
   Chain chain = *before;
   std::vector<GrantPtr> replaced;
   std::erase_if(chain.grants, [&](const Holding& holding) {
-    const bool goes =
-        std::ranges::count(item.replaces, holding.id) > 0 && (need.is_final() || is_lost(tables_, holding));
+    const bool goes = std::ranges::count(item.replaces, holding.id) > 0 &&
+                      (need.is_last_chance() || is_lost(tables_, *before, holding));
     if (goes) replaced.push_back(holding.grant);
     return goes;
   });
-  if (!book_instead(item.grants, replaced) && !(need.is_final() && preempt(*before, item, replaced))) return true;
+  if (!book_instead(item.grants, replaced) && !(need.is_last_chance() && preempt(*before, item, replaced))) return true;
   if (need.kind != Need::path && competes(item.grants)) {
     for (const GrantPtr& grant : item.grants) occupancy_.release(*grant);
     return false;
   }
+  for (Holding& holding : chain.grants) holding.superseded |= moves_whole && !holding.grant->is_fallback();
   add_grants(chain, item.grants, item.twin);
   // What stands in for a provisional grant, or beside it, is provisional too.
   for (Holding& added : std::span(chain.grants).last(item.grants.size()))

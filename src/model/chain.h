@@ -46,9 +46,11 @@ struct Holding {
   Phase phase = Phase::installing;
   Micros start_us = 0;                  // its first release, once it is active
   Micros stop_us = 0;                   // when draining
-  GrantId twin = 0;                     // the grant that it was planned to be disjoint from, if any
+  GrantId twin = 0;                     // the grant whose standby, second copy or fallback it is, if any
   std::optional<Displacement> repairs;  // if it was made for a displaced chain
-  TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9);
+  bool superseded = false;              // its chain is moving to grants that can be protected
+  TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9,
+       superseded = 10);
 };
 
 // What a sink expects: one frame released in each period from `from_us` on, on whichever grant of the generation.
@@ -70,7 +72,7 @@ struct Chain {
   Revision revision = 0;
   Revision generation = 0;                                // the revision of the last put that needed new grants
   Micros changed_us = 0;                                  // the plant time of this revision
-  std::vector<Holding> grants;                            // those for the present spec first, the best of them in front
+  std::vector<Holding> grants;                            // the best in front; then fallbacks, and those that drain
   std::optional<Duty> duty;                               // from when it first runs until it is over
   std::optional<std::shared_ptr<const Refusal>> trouble;  // why it is displaced or revoked
   bool standby_missing = false;                           // it asks for a standby and has no working one
@@ -78,12 +80,17 @@ struct Chain {
   std::optional<Displacement> displacement;               // while it is displaced
   std::optional<LinkIndex> degraded;  // a link on its path that is worse than it can bear, until it has left
   bool unheard = false;               // no node of its path is heard, so nobody knows whether it runs
+  // Of a protected chain, by the grants and fallbacks that work and are ready.
+  std::vector<PartIndex> exposed;   // whose loss would stop it now
+  Micros gap_us = 0;                // the longest that the loss of any other part can cause
+  bool protection_missing = false;  // it has less than it asks for
 
   [[nodiscard]] const std::string& id() const { return spec->id; }
   [[nodiscard]] bool over() const { return state == State::revoked || state == State::retired; }
 
   TAGS(spec = 1, state = 2, revision = 3, generation = 4, changed_us = 5, grants = 6, duty = 7, trouble = 8,
-       standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13);
+       standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13, exposed = 14,
+       gap_us = 15, protection_missing = 16);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;

@@ -66,10 +66,14 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
     remove(chain.id());
   }
   if (!need) return;
-  constexpr std::array kClassOfKind{Class::first_try, Class::escape, Class::standby, Class::retreat};
-  const Class rank = need->is_final()                              ? Class::last_chance
-                     : refused && need->verdict == Condition::down ? Class::second_try
-                                                                   : kClassOfKind.at(need->kind);
+  constexpr std::array kClassOfKind{Class::first_try, Class::carried,    Class::escape,
+                                    Class::standby,   Class::protection, Class::retreat};
+  Class rank = kClassOfKind.at(need->kind);
+  if (need->is_last_chance()) {
+    rank = Class::last_chance;
+  } else if (need->kind == Need::path && refused && need->verdict == Condition::down) {
+    rank = Class::second_try;
+  }
   const Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain),
                                                .need = {chain.spec_revision, need->kind, need->verdict},
                                                .cause = cause,
@@ -167,11 +171,11 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ro
   };
   const bool one_priority = !candidates.empty() || !options.held.empty();
 
-  options.sifts = entries_.at(first->id()).refused || (rank <= Class::second_try && mostly_refused_);
+  options.sifts = entries_.at(first->id()).refused || (rank <= Class::carried && mostly_refused_);
   // Sifting drafts many chains for the same last gaps, so its rounds are only as large as they have been of use.
-  std::size_t left = rank > Class::second_try ? kSmallRound
-                     : options.sifts          ? std::clamp(2 * settled_, 4 * kSmallRound, kLargestRound)
-                                              : kLargestRound;
+  std::size_t left = rank > Class::carried ? kSmallRound
+                     : options.sifts       ? std::clamp(2 * settled_, 4 * kSmallRound, kLargestRound)
+                                           : kLargestRound;
   std::vector<Task> tasks;
   for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == rank && left > 0; --left) {
     const ChainPtr chain = ledger.find(std::get<std::string>(*next));

@@ -44,9 +44,11 @@ class Queue {
     last_chance,
     first_try,
     second_try,  // its path is down now, so it may use its own room and that of the chains that have left
+    carried,
     escape,
     waiting_retry,
     standby,
+    protection,
     retreat,
     retry,
     explanation,

@@ -14,20 +14,37 @@ using Result = Task::Result;
 // A "no" costs the longest search. After so many in a row of work, the rest are left to a round that sifts in parallel.
 constexpr std::size_t kMostRefusals = 16;
 
-planner::Plan plan_for(planner::Planner& planner, const Chain& chain, const Need& need, bool explain) {
+planner::Plan plan_path(planner::Planner& planner, const Chain& chain, const Need& need, bool explain) {
   planner::PlanOptions options{.explain = explain};
   if (need.best != nullptr) {
     options.release_us = need.best->grant->release_us;
-    if (need.kind == Need::path) options.replaces = need.best->grant;
-    if (need.kind == Need::standby) options.twin = need.best->grant;
+    if (need.kind <= Need::carried) options.replaces = need.best->grant;
   } else if (chain.duty && chain.duty->generation == chain.generation) {
     options.release_us = static_cast<std::int32_t>(chain.duty->from_us % chain.duty->period_us);
   }
-  if (need.kind != Need::path || !chain.spec->standby) return planner.plan(*chain.spec, options);
   // One path for each displaced chain comes before a second for any.
-  Spec alone = *chain.spec;
-  alone.standby = false;
-  return planner.plan(alone, options);
+  options.alone = need.kind <= Need::carried;
+  return planner.plan(*chain.spec, options);
+}
+
+// Sets `twin` if the grants are to stand beside the chain's best one.
+planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
+                       bool explain, GrantId& twin) {
+  if (need.kind == Need::standby || need.kind == Need::protection) {
+    planner::PlanOptions options{.explain = explain};
+    if (need.kind == Need::standby) {
+      options.twin = need.best->grant;
+    } else {
+      options.protects = ledger::sound_grants(tables, chain);
+    }
+    twin = need.best->id;
+    planner::Plan plan = planner.plan(*chain.spec, options);
+    const auto* grants = std::get_if<planning::Grants>(&plan);
+    // A chain that cannot be protected where it is may move as a whole.
+    if (need.kind == Need::standby || (grants != nullptr && !grants->empty())) return plan;
+  }
+  twin = 0;
+  return plan_path(planner, chain, need, explain);
 }
 
 RefusalPtr revocation_of(const Task& task) {
@@ -53,9 +70,10 @@ bool holds(const Chain& chain, GrantId grant) { return std::ranges::count(chain.
 RefusalPtr explain(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need) {
   Trial trial(planner);
   for (const Holding& holding : chain.grants) {
-    if (need.is_final() || ledger::is_lost(tables, holding)) trial.release(holding.grant);
+    if (need.is_last_chance() || ledger::is_lost(tables, chain, holding)) trial.release(holding.grant);
   }
-  planner::Plan plan = plan_for(planner, chain, need, true);
+  GrantId twin = 0;
+  planner::Plan plan = plan_for(tables, planner, chain, need, true, twin);
   Refusal* refusal = std::get_if<Refusal>(&plan);
   return refusal != nullptr ? std::make_shared<const Refusal>(std::move(*refusal)) : nullptr;
 }
@@ -85,8 +103,8 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
 }
 
 bool Round::has_last_resort(const ledger::Tables& tables, const Task& task) const {
-  const auto is_kept = [&](const Holding& holding) { return !ledger::is_lost(tables, holding); };
-  return task.need.is_final() &&
+  const auto is_kept = [&](const Holding& holding) { return !ledger::is_lost(tables, *task.chain, holding); };
+  return task.need.is_last_chance() &&
          (!options_.victims.empty() || !options_.held.empty() || std::ranges::any_of(task.chain->grants, is_kept));
 }
 
@@ -101,7 +119,7 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   const std::size_t before = trial.mark();
   task.replaces.clear();
   for (const Holding& holding : task.chain->grants) {
-    if (means == Means::usual && !ledger::is_lost(tables, holding)) continue;
+    if (means == Means::usual && !ledger::is_lost(tables, *task.chain, holding)) continue;
     trial.release(holding.grant);
     task.replaces.push_back(holding.id);
   }
@@ -115,7 +133,7 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   };
   if (!task.grants.empty() && std::ranges::all_of(task.grants, fits)) return true;
   trial.undo_to(freed);
-  planner::Plan plan = plan_for(trial.planner(), *task.chain, task.need, false);
+  planner::Plan plan = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin);
   auto* grants = std::get_if<planning::Grants>(&plan);
   if (grants == nullptr) {
     trial.undo_to(before);
@@ -159,7 +177,8 @@ void Round::draft_group(planning::Workspace& workspace, const std::vector<std::s
     Task& task = tasks_[index];
     if (refusals == kMostRefusals || workspace.progress.abandoned) return;
     if (task.result == Result::cut_off) continue;
-    const bool placed = place(*workspace.view, trial, task, task.need.is_final() ? Means::last_resort : Means::usual);
+    const bool placed =
+        place(*workspace.view, trial, task, task.need.is_last_chance() ? Means::last_resort : Means::usual);
     task.result = placed ? Result::placed : Result::no_room;
     refusals += placed ? 0 : 1;
   }
@@ -234,20 +253,21 @@ void Round::write_command(planning::Workspace& workspace) {
   for (Task& task : tasks_) {
     const Chain& chain = *task.chain;
     ledger::Repair::Item item{.id = chain.id(), .spec_revision = chain.spec_revision};
+    item.promotes = task.result != Result::untried && task.need.kind == Need::carried && task.need.is_final();
     if (task.result == Result::placed) {
       item.grants = task.grants;
       item.replaces = task.replaces;
-      if (task.need.kind == Need::standby) item.twin = task.need.best->id;
+      item.twin = task.twin;
       for (const Victim* victim : preempted_) {
         if (overlap(*task.grants.front(), *victim->grant)) item.preempts.push_back({victim->chain->id(), victim->id});
       }
-    } else if (task.result != Result::untried && (chain.over() || task.need.is_final())) {
+    } else if (task.result != Result::untried && (chain.over() || task.need.is_last_chance())) {
       if (chain.over() && workspace.progress.abandoned) task.result = Result::untried;
       if (task.result == Result::no_room && options_.explains)
         task.why = explain(*workspace.view, workspace.planner, chain, task.need);
       if (chain.over() && !task.why) continue;
       item.revocation = revocation_of(task);
-    } else {
+    } else if (!item.promotes) {
       continue;
     }
     command_.items.push_back(std::move(item));

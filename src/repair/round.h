@@ -28,6 +28,7 @@ struct Task {
 
   Result result = Result::untried;
   planning::Grants grants;
+  GrantId twin = 0;
   std::vector<GrantId> replaces;
   RefusalPtr why;  // it has no place, if that is known
 };

@@ -30,7 +30,7 @@ Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& pa
       forecast.lost.push_back({hit, *after->trouble});
     } else if (hit->state == State::displaced) {
       forecast.replaced.push_back(hit);
-    } else if (hit->spec->standby) {
+    } else if (hit->spec->standby || hit->spec->protection != Protection::none) {
       forecast.covered.push_back(hit);
     }
   }

@@ -12,7 +12,7 @@ struct Forecast {
     ChainPtr chain;
     RefusalPtr why;
   };
-  std::vector<ChainPtr> covered;   // their standby carries them
+  std::vector<ChainPtr> covered;   // their standby, second copy or fallback carries them
   std::vector<ChainPtr> replaced;  // they would find another place
   std::vector<Loss> lost;
 };

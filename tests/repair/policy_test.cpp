@@ -4,44 +4,8 @@
 namespace hollowmere::repair {
 namespace {
 
-// Each edge node of the small plant holds one chain.
-class Repairs : public ::testing::Test {
+class Repairs : public RepairTest {
  protected:
-  using Grants = std::vector<std::pair<NodeIndex, Phase>>;
-
-  Outcome put_on(NodeIndex edge, const std::string& id, std::uint8_t priority, std::int32_t wcet_us = 6'000) {
-    Spec spec = chain_spec(id, wcet_us);
-    spec.priority = priority;
-    planner::Planner planner = planning::planner_for(ledger.tables());
-    for (const NodeIndex other : {kEdgeA, kEdgeB, kEdgeC}) planner.set_open(node_part(other), other == edge);
-    const Put put{.spec = share(spec), .grants = std::get<planning::Grants>(planner.plan(spec))};
-    return leader.apply({Decide{.steps = {put}, .plant_version = 1}});
-  }
-
-  void run_on(NodeIndex edge, const std::string& id, std::uint8_t priority) {
-    ASSERT_FALSE(put_on(edge, id, priority).again);
-    start(id);
-  }
-
-  void start(const std::string& id) {
-    const ChainPtr chain = ledger.find(id);
-    for (const Holding& holding : chain->grants) leader.apply({Started{id, holding.id, ledger.tables().time_us}});
-  }
-
-  void retire(const std::string& id) {
-    leader.apply({Decide{.steps = {Retire{id}}}});
-    leader.pass(50 * kMillisecond);
-  }
-
-  void judge(NodeIndex edge, Condition condition, Micros since_us = 0) {
-    leader.apply({SetHealth{{{link_part(link_to(edge)), condition, since_us}}}});
-  }
-
-  void judge_and_mend(NodeIndex edge, Condition condition, Micros since_us = 0) {
-    judge(edge, condition, since_us);
-    leader.mend();
-  }
-
   // The lower priority's node is reported first, and it runs in the last place before the higher is displaced.
   void let_low_take_the_last_place(Micros high_silent_since_us = 0) {
     run_on(kEdgeA, "high", 9);
@@ -52,17 +16,6 @@ class Repairs : public ::testing::Test {
     ASSERT_EQ(state("low"), State::running);
     ASSERT_EQ(state("high"), State::displaced);
   }
-
-  State state(const std::string& id) { return ledger.find(id)->state; }
-  std::string reason(const std::string& id) { return ledger.find(id)->trouble.value()->message; }
-  Grants grants(const std::string& id) {
-    Grants found;
-    for (const Holding& holding : ledger.find(id)->grants) found.emplace_back(edge_of(holding), holding.phase);
-    return found;
-  }
-
-  Ledger ledger{genesis(small_plant(), 1, true)};
-  Leader leader{ledger, 2};
 };
 
 TEST_F(Repairs, ReportsThatComeTogetherArePlannedTogether) {

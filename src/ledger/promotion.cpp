@@ -1,0 +1,99 @@
+// How a fallback becomes its chain's grant, when a failure is final and there is no free room.
+
+#include <algorithm>
+#include <functional>
+
+#include "ledger/ledger.h"
+#include "ledger/lifecycle.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+GrantPtr as_grant(const Grant& fallback, const Grant& twin) {
+  Grant grant = fallback;
+  grant.covers.clear();
+  grant.kept_at = 0;
+  grant.unavoidable = twin.unavoidable;
+  return std::make_shared<const Grant>(std::move(grant));
+}
+
+bool has_overbooked_slot(const Plant& plant, const Occupancy& occupancy, const Hop& hop, std::int32_t period) {
+  const std::span<const std::int32_t> row = occupancy.row(hop.resource);
+  for (const Run& run : hop.runs) {
+    for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot) {
+      for (std::size_t repeat = slot % period; repeat < row.size(); repeat += period) {
+        if (row[repeat] > plant.capacity(hop.resource)) return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+// After one failure this always succeeds, since the reserve holds all the fallbacks for any one part. After several, a
+// chain that finds the reserve taken loses its fallback, and is displaced like any other.
+void Ledger::promote(const ChainPtr& before, const Need& need) {
+  const GrantPtr grant = as_grant(*need.fallback->grant, *need.best->grant);
+  const bool booked = book_from_reserve(*before, grant);
+  const ChainPtr present = find(before->id());  // it may have lost another fallback of its own
+  Chain chain = *present;
+  if (booked) {
+    add_grants(chain, {grant});
+  } else {
+    std::erase_if(chain.grants, [&](const Holding& holding) { return holding.id == need.fallback->id; });
+  }
+  publish(present, std::move(chain));
+}
+
+// Books the grant, and drops the fallbacks that no longer fit beside it: idle ones first, and then by priority. One
+// that carries a chain of the same or a higher priority stays; if that is too much, nothing is booked or dropped.
+bool Ledger::book_from_reserve(const Chain& chain, const GrantPtr& grant) {
+  if (occupancy_.book(grant)) return true;
+  std::vector<ResourceIndex> crowded;
+  std::vector<PartIndex> parts;
+  for (const Hop& hop : grant->hops) {
+    if (!occupancy_.is_overbooked(hop.resource)) continue;
+    crowded.push_back(hop.resource);
+    parts.push_back(part_of(hop.resource));
+  }
+  struct Rival {
+    ChainPtr chain;
+    const Holding* fallback;
+    bool carries;
+  };
+  std::vector<Rival> rivals;
+  for (const ChainPtr& other : chains_on(parts)) {
+    for (const Holding& holding : other->grants) {
+      const std::int32_t period = holding.grant->period_us / plant().timing().slot_us;
+      const auto is_in_the_way = [&](const Hop& hop) {
+        return std::ranges::count(crowded, hop.resource) > 0 && has_overbooked_slot(plant(), occupancy_, hop, period);
+      };
+      if (!holding.grant->is_fallback() || std::ranges::none_of(holding.grant->hops, is_in_the_way)) continue;
+      const bool carries = is_carrying(tables_, *other, holding);
+      if (other.get() == &chain ? !carries : !carries || other->spec->priority < chain.spec->priority)
+        rivals.push_back({other, &holding, carries});
+    }
+  }
+  std::ranges::stable_sort(rivals, std::greater(),
+                           [](const Rival& rival) { return std::pair(rival.carries, rival.chain->spec->priority); });
+
+  for (const Rival& rival : rivals) occupancy_.release(*rival.fallback->grant);
+  const bool fits = std::ranges::none_of(crowded, [&](ResourceIndex each) { return occupancy_.is_overbooked(each); });
+  std::erase_if(rivals, [&](const Rival& rival) { return book_all({rival.fallback->grant}); });
+  // They stay booked until their chains are published.
+  for (const Rival& rival : rivals) occupancy_.book(rival.fallback->grant);
+  if (!fits) {
+    occupancy_.release(*grant);
+    return false;
+  }
+  for (const Rival& rival : rivals) {
+    const ChainPtr other = find(rival.chain->id());
+    Chain without = *other;
+    std::erase_if(without.grants, [&](const Holding& holding) { return holding.id == rival.fallback->id; });
+    publish(other, std::move(without));
+  }
+  return true;
+}
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,96 @@
+#include "ledger/roster.h"
+
+#include <tuple>
+
+namespace hollowmere::ledger {
+namespace {
+
+Grade grade_of(const Health& health, Phase phase) {
+  if (health.condition == Condition::failed) return Grade::failed;
+  if (health.condition == Condition::down) return Grade::down;
+  if (health.condition == Condition::suspect) return Grade::suspect;
+  // An agent that no controller reaches goes on with what it has, but cannot take anything new.
+  if (is_out_of_touch(health.condition) && phase == Phase::installing) return Grade::stranded;
+  if (health.condition == Condition::degraded) return Grade::degraded;
+  if (health.mode == Mode::draining) return Grade::evacuated;
+  return health.condition == Condition::held ? Grade::held : Grade::good;
+}
+
+// A silent switch explains the silence of the nodes on it, and any node that of its links.
+int blame_of(const Plant& plant, PartIndex part) {
+  if (is_link_part(part)) return 0;
+  const NodeKind kind = plant.nodes()[index_of_part(part)].kind;
+  return kind == NodeKind::network_switch ? 3 : kind == NodeKind::edge ? 2 : 1;
+}
+
+Ranked rank_path(const Tables& tables, const Holding& holding) {
+  Grade worst = holding.superseded ? Grade::evacuated : holding.grant->cuts_frames ? Grade::cuts_frames : Grade::good;
+  PartIndex worst_part = 0;
+  const Plant& plant = *tables.plant;
+  const auto weigh = [&](PartIndex part) {
+    const Grade grade = grade_of(tables.health[part], holding.phase);
+    if (grade > worst ||
+        (grade == worst && grade >= Grade::suspect && blame_of(plant, part) > blame_of(plant, worst_part))) {
+      worst = grade;
+      worst_part = part;
+    }
+    return false;
+  };
+  if (tables.closed_parts > 0) any_part(plant, *holding.grant, weigh);
+  return {&holding, worst, worst, worst_part};
+}
+
+// As the agents choose it: the first silence along the path is the one whose notice gets back to the keeping node.
+const Holding* fallback_of(const Tables& tables, const Chain& chain, const Holding& holding) {
+  const auto far_end = [&](const Hop& hop) { return node_part(tables.plant->to(hop.resource)); };
+  const auto broken = std::ranges::find_if(holding.grant->hops, [&](const Hop& hop) {
+    return is_silent(tables.health[part_of(hop.resource)].condition) ||
+           is_silent(tables.health[far_end(hop)].condition);
+  });
+  if (broken == holding.grant->hops.end()) return nullptr;
+  const auto found = std::ranges::find_if(chain.grants, [&](const Holding& other) {
+    const std::vector<PartIndex>& covers = other.grant->covers;
+    return other.twin == holding.id && other.phase != Phase::installing &&
+           (std::ranges::binary_search(covers, part_of(broken->resource)) ||
+            std::ranges::binary_search(covers, far_end(*broken))) &&
+           rank_path(tables, other).works();
+  });
+  return found != chain.grants.end() ? &*found : nullptr;
+}
+
+}  // namespace
+
+Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding) {
+  Ranked ranked = rank_path(tables, holding);
+  if (ranked.works() || holding.phase == Phase::installing) return ranked;
+  ranked.fallback = fallback_of(tables, chain, holding);
+  if (ranked.fallback != nullptr) ranked.grade = Grade::carried;
+  return ranked;
+}
+
+Roster::Roster(const Tables& tables, const Chain& chain) {
+  for (const Holding& holding : chain.grants) {
+    if (holding.generation == chain.generation && holding.phase != Phase::draining && !holding.grant->is_fallback())
+      grants.push_back(rank(tables, chain, holding));
+  }
+  if (grants.empty()) return;
+  std::ranges::sort(grants, {}, [](const Ranked& r) { return std::tuple(r.grade, !r.active(), r.holding->id); });
+  kept = 1;
+  if (chain.spec->standby || chain.spec->protection == Protection::full) {
+    const Holding& best = *grants[0].holding;
+    const auto partner = std::find_if(grants.begin() + 1, grants.end(), [&](const Ranked& other) {
+      return other.grade < Grade::carried && (other.holding->twin == best.id || best.twin == other.holding->id);
+    });
+    if (partner != grants.end()) {
+      std::rotate(grants.begin() + 1, partner, partner + 1);
+      kept = 2;
+    }
+  }
+  fallbacks_ready = std::ranges::none_of(chain.grants, [&](const Holding& holding) {
+    return holding.phase == Phase::installing && holding.grant->is_fallback() &&
+           (holding.twin == grants[0].holding->id || holding.twin == grants[kept - 1].holding->id) &&
+           rank_path(tables, holding).works();
+  });
+}
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,66 @@
+#pragma once
+
+// Which of a chain's grants are the best, by the health of their paths.
+
+#include <absl/container/inlined_vector.h>
+#include <algorithm>
+#include <cstdint>
+
+#include "ledger/tables.h"
+
+namespace hollowmere::ledger {
+
+// A path is as bad as its worst part.
+enum class Grade : std::uint8_t {
+  good,
+  cuts_frames,
+  held,
+  evacuated,
+  degraded,
+  carried,  // it is silent, and a fallback has taken over
+  suspect,
+  stranded,  // it has yet to start, and no controller can reach an agent on it
+  down,
+  failed,
+};
+
+struct Ranked {
+  const Holding* holding = nullptr;
+  Grade grade = Grade::good;
+  Grade own_grade = Grade::good;  // without its fallback
+  PartIndex worst_part = 0;
+  const Holding* fallback = nullptr;  // that carries it
+
+  [[nodiscard]] bool works() const { return grade < Grade::suspect; }
+  [[nodiscard]] bool active() const { return holding->phase == Phase::active; }
+  [[nodiscard]] bool delivers() const { return works() && active(); }
+  // If the alarm is false, it is quicker than any new grant: it runs already, or its stages have been starting up.
+  [[nodiscard]] bool awaits_verdict() const {
+    return (grade == Grade::suspect || grade == Grade::down) && (active() || startup_of(*holding->spec) > 0);
+  }
+  // It works, and there is no reason to leave it.
+  [[nodiscard]] bool is_sound() const { return grade == Grade::good || grade == Grade::held; }
+  [[nodiscard]] bool should_move() const { return works() && !is_sound(); }
+};
+
+Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding);
+
+// The grants for the present spec that are neither draining nor fallbacks. The first `kept` are the ones that the chain
+// should end up with: the best, and its best standby or second copy. Among equals the older wins, so a chain goes back
+// to its own grant after a false alarm.
+struct Roster {
+  absl::InlinedVector<Ranked, 4> grants;
+  std::size_t kept = 0;
+  bool fallbacks_ready = true;  // of the kept grants, as far as they work
+
+  Roster(const Tables& tables, const Chain& chain);
+
+  [[nodiscard]] bool works() const { return kept > 0 && grants[0].works(); }
+  [[nodiscard]] bool delivers() const { return std::ranges::any_of(grants, &Ranked::delivers); }
+  // All that the chain is to keep is running.
+  [[nodiscard]] bool complete() const {
+    return kept > 0 && grants[0].delivers() && grants[kept - 1].delivers() && fallbacks_ready;
+  }
+};
+
+}  // namespace hollowmere::ledger

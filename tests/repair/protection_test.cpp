@@ -1,0 +1,112 @@
+#include "fixture.h"
+#include "repair/what_if.h"
+
+namespace hollowmere::repair {
+namespace {
+
+// Two protected chains on two of the three edge nodes, which share the third as their reserve.
+class Protected : public RepairTest {
+ protected:
+  Protected() {
+    admit("a", kEdgeA, kEdgeB, 9);
+    admit("b", kEdgeB, kEdgeA, 1);
+  }
+
+  void admit(const std::string& id, NodeIndex edge, NodeIndex closed, std::uint8_t priority) {
+    Spec spec = chain_spec(id);
+    spec.priority = priority;
+    spec.protection = Protection::edge;
+    planner::Planner planner = planning::planner_for(ledger.tables());
+    for (const NodeIndex other : {closed, kEdgeC}) planner.set_open(node_part(other), false);
+    planning::Grants grants = std::get<planning::Grants>(planner.plan(chain_spec(id)));
+    planner.book(grants.front());
+    planner.set_open(node_part(kEdgeC), true);
+    std::ranges::copy(std::get<planning::Grants>(planner.plan(spec, {.protects = grants})), std::back_inserter(grants));
+    leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = grants}}, .plant_version = 1}});
+    EXPECT_EQ(this->grants(id), (Grants{{edge, Phase::installing}}));
+    start(id);
+  }
+
+  Grants fallbacks(const std::string& id) { return grants(id, true); }
+  bool lacks(const std::string& id) { return ledger.find(id)->protection_missing; }
+};
+
+TEST_F(Protected, AStatusSaysWhatTheChainIsExposedTo) {
+  const ChainPtr chain = ledger.find("a");
+  EXPECT_EQ(fallbacks("a"), (Grants{{kEdgeC, Phase::active}}));
+  EXPECT_FALSE(chain->protection_missing);
+  EXPECT_EQ(std::ranges::count(chain->exposed, node_part(kSwitch)), 1);
+  EXPECT_EQ(std::ranges::count(chain->exposed, node_part(kEdgeA)), 0);
+}
+
+TEST_F(Protected, AFallbackCarriesItsChainThroughAFalseAlarm) {
+  const Holding own = ledger.find("a")->grants.front();
+  for (const Condition condition : {Condition::suspect, Condition::down, Condition::healthy}) {
+    judge_and_mend(kEdgeA, condition);
+    EXPECT_EQ(state("a"), State::running);
+    EXPECT_EQ(lacks("a"), condition != Condition::healthy);
+    EXPECT_FALSE(lacks("b"));
+  }
+  EXPECT_EQ(ledger.find("a")->grants.front().id, own.id);
+}
+
+TEST_F(Protected, OnAFullPlantTheFallbackBecomesTheGrantAndProtectionReturnsWithTheNode) {
+  judge_and_mend(kEdgeA, Condition::failed);
+  EXPECT_EQ(grants("a"), (Grants{{kEdgeC, Phase::installing}, {kEdgeA, Phase::active}}));
+  EXPECT_EQ(fallbacks("a"), (Grants{{kEdgeC, Phase::active}}));
+  EXPECT_EQ(fallbacks("b"), Grants{});
+  start("a");
+  // The frames that were kept are still on their way.
+  EXPECT_EQ(fallbacks("a"), (Grants{{kEdgeC, Phase::draining}}));
+  leader.pass(kSecond);
+  leader.mend();
+  EXPECT_EQ(grants("a"), (Grants{{kEdgeC, Phase::active}}));
+  EXPECT_TRUE(lacks("a") && lacks("b"));
+
+  judge_and_mend(kEdgeA, Condition::healthy);
+  for (const char* id : {"a", "b"}) {
+    EXPECT_TRUE(lacks(id));
+    start(id);
+    EXPECT_EQ(fallbacks(id), (Grants{{kEdgeA, Phase::active}}));
+    EXPECT_FALSE(lacks(id));
+  }
+}
+
+TEST_F(Protected, AfterTwoFailuresTheReserveGoesToTheHigherPriority) {
+  for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge(edge, Condition::suspect);
+  judge_and_mend(kEdgeB, Condition::failed);
+  judge_and_mend(kEdgeA, Condition::failed);
+  EXPECT_EQ(grants("a").front(), std::pair(kEdgeC, Phase::installing));
+  EXPECT_EQ(state("b"), State::revoked);
+}
+
+TEST_F(Protected, ADrainHandsOverOnlyOnceTheNewFallbackIsReady) {
+  retire("b");
+  leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
+  leader.mend();
+  const ChainPtr moving = ledger.find("a");
+  leader.apply({Started{"a", moving->grants.front().id, 0}});
+  EXPECT_EQ(grants("a").back(), std::pair(kEdgeA, Phase::active));
+  start("a");
+  EXPECT_EQ(grants("a").back(), std::pair(kEdgeA, Phase::draining));
+  EXPECT_FALSE(lacks("a"));
+}
+
+TEST_F(Protected, AFallbackLeavesANodeThatIsDrained) {
+  retire("b");
+  leader.apply({SetMode{{node_part(kEdgeC)}, Mode::draining}});
+  leader.mend();
+  EXPECT_EQ(fallbacks("a").size(), 2U);
+  EXPECT_FALSE(lacks("a"));
+  start("a");
+  EXPECT_EQ(fallbacks("a"), (Grants{{kEdgeB, Phase::active}}));
+}
+
+TEST_F(Protected, WhatIfCountsItAsCovered) {
+  const Forecast forecast = what_if(ledger.tables(), {node_part(kEdgeB)}, false);
+  EXPECT_EQ(forecast.covered.size(), 1U);
+  EXPECT_TRUE(forecast.lost.empty() && forecast.replaced.empty());
+}
+
+}  // namespace
+}  // namespace hollowmere::repair
