@@ -110,6 +110,14 @@ def daisy_chain(site: Site, closed: bool) -> Site:
     return site
 
 
+def slow_cells(site: Site) -> None:
+    """Devices are on 100 Mb/s, where a full frame is longer than a slot."""
+    devices = {device for cell in site.cells for device in cell}
+    for link in site.links:
+        if link["a"] in devices:
+            link["mbps"] = 100
+
+
 def mixed_period(site: Site) -> Json:
     period_us = site.rng.choice([2, 4, 5, 8, 10, 10, 20, 25, 40, 50, 100]) * MS
     return site.chain(period_us=period_us, deadline_us=max(6 * MS, period_us * site.rng.choice([1, 2, 3])),
@@ -158,6 +166,10 @@ def build(name: str, rng: random.Random) -> tuple[Site, list[Json]]:
                 link.update(delay_us=rng.randint(1, 60), jitter=rng.choice(["hop", "hop", "quiet", "rough"]),
                             mbps=link["mbps"] * rng.choice([1, 1, 4]))
             make = lambda: site.chain((14, 20, 30, 40, 60, 100, 200))  # noqa: E731
+        case "slow-cells" | "slow-cells-busy":
+            slow_cells(tree(site))
+            largest = 24_000 if "busy" in name else 4_000
+            make = lambda: site.chain((30, 40, 60, 100, 200), bytes=rng.randint(100, largest))  # noqa: E731
         case "fine-slots":
             tree(site).timing = {"slot_us": 25}
         case "mixed-periods" | "mixed-periods-fine":
@@ -188,7 +200,8 @@ def build(name: str, rng: random.Random) -> tuple[Site, list[Json]]:
 
 
 NAMES = ("tree", "thin-core", "leaf-spine", "ring", "daisy-chain", "uneven-links", "fine-slots", "mixed-periods",
-         "mixed-periods-fine", "pipelines", "fixed-phases", "megabyte-frames", "heavy-tails", "standby", "worn")
+         "mixed-periods-fine", "pipelines", "fixed-phases", "megabyte-frames", "heavy-tails", "standby", "worn",
+         "slow-cells", "slow-cells-busy")
 
 
 def save(folder: Path, plant: Json, events: list[Json]) -> None:

@@ -92,6 +92,8 @@ class Bookings {
   // The bytes or lane slots that a typical chain takes in one period, counting in a new one's.
   [[nodiscard]] float typical_bytes(std::int64_t own) const { return typical(frames_, own); }
   [[nodiscard]] float typical_job(std::int64_t own) const { return typical(jobs_, own); }
+  // How many grants have each period.
+  [[nodiscard]] const std::map<std::int32_t, std::int64_t>& periods() const { return periods_; }
   [[nodiscard]] std::int32_t shortest_period() const { return periods_.empty() ? slots_ : periods_.begin()->first; }
 
  private:

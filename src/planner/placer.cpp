@@ -20,7 +20,7 @@ constexpr std::int64_t kThinness = 8;
 }  // namespace
 
 Placer::Placer(const Bookings& bookings, const Plant& plant, Effort& effort)
-    : bookings_(bookings), plant_(plant), effort_(effort) {}
+    : bookings_(bookings), plant_(plant), effort_(effort), aligner_(bookings, effort) {}
 
 std::span<std::int32_t> Placer::row(std::size_t leg) {
   return std::span(rows_).subspan(row_of_[leg] * period_, period_);
@@ -59,12 +59,39 @@ std::optional<Grant> Placer::place(const Ladder& ladder, bool anywhere) {
   Slots slack = deadline_ - ladder.span;
   for (const Leg& leg : *route_) slack -= leg.service;
   if (slack < -kLongestDeadline / 2) return std::nullopt;
+  const auto takes_whole_slots = [](const Leg& leg) { return leg.is_link() && !leg.shares_slots(); };
+  if (slack >= 0 && std::ranges::any_of(*route_, takes_whole_slots) && try_aligned(slack)) return finish();
   if (const Slots spent = set_paces(slack / 2); spent > 0) {
     if (place_within(slack - spent, false)) return finish();
     set_paces(0);
     miss_ = {};
   }
   return place_within(slack, anywhere) ? std::optional(finish()) : std::nullopt;
+}
+
+bool Placer::try_aligned(Slots slack) {
+  aligner_.open(period_);
+  for (std::size_t leg = 0; leg < route_->size(); ++leg) {
+    aligner_.add_hop((*route_)[leg], ladder_->rungs[leg], row(leg));
+    if ((*route_)[leg].is_link()) continue;
+    for (const Place& place : neat_places(leg)) {
+      if (place.start != kAnywhere) aligner_.prefer(place.start, place.misfit);
+    }
+  }
+  std::optional<Slots> phase;
+  if (spec_->release_us) phase = *spec_->release_us / plant_.timing().slot_us;
+  phase = aligner_.align(phase, slack);
+  if (!phase) return false;
+  set_paces(0);
+  // A hop that is slower than the aligner took it to be uses up the waits after it.
+  Slots planned = origin_ + *phase;
+  Slots time = planned;
+  for (std::size_t leg = 0; leg < route_->size() && time < kForever; ++leg) {
+    planned += aligner_.wait_before(leg);
+    time = serve_legs(leg, leg + 1, std::max(time, planned), 0);
+    planned += ladder_->rungs[leg].lead + (*route_)[leg].service;
+  }
+  return judge(origin_ + *phase, time);
 }
 
 // A frame that takes whole slots shuts out the tight chains that need those, and the shorter periods that need one in
@@ -76,7 +103,9 @@ Slots Placer::slots_to_spread(std::size_t index) const {
   // Slots that are shared lose what is left after their last full frame.
   if (capacity % kFullFrame * kThinness > capacity) return 0;
   const float idle = leg.most * static_cast<float>(leg.work) / static_cast<float>(period_ * capacity);
-  if (idle > 1 - kBusy && bookings_.shortest_period() >= period_) return 0;
+  if (idle > 1 - kBusy &&
+      std::min<Slots>(bookings_.shortest_period(), plant_.timing().cycle_us / plant_.timing().slot_us) >= period_)
+    return 0;
   return std::max<Slots>(
       0, std::min({kThinness * leg.work / capacity, ceil_div(leg.work, kFullFrame), period_}) - leg.service);
 }

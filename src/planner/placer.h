@@ -6,6 +6,7 @@
 
 #include "model/refusal.h"
 #include "model/spec.h"
+#include "planner/aligner.h"
 #include "planner/bookings.h"
 #include "planner/link_table.h"
 #include "planner/marks.h"
@@ -46,6 +47,7 @@ class Placer {
   [[nodiscard]] LinkTable link(std::size_t leg) { return {row(leg), (*route_)[leg].capacity, effort_}; }
   [[nodiscard]] Slots slots_to_spread(std::size_t index) const;
   Slots set_paces(Slots slack);
+  bool try_aligned(Slots slack);
   bool place_within(Slots slack, bool anywhere);
   bool try_fixed_phase(Slots patience);
   Places neat_places(std::size_t leg);
@@ -61,6 +63,7 @@ class Placer {
   const Bookings& bookings_;
   const Plant& plant_;
   Effort& effort_;
+  Aligner aligner_;
 
   const Spec* spec_ = nullptr;
   const Route* route_ = nullptr;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "model/frames.h"
 #include "model/spec.h"
 #include "planner/topology.h"
 
@@ -31,6 +32,8 @@ struct Leg {
   bool crowded = false;  // a ladder has already failed to fit here
 
   [[nodiscard]] bool is_link() const { return is_link_resource(resource); }
+  // A link on which a frame needs no slot to itself.
+  [[nodiscard]] bool shares_slots() const { return is_link() && capacity >= kFullFrame; }
 };
 
 using Route = std::vector<Leg>;

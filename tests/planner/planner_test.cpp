@@ -85,6 +85,38 @@ TEST(Planner, PeriodsThatAreNotHarmonicMeetLateInTheHyperperiod) {
   desk.admit(chain(cell.camera, cell.plc, 9'000, {400}, 3'000));
 }
 
+TEST(Planner, SlowPeriodsLeaveRoomForQuickOnes) {
+  // A message takes twelve slots, or one. Scattered at random, the slow ones would be in the way at every phase.
+  for (const auto& [slot_bytes, bytes, cycle_us] : {std::tuple(125, 1'458, 40'000), {15'420, 15'000, 800}}) {
+    const std::int32_t slow_us = std::max(cycle_us, 12'800);
+    Sketch sketch({.cycle_us = cycle_us, .slot_us = 100, .hyperperiod_us = slow_us});
+    const NodeIndex hub = sketch.network_switch();
+    Spec spec = chain(sketch.device(), 2, 6'000, {}, slow_us);
+    sketch.link(spec.source, hub, slot_bytes);
+    sketch.link(sketch.device(), hub, slot_bytes);
+    spec.bytes = bytes;
+    Desk desk(sketch.plant());
+    for (int i = 0; i < (slot_bytes == 125 ? 8 : 24); ++i) desk.admit(spec);
+    spec.period_us = std::min(cycle_us, 10'000);
+    desk.admit(spec);
+  }
+}
+
+TEST(Planner, FramesLongerThanASlotFillALinkToItsLastSlot) {
+  Sketch sketch({.cycle_us = 24'000, .slot_us = 100, .hyperperiod_us = 24'000});
+  const NodeIndex hub = sketch.network_switch();
+  const NodeIndex sink = sketch.device();
+  sketch.link(sink, hub, 125);
+  std::vector<NodeIndex> sources(4);
+  for (NodeIndex& source : sources) sketch.link(source = sketch.device(), hub, 125);
+  Desk desk(sketch.plant());
+  for (int i = 0; i < 20; ++i) {
+    Spec spec = chain(sources[i % 4], sink, 4'000, {}, 24'000);
+    spec.bytes = 1'458;
+    desk.admit(spec);
+  }
+}
+
 TEST(Planner, ManyChainsFromOneSourceShareOneFixedPhase) {
   const Cell cell(1, 2);
   Desk desk(cell.sketch.plant());
