@@ -58,7 +58,8 @@ void Aligner::open(Slots period) {
   folds_.assign(1, {period, 1});
   float grants = 1;
   for (const auto& [slots, count] : bookings_.periods()) grants += static_cast<float>(count);
-  for (const auto& [slots, count] : bookings_.periods()) add_fold(std::gcd(period, Slots{slots}), static_cast<float>(count) / grants);
+  for (const auto& [slots, count] : bookings_.periods())
+    add_fold(std::gcd(period, Slots{slots}), static_cast<float>(count) / grants);
   if (folds_.size() > 1) return;
   for (Slots slots = period, left = kUnseenHalvings; left > 0 && slots % 2 == 0; --left)
     folds_.push_back({slots /= 2, kUnseenWeight, kUnseenFrames});

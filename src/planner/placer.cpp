@@ -17,6 +17,21 @@ constexpr Slots kMostPhases = 160;
 constexpr float kBusy = 0.4F;
 constexpr std::int64_t kThinness = 8;
 
+// The start of the window with the most free bytes. Of equals it is the first from `from` on.
+Slots emptiest_window(std::span<const std::int32_t> free, Slots length, Slots from) {
+  const Slots period = std::ssize(free);
+  const auto next = [&](Slots slot) { return slot + 1 == period ? 0 : slot + 1; };
+  Slots best = from;
+  std::int64_t most = 0;
+  std::int64_t gained = 0;
+  for (Slots start = from, end = (from + length) % period; next(start) != from; end = next(end)) {
+    gained += free[end] - free[start];
+    start = next(start);
+    if (gained > most) std::tie(most, best) = std::pair(gained, start);
+  }
+  return best;
+}
+
 }  // namespace
 
 Placer::Placer(const Bookings& bookings, const Plant& plant, Effort& effort)
@@ -149,6 +164,7 @@ Placer::Places Placer::neat_places(std::size_t leg) {
   const std::span<const std::int32_t> free = row(leg);
   Places places;
   effort_.spend(40 + 2 * period_);
+  if ((*route_)[leg].is_link() && paces_[leg] > 0) return {{0, emptiest_window(free, paces_[leg], scatter_)}};
   if ((*route_)[leg].is_link()) {
     for (Slots step = 0, slot = scatter_; step < period_ && places.size() < kMostPlaces; ++step) {
       const Slots before = slot;

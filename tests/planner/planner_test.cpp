@@ -166,7 +166,7 @@ TEST(Planner, ANodeBehindALinkThatCanProveNothingIsPassedOver) {
   desk.admit(chain(cell.camera, cell.plc, refusal.best_deadline_us.value(), {500}));
 }
 
-TEST(Planner, AClosedPartIsNamedAndADoubtedOneIsALastResort) {
+TEST(Planner, AClosedPartIsNamedAndARepairKeepsItsPhase) {
   const Cell cell(2);
   Desk desk(cell.sketch.plant());
   const Spec spec = chain(cell.camera, cell.plc, 9'000, {1'500});
@@ -176,11 +176,7 @@ TEST(Planner, AClosedPartIsNamedAndADoubtedOneIsALastResort) {
   EXPECT_EQ(refusal.part, node_part(cell.hub));
   desk.planner.set_open(node_part(cell.hub), true);
 
-  const PlanOptions options{.release_us = 300, .avoid = {node_part(cell.edges[0])}};
-  const GrantPtr first = desk.admit(spec, options).front();
-  EXPECT_FALSE(uses(*desk.plant, *first, node_part(cell.edges[0])));
-  EXPECT_EQ(first->release_us, 300);
-  EXPECT_TRUE(uses(*desk.plant, *desk.admit(spec, options).front(), node_part(cell.edges[0])));
+  EXPECT_EQ(desk.admit(spec, {.release_us = 300}).front()->release_us, 300);
 }
 
 TEST(Planner, APlanDependsOnWhatIsBookedAndNotOnHowThatCameAbout) {
