@@ -81,9 +81,10 @@ const Topology::Exits& Detours::exits_before(NodeIndex node) const {
 }
 
 std::size_t Detours::neighbours_of(NodeIndex node) const {
-  std::size_t count = 0;
-  for (const Topology::Bay& bay : exits_before(node).bays) count += bay.arcs.size();
-  return count;
+  for (const Topology::Bay& bay : exits_before(node).bays) {
+    if (std::ranges::count(bay.arcs, node, &Topology::Arc::to) > 0) return bay.arcs.size();
+  }
+  return 0;
 }
 
 std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const PartIndex> covers,

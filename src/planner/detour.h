@@ -19,7 +19,7 @@ class Detours {
   [[nodiscard]] std::optional<Grant> mirrored(const Route& route) const;
   // The same slots, with another node on the same switches in the place of this one.
   [[nodiscard]] std::optional<Grant> mirrored(NodeIndex failed, NodeIndex spare) const;
-  // How many edge nodes the switch before this one serves.
+  // How many nodes like this one the switch before it serves.
   [[nodiscard]] std::size_t neighbours_of(NodeIndex node) const;
   // The nodes that can stand in like that for a fallback that covers these parts, those that add the least reserve
   // first. Only a few, and with `adds_compute` false only those that add none.

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <functional>
 #include <iterator>
+#include <utility>
 
 #include "model/protection.h"
 #include "planner/detour.h"
@@ -18,7 +19,7 @@ using Grants = std::vector<GrantPtr>;
 
 constexpr int kMostFirstGrants = 4;
 // One spare among so many like nodes on a switch costs less than the links to a spare elsewhere would.
-constexpr std::size_t kLargeBay = 16;
+constexpr std::size_t kLargeBay = 24;
 // A fallback that starts about this late loses no cycle. A first grant gives up at most this share of the deadline for
 // that, and nothing if it would not come halfway.
 constexpr Micros kWantedLateness = 40 * kMillisecond;
@@ -56,7 +57,7 @@ class Protector {
   // The first `booked` of the grants are booked already. It makes the gap as short as it can, whatever the spec asks.
   Protector(GrantSearch& search, Spec spec, Grants grants, std::size_t booked)
       : search_(search), plant_(search.plant()), spec_(std::move(spec)), grants_(std::move(grants)), booked_(booked) {
-    spec_.survival_us.reset();
+    pays_for_short_gaps_ = std::exchange(spec_.survival_us, std::nullopt).has_value();
     for (const GrantPtr& grant : std::span(grants_).subspan(booked_)) search_.bookings().book(grant);
   }
   ~Protector() {
@@ -156,13 +157,21 @@ class Protector {
     return gap;
   }
 
+  // A later stage that stays on its node can do so in its own slots only if it comes on time.
+  [[nodiscard]] bool reuses_a_job(const Grant& fallback) const {
+    return std::any_of(fallback.hops.begin() + fallback.kept_at, fallback.hops.end(), [&](const Hop& hop) {
+      return !is_link_resource(hop.resource) && std::ranges::count(twin().hops, hop) > 0;
+    });
+  }
+
   // Takes the way as late as loses no cycle, or else as late as the deadline and the room allow, down to `least`.
   bool take_latest(const Grant& way, const Parts& covers, std::int32_t least) {
     const auto periods = [&](Micros us) { return static_cast<std::int32_t>(us / spec_.period_us); };
     const Run& last = way.hops.back().runs.front();
     const std::int32_t most =
         periods(spec_.deadline_us + way.release_us - Micros{last.first} * plant_.timing().slot_us);
-    const std::int32_t wanted = periods(gap_of(detours().as_fallback(way, covers, 0)));
+    const Grant prompt = detours().as_fallback(way, covers, 0);
+    const std::int32_t wanted = pays_for_short_gaps_ || !reuses_a_job(prompt) ? periods(gap_of(prompt)) : least;
     for (std::int32_t late = std::min(wanted, most); late >= std::min(least, wanted); --late) {
       if (take(detours().proven(detours().as_fallback(way, covers, late)))) return true;
     }
@@ -194,6 +203,7 @@ class Protector {
   Spec spec_;
   Grants grants_;
   std::size_t booked_;
+  bool pays_for_short_gaps_ = false;
 };
 
 std::string describe(const Plant& plant, PartIndex part) {

@@ -1,0 +1,79 @@
+# Protection: one reserve that all single failures share
+
+## The problem
+
+On a full plant every edge node's crash revoked chains. The only guarantee was a standby, which holds 2,246 chains where
+4,533 fit unprotected. One node of an area's 40 is 2.5%, so nearly all of that loss is for spares that are never needed together.
+
+All counts here are chains before the 30th refusal, from `bench/protection_bench.cpp`. "The steelworks" has twin switches and
+uplinks that can each carry the other's load; its fluid limit is 4,646.
+
+## A fallback is a grant
+
+I first sketched a list of fallbacks beside a chain's grants. Then every place that follows a grant would have needed a twin:
+the agents' feed, snapshots, the planners' mirrors, the check of a plant change. So a fallback is a grant with a list of parts
+that it covers, and `Occupancy::book` puts it into the reserve. A row of amounts includes the reserve, so the planner, the
+ledger's recheck and the loads on the page all saw it as booked with no change. That is also why nothing can eat it.
+
+A dense row for each pair of a part and a resource would be simplest. On the site that is about 30 pairs of 320 bytes for each
+chain, in each planner's copy. So each part's draws are a list of runs, and only their maximum is a row. Removing a draw looks
+at other parts only for the slots where it was the maximum, and stops at the first that draws as much.
+
+## Links: a second copy, against a fallback
+
+| For links and switches | Chains | Planning |
+|---|---|---|
+| A second copy that always flows, in the first one's compute slots | 4,364 | 160 us |
+| A fallback that waits | 4,047 | 660 us |
+
+Both rows search for existing reserve before they add any (see below). I expected a tie, since each uplink has one twin and
+there is nothing to share. But the copy takes the same slots on the other plane, so both planes stay packed alike and the next
+copy always fits. Reserve on a link lies wherever a late start puts it, and cuts that up. The copy also needs no detection. A
+link or switch that the copy cannot avoid, or for which it has no room, still gets a fallback.
+
+## Nodes: where the reserve goes
+
+A fallback is found in one of two ways. *Mirrored*: the same slots on a like node of the same switch, a whole number of periods
+later. A node's own jobs fit its lanes, so they always fit one empty spare. *Searched*: the ordinary search, with the reserve
+that the covered part does not draw on yet shown to it as free.
+
+Both are first tried with no added lanes. What is tried next decides much:
+
+| Plant, `edge` unless said | Unprotected | Add to a local spare first | Search for reserve anywhere first |
+|---|---|---|---|
+| Ring, few nodes on each switch | 1,705 | 951 | 1,598 |
+| Daisy chain | 1,701 | 952 | 1,580 |
+| Leaf and spine | 2,485 | 1,908 | 2,419 |
+| Uneven links | 2,963 | 2,749 | 2,906 |
+| Mixed fleet | 5,785 | 5,086 | 5,189 |
+| The steelworks | 4,533 | 4,418 | 4,419 |
+| The steelworks, `full` | 4,533 | 4,410 | 4,355 |
+
+So a local spare comes first only among 24 or more like nodes.
+
+My wrong guess: that sharing spares between areas would beat the mirror on the steelworks. Half of all fallbacks did go to a
+spare elsewhere, and each area still ended with a whole spare. Chains with tight deadlines need one nearby, and among 39 nodes
+some node has four of those in the same slot. The far fallbacks only took backbone from the chains that wanted to travel. To
+gain the possible 0.8%, first grants would have to be spread so that no node has more than a lane or two of tight chains. I
+did not build that.
+
+How dear a spare is for an ordinary grant hardly matters: 1, 8 and 100 times the job gave 4,365, 4,364 and 4,358.
+
+## Several stages
+
+A fallback that starts late also arrives late at the next stage's node, where it cannot use the chain's own slot, and so adds
+reserve on a node that should have been full. Unless `survival_us` asks for it, such a fallback now starts on time.
+
+| | Unprotected | Always late | On time where a later stage stays |
+|---|---|---|---|
+| Pipelines of up to six stages | 1,275 | 944 | 1,153 |
+| The steelworks, three stages | 4,277 | 3,739 | 4,086 |
+
+## Time to start late
+
+The cheapest first grant uses up its deadline, since guards cost less than ladders. That left chains of 50 and 60 ms losing up
+to six cycles. The first grant now gives up two fifths of the deadline, at most 40 ms, if that comes to 20 ms or more. It cost
+2 chains of 4,415, and brought nearly all of those chains to two cycles and those of 100 ms to none.
+
+For `survival_us` it gives up more, a period at a time. The steps do not depend on the time asked for, so the best time on
+offer is one that a second request gets.
