@@ -12,30 +12,13 @@
 #include <vector>
 
 #include "agent/settings.h"
-#include "protocol/management.h"
+#include "dataplane/dataplane.h"
+#include "dataplane/fault.h"
 
 namespace hollowmere::agent {
 
-// A simulated fault in this process. No controller is told.
-struct Fault {
-  enum class Kind : std::uint8_t {
-    silence,  // the nodes and links stop, and lose the frames that they hold
-    skew,     // the nodes' clocks run `offset_us` ahead of plant time
-    cut,      // the process loses the management network, and no socket closes
-    restore,  // undoes silence and skew for what it names, and a cut if it names a node or nothing
-  };
-
-  Kind kind = Kind::silence;
-  std::vector<std::string> nodes;
-  std::vector<std::string> links;
-  Micros offset_us = 0;
-};
-
-// May be lost, repeated or reordered.
-struct Datagram {
-  std::string to;  // a neighbour's Settings::address
-  std::string bytes;
-};
+using dataplane::Datagram;
+using dataplane::Fault;
 
 struct Output {
   // These three in order. There is at most one connection to each controller.
@@ -48,17 +31,15 @@ struct Output {
 };
 
 // Since the process started.
-struct Counters {
-  std::uint64_t released = 0;
-  std::uint64_t hops_served = 0;
-  std::uint64_t datagrams_refused = 0;  // malformed, or not from a neighbour
-  std::uint64_t datagrams_missed = 0;   // gaps in a neighbour's numbering
-  std::uint64_t accusations = 0;
+struct Counters : dataplane::Counters {
+  std::uint64_t silences = 0;
   std::uint64_t stalls = 0;
   std::uint64_t tables = 0;
   Micros usual_stall_us = 0;  // of late
-  Micros worst_lag_us = 0;    // of a frame behind its virtual time
 };
+
+// A link's id, and what one of its ends measures.
+using LinkMeasurement = std::pair<std::string, protocol::LinkReport>;
 
 class Agent {
  public:
@@ -72,7 +53,7 @@ class Agent {
   // The connection has closed, or could not be opened.
   void on_controller_closed(std::uint32_t controller, Micros now);
   // `from` is the sender's Settings::address. Hand over all that are waiting before each poll.
-  // `waited_us` is how long it has been there, if that is known.
+  // `waited_us` is how long before `now` it came. That may be too little, or negative, but never too much.
   void on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us = 0);
   // Throws InputError, and changes nothing, if it names a node or a link that is not here.
   void on_fault(const Fault& fault, Micros now);
@@ -87,7 +68,8 @@ class Agent {
   [[nodiscard]] bool serving() const;
   [[nodiscard]] std::vector<GrantId> grants() const;  // ascending, without those that were removed
   [[nodiscard]] std::vector<Delivery> tallies(Micros now);
-  [[nodiscard]] const Counters& counters() const;
+  [[nodiscard]] std::vector<LinkMeasurement> links(Micros now);
+  [[nodiscard]] Counters counters() const;
 
  private:
   class Parts;

@@ -8,9 +8,6 @@
 
 namespace hollowmere::agent {
 
-// A frame that a host handles later than this after its virtual time is lost.
-inline constexpr Micros kMaxLag = 250 * kMillisecond;
-
 struct Settings {
   std::vector<std::string> nodes;  // switches and edge nodes
   std::string address;             // where its neighbours send frames

@@ -17,10 +17,21 @@ inline constexpr Duration kMostPatience = 400ms;
 // A link that has been silent for so long is down, and then failed.
 inline constexpr Duration kDownAfter = 270ms;
 inline constexpr Duration kFailAfter = 900ms;
-// A link that flaps takes no new grant for this long.
+// The memory of a host's stalls, by which that patience grows, fades to about a third in this time.
+inline constexpr Duration kStallsFade = 5s;
+// A new neighbour has this long to start.
+inline constexpr Duration kNewcomerGrace = 1s;
+// A link flaps if it has three outages within this time.
+inline constexpr Duration kFlapWindow = 30s;
+// A link that has flapped, or was degraded, takes no new grant until it has been well for this long.
 inline constexpr Duration kHoldFor = 5s;
+// An agent that has stalled for so long may have been given up. It serves again when it has the current table, or
+// when it has waited for that in vain.
+inline constexpr Duration kLongStall = 750ms;
+inline constexpr Duration kTableWait = 400ms;
 
 static_assert(kDownAfter > kMaxLag, "a link that is down has surely lost frames");
+static_assert(kLongStall < kFailAfter, "an agent whose grants may have been freed asks for its table");
 static_assert(kFailAfter > 2 * kMostPatience, "every link of a dead node is reported before the first has failed");
 
 // --- Heartbeats: from each agent to every controller, and between controllers.

@@ -4,7 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <string_view>
+#include <optional>
 #include <variant>
 
 #include "base/tags.h"
@@ -25,29 +25,25 @@ struct Header {
   PACKED;
 };
 
-// What every keep-alive tells of its sender.
-struct Pace {
-  std::uint8_t ticks = 0;      // that it has run, so that keep-alives that were lost are told from late ones
-  std::uint8_t stalls_ms = 0;  // how late its host has made it of late
-  bool content = false;        // it has no controller to tell, but misses no neighbour
-  PACKED;
-};
+// Each end of a link sends one at each tick. It is BFD's control packet, with timestamps.
+struct KeepAlive {
+  // The last one that came the other way.
+  struct Echo {
+    std::uint16_t discriminator = 0;
+    Micros transit_us = 0;  // from its stamp to its arrival, by the two clocks without their corrections
+    PACKED;
+  };
 
-// A keep-alive from one end of a link.
-struct Alive {
   LinkIndex link = 0;
-  Micros skew_us = 0;  // how far the sending node's simulated clock is ahead
-  Pace pace;
-  // For how long nothing has arrived at the sender's end, once that is overdue. It may be unable to tell a controller,
-  // so the other end must.
+  std::uint16_t discriminator = 0;  // new at each start of the process
+  std::uint16_t sequence = 0;       // counts ticks that it has run, so a stall leaves no gap and a loss does
+  // For how long the sender has heard nothing usable, once that is overdue. It may be unable to tell a controller, so
+  // the receiver must.
   std::uint16_t deaf_ms = 0;
-  PACKED;
-};
-
-// Stands for an Alive with no skew from each of many links.
-struct AllAlive {
-  std::string_view links;  // their indexes, ascending, each encoded by itself
-  Pace pace;
+  std::uint8_t stalls_ms = 0;  // how late the sender's host has made it of late
+  Micros sent_us = 0;          // plant time, by the sending node's clock
+  Micros correction_us = 0;    // all that the controllers have added to that clock
+  std::optional<Echo> echo;
   PACKED;
 };
 
@@ -66,6 +62,7 @@ struct Probe {
   GrantId grant = 0;
   std::uint32_t place = 0;  // in the path
   bool answer = false;
+  LinkIndex link = 0;  // that it is crossing
   PACKED;
 };
 
@@ -76,6 +73,6 @@ struct Resend {
   PACKED;
 };
 
-using Record = std::variant<Alive, Frame, Probe, Resend, AllAlive>;
+using Record = std::variant<KeepAlive, Frame, Probe, Resend>;
 
 }  // namespace hollowmere::protocol

@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <boost/json/serialize.hpp>
 
 #include "base/error.h"
@@ -21,6 +22,7 @@ namespace hollowmere::server {
 namespace {
 
 constexpr Micros kComplainEvery = 10 * kSecond;
+constexpr Micros kLongestInjectedDelay = 10 * kSecond;  // all that a link carries meanwhile is kept in memory
 
 // From Linux 6.12 on, a task with a short time slice runs soon after it wakes, though it gets no greater share.
 // On a busy machine that keeps keep-alives on time. Older kernels ignore it.
@@ -75,8 +77,8 @@ class AgentProcess {
     while (!loop_.stopped()) {
       // Taken before the socket is read: whatever was sent by this time is seen before anyone is accused.
       const Micros now = monotonic_now();
-      socket_.drain([&](std::string_view from, std::string_view bytes, Micros waited_us) {
-        agent_.on_datagram(from, bytes, now, waited_us);
+      socket_.drain([&](std::string_view from, std::string_view bytes, Micros arrived) {
+        agent_.on_datagram(from, bytes, now, now - arrived);
       });
       carry_out(agent_.poll(now));
       socket_.wake_on_datagram(agent_.expects_probe());
@@ -115,35 +117,47 @@ class AgentProcess {
 
   std::string obey(std::string_view line) {
     const boost::json::value document = format::parse_json(line);
-    const format::Fields fields(format::Field(document), {"op", "nodes", "links", "offset_us"});
+    const format::Fields fields(format::Field(document), {"op", "nodes", "links", "offset_us", "loss", "delay_us"});
     const format::Field op = fields.get("op");
-    const auto kind = static_cast<agent::Fault::Kind>(op.one_of({"silence", "skew", "cut", "restore", "status"}));
+    const auto kind =
+        static_cast<agent::Fault::Kind>(op.one_of({"silence", "skew", "cut", "restore", "impair", "status"}));
     if (op.text() == "status") return status();
     agent::Fault fault{kind, names_in(fields, "nodes"), names_in(fields, "links")};
     if (kind == agent::Fault::Kind::skew) {
       fault.offset_us = fields.get("offset_us").integer(-format::kMaxTimeUs, format::kMaxTimeUs);
     }
+    if (const auto loss = fields.find("loss")) fault.loss = loss->number(0, 1);
+    if (const auto delay = fields.find("delay_us")) fault.delay_us = delay->integer(0, kLongestInjectedDelay);
     agent_.on_fault(fault, monotonic_now());
     return "ok";
   }
 
-  [[nodiscard]] std::string status() const {
+  [[nodiscard]] std::string status() {
     boost::json::object status = counters();
     const std::vector<GrantId> grants = agent_.grants();
     status["serving"] = agent_.serving();
     status["grants"] = boost::json::array(grants.begin(), grants.end());
+    boost::json::array& links = status["links"].emplace_array();
+    for (const auto& [id, link] : agent_.links(monotonic_now())) {
+      constexpr std::array kStates{"up", "starting", "held", "degraded", "silent"};
+      links.push_back({{"id", id},
+                       {"state", kStates.at(static_cast<std::size_t>(link.state))},
+                       {"loss", link.loss_ppm / 1e6},
+                       {"delay_us", link.delay_us},
+                       {"offset_us", link.offset_us}});
+    }
     return boost::json::serialize(status);
   }
 
   [[nodiscard]] boost::json::object counters() const {
-    const agent::Counters& counters = agent_.counters();
+    const agent::Counters counters = agent_.counters();
     return {{"released", counters.released},
             {"hops_served", counters.hops_served},
             {"datagrams_forged", socket_.forged()},
             {"datagrams_unsent", socket_.unsent()},
             {"datagrams_refused", counters.datagrams_refused},
             {"datagrams_missed", counters.datagrams_missed},
-            {"accusations", counters.accusations},
+            {"accusations", counters.silences},
             {"stalls", counters.stalls},
             {"tables", counters.tables},
             {"usual_stall_us", counters.usual_stall_us},

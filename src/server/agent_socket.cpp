@@ -65,15 +65,44 @@ struct alignas(cmsghdr) Stamp {
   std::array<char, CMSG_SPACE(sizeof(timespec))> bytes;
 };
 
-// The kernel notes arrivals by the wall clock, which may have stepped since. Too short a wait only delays an alarm.
-Micros waited(const msghdr& message, const timespec& now) {
-  const cmsghdr* stamp = CMSG_FIRSTHDR(&message);
-  if (stamp == nullptr) return 0;
-  timespec came{};
-  std::memcpy(&came, CMSG_DATA(stamp), sizeof came);
-  const Micros waited_us = (now.tv_sec - came.tv_sec) * kSecond + (now.tv_nsec - came.tv_nsec) / 1'000;
-  return waited_us > 0 && waited_us < agent::kMaxLag ? waited_us : 0;
-}
+Micros micros_of(const timespec& time) { return time.tv_sec * kSecond + time.tv_nsec / 1'000; }
+
+// The kernel notes arrivals by the wall clock, and this puts them on the monotonic one. An arrival that seems too early
+// would make the sender's clock seem ahead, so every doubt is settled for the later time.
+class ArrivalClock {
+ public:
+  // Call it each time that datagrams have been read.
+  void read() {
+    timespec wall{};
+    clock_gettime(CLOCK_REALTIME, &wall);
+    now_ = monotonic_now();
+    // Either clock may have stepped while they waited.
+    last_offset_us_ = micros_of(wall) - now_;
+    offset_us_ = std::min(offset_us_, last_offset_us_);
+  }
+  void note_empty_socket() {
+    offset_us_ = last_offset_us_;
+    empty_at_ = std::exchange(next_empty_at_, now_);
+  }
+
+  [[nodiscard]] Micros arrival_of(const msghdr& message) const {
+    const cmsghdr* stamp = CMSG_FIRSTHDR(&message);
+    if (stamp == nullptr) return now_;
+    timespec wall{};
+    std::memcpy(&wall, CMSG_DATA(stamp), sizeof wall);
+    const Micros arrived = micros_of(wall) - offset_us_ + kRoundingUs;
+    return arrived < empty_at_ ? now_ : std::min(arrived, now_);
+  }
+
+ private:
+  static constexpr Micros kRoundingUs = 2;
+
+  Micros now_ = 0;
+  Micros offset_us_ = kNever;  // the least that the wall clock was ahead since the socket was empty
+  Micros last_offset_us_ = 0;
+  Micros empty_at_ = 0;  // nothing that is read now came before then
+  Micros next_empty_at_ = 0;
+};
 
 }  // namespace
 
@@ -118,15 +147,14 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
   }
 
   void drain(Take take) {
-    timespec now{};
-    clock_gettime(CLOCK_REALTIME, &now);
     for (std::size_t batch = 0; batch < kMaxBatchesInDrain; ++batch) {
       const int count = recvmmsg(descriptor_, in_.data(), kBatch, MSG_DONTWAIT, nullptr);
+      arrivals_.read();
       for (int i = 0; i < count; ++i) {
-        open({packets_[i].data(), in_[i].msg_len}, waited(in_[i].msg_hdr, now), take);
+        open({packets_[i].data(), in_[i].msg_len}, arrivals_.arrival_of(in_[i].msg_hdr), take);
         in_[i].msg_hdr.msg_controllen = sizeof(Stamp);
       }
-      if (count < static_cast<int>(kBatch)) return;
+      if (count < static_cast<int>(kBatch)) return arrivals_.note_empty_socket();
     }
   }
 
@@ -160,17 +188,18 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
     throw std::runtime_error(fmt::format("cannot listen on {}: {}", listen.text(), error.code().message()));
   }
 
-  void open(std::string_view packet, Micros waited_us, Take take) {
+  void open(std::string_view packet, Micros arrived, Take take) {
     const std::size_t line_end = packet.find('\n', kTagBytes);
     if (line_end == std::string_view::npos ||
         CRYPTO_memcmp(authenticator_.tag(packet.substr(kTagBytes), {}).data(), packet.data(), kTagBytes) != 0) {
       ++forged;
       return;
     }
-    take(packet.substr(kTagBytes, line_end - kTagBytes), packet.substr(line_end + 1), waited_us);
+    take(packet.substr(kTagBytes, line_end - kTagBytes), packet.substr(line_end + 1), arrived);
   }
 
   Authenticator authenticator_;
+  ArrivalClock arrivals_;
   int descriptor_ = -1;
   asio::posix::stream_descriptor watcher_;
   bool waiting_ = false;

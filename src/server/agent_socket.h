@@ -30,8 +30,8 @@ class AgentSocket {
   [[nodiscard]] std::uint64_t unsent() const;
 
   void send(std::span<const agent::Datagram> datagrams);
-  // Hands over what is waiting.
-  using Take = absl::FunctionRef<void(std::string_view from, std::string_view bytes, Micros waited_us)>;
+  // Hands over what is waiting, with the time at which it came by the monotonic clock, or a later one.
+  using Take = absl::FunctionRef<void(std::string_view from, std::string_view bytes, Micros arrived)>;
   void drain(Take take);
   // Whether the next datagram ends the loop's turn. Call it before each turn.
   void wake_on_datagram(bool wake);

@@ -3,7 +3,6 @@
 #include <cmath>
 #include <random>
 
-#include "agent/routes.h"
 #include "protocol/traffic.h"
 #include "rig.h"
 
@@ -144,16 +143,119 @@ TEST_P(Frames, AStandbyCoversASilentNode) {
   EXPECT_EQ(missed(rig.delivery()), 0);
 }
 
-TEST_P(Frames, ARescueReleasesAtOnceButIsReportedOnlyWhenEveryHopIsReady) {
-  rig.fault(kEdge2, {Fault::Kind::silence, {"edge2"}});
-  for (const Way& way : {Way{.edge = kEdge2, .startup_us = 1}, Way{.id = 2, .edge = kEdge2}}) {
-    Install install = way.install(rig.plant_time());
-    install.rescue = true;
-    rig.send(install);
-    rig.run(100 * kMs);
-    EXPECT_EQ(rig.at(kCam).agent->counters().released > 0, way.startup_us == 0);
-  }
+TEST_P(Frames, ARescueReleasesAtOnceButPassesAndIsReportedOnlyWhenEveryHopIsReady) {
+  const Way way{.startup_us = 300 * kMs};
+  Install install = way.install(rig.plant_time());
+  install.rescue = true;
+  rig.send(install);
+  rig.send(way.duty(rig.plant_time()));
+  rig.run(280 * kMs);
+  EXPECT_GT(rig.at(kCam).agent->counters().released, 25);
   EXPECT_TRUE(rig.started.empty());
+  rig.run(kSecond);
+  EXPECT_NEAR(rig.delivery().lost, 29, 2);
+  EXPECT_FALSE(rig.started.empty());
+}
+
+TEST_P(Frames, AProgramStaysLoadedWhileAnyGrantOnItsNodeUsesIt) {
+  const auto wait_for = [&](const Way& way) {
+    const Micros installed = rig.plant_time();
+    return rig.start(way) - installed;
+  };
+  Way way{.startup_us = 700 * kMs, .program = "vision"};
+  EXPECT_GE(wait_for(way), 700 * kMs);
+  way.chain = "d";
+  way.id = way.generation = 2;
+  EXPECT_LT(wait_for(way), 20 * kMs);
+
+  // One batch hands it from the last grants to a new one.
+  for (const GrantId id : {1, 2}) rig.send(Remove{id, rig.plant_time()});
+  way.id = 3;
+  EXPECT_LT(wait_for(way), 20 * kMs);
+  EXPECT_GE(wait_for({.id = 4, .edge = kEdge2, .startup_us = 700 * kMs, .program = "vision"}), 700 * kMs);
+
+  rig.send(Remove{3, rig.plant_time()});
+  rig.run(kMs);
+  way.id = 5;
+  EXPECT_GE(wait_for(way), 700 * kMs);
+}
+
+// Each copy takes two thirds of the slot on the camera's link.
+TEST_P(Frames, TwoGrantsOfOneChainSendEachFrameOnceInASlotThatTheyShare) {
+  rig.admit({});
+  rig.start({.id = 2, .edge = kEdge2});
+  rig.run(50 * kMs);
+  for (const NodeIndex edge : {kEdge1, kEdge2}) {
+    const std::string id = edge == kEdge1 ? "edge1" : "edge2";
+    rig.fault(edge, {Fault::Kind::silence, {id}});
+    rig.run(500 * kMs);
+    rig.fault(edge, {Fault::Kind::restore, {id}});
+    rig.run(500 * kMs);
+  }
+  EXPECT_GT(rig.delivery().on_time, 190);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
+TEST_P(Frames, AnEditThatKeepsTheGrantLosesNoCycleAndTakesEffect) {
+  const Micros first = rig.admit({});
+  const auto edit = [&](const Way& way) {
+    Install install = way.install(0);
+    install.holding.phase = Phase::active;
+    install.holding.start_us = first;
+    rig.send(install);
+    rig.send(way.duty(first));
+    rig.run(kSecond);
+  };
+  edit({.bytes = 1400, .deadline_us = 5 * kPeriod});
+  rig.fault(kPlc, {Fault::Kind::cut});
+  rig.fault(kPlc, {Fault::Kind::restore});
+  edit({.bytes = 100});
+  EXPECT_NEAR(rig.delivery().on_time, 198, 2);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+  edit({.deadline_us = kMs});
+  EXPECT_NEAR(rig.delivery().jitter, 75, 3);
+}
+
+// The slot has 1,500 bytes, and a full frame takes 1,542.
+TEST_P(Frames, AFrameIsNeverCut) {
+  Install install = Way{.bytes = 1500}.install(rig.plant_time());
+  Grant grant = *install.holding.grant;
+  grant.hops.front().runs = {{0, 2, 1000}};
+  grant.hops[1].runs = {{8, 2, 1500}};
+  for (const bool cuts_frames : {false, true}) {
+    grant.cuts_frames = cuts_frames;
+    install.holding.grant = std::make_shared<Grant>(grant);
+    install.holding.id = cuts_frames ? 2 : 1;
+    rig.send(install);
+    rig.send(Way{}.duty(rig.plant_time()));
+    rig.run(500 * kMs);
+    EXPECT_EQ(rig.delivery().on_time > 0, cuts_frames);
+  }
+}
+
+TEST(Restart, AgentsThatStartOneAfterAnotherLoseNoCycle) {
+  Rig rig;
+  rig.run(50 * kMs);
+  rig.admit({});
+  rig.run(kSecond);
+  for (const NodeIndex node : {kSw1, kEdge1, kSw2}) rig.restart(node);
+  rig.at(kEdge1).paused = true;
+  rig.run(400 * kMs);
+  rig.at(kEdge1).paused = false;
+  rig.run(kSecond);
+  EXPECT_GT(rig.delivery().on_time, 95);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
+TEST(Restart, ASinkThatNeverGetsAFrameCountsThemAllAsLost) {
+  Rig rig;
+  rig.run(50 * kMs);
+  rig.admit({});
+  rig.run(kSecond);
+  rig.at(kEdge1).paused = true;
+  rig.restart(kSw2);
+  rig.run(2260 * kMs);
+  EXPECT_NEAR(rig.delivery().lost, 198, 3);
 }
 
 TEST_P(Frames, AChainThatIsOutShowsItsGapSoFar) {

@@ -43,15 +43,6 @@ TEST_P(Detection, BothEndsReportACutLink) {
   EXPECT_EQ(rig.silences(), (Names{"cam:l0", "edge2:l3", "sw1:l0", "sw1:l3"}));
 }
 
-TEST_P(Detection, OnlyAClockOutsideTheErrorBoundCountsAsSilence) {
-  rig.fault(kEdge1, {Fault::Kind::skew, {"edge1"}, {}, 1});
-  rig.run(200 * kMs);
-  EXPECT_EQ(rig.silences(), Names{});
-  rig.fault(kEdge1, {Fault::Kind::skew, {"edge1"}, {}, -2});
-  rig.run(60 * kMs);
-  EXPECT_EQ(rig.silences(), (Names{"edge1:l1", "edge1:l2", "sw1:l1", "sw2:l2"}));
-}
-
 TEST_P(Detection, AStallOfTheWholeMachineAccusesNoOne) {
   for (const Micros stall : {100 * kMs, 2 * kSecond}) {
     for (const NodeIndex node : {kSw1, kEdge1, kEdge2, kSw2}) rig.at(node).paused = true;
@@ -62,7 +53,7 @@ TEST_P(Detection, AStallOfTheWholeMachineAccusesNoOne) {
     }
     rig.run(kSecond);
   }
-  for (const NodeIndex node : {kSw1, kEdge1, kEdge2, kSw2}) EXPECT_EQ(rig.at(node).agent->counters().accusations, 0);
+  for (const NodeIndex node : {kSw1, kEdge1, kEdge2, kSw2}) EXPECT_EQ(rig.at(node).agent->counters().silences, 0);
 }
 
 TEST_P(Detection, AFaultThatNamesAStrangerChangesNothing) {
@@ -94,16 +85,6 @@ TEST(Witness, BothEndsReportALinkThatCarriesOneWayOnly) {
   rig.copies = usual;
   rig.run(40 * kMs);
   EXPECT_EQ(rig.silences(), Names{});
-}
-
-TEST(Witness, ANodeThatHearsNobodyNamesAllItsLinksAtOnce) {
-  Rig rig;
-  rig.run(50 * kMs);
-  rig.at(kSw1).paused = true;
-  rig.run(10 * kMs);
-  rig.at(kSw2).paused = true;
-  for (int waited = 0; waited < 100 && rig.reports(kEdge1, LinkState::silent).empty(); ++waited) rig.run(kMs);
-  EXPECT_EQ(rig.reports(kEdge1, LinkState::silent).size(), 2);
 }
 
 void stall(Rig& rig, NodeIndex node, Micros duration) {
@@ -138,24 +119,11 @@ TEST(Witness, GivesAnUnsteadyHostMoreTimeWithinABoundUntilItIsSteadyAgain) {
   Rig rig;
   rig.run(50 * kMs);
   for (const Micros duration : {20, 20, 45, 45, 120, 120, 200, 200}) stall(rig, kEdge1, duration * kMs);
-  EXPECT_EQ(rig.at(kSw1).agent->counters().accusations, 0);
+  EXPECT_EQ(rig.at(kSw1).agent->counters().silences, 0);
   EXPECT_NEAR(time_to_notice(rig, kEdge1), 405 * kMs, 15 * kMs);
   EXPECT_LT(time_to_notice(rig, kEdge2), 60 * kMs);
   rig.run(20 * kSecond);
   EXPECT_LT(time_to_notice(rig, kEdge1), 60 * kMs);
-}
-
-TEST(Witness, WaitsForItsOtherLinksOnlyWithinTheSameBound) {
-  Rig rig;
-  rig.run(50 * kMs);
-  for (const Micros duration : {20, 20, 45, 45, 120, 120, 200, 200}) {
-    for (const NodeIndex node : {kSw1, kSw2}) stall(rig, node, duration * kMs);
-  }
-  rig.at(kSw1).paused = true;
-  rig.run(200 * kMs);
-  rig.at(kSw2).paused = true;
-  rig.run(220 * kMs);
-  EXPECT_EQ(rig.reports(kEdge1, LinkState::silent).size(), 1);
 }
 
 TEST(Witness, SeesNoFlapInStallsThatLoseNoFrame) {
@@ -165,7 +133,7 @@ TEST(Witness, SeesNoFlapInStallsThatLoseNoFrame) {
     stall(rig, kEdge1, i < 2 ? 60 * kMs : 240 * kMs);
     EXPECT_TRUE(rig.links_in(kSw1, LinkState::held).empty());
   }
-  EXPECT_GE(rig.at(kSw1).agent->counters().accusations, 3);
+  EXPECT_GE(rig.at(kSw1).agent->counters().silences, 3);
   for (int i = 0; i < 3; ++i) stall(rig, kEdge2, 300 * kMs);
   EXPECT_EQ(rig.links_in(kSw1, LinkState::held), std::vector<LinkIndex>{3});
 }

@@ -46,16 +46,17 @@ Install Way::install(Micros at_us) const {
   const Spec spec{.id = chain,
                   .source = kCam,
                   .sink = kPlc,
-                  .deadline_us = kPeriod,
+                  .deadline_us = deadline_us,
                   .bytes = bytes,
                   .period_us = period_us,
-                  .stages = {{.wcet_us = kSlot, .out_bytes = 64, .startup_us = startup_us}}};
+                  .stages = {{.wcet_us = kSlot, .out_bytes = 64, .startup_us = startup_us, .program = program}}};
+  bind_to_chain(grant, spec);
   return {{id, generation, std::make_shared<Spec>(spec), std::make_shared<Grant>(grant)},
           {kCam, kSw1, edge, edge, kSw2, kPlc},
           at_us};
 }
 
-BeginDuty Way::duty(Micros from_us) const { return {chain, {generation, kPlc, period_us, kPeriod, from_us}}; }
+BeginDuty Way::duty(Micros from_us) const { return {chain, {generation, kPlc, period_us, deadline_us, from_us}}; }
 
 Rig::Rig(bool one_process, double traffic, Jitter link_jitter)
     : layout_(small_plant(std::move(link_jitter))), traffic_(traffic) {
@@ -77,30 +78,44 @@ void Rig::boot(Process& process) {
 
 void Rig::restart(NodeIndex node) { boot(at(node)); }
 
+void Rig::step_clock(NodeIndex node, Micros forward) {
+  at(node).clock_us += forward;
+  turn(at(node));
+}
+
 Rig::Process& Rig::at(NodeIndex node) {
   return *std::ranges::find_if(processes_, [&](const Process& one) { return std::ranges::count(one.nodes, node) > 0; });
 }
 
 void Rig::run(Micros duration) {
   for (const Micros end = now_ + duration; now_ < end; now_ += kStep) {
+    deliver();
     for (Process& process : processes_) {
       const bool woken = !process.frames.empty() || (process.agent->expects_probe() && !process.datagrams.empty());
-      if (!process.paused && (woken || process.agent->next_poll() <= now_)) turn(process);
+      if (!process.paused && (woken || process.agent->next_poll() <= now_ + process.clock_us)) turn(process);
     }
+  }
+}
+
+void Rig::deliver() {
+  while (!on_their_way_.empty() && on_their_way_.begin()->first <= now_) {
+    const auto [from, datagram] = on_their_way_.extract(on_their_way_.begin()).mapped();
+    at(std::stoi(datagram.to)).datagrams.emplace_back(from, now_, datagram.bytes);
   }
 }
 
 void Rig::turn(Process& process) {
   for (const auto& [controller, frame] : std::exchange(process.frames, {}))
-    process.agent->on_controller(controller, frame, now_);
+    process.agent->on_controller(controller, frame, now_ + process.clock_us);
   for (const auto& [from, came, bytes] : std::exchange(process.datagrams, {}))
-    process.agent->on_datagram(from, bytes, now_, now_ - came);
-  Output output = process.agent->poll(now_);
+    process.agent->on_datagram(from, bytes, now_ + process.clock_us, now_ - came);
+  Output output = process.agent->poll(now_ + process.clock_us);
   for (Datagram& datagram : output.datagrams) {
     for (int left = copies(datagram); left > 0; --left) {
-      at(std::stoi(datagram.to)).datagrams.emplace_back(address_of(process), now_, datagram.bytes);
+      on_their_way_.emplace(now_ + delay(datagram), std::pair(address_of(process), datagram));
     }
   }
+  deliver();
   for (const auto& [controller, frame] : output.to_controllers) {
     for (Decoder decoder(frame); !decoder.done();) serve(process, decoder.get<ToController>(), controller);
   }
@@ -177,7 +192,7 @@ Micros Rig::admit(const Way& way) {
 }
 
 Delivery Rig::delivery(const std::string& chain) {
-  for (const Delivery& found : at(kPlc).agent->tallies(now_)) {
+  for (const Delivery& found : at(kPlc).agent->tallies(now_ + at(kPlc).clock_us)) {
     if (found.id == chain) return found;
   }
   return {};

@@ -28,6 +28,8 @@ struct Way {
   std::int32_t period_us = kPeriod;
   std::int32_t startup_us = 0;
   std::int32_t bytes = 1000;
+  std::int32_t deadline_us = kPeriod;
+  std::string program;
 
   [[nodiscard]] protocol::Install install(Micros at_us) const;
   [[nodiscard]] protocol::BeginDuty duty(Micros from_us) const;
@@ -39,6 +41,7 @@ class Rig {
     std::vector<NodeIndex> nodes;
     std::unique_ptr<Agent> agent;
     bool paused = false;
+    Micros clock_us = 0;  // how far its monotonic clock is ahead of the rig's
     bool connected = false;
     std::uint32_t controller = 0;  // the last that it subscribed to
     std::vector<std::tuple<std::string, Micros, std::string>> datagrams;
@@ -54,7 +57,8 @@ class Rig {
   Process& at(NodeIndex node);
   void run(Micros duration);
   void restart(NodeIndex node);
-  void fault(NodeIndex node, const Fault& fault) { at(node).agent->on_fault(fault, now_); }
+  void step_clock(NodeIndex node, Micros forward);
+  void fault(NodeIndex node, const Fault& fault) { at(node).agent->on_fault(fault, now_ + at(node).clock_us); }
 
   // To every connected agent, and into the table that later connections get.
   void send(const protocol::ToAgent& message);
@@ -71,6 +75,7 @@ class Rig {
   Micros plant_offset = 7 * kSecond;
   std::function<bool(std::uint32_t controller, const protocol::Hello&)> answers = [](auto, auto&) { return true; };
   std::function<int(Datagram&)> copies = [](Datagram&) { return 1; };
+  std::function<Micros(const Datagram&)> delay = [](const Datagram&) { return 0; };
   std::map<GrantId, protocol::Install> grants;
   std::map<Revision, protocol::BeginDuty> duties;
   std::vector<protocol::EndDuty> ended;
@@ -78,6 +83,7 @@ class Rig {
 
  private:
   void boot(Process& process);
+  void deliver();
   void turn(Process& process);
   void serve(Process& process, const protocol::ToController& message, std::uint32_t controller);
   [[nodiscard]] protocol::Slice slice_for(const Process& process);
@@ -88,6 +94,7 @@ class Rig {
   std::vector<Process> processes_;
   Micros now_ = 100 * kSecond;
   std::uint64_t boots_ = 0;
+  std::multimap<Micros, std::pair<std::string, Datagram>> on_their_way_;  // with their senders
 };
 
 }  // namespace hollowmere::agent

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "model/timers.h"
 #include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
@@ -12,6 +13,8 @@ using agent::Fault;
 constexpr Micros kPromise = 2 * kSecond;
 // A silence dates from the last keep-alive, which on a starved host may be well before the fault.
 constexpr Micros kSoonestRevocation = 750 * kMillisecond;
+// The agents' clocks differ by up to a trip to a controller anyway, and a skew within that cannot be told from it.
+constexpr Micros kLeastSkew = 300;
 constexpr Micros kWatchEvery = 10 * kMillisecond;
 // A mended part may still be blamed for this long: evidence, and the frames that it held, are on their way.
 constexpr Micros kAftermath = 500 * kMillisecond;
@@ -86,7 +89,7 @@ void Breakdowns::strike(bool lasting, std::optional<NodeIndex> edge) {
     kind == Kind::kill ? agents_.kill(host, world_.percent(50)) : host.process.pause();
   } else {
     if (kind == Kind::silence_link) breakdown = {kind, &host, {.links = {plant_->links()[link].id}}, {link_part(link)}};
-    if (kind == Kind::skew) breakdown.fault = {Fault::Kind::skew, breakdown.fault.nodes, {}, world_.between(2, 5000)};
+    if (kind == Kind::skew) breakdown.fault = {Fault::Kind::skew, breakdown.fault.nodes, {}, world_.between(kLeastSkew, 5000)};
     if (kind == Kind::cut_management) breakdown = {kind, &host, {Fault::Kind::cut, breakdown.fault.nodes}};
     if (kind == Kind::deaf) breakdown.fault.kind = Fault::Kind::cut;
     if (!agents_.inject(host, breakdown.fault)) return;
@@ -212,7 +215,7 @@ void Breakdowns::check_two_seconds(const Breakdown& breakdown, std::vector<Chain
 
 void Breakdowns::require_each_cycle_counted_once() {
   if (time_was_bent()) return;
-  world_.run_for(agent::kMaxLag + 150 * kMillisecond);  // until the last misses count
+  world_.run_for(micros(timers::kMaxLag) + 150 * kMillisecond);  // until the last misses count
   dues_.require_counted(world_, agents_.deliveries());
 }
 

@@ -1,57 +1,57 @@
-#include "agent/neighbour.h"
+#include "dataplane/channel.h"
 
 #include <utility>
 
 #include "base/codec.h"
+#include "model/timers.h"
 
-namespace hollowmere::agent {
+namespace hollowmere::dataplane {
 namespace {
 
-constexpr std::size_t kMaxRecordBytes = 40;
-constexpr std::size_t kUsualDatagramBytes = 120;
-constexpr Micros kKeepSent = kMaxLag / 2;
+constexpr std::size_t kMaxRecordBytes = 50;
+constexpr std::size_t kMaxHeaderBytes = 20;
+constexpr Micros kKeepSent = micros(timers::kMaxLag) / 2;
 
 }  // namespace
 
-void Neighbour::send(const protocol::Record& record, Micros now) {
-  const auto* list = std::get_if<protocol::AllAlive>(&record);
-  if (open_.size() + kMaxRecordBytes + (list != nullptr ? list->links.size() : 0) > protocol::kMaxDatagramBytes)
-    seal(now);
-  if (open_.empty()) {
-    open_.reserve(kUsualDatagramBytes);
-    Encoder(open_).put(protocol::Header{protocol::kVersion, stream_, ++number_});
-  }
-  Encoder(open_).put(record);
-  open_has_frames_ |= std::holds_alternative<protocol::Frame>(record);
+void Channel::send(const protocol::Record& record, Micros now) {
+  if (kMaxHeaderBytes + frames_.size() + others_.size() + kMaxRecordBytes > protocol::kMaxDatagramBytes) seal(now);
+  Encoder(std::holds_alternative<protocol::Frame>(record) ? frames_ : others_).put(record);
 }
 
-void Neighbour::seal(Micros now) {
-  if (open_.empty()) return;
-  if (std::exchange(open_has_frames_, false)) {
+void Channel::seal(Micros now) {
+  if (frames_.empty() && others_.empty()) return;
+  std::string& bytes = sealed_.emplace_back();
+  bytes.reserve(kMaxHeaderBytes + frames_.size() + others_.size());
+  Encoder(bytes).put(protocol::Header{protocol::kVersion, stream_, ++number_});
+  bytes += frames_;
+  if (!frames_.empty()) {
     // Dropping the old ones in bulk keeps the cost for each constant.
     if (!sent_.empty() && sent_.front().at < now - 2 * kKeepSent) {
       std::erase_if(sent_, [&](const Sent& sent) { return sent.at < now - kKeepSent; });
     }
-    sent_.push_back({number_, now, open_});
+    sent_.push_back({number_, now, bytes});
   }
-  sealed_.push_back(std::exchange(open_, {}));
+  bytes += others_;
+  frames_.clear();
+  others_.clear();
 }
 
-void Neighbour::flush(Micros now, std::vector<Datagram>& out) {
+void Channel::flush(Micros now, std::vector<Datagram>& out) {
   seal(now);
   for (std::string& bytes : sealed_) out.push_back({address_, std::move(bytes)});
   sealed_.clear();
   hurried_ = false;
 }
 
-void Neighbour::resend(const protocol::Resend& request) {
+void Channel::resend(const protocol::Resend& request) {
   for (const Sent& sent : sent_) {
     const bool wanted = sent.number >= request.first && sent.number - request.first < request.count;
     if (wanted && sealed_.size() < kWindow) sealed_.push_back(sent.bytes);
   }
 }
 
-bool Neighbour::is_news(const protocol::Header& header, std::uint64_t& skipped) {
+bool Channel::is_news(const protocol::Header& header, std::uint64_t& skipped) {
   if (header.stream != far_stream_ || far_number_ == 0) {
     far_stream_ = header.stream;
     far_number_ = header.number - 1;
@@ -69,8 +69,8 @@ bool Neighbour::is_news(const protocol::Header& header, std::uint64_t& skipped) 
   return true;
 }
 
-std::uint64_t Neighbour::receive(std::string_view bytes, Micros now,
-                                 absl::FunctionRef<void(const protocol::Record&)> take) {
+std::uint64_t Channel::receive(std::string_view bytes, Micros now,
+                               absl::FunctionRef<void(const protocol::Record&)> take) {
   Decoder decoder(bytes);
   const auto header = decoder.get<protocol::Header>();
   if (header.version != protocol::kVersion || header.number == 0) throw DecodeError("a datagram of another version");
@@ -88,4 +88,4 @@ std::uint64_t Neighbour::receive(std::string_view bytes, Micros now,
   return skipped;
 }
 
-}  // namespace hollowmere::agent
+}  // namespace hollowmere::dataplane

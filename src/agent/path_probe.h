@@ -4,22 +4,27 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 #include <cstdint>
+#include <optional>
 #include <tuple>
 #include <utility>
 
-#include "agent/routes.h"
+#include "agent/grant_table.h"
 #include "agent/session.h"
 
 namespace hollowmere::agent {
 
-// Gets a source releasing. For a new grant it first learns, by a probe along the path and back, that every hop is
-// ready, so no controller has to gather acknowledgements.
-class Starter {
+// Gets a new grant's source releasing. It first learns, by a probe along the path and back, that every hop is ready, so
+// no controller has to gather acknowledgements.
+class PathProbe {
  public:
-  Starter(Routes& routes, Session& session) : routes_(routes), session_(session) {}
+  using Entry = GrantTable::Entry;
+  using Moment = dataplane::Moment;
 
-  // The route is new, or its phase has changed, or a Table has repeated it.
-  void follow(Route& route, const Moment& now);
+  PathProbe(const GrantTable& grants, dataplane::Dataplane& dataplane, Session& session)
+      : grants_(grants), dataplane_(dataplane), session_(session) {}
+
+  // The grant is new, or its phase has changed, or a Table has repeated it.
+  void follow(const Entry& entry, const Moment& now);
   void receive(const protocol::Probe& probe, const Moment& now);
 
   void poll(const Moment& now);
@@ -35,11 +40,12 @@ class Starter {
   };
 
   void schedule(GrantId grant, Launch& launch, Micros at_local);
-  void repeat(Route& route, Launch& launch, const Moment& now);
-  void pass(Route& route, protocol::Probe probe, const Moment& now);
-  void start(Route& route, const Moment& now);
+  void repeat(const Entry& entry, Launch& launch, const Moment& now);
+  void pass(const Entry& entry, protocol::Probe probe, const Moment& now);
+  void start(const Entry& entry, const Moment& now);
 
-  Routes& routes_;
+  const GrantTable& grants_;
+  dataplane::Dataplane& dataplane_;
   Session& session_;
   absl::btree_map<GrantId, Launch> launches_;
   // By local time. Most launches are over by then, so these wait for the next poll and cause none.

@@ -1,14 +1,13 @@
-#include "agent/sinks.h"
+#include "dataplane/sinks.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "agent/clocks.h"
-
-namespace hollowmere::agent {
+namespace hollowmere::dataplane {
 namespace {
 
 constexpr std::size_t kMaxEarly = 4'096;
+constexpr Micros kMostClockError = 100 * kMillisecond;
 constexpr std::size_t kMaxPast = 100'000;
 
 // In order, since the table's own order differs from run to run.
@@ -32,7 +31,7 @@ Sinks::Account& Sinks::account_of(Revision generation, Micros now) {
 
 void Sinks::expect(const Holding& holding, Micros period_us, Micros now) {
   // A grant that has yet to start has sent nothing, even if this clock is ahead of the one that will date its start.
-  const Micros lead = holding.phase == Phase::installing ? PlantClock::kStep : 0;
+  const Micros lead = holding.phase == Phase::installing ? kMostClockError : 0;
   Account& account = account_of(holding.generation, std::clamp(watching_since_, now - lead, now));
   ++account.grants;
   account.period_us = period_us;
@@ -57,9 +56,10 @@ void Sinks::arrive(Revision generation, Micros release_us, protocol::Fate fate, 
 
 void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   Account& account = account_of(message.duty.generation, now);
-  if (account.log) return;
+  if (account.log) return account.log->set_deadline(message.duty.deadline_us);
   account.chain = message.chain;
   account.log.emplace(message.duty, account.watched_from_us);
+  if (account.watched_from_us <= watching_since_) account.log->join(watching_since_);
   for (const auto& [first_us, last_us, fate] : std::exchange(account.early, {})) {
     for (Micros at_us = first_us; at_us < last_us; at_us += account.period_us)
       account.log->record(at_us, fate, std::min(now, at_us));
@@ -80,6 +80,7 @@ void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_
     const auto found = accounts_.find(duty.generation);
     if (found == accounts_.end() || !found->second.log) continue;
     Account& account = found->second;
+    account.log->set_deadline(duty.deadline_us);
     if (account.log->duty() == duty && !account.log->ended()) continue;
     // Only a ledger restored from a backup takes up a generation again.
     account.log->end_unknown(now);
@@ -99,7 +100,11 @@ void Sinks::step(Micros from_us, Micros to_us) {
   for (const Revision generation : generations_where(accounts_, [](const Account&) { return true; })) {
     Account& account = accounts_.at(generation);
     const auto duty = account.log && !account.log->ended() ? std::optional(account.log->duty()) : std::nullopt;
-    if (account.log) close(account, from_us);
+    if (account.log) {
+      // A clock that is set back may have jumped ahead just before, over periods that were never due.
+      if (to_us < from_us) account.log->forget_gap_over(to_us);
+      close(account, from_us);
+    }
     account.early.clear();
     account.watched_from_us = to_us;
     if (duty) account.log.emplace(*duty, to_us);
@@ -141,4 +146,4 @@ std::vector<Delivery> Sinks::tallies(Micros now, Micros known_us) const {
   return all;
 }
 
-}  // namespace hollowmere::agent
+}  // namespace hollowmere::dataplane

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "agent/cycle_log.h"
+#include "dataplane/cycle_log.h"
 #include "protocol/management.h"
 
-namespace hollowmere::agent {
+namespace hollowmere::dataplane {
 
 // Counts the cycles of every chain that ends in this process. All times are plant time.
 class Sinks {
@@ -64,4 +64,4 @@ class Sinks {
   Micros watching_since_ = kNever;  // the first table, or the last step of the clock
 };
 
-}  // namespace hollowmere::agent
+}  // namespace hollowmere::dataplane

@@ -1,16 +1,17 @@
-#include "agent/cycle_log.h"
+#include "dataplane/cycle_log.h"
 
 #include <algorithm>
 #include <numeric>
 #include <utility>
 
-#include "agent/settings.h"
+#include "model/timers.h"
 
-namespace hollowmere::agent {
+namespace hollowmere::dataplane {
 namespace {
 
 using protocol::Fate;
 
+constexpr Micros kMaxLag = micros(timers::kMaxLag);
 // How long after it has been counted a miss can still learn its cause.
 constexpr Micros kMemory = kSecond;
 constexpr std::int64_t kFoldAtOnce = 64;
@@ -54,6 +55,10 @@ void CycleLog::Sum::retract(std::uint64_t count) {
 CycleLog::CycleLog(const Duty& duty, Micros watched_from_us)
     : duty_(duty), base_(std::max<std::int64_t>(0, ceil_div(watched_from_us - duty.from_us, duty.period_us))) {}
 
+void CycleLog::join(Micros at_us) {
+  if (base_ > 0) joining_until_ = ended_by(at_us + micros(timers::kNewcomerGrace));
+}
+
 // How many periods have ended by then, which is also the period that contains that instant.
 std::int64_t CycleLog::ended_by(Micros time) const {
   return std::max<Micros>(0, time - duty_.from_us) / duty_.period_us;
@@ -96,6 +101,7 @@ void CycleLog::record(Micros release_us, Fate fate, Micros now) {
   if (forgotten - base_ >= kFoldAtOnce) fold_before(forgotten);
   const std::int64_t period = ended_by(release_us);
   if (release_us < duty_.from_us || release_us > now + kMaxEarly || period < base_ || period >= end_) return;
+  if (period < std::exchange(joining_until_, 0)) base_ = period;
   if (period - base_ >= std::ssize(recent_)) recent_.resize(period - base_ + 1, Fate::lost);
   recent_[period - base_] = std::max(recent_[period - base_], fate);
 }
@@ -120,7 +126,14 @@ void CycleLog::end_unknown(Micros at_us) {
   end_before(end_ - static_cast<std::int64_t>(sum_before(end_).gap_cycles()));
 }
 
+void CycleLog::forget_gap_over(Micros at_us) {
+  CycleLog shorter = *this;
+  shorter.end(at_us + kMaxLag);
+  if (shorter.sum_before(shorter.end_).gap_cycles() > 0) end_unknown(at_us);
+}
+
 Delivery CycleLog::tally(Micros now, Micros known_us) const {
+  if (closed_by(now) < joining_until_ && !ended()) return {};
   // A good period need not wait for the lag that a miss is allowed.
   const std::int64_t due = std::min(end_, ended_by(now - duty_.deadline_us));
   std::int64_t counted = std::max(base_, std::min(end_, closed_by(now)));
@@ -131,4 +144,4 @@ Delivery CycleLog::tally(Micros now, Micros known_us) const {
   return sum.before_gap;
 }
 
-}  // namespace hollowmere::agent
+}  // namespace hollowmere::dataplane

@@ -7,25 +7,16 @@
 #include <string_view>
 #include <vector>
 
-#include "agent/agent.h"
-#include "agent/clocks.h"
-#include "protocol/neighbour.h"
+#include "dataplane/dataplane.h"
 
-namespace hollowmere::agent {
-
-// All the links to one process. While nothing is wrong they are watched as one, since a look at each is a cache miss.
-struct Bundle {
-  std::string links;  // as in an AllAlive; empty if they are too many for one
-  Moment heard;       // all of them
-  protocol::Pace far;
-  bool ports_behind = false;  // their Ports do not show that yet
-};
+namespace hollowmere::dataplane {
 
 // The datagrams to and from one neighbouring agent. Each is taken at most once, since a repeated frame would spend
-// its slots twice, and one that is missed is asked for again.
-class Neighbour {
+// its slots twice. One that is missed is asked for once. Only its frames come again, since keep-alives measure the
+// loss.
+class Channel {
  public:
-  Neighbour(std::string address, std::uint32_t stream) : address_(std::move(address)), stream_(stream) {}
+  Channel(std::string address, std::uint32_t stream) : address_(std::move(address)), stream_(stream) {}
 
   [[nodiscard]] const std::string& address() const { return address_; }
 
@@ -37,8 +28,6 @@ class Neighbour {
 
   // Returns how many datagrams were skipped before this one. Throws DecodeError.
   std::uint64_t receive(std::string_view bytes, Micros now, absl::FunctionRef<void(const protocol::Record&)> take);
-
-  Bundle bundle;
 
  private:
   static constexpr std::size_t kWindow = 1024;
@@ -56,8 +45,8 @@ class Neighbour {
   std::string address_;
   std::uint32_t stream_;
   std::uint64_t number_ = 0;
-  std::string open_;
-  bool open_has_frames_ = false;
+  std::string frames_;  // these two are the next datagram's records
+  std::string others_;
   bool hurried_ = false;
   std::vector<std::string> sealed_;
   std::vector<Sent> sent_;  // the recent ones that carried frames, oldest first
@@ -67,4 +56,4 @@ class Neighbour {
   std::bitset<kWindow> seen_;     // by number, modulo the window
 };
 
-}  // namespace hollowmere::agent
+}  // namespace hollowmere::dataplane

@@ -8,7 +8,7 @@
 #include "model/delivery.h"
 #include "protocol/neighbour.h"
 
-namespace hollowmere::agent {
+namespace hollowmere::dataplane {
 
 // What became of each period of one duty. Period k is the window [from + k * period, from + (k + 1) * period).
 // Nothing here needs a timer: a period of which nothing is recorded is lost, however long the process slept.
@@ -16,14 +16,22 @@ class CycleLog {
  public:
   // Periods that begin before `watched_from_us` are left out: this sink could not have seen their frames.
   CycleLog(const Duty& duty, Micros watched_from_us);
+  // This process has just started. If the duty is older, the other agents on its path may be starting too, so counting
+  // begins with the first frame, unless that is long in coming.
+  void join(Micros at_us);
 
   [[nodiscard]] const Duty& duty() const { return duty_; }
+
+  // An edit that keeps the grants may change this.
+  void set_deadline(std::int32_t deadline_us) { duty_.deadline_us = deadline_us; }
 
   void record(Micros release_us, protocol::Fate fate, Micros now);
   // Periods that do not end by then were not due, even if they have been counted.
   void end(Micros until_us);
   // The duty ended at some unknown time before `at_us`, so the misses after its last good period may not have been due.
   void end_unknown(Micros at_us);
+  // Ends it where the gap began, if the period that contains that instant is in one.
+  void forget_gap_over(Micros at_us);
   [[nodiscard]] bool ended() const { return end_ != kNever; }
   // It has ended, and no frame that counts can still arrive.
   [[nodiscard]] bool settled(Micros now) const { return closed_by(now) >= end_; }
@@ -61,6 +69,7 @@ class CycleLog {
   std::int64_t base_;                   // the period of `recent_[0]`
   std::vector<protocol::Fate> recent_;  // still open to news of a cause
   std::int64_t end_ = kNever;
+  std::int64_t joining_until_ = 0;  // counting begins with the first frame, if that is of an earlier period
 };
 
-}  // namespace hollowmere::agent
+}  // namespace hollowmere::dataplane

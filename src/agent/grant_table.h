@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "dataplane/dataplane.h"
+
+namespace hollowmere::agent {
+
+// The grants that pass this process, as the ledger has them, and the programs that they keep loaded on its nodes.
+// It passes each change on to the dataplane.
+class GrantTable {
+ public:
+  struct Entry : protocol::Install {
+    // A stage here whose program has to be loaded.
+    struct Load {
+      std::uint32_t place = 0;  // in the path
+      ProgramKey program = 0;
+      Micros done_local = 0;
+    };
+
+    [[nodiscard]] const std::vector<Hop>& hops() const { return holding.grant->hops; }
+    // When the stage at that place can run.
+    [[nodiscard]] Micros loaded_local(std::uint32_t place) const;
+    // The first release that is not before `time`, nor before the budget is the grant's.
+    [[nodiscard]] Micros release_from(Micros time) const;
+
+    std::vector<Load> loads;
+  };
+
+  explicit GrantTable(dataplane::Dataplane& dataplane) : dataplane_(dataplane) {}
+
+  // Call it with each Slice.
+  void set_nodes(const protocol::Slice& slice);
+  // A grant that it already has takes the new spec and phase. These two throw DecodeError if the message makes no
+  // sense.
+  const Entry& install(protocol::Install message, const dataplane::Moment& now);
+  // Null if it has no such grant.
+  const Entry* update(const protocol::Update& update, const dataplane::Moment& now);
+  void remove(GrantId grant, Micros at_us, const dataplane::Moment& now);
+  // Call it after each batch of changes, in which a program may have passed from one grant to another.
+  void unload_unused();
+
+  [[nodiscard]] const Entry* find(GrantId grant) const;
+  [[nodiscard]] bool is_source(const Entry& entry) const { return nodes_.contains(entry.path.front()); }
+  [[nodiscard]] bool has_node(NodeIndex node) const { return nodes_.contains(node); }
+  // Ascending.
+  [[nodiscard]] std::vector<GrantId> ids() const;
+
+ private:
+  using ProgramOnNode = std::pair<NodeIndex, ProgramKey>;
+  struct Program {
+    std::uint32_t users = 0;
+    Micros loaded_local = 0;
+  };
+
+  void load_programs(Entry& entry, Micros now_local);
+  void follow_phase(const Entry& entry, const dataplane::Moment& now);
+
+  dataplane::Dataplane& dataplane_;
+  absl::flat_hash_set<NodeIndex> nodes_;
+  absl::node_hash_map<GrantId, Entry> entries_;
+  absl::flat_hash_map<ProgramOnNode, Program> programs_;
+  std::vector<ProgramOnNode> released_;  // since the last batch
+};
+
+}  // namespace hollowmere::agent

@@ -1,0 +1,115 @@
+#include "agent/link_monitor.h"
+
+#include <algorithm>
+#include <map>
+
+#include "model/timers.h"
+
+namespace hollowmere::agent {
+
+using dataplane::Moment;
+using dataplane::PortIndex;
+using protocol::LinkState;
+
+LinkMonitor::LinkMonitor(const Settings& settings, dataplane::Dataplane& dataplane)
+    : dataplane_(dataplane),
+      shared_{.tick_us = settings.tick_us,
+              .detect_multiplier = settings.silent_ticks,
+              .discriminator = static_cast<std::uint16_t>(settings.boot)} {}
+
+MonitorTime LinkMonitor::time_at(const Moment& now, Micros local) const {
+  return {now.local, awake_ + std::clamp<Micros>(local - tick_local_, 0, shared_.tick_us), now.plant - now.local};
+}
+
+std::optional<LinkSession> LinkMonitor::new_session(const protocol::Slice::Port& port, const MonitorTime& now) const {
+  const bool inner = std::ranges::binary_search(nodes_, port.node == port.link.a ? port.link.b : port.link.a);
+  if (!dataplane_.is_running(port.node) || (!inner && port.far_address.empty())) return std::nullopt;
+  return LinkSession(port.index, port.node, inner, port.link.delay_us, now);
+}
+
+void LinkMonitor::configure(const protocol::Slice& slice, const Moment& now) {
+  shared_.clock_error_us = slice.timing.clock_error_us;
+  nodes_.clear();
+  for (const auto& hosted : slice.nodes) nodes_.push_back(hosted.index);
+  std::ranges::sort(nodes_);
+
+  const auto old_ports = std::exchange(ports_, slice.ports);
+  const auto old_sessions = std::exchange(sessions_, {});
+  std::map<std::pair<LinkIndex, NodeIndex>, PortIndex> old_places;
+  for (PortIndex old = 0; old < old_ports.size(); ++old) old_places[{old_ports[old].index, old_ports[old].node}] = old;
+  for (const protocol::Slice::Port& port : ports_) {
+    const auto old = old_places.find({port.index, port.node});
+    std::optional<LinkSession> session = old == old_places.end() ? std::nullopt : old_sessions[old->second];
+    // A new address is no sign of life.
+    if (!session || (old_ports[old->second].far_address != port.far_address && session->state() != LinkState::silent))
+      session = new_session(port, time_at(now, now.local));
+    if (session) session->set_link_delay(port.link.delay_us);
+    sessions_.push_back(session);
+  }
+}
+
+void LinkMonitor::note_stall(Micros late_us) {
+  for (Micros* stall : {&longest_stall_us_, &shared_.stalls_us})
+    *stall -= *stall * shared_.tick_us / micros(timers::kStallsFade);
+  // A stall that loses frames is a fault like any other, and no reason to be slow in finding the next.
+  if (late_us > micros(timers::kMaxLag)) return;
+  shared_.stalls_us = std::max(shared_.stalls_us, std::min(longest_stall_us_, late_us));
+  longest_stall_us_ = std::max(longest_stall_us_, late_us);
+}
+
+void LinkMonitor::tick(Micros late_us, const Moment& now) {
+  note_stall(late_us);
+  awake_ += shared_.tick_us;
+  tick_local_ = now.local;
+}
+
+void LinkMonitor::send_keep_alives(const Moment& now) {
+  const MonitorTime time = time_at(now, now.local);
+  for (PortIndex port = 0; port < sessions_.size(); ++port) {
+    std::optional<LinkSession>& session = sessions_[port];
+    if (!session) session = new_session(ports_[port], time);
+    if (session && !dataplane_.send(port, session->keep_alive(shared_, time), now)) session.reset();
+  }
+}
+
+void LinkMonitor::receive(PortIndex port, const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,
+                          const Moment& now) {
+  if (sessions_[port]) has_news_ |= sessions_[port]->receive(keep_alive, arrival, shared_, time_at(now, arrival.local));
+}
+
+void LinkMonitor::judge(const Moment& now) {
+  const MonitorTime time = time_at(now, now.local);
+  next_look_ = kNever;
+  for (std::optional<LinkSession>& session : sessions_) {
+    if (!session) continue;
+    const Micros due = session->due(shared_);
+    if (due > time.awake) {
+      if (due < awake_ + shared_.tick_us) next_look_ = std::min(next_look_, tick_local_ + due - awake_);
+    } else if (session->judge(shared_, time)) {
+      has_news_ = true;
+      ++silences_;
+    }
+  }
+}
+
+protocol::LinkReports LinkMonitor::reports(const Moment& now) const {
+  protocol::LinkReports all;
+  std::ranges::copy_if(nodes_, std::back_inserter(all.nodes),
+                       [this](NodeIndex node) { return dataplane_.is_running(node); });
+  for (PortIndex port = 0; port < sessions_.size(); ++port) {
+    const std::optional<LinkSession>& session = sessions_[port];
+    if (session && session->state() != LinkState::up && dataplane_.is_running(ports_[port].node))
+      all.reports.push_back(session->report(time_at(now, now.local)));
+  }
+  return all;
+}
+
+std::vector<std::pair<std::string, protocol::LinkReport>> LinkMonitor::measurements(const Moment& now) const {
+  std::vector<std::pair<std::string, protocol::LinkReport>> all;
+  for (PortIndex port = 0; port < sessions_.size(); ++port) {
+    if (sessions_[port]) all.emplace_back(ports_[port].link.id, sessions_[port]->report(time_at(now, now.local)));
+  }
+  return all;
+}
+
+}  // namespace hollowmere::agent

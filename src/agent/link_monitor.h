@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "agent/link_session.h"
+#include "agent/settings.h"
+
+namespace hollowmere::agent {
+
+// Runs a session on each link of this process's nodes, and reports those that are not up.
+//
+// A host that is short of processor time makes its agents late, and a false alarm there only adds to its load. So each
+// agent tells its neighbours how late it has been, and a link is given more time while either end is unsteady.
+class LinkMonitor {
+ public:
+  LinkMonitor(const Settings& settings, dataplane::Dataplane& dataplane);
+
+  void configure(const protocol::Slice& slice, const dataplane::Moment& now);
+  // Call it at each tick, with how late that is.
+  void tick(Micros late_us, const dataplane::Moment& now);
+  void send_keep_alives(const dataplane::Moment& now);
+  void receive(dataplane::PortIndex port, const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,
+               const dataplane::Moment& now);
+  // Looks for silences. Call it after each tick, and at `next_look`.
+  void judge(const dataplane::Moment& now);
+  // When a link becomes overdue before the next tick, by the local clock.
+  [[nodiscard]] Micros next_look() const { return next_look_; }
+
+  // Whether a link's state has changed since the last call.
+  bool take_news() { return std::exchange(has_news_, false); }
+  [[nodiscard]] protocol::LinkReports reports(const dataplane::Moment& now) const;
+  // Of every link that is watched, up or not.
+  [[nodiscard]] std::vector<std::pair<std::string, protocol::LinkReport>> measurements(
+      const dataplane::Moment& now) const;
+
+  // The second longest of the recent stalls: a single one says little of the host.
+  [[nodiscard]] Micros usual_stall_us() const { return shared_.stalls_us; }
+  [[nodiscard]] std::uint64_t silences() const { return silences_; }
+
+ private:
+  [[nodiscard]] MonitorTime time_at(const dataplane::Moment& now, Micros local) const;
+  [[nodiscard]] std::optional<LinkSession> new_session(const protocol::Slice::Port& port, const MonitorTime& now) const;
+  void note_stall(Micros late_us);
+
+  dataplane::Dataplane& dataplane_;
+  MonitorSettings shared_;
+  std::vector<NodeIndex> nodes_;  // ascending
+  std::vector<protocol::Slice::Port> ports_;
+  // By port. There is none while the node has stopped, or its neighbour has never had an agent.
+  std::vector<std::optional<LinkSession>> sessions_;
+  Micros longest_stall_us_ = 0;  // fading
+  Micros awake_ = 0;             // these two at the last tick
+  Micros tick_local_ = 0;
+  Micros next_look_ = kNever;
+  bool has_news_ = false;
+  std::uint64_t silences_ = 0;
+};
+
+}  // namespace hollowmere::agent

@@ -1,0 +1,160 @@
+#include "agent/link_session.h"
+
+#include <utility>
+
+#include "model/timers.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using protocol::LinkState;
+
+// The next stall may be so many times longer than those seen.
+constexpr Micros kStallMargin = 4;
+// A lost datagram is asked for once, so a link that loses a share p costs its chains about 2p² of their cycles.
+// At this share that is nearly all of the 0.1% that they may miss.
+constexpr double kBearableLoss = 0.02;
+// Errors beyond that share which make a link degraded. At a loss of 5% that takes under 3 s, and at 1% many hours.
+constexpr double kExcessErrors = 8;
+// A path may cross a link twice, and a frame also waits for ticks.
+constexpr Micros kBearableDelay = micros(timers::kMaxLag) / 3;
+// So the third outage within timers::kFlapWindow overflows.
+constexpr double kExcessOutages = 2;
+constexpr double kLossAverageOver = 256;  // keep-alives
+
+// The last keep-alive that may be missed gets a little time to be late. The steps let one look serve many links.
+Micros detection_time_after(Micros awake, const MonitorSettings& settings) {
+  const Micros step = settings.tick_us / 5;
+  return (awake + settings.detect_multiplier * settings.tick_us + 5 * step / 2) / step * step;
+}
+
+}  // namespace
+
+// A new neighbour may still be starting, or waiting to be told this agent's address.
+LinkSession::LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link_delay_us, const MonitorTime& now)
+    : link_(link),
+      node_(node),
+      inner_(inner),
+      confirmed_awake_(now.awake + (inner ? 0 : micros(timers::kNewcomerGrace))),
+      confirmed_local_(now.local),
+      heard_local_(now.local),
+      received_awake_(now.awake),
+      received_local_(now.local),
+      link_delay_us_(link_delay_us),
+      since_local_(now.local) {}
+
+protocol::KeepAlive LinkSession::keep_alive(const MonitorSettings& settings, const MonitorTime& now) const {
+  const bool hears = !refusing_ && now.awake < detection_time_after(received_awake_, settings);
+  const Micros deaf_ms = (now.local - heard_local_) / kMillisecond;
+  return {.link = link_,
+          .discriminator = settings.discriminator,
+          .sequence = static_cast<std::uint16_t>(now.awake / settings.tick_us),
+          .deaf_ms = static_cast<std::uint16_t>(hears ? 0 : std::clamp<Micros>(deaf_ms, 1, UINT16_MAX)),
+          .stalls_ms = static_cast<std::uint8_t>(settings.stalls_us / kMillisecond),
+          .correction_us = now.correction_us,
+          .echo = echo_};
+}
+
+bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,
+                          const MonitorSettings& settings, const MonitorTime& now) {
+  const auto& echo = keep_alive.echo;
+  if (!is_instant(keep_alive.sent_us) || !is_instant(keep_alive.correction_us) ||
+      (echo && !is_instant(echo->transit_us)))
+    return false;
+  if (!echo_ || echo_->discriminator != keep_alive.discriminator) {
+    clock_ = {};
+    sequence_ = keep_alive.sequence - 1;
+  }
+  const Micros elapsed_us = now.local - std::exchange(received_local_, now.local);
+  outages_.leak(static_cast<double>(elapsed_us) / micros(timers::kFlapWindow));
+  if (!count_losses(keep_alive.sequence, settings, now)) return false;
+
+  ClockOffset::Sample sample{.elapsed_us = elapsed_us,
+                             .transit_us = arrival.stamp_us - keep_alive.sent_us,
+                             .corrections_us = keep_alive.correction_us - now.correction_us};
+  if (echo && echo->discriminator == settings.discriminator)
+    sample.transit_back_us = echo->transit_us + sample.corrections_us;
+  echo_ = {keep_alive.discriminator, sample.transit_us + sample.corrections_us};
+  clock_.add(sample, settings.clock_error_us);
+  if (clock_.delay_us() > link_delay_us_ + kBearableDelay) count_error(settings, now);
+
+  received_awake_ = now.awake;
+  far_stalls_ms_ = keep_alive.stalls_ms;
+  // A frame in its place would have been dropped.
+  refusing_ = clock_.is_off() || sample.transit_us > link_delay_us_ + micros(timers::kMaxLag);
+  if (keep_alive.deaf_ms > 0) heard_local_ = std::min(heard_local_, arrival.local - keep_alive.deaf_ms * kMillisecond);
+  if (refusing_ || keep_alive.deaf_ms > 0) return false;
+  if (state_ == LinkState::silent) come_up(settings, now);
+  confirmed_sequence_ = sequence_;
+  confirmed_awake_ = now.awake;
+  confirmed_local_ = now.local;
+  heard_local_ = arrival.local;
+  return enter(working_state(now), now.local);
+}
+
+bool LinkSession::count_losses(std::uint16_t sequence, const MonitorSettings& settings, const MonitorTime& now) {
+  const auto step = static_cast<std::int16_t>(sequence - sequence_);
+  // One that was overtaken was not lost after all. After a long silence the numbers may have come round.
+  if (step <= 0 && state_ != LinkState::silent) {
+    errors_.leak(1);
+    loss_ = std::max(0.0, loss_ - 1 / kLossAverageOver);
+    return false;
+  }
+  sequence_ = sequence;
+  // An outage says no more about the rate of loss than a short gap does.
+  const std::int32_t sent = std::clamp<std::int32_t>(step, 1, settings.detect_multiplier);
+  loss_ += (sent - 1 - sent * loss_) / kLossAverageOver;
+  errors_.leak(sent * kBearableLoss);
+  if (sent > 1) count_error(settings, now);
+  return true;
+}
+
+// Those that come in one burst have one cause.
+void LinkSession::count_error(const MonitorSettings& settings, const MonitorTime& now) {
+  if (now.awake - error_awake_ < settings.tick_us / 2) return;
+  error_awake_ = now.awake;
+  if (errors_.overflows(kExcessErrors)) degraded_until_ = now.local + micros(timers::kHoldFor);
+}
+
+// A host that has only stalled sends its frames late, and none is lost. That is no outage.
+void LinkSession::come_up(const MonitorSettings& settings, const MonitorTime& now) {
+  const bool lost_frames = static_cast<std::uint16_t>(sequence_ - confirmed_sequence_) >= settings.detect_multiplier ||
+                           now.awake - confirmed_awake_ > micros(timers::kMaxLag);
+  if (lost_frames && outages_.overflows(kExcessOutages)) held_until_ = now.local + micros(timers::kHoldFor);
+}
+
+Micros LinkSession::due(const MonitorSettings& settings) const {
+  return detection_time_after(confirmed_awake_, settings);
+}
+
+bool LinkSession::judge(const MonitorSettings& settings, const MonitorTime& now) {
+  // Only a keep-alive ends a silence, not more patience.
+  if (state_ == LinkState::silent || now.awake < due(settings)) return false;
+  const Micros stalls_us = inner_ ? 0 : std::max(settings.stalls_us, far_stalls_ms_ * kMillisecond);
+  const Micros most_us = micros(timers::kMostPatience);
+  if (now.local - confirmed_local_ <= std::min(most_us, settings.tick_us + kStallMargin * stalls_us)) return false;
+  // An end that has slept through most of a silence must still wait for the rest, since the other may be waking too.
+  return enter(LinkState::silent, std::max(heard_local_, now.local - most_us));
+}
+
+LinkState LinkSession::working_state(const MonitorTime& now) const {
+  return now.local < degraded_until_ ? LinkState::degraded : now.local < held_until_ ? LinkState::held : LinkState::up;
+}
+
+bool LinkSession::enter(LinkState state, Micros since_local) {
+  if (std::exchange(state_, state) == state) return false;
+  since_local_ = since_local;
+  return true;
+}
+
+protocol::LinkReport LinkSession::report(const MonitorTime& now) const {
+  return {.link = link_,
+          .witness = node_,
+          .state = state_,
+          .since_us = since_local_ + now.correction_us,
+          .loss_ppm = static_cast<std::uint32_t>(loss_ * 1e6),
+          .delay_us = clock_.delay_us(),
+          .offset_us = clock_.lead_us()};
+}
+
+}  // namespace hollowmere::agent

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+
+#include "agent/clock_offset.h"
+#include "dataplane/dataplane.h"
+#include "protocol/link_report.h"
+
+namespace hollowmere::agent {
+
+// One instant, as the link monitor tells the time.
+struct MonitorTime {
+  Micros local = 0;
+  Micros awake = 0;          // counts only the ticks that the process has run, so that its own stalls blame nobody
+  Micros correction_us = 0;  // plant time less the local clock
+};
+
+// What all sessions of one process share.
+struct MonitorSettings {
+  Micros tick_us = 0;
+  std::int32_t detect_multiplier = 0;  // so many keep-alives may be missed
+  std::uint16_t discriminator = 0;
+  Micros clock_error_us = 0;
+  Micros stalls_us = 0;  // how late this host has made the process of late
+};
+
+// Lets errors through at a steady rate, and overflows when they come faster for long enough.
+class LeakyBucket {
+ public:
+  void leak(double amount) { level_ = std::max(0.0, level_ - amount); }
+  // Adds one error, and returns whether that was too many.
+  bool overflows(double capacity) {
+    level_ = std::min(level_ + 1, capacity);
+    return level_ == capacity;
+  }
+
+ private:
+  double level_ = 0;
+};
+
+// One end of one link: a BFD session that also measures loss, delay and clock offset.
+class LinkSession {
+ public:
+  // `inner` says that both ends are in this process, and so stall together.
+  LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link_delay_us, const MonitorTime& now);
+
+  // All but what the dataplane adds.
+  [[nodiscard]] protocol::KeepAlive keep_alive(const MonitorSettings& settings, const MonitorTime& now) const;
+  // `now.awake` is the time of arrival. This and `judge` return whether the state has changed.
+  bool receive(const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,
+               const MonitorSettings& settings, const MonitorTime& now);
+  bool judge(const MonitorSettings& settings, const MonitorTime& now);
+  // On the awake clock: when the detection time runs out, unless a host is unsteady.
+  [[nodiscard]] Micros due(const MonitorSettings& settings) const;
+
+  [[nodiscard]] protocol::LinkState state() const { return state_; }
+  [[nodiscard]] protocol::LinkReport report(const MonitorTime& now) const;
+  void set_link_delay(Micros delay_us) { link_delay_us_ = delay_us; }
+
+ private:
+  // Returns whether it is newer than all before it.
+  bool count_losses(std::uint16_t sequence, const MonitorSettings& settings, const MonitorTime& now);
+  void count_error(const MonitorSettings& settings, const MonitorTime& now);
+  void come_up(const MonitorSettings& settings, const MonitorTime& now);
+  bool enter(protocol::LinkState state, Micros since_local);
+  [[nodiscard]] protocol::LinkState working_state(const MonitorTime& now) const;
+
+  LinkIndex link_;
+  NodeIndex node_;
+  protocol::LinkState state_ = protocol::LinkState::starting;
+  bool inner_;
+  bool refusing_ = false;  // the last keep-alive was too late, or its clock was off
+  std::uint8_t far_stalls_ms_ = 0;
+  std::uint16_t sequence_ = 0;            // the latest
+  std::uint16_t confirmed_sequence_ = 0;  // of the last keep-alive which showed that the link works both ways
+  Micros confirmed_awake_;                // when that came
+  Micros confirmed_local_;                // when it was read
+  Micros heard_local_;                    // when it came, by the local clock
+  Micros received_awake_;
+  Micros received_local_;
+  std::optional<protocol::KeepAlive::Echo> echo_;
+  Micros link_delay_us_;
+  ClockOffset clock_;
+  double loss_ = 0;  // a moving average
+  LeakyBucket errors_;
+  LeakyBucket outages_;
+  Micros error_awake_ = -kNever;
+  Micros degraded_until_ = -kNever;  // these two by the local clock
+  Micros held_until_ = -kNever;
+  Micros since_local_;  // of the state
+};
+
+}  // namespace hollowmere::agent

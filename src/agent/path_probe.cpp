@@ -1,0 +1,117 @@
+#include "agent/path_probe.h"
+
+#include <algorithm>
+#include <span>
+
+#include "protocol/grants.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using protocol::Probe;
+
+constexpr Micros kFirstPause = 25 * kMillisecond;
+constexpr Micros kLongestPause = 100 * kMillisecond;
+constexpr Micros kReportEvery = 500 * kMillisecond;
+// A probe that takes longer waits for a start-up or meets a fault, and a tick more makes no difference to it.
+constexpr Micros kExpectFor = 50 * kMillisecond;
+constexpr std::size_t kMaxEarly = 4'096;
+
+}  // namespace
+
+void PathProbe::follow(const Entry& entry, const Moment& now) {
+  const GrantId id = entry.holding.id;
+  if (entry.holding.phase != Phase::installing) {
+    if (const auto launch = launches_.extract(id)) repeats_.erase({launch.mapped().next_local, id});
+    return;
+  }
+  if (!entry.in_flood) {
+    expected_.insert(id);
+    expected_until_ = now.local + kExpectFor;
+  }
+  if (grants_.is_source(entry)) repeat(entry, launches_[id], now);
+  for (auto early = early_.lower_bound({id, 0}); early != early_.end() && early->first == id;) {
+    const Probe probe{id, early->second};
+    early = early_.erase(early);
+    receive(probe, now);
+  }
+}
+
+void PathProbe::schedule(GrantId grant, Launch& launch, Micros at_local) {
+  repeats_.erase({std::exchange(launch.next_local, at_local), grant});
+  repeats_.emplace(at_local, grant);
+}
+
+void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
+  const auto first_release_us = launch.first_release_us;
+  const Micros least = entry.in_flood ? kLongestPause : kFirstPause;
+  // An election can lose a report, and a displaced chain's two seconds are running.
+  const Micros report_every = entry.rescue ? kLongestPause : kReportEvery;
+  launch.pause_us = first_release_us ? report_every : std::clamp(2 * launch.pause_us, least, kLongestPause);
+  schedule(entry.holding.id, launch, now.local + launch.pause_us);
+  if (first_release_us) {
+    session_.send(protocol::Started{entry.holding.spec->id, entry.holding.id, *first_release_us});
+  } else {
+    pass(entry, Probe{entry.holding.id}, now);
+  }
+}
+
+void PathProbe::receive(const Probe& probe, const Moment& now) {
+  const Entry* entry = grants_.find(probe.grant);
+  if (entry == nullptr) {
+    if (!probe.answer) early_.emplace(probe.grant, probe.place);
+    if (early_.size() > kMaxEarly) early_.erase(early_.begin());
+    return;
+  }
+  pass(*entry, probe, now);
+}
+
+// Takes the probe through the stages at its place, and over the next link.
+void PathProbe::pass(const Entry& entry, Probe probe, const Moment& now) {
+  while (probe.place < entry.path.size() && dataplane_.is_running(entry.path[probe.place])) {
+    const std::uint32_t place = probe.place;
+    probe.answer |= place == entry.hops().size();
+    if (probe.answer && place == 0) return start(entry, now);
+
+    const ResourceIndex crossed = entry.hops()[probe.answer ? --probe.place : probe.place++].resource;
+    if (!is_link_resource(crossed)) {
+      if (probe.answer || entry.loaded_local(place) <= now.local) continue;
+      startups_.emplace(entry.loaded_local(place), probe.grant, place);
+      return;
+    }
+    const auto is_here = [this](NodeIndex node) { return grants_.has_node(node); };
+    if (probe.answer && std::ranges::none_of(std::span(entry.path).first(place), is_here)) expected_.erase(probe.grant);
+    probe.link = index_of_resource(crossed);
+    return dataplane_.send(probe.answer ? protocol::reversed(crossed) : crossed, probe, !entry.in_flood, now);
+  }
+}
+
+void PathProbe::start(const Entry& entry, const Moment& now) {
+  expected_.erase(entry.holding.id);
+  const auto found = launches_.find(entry.holding.id);
+  if (found == launches_.end() || found->second.first_release_us) return;
+  Launch& launch = found->second;
+  launch.first_release_us = entry.release_from(now.plant);
+  dataplane_.start(entry.holding.id, *launch.first_release_us);
+  // The report goes out at this poll.
+  schedule(entry.holding.id, launch, now.local);
+}
+
+void PathProbe::poll(const Moment& now) {
+  if (now.local > expected_until_ && !expected_.empty()) expected_.clear();
+  while (next_poll() <= now.local) {
+    const auto [at_local, grant, place] = startups_.extract(startups_.begin()).value();
+    if (const Entry* entry = grants_.find(grant)) pass(*entry, Probe{grant, place}, now);
+  }
+  while (!repeats_.empty() && repeats_.begin()->first <= now.local) {
+    const GrantId grant = repeats_.extract(repeats_.begin()).value().second;
+    const Entry* entry = grants_.find(grant);
+    if (entry == nullptr) {
+      launches_.erase(grant);
+    } else {
+      repeat(*entry, launches_.at(grant), now);
+    }
+  }
+}
+
+}  // namespace hollowmere::agent

@@ -1,0 +1,94 @@
+#pragma once
+
+// The boundary between an agent's control side and whatever moves its chains' bytes. The control side holds the grant
+// table, probes new paths and monitors links. It sees nodes, links and clocks only through this interface, so it cannot
+// tell an injected fault from a real one.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/management.h"
+#include "protocol/neighbour.h"
+
+namespace hollowmere::dataplane {
+
+// One instant, on both of an agent's clocks.
+struct Moment {
+  Micros local = 0;  // the host's monotonic clock
+  Micros plant = 0;
+};
+
+// A place in Slice::ports.
+using PortIndex = std::uint32_t;
+
+// May be lost, repeated or reordered.
+struct Datagram {
+  std::string to;  // a neighbour's address
+  std::string bytes;
+};
+
+struct Arrival {
+  Micros local = 0;
+  Micros stamp_us = 0;  // plant time, by the receiving node's clock
+};
+
+// Since the process started.
+struct Counters {
+  std::uint64_t released = 0;
+  std::uint64_t hops_served = 0;
+  std::uint64_t datagrams_refused = 0;  // malformed, or not from a neighbour
+  std::uint64_t datagrams_missed = 0;   // gaps in a neighbour's numbering
+  Micros worst_lag_us = 0;              // of a frame behind its virtual time
+};
+
+// Gets what comes for the control side. What crosses a link within the process may come before `send` returns.
+class Listener {
+ public:
+  virtual void on_keep_alive(PortIndex port, const protocol::KeepAlive& keep_alive, const Arrival& arrival) = 0;
+  virtual void on_probe(const protocol::Probe& probe) = 0;
+
+ protected:
+  ~Listener() = default;
+};
+
+class Dataplane {
+ public:
+  virtual ~Dataplane() = default;
+
+  // Keeps the state of what stays. Throws DecodeError, and changes nothing, if the slice makes no sense.
+  virtual void configure(const protocol::Slice& slice, const Moment& now) = 0;
+  // Whether the node is in this process, and works.
+  [[nodiscard]] virtual bool is_running(NodeIndex node) const = 0;
+
+  // Stamps it with the sending node's clock. Returns false if that node has stopped.
+  virtual bool send(PortIndex port, protocol::KeepAlive keep_alive, const Moment& now) = 0;
+  // Over the link in that direction. One that is not urgent waits for the tick.
+  virtual void send(ResourceIndex link, const protocol::Probe& probe, bool urgent, const Moment& now) = 0;
+
+  // Gives a grant its slots here, or a known one a new spec. Its stages here run nothing before `loaded_local`.
+  virtual void install(const protocol::Install& install, Micros loaded_local, const Moment& now) = 0;
+  // The source releases from the first instant on, unless it does already, and nothing from the second on.
+  virtual void start(GrantId grant, Micros first_release_us) = 0;
+  virtual void stop(GrantId grant, Micros stop_us) = 0;
+  // Slots before `at_us` were still the grant's.
+  virtual void remove(GrantId grant, Micros at_us, const Moment& now) = 0;
+
+  // What the sinks here should expect, and what they have counted.
+  virtual void begin_duty(const protocol::BeginDuty& begin, const Moment& now) = 0;
+  virtual void end_duty(const protocol::EndDuty& end) = 0;
+  virtual void set_duties(const protocol::Table& table, const Moment& now) = 0;
+  // By id. Misses that no good cycle follows count only up to `known_us`.
+  [[nodiscard]] virtual std::vector<Delivery> tallies(const Moment& now, Micros known_us) = 0;
+
+  // `waited_us` is how long before `now` it came.
+  virtual void on_datagram(std::string_view from, std::string_view bytes, const Moment& now, Micros waited_us) = 0;
+  virtual void on_clock_step(Micros before_us, const Moment& now) = 0;
+  // Does all that is due if this is a tick, and otherwise only sends what is urgent.
+  virtual void poll(const Moment& now, bool tick, std::vector<Datagram>& out) = 0;
+
+  [[nodiscard]] virtual const Counters& counters() const = 0;
+};
+
+}  // namespace hollowmere::dataplane

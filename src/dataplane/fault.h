@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace hollowmere::dataplane {
+
+// A simulated fault in one process. Nobody is told: it has to be noticed.
+struct Fault {
+  enum class Kind : std::uint8_t {
+    silence,  // the nodes and links stop, and lose the frames that they hold
+    skew,     // the nodes' clocks run `offset_us` ahead of plant time
+    cut,      // the process loses the management network, and no socket closes
+    restore,  // undoes the others for what it names, and a cut if it names a node or nothing
+    impair,   // the links lose and delay what they carry, in both directions
+  };
+
+  Kind kind = Kind::silence;
+  std::vector<std::string> nodes;
+  std::vector<std::string> links;
+  Micros offset_us = 0;
+  double loss = 0;  // a share
+  Micros delay_us = 0;
+};
+
+}  // namespace hollowmere::dataplane

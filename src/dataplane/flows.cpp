@@ -1,0 +1,106 @@
+#include "dataplane/flows.h"
+
+#include <algorithm>
+
+#include "model/timers.h"
+#include "simulator/physics.h"
+
+namespace hollowmere::dataplane {
+namespace {
+
+constexpr Micros kKeepRemoved = 4 * micros(timers::kMaxLag);
+
+}  // namespace
+
+void Flows::install(const protocol::Install& message, Micros loaded_local, const Moment& now) {
+  Flow* flow = find(message.holding.id);
+  if (flow != nullptr && (flow->removed() || !protocol::is_same_grant(flow->holding, message.holding))) {
+    erase(*flow);
+    flow = nullptr;
+  }
+  if (flow == nullptr) flow = &add(message, loaded_local);
+  flow->holding = message.holding;
+  flow->deadline_us = message.holding.spec->deadline_us;
+  resolve(*flow, now);
+}
+
+Flow& Flows::add(const protocol::Install& message, Micros loaded_local) {
+  const Grant& grant = *message.holding.grant;
+  Flow& flow = *(flows_[message.holding.id] = std::make_unique<Flow>());
+  flow.path = message.path;
+  flow.loaded_local = loaded_local;
+  flow.release_us = grant.release_us;
+  flow.period_us = grant.period_us;
+  flow.frame_bytes = static_cast<std::int16_t>(frame_bytes(grant));
+  flow.place = all_.size();
+  all_.push_back(&flow);
+  std::weak_ptr<SharedSlots>& shared = shared_[{grant.chain, grant.period_us, grant.release_us}];
+  if (grant.chain != kNoChain) flow.shared = shared.lock();
+  if (!flow.shared) shared = flow.shared = std::make_shared<SharedSlots>();
+  return flow;
+}
+
+void Flows::resolve(const Moment& now) {
+  for (auto& [id, flow] : flows_) resolve(*flow, now);
+}
+
+void Flows::resolve(Flow& flow, const Moment& now) {
+  const Spec& spec = *flow.holding.spec;
+  const std::vector<Hop>& hops = flow.grant().hops;
+  flow.steps.assign(flow.path.size(), {});
+  std::size_t runs = 0;
+  for (std::size_t place = 0; place < flow.path.size(); ++place) {
+    flow.steps[place].node = fabric_.node(flow.path[place]);
+    if (flow.steps[place].node != nullptr && place < hops.size()) runs += hops[place].runs.size();
+  }
+  flow.runs.clear();
+  flow.runs.reserve(runs);
+
+  std::size_t stages_done = 0;
+  for (std::size_t place = 0; place < hops.size(); ++place) {
+    const Hop& hop = hops[place];
+    Flow::Step& step = flow.steps[place];
+    step.is_link = is_link_resource(hop.resource);
+    if (step.is_link) {
+      step.work = static_cast<std::int32_t>(
+          std::min<std::int64_t>(simulator::message_bytes(spec, flow.grant(), stages_done), INT32_MAX));
+      step.port = fabric_.port(hop.resource);
+      flow.steps[place + 1].entry = fabric_.port(protocol::reversed(hop.resource));
+      if (step.port == nullptr) step.node = nullptr;
+    } else {
+      const Stage& stage = spec.stages[stages_done++];
+      if (step.node != nullptr)
+        step.work = static_cast<std::int32_t>(simulator::job_slots(stage, step.node->spec, fabric_.timing().slot_us));
+    }
+    if (step.node == nullptr) continue;
+    step.runs = {flow.runs.insert(flow.runs.end(), hop.runs.begin(), hop.runs.end()), hop.runs.size()};
+  }
+  if (flow.steps.back().node != nullptr && !std::exchange(flow.ends_here, true)) {
+    sinks_.expect(flow.holding, flow.period_us, now.plant);
+  }
+}
+
+void Flows::remove(GrantId grant, Micros at_us, const Moment& now) {
+  Flow* flow = find(grant);
+  if (flow == nullptr || flow->removed()) return;
+  flow->until_us = std::min(at_us, kNever - 1);
+  removed_.emplace_back(now.local, grant);
+}
+
+void Flows::sweep(const Moment& now) {
+  for (; !removed_.empty() && removed_.front().first < now.local - kKeepRemoved; removed_.pop_front()) {
+    const Flow* flow = find(removed_.front().second);
+    if (flow != nullptr && flow->removed()) erase(*flow);
+  }
+}
+
+void Flows::erase(const Flow& flow) {
+  all_[flow.place] = all_.back();
+  all_.back()->place = flow.place;
+  all_.pop_back();
+  if (flow.shared.use_count() == 1) shared_.erase({flow.grant().chain, flow.period_us, flow.release_us});
+  if (flow.ends_here) sinks_.unexpect(flow.holding.generation);
+  flows_.erase(GrantId{flow.holding.id});
+}
+
+}  // namespace hollowmere::dataplane

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <span>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "dataplane/fabric.h"
+#include "dataplane/sinks.h"
+#include "dataplane/slot_meter.h"
+#include "protocol/grants.h"
+
+namespace hollowmere::dataplane {
+
+// A grant whose frames pass this process. What each frame needs is copied here and kept close together, since an
+// agent's time goes on cache misses.
+struct Flow {
+  // A place on the path: a hop, or the sink after the last one.
+  struct Step {
+    SimulatedNode* node = nullptr;  // null if it is elsewhere
+    Port* port = nullptr;           // by which it leaves, if that is a link from here
+    Port* entry = nullptr;          // by which it came, if that is a link to here
+    std::span<const Run> runs;
+    std::int32_t work = 0;  // bytes on the wire, or slots of a lane
+    bool is_link = false;
+  };
+
+  // A frame at a hop, until the end of the slot that completes it. Slots count from the start of its period.
+  struct Held {
+    Micros due_us = 0;
+    protocol::Frame frame;
+    std::int32_t ready = 0;
+    std::int32_t done = 0;
+  };
+
+  std::vector<Held> held;
+  std::vector<Step> steps;
+  Micros next_release_us = kNever;
+  Micros stop_us = kNever;   // nothing is released from then on
+  Micros until_us = kNever;  // the budget is the grant's own until then
+  Micros loaded_local = 0;
+  std::int32_t release_us = 0;
+  std::int32_t period_us = 0;
+  std::int32_t deadline_us = 0;
+  std::int16_t frame_bytes = 0;
+  bool ends_here = false;
+  std::shared_ptr<SharedSlots> shared;  // with the other grants here that carry the same instances
+  Holding holding;
+  std::vector<Run> runs;  // of the steps that are here
+  std::vector<NodeIndex> path;
+  std::size_t place = 0;  // in Flows::all
+
+  [[nodiscard]] std::size_t hops() const { return steps.size() - 1; }
+  [[nodiscard]] const Grant& grant() const { return *holding.grant; }
+  [[nodiscard]] bool removed() const { return until_us != kNever; }
+};
+
+// The forwarding table. A removed flow stays for a while, for the frames that are still on their way.
+class Flows {
+ public:
+  Flows(Fabric& fabric, Sinks& sinks) : fabric_(fabric), sinks_(sinks) {}
+
+  // A grant that it already has keeps its frames, and takes the new spec.
+  void install(const protocol::Install& message, Micros loaded_local, const Moment& now);
+  void remove(GrantId grant, Micros at_us, const Moment& now);
+  // Call it whenever the fabric has been configured.
+  void resolve(const Moment& now);
+  // Call it now and then, to let go of removed grants.
+  void sweep(const Moment& now);
+
+  [[nodiscard]] Flow* find(GrantId grant) {
+    const auto found = flows_.find(grant);
+    return found == flows_.end() ? nullptr : found->second.get();
+  }
+  void prefetch(GrantId grant) const { flows_.prefetch(grant); }
+  [[nodiscard]] const std::vector<Flow*>& all() const { return all_; }
+
+ private:
+  Flow& add(const protocol::Install& message, Micros loaded_local);
+  void resolve(Flow& flow, const Moment& now);
+  void erase(const Flow& flow);
+
+  Fabric& fabric_;
+  Sinks& sinks_;
+  absl::flat_hash_map<GrantId, std::unique_ptr<Flow>> flows_;  // finding one does not touch it
+  std::vector<Flow*> all_;
+  absl::flat_hash_map<std::tuple<ChainKey, std::int32_t, std::int32_t>, std::weak_ptr<SharedSlots>> shared_;
+  std::deque<std::pair<Micros, GrantId>> removed_;  // by local time
+};
+
+}  // namespace hollowmere::dataplane

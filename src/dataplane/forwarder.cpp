@@ -1,0 +1,260 @@
+#include "dataplane/forwarder.h"
+
+#include <algorithm>
+
+#include "base/prefetch.h"
+#include "model/timers.h"
+#include "simulator/physics.h"
+
+namespace hollowmere::dataplane {
+namespace {
+
+using protocol::Fate;
+using protocol::Frame;
+
+constexpr Micros kMaxLag = micros(timers::kMaxLag);
+constexpr std::size_t kMaxHeld = 100'000;  // of one grant
+constexpr std::size_t kLineLength = 12;
+// A source that was stalled tells the sink of the cycles that it slept through, this far back.
+constexpr Micros kMaxCatchUp = 4 * kMaxLag;
+
+Micros period_start(const Flow& flow, const Frame& frame) { return frame.release_us - flow.release_us; }
+
+// What the frame adds to the slot's load.
+std::int64_t added(const Flow& flow, const Frame& frame, std::int64_t slot, std::int64_t amount, Micros slot_us) {
+  if (flow.shared.use_count() == 1) return amount;
+  const ResourceIndex resource = flow.grant().hops[frame.hop].resource;
+  return flow.shared->beyond_other_copies(frame.release_us, resource, slot, amount, 2 * kMaxLag / slot_us);
+}
+
+bool spend_bytes(const Flow& flow, const Frame& frame, std::int64_t base, std::int64_t ready, Micros slot_us) {
+  const Flow::Step& step = flow.steps[frame.hop];
+  Port& port = *step.port;
+  bool had_room = true;
+  const auto spend = [&](std::int64_t first, std::int64_t bytes, std::int64_t amount) {
+    for (std::int64_t slot = base + first; had_room && bytes > 0; ++slot, bytes -= amount) {
+      had_room = port.bytes.spend(slot, added(flow, frame, slot, std::min(bytes, amount), slot_us),
+                                  port.capacity_at(slot * slot_us));
+    }
+  };
+  simulator::send(step.runs, ready, step.work, {port.link.slot_bytes, flow.frame_bytes}, spend);
+  return had_room;
+}
+
+bool spend_lane(const Flow& flow, const Frame& frame, std::int64_t end, Micros slot_us) {
+  const Flow::Step& step = flow.steps[frame.hop];
+  for (std::int64_t slot = end - step.work; slot < end; ++slot) {
+    if (!step.node->lanes.spend(slot, added(flow, frame, slot, 1, slot_us), step.node->spec.lanes)) return false;
+  }
+  return true;
+}
+
+void hold(Flow& flow, const std::optional<Flow::Held>& held) {
+  if (held && flow.held.size() < kMaxHeld) flow.held.push_back(*held);
+}
+
+void prefetch_parts(const Flow::Step& step) {
+  if (step.node == nullptr) return;
+  prefetch(step.node);
+  if (step.port != nullptr) prefetch(step.port);
+}
+
+}  // namespace
+
+// Each stage uses only what the stage before it has fetched, two flows earlier.
+void Forwarder::prefetch_after(std::size_t index) const {
+  const std::vector<Flow*>& flows = flows_.all();
+  // At the start nothing is on its way yet, so each stage has some to catch up on.
+  const auto ahead = [&](std::size_t by) {
+    const std::size_t end = std::min(index + by + 1, flows.size());
+    const std::size_t first = std::min(index == 0 ? 0 : index + by, end);
+    return std::span(flows).subspan(first, end - first);
+  };
+  for (const Flow* flow : ahead(6)) prefetch(flow);
+  for (const Flow* flow : ahead(4)) {
+    prefetch(flow->held.data(), flow->held.size());
+    prefetch(flow->runs.data(), flow->runs.size());
+    prefetch(flow->steps.data(), flow->steps.size());
+    if (flow->ends_here) sinks_.prefetch(flow->holding.generation);
+  }
+  for (const Flow* flow : ahead(2)) std::ranges::for_each(flow->steps, prefetch_parts);
+}
+
+void Forwarder::restart(const Moment& now) {
+  for (Flow* flow : flows_.all()) {
+    flow->held.clear();
+    if (flow->next_release_us != kNever) flow->next_release_us = protocol::first_release(flow->grant(), now.plant);
+  }
+}
+
+void Forwarder::tick(const Moment& now) {
+  const std::vector<Flow*>& flows = flows_.all();
+  for (std::size_t index = 0; index < flows.size(); ++index) {
+    prefetch_after(index);
+    Flow& flow = *flows[index];
+    if (flow.next_release_us <= now.plant) release(flow, now);
+    std::erase_if(flow.held, [&](const Flow::Held& held) {
+      if (held.due_us <= now.plant) line_up(flow, held);
+      return held.due_us <= now.plant;
+    });
+    serve_line(kLineLength, now);
+  }
+  serve_line(0, now);
+}
+
+void Forwarder::line_up(Flow& flow, const Flow::Held& held) {
+  line_.emplace_back(&flow, held);
+  const Flow::Step& step = flow.steps[held.frame.hop];
+  if (step.node == nullptr || step.runs.empty()) return;
+  const std::int64_t end = held.due_us / fabric_.timing().slot_us;
+  step.is_link ? step.port->bytes.prefetch(end, step.runs.front().count) : step.node->lanes.prefetch(end, step.work);
+}
+
+void Forwarder::serve_line(std::size_t left, const Moment& now) {
+  for (; line_.size() > left; line_.pop_front()) {
+    const auto& [flow, held] = line_.front();
+    // A frame whose next hop is here too may pass several hops in one tick.
+    const std::optional<Frame> onward = depart(*flow, held, now);
+    const std::optional<Flow::Held> next = onward ? arrive(*flow, *onward, now) : std::nullopt;
+    if (next && next->due_us <= now.plant) {
+      line_up(*flow, *next);
+    } else {
+      hold(*flow, next);
+    }
+  }
+}
+
+void Forwarder::release(Flow& flow, const Moment& now) {
+  const SimulatedNode* source = flow.steps.front().node;
+  const Micros stop_us = std::min(flow.stop_us, flow.until_us);
+  Micros& next_us = flow.next_release_us;
+  if (next_us < now.plant - kMaxCatchUp) next_us = protocol::first_release(flow.grant(), now.plant - kMaxCatchUp);
+  for (; source != nullptr && next_us <= now.plant && next_us < stop_us; next_us += flow.period_us) {
+    Frame frame{.grant = flow.holding.id, .release_us = next_us, .age_us = -source->skew_us};
+    add_jitter(frame, source->spec.jitter);
+    hold(flow, arrive(flow, frame, now));
+    ++counters_.released;
+  }
+  if (next_us >= stop_us) next_us = kNever;
+}
+
+void Forwarder::receive(const Channel& from, const Frame& frame, const Moment& now) {
+  if (!is_instant(frame.release_us) || !is_instant(frame.age_us) || frame.release_us > now.plant + kSecond) return;
+  if (frame.fate > Fate::on_time) return;
+  flows_.prefetch(frame.grant);
+  incoming_.push_back({&from, frame});
+  if (incoming_.size() == kWave) take_in(now);
+}
+
+void Forwarder::take_in(const Moment& now) {
+  for (Incoming& one : incoming_) {
+    one.flow = flows_.find(one.frame.grant);
+    if (one.flow != nullptr) prefetch(one.flow);
+  }
+  std::erase_if(incoming_, [](const Incoming& one) { return one.flow == nullptr || one.frame.hop > one.flow->hops(); });
+  for (const auto& [from, frame, flow] : incoming_) {
+    prefetch(&flow->steps[frame.hop]);
+    prefetch<Access::write>(flow->held.data() + flow->held.size(), flow->held.capacity() > 0 ? 1 : 0);
+  }
+  for (const auto& [from, frame, flow] : incoming_) {
+    const Flow::Step& step = flow->steps[frame.hop];
+    if (step.entry == nullptr) continue;
+    prefetch(step.entry);
+    prefetch(step.runs.data(), step.runs.size());
+    prefetch_parts(step);
+  }
+  for (const auto& [from, frame, flow] : incoming_) {
+    Port* entry = flow->steps[frame.hop].entry;
+    if (entry != nullptr && entry->channel == from && fabric_.lets_in(*entry, frame, now.local))
+      hold(*flow, arrive(*flow, frame, now));
+  }
+  incoming_.clear();
+}
+
+void Forwarder::receive_delayed(const Frame& frame, const Moment& now) {
+  Flow* flow = flows_.find(frame.grant);
+  if (flow != nullptr && frame.hop <= flow->hops()) hold(*flow, arrive(*flow, frame, now));
+}
+
+// Returns the frame with its place in the hop's budget, unless its way ends here.
+std::optional<Flow::Held> Forwarder::arrive(const Flow& flow, Frame frame, const Moment& now) {
+  const Flow::Step& step = flow.steps[frame.hop];
+  if (step.node == nullptr || step.node->silent) return std::nullopt;
+  const Micros arrival_us = frame.release_us + frame.age_us;
+  if (frame.hop == flow.hops()) {
+    if (frame.fate == Fate::on_time && frame.age_us > flow.deadline_us) frame.fate = Fate::jitter;
+    if (frame.fate == Fate::on_time && lags(arrival_us, now)) frame.fate = Fate::host_lag;
+    sinks_.arrive(flow.holding.generation, frame.release_us, frame.fate, now.plant);
+    return std::nullopt;
+  }
+  Flow::Held held{.frame = frame};
+  if (frame.fate == Fate::on_time) {
+    // A node keeps its slots by its own clock.
+    const Micros start_us = period_start(flow, frame) - step.node->skew_us;
+    const Micros slot_us = fabric_.timing().slot_us;
+    const std::int64_t ready = std::max<std::int64_t>(0, ceil_div(arrival_us - start_us, slot_us));
+    const auto done = step.is_link
+                          ? simulator::send(step.runs, ready, step.work, {step.port->link.slot_bytes, flow.frame_bytes})
+                          : simulator::compute(step.runs, ready, step.work);
+    if (done) {
+      held = {start_us + *done * slot_us, frame, static_cast<std::int32_t>(ready), static_cast<std::int32_t>(*done)};
+    } else {
+      held.frame.fate = Fate::jitter;
+    }
+  }
+  return held;
+}
+
+// Returns the frame if its next place is in this process too.
+std::optional<Frame> Forwarder::depart(const Flow& flow, const Flow::Held& held, const Moment& now) {
+  Frame frame = held.frame;
+  const Flow::Step& step = flow.steps[frame.hop];
+  Port* port = step.port;
+  if (step.node == nullptr || (port == nullptr && now.local < flow.loaded_local)) return std::nullopt;
+  if (frame.fate == Fate::on_time) frame.fate = serve(flow, held, now);
+  if (frame.fate == Fate::on_time) {
+    frame.age_us = held.due_us - frame.release_us;
+    if (port != nullptr) frame.age_us += Micros{port->link.delay_us} + fabric_.timing().clock_error_us;
+    add_jitter(frame, port != nullptr ? port->link.jitter : step.node->spec.jitter);
+  }
+  ++frame.hop;
+  return port == nullptr || fabric_.send(*port, frame, now.local) ? std::optional(frame) : std::nullopt;
+}
+
+// Capacity is spent only now, when it is known that the slots were still the grant's.
+Fate Forwarder::serve(const Flow& flow, const Flow::Held& held, const Moment& now) {
+  if (lags(held.due_us, now)) return Fate::host_lag;
+  if (held.due_us > flow.until_us) return Fate::no_grant;
+  const Flow::Step& step = flow.steps[held.frame.hop];
+  const std::int64_t base = period_start(flow, held.frame) / fabric_.timing().slot_us;
+  const bool had_room = step.is_link ? spend_bytes(flow, held.frame, base, held.ready, fabric_.timing().slot_us)
+                                     : spend_lane(flow, held.frame, base + held.done, fabric_.timing().slot_us);
+  ++counters_.hops_served;
+  return had_room ? Fate::on_time : Fate::no_grant;
+}
+
+bool Forwarder::lags(Micros due_us, const Moment& now) {
+  counters_.worst_lag_us = std::max(counters_.worst_lag_us, now.plant - due_us);
+  return now.plant - due_us > kMaxLag;
+}
+
+void Forwarder::add_jitter(Frame& frame, JitterIndex profile) {
+  if (profile == kNoJitter) return;
+  const Micros delay = simulator::draw_jitter(fabric_.jitter(profile), simulator::uniform(simulator::mix(++draws_)));
+  if (is_instant(delay)) {
+    frame.age_us += delay;
+  } else {
+    frame.fate = Fate::jitter;
+  }
+}
+
+void Forwarder::drop_silenced() {
+  for (Flow* flow : flows_.all()) {
+    std::erase_if(flow->held, [flow](const Flow::Held& held) {
+      const SimulatedNode* node = flow->steps[held.frame.hop].node;
+      return node == nullptr || node->silent;
+    });
+  }
+}
+
+}  // namespace hollowmere::dataplane

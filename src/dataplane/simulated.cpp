@@ -1,0 +1,144 @@
+#include "dataplane/simulated.h"
+
+#include <variant>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "protocol/traffic.h"
+
+namespace hollowmere::dataplane {
+namespace {
+
+constexpr Micros kSweepEvery = kSecond;
+
+}  // namespace
+
+SimulatedDataplane::SimulatedDataplane(std::uint64_t seed, double traffic, Listener& listener)
+    : traffic_(traffic), listener_(listener), fabric_(seed), forwarder_(seed, fabric_, flows_, sinks_, counters_) {}
+
+void SimulatedDataplane::configure(const protocol::Slice& slice, const Moment& now) {
+  take_in();
+  fabric_.configure(slice, now);
+  flows_.resolve(now);
+}
+
+bool SimulatedDataplane::is_running(NodeIndex node) const {
+  const SimulatedNode* found = fabric_.node(node);
+  return found != nullptr && !found->silent;
+}
+
+bool SimulatedDataplane::send(PortIndex port, protocol::KeepAlive keep_alive, const Moment& now) {
+  Port& end = fabric_.port_at(port);
+  if (end.node->silent) return false;
+  keep_alive.sent_us = now.plant + end.node->skew_us;
+  if (fabric_.send(end, keep_alive, now.local)) hand_over(*end.twin, keep_alive, now.local, now);
+  return true;
+}
+
+void SimulatedDataplane::send(ResourceIndex link, const protocol::Probe& probe, bool urgent, const Moment& now) {
+  Port* end = fabric_.port(link);
+  if (end == nullptr) return;
+  if (urgent && end->channel != nullptr) end->channel->hurry();
+  if (fabric_.send(*end, probe, now.local)) hand_over(*end->twin, probe, now.local, now);
+}
+
+void SimulatedDataplane::hand_over(const Port& port, const protocol::KeepAlive& keep_alive, Micros arrived_local,
+                                   const Moment& now) {
+  const Micros stamp_us = now.plant - (now.local - arrived_local) + port.node->skew_us;
+  if (!port.node->silent) listener_.on_keep_alive(port.number, keep_alive, {arrived_local, stamp_us});
+}
+
+void SimulatedDataplane::hand_over(const Port& port, const protocol::Probe& probe, Micros /*arrived_local*/,
+                                   const Moment& /*now*/) {
+  if (!port.node->silent) listener_.on_probe(probe);
+}
+
+void SimulatedDataplane::install(const protocol::Install& install, Micros loaded_local, const Moment& now) {
+  take_in();
+  if (protocol::carries_frames(install.holding.spec->id, traffic_)) flows_.install(install, loaded_local, now);
+}
+
+void SimulatedDataplane::start(GrantId grant, Micros first_release_us) {
+  Flow* flow = flows_.find(grant);
+  if (flow != nullptr && flow->next_release_us == kNever) flow->next_release_us = first_release_us;
+}
+
+void SimulatedDataplane::stop(GrantId grant, Micros stop_us) {
+  if (Flow* flow = flows_.find(grant)) flow->stop_us = stop_us;
+}
+
+void SimulatedDataplane::remove(GrantId grant, Micros at_us, const Moment& now) { flows_.remove(grant, at_us, now); }
+
+void SimulatedDataplane::begin_duty(const protocol::BeginDuty& begin, const Moment& now) {
+  take_in();
+  if (protocol::carries_frames(begin.chain, traffic_)) sinks_.begin(begin, now.plant);
+}
+
+void SimulatedDataplane::end_duty(const protocol::EndDuty& end) { sinks_.end(end); }
+
+void SimulatedDataplane::set_duties(const protocol::Table& table, const Moment& now) {
+  take_in();
+  for (const protocol::EndDuty& end : table.ended) end_duty(end);
+  sinks_.keep_only(table.duties, table.at_us, now.plant);
+  for (const protocol::BeginDuty& begin : table.duties) begin_duty(begin, now);
+}
+
+std::vector<Delivery> SimulatedDataplane::tallies(const Moment& now, Micros known_us) {
+  take_in();
+  return sinks_.tallies(now.plant, known_us);
+}
+
+void SimulatedDataplane::on_datagram(std::string_view from, std::string_view bytes, const Moment& now,
+                                     Micros waited_us) {
+  Channel* channel = fabric_.channel(from);
+  if (channel == nullptr) {
+    ++counters_.datagrams_refused;
+    return;
+  }
+  read_at_ = now;
+  const Micros arrived_local = now.local - waited_us;
+  const auto for_control = [&](const auto& record) {
+    Port* port = fabric_.port_to(*channel, record.link);
+    if (port != nullptr && fabric_.lets_in(*port, record, arrived_local)) hand_over(*port, record, arrived_local, now);
+  };
+  const Overloaded take{[&](const protocol::Frame& frame) { forwarder_.receive(*channel, frame, now); },
+                        [](const protocol::Resend&) {}, for_control};
+  try {
+    counters_.datagrams_missed +=
+        channel->receive(bytes, now.local, [&](const protocol::Record& record) { std::visit(take, record); });
+  } catch (const DecodeError&) {
+    ++counters_.datagrams_refused;
+  }
+}
+
+void SimulatedDataplane::on_clock_step(Micros before_us, const Moment& now) {
+  take_in();
+  forwarder_.restart(now);
+  sinks_.step(before_us, now.plant);
+}
+
+void SimulatedDataplane::poll(const Moment& now, bool tick, std::vector<Datagram>& out) {
+  take_in();
+  fabric_.release_delayed(now.local, [&](const Port& port, const protocol::Record& record, Micros arrived_local) {
+    std::visit(Overloaded{[&](const protocol::Frame& frame) { forwarder_.receive_delayed(frame, now); },
+                          [](const protocol::Resend&) {},
+                          [&](const auto& other) { hand_over(port, other, arrived_local, now); }},
+               record);
+  });
+  if (tick) forwarder_.tick(now);
+  for (auto& [address, channel] : fabric_.channels()) {
+    if (tick || channel.hurried()) channel.flush(now.local, out);
+  }
+  if (now.local < next_sweep_) return;
+  next_sweep_ = now.local + kSweepEvery;
+  flows_.sweep(now);
+  sinks_.sweep(now.plant);
+}
+
+void SimulatedDataplane::inject(const Fault& fault) {
+  take_in();
+  fabric_.inject(fault);
+  forwarder_.drop_silenced();
+}
+
+}  // namespace hollowmere::dataplane

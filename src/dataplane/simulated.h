@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+
+#include "dataplane/dataplane.h"
+#include "dataplane/forwarder.h"
+
+namespace hollowmere::dataplane {
+
+// Nodes and links that exist only in this process, and frames without payload that cross them in virtual time.
+class SimulatedDataplane final : public Dataplane {
+ public:
+  // `traffic` is the share of chains that carry frames.
+  SimulatedDataplane(std::uint64_t seed, double traffic, Listener& listener);
+
+  void configure(const protocol::Slice& slice, const Moment& now) override;
+  [[nodiscard]] bool is_running(NodeIndex node) const override;
+
+  bool send(PortIndex port, protocol::KeepAlive keep_alive, const Moment& now) override;
+  void send(ResourceIndex link, const protocol::Probe& probe, bool urgent, const Moment& now) override;
+
+  void install(const protocol::Install& install, Micros loaded_local, const Moment& now) override;
+  void start(GrantId grant, Micros first_release_us) override;
+  void stop(GrantId grant, Micros stop_us) override;
+  void remove(GrantId grant, Micros at_us, const Moment& now) override;
+
+  void begin_duty(const protocol::BeginDuty& begin, const Moment& now) override;
+  void end_duty(const protocol::EndDuty& end) override;
+  void set_duties(const protocol::Table& table, const Moment& now) override;
+  [[nodiscard]] std::vector<Delivery> tallies(const Moment& now, Micros known_us) override;
+
+  void on_datagram(std::string_view from, std::string_view bytes, const Moment& now, Micros waited_us) override;
+  void on_clock_step(Micros before_us, const Moment& now) override;
+  void poll(const Moment& now, bool tick, std::vector<Datagram>& out) override;
+
+  // Not for a cut. Throws InputError, and changes nothing, if it names a node or a link that is not here.
+  void inject(const Fault& fault);
+  [[nodiscard]] const Counters& counters() const override { return counters_; }
+
+ private:
+  // The record has crossed the link to this port.
+  void hand_over(const Port& port, const protocol::KeepAlive& keep_alive, Micros arrived_local, const Moment& now);
+  void hand_over(const Port& port, const protocol::Probe& probe, Micros arrived_local, const Moment& now);
+  // Frames that were read wait to be taken in together, but only until anything else happens.
+  void take_in() { forwarder_.take_in(read_at_); }
+
+  double traffic_;
+  Listener& listener_;
+  Counters counters_;
+  Sinks sinks_;
+  Fabric fabric_;
+  Flows flows_{fabric_, sinks_};
+  Forwarder forwarder_;
+  Moment read_at_;
+  Micros next_sweep_ = -kNever;
+};
+
+}  // namespace hollowmere::dataplane

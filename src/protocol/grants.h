@@ -1,0 +1,24 @@
+#pragma once
+
+// What both sides of an agent work out from a grant.
+
+#include "model/chain.h"
+
+namespace hollowmere::protocol {
+
+// The same link in the other direction.
+constexpr ResourceIndex reversed(ResourceIndex link) { return link % 3 == 1 ? link + 1 : link - 1; }
+
+// The first release that is not before `time`.
+inline Micros first_release(const Grant& grant, Micros time) {
+  return ceil_div(time - grant.release_us, grant.period_us) * grant.period_us + grant.release_us;
+}
+
+// Of two holdings with one id. The spec may differ, after an edit that kept the grant. Anything else differs only after
+// a backup has been restored.
+inline bool is_same_grant(const Holding& one, const Holding& other) {
+  return one.generation == other.generation && one.grant->hops == other.grant->hops &&
+         one.grant->period_us == other.grant->period_us && one.grant->release_us == other.grant->release_us;
+}
+
+}  // namespace hollowmere::protocol
