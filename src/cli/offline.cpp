@@ -18,8 +18,8 @@ std::vector<PartIndex> parts_of(const Event& event) {
 
 }  // namespace
 
-Offline::Offline(const PlantPtr& plant, planner::Strategy strategy)
-    : rehearsal_(ledger::genesis(plant, 1, true), progress_, strategy) {}
+Offline::Offline(const PlantPtr& plant, lab::Strategy strategy)
+    : strategy_(strategy), rehearsal_(ledger::genesis(plant, 1, true), progress_) {}
 
 void Offline::play(const Event& event) {
   switch (event.op) {
@@ -46,7 +46,12 @@ void Offline::put(const SpecPtr& spec) {
   admission::read_ledger(rehearsal_.ledger(), request);
   if (!request.unchanged.front()) {
     const auto begun = std::chrono::steady_clock::now();
-    const std::vector<GrantPtr> booked = admission::plan_request(rehearsal_.planner(), request, progress_);
+    std::vector<GrantPtr> booked;
+    if (strategy_ == lab::Strategy::ladders) {
+      booked = admission::plan_request(rehearsal_.planner(), request, progress_);
+    } else {
+      plan_for_comparison(std::get<ledger::Put>(request.decide.steps.front()));
+    }
     tally_.planning_us.push_back(
         std::chrono::duration<float, std::micro>(std::chrono::steady_clock::now() - begun).count());
     // The planner follows the ledger, which is about to hold them.
@@ -60,6 +65,15 @@ void Offline::put(const SpecPtr& spec) {
     return;
   }
   ++tally_.admitted;
+}
+
+void Offline::plan_for_comparison(ledger::Put& put) {
+  planner::Plan plan = lab::plan_by(strategy_, rehearsal_.planner(), *put.spec);
+  if (Refusal* refusal = std::get_if<Refusal>(&plan)) {
+    put.refusal = std::make_shared<const Refusal>(std::move(*refusal));
+  } else {
+    put.grants = std::get<std::vector<GrantPtr>>(std::move(plan));
+  }
 }
 
 void Offline::fail(const Event& event) {

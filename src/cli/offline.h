@@ -6,6 +6,7 @@
 
 #include "model/scenario.h"
 #include "repair/rehearsal.h"
+#include "strategies/strategies.h"
 
 namespace hollowmere::cli {
 
@@ -30,7 +31,8 @@ class Offline {
     std::vector<float> planning_us;  // for each put that was planned
   };
 
-  Offline(const PlantPtr& plant, planner::Strategy strategy);
+  // The strategy is for puts. Repairs are always the planner's own.
+  Offline(const PlantPtr& plant, lab::Strategy strategy);
 
   void play(const Event& event);
 
@@ -39,9 +41,11 @@ class Offline {
 
  private:
   void put(const SpecPtr& spec);
+  void plan_for_comparison(ledger::Put& put);
   void fail(const Event& event);
   void cut(const Event& event);
 
+  lab::Strategy strategy_;
   planning::Progress progress_;
   repair::Rehearsal rehearsal_;
   Tally tally_;

@@ -2,7 +2,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <array>
 #include <boost/json/value_from.hpp>
 #include <cmath>
 #include <map>
@@ -20,16 +19,13 @@
 namespace hollowmere::cli {
 namespace {
 
-// In the order of planner::Strategy.
-constexpr std::array<std::string_view, 5> kStrategies{"ladders", "proven-guards", "widened-slots", "p99-guards",
-                                                      "split-deadline"};
-
-planner::Strategy strategy_named(const std::string& name) {
-  const auto* found = std::ranges::find(kStrategies, name);
-  if (found == kStrategies.end()) {
-    throw InputError(fmt::format("--strategy: {} is not one of {}", format::quote(name), fmt::join(kStrategies, ", ")));
+lab::Strategy strategy_named(const std::string& name) {
+  const auto* found = std::ranges::find(lab::kStrategyNames, name);
+  if (found == lab::kStrategyNames.end()) {
+    throw InputError(
+        fmt::format("--strategy: {} is not one of {}", format::quote(name), fmt::join(lab::kStrategyNames, ", ")));
   }
-  return static_cast<planner::Strategy>(found - kStrategies.begin());
+  return static_cast<lab::Strategy>(found - lab::kStrategyNames.begin());
 }
 
 struct Summary {
@@ -97,7 +93,7 @@ void print_for_a_person(const Offline::Tally& tally, const Summary& summary) {
 }
 
 int schedule(const Arguments& arguments) {
-  const planner::Strategy strategy = strategy_named(arguments.text("--strategy"));
+  const lab::Strategy strategy = strategy_named(arguments.text("--strategy"));
   const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
   const std::vector<Event> scenario = format::load_scenario(arguments.text("SCENARIO"), *plant);
   Offline offline(plant, strategy);
@@ -122,7 +118,8 @@ const Registration kSchedule({
     {{"PLANT", "The plant's file", Option::required},
      {"SCENARIO", "The events, one on each line", Option::required},
      {"--ledger", "Write the last ledger to this file"},
-     {"--strategy", fmt::format("For comparisons: {}", fmt::join(kStrategies, ", ")), Option::optional, "ladders"}},
+     {"--strategy", fmt::format("For comparisons: {}", fmt::join(lab::kStrategyNames, ", ")), Option::optional,
+      "ladders"}},
     schedule,
 });
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "planner/grant_search.h"
+#include "planner/planner.h"
 
 namespace hollowmere::planner {
 

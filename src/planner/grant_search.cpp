@@ -17,15 +17,14 @@ constexpr std::int64_t kEffortForABound = 100'000;
 
 }  // namespace
 
-GrantSearch::GrantSearch(const PlantPtr& plant, Strategy strategy)
-    : strategy_(strategy),
-      topology_(plant),
+GrantSearch::GrantSearch(const PlantPtr& plant)
+    : topology_(plant),
       bookings_(plant, topology_),
       marks_(plant->part_bound()),
       costs_(topology_, bookings_, marks_, effort_),
       router_(topology_, costs_, effort_),
       bound_search_(topology_, costs_, effort_),
-      ladders_(topology_, strategy, effort_),
+      ladders_(topology_, effort_),
       placer_(bookings_, *plant, effort_) {}
 
 void GrantSearch::allow_effort(const Spec& spec, int searches) {
@@ -57,28 +56,7 @@ const Route* GrantSearch::any_route(const Spec& spec, SearchFilter filter, bool 
   return find_route(spec, filter, Aim::any, thorough) ? &route_ : nullptr;
 }
 
-// For comparison: the nodes are chosen by price alone, and then each message must do with an equal share of the time
-// that the jobs leave.
-SearchResult GrantSearch::find_with_split_deadline(const Spec& spec, SearchFilter filter) {
-  SearchResult result{.routed = any_route(spec, filter) != nullptr};
-  if (!result.routed) return result;
-  ladders_.open(spec, route_, true);
-  const Ladder& guards = ladders_.cheapest_within(kForever);
-  Slots for_messages = deadline_slots(plant(), spec);
-  Slots longest = guards.span >= kForever ? kForever : 0;
-  for (Slots index = 0, message = 0; index < std::ssize(route_) && longest < kForever; ++index) {
-    const Leg& leg = route_[index];
-    for_messages -= leg.is_link() ? 0 : leg.service;
-    message = guards.rungs[index + 1].lead + (leg.is_link() ? message + leg.service : 0);
-    longest = std::max(longest, message);
-  }
-  result.ruled_out = longest * (std::ssize(spec.stages) + 1) > for_messages;
-  if (!result.ruled_out) fit(spec, filter, kPasses.back(), result);
-  return result;
-}
-
 SearchResult GrantSearch::find(const Spec& spec, SearchFilter filter) {
-  if (strategy_ == Strategy::split_deadline) return find_with_split_deadline(spec, filter);
   SearchResult result;
   router_.begin_search();
   if (!filter.empty && (hints_.near != nullptr || hints_.shares > 1)) try_hints(spec, filter, result);
@@ -158,7 +136,6 @@ void GrantSearch::try_quickest(const Spec& spec, SearchFilter filter, SearchResu
   }
   if (bound != BoundSearch::found) return;
   const Fit outcome = fit(spec, filter, kPasses.back(), result);
-  result.ruled_out = outcome == Fit::too_slow && strategy_ != Strategy::ladders;
   // Two stages on one node compete for its lanes, which the bound search does not see.
   if (outcome != Fit::done && spec.stages.size() > 1 && quickest(BoundSearch::apart, deadline) == BoundSearch::found) {
     fit(spec, filter, kPasses.back(), result);
@@ -236,8 +213,7 @@ bool GrantSearch::has_memory(const Grant& grant) const {
 }
 
 bool GrantSearch::accept(const Spec& spec, Grant grant, SearchResult& result) {
-  // The p99 guards are there to show what happens without a proof.
-  if (strategy_ != Strategy::p99_guards && analysis::proof_fault(plant(), spec, grant)) {
+  if (analysis::proof_fault(plant(), spec, grant)) {
     result.gave_up = true;
     return false;
   }

@@ -31,12 +31,12 @@ struct Pass {
 // pass of the earlier ones.
 class GrantSearch {
  public:
-  GrantSearch(const PlantPtr& plant, Strategy strategy);
+  explicit GrantSearch(const PlantPtr& plant);
   GrantSearch(const GrantSearch&) = delete;
   GrantSearch& operator=(const GrantSearch&) = delete;
 
   [[nodiscard]] const Plant& plant() const { return topology_.plant(); }
-  [[nodiscard]] const Topology& topology() const { return topology_; }
+  [[nodiscard]] Topology& topology() { return topology_; }
   [[nodiscard]] Bookings& bookings() { return bookings_; }
   [[nodiscard]] Marks& marks() { return marks_; }
   [[nodiscard]] Effort& effort() { return effort_; }
@@ -62,7 +62,6 @@ class GrantSearch {
   };
 
   bool find_route(const Spec& spec, SearchFilter filter, Aim aim, bool thorough);
-  SearchResult find_with_split_deadline(const Spec& spec, SearchFilter filter);
   void run_pass(const Spec& spec, SearchFilter filter, const Pass& pass, Progress& progress, SearchResult& result);
   void find_offer(const Spec& spec, SearchFilter filter, SearchResult& result);
   void try_hints(const Spec& spec, SearchFilter filter, SearchResult& result);
@@ -73,7 +72,6 @@ class GrantSearch {
   [[nodiscard]] bool has_memory(const Grant& grant) const;
   bool accept(const Spec& spec, Grant grant, SearchResult& result);
 
-  Strategy strategy_;
   Effort effort_;
   Topology topology_;
   Bookings bookings_;

@@ -22,8 +22,7 @@ void append_bytes(std::string& key, std::span<const Item> items) {
 
 }  // namespace
 
-LadderOptimizer::LadderOptimizer(const Topology& topology, Strategy strategy, Effort& effort)
-    : topology_(topology), strategy_(strategy), effort_(effort) {}
+LadderOptimizer::LadderOptimizer(const Topology& topology, Effort& effort) : topology_(topology), effort_(effort) {}
 
 void LadderOptimizer::begin_request() {
   ++request_;
@@ -54,9 +53,8 @@ void LadderOptimizer::reconsider() {
 }
 
 const Ladder& LadderOptimizer::cheapest_within(Slots span) {
-  if (strategy_ == Strategy::widened_slots && may_enrich_) return richest();
   const Ladder& plain = after_upgrades(0);
-  if (plain.span <= span || plain.span >= kForever || !may_enrich_ || strategy_ != Strategy::ladders) return plain;
+  if (plain.span <= span || plain.span >= kForever || !may_enrich_) return plain;
   if (!listed_) start_upgrades();
 
   std::size_t guess = 1;
@@ -210,11 +208,6 @@ Ladder LadderOptimizer::build() const {
   effort_.spend(20 * std::ssize(transits.back()->steps()));
   const Transit to_deadline = transits.back()->delayed(odd_us_);
   transits.back() = &to_deadline;
-  if (strategy_ == Strategy::p99_guards) {
-    std::vector<Slots> guards(transits.size());
-    std::ranges::transform(transits, guards.begin(), [](const Transit* transit) { return transit->guard(0.01); });
-    return guarded_ladder(guards);
-  }
   if (std::ranges::all_of(richness_, &Richness::single)) return guarded_ladder(least_guards(transits, risk_, effort_));
   return build_ladder(transits, richness_, risk_, effort_);
 }

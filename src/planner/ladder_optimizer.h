@@ -6,7 +6,6 @@
 
 #include "model/spec.h"
 #include "planner/ladder.h"
-#include "planner/planner.h"
 #include "planner/route.h"
 
 namespace hollowmere::planner {
@@ -16,7 +15,7 @@ namespace hollowmere::planner {
 class LadderOptimizer {
  public:
   // Both must outlive this.
-  LadderOptimizer(const Topology& topology, Strategy strategy, Effort& effort);
+  LadderOptimizer(const Topology& topology, Effort& effort);
 
   // Call this before each request. Ladders that are known from earlier ones then count as work again.
   void begin_request();
@@ -64,7 +63,6 @@ class LadderOptimizer {
   [[nodiscard]] Ladder build() const;
 
   const Topology& topology_;
-  Strategy strategy_;
   Effort& effort_;
   absl::node_hash_map<std::string, Known> known_;
   std::uint64_t request_ = 0;

@@ -68,7 +68,7 @@ bool LinkTable::take_chances(std::int64_t bytes, const Ladder::Rung& rung, Slots
   bool overlaps_last = false;
   for (std::size_t chance = 0; chance < rung.offsets.size(); ++chance) {
     const Slots first = rung.offsets[chance];
-    const Window window{ready + first, std::span(own).subspan(first, slots)};
+    const Window window{index(ready + first), std::span(own).subspan(first, slots)};
     const bool overlaps_next = chance + 1 < rung.offsets.size() && rung.offsets[chance + 1] < first + slots;
     const bool shaped = (evenly || overlaps_next || overlaps_last) && slots <= period() &&
                         take_in_single_slots(bytes, window, evenly ? Fill::evenly : Fill::from_the_end);
@@ -82,7 +82,7 @@ bool LinkTable::take_chances(std::int64_t bytes, const Ladder::Rung& rung, Slots
 bool LinkTable::take_in_single_slots(std::int64_t bytes, const Window& window, Fill fill) {
   const std::int64_t full_frames = (bytes - 1) / kFullFrame;
   const std::int64_t last_frame = bytes - full_frames * kFullFrame;
-  if (full_frames == 0 && std::ranges::any_of(window.own, [&](std::int32_t own) { return own >= bytes; })) return true;
+  if (std::ranges::any_of(window.own, [&](std::int32_t own) { return own >= bytes; })) return true;
   Slots last = std::ssize(window.own) - 1;
   while (last >= 0 && within_reach(window, last) < last_frame) --last;
   if (last < 0) return false;
@@ -91,11 +91,10 @@ bool LinkTable::take_in_single_slots(std::int64_t bytes, const Window& window, F
     return std::max<std::int64_t>(amount - set_aside(slot), 0) / kFullFrame;
   };
   std::int64_t missing = full_frames;
+  for (Slots slot = 0; slot <= last && missing > 0; ++slot) missing -= frames_in(slot, window.own[slot]);
   std::int64_t possible = 0;
-  for (Slots slot = 0; slot <= last; ++slot) {
-    missing -= frames_in(slot, window.own[slot]);
+  for (Slots slot = last; slot >= 0 && possible < full_frames; --slot)
     possible += frames_in(slot, within_reach(window, slot));
-  }
   if (possible < full_frames) return false;
 
   raise(window, last, last_frame);
@@ -147,7 +146,7 @@ void LinkTable::raise(const Window& window, Slots slot, std::int64_t amount) {
   const auto more = static_cast<std::int32_t>(amount - window.own[slot]);
   if (more <= 0) return;
   window.own[slot] += more;
-  free_[index(window.start + slot)] -= more;
+  free_in(window, slot) -= more;
 }
 
 std::int64_t LinkTable::available(const Leg& leg, const Ladder::Rung& rung, Slots ready) const {

@@ -38,7 +38,7 @@ class LinkTable : public Timetable {
  private:
   // The slots in which one chance must send the message.
   struct Window {
-    Slots start;
+    std::size_t start;            // in the period
     std::span<std::int32_t> own;  // what the grant has taken of each so far
   };
   // Which slots of a window get the frames that it lacks.
@@ -54,8 +54,13 @@ class LinkTable : public Timetable {
   bool take_in_single_slots(std::int64_t bytes, const Window& window, Fill fill);
   bool take_earliest(std::int64_t bytes, const Window& window);
   void take_series(std::int64_t bytes, const Window& window, Slots first);
+  [[nodiscard]] std::int32_t& free_in(const Window& window, Slots slot) const {
+    std::size_t at = window.start + slot;
+    while (at >= free_.size()) at -= free_.size();
+    return free_[at];
+  }
   [[nodiscard]] std::int64_t within_reach(const Window& window, Slots slot) const {
-    return std::int64_t{window.own[slot]} + free_[index(window.start + slot)];
+    return std::int64_t{window.own[slot]} + free_in(window, slot);
   }
   void raise(const Window& window, Slots slot, std::int64_t amount);
 

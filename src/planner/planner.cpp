@@ -13,7 +13,7 @@ namespace hollowmere::planner {
 
 class Planner::Impl {
  public:
-  Impl(const PlantPtr& plant, Strategy strategy) : search_(plant, strategy) {}
+  explicit Impl(const PlantPtr& plant) : search_(plant) {}
 
   [[nodiscard]] GrantSearch& search() { return search_; }
 
@@ -34,8 +34,9 @@ class Planner::Impl {
  private:
   using Grants = std::vector<GrantPtr>;
 
-  std::optional<Grants> try_as(const Spec& spec, const PlanOptions& options) {
+  std::optional<Grants> try_as(const Spec& spec, const PlanOptions& options, std::int64_t effort_divisor = 1) {
     allow_effort(spec, options);
+    search_.effort().allow(search_.effort().left() / effort_divisor);
     Plan plan = plan_as(spec, options, Detail::none);
     return plan.index() == 0 ? std::optional(std::get<Grants>(std::move(plan))) : std::nullopt;
   }
@@ -45,7 +46,8 @@ class Planner::Impl {
       return std::nullopt;
     Spec in_phase = spec;
     in_phase.release_us = options.release_us;
-    return try_as(in_phase, options);
+    // The phase is only a wish, so it is not worth a long search.
+    return try_as(in_phase, options, 8);
   }
 
   // A cut cable costs no start-up if the stages can stay where they are.
@@ -134,7 +136,7 @@ class Planner::Impl {
     if (spec.standby) return plan_pair(search_, spec, filter, detail);
     const SearchResult result = find_beside_own(search_, spec, filter);
     if (result.grant) return std::vector{result.grant};
-    no_phase_helps_ = !result.routed || result.ruled_out;
+    no_phase_helps_ = result.ruled_out || (!result.routed && !result.gave_up);
     return diagnose(search_, spec, result, detail);
   }
 
@@ -142,7 +144,7 @@ class Planner::Impl {
   bool no_phase_helps_ = false;  // the last search for one grant failed before it came to slots
 };
 
-Planner::Planner(const PlantPtr& plant, Strategy strategy) : impl_(std::make_unique<Impl>(plant, strategy)) {}
+Planner::Planner(const PlantPtr& plant) : impl_(std::make_unique<Impl>(plant)) {}
 Planner::~Planner() = default;
 Planner::Planner(Planner&&) noexcept = default;
 Planner& Planner::operator=(Planner&&) noexcept = default;
@@ -159,6 +161,8 @@ bool Planner::is_booked(const Grant& grant) const {
 }
 
 void Planner::set_open(PartIndex part, bool open) { impl_->search().marks().set(part, kClosed, !open); }
+
+GrantSearch& Planner::search() { return impl_->search(); }
 
 Plan Planner::plan(const Spec& spec, const PlanOptions& options) { return impl_->plan(spec, options); }
 

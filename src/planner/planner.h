@@ -12,8 +12,7 @@
 
 namespace hollowmere::planner {
 
-// How jitter is allowed for. The product uses ladders; the others are there to be compared with it.
-enum class Strategy : std::uint8_t { ladders, proven_guards, widened_slots, p99_guards, split_deadline };
+class GrantSearch;
 
 struct PlanOptions {
   std::optional<std::int32_t> release_us;  // a repair keeps this phase where it can
@@ -39,7 +38,7 @@ using Plan = std::variant<std::vector<GrantPtr>, Refusal>;
 // It reads no clock, and a plan depends on what is booked and closed but not on how that came about.
 class Planner {
  public:
-  explicit Planner(const PlantPtr& plant, Strategy strategy = Strategy::ladders);
+  explicit Planner(const PlantPtr& plant);
   ~Planner();
   Planner(Planner&&) noexcept;
   Planner& operator=(Planner&&) noexcept;
@@ -57,6 +56,9 @@ class Planner {
 
   // Books nothing. Every grant has passed analysis::proof_fault.
   [[nodiscard]] Plan plan(const Spec& spec, const PlanOptions& options = {});
+
+  // The parts from which plans are made, for measurements.
+  [[nodiscard]] GrantSearch& search();
 
  private:
   class Impl;

@@ -52,8 +52,8 @@ void follow(planner::Planner& planner, std::span<const ledger::Change> changes) 
   follow_all(planner, updates);
 }
 
-planner::Planner planner_for(const ledger::Tables& tables, planner::Strategy strategy) {
-  planner::Planner planner(tables.plant, strategy);
+planner::Planner planner_for(const ledger::Tables& tables) {
+  planner::Planner planner(tables.plant);
   std::vector<Update> updates;
   tables.chains.for_each([&](const ChainPtr& chain) {
     if (!chain) return;

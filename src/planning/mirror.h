@@ -31,6 +31,6 @@ void follow(planner::Planner& planner, std::span<const Update* const> updates);
 void follow(planner::Planner& planner, std::span<const ledger::Change> changes);
 
 // A planner that has booked every grant of the tables, and knows which parts take no new ones.
-planner::Planner planner_for(const ledger::Tables& tables, planner::Strategy strategy = planner::Strategy::ladders);
+planner::Planner planner_for(const ledger::Tables& tables);
 
 }  // namespace hollowmere::planning

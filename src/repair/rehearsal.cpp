@@ -53,8 +53,8 @@ ledger::SetHealth verdict_on(const ledger::Tables& tables, const std::vector<Par
 
 }  // namespace
 
-Rehearsal::Rehearsal(ledger::Tables tables, planning::Progress& progress, planner::Strategy strategy)
-    : ledger_(std::move(tables)), planner_(planning::planner_for(ledger_.tables(), strategy)), progress_(progress) {}
+Rehearsal::Rehearsal(ledger::Tables tables, planning::Progress& progress)
+    : ledger_(std::move(tables)), planner_(planning::planner_for(ledger_.tables())), progress_(progress) {}
 
 ledger::Outcome Rehearsal::apply(const ledger::Command& command) {
   ledger::Outcome outcome = commit(command);

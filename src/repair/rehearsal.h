@@ -13,8 +13,7 @@ namespace hollowmere::repair {
 class Rehearsal {
  public:
   // `progress` counts the chains that are settled, and can abandon the work. It must outlive this.
-  Rehearsal(ledger::Tables tables, planning::Progress& progress,
-            planner::Strategy strategy = planner::Strategy::ladders);
+  Rehearsal(ledger::Tables tables, planning::Progress& progress);
 
   [[nodiscard]] const ledger::Ledger& ledger() const { return ledger_; }
   // Leave it as it is found.

@@ -16,8 +16,7 @@ namespace hollowmere::workshop {
 // A planner, and a table of its own against which every grant is checked.
 class Desk {
  public:
-  explicit Desk(const PlantPtr& made, planner::Strategy strategy = planner::Strategy::ladders)
-      : plant(made), planner(made, strategy), booked_(made) {}
+  explicit Desk(const PlantPtr& made) : plant(made), planner(made), booked_(made) {}
 
   // A spec without an id is a new chain each time. Its name is used up only if it is admitted.
   planner::Plan put(Spec spec, const planner::PlanOptions& options = {}) {

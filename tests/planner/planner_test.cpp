@@ -9,6 +9,7 @@
 #include "planner/desk.h"
 #include "planner/exact.h"
 #include "planner/workshop.h"
+#include "strategies/strategies.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -242,8 +243,8 @@ TEST(Planner, OverbookingIsReportedAndUndone) {
 TEST(Ladders, ProveADeadlineThatGuardsCannotAndCostNothingWhenThereIsSlack) {
   const Cell cell(1, 1, workshop::kTiming, 300);
   const Spec tight = chain(cell.camera, cell.plc, 2'700, {300});
-  EXPECT_EQ(Desk(cell.sketch.plant(), Strategy::proven_guards).refuse(tight).reason, Reason::impossible);
   Desk desk(cell.sketch.plant());
+  EXPECT_TRUE(std::holds_alternative<Refusal>(lab::plan_by(lab::Strategy::proven_guards, desk.planner, tight)));
   desk.admit(tight);
   const Spec loose = chain(cell.camera, cell.plc, 9'000, {300});
   for (const auto& step : analysis::explain(*desk.plant, loose, *desk.admit(loose).front()).steps)
