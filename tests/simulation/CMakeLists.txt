@@ -18,7 +18,7 @@ add_test(NAME simulation.promises
          COMMAND simulation --runs ${runs} --threads 2 --reach "races lost in the log" "snapshots installed"
                  "retries across a change of leader" "decisions repeated for a key" "cold starts" "chains revoked"
                  "chains checked two seconds after their path failed" "cycles checked on healthy paths"
-                 "unsynced writes dropped" "fault: old disk" "fault: empty disk" "atomic changeovers"
+                 "unsynced writes dropped" "fault: old disk" "fault: empty disk" "atomic changeovers" "edits that kept their grants"
                  "chains whose count was held against their history")
 set_tests_properties(simulation.promises PROPERTIES PROCESSORS 2)
 add_test(NAME simulation.two_seconds

@@ -23,7 +23,10 @@ std::optional<Revision> Clients::some_condition(const std::string& id) {
 }
 
 ledger::Put Clients::put(const std::string& id) {
-  ledger::Put put{random_spec(world_, id, next_serial()), some_condition(id), world_.percent(5)};
+  const ChainPtr known = world_.percent(25) ? record_.status_at(id, record_.revision()) : nullptr;
+  const std::uint32_t serial = next_serial();
+  ledger::Put put{known ? edited_spec(world_, *known->spec, serial) : random_spec(world_, id, serial),
+                  some_condition(id), world_.percent(5)};
   if (put.interrupt) breakdowns_.excuse(id);
   return put;
 }
