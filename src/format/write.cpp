@@ -188,6 +188,8 @@ void put_details(std::string& out, const Refusal& refusal, const Plant& plant) {
   if (refusal.part) put(out, is_link_part(*refusal.part) ? R"(,"link":)" : R"(,"node":)", plant.part_id(*refusal.part));
   if (!refusal.field.empty()) put(out, R"(,"field":)", refusal.field);
   if (!refusal.chains.empty()) put(out, R"(,"chains":)", refusal.chains);
+  if (refusal.make_room_helps) out += R"(,"make_room_helps":true)";
+  if (refusal.interrupt_helps) out += R"(,"interrupt_helps":true)";
 }
 
 void put_controllers(std::string& out, const std::vector<std::string>& controllers) {

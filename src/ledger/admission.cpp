@@ -129,12 +129,17 @@ ChainPtr Ledger::admit(const Put& put, bool interrupts) {
 
 Outcome Ledger::run(const Decide& decide) {
   const std::vector<bool> same = unchanged(decide);
-  if (std::optional<Outcome> outcome = objection(decide, same)) return std::move(*outcome);
+  if (std::optional<Outcome> outcome = objection(decide, same)) {
+    if (!outcome->again && first_refused(decide) != nullptr) end_nominations_of(decide);
+    return std::move(*outcome);
+  }
+  if (!decide.moves.empty()) return decide.steps.empty() ? move_each(decide) : nominate(decide, same);
   std::vector<GrantPtr> grants;
   for (std::size_t index = 0; index < decide.steps.size(); ++index) {
     const Put* put = std::get_if<Put>(&decide.steps[index]);
     if (put != nullptr && !same[index]) grants.insert(grants.end(), put->grants.begin(), put->grants.end());
   }
+  if (!tables_.nominations.empty() && !spares_nominations(decide, grants, reusable(decide))) return {.again = true};
   const std::optional<Resources> contested = make_room(decide, grants);
   if (!contested) return {.again = true};
   if (competes(grants)) {
@@ -144,6 +149,8 @@ Outcome Ledger::run(const Decide& decide) {
   const auto in_the_way = [&](const Holding& holding) {
     return std::ranges::any_of(holding.grant->hops, [&](const Hop& hop) { return contested->contains(hop.resource); });
   };
+
+  end_nominations_of(decide);
 
   // Those that free come first, so that no revision is overbooked.
   Outcome outcome{.statuses = std::vector<ChainPtr>(decide.steps.size())};

@@ -24,6 +24,8 @@ struct Put {
   // The chain's present grants, if they prove the new spec as well. Then `grants` holds at most a standby for the
   // first.
   std::vector<GrantId> keeps;
+  // Grants that the client sent along, such as those of an export. Nobody has proven them.
+  Unstored<std::vector<GrantPtr>> suggested;
 
   TAGS(spec = 1, if_match = 2, interrupt = 3, grants = 4, refusal = 5, keeps = 6);
 };
@@ -38,6 +40,14 @@ using Step = std::variant<Put, Retire>;
 
 const std::string& id_of(const Step& step);
 
+// Gives a running chain other grants for the same spec. The old ones run until the new ones do.
+struct Move {
+  std::string id;
+  Revision revision = 0;  // of the status that it was planned for
+  std::vector<GrantPtr> grants;
+  TAGS(id = 1, revision = 2, grants = 3);
+};
+
 // A client's request: one step, or an atomic changeover. All of it takes effect, or none.
 // An id is named at most once, or by a retire and then a put.
 struct Decide {
@@ -46,11 +56,25 @@ struct Decide {
   std::optional<Revision> if_ledger;   // the ledger's revision
   std::uint64_t plant_version = 0;     // that the plans were made for
   std::optional<std::uint64_t> basis;  // a refusal stands only if Tables::openings still has this value
-  TAGS(steps = 1, changeover = 2, if_ledger = 3, plant_version = 4, basis = 5);
+  // With steps, these make room for its puts: all are made or none, the puts are nominated, and nothing is decided yet.
+  // Without steps, each is made if it still can be, and the outcome has the status of each one that was.
+  std::vector<Move> moves;
+  TAGS(steps = 1, changeover = 2, if_ledger = 3, plant_version = 4, basis = 5, moves = 6);
 };
 
 // Null if the planner has refused none of its puts.
 const Put* first_refused(const Decide& decide);
+
+// Room that chains are being moved out of, and that no other request may take meanwhile. Its grants are not booked.
+// It ends with the next decision on one of its ids.
+struct Nomination {
+  std::vector<Put> puts;
+  std::vector<std::string> moved;
+  Micros until_us = 0;  // in case its controller has died
+  TAGS(puts = 1, moved = 2, until_us = 3);
+};
+
+using NominationPtr = std::shared_ptr<const Nomination>;
 
 // A source is releasing on a grant.
 struct Started {
@@ -158,6 +182,7 @@ struct Outcome {
   std::vector<ChainPtr> statuses;  // one for each step of a Decide that took effect
   Unstored<bool> repeated;         // its key had been decided before
   bool waits = false;              // with `again`: it competes for room with a displaced chain, which comes first
+  Unstored<bool> nominated;        // with `again`: its moves have begun
   TAGS(again = 1, revision = 2, refusal = 3, refused_step = 4, statuses = 5, waits = 6);
 };
 

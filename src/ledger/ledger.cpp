@@ -33,6 +33,7 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
     if (const Micros expiry = first_expiry(*chain); expiry != kNever) expiries_.emplace(expiry, chain->id());
     contention_.update(tables_, *chain);
   });
+  nominated_ = NominationIndex(tables_.nominations);
   for (std::size_t at = tables_.decisions.begin_position(); at < tables_.decisions.end_position(); ++at) {
     const Claim& claim = tables_.decisions.label(at);
     shard(claim)[{claim.key_high, claim.key_low}] = at;
@@ -41,6 +42,8 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
 
 void Ledger::advance(Micros now) {
   tables_.time_us = std::max(tables_.time_us, now);
+  if (nominated_.first_end() <= tables_.time_us)
+    end_nominations([&](const Nomination& nomination) { return nomination.until_us <= tables_.time_us; });
   for (std::size_t fetched = 0; next_expiry() <= tables_.time_us; --fetched) {
     if (fetched == 0) fetched = prefetch_expiries();
     const ChainPtr before = find(expiries_.begin()->second);
@@ -105,11 +108,12 @@ Outcome Ledger::run(const RaiseFeatures& raise) {
 }
 
 View Ledger::view() {
-  return std::make_shared<const Tables>(Tables{
-      tables_.epoch, tables_.revision, tables_.time_us, tables_.next_grant, tables_.plant_version, tables_.openings,
-      tables_.plant, tables_.chains.freeze(), tables_.retired.freeze(), tables_.decisions.freeze(),
-      tables_.health.freeze(), tables_.addresses.freeze(), tables_.closed_parts, tables_.changeovers.freeze(),
-      tables_.changeover_statuses, tables_.ended.freeze(), tables_.feature_version, tables_.reliefs});
+  return std::make_shared<const Tables>(
+      Tables{tables_.epoch, tables_.revision, tables_.time_us, tables_.next_grant, tables_.plant_version,
+             tables_.openings, tables_.plant, tables_.chains.freeze(), tables_.retired.freeze(),
+             tables_.decisions.freeze(), tables_.health.freeze(), tables_.addresses.freeze(), tables_.closed_parts,
+             tables_.changeovers.freeze(), tables_.changeover_statuses, tables_.ended.freeze(), tables_.feature_version,
+             tables_.reliefs, tables_.nominations});
 }
 
 std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) const {

@@ -11,6 +11,7 @@
 #include "ledger/chain_store.h"
 #include "ledger/contention.h"
 #include "ledger/lifecycle.h"
+#include "ledger/moves.h"
 #include "ledger/tables.h"
 #include "model/occupancy.h"
 
@@ -61,8 +62,12 @@ class Ledger {
   [[nodiscard]] std::vector<GrantPtr> reusable(const Decide& decide) const;
   // Whether the request's grants would take room that a displaced chain is waiting for. Applying it checks this again.
   [[nodiscard]] bool must_wait(const Decide& decide) const;
-  // When advance() next has a grant to free, or kNever.
-  [[nodiscard]] Micros next_expiry() const { return expiries_.empty() ? kNever : expiries_.begin()->first; }
+  // The nominations that name one of the request's ids.
+  [[nodiscard]] std::vector<NominationPtr> nominations_of(const Decide& decide) const { return nominated_.of(decide); }
+  // When advance() next has a grant to free or a nomination to end, or kNever.
+  [[nodiscard]] Micros next_expiry() const {
+    return std::min(nominated_.first_end(), expiries_.empty() ? kNever : expiries_.begin()->first);
+  }
 
  private:
   using Resources = absl::flat_hash_set<ResourceIndex>;
@@ -86,6 +91,14 @@ class Ledger {
   ChainPtr edit(const Put& put);
   ChainPtr admit(const Put& put, bool interrupts);
   [[nodiscard]] bool competes(std::span<const GrantPtr> grants) const;
+  Outcome move_each(const Decide& decide);
+  Outcome nominate(const Decide& decide, const std::vector<bool>& same);
+  [[nodiscard]] bool book_move(const Move& move, const Decide& decide);
+  ChainPtr begin_move(const Move& move);
+  [[nodiscard]] bool spares_nominations(const Decide& decide, const std::vector<GrantPtr>& grants,
+                                        const std::vector<GrantPtr>& yielding);
+  void end_nominations(absl::FunctionRef<bool(const Nomination&)> ends);
+  void end_nominations_of(const Decide& decide);
   void resettle(const std::vector<PartIndex>& parts);
   void free_lost_grants(const std::vector<PartIndex>& parts);
   void revoke(const ChainPtr& before, const Repair::Item& item, bool is_current);
@@ -105,6 +118,7 @@ class Ledger {
   ChainStore store_;
   Occupancy occupancy_;
   Contention contention_;
+  NominationIndex nominated_;
   // Positions in tables_.decisions. Split up, so that no rehash holds up a decision for long.
   std::array<absl::flat_hash_map<Key, std::size_t>, 64> decided_;
   absl::btree_set<std::pair<Micros, std::string>> expiries_;  // each chain's next grant to finish draining

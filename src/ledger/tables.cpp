@@ -24,15 +24,16 @@ struct Head {
   std::uint64_t openings = 0;
   std::uint32_t feature_version = 0;
   std::uint64_t reliefs = 0;
+  std::vector<NominationPtr> nominations;
   TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7,
-       reliefs = 8);
+       reliefs = 8, nominations = 9);
 };
 
 // Of a Head or of Tables.
 template <class Self>
 auto head_of(Self& self) {
   return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings,
-                  self.feature_version, self.reliefs);
+                  self.feature_version, self.reliefs, self.nominations);
 }
 
 template <class T>
@@ -156,6 +157,7 @@ Tables genesis(PlantPtr plant, std::uint64_t epoch, bool without_agents) {
 void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor) {
   tables.epoch = epoch;
   tables.ended = {};
+  tables.nominations.clear();
   tables.revision = std::max(tables.revision, floor);
   tables.next_grant = std::max(tables.next_grant, floor);
   // A client may hold a later revision of a chain from the old history. Its status must not seem to go backwards.

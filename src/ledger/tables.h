@@ -48,9 +48,10 @@ struct Tables {
   std::size_t closed_parts = 0;              // how many take no grants; usually none, which saves looking at each
   SharedVector<KeptChangeover> changeovers;  // oldest first; `decisions` has only their revisions
   std::size_t changeover_statuses = 0;
-  SharedVector<EndedDuty> ended;      // oldest first
-  std::uint32_t feature_version = 1;  // see features.h
-  std::uint64_t reliefs = 0;          // counts the openings that might help a displaced chain that is waiting
+  SharedVector<EndedDuty> ended;           // oldest first
+  std::uint32_t feature_version = 1;       // see features.h
+  std::uint64_t reliefs = 0;               // counts the openings that might help a displaced chain that is waiting
+  std::vector<NominationPtr> nominations;  // oldest first
 
   void add_decision(const Claim& claim, Outcome outcome);
   [[nodiscard]] Outcome outcome_at(std::size_t position) const;

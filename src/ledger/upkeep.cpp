@@ -78,6 +78,7 @@ Outcome Ledger::run(const SetPlant& set) {
     if (!is_link_part(part)) tables_.addresses.edit(index_of_part(part)).clear();
   }
   ++tables_.plant_version;
+  end_nominations([](const Nomination& /*any*/) { return true; });
   contention_.on_new_plant(*next);
   count_opening();
   return {};

@@ -1,0 +1,161 @@
+#include "ledger/moves.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <algorithm>
+
+#include "ledger/ledger.h"
+#include "model/timers.h"
+
+namespace hollowmere::ledger {
+
+bool is_changing(const Chain& chain) {
+  return std::ranges::any_of(chain.grants, [](const Holding& holding) { return holding.phase != Phase::active; });
+}
+
+bool is_movable(const Tables& tables, const Chain& chain) {
+  const auto is_open = [&](const Holding& holding) { return tables.takes_grant(*holding.grant); };
+  return chain.state == State::running && !is_changing(chain) && std::ranges::all_of(chain.grants, is_open) &&
+         !need_of(tables, chain);
+}
+
+// A new grant is installed as quickly as a repair. It then starts within a period or two, and overlaps the old one by
+// two more.
+Micros longest_move(const Spec& spec) {
+  return micros(timers::kPromise) + startup_of(spec) + 4 * Micros{spec.period_us} + 2 * Micros{spec.deadline_us};
+}
+
+std::vector<GrantPtr> grants_of(std::span<const NominationPtr> nominations) {
+  std::vector<GrantPtr> grants;
+  for (const NominationPtr& nomination : nominations) {
+    for (const Put& put : nomination->puts) grants.insert(grants.end(), put.grants.begin(), put.grants.end());
+  }
+  return grants;
+}
+
+NominationIndex::NominationIndex(std::span<const NominationPtr> nominations) {
+  for (const NominationPtr& nomination : nominations) {
+    first_end_ = std::min(first_end_, nomination->until_us);
+    for (const Put& put : nomination->puts) by_id_.emplace(put.spec->id, nomination);
+    for (const GrantPtr& grant : grants_of({&nomination, 1})) {
+      for (const Hop& hop : grant->hops) by_resource_[hop.resource].emplace_back(nomination, grant);
+    }
+  }
+}
+
+std::vector<NominationPtr> NominationIndex::of(const Decide& decide) const {
+  std::vector<NominationPtr> own;
+  if (by_id_.empty()) return own;
+  for (const Step& step : decide.steps) {
+    const auto found = by_id_.find(id_of(step));
+    if (found != by_id_.end() && std::ranges::count(own, found->second) == 0) own.push_back(found->second);
+  }
+  return own;
+}
+
+std::vector<GrantPtr> NominationIndex::rivals(const Decide& decide, std::span<const GrantPtr> grants) const {
+  const std::vector<NominationPtr> own = of(decide);
+  std::vector<GrantPtr> rivals;
+  absl::flat_hash_set<const Grant*> seen;
+  for (const GrantPtr& grant : grants) {
+    for (const Hop& hop : grant->hops) {
+      const auto found = by_resource_.find(hop.resource);
+      if (found == by_resource_.end()) continue;
+      for (const auto& [nomination, rival] : found->second) {
+        if (std::ranges::count(own, nomination) == 0 && seen.insert(rival.get()).second) rivals.push_back(rival);
+      }
+    }
+  }
+  return rivals;
+}
+
+// Whether the grants fit without the yielding ones, and beside what is nominated for others. Books nothing.
+bool Ledger::spares_nominations(const Decide& decide, const std::vector<GrantPtr>& grants,
+                                const std::vector<GrantPtr>& yielding) {
+  std::vector<GrantPtr> rivals = nominated_.rivals(decide, grants);
+  // Its own nominated grants were checked when they were made. Later nominations may overlap the chains that are
+  // still leaving, which would count that room twice.
+  const std::vector<GrantPtr> own = grants_of(nominated_.of(decide));
+  if (rivals.empty() || std::ranges::equal(own, grants, [](const auto& a, const auto& b) { return *a == *b; }))
+    return true;
+  for (const GrantPtr& grant : rivals) occupancy_.book(grant);
+  const bool fits = book_instead(grants, yielding);
+  if (fits) rivals.insert(rivals.end(), grants.begin(), grants.end());
+  for (const GrantPtr& grant : rivals) occupancy_.release(*grant);
+  return fits;
+}
+
+void Ledger::end_nominations(absl::FunctionRef<bool(const Nomination&)> ends) {
+  if (std::erase_if(tables_.nominations, [&](const NominationPtr& nomination) { return ends(*nomination); }) == 0)
+    return;
+  nominated_ = NominationIndex(tables_.nominations);
+  ++tables_.openings;
+}
+
+void Ledger::end_nominations_of(const Decide& decide) {
+  for (const NominationPtr& own : nominated_.of(decide))
+    end_nominations([&](const Nomination& nomination) { return &nomination == own.get(); });
+}
+
+// Books its grants if the move can be made now.
+bool Ledger::book_move(const Move& move, const Decide& decide) {
+  const ChainPtr chain = find(move.id);
+  if (!chain || chain->revision != move.revision || !is_movable(tables_, *chain) || move.grants.empty()) return false;
+  if (!std::ranges::all_of(move.grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); }))
+    return false;
+  if (!spares_nominations(decide, move.grants, {}) || !book_all(move.grants)) return false;
+  if (!competes(move.grants)) return true;
+  for (const GrantPtr& grant : move.grants) occupancy_.release(*grant);
+  return false;
+}
+
+// The chain keeps its generation, as in a drain. So it stays `running`, and stays where it is if the new path fails.
+ChainPtr Ledger::begin_move(const Move& move) {
+  const ChainPtr before = find(move.id);
+  Chain chain = *before;
+  for (Holding& holding : chain.grants) holding.superseded = true;
+  add_grants(chain, move.grants);
+  return publish(before, std::move(chain));
+}
+
+Outcome Ledger::move_each(const Decide& decide) {
+  Outcome outcome;
+  if (decide.plant_version != tables_.plant_version) return outcome;
+  for (const Move& move : decide.moves) {
+    if (book_move(move, decide)) outcome.statuses.push_back(begin_move(move));
+  }
+  return outcome;
+}
+
+Outcome Ledger::nominate(const Decide& decide, const std::vector<bool>& same) {
+  Nomination nomination;
+  for (std::size_t index = 0; index < decide.steps.size(); ++index) {
+    const Put* put = std::get_if<Put>(&decide.steps[index]);
+    if (put != nullptr && !same[index]) nomination.puts.push_back({.spec = put->spec, .grants = put->grants});
+  }
+  if (nomination.puts.empty()) return {.again = true};
+
+  std::vector<GrantPtr> booked;
+  std::vector<GrantPtr> yielding = reusable(decide);
+  for (const Move& move : decide.moves) {
+    if (!book_move(move, decide)) break;
+    booked.insert(booked.end(), move.grants.begin(), move.grants.end());
+    const ChainPtr chain = find(move.id);
+    for (const Holding& holding : chain->grants) yielding.push_back(holding.grant);
+    nomination.moved.push_back(move.id);
+    nomination.until_us = std::max(nomination.until_us, tables_.time_us + longest_move(*chain->spec));
+  }
+  const auto wanted = std::make_shared<const Nomination>(std::move(nomination));
+  const std::vector<GrantPtr> grants = grants_of({&wanted, 1});
+  const bool fits = wanted->moved.size() == decide.moves.size() && spares_nominations(decide, grants, yielding) &&
+                    book_instead(grants, yielding);
+  for (const GrantPtr& grant : fits ? grants : booked) occupancy_.release(*grant);
+  if (!fits) return {.again = true};
+
+  for (const Move& move : decide.moves) begin_move(move);
+  end_nominations_of(decide);
+  tables_.nominations.push_back(wanted);
+  nominated_ = NominationIndex(tables_.nominations);
+  return {.again = true, .nominated = {true}};
+}
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,41 @@
+#pragma once
+
+// Moves of healthy chains, and the room that is kept for the request that they make way for.
+
+#include <absl/container/flat_hash_map.h>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "ledger/tables.h"
+
+namespace hollowmere::ledger {
+
+// Whether one of its grants is starting or draining.
+bool is_changing(const Chain& chain);
+// Only a chain that runs, lacks nothing and is not changing is moved.
+bool is_movable(const Tables& tables, const Chain& chain);
+// How long the chain's move can take if nothing fails.
+Micros longest_move(const Spec& spec);
+
+std::vector<GrantPtr> grants_of(std::span<const NominationPtr> nominations);
+
+// An index over Tables::nominations.
+class NominationIndex {
+ public:
+  NominationIndex() = default;
+  explicit NominationIndex(std::span<const NominationPtr> nominations);
+
+  // Those that name one of the request's ids.
+  [[nodiscard]] std::vector<NominationPtr> of(const Decide& decide) const;
+  // The grants that are nominated for other requests, on resources that these grants use.
+  [[nodiscard]] std::vector<GrantPtr> rivals(const Decide& decide, std::span<const GrantPtr> grants) const;
+  [[nodiscard]] Micros first_end() const { return first_end_; }
+
+ private:
+  absl::flat_hash_map<std::string_view, NominationPtr> by_id_;
+  absl::flat_hash_map<ResourceIndex, std::vector<std::pair<NominationPtr, GrantPtr>>> by_resource_;
+  Micros first_end_ = kNever;
+};
+
+}  // namespace hollowmere::ledger
