@@ -174,7 +174,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ro
   options.sifts = entries_.at(first->id()).refused || (rank <= Class::carried && mostly_refused_);
   // Sifting drafts many chains for the same last gaps, so its rounds are only as large as they have been of use.
   std::size_t left = rank > Class::carried ? kSmallRound
-                     : options.sifts       ? std::clamp(2 * settled_, 4 * kSmallRound, kLargestRound)
+                     : options.sifts       ? std::max(sift_at_most_, 4 * kSmallRound)
                                            : kLargestRound;
   std::vector<Task> tasks;
   for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == rank && left > 0; --left) {
@@ -198,6 +198,7 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
   wake_parked(ledger.tables(), now);
   if (due_.empty()) {
     mostly_refused_ = false;
+    sift_at_most_ = 0;
     return nullptr;
   }
   const Class rank = std::get<Class>(*due_.begin());
@@ -221,7 +222,9 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
   CHECK(round_.has_value());
   const auto count = [&](Result result) { return std::ranges::count(round.tasks(), result, &Task::result); };
   mostly_refused_ = count(Result::no_room) > count(Result::placed);
-  settled_ = round.tasks().size() - count(Result::untried);
+  const std::size_t settled = round.tasks().size() - count(Result::untried);
+  sift_at_most_ =
+      std::min(2 * (settled < round.tasks().size() ? settled : std::max(settled, sift_at_most_)), kLargestRound);
   if (round_->rank == Class::waiting_retry || round_->rank == Class::retry) {
     HostTime& until = parked_[round_->rank == Class::retry ? 1 : 0].rest_until;
     until = std::min(std::max(until, now) + kRestFactor * (now - round_->at), now + kLongestRest);

@@ -96,7 +96,7 @@ class Queue {
   std::optional<Started> round_;
   // How the last round went, which is the best guess at the next.
   bool mostly_refused_ = false;
-  std::size_t settled_ = 0;
+  std::size_t sift_at_most_ = 0;
 };
 
 }  // namespace hollowmere::repair
