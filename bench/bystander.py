@@ -124,8 +124,17 @@ JOBS = {
 }
 
 
+def add_corner(plant: Json) -> None:
+    """For the bystander: a camera, a PLC and an edge node on a switch of their own."""
+    ends: Json = {"own-cam": {"kind": "device"}, "own-plc": {"kind": "device"},
+                  "own-edge": {"kind": "edge", "lanes": 16}}
+    plant["links"] += [{"id": f"to-{end}", "a": end, "b": "own-sw", "mbps": 10_000}
+                       for end in [*ends, plant["nodes"][0]["id"]]]
+    ends["own-sw"] = {"kind": "switch"}
+    plant["nodes"] += [{"id": name, "zone": "own", **node} for name, node in ends.items()]
+
+
 def workload(job: Job, folder: Path) -> tuple[Json, list[Json]]:
-    """With a corner for the bystander: a camera, a PLC and an edge node on a switch of their own."""
     count = job.edge_nodes * 25 // 2 if job.full else job.edge_nodes * 15 // 2
     run("generate", folder, "--edge-nodes", job.edge_nodes, "--chains", count, "--seconds", 0)
     plant = json.loads((folder / "plant.json").read_text())
@@ -133,12 +142,7 @@ def workload(job: Job, folder: Path) -> tuple[Json, list[Json]]:
     for chain in chains if job.full else []:
         chain["stages"] = [{**chain["stages"][0], "wcet_us": chain["stages"][0]["wcet_us"] // 3}] * 3
     plant["hyperperiod_us"] = job.hyperperiod_us
-    ends: Json = {"own-cam": {"kind": "device"}, "own-plc": {"kind": "device"},
-                  "own-edge": {"kind": "edge", "lanes": 16}}
-    plant["links"] += [{"id": f"to-{end}", "a": end, "b": "own-sw", "mbps": 10_000}
-                       for end in [*ends, plant["nodes"][0]["id"]]]
-    ends["own-sw"] = {"kind": "switch"}
-    plant["nodes"] += [{"id": name, "zone": "own", **node} for name, node in ends.items()]
+    add_corner(plant)
     return plant, chains
 
 
