@@ -6,9 +6,10 @@
 #include "admission/admissions.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
-#include "controller/core.h"
+#include "base/prefetch.h"
 #include "controller/proposer.h"
 #include "controller/reads.h"
+#include "controller/standing.h"
 #include "delivery/collector.h"
 #include "feed/feed.h"
 #include "health/monitor.h"
@@ -22,96 +23,68 @@ constexpr Micros kTick = 10 * kMillisecond;
 constexpr std::size_t kSlowToFree = 2'048;  // bytes of an entry
 constexpr Micros kChoresEvery = 50 * kMillisecond;
 
-void count(const ledger::Change& change, Counters& counters, std::map<std::string, Micros>& displaced_at) {
-  const Chain& after = *change.after;
-  if (!change.before || change.before->state == after.state) return;
-  if (after.state == State::revoked) ++counters.revoked;
-  if (after.state == State::displaced) {
-    if (displaced_at.emplace(after.id(), after.changed_us).second) ++counters.displaced;
-    return;
-  }
-  if (after.state == State::admitted) return;
-  const auto since = displaced_at.extract(after.id());
-  if (!since || after.state != State::running) return;
-  const Micros took = after.changed_us - since.mapped();
-  ++counters.replaced;
-  ++counters
-        .replacement_buckets[std::ranges::lower_bound(Counters::kOutageBounds, took) - Counters::kOutageBounds.begin()];
-  counters.replacement_sum_us += took;
-}
-
-void count(const ledger::SetHealth& set, const ledger::Tables& before, Counters& counters) {
-  for (const auto& verdict : set.verdicts) {
-    if (!is_link_part(verdict.part) || !before.plant->has_part(verdict.part)) continue;
-    const Condition was = before.health[verdict.part].condition;
-    if (!is_silent(was) && is_silent(verdict.condition)) ++counters.suspicions;
-    if (is_silent(was) && was != Condition::failed && !is_silent(verdict.condition)) ++counters.false_alarms;
-  }
-}
-
 }  // namespace
 
 // Passes each event to the parts that it concerns, and decides what is worked on first.
 class Controller::Parts final : private admission::Context {
  public:
-  Parts(const Settings& settings, delivery::Checkpoint notes)
-      : core(settings),
+  Parts(const Settings& given, delivery::Checkpoint notes)
+      : settings(given),
         deliveries(settings.self, settings.members,
-                   {[this](replica::Member to, delivery::Message message) { core.send(to, std::move(message)); },
-                    [this](delivery::Message message) { core.send_to_all(std::move(message)); },
+                   {[this](replica::Member to, delivery::Message message) { send(to, std::move(message)); },
+                    [this](delivery::Message message) { send_to_all(std::move(message)); },
                     [this](const protocol::AskTallies& ask) { feed.ask_tallies(ask); }},
                    std::move(notes)) {}
 
   void on_role(const replica::Role& role) {
-    if (role.leader && role.term != std::exchange(led_term_, role.term)) ++core.counters.leader_changes;
-    core.role = role;
+    if (role.leader && role.term != std::exchange(led_term_, role.term)) ++counters.leader_changes;
+    standing.role = role;
   }
 
   void on_snapshot(const replica::Snapshot& snapshot) {
     proposer.on_snapshot();
-    auto loaded = std::make_unique<ledger::Ledger>(ledger::decode_tables(*snapshot.data), core.settings.remembered);
-    if (core.ledger && core.tables().epoch != loaded->tables().epoch) monitor.forget_evidence();
-    core.out.garbage.emplace_back(std::exchange(core.ledger, std::move(loaded)));
-    deliveries.on_snapshot(core.tables());
-    core.applied = snapshot.index;
-    core.applied_term = snapshot.term;
-    ++core.counters.snapshots_loaded;
-    core.out.events.clear();
-    core.out.history_restart = core.tables().revision;
-    core.out.compact.reset();
+    auto loaded = std::make_unique<ledger::Ledger>(ledger::decode_tables(*snapshot.data), settings.remembered);
+    if (standing.ledger && standing.tables().epoch != loaded->tables().epoch) monitor.forget_evidence();
+    out_.garbage.emplace_back(std::exchange(standing.ledger, std::move(loaded)));
+    deliveries.on_snapshot(standing.tables());
+    standing.applied = snapshot.index;
+    standing.applied_term = snapshot.term;
+    ++counters.snapshots_loaded;
+    out_.events.clear();
+    out_.history_restart = standing.tables().revision;
+    out_.compact.reset();
     log_bytes_ = log_entries_ = 0;
-    displaced_at_.clear();
-    core.pool.on_new_ledger(*core.ledger);
+    outages_.on_new_ledger();
+    pool.on_new_ledger(*standing.ledger);
     on_new_plant();
     admissions.on_new_ledger();
-    repairs.reset(*core.ledger);
+    repairs.reset(*standing.ledger);
   }
 
-  void on_entry(const replica::Entry& logged, std::shared_ptr<const LogEntry> entry) {
-    if (std::exchange(core.applied_term, logged.term) != logged.term) proposer.on_term(logged.term);
-    core.applied = logged.index;
+  void on_entry(const replica::Entry& logged) {
+    if (std::exchange(standing.applied_term, logged.term) != logged.term) proposer.on_term(logged.term);
+    standing.applied = logged.index;
     if (!logged.data->empty()) {
-      if (auto own = proposer.take_own(logged.data)) entry = std::move(own);
+      std::shared_ptr<const LogEntry> entry = proposer.take_own(logged.data);
       if (!entry) entry = std::make_shared<const LogEntry>(decode_entry(*logged.data));
-      core.ledger->advance(entry->plant_us);
+      standing.ledger->advance(entry->plant_us);
       spread_changes();
-      const Proposer::Apply apply_one = [this](const ledger::Command& command) { return apply(command); };
-      for (const Batch& batch : entry->batches) proposer.on_batch(batch, apply_one);
-      if (logged.data->size() >= kSlowToFree) core.out.garbage.push_back(std::move(entry));
+      for (const Batch& batch : entry->batches) apply(batch);
+      if (logged.data->size() >= kSlowToFree) out_.garbage.push_back(std::move(entry));
     }
     log_bytes_ += logged.data->size();
-    if (++log_entries_ < core.settings.snapshot_entries && log_bytes_ < core.settings.snapshot_bytes) return;
+    if (++log_entries_ < settings.snapshot_entries && log_bytes_ < settings.snapshot_bytes) return;
     log_bytes_ = log_entries_ = 0;
-    core.out.compact = {logged.index, core.ledger->view()};
-    ++core.counters.snapshots_taken;
+    out_.compact = {logged.index, standing.ledger->view()};
+    ++counters.snapshots_taken;
   }
 
   void on_gossip(replica::Member from, Gossip gossip) {
     std::visit(
         Overloaded{[&](const Proposal& proposal) { proposer.on_proposal(proposal); },
-                   [&](FeatureOffer offer) { features.on_offer(from, offer, core.now); },
+                   [&](FeatureOffer offer) { features.on_offer(from, offer, standing.now); },
                    [&](health::PeerMessage& message) { monitor.on_peer(situation(), from, std::move(message)); },
-                   [&](const delivery::Message& message) { deliveries.on_message(from, message, core.tables()); }},
+                   [&](const delivery::Message& message) { deliveries.on_message(from, message, standing.tables()); }},
         gossip);
   }
 
@@ -120,51 +93,56 @@ class Controller::Parts final : private admission::Context {
     if (const auto* read = std::get_if<ReadCluster>(&request)) {
       auto cluster = std::make_shared<Cluster>(describe());
       cluster->waiting = waiting;
-      const bool caught_up = core.ledger && !core.role.quarantined;
-      core.reply(id,
-                 {.view = caught_up && read->with_view ? core.ledger->view() : nullptr, .cluster = std::move(cluster)});
-    } else if (waiting >= core.settings.max_waiting) {
-      ++core.counters.turned_away;
-      core.reply(id, {make_refusal(Reason::busy, "too many requests are waiting at this controller; try again")});
+      const bool caught_up = standing.ledger && !standing.role.quarantined;
+      reply(id,
+            {.view = caught_up && read->with_view ? standing.ledger->view() : nullptr, .cluster = std::move(cluster)});
+    } else if (waiting >= settings.max_waiting) {
+      ++counters.turned_away;
+      reply(id, {make_refusal(Reason::busy, "too many requests are waiting at this controller; try again")});
     } else if (Write* write = std::get_if<Write>(&request); write != nullptr && !write->dry_run) {
       admissions.add(id, std::move(*write));
     } else {
-      reads.add({id, std::move(request), core.now});
+      reads.add({id, std::move(request), standing.now});
     }
   }
 
   Outbox poll() {
-    if (core.now >= next_chores_) do_chores();
-    if (core.ledger) {
+    if (standing.now >= next_chores_) do_chores();
+    if (standing.ledger) {
       monitor.work(situation());
-      if (core.serving()) feed.work(*core.ledger, host_time(core.now), plant_time(core.plant_now()));
-      repairs.work(*core.ledger, host_time(core.now), core.leading());
+      if (standing.serving()) feed.work(*standing.ledger, host_time(standing.now), plant_time(standing.plant_now()));
+      repairs.work(*standing.ledger, host_time(standing.now), standing.leading());
       admissions.work();
-      if (core.serving()) reads.work();
-      core.out.notes = deliveries.poll(core.tables(), core.serving(), core.now, core.plant_now());
+      if (standing.serving()) reads.work();
+      out_.notes = deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now());
       free_drained();
-      proposer.flush();
-      core.out.chores = core.ledger->take_chores();
+      out_.submit = proposer.flush();
+      out_.chores = standing.ledger->take_chores();
     }
     collect_output();
-    core.counters.plans = admissions.counters().plans;
-    core.counters.lost_races = admissions.counters().lost_races;
-    core.out.tasks = core.pool.take_tasks(core.now);
-    return std::exchange(core.out, {});
+    counters.lost_proposals = proposer.lost();
+    counters.plans = admissions.counters().plans;
+    counters.lost_races = admissions.counters().lost_races;
+    out_.tasks = pool.take_tasks(standing.now);
+    return std::exchange(out_, {});
   }
 
   [[nodiscard]] Micros next_poll() const {
-    if (admissions.has_work()) return core.now;
-    const bool expecting = core.ledger && (core.ledger->next_expiry() != kNever || !proposer.is_idle());
+    if (admissions.has_work()) return standing.now;
+    const bool expecting = standing.ledger && (standing.ledger->next_expiry() != kNever || !proposer.is_idle());
     const Micros due = std::min(next_chores_, micros(repairs.next_due().value_or(host_time(kNever))));
-    return expecting ? std::min({core.now + kTick, due, proposer.next_flush()}) : due;
+    return expecting ? std::min(standing.now + kTick, due) : due;
   }
 
-  Core core;
-  Proposer proposer{core};
-  FeatureGate features{core.settings.self, core.settings.members, ledger::supported_feature_version(), proposer,
-                       [this](replica::Member to, FeatureOffer offer) { core.send(to, offer); }};
-  health::Monitor monitor{core.settings.self, core.settings.members, proposer, core.clock};
+  const Settings settings;
+  Standing standing{settings.self};
+  Counters counters;
+  planning::Pool pool{settings.workers};
+  Proposer proposer{standing, settings.boot, pool,
+                    [this](replica::Member to, Proposal proposal) { send(to, std::move(proposal)); }};
+  FeatureGate features{settings.self, settings.members, ledger::supported_feature_version(), proposer,
+                       [this](replica::Member to, FeatureOffer offer) { send(to, offer); }};
+  health::Monitor monitor{settings.self, settings.members, proposer, standing.clock};
   delivery::Collector deliveries;
   feed::Feed feed{proposer,
                   deliveries.store(),
@@ -172,50 +150,71 @@ class Controller::Parts final : private admission::Context {
                      return monitor.on_heartbeat(situation(), boot, heartbeat);
                    },
                    [this](std::uint64_t boot, const std::vector<NodeIndex>& nodes, protocol::Tallies tallies) {
-                     deliveries.on_tallies(boot, nodes, std::move(tallies), core.plant_now());
+                     deliveries.on_tallies(boot, nodes, std::move(tallies), standing.plant_now());
                    }},
-                  Duration(core.settings.least_hold_us)};
-  admission::Admissions admissions{*this, proposer, core.pool, core.settings.self, core.settings.members};
+                  Duration(settings.least_hold_us)};
+  admission::Admissions admissions{*this, proposer, pool, settings.self, settings.members};
   Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
-  repair::Service repairs{proposer, core.pool};
+  repair::Service repairs{proposer, pool};
 
  private:
-  [[nodiscard]] const ledger::Ledger& ledger() const override { return *core.ledger; }
-  [[nodiscard]] Micros now() const override { return core.now; }
-  [[nodiscard]] Micros plant_now() const override { return core.plant_now(); }
-  [[nodiscard]] bool serving() const override { return core.serving(); }
-  [[nodiscard]] RefusalPtr overdue(Micros since) const override { return core.overdue(since); }
+  [[nodiscard]] const ledger::Ledger& ledger() const override { return *standing.ledger; }
+  [[nodiscard]] Micros now() const override { return standing.now; }
+  [[nodiscard]] Micros plant_now() const override { return standing.plant_now(); }
+  [[nodiscard]] bool serving() const override { return standing.serving(); }
+  [[nodiscard]] RefusalPtr overdue(Micros since) const override { return standing.overdue(since); }
   void answer(RequestId id, admission::Answer answer) override {
-    core.reply(id, {.refusal = std::move(answer.refusal),
-                    .revision = answer.revision,
-                    .repeated = answer.repeated,
-                    .results = std::move(answer.results)});
+    reply(id, {.refusal = std::move(answer.refusal),
+               .revision = answer.revision,
+               .repeated = answer.repeated,
+               .results = std::move(answer.results)});
+  }
+
+  void send(replica::Member to, Gossip gossip) {
+    out_.to_peers.emplace_back(to, encode(Envelope{standing.tables().epoch, std::move(gossip)}));
+  }
+
+  void send_to_all(Gossip gossip) {
+    const std::string bytes = encode(Envelope{standing.tables().epoch, std::move(gossip)});
+    for (replica::Member member = 0; member < settings.members; ++member) {
+      if (member != settings.self) out_.to_peers.emplace_back(member, bytes);
+    }
+  }
+
+  // Adds the plant, and the revision if the reply has none.
+  void reply(RequestId id, Reply reply) {
+    if (standing.ledger && !standing.role.quarantined) {
+      reply.plant = standing.tables().plant;
+      if (reply.revision == 0) reply.revision = standing.tables().revision;
+    }
+    out_.replies.emplace_back(id, std::move(reply));
   }
 
   [[nodiscard]] health::Monitor::Situation situation() const {
-    return {host_time(core.now), core.ledger ? &core.tables() : nullptr, core.role, core.applied, core.caught_up(),
-            feed.subscribers()};
+    return {host_time(standing.now), standing.ledger ? &standing.tables() : nullptr,
+            standing.role,           standing.applied,
+            standing.caught_up(),    feed.subscribers()};
   }
 
   [[nodiscard]] Cluster describe() const {
-    Cluster cluster{.self = core.settings.self,
-                    .role = core.role,
+    Cluster cluster{.self = settings.self,
+                    .role = standing.role,
                     .members = monitor.members(situation()),
                     .agents = monitor.agents(situation()),
-                    .counters = core.counters};
-    if (const auto now = core.clock.read(host_time(core.now))) cluster.plant_us = micros(*now);
-    if (!core.serving()) cluster.role.leader.reset();
+                    .counters = counters};
+    if (const auto now = standing.clock.read(host_time(standing.now))) cluster.plant_us = micros(*now);
+    if (!standing.serving()) cluster.role.leader.reset();
     return cluster;
   }
 
   void collect_output() {
     health::Monitor::Output health = monitor.take_output();
-    for (auto& [peer, message] : health.to_peers) core.send(peer, std::move(message));
-    core.out.verdicts = std::move(health.verdicts);
-    core.out.hurry = health.hurry;
-    feed::Feed::Output fed = feed.take_output(host_time(core.now));
-    core.out.to_agents = std::move(fed.frames);
-    core.out.close = std::move(fed.close);
+    for (auto& [peer, message] : health.to_peers) send(peer, std::move(message));
+    out_.verdicts = std::move(health.verdicts);
+    out_.hurry = health.hurry;
+    feed::Feed::Output fed = feed.take_output(host_time(standing.now));
+    out_.to_agents = std::move(fed.frames);
+    out_.close = std::move(fed.close);
   }
 
   void answer_reads(std::vector<Reads::Read> ready) {
@@ -225,79 +224,94 @@ class Controller::Parts final : private admission::Context {
         admissions.add(id, std::move(*dry_run));
       } else if (std::holds_alternative<ReadDelivery>(request)) {
         deliveries.read([this, id = id](const delivery::Counts& counts) {
-          core.reply(id, {.tallies = counts.tallies, .unheard_agents = counts.unheard_agents});
+          reply(id, {.tallies = counts.tallies, .unheard_agents = counts.unheard_agents});
         });
       } else if (const auto* wanted = std::get_if<ReadChain>(&request)) {
-        Result result{core.ledger->find(wanted->id)};
+        Result result{standing.ledger->find(wanted->id)};
         if (!result.status)
           result.refusal = make_refusal(Reason::not_found, fmt::format("there is no chain {}", wanted->id));
-        core.reply(id, {.refusal = result.refusal, .results = {result}});
+        reply(id, {.refusal = result.refusal, .results = {result}});
       } else if (std::holds_alternative<ReadLedger>(request)) {
-        if (!view) view = core.ledger->view();
-        core.reply(id, {.view = view});
+        if (!view) view = standing.ledger->view();
+        reply(id, {.view = view});
       } else {
-        core.reply(id, {});
+        reply(id, {});
       }
     }
   }
 
+  void apply(const Batch& batch) {
+    Proposer::Callbacks callbacks = proposer.take_callbacks(batch);
+    auto next = callbacks.of_commands.begin();
+    in_waves(batch.commands, [&](std::span<const ledger::Command> commands) {
+      standing.ledger->prefetch(commands);
+      for (const ledger::Command& command : commands) {
+        ledger::Outcome outcome = apply(command);
+        // Its hold ends with it, right after the ledger has booked the same, which spares the planners both.
+        if (const auto done = std::exchange(*next++, {})) done({CommitResult::applied, std::move(outcome)});
+      }
+    });
+    for (const auto& done : callbacks.barriers) done();
+  }
+
   ledger::Outcome apply(const ledger::Command& command) {
     if (const auto* set = std::get_if<ledger::SetHealth>(&command.action)) {
-      count(*set, core.tables(), core.counters);
+      outages_.on_verdicts(*set, standing.tables());
     }
-    const std::uint64_t plant_version = core.tables().plant_version;
-    ledger::Outcome outcome = core.ledger->apply(command);
+    const std::uint64_t plant_version = standing.tables().plant_version;
+    ledger::Outcome outcome = standing.ledger->apply(command);
     admissions.on_applied(command, outcome);
     spread_changes();
-    const std::vector<PartIndex> parts = ledger::parts_changed_by(command, core.plant());
-    deliveries.on_verdicts(core.tables(), parts);
-    core.pool.on_parts(parts);
+    const std::vector<PartIndex> parts = ledger::parts_changed_by(command, standing.ledger->plant());
+    deliveries.on_verdicts(standing.tables(), parts);
+    pool.on_parts(parts);
     admissions.on_parts(parts);
-    repairs.on_parts(*core.ledger, parts, host_time(core.now));
+    repairs.on_parts(*standing.ledger, parts, host_time(standing.now));
     if (const auto* agent = std::get_if<ledger::Register>(&command.action)) feed.on_registered(agent->nodes);
-    if (core.tables().plant_version != plant_version) {
-      core.pool.on_new_plant();
+    if (standing.tables().plant_version != plant_version) {
+      pool.on_new_plant();
       on_new_plant();
     }
     return outcome;
   }
 
   void spread_changes() {
-    std::vector<ledger::Change> changes = core.ledger->take_changes();
-    core.pool.on_changes(changes);
+    std::vector<ledger::Change> changes = standing.ledger->take_changes();
+    pool.on_changes(changes);
     for (ledger::Change& change : changes) {
-      repairs.on_change(*core.ledger, *change.after);
+      repairs.on_change(*standing.ledger, *change.after);
       admissions.on_change(change.after);
-      count(change, core.counters, displaced_at_);
-      core.out.events.push_back(change.after);
-      feed.on_change(change, host_time(core.now));
+      outages_.on_change(change);
+      out_.events.push_back(change.after);
+      feed.on_change(change, host_time(standing.now));
     }
   }
 
   void on_new_plant() {
-    feed.start_over(core.tables());
-    core.out.plant = core.tables().plant;
+    feed.start_over(standing.tables());
+    out_.plant = standing.tables().plant;
   }
 
   // Any entry moves the ledger's time on, and that is what frees a drained grant.
   void free_drained() {
-    if (freeing_ || !core.leading() || core.ledger->next_expiry() > core.plant_now() - kTick / 2) return;
+    if (freeing_ || !standing.leading() || standing.ledger->next_expiry() > standing.plant_now() - kTick / 2) return;
     freeing_ = true;
     proposer.barrier([this] { freeing_ = false; });
   }
 
   void do_chores() {
-    next_chores_ = core.now + kChoresEvery;
-    if (core.serving()) features.tend(core.tables().feature_version, *core.role.leader, core.now);
+    next_chores_ = standing.now + kChoresEvery;
+    if (standing.serving()) features.tend(standing.tables().feature_version, *standing.role.leader, standing.now);
     admissions.tend();
     reads.expire([this](const Reads::Read& read) {
-      const RefusalPtr refusal = core.overdue(read.arrived);
-      if (refusal) core.reply(read.id, {refusal});
+      const RefusalPtr refusal = standing.overdue(read.arrived);
+      if (refusal) reply(read.id, {refusal});
       return refusal != nullptr;
     });
   }
 
-  std::map<std::string, Micros> displaced_at_;
+  Outbox out_;
+  OutageCounter outages_{counters};
   replica::Term led_term_ = 0;
   std::size_t log_bytes_ = 0;
   std::size_t log_entries_ = 0;
@@ -310,62 +324,62 @@ Controller::Controller(const Settings& settings, delivery::Checkpoint notes)
 
 Controller::~Controller() = default;
 
-void Controller::on_notice(const replica::Notice& notice, Micros now, std::shared_ptr<const LogEntry> decoded) {
-  parts_->core.now = now;
-  std::visit(Overloaded{[&](const replica::Entry& entry) { parts_->on_entry(entry, std::move(decoded)); },
+void Controller::on_notice(const replica::Notice& notice, Micros now) {
+  parts_->standing.now = now;
+  std::visit(Overloaded{[&](const replica::Entry& entry) { parts_->on_entry(entry); },
                         [&](const replica::Snapshot& snapshot) { parts_->on_snapshot(snapshot); },
                         [&](const replica::Role& role) { parts_->on_role(role); }},
              notice);
 }
 
 void Controller::on_peer(replica::Member from, std::string_view bytes, Micros now) {
-  Core& core = parts_->core;
-  core.now = now;
-  if (!core.ledger || from >= core.settings.members) return;
+  Standing& standing = parts_->standing;
+  standing.now = now;
+  if (!standing.ledger || from >= parts_->settings.members) return;
   Envelope envelope;
   try {
     envelope = decode<Envelope>(bytes);
   } catch (const DecodeError&) {
     return;
   }
-  if (envelope.epoch == core.tables().epoch) parts_->on_gossip(from, std::move(envelope.gossip));
+  if (envelope.epoch == standing.tables().epoch) parts_->on_gossip(from, std::move(envelope.gossip));
 }
 
 void Controller::on_request(RequestId id, Request request, Micros now) {
-  parts_->core.now = now;
+  parts_->standing.now = now;
   parts_->on_request(id, std::move(request));
 }
 
 void Controller::on_agent(SessionId session, std::string_view bytes, Micros now) {
-  parts_->core.now = now;
+  parts_->standing.now = now;
   parts_->feed.on_frame(session, bytes);
 }
 
 void Controller::on_agent_closed(SessionId session, Micros now) {
-  parts_->core.now = now;
+  parts_->standing.now = now;
   parts_->feed.on_closed(session);
 }
 
 void Controller::on_planned(planning::Finished finished, Micros now) {
-  parts_->core.now = now;
-  parts_->core.pool.on_finished(std::move(finished));
+  parts_->standing.now = now;
+  parts_->pool.on_finished(std::move(finished));
 }
 
 Outbox Controller::poll(Micros now) {
-  parts_->core.now = now;
+  parts_->standing.now = now;
   return parts_->poll();
 }
 
 Micros Controller::next_poll() const {
-  return std::min(parts_->next_poll(), parts_->core.serving() ? micros(parts_->feed.next_work()) : kNever);
+  return std::min(parts_->next_poll(), parts_->standing.serving() ? micros(parts_->feed.next_work()) : kNever);
 }
 
-const ledger::Ledger* Controller::ledger() const { return parts_->core.ledger.get(); }
+const ledger::Ledger* Controller::ledger() const { return parts_->standing.ledger.get(); }
 
 std::shared_ptr<const delivery::Checkpoint> Controller::notes() const {
   return ledger() != nullptr ? parts_->deliveries.checkpoint() : nullptr;
 }
 
-const Counters& Controller::counters() const { return parts_->core.counters; }
+const Counters& Controller::counters() const { return parts_->counters; }
 
 }  // namespace hollowmere::controller

@@ -28,8 +28,7 @@ class Controller {
   explicit Controller(const Settings& settings, delivery::Checkpoint notes = {});
   ~Controller();
 
-  // `decoded` is the content of an entry, if the host has it at hand.
-  void on_notice(const replica::Notice& notice, Micros now, std::shared_ptr<const LogEntry> decoded = nullptr);
+  void on_notice(const replica::Notice& notice, Micros now);
   // Bytes that cannot be decoded are dropped.
   void on_peer(replica::Member from, std::string_view bytes, Micros now);
   // Every request gets exactly one reply.

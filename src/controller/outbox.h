@@ -28,7 +28,7 @@ struct Outbox {
     ledger::View view;
   };
 
-  std::vector<Submit> submits;                                    // to the replica, in order
+  std::optional<Submit> submit;                                   // to the replica
   bool hurry = false;                                             // for Replica::hurry: chains are out
   std::vector<std::pair<replica::Member, std::string>> to_peers;  // may be lost, repeated or reordered
   std::vector<std::pair<SessionId, std::string>> to_agents;       // in order, or the session must be closed

@@ -11,35 +11,25 @@ namespace {
 // A lost batch shows only when a later one is applied, so an empty one follows a batch that is slow.
 constexpr Micros kProbeAfter = 25 * kMillisecond;
 constexpr std::size_t kMostFlights = 4'096;
-// A write that is under way delays the next request by up to a sync. So while requests follow each other closely,
-// reports of starts wait to share the next one's entry. A client that waits for `running` never makes such a streak.
-constexpr Micros kHoldStartsFor = 3 * kMillisecond;
-constexpr std::size_t kStreak = 4;
-
-bool only_reports_starts(const Batch& batch) {
-  return !batch.commands.empty() && std::ranges::all_of(batch.commands, [](const ledger::Command& command) {
-    return std::holds_alternative<ledger::Started>(command.action);
-  });
-}
 
 }  // namespace
 
 void Proposer::propose(ledger::Command command, Done done) {
   commands_.push_back(std::move(command));
-  open_.callbacks.push_back(std::move(done));
+  open_.callbacks.of_commands.push_back(std::move(done));
 }
 
 // The leader's planners keep off what the others have planned, from when it is appended.
 Proposer::Done Proposer::hold_until_applied(const ledger::Command& command) {
   const auto* decide = std::get_if<ledger::Decide>(&command.action);
-  if (decide == nullptr || decide->plant_version != core_.tables().plant_version) return {};
+  if (decide == nullptr || decide->plant_version != standing_.tables().plant_version) return {};
   if (ledger::first_refused(*decide) != nullptr) return {};
-  return [hold = core_.pool.hold(admission::grants_of(*decide))](const CommitResult& /*result*/) {};
+  return [hold = pool_.hold(admission::grants_of(*decide))](const CommitResult& /*result*/) {};
 }
 
 // Whether the batch goes into the next entry.
 bool Proposer::admits(replica::Term term, const Batch& batch) {
-  if (!core_.leading() || term != core_.role.term || flights_.size() >= kMostFlights) return false;
+  if (!standing_.leading() || term != standing_.role.term || flights_.size() >= kMostFlights) return false;
   if (std::exchange(entry_term_, term) != term) {
     entry_.clear();
     encoded_.clear();
@@ -60,49 +50,45 @@ void Proposer::on_proposal(const Proposal& proposal) {
   }
   if (!admits(proposal.term, batch)) return;
   Flight& flight = flights_.emplace_back(Flight{batch.origin, batch.sequence, proposal.term});
-  for (const ledger::Command& command : batch.commands) flight.callbacks.push_back(hold_until_applied(command));
+  for (const ledger::Command& command : batch.commands)
+    flight.callbacks.of_commands.push_back(hold_until_applied(command));
   encoded_ += proposal.batch;
   entry_.push_back(std::move(batch));
 }
 
-void Proposer::flush() {
-  if (!core_.serving()) return;
-  const bool probe = !flights_.empty() && core_.now - last_sent_ >= kProbeAfter;
-  const bool wanted = !commands_.empty() || !open_.barriers.empty();
-  if (probe || (wanted && flights_.size() < kMostFlights)) {
-    while (flights_.size() >= kMostFlights - 1 && flights_.back().callbacks.empty() &&
-           flights_.back().barriers.empty()) {
-      flights_.pop_back();  // old probes need no answer
-    }
-    open_.origin = core_.settings.boot;
-    open_.sequence = ++sequence_;
-    open_.term = core_.role.term;
-    Batch batch{open_.origin, open_.sequence, std::exchange(commands_, {})};
-    commands_.reserve(batch.commands.size());
-    if (!core_.leading()) {
-      core_.send(*core_.role.leader, Proposal{open_.term, encode(batch)});
-    } else if (admits(open_.term, batch)) {
-      Encoder(encoded_).put(batch);
-      entry_.push_back(std::move(batch));
-    }
-    flights_.push_back(std::exchange(open_, {}));
-    last_sent_ = core_.now;
+void Proposer::send_batch() {
+  const auto is_probe = [](const Flight& flight) {
+    return flight.callbacks.of_commands.empty() && flight.callbacks.barriers.empty();
+  };
+  // Old probes need no answer.
+  while (flights_.size() >= kMostFlights - 1 && is_probe(flights_.back())) flights_.pop_back();
+  open_.origin = boot_;
+  open_.sequence = ++sequence_;
+  open_.term = standing_.role.term;
+  Batch batch{open_.origin, open_.sequence, std::exchange(commands_, {})};
+  commands_.reserve(batch.commands.size());
+  if (!standing_.leading()) {
+    send_(*standing_.role.leader, Proposal{open_.term, encode(batch)});
+  } else if (admits(open_.term, batch)) {
+    Encoder(encoded_).put(batch);
+    entry_.push_back(std::move(batch));
   }
-  if (entry_.empty()) return;
-  if (!std::ranges::all_of(entry_, only_reports_starts)) {
-    streak_ = core_.now < hold_until_ ? streak_ + 1 : 0;
-    hold_until_ = core_.now + kHoldStartsFor;
-  } else if (streak_ >= kStreak && core_.now < hold_until_) {
-    return;
-  } else {
-    streak_ = 0;
-  }
-  auto entry = std::make_shared<const LogEntry>(LogEntry{core_.plant_now(), std::exchange(entry_, {})});
+  flights_.push_back(std::exchange(open_, {}));
+  last_sent_ = standing_.now;
+}
+
+std::optional<Outbox::Submit> Proposer::flush() {
+  if (!standing_.serving()) return std::nullopt;
+  const bool probe = !flights_.empty() && standing_.now - last_sent_ >= kProbeAfter;
+  const bool wanted = !commands_.empty() || !open_.callbacks.barriers.empty();
+  if (probe || (wanted && flights_.size() < kMostFlights)) send_batch();
+  if (entry_.empty()) return std::nullopt;
+  auto entry = std::make_shared<const LogEntry>(LogEntry{standing_.plant_now(), std::exchange(entry_, {})});
   auto bytes = std::make_shared<const std::string>(encode_entry(entry->plant_us, encoded_));
   encoded_.clear();
-  core_.out.submits.push_back({entry_term_, bytes});
-  submitted_.emplace_back(std::move(bytes), std::move(entry));
-  last_sent_ = core_.leading() ? core_.now : last_sent_;
+  submitted_.emplace_back(bytes, std::move(entry));
+  if (standing_.leading()) last_sent_ = standing_.now;
+  return Outbox::Submit{entry_term_, std::move(bytes)};
 }
 
 std::shared_ptr<const LogEntry> Proposer::take_own(const replica::Bytes& bytes) {
@@ -121,15 +107,15 @@ Proposer::Flight Proposer::take_first() {
 }
 
 void Proposer::give_up(Flight flight, CommitResult::Kind kind) {
-  for (const Done& done : flight.callbacks) {
+  for (const Done& done : flight.callbacks.of_commands) {
     if (!done) continue;
-    if (flight.origin == core_.settings.boot) ++core_.counters.lost_proposals;
+    if (flight.origin == boot_) ++lost_;
     done({kind});
   }
-  std::ranges::move(flight.barriers, std::back_inserter(open_.barriers));
+  std::ranges::move(flight.callbacks.barriers, std::back_inserter(open_.callbacks.barriers));
 }
 
-void Proposer::on_batch(const Batch& batch, const Apply& apply) {
+Proposer::Callbacks Proposer::take_callbacks(const Batch& batch) {
   const auto is_it = [&](const Flight& flight) {
     return flight.origin == batch.origin && flight.sequence == batch.sequence;
   };
@@ -138,17 +124,8 @@ void Proposer::on_batch(const Batch& batch, const Apply& apply) {
     while (!is_it(flights_.front())) give_up(take_first(), CommitResult::lost);
     flight = take_first();
   }
-  flight.callbacks.resize(batch.commands.size());
-  auto callback = flight.callbacks.begin();
-  in_waves(batch.commands, [&](std::span<const ledger::Command> commands) {
-    core_.ledger->prefetch(commands);
-    for (const ledger::Command& command : commands) {
-      ledger::Outcome outcome = apply(command);
-      // Its hold ends with it, right after the ledger has booked the same, which spares the planners both.
-      if (const Done done = std::exchange(*callback++, {})) done({CommitResult::applied, std::move(outcome)});
-    }
-  });
-  for (const auto& done : flight.barriers) done();
+  flight.callbacks.of_commands.resize(batch.commands.size());
+  return std::move(flight.callbacks);
 }
 
 void Proposer::on_term(replica::Term term) {

@@ -5,8 +5,10 @@
 #include <map>
 #include <vector>
 
-#include "controller/core.h"
+#include "controller/outbox.h"
+#include "controller/standing.h"
 #include "ledger/command_log.h"
+#include "planning/pool.h"
 
 namespace hollowmere::controller {
 
@@ -19,24 +21,32 @@ using ledger::CommitResult;
 // that the batch will never be. A request can then be planned again with no risk of taking effect twice.
 class Proposer final : public ledger::CommandLog {
  public:
-  explicit Proposer(Core& core) : core_(core) {}
+  using Send = std::function<void(replica::Member to, Proposal)>;
+  // What waits for a batch.
+  struct Callbacks {
+    std::vector<Done> of_commands;  // one for each; may be empty
+    std::vector<std::function<void()>> barriers;
+  };
+
+  // `boot` is random for each start of the process.
+  Proposer(const Standing& standing, std::uint64_t boot, planning::Pool& pool, Send send)
+      : standing_(standing), boot_(boot), pool_(pool), send_(std::move(send)) {}
 
   void propose(ledger::Command command, Done done = {}) override;
-  void barrier(std::function<void()> done) override { open_.barriers.push_back(std::move(done)); }
+  void barrier(std::function<void()> done) override { open_.callbacks.barriers.push_back(std::move(done)); }
   [[nodiscard]] bool is_idle() const { return flights_.empty(); }
+  // How many commands of its own did not reach the log.
+  [[nodiscard]] std::uint64_t lost() const { return lost_; }
 
   void on_proposal(const Proposal& proposal);
-  // Sends what has been proposed. The leader appends one entry.
-  void flush();
-  // When an entry that flush has held back is due, or kNever.
-  [[nodiscard]] Micros next_flush() const { return entry_.empty() || !core_.serving() ? kNever : hold_until_; }
+  // Sends what has been proposed. The leader gets one entry to append.
+  [[nodiscard]] std::optional<Outbox::Submit> flush();
 
   // The content of a committed entry if this controller appended it, and otherwise null.
   std::shared_ptr<const LogEntry> take_own(const replica::Bytes& bytes);
 
-  // Applies a batch from the log, calling `apply` for each command.
-  using Apply = std::function<ledger::Outcome(const ledger::Command&)>;
-  void on_batch(const Batch& batch, const Apply& apply);
+  // For each batch in the log, just before it is applied.
+  [[nodiscard]] Callbacks take_callbacks(const Batch& batch);
   void on_term(replica::Term term);
   void on_snapshot();
 
@@ -45,16 +55,21 @@ class Proposer final : public ledger::CommandLog {
     std::uint64_t origin = 0;
     std::uint64_t sequence = 0;
     replica::Term term = 0;
-    std::vector<Done> callbacks;  // one for each command
-    std::vector<std::function<void()>> barriers;
+    Callbacks callbacks;
   };
 
+  void send_batch();
   Flight take_first();
   void give_up(Flight flight, CommitResult::Kind kind);
   bool admits(replica::Term term, const Batch& batch);
   Done hold_until_applied(const ledger::Command& command);
 
-  Core& core_;
+  const Standing& standing_;
+  std::uint64_t boot_;
+  planning::Pool& pool_;
+  Send send_;
+  std::uint64_t lost_ = 0;
+
   std::vector<ledger::Command> commands_;
   Flight open_;
   // In the order in which they would be applied: this controller's own, and all that it has appended as the leader.
@@ -65,8 +80,6 @@ class Proposer final : public ledger::CommandLog {
   std::vector<Batch> entry_;
   std::string encoded_;  // its batches
   replica::Term entry_term_ = 0;
-  Micros hold_until_ = 0;
-  std::size_t streak_ = 0;  // entries with requests, each soon after the last
   std::deque<std::pair<replica::Bytes, std::shared_ptr<const LogEntry>>> submitted_;
   std::map<std::uint64_t, std::uint64_t> appended_;  // the last sequence of each origin, in entry_term_
 };

@@ -2,7 +2,6 @@
 
 // What clients can ask of a controller, and what it answers.
 
-#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -12,6 +11,7 @@
 
 #include "admission/write.h"
 #include "base/tags.h"
+#include "controller/counters.h"
 #include "delivery/record.h"
 #include "health/status.h"
 #include "ledger/tables.h"
@@ -44,29 +44,6 @@ struct ReadCluster {
 };
 
 using Request = std::variant<Write, ReadChain, ReadRevision, ReadLedger, ReadDelivery, ReadCluster>;
-
-struct Counters {
-  static constexpr std::array<Micros, 8> kOutageBounds{10'000,  25'000,  50'000,    100'000,
-                                                       200'000, 500'000, 1'000'000, 2'000'000};
-
-  // This controller's own work.
-  std::uint64_t plans = 0;
-  std::uint64_t lost_races = 0;
-  std::uint64_t lost_proposals = 0;
-  std::uint64_t turned_away = 0;
-  std::uint64_t snapshots_taken = 0;
-  std::uint64_t snapshots_loaded = 0;
-  std::uint64_t leader_changes = 0;
-  // What it has seen in the log since it started.
-  std::uint64_t displaced = 0;
-  std::uint64_t replaced = 0;
-  std::uint64_t revoked = 0;
-  std::uint64_t suspicions = 0;
-  std::uint64_t false_alarms = 0;  // suspect links that were heard again before they failed
-  // From displaced to running, in the first bucket whose bound holds it; the last has no bound.
-  std::array<std::uint64_t, kOutageBounds.size() + 1> replacement_buckets{};
-  Micros replacement_sum_us = 0;
-};
 
 struct Cluster {
   replica::Member self = 0;

@@ -11,7 +11,6 @@
 
 #include "base/codec.h"
 #include "base/shared_vector.h"
-#include "ledger/prefetch.h"
 
 namespace hollowmere::ledger {
 
@@ -62,7 +61,7 @@ class Archive {
   }
 
  private:
-  static constexpr std::size_t kPage = 16 * kWave;
+  static constexpr std::size_t kPage = 512;
 
   class Page {
    public:
@@ -82,7 +81,6 @@ class Archive {
     // Readers wait only for the swap.
     void pack() {
       for (std::size_t at = 0; at < kPage; ++at) {
-        if (at % kWave == 0) prefetch_whole(std::span<const Item>(loose_).subspan(at, kWave));
         Encoder(bytes_).put(loose_[at]);
         bounds_[at + 1] = bytes_.size();
       }

@@ -1,20 +1,6 @@
 #include "ledger/prefetch.h"
 
 namespace hollowmere::ledger {
-namespace {
-
-void prefetch_to_the_hops(std::span<const Chain* const> chains) {
-  prefetch_chains(chains);
-  for (const Chain* chain : chains) {
-    prefetch(chain->spec->stages.data(), chain->spec->stages.size());
-    for (const Holding& holding : chain->grants) {
-      prefetch(holding.grant->hops.data(), holding.grant->hops.size());
-      if (holding.spec != chain->spec) prefetch(holding.spec->stages.data(), holding.spec->stages.size());
-    }
-  }
-}
-
-}  // namespace
 
 Wave wave_of(std::span<const Decide* const> decides) {
   Wave::List<const Step*> steps;
@@ -62,23 +48,6 @@ void prefetch_chains(std::span<const Chain* const> chains) {
       if (holding.spec != chain->spec) prefetch_shared(holding.spec.get());
     }
   }
-}
-
-void prefetch_whole(std::span<const ChainPtr> chains) {
-  Wave::List<const Chain*> held;
-  for (const ChainPtr& chain : chains) {
-    if (chain) held.push_back(chain.get());
-  }
-  prefetch_to_the_hops(held);
-}
-
-void prefetch_whole(std::span<const Outcome> outcomes) {
-  for (const Outcome& outcome : outcomes) prefetch(outcome.statuses.data(), outcome.statuses.size());
-  Wave::List<const Chain*> held;
-  for (const Outcome& outcome : outcomes) {
-    if (!outcome.statuses.empty()) held.push_back(outcome.statuses.front().get());
-  }
-  prefetch_to_the_hops(held);
 }
 
 }  // namespace hollowmere::ledger

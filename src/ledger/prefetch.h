@@ -23,8 +23,5 @@ Wave wave_of(std::span<const Command> commands);
 
 // Each as far as copying it needs.
 void prefetch_chains(std::span<const Chain* const> chains);
-// As far as encoding or freeing needs.
-void prefetch_whole(std::span<const ChainPtr> chains);
-void prefetch_whole(std::span<const Outcome> outcomes);
 
 }  // namespace hollowmere::ledger

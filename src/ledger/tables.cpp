@@ -206,11 +206,7 @@ void encode_tables(const Tables& tables, const std::function<void(std::string_vi
   put_all(out, tables.health);
   put_all(out, tables.addresses);
   const std::vector<ChainPtr> chains = tables.sorted_chains();
-  put_each(0, chains.size(), [&](std::size_t position) {
-    if (position % kWave == 0)
-      prefetch_whole(std::span(chains).subspan(position, std::min(kWave, chains.size() - position)));
-    out.put(chains[position]);
-  });
+  put_each(0, chains.size(), [&](std::size_t position) { out.put(chains[position]); });
   put_each(tables.retired.begin_position(), tables.retired.end_position(), [&](std::size_t position) {
     const bool stands = !tables.retired.label(position).empty();
     out.put(stands);

@@ -24,7 +24,6 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
       replica_(directory, membership, cuts_),
       peers_(thread_.loop(), net::Channel::control, membership, cuts_,
              [this](replica::Member from, std::string_view bytes) { core_.on_peer(from, bytes, monotonic_now()); }),
-      reader_(membership.self, [this](std::vector<EntryReader::Read> reads) { apply(std::move(reads)); }),
       sessions_(threads.agents, cuts_, thread_.loop(), [this](const Sessions::Arrival& arrival) { hear(arrival); }),
       core_({.self = membership.self,
              .members = static_cast<std::uint32_t>(membership.addresses.size()),
@@ -34,9 +33,7 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
 
 ControllerHost::~ControllerHost() {
   replica_.stop();
-  reader_.thread().stop();
   thread_.stop();
-  courier_.thread.stop();
   sessions_.stop();
   planners_.stop();
   sweeper_.stop();
@@ -51,15 +48,13 @@ void ControllerHost::start(const OnFatal& on_fatal) {
   planners_.start(on_fatal);
   sweeper_.start("sweeper", on_fatal);
   sessions_.start(on_fatal);
-  courier_.thread.start("courier", on_fatal);
-  reader_.thread().start("entry-reader", on_fatal);
   thread_.start("controller", on_fatal, [this] { return round(); });
-  replica_.start([this](std::vector<replica::Notice> notices) { reader_.take(std::move(notices)); }, on_fatal);
+  replica_.start([this](std::vector<replica::Notice> notices) { apply(std::move(notices)); }, on_fatal);
 }
 
-void ControllerHost::apply(std::vector<EntryReader::Read> reads) {
-  thread_.post([this, reads = std::move(reads)]() mutable {
-    for (auto& [notice, decoded] : reads) core_.on_notice(notice, monotonic_now(), std::move(decoded));
+void ControllerHost::apply(std::vector<replica::Notice> notices) {
+  thread_.post([this, notices = std::move(notices)] {
+    for (const replica::Notice& notice : notices) core_.on_notice(notice, monotonic_now());
   });
 }
 
@@ -98,31 +93,20 @@ Micros ControllerHost::round() {
   for (planning::Finished& finished : planners_.take_finished()) core_.on_planned(std::move(finished), monotonic_now());
   take_calls(monotonic_now());
   controller::Outbox outbox = core_.poll(monotonic_now());
-  for (controller::Outbox::Submit& submit : outbox.submits) replica_.submit(submit.term, std::move(submit.entry));
+  if (outbox.submit) replica_.submit(outbox.submit->term, std::move(outbox.submit->entry));
   if (outbox.hurry) replica_.hurry();
   replica_.applier_ran();
   for (const auto& [peer, bytes] : outbox.to_peers) peers_.send(peer, bytes);
   if (outbox.notes) replica_.save_notes([notes = std::move(outbox.notes)] { return encode(*notes); });
   if (outbox.compact) take_snapshot(*std::exchange(outbox.compact, {}));
-  std::vector<Done> askers;
-  askers.reserve(outbox.replies.size());
-  for (const auto& [request, reply] : outbox.replies) {
-    auto waiter = waiting_.extract(request);
-    CHECK(waiter);
-    askers.push_back(std::move(waiter.mapped()));
-  }
-  // Waking a thread costs about as much as a decision, and a busy round wakes a dozen.
-  constexpr std::size_t kBusyRound = 16;
-  const bool heavy = askers.size() + outbox.events.size() >= kBusyRound;
-  courier_.run(heavy,
-               [this, outbox = std::move(outbox), askers = std::move(askers)]() mutable { deliver(outbox, askers); });
+  planners_.give(std::move(outbox.tasks));
+  publish(outbox);
+  sessions_.send(std::move(outbox.to_agents), outbox.close);
+  sweep(outbox);
   return std::min(core_.next_poll(), peers_.redial(monotonic_now()));
 }
 
-void ControllerHost::deliver(controller::Outbox& outbox, const std::vector<Done>& askers) {
-  planners_.give(std::move(outbox.tasks));
-  publish(outbox, askers);
-  sessions_.send(std::move(outbox.to_agents), outbox.close);
+void ControllerHost::sweep(controller::Outbox& outbox) {
   if (!outbox.verdicts.empty()) {
     sweeper_.post([verdicts = std::move(outbox.verdicts)] {
       for (const health::VerdictRecord& verdict : verdicts) log(Level::info, "verdict", describe(verdict));
@@ -145,7 +129,7 @@ void ControllerHost::take_calls(Micros now) {
 }
 
 // A client that has its reply must find that revision in the history.
-void ControllerHost::publish(controller::Outbox& outbox, const std::vector<Done>& askers) {
+void ControllerHost::publish(controller::Outbox& outbox) {
   if (outbox.plant) {
     const std::lock_guard lock(plant_mutex_);
     outbox.garbage.push_back(std::exchange(plant_, outbox.plant));
@@ -153,7 +137,11 @@ void ControllerHost::publish(controller::Outbox& outbox, const std::vector<Done>
   const bool news = outbox.history_restart || !outbox.events.empty();
   if (outbox.history_restart) history_.restart(*outbox.history_restart, outbox.garbage);
   if (news) history_.append(std::move(outbox.events), outbox.garbage);
-  for (std::size_t index = 0; index < askers.size(); ++index) askers[index](std::move(outbox.replies[index].second));
+  for (auto& [request, reply] : outbox.replies) {
+    auto waiter = waiting_.extract(request);
+    CHECK(waiter);
+    waiter.mapped()(std::move(reply));
+  }
   if (news) wake_watchers_();
 }
 

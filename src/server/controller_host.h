@@ -5,7 +5,6 @@
 #include <mutex>
 
 #include "controller/controller.h"
-#include "server/entry_reader.h"
 #include "server/history.h"
 #include "server/planner_threads.h"
 #include "server/replica_host.h"
@@ -47,23 +46,20 @@ class ControllerHost final : public Service {
     Done done;
   };
 
-  void apply(std::vector<EntryReader::Read> reads);
+  void apply(std::vector<replica::Notice> notices);
   Micros round();
-  // Hands what a round has made to the other threads.
-  void deliver(controller::Outbox& outbox, const std::vector<Done>& askers);
   void take_calls(Micros now);
-  void publish(controller::Outbox& outbox, const std::vector<Done>& askers);
+  void publish(controller::Outbox& outbox);
+  void sweep(controller::Outbox& outbox);
   void take_snapshot(controller::Outbox::Compact compact);
   void hear(const Sessions::Arrival& arrival);
 
   LoopThread thread_;
   LoopThread sweeper_;
-  Relay courier_;
   PlannerThreads planners_;
   Cuts cuts_;
   ReplicaHost replica_;
   Peers peers_;
-  EntryReader reader_;
   Sessions sessions_;
   History history_{ledger::kRemembered};
   std::function<void()> wake_watchers_ = [] {};

@@ -3,17 +3,8 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "ledger/prefetch.h"
 
 namespace hollowmere::server {
-
-// By now its statuses are in no cache.
-History::Chunk::~Chunk() {
-  in_waves(static_cast<std::array<ChainPtr, kChunk>&>(*this), [](std::span<ChainPtr> wave) {
-    ledger::prefetch_whole(wave);
-    std::ranges::fill(wave, nullptr);
-  });
-}
 
 void History::restart(Revision revision, Garbage& garbage) {
   const std::lock_guard lock(mutex_);

@@ -30,9 +30,7 @@ class History {
 
  private:
   static constexpr std::size_t kChunk = 1024;
-  struct Chunk : std::array<ChainPtr, kChunk> {
-    ~Chunk();
-  };
+  using Chunk = std::array<ChainPtr, kChunk>;
 
   std::size_t kept_;
   mutable std::mutex mutex_;

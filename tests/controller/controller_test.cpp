@@ -59,9 +59,7 @@ class Controllers : public ::testing::Test {
         if (const auto* install = std::get_if<protocol::Install>(&message)) installs.push_back(*install);
       }
     }
-    for (const Outbox::Submit& submit : outbox.submits) {
-      if (submit.term == term) commit(submit.entry);
-    }
+    if (outbox.submit && outbox.submit->term == term) commit(outbox.submit->entry);
     for (auto& [to, bytes] : outbox.to_peers) {
       if (delaying && std::holds_alternative<Proposal>(decode<Envelope>(bytes).gossip)) {
         delayed.emplace_back(from, to, std::move(bytes));

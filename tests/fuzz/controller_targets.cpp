@@ -37,7 +37,7 @@ class LoneController {
     for (int round = 0; round < 3; ++round) {
       controller::Outbox out = controller_.poll(now_);
       for (auto& finished : workers_.run(std::move(out.tasks))) controller_.on_planned(std::move(finished), now_);
-      for (const auto& submit : out.submits) controller_.on_notice(replica::Entry{++index_, kTerm, submit.entry}, now_);
+      if (out.submit) controller_.on_notice(replica::Entry{++index_, kTerm, out.submit->entry}, now_);
       for (const controller::SessionId closed : out.close) {
         if (sessions_[closed % 2] == closed) sessions_[closed % 2] += 2;
       }

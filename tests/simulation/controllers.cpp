@@ -123,7 +123,7 @@ void Controllers::hang_up(const Session& session) {
 void Controllers::turn(Member member) {
   Group::Host& host = group[member];
   controller::Outbox outbox = shells_[member].core->poll(host.process.now());
-  for (controller::Outbox::Submit& submit : outbox.submits) host.replica->submit(submit.term, std::move(submit.entry));
+  if (outbox.submit) host.replica->submit(outbox.submit->term, std::move(outbox.submit->entry));
   host.replica->applier_ran(host.process.now());
   if (outbox.hurry) host.replica->hurry(host.process.now());
   for (auto& [peer, bytes] : outbox.to_peers) {

@@ -1,0 +1,24 @@
+#include "controller/standing.h"
+
+namespace hollowmere::controller {
+namespace {
+
+// Long enough to sit out an election.
+constexpr Micros kWaitForQuorum = 2 * kSecond;
+constexpr Micros kWaitForDecision = 10 * kSecond;
+
+}  // namespace
+
+RefusalPtr Standing::overdue(Micros since) const {
+  if (now - since > kWaitForQuorum && !serving()) {
+    return make_refusal(Reason::no_quorum,
+                        role.quarantined
+                            ? "this controller is catching up; the outcome is unknown, so retry with the same key"
+                            : "no majority of controllers answers; the outcome is unknown, so retry with the same key");
+  }
+  if (now - since <= kWaitForDecision) return nullptr;
+  return make_refusal(Reason::timed_out,
+                      "no decision came in time; the outcome is unknown, so retry with the same key");
+}
+
+}  // namespace hollowmere::controller
