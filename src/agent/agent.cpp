@@ -8,6 +8,7 @@
 #include "agent/clocks.h"
 #include "agent/link_monitor.h"
 #include "agent/path_probe.h"
+#include "agent/protection.h"
 #include "base/codec.h"
 #include "dataplane/simulated.h"
 #include "model/timers.h"
@@ -80,7 +81,12 @@ class Agent::Parts final : private dataplane::Listener {
     if (tick) monitor.tick(late_us, now_);
     if (serving()) {
       probe.poll(now_);
-      if (tick) monitor.send_keep_alives(now_);
+      if (tick) {
+        monitor.send_keep_alives(now_);
+        monitor.take_defects(now_, [this](ResourceIndex link, const protocol::Defect& defect) {
+          protection.on_defect(link, defect, now_);
+        });
+      }
       dataplane.poll(now_, tick, output_.datagrams);
       if (tick || now_.local >= monitor.next_look()) monitor.judge(now_);
     }
@@ -107,6 +113,7 @@ class Agent::Parts final : private dataplane::Listener {
   dataplane::SimulatedDataplane dataplane{settings.boot, settings.traffic, *this};
   GrantTable grants{dataplane};
   PathProbe probe{grants, dataplane, session};
+  ProtectionSwitch protection{grants, dataplane};
   LinkMonitor monitor{settings, dataplane};
 
  private:
@@ -116,6 +123,8 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void on_probe(const protocol::Probe& message) override { probe.receive(message, now_); }
+
+  void on_notice(const protocol::DefectNotice& notice) override { protection.receive(notice, now_); }
 
   // Its nodes may have been given up, and their grants freed, so it serves them again only with the current table.
   void refresh(Micros stall_us) {

@@ -20,6 +20,7 @@ void check(const protocol::Install& message) {
     stages += is_link_resource(hop.resource) ? 0 : 1;
     good &= std::ranges::all_of(hop.runs, [](const Run& run) { return run.count > 0 && run.amount > 0; });
   }
+  good &= !grant.is_fallback() || grant.kept_at < grant.hops.size();
   if (!good || stages != holding.spec->stages.size()) throw DecodeError("a grant is not consistent");
 }
 
@@ -52,8 +53,10 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
     entry = {std::move(message)};
     load_programs(entry, now.local);
   } else {
+    index(entry, false);
     entry.holding = std::move(message.holding);
   }
+  index(entry, true);
   // A process that has restarted takes over running grants as they are.
   Micros loaded_local = -kNever;
   for (const Entry::Load& load : entry.loads) {
@@ -77,6 +80,30 @@ void GrantTable::load_programs(Entry& entry, Micros now_local) {
     ++program.users;
     entry.loads.push_back({place, key, program.loaded_local});
   }
+}
+
+void GrantTable::index(const Entry& entry, bool is_present) {
+  const auto list = [&](auto& lists, auto key) {
+    std::vector<const Entry*>& entries = lists[key];
+    if (is_present) return entries.push_back(&entry);
+    std::erase(entries, &entry);
+    if (entries.empty()) lists.erase(key);
+  };
+  if (entry.holding.grant->is_fallback()) return list(fallbacks_, entry.holding.twin);
+  if (entry.holding.spec->protection == Protection::none) return;
+  for (const Hop& hop : entry.hops()) {
+    if (is_link_resource(hop.resource)) list(protected_, hop.resource);
+  }
+}
+
+std::span<const GrantTable::Entry* const> GrantTable::protected_on(ResourceIndex link) const {
+  const auto found = protected_.find(link);
+  return found == protected_.end() ? std::span<const Entry* const>() : found->second;
+}
+
+std::span<const GrantTable::Entry* const> GrantTable::fallbacks_of(GrantId twin) const {
+  const auto found = fallbacks_.find(twin);
+  return found == fallbacks_.end() ? std::span<const Entry* const>() : found->second;
 }
 
 const GrantTable::Entry* GrantTable::update(const protocol::Update& update, const Moment& now) {
@@ -108,6 +135,7 @@ void GrantTable::remove(GrantId grant, Micros at_us, const Moment& now) {
   if (!removed) return;
   for (const Entry::Load& load : removed.mapped().loads)
     released_.emplace_back(removed.mapped().path[load.place], load.program);
+  index(removed.mapped(), false);
   dataplane_.remove(grant, at_us, now);
 }
 

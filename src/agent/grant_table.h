@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 #include <cstdint>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -48,6 +49,9 @@ class GrantTable {
   [[nodiscard]] const Entry* find(GrantId grant) const;
   [[nodiscard]] bool is_source(const Entry& entry) const { return nodes_.contains(entry.path.front()); }
   [[nodiscard]] bool has_node(NodeIndex node) const { return nodes_.contains(node); }
+  // The grants of protected chains that cross the link in that direction, without their fallbacks.
+  [[nodiscard]] std::span<const Entry* const> protected_on(ResourceIndex link) const;
+  [[nodiscard]] std::span<const Entry* const> fallbacks_of(GrantId twin) const;
   // Ascending.
   [[nodiscard]] std::vector<GrantId> ids() const;
 
@@ -59,11 +63,14 @@ class GrantTable {
   };
 
   void load_programs(Entry& entry, Micros now_local);
+  void index(const Entry& entry, bool is_present);
   void follow_phase(const Entry& entry, const dataplane::Moment& now);
 
   dataplane::Dataplane& dataplane_;
   absl::flat_hash_set<NodeIndex> nodes_;
   absl::node_hash_map<GrantId, Entry> entries_;
+  absl::flat_hash_map<ResourceIndex, std::vector<const Entry*>> protected_;
+  absl::flat_hash_map<GrantId, std::vector<const Entry*>> fallbacks_;
   absl::flat_hash_map<ProgramOnNode, Program> programs_;
   std::vector<ProgramOnNode> released_;  // since the last batch
 };

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "model/timers.h"
+#include "protocol/grants.h"
 
 namespace hollowmere::agent {
 
@@ -89,6 +90,15 @@ void LinkMonitor::judge(const Moment& now) {
       has_news_ = true;
       ++silences_;
     }
+  }
+}
+
+void LinkMonitor::take_defects(const Moment& now,
+                               absl::FunctionRef<void(ResourceIndex, const protocol::Defect&)> take) {
+  const MonitorTime time = time_at(now, now.local);
+  for (PortIndex port = 0; port < sessions_.size(); ++port) {
+    const auto defect = sessions_[port] ? sessions_[port]->take_defect(shared_, time) : std::nullopt;
+    if (defect) take(protocol::way_out(ports_[port]), *defect);
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <absl/functional/function_ref.h>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -30,6 +30,9 @@ class LinkMonitor {
   void judge(const dataplane::Moment& now);
   // When a link becomes overdue before the next tick, by the local clock.
   [[nodiscard]] Micros next_look() const { return next_look_; }
+
+  // Call it at each tick. `take` gets the direction that leaves this end.
+  void take_defects(const dataplane::Moment& now, absl::FunctionRef<void(ResourceIndex, const protocol::Defect&)> take);
 
   // Whether a link's state has changed since the last call.
   bool take_news() { return std::exchange(has_news_, false); }

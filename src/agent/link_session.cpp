@@ -28,6 +28,10 @@ Micros detection_time_after(Micros awake, const MonitorSettings& settings) {
   return (awake + settings.detect_multiplier * settings.tick_us + 5 * step / 2) / step * step;
 }
 
+Micros missed_at(Micros heard, const MonitorSettings& settings) {
+  return heard + settings.tick_us + micros(timers::kSwitchMargin);
+}
+
 }  // namespace
 
 // A new neighbour may still be starting, or waiting to be told this agent's address.
@@ -38,6 +42,7 @@ LinkSession::LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link
       confirmed_awake_(now.awake + (inner ? 0 : micros(timers::kNewcomerGrace))),
       confirmed_local_(now.local),
       heard_local_(now.local),
+      worked_local_(now.local),
       received_awake_(now.awake),
       received_local_(now.local),
       link_delay_us_(link_delay_us),
@@ -82,13 +87,20 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   far_stalls_ms_ = keep_alive.stalls_ms;
   // A frame in its place would have been dropped.
   refusing_ = clock_.is_off() || sample.transit_us > link_delay_us_ + micros(timers::kMaxLag);
-  if (keep_alive.deaf_ms > 0) heard_local_ = std::min(heard_local_, arrival.local - keep_alive.deaf_ms * kMillisecond);
+  if (keep_alive.deaf_ms > 0)
+    worked_local_ = std::min(worked_local_, arrival.local - keep_alive.deaf_ms * kMillisecond);
   if (refusing_ || keep_alive.deaf_ms > 0) return false;
   if (state_ == LinkState::silent) come_up(settings, now);
+  // On an inner link it is late only because this process is.
+  const bool only_stalled = inner_ && static_cast<std::uint16_t>(sequence_ - confirmed_sequence_) == 1;
+  if (const Micros missed = missed_at(heard_local_, settings); arrival.local > missed && !only_stalled) {
+    defect_from_ = std::min(defect_from_, missed);
+    defect_until_ = arrival.local;
+  }
   confirmed_sequence_ = sequence_;
   confirmed_awake_ = now.awake;
   confirmed_local_ = now.local;
-  heard_local_ = arrival.local;
+  heard_local_ = worked_local_ = arrival.local;
   return enter(working_state(now), now.local);
 }
 
@@ -134,7 +146,18 @@ bool LinkSession::judge(const MonitorSettings& settings, const MonitorTime& now)
   const Micros most_us = micros(timers::kMostPatience);
   if (now.local - confirmed_local_ <= std::min(most_us, settings.tick_us + kStallMargin * stalls_us)) return false;
   // An end that has slept through most of a silence must still wait for the rest, since the other may be waking too.
-  return enter(LinkState::silent, std::max(heard_local_, now.local - most_us));
+  return enter(LinkState::silent, std::max(worked_local_, now.local - most_us));
+}
+
+std::optional<protocol::Defect> LinkSession::take_defect(const MonitorSettings& settings, const MonitorTime& now) {
+  if (const Micros missed = missed_at(heard_local_, settings); now.local > missed) {
+    defect_from_ = std::min(defect_from_, missed);
+    defect_until_ = now.local;
+  }
+  if (defect_from_ == kNever) return std::nullopt;
+  // A simulated link's own delay does not hold up a keep-alive, but a real one's would.
+  return protocol::Defect{std::exchange(defect_from_, kNever) + now.correction_us + link_delay_us_,
+                          defect_until_ + now.correction_us, state_ == LinkState::silent};
 }
 
 LinkState LinkSession::working_state(const MonitorTime& now) const {

@@ -55,6 +55,10 @@ class LinkSession {
   // On the awake clock: when the detection time runs out, unless a host is unsteady.
   [[nodiscard]] Micros due(const MonitorSettings& settings) const;
 
+  // Since the last call: when a keep-alive was overdue by even a little. That is too early to tell a controller, but
+  // not to use a fallback. Call it at each tick.
+  std::optional<protocol::Defect> take_defect(const MonitorSettings& settings, const MonitorTime& now);
+
   [[nodiscard]] protocol::LinkState state() const { return state_; }
   [[nodiscard]] protocol::LinkReport report(const MonitorTime& now) const;
   void set_link_delay(Micros delay_us) { link_delay_us_ = delay_us; }
@@ -78,6 +82,9 @@ class LinkSession {
   Micros confirmed_awake_;                // when that came
   Micros confirmed_local_;                // when it was read
   Micros heard_local_;                    // when it came, by the local clock
+  Micros worked_local_;                   // the same, or earlier if the other end says so
+  Micros defect_from_ = kNever;           // these two by the local clock, for one that has ended
+  Micros defect_until_ = 0;
   Micros received_awake_;
   Micros received_local_;
   std::optional<protocol::KeepAlive::Echo> echo_;

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/time.h"
+#include "model/timers.h"
 
 namespace hollowmere::agent {
 
@@ -12,10 +12,10 @@ struct Settings {
   std::vector<std::string> nodes;  // switches and edge nodes
   std::string address;             // where its neighbours send frames
   std::uint32_t controllers = 3;
-  std::uint64_t boot = 0;              // random for each start of the process; also seeds the jitter
-  double traffic = 1;                  // the share of chains that carry frames; the same on every agent
-  Micros tick_us = 10 * kMillisecond;  // how often frames and keep-alives go to each neighbour
-  std::int32_t silent_ticks = 4;       // a link that is not heard for so many ticks in a row is reported
+  std::uint64_t boot = 0;                  // random for each start of the process; also seeds the jitter
+  double traffic = 1;                      // the share of chains that carry frames; the same on every agent
+  Micros tick_us = micros(timers::kTick);  // how often frames and keep-alives go to each neighbour
+  std::int32_t silent_ticks = 4;           // a link that is not heard for so many ticks in a row is reported
 };
 
 }  // namespace hollowmere::agent

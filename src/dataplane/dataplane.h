@@ -38,6 +38,7 @@ struct Arrival {
 struct Counters {
   std::uint64_t released = 0;
   std::uint64_t hops_served = 0;
+  std::uint64_t frames_switched = 0;    // to a fallback
   std::uint64_t datagrams_refused = 0;  // malformed, or not from a neighbour
   std::uint64_t datagrams_missed = 0;   // gaps in a neighbour's numbering
   Micros worst_lag_us = 0;              // of a frame behind its virtual time
@@ -48,6 +49,7 @@ class Listener {
  public:
   virtual void on_keep_alive(PortIndex port, const protocol::KeepAlive& keep_alive, const Arrival& arrival) = 0;
   virtual void on_probe(const protocol::Probe& probe) = 0;
+  virtual void on_notice(const protocol::DefectNotice& notice) = 0;
 
  protected:
   ~Listener() = default;
@@ -66,12 +68,17 @@ class Dataplane {
   virtual bool send(PortIndex port, protocol::KeepAlive keep_alive, const Moment& now) = 0;
   // Over the link in that direction. One that is not urgent waits for the tick.
   virtual void send(ResourceIndex link, const protocol::Probe& probe, bool urgent, const Moment& now) = 0;
+  // Adds the time that it takes to the start of the defect.
+  virtual void send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) = 0;
 
   // Gives a grant its slots here, or a known one a new spec. Its stages here run nothing before `loaded_local`.
   virtual void install(const protocol::Install& install, Micros loaded_local, const Moment& now) = 0;
   // The source releases from the first instant on, unless it does already, and nothing from the second on.
   virtual void start(GrantId grant, Micros first_release_us) = 0;
   virtual void stop(GrantId grant, Micros stop_us) = 0;
+  // A fallback has no source: the node before its first own hop keeps its twin's frames. This sends on those that came
+  // before the defect's end, and whose turn on the fallback is not before its start.
+  virtual void switch_over(GrantId fallback, const protocol::Defect& defect, const Moment& now) = 0;
   // Slots before `at_us` were still the grant's.
   virtual void remove(GrantId grant, Micros at_us, const Moment& now) = 0;
 

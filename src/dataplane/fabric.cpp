@@ -14,7 +14,7 @@
 namespace hollowmere::dataplane {
 namespace {
 
-ResourceIndex way_out(const protocol::Slice::Port& port) { return link_resource(port.index, port.node != port.link.a); }
+using protocol::way_out;
 
 void check(const protocol::Slice& slice) {
   const auto has_profile = [&](JitterIndex index) { return index >= kNoJitter && index < std::ssize(slice.profiles); };

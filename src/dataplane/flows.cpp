@@ -10,6 +10,21 @@ namespace {
 
 constexpr Micros kKeepRemoved = 4 * micros(timers::kMaxLag);
 
+constexpr Micros kMostInstances = 4'096;
+
+std::size_t first_own_hop(const Flow& flow) { return flow.is_fallback ? flow.grant().kept_at : 0; }
+
+bool has_slot_of(const Flow& flow, const Hop& hop) {
+  const auto meets = [&](const Run& one) {
+    return std::ranges::any_of(hop.runs, [&](const Run& other) {
+      return one.first < std::int64_t{other.first} + other.count && other.first < std::int64_t{one.first} + one.count;
+    });
+  };
+  return std::ranges::any_of(std::span(flow.grant().hops).subspan(first_own_hop(flow)), [&](const Hop& own) {
+    return own.resource == hop.resource && std::ranges::any_of(own.runs, meets);
+  });
+}
+
 }  // namespace
 
 void Flows::install(const protocol::Install& message, Micros loaded_local, const Moment& now) {
@@ -22,6 +37,7 @@ void Flows::install(const protocol::Install& message, Micros loaded_local, const
   flow->holding = message.holding;
   flow->deadline_us = message.holding.spec->deadline_us;
   resolve(*flow, now);
+  relate(*flow->siblings);
 }
 
 Flow& Flows::add(const protocol::Install& message, Micros loaded_local) {
@@ -34,17 +50,44 @@ Flow& Flows::add(const protocol::Install& message, Micros loaded_local) {
   flow.frame_bytes = static_cast<std::int16_t>(frame_bytes(grant));
   flow.place = all_.size();
   all_.push_back(&flow);
-  std::weak_ptr<SharedSlots>& shared = shared_[{grant.chain, grant.period_us, grant.release_us}];
-  if (grant.chain != kNoChain) flow.shared = shared.lock();
-  if (!flow.shared) shared = flow.shared = std::make_shared<SharedSlots>();
+  flow.is_fallback = grant.is_fallback();
+  std::weak_ptr<Siblings>& siblings = siblings_[{grant.chain, grant.period_us, grant.release_us}];
+  if (grant.chain != kNoChain) flow.siblings = siblings.lock();
+  if (!flow.siblings) siblings = flow.siblings = std::make_shared<Siblings>();
+  flow.siblings->flows.push_back(&flow);
   return flow;
 }
 
 void Flows::resolve(const Moment& now) {
   for (auto& [id, flow] : flows_) resolve(*flow, now);
+  for (const Flow* flow : all_) relate(*flow->siblings);
+}
+
+// Finds the slots that they share, and the places where one keeps its frames for another.
+void Flows::relate(Siblings& siblings) {
+  for (Flow* flow : siblings.flows) {
+    flow->fallbacks.clear();
+    for (Flow::Step& step : flow->steps) step.keeps = false;
+    for (Flow* other : siblings.flows) {
+      if (other == flow) continue;
+      const std::uint32_t kept_at = other->grant().kept_at;
+      if (other->is_fallback && other->holding.twin == flow->holding.id && kept_at < flow->hops() &&
+          other->steps[kept_at].node != nullptr) {
+        flow->fallbacks.push_back(other);
+        flow->steps[kept_at].keeps = true;
+      }
+      for (std::size_t hop = first_own_hop(*flow); hop < flow->hops(); ++hop) {
+        if (flow->steps[hop].node == nullptr || !has_slot_of(*other, flow->grant().hops[hop])) continue;
+        const std::size_t instances = std::min<Micros>(2 + micros(timers::kMaxLag) / flow->period_us, kMostInstances);
+        flow->steps[hop].shared =
+            &siblings.shared.try_emplace(flow->grant().hops[hop].resource, instances).first->second;
+      }
+    }
+  }
 }
 
 void Flows::resolve(Flow& flow, const Moment& now) {
+  ++version_;
   const Spec& spec = *flow.holding.spec;
   const std::vector<Hop>& hops = flow.grant().hops;
   flow.steps.assign(flow.path.size(), {});
@@ -84,6 +127,7 @@ void Flows::remove(GrantId grant, Micros at_us, const Moment& now) {
   Flow* flow = find(grant);
   if (flow == nullptr || flow->removed()) return;
   flow->until_us = std::min(at_us, kNever - 1);
+  ++version_;
   removed_.emplace_back(now.local, grant);
 }
 
@@ -98,7 +142,10 @@ void Flows::erase(const Flow& flow) {
   all_[flow.place] = all_.back();
   all_.back()->place = flow.place;
   all_.pop_back();
-  if (flow.shared.use_count() == 1) shared_.erase({flow.grant().chain, flow.period_us, flow.release_us});
+  ++version_;
+  std::erase(flow.siblings->flows, &flow);
+  relate(*flow.siblings);
+  if (flow.siblings->flows.empty()) siblings_.erase({flow.grant().chain, flow.period_us, flow.release_us});
   if (flow.ends_here) sinks_.unexpect(flow.holding.generation);
   flows_.erase(GrantId{flow.holding.id});
 }

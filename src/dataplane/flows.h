@@ -1,6 +1,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -16,6 +18,14 @@
 
 namespace hollowmere::dataplane {
 
+struct Flow;
+
+// The flows in this process that carry the same instances: those of one chain, with one period and phase.
+struct Siblings {
+  std::vector<Flow*> flows;
+  absl::node_hash_map<ResourceIndex, SharedSlots> shared;
+};
+
 // A grant whose frames pass this process. What each frame needs is copied here and kept close together, since an
 // agent's time goes on cache misses.
 struct Flow {
@@ -24,9 +34,11 @@ struct Flow {
     SimulatedNode* node = nullptr;  // null if it is elsewhere
     Port* port = nullptr;           // by which it leaves, if that is a link from here
     Port* entry = nullptr;          // by which it came, if that is a link to here
+    SharedSlots* shared = nullptr;  // if a sibling has some of the same slots
     std::span<const Run> runs;
     std::int32_t work = 0;  // bytes on the wire, or slots of a lane
     bool is_link = false;
+    bool keeps = false;  // for a fallback
   };
 
   // A frame at a hop, until the end of the slot that completes it. Slots count from the start of its period.
@@ -48,11 +60,16 @@ struct Flow {
   std::int32_t deadline_us = 0;
   std::int16_t frame_bytes = 0;
   bool ends_here = false;
-  std::shared_ptr<SharedSlots> shared;  // with the other grants here that carry the same instances
+  bool is_fallback = false;
   Holding holding;
   std::vector<Run> runs;  // of the steps that are here
   std::vector<NodeIndex> path;
-  std::size_t place = 0;  // in Flows::all
+  std::shared_ptr<Siblings> siblings;
+  absl::InlinedVector<Flow*, 1> fallbacks;  // whose frames are kept here
+  // Of a fallback, where its twin's frames are kept.
+  std::vector<protocol::Frame> kept;
+  protocol::Defect defect{kNever, -kNever};  // the latest that it stands in for
+  std::size_t place = 0;                     // in Flows::all
 
   [[nodiscard]] std::size_t hops() const { return steps.size() - 1; }
   [[nodiscard]] const Grant& grant() const { return *holding.grant; }
@@ -78,17 +95,21 @@ class Flows {
   }
   void prefetch(GrantId grant) const { flows_.prefetch(grant); }
   [[nodiscard]] const std::vector<Flow*>& all() const { return all_; }
+  // Changes whenever a flow does.
+  [[nodiscard]] std::uint64_t version() const { return version_; }
 
  private:
   Flow& add(const protocol::Install& message, Micros loaded_local);
   void resolve(Flow& flow, const Moment& now);
   void erase(const Flow& flow);
+  static void relate(Siblings& siblings);
 
   Fabric& fabric_;
   Sinks& sinks_;
   absl::flat_hash_map<GrantId, std::unique_ptr<Flow>> flows_;  // finding one does not touch it
   std::vector<Flow*> all_;
-  absl::flat_hash_map<std::tuple<ChainKey, std::int32_t, std::int32_t>, std::weak_ptr<SharedSlots>> shared_;
+  std::uint64_t version_ = 1;
+  absl::flat_hash_map<std::tuple<ChainKey, std::int32_t, std::int32_t>, std::weak_ptr<Siblings>> siblings_;
   std::deque<std::pair<Micros, GrantId>> removed_;  // by local time
 };
 

@@ -20,11 +20,12 @@ constexpr Micros kMaxCatchUp = 4 * kMaxLag;
 
 Micros period_start(const Flow& flow, const Frame& frame) { return frame.release_us - flow.release_us; }
 
-// What the frame adds to the slot's load.
-std::int64_t added(const Flow& flow, const Frame& frame, std::int64_t slot, std::int64_t amount, Micros slot_us) {
-  if (flow.shared.use_count() == 1) return amount;
-  const ResourceIndex resource = flow.grant().hops[frame.hop].resource;
-  return flow.shared->beyond_other_copies(frame.release_us, resource, slot, amount, 2 * kMaxLag / slot_us);
+// What the frame adds to the load of a slot, which counts from the start of its period.
+std::int64_t added(const Flow& flow, const Frame& frame, std::int64_t slot, std::int64_t amount) {
+  SharedSlots* shared = flow.steps[frame.hop].shared;
+  if (shared == nullptr) return amount;
+  return shared->beyond_other_copies(frame.release_us / flow.period_us, static_cast<std::int32_t>(slot),
+                                     static_cast<std::int32_t>(amount));
 }
 
 bool spend_bytes(const Flow& flow, const Frame& frame, std::int64_t base, std::int64_t ready, Micros slot_us) {
@@ -32,19 +33,19 @@ bool spend_bytes(const Flow& flow, const Frame& frame, std::int64_t base, std::i
   Port& port = *step.port;
   bool had_room = true;
   const auto spend = [&](std::int64_t first, std::int64_t bytes, std::int64_t amount) {
-    for (std::int64_t slot = base + first; had_room && bytes > 0; ++slot, bytes -= amount) {
-      had_room = port.bytes.spend(slot, added(flow, frame, slot, std::min(bytes, amount), slot_us),
-                                  port.capacity_at(slot * slot_us));
+    for (std::int64_t slot = first; had_room && bytes > 0; ++slot, bytes -= amount) {
+      had_room = port.bytes.spend(base + slot, added(flow, frame, slot, std::min(bytes, amount)),
+                                  port.capacity_at((base + slot) * slot_us));
     }
   };
   simulator::send(step.runs, ready, step.work, {port.link.slot_bytes, flow.frame_bytes}, spend);
   return had_room;
 }
 
-bool spend_lane(const Flow& flow, const Frame& frame, std::int64_t end, Micros slot_us) {
+bool spend_lane(const Flow& flow, const Frame& frame, std::int64_t base, std::int64_t done) {
   const Flow::Step& step = flow.steps[frame.hop];
-  for (std::int64_t slot = end - step.work; slot < end; ++slot) {
-    if (!step.node->lanes.spend(slot, added(flow, frame, slot, 1, slot_us), step.node->spec.lanes)) return false;
+  for (std::int64_t slot = done - step.work; slot < done; ++slot) {
+    if (!step.node->lanes.spend(base + slot, added(flow, frame, slot, 1), step.node->spec.lanes)) return false;
   }
   return true;
 }
@@ -52,6 +53,8 @@ bool spend_lane(const Flow& flow, const Frame& frame, std::int64_t end, Micros s
 void hold(Flow& flow, const std::optional<Flow::Held>& held) {
   if (held && flow.held.size() < kMaxHeld) flow.held.push_back(*held);
 }
+
+bool is_stopped(const Flow::Step& step) { return step.node == nullptr || step.node->silent; }
 
 void prefetch_parts(const Flow::Step& step) {
   if (step.node == nullptr) return;
@@ -83,6 +86,8 @@ void Forwarder::prefetch_after(std::size_t index) const {
 void Forwarder::restart(const Moment& now) {
   for (Flow* flow : flows_.all()) {
     flow->held.clear();
+    flow->kept.clear();
+    flow->defect = Flow{}.defect;
     if (flow->next_release_us != kNever) flow->next_release_us = protocol::first_release(flow->grant(), now.plant);
   }
 }
@@ -93,13 +98,17 @@ void Forwarder::tick(const Moment& now) {
     prefetch_after(index);
     Flow& flow = *flows[index];
     if (flow.next_release_us <= now.plant) release(flow, now);
-    std::erase_if(flow.held, [&](const Flow::Held& held) {
-      if (held.due_us <= now.plant) line_up(flow, held);
-      return held.due_us <= now.plant;
-    });
+    line_up_due(flow, now);
     serve_line(kLineLength, now);
   }
   serve_line(0, now);
+}
+
+void Forwarder::line_up_due(Flow& flow, const Moment& now) {
+  std::erase_if(flow.held, [&](const Flow::Held& held) {
+    if (held.due_us <= now.plant) line_up(flow, held);
+    return held.due_us <= now.plant;
+  });
 }
 
 void Forwarder::line_up(Flow& flow, const Flow::Held& held) {
@@ -176,10 +185,48 @@ void Forwarder::receive_delayed(const Frame& frame, const Moment& now) {
   if (flow != nullptr && frame.hop <= flow->hops()) hold(*flow, arrive(*flow, frame, now));
 }
 
+void Forwarder::keep(const Flow& twin, Frame frame, const Moment& now) {
+  for (Flow* fallback : twin.fallbacks) {
+    if (fallback->grant().kept_at != frame.hop || fallback->removed()) continue;
+    frame.grant = fallback->holding.id;
+    if (send_on(*fallback, frame, now)) continue;
+    std::vector<Frame>& kept = fallback->kept;
+    // Dropping the old ones only when the room runs out keeps the cost for each constant.
+    if (kept.size() == kept.capacity())
+      std::erase_if(kept, [&](const Frame& old) { return turn_of(*fallback, old) < now.plant - kMaxLag; });
+    if (kept.size() < kMaxHeld) kept.push_back(frame);
+  }
+}
+
+void Forwarder::switch_over(Flow& fallback, const protocol::Defect& defect, const Moment& now) {
+  // Notices of one failure may come from several links.
+  protocol::Defect& known = fallback.defect;
+  known = defect.from_us > known.until_us
+              ? defect
+              : protocol::Defect{std::min(known.from_us, defect.from_us), std::max(known.until_us, defect.until_us),
+                                 known.confirmed || defect.confirmed};
+  std::erase_if(fallback.kept, [&](const Frame& frame) { return send_on(fallback, frame, now); });
+}
+
+Micros Forwarder::turn_of(const Flow& fallback, const Frame& frame) const {
+  const std::span<const Run> runs = fallback.steps[frame.hop].runs;
+  return runs.empty() ? -kNever : period_start(fallback, frame) + runs.front().first * Micros{fabric_.timing().slot_us};
+}
+
+// A frame whose turn had passed before the node could know of the defect stays where it is.
+bool Forwarder::send_on(Flow& fallback, Frame frame, const Moment& now) {
+  const protocol::Defect& defect = fallback.defect;
+  if (frame.release_us + frame.age_us > defect.until_us || turn_of(fallback, frame) < defect.from_us) return false;
+  frame.confirmed = defect.confirmed;
+  hold(fallback, arrive(fallback, frame, now));
+  ++counters_.frames_switched;
+  return true;
+}
+
 // Returns the frame with its place in the hop's budget, unless its way ends here.
 std::optional<Flow::Held> Forwarder::arrive(const Flow& flow, Frame frame, const Moment& now) {
   const Flow::Step& step = flow.steps[frame.hop];
-  if (step.node == nullptr || step.node->silent) return std::nullopt;
+  if (is_stopped(step)) return std::nullopt;
   const Micros arrival_us = frame.release_us + frame.age_us;
   if (frame.hop == flow.hops()) {
     if (frame.fate == Fate::on_time && frame.age_us > flow.deadline_us) frame.fate = Fate::jitter;
@@ -187,6 +234,7 @@ std::optional<Flow::Held> Forwarder::arrive(const Flow& flow, Frame frame, const
     sinks_.arrive(flow.holding.generation, frame.release_us, frame.fate, now.plant);
     return std::nullopt;
   }
+  if (step.keeps) keep(flow, frame, now);
   Flow::Held held{.frame = frame};
   if (frame.fate == Fate::on_time) {
     // A node keeps its slots by its own clock.
@@ -198,6 +246,7 @@ std::optional<Flow::Held> Forwarder::arrive(const Flow& flow, Frame frame, const
                           : simulator::compute(step.runs, ready, step.work);
     if (done) {
       held = {start_us + *done * slot_us, frame, static_cast<std::int32_t>(ready), static_cast<std::int32_t>(*done)};
+      if (flow.is_fallback) arbiter_.claim(flow, held);
     } else {
       held.frame.fate = Fate::jitter;
     }
@@ -227,8 +276,9 @@ Fate Forwarder::serve(const Flow& flow, const Flow::Held& held, const Moment& no
   if (held.due_us > flow.until_us) return Fate::no_grant;
   const Flow::Step& step = flow.steps[held.frame.hop];
   const std::int64_t base = period_start(flow, held.frame) / fabric_.timing().slot_us;
+  if (flow.is_fallback && !arbiter_.admits(flow, held, base)) return Fate::no_grant;
   const bool had_room = step.is_link ? spend_bytes(flow, held.frame, base, held.ready, fabric_.timing().slot_us)
-                                     : spend_lane(flow, held.frame, base + held.done, fabric_.timing().slot_us);
+                                     : spend_lane(flow, held.frame, base, held.done);
   ++counters_.hops_served;
   return had_room ? Fate::on_time : Fate::no_grant;
 }
@@ -250,10 +300,8 @@ void Forwarder::add_jitter(Frame& frame, JitterIndex profile) {
 
 void Forwarder::drop_silenced() {
   for (Flow* flow : flows_.all()) {
-    std::erase_if(flow->held, [flow](const Flow::Held& held) {
-      const SimulatedNode* node = flow->steps[held.frame.hop].node;
-      return node == nullptr || node->silent;
-    });
+    std::erase_if(flow->kept, [flow](const Frame& frame) { return is_stopped(flow->steps[frame.hop]); });
+    std::erase_if(flow->held, [flow](const Flow::Held& held) { return is_stopped(flow->steps[held.frame.hop]); });
   }
 }
 

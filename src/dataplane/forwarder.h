@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "dataplane/flows.h"
+#include "dataplane/reserve_arbiter.h"
 
 namespace hollowmere::dataplane {
 
@@ -27,6 +28,8 @@ class Forwarder {
   // Releases and passes on all whose time has come.
   void tick(const Moment& now);
 
+  void switch_over(Flow& fallback, const protocol::Defect& defect, const Moment& now);
+
   // A node or link that falls silent loses what it holds.
   void drop_silenced();
   // After a step of the clock.
@@ -41,6 +44,10 @@ class Forwarder {
 
   void prefetch_after(std::size_t index) const;
   void release(Flow& flow, const Moment& now);
+  void keep(const Flow& twin, protocol::Frame frame, const Moment& now);
+  [[nodiscard]] Micros turn_of(const Flow& fallback, const protocol::Frame& frame) const;
+  bool send_on(Flow& fallback, protocol::Frame frame, const Moment& now);
+  void line_up_due(Flow& flow, const Moment& now);
   void line_up(Flow& flow, const Flow::Held& held);
   void serve_line(std::size_t left, const Moment& now);
   std::optional<Flow::Held> arrive(const Flow& flow, protocol::Frame frame, const Moment& now);
@@ -54,6 +61,7 @@ class Forwarder {
   Sinks& sinks_;
   Counters& counters_;
   std::uint64_t draws_;
+  ReserveArbiter arbiter_{flows_, fabric_.timing()};
   std::vector<Incoming> incoming_;
   // Within a tick, frames that are due wait here for a few others while the memory of their slots is fetched.
   std::deque<std::pair<Flow*, Flow::Held>> line_;

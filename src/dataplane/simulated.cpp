@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "model/timers.h"
 #include "protocol/traffic.h"
 
 namespace hollowmere::dataplane {
@@ -42,6 +43,13 @@ void SimulatedDataplane::send(ResourceIndex link, const protocol::Probe& probe, 
   if (fabric_.send(*end, probe, now.local)) hand_over(*end->twin, probe, now.local, now);
 }
 
+void SimulatedDataplane::send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) {
+  Port* end = fabric_.port(link);
+  if (end == nullptr) return;
+  notice.defect.from_us += micros(timers::kNoticePerHop) + end->link.delay_us;
+  if (fabric_.send(*end, notice, now.local)) hand_over(*end->twin, notice, now.local, now);
+}
+
 void SimulatedDataplane::hand_over(const Port& port, const protocol::KeepAlive& keep_alive, Micros arrived_local,
                                    const Moment& now) {
   const Micros stamp_us = now.plant - (now.local - arrived_local) + port.node->skew_us;
@@ -53,6 +61,11 @@ void SimulatedDataplane::hand_over(const Port& port, const protocol::Probe& prob
   if (!port.node->silent) listener_.on_probe(probe);
 }
 
+void SimulatedDataplane::hand_over(const Port& port, const protocol::DefectNotice& notice, Micros /*arrived_local*/,
+                                   const Moment& /*now*/) {
+  if (!port.node->silent) listener_.on_notice(notice);
+}
+
 void SimulatedDataplane::install(const protocol::Install& install, Micros loaded_local, const Moment& now) {
   take_in();
   if (protocol::carries_frames(install.holding.spec->id, traffic_)) flows_.install(install, loaded_local, now);
@@ -60,11 +73,16 @@ void SimulatedDataplane::install(const protocol::Install& install, Micros loaded
 
 void SimulatedDataplane::start(GrantId grant, Micros first_release_us) {
   Flow* flow = flows_.find(grant);
-  if (flow != nullptr && flow->next_release_us == kNever) flow->next_release_us = first_release_us;
+  if (flow != nullptr && !flow->is_fallback && flow->next_release_us == kNever)
+    flow->next_release_us = first_release_us;
 }
 
 void SimulatedDataplane::stop(GrantId grant, Micros stop_us) {
   if (Flow* flow = flows_.find(grant)) flow->stop_us = stop_us;
+}
+
+void SimulatedDataplane::switch_over(GrantId fallback, const protocol::Defect& defect, const Moment& now) {
+  if (Flow* flow = flows_.find(fallback)) forwarder_.switch_over(*flow, defect, now);
 }
 
 void SimulatedDataplane::remove(GrantId grant, Micros at_us, const Moment& now) { flows_.remove(grant, at_us, now); }

@@ -18,10 +18,12 @@ class SimulatedDataplane final : public Dataplane {
 
   bool send(PortIndex port, protocol::KeepAlive keep_alive, const Moment& now) override;
   void send(ResourceIndex link, const protocol::Probe& probe, bool urgent, const Moment& now) override;
+  void send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) override;
 
   void install(const protocol::Install& install, Micros loaded_local, const Moment& now) override;
   void start(GrantId grant, Micros first_release_us) override;
   void stop(GrantId grant, Micros stop_us) override;
+  void switch_over(GrantId fallback, const protocol::Defect& defect, const Moment& now) override;
   void remove(GrantId grant, Micros at_us, const Moment& now) override;
 
   void begin_duty(const protocol::BeginDuty& begin, const Moment& now) override;
@@ -41,6 +43,7 @@ class SimulatedDataplane final : public Dataplane {
   // The record has crossed the link to this port.
   void hand_over(const Port& port, const protocol::KeepAlive& keep_alive, Micros arrived_local, const Moment& now);
   void hand_over(const Port& port, const protocol::Probe& probe, Micros arrived_local, const Moment& now);
+  void hand_over(const Port& port, const protocol::DefectNotice& notice, Micros arrived_local, const Moment& now);
   // Frames that were read wait to be taken in together, but only until anything else happens.
   void take_in() { forwarder_.take_in(read_at_); }
 

@@ -1,13 +1,13 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 #include <algorithm>
 #include <cstdint>
-#include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/prefetch.h"
-#include "model/plant.h"
+#include "model/grant.h"
 
 namespace hollowmere::dataplane {
 
@@ -46,23 +46,37 @@ class SlotMeter {
   std::vector<Slot> ring_;
 };
 
-// What the recent instances of one chain have taken of each slot, over all its grants with one period and phase.
+// What the recent instances of one chain have taken of one resource, over all its grants with one period and phase.
 // An instance passes a slot once, so a second copy takes only what it needs beyond the first.
 class SharedSlots {
  public:
-  // `slot` counts from the start of plant time. No frame is served more than `memory` slots late.
-  std::int64_t beyond_other_copies(Micros release_us, ResourceIndex resource, std::int64_t slot, std::int64_t amount,
-                                   std::int64_t memory) {
-    const std::int64_t forgotten = slot - memory;
-    while (!taken_.empty() && std::get<0>(taken_.begin()->first) < forgotten) taken_.erase(taken_.begin());
-    std::int64_t& taken = taken_[{slot, resource, release_us}];
-    const std::int64_t more = std::max<std::int64_t>(0, amount - taken);
-    taken += more;
-    return more;
+  // No copy is served more than so many instances after another.
+  explicit SharedSlots(std::size_t instances) : ring_(instances) {}
+
+  // `slot` counts from the start of the instance's period.
+  std::int32_t beyond_other_copies(std::int64_t instance, std::int32_t slot, std::int32_t amount) {
+    Instance& kept = ring_[static_cast<std::uint64_t>(instance) % ring_.size()];
+    if (std::exchange(kept.number, instance) != instance) kept.taken.clear();
+    std::int32_t taken = 0;
+    for (const Run& run : kept.taken) {
+      if (run.first <= slot && slot - run.first < run.count) taken = std::max(taken, run.amount);
+    }
+    if (amount <= taken) return 0;
+    Run* last = kept.taken.empty() ? nullptr : &kept.taken.back();
+    if (last != nullptr && last->amount == amount && slot - last->first == last->count) {
+      ++last->count;
+    } else {
+      kept.taken.push_back({slot, 1, amount});
+    }
+    return amount - taken;
   }
 
  private:
-  absl::btree_map<std::tuple<std::int64_t, ResourceIndex, Micros>, std::int64_t> taken_;
+  struct Instance {
+    std::int64_t number = 0;
+    absl::InlinedVector<Run, 2> taken;
+  };
+  std::vector<Instance> ring_;
 };
 
 }  // namespace hollowmere::dataplane

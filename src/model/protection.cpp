@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <optional>
 
+#include "model/timers.h"
+
 namespace hollowmere {
 namespace {
-
-// For a neighbour to miss the part, and for its notice to cross one link.
-constexpr Micros kSwitchAfter = 25 * kMillisecond;
-constexpr Micros kNoticePerHop = kMillisecond;
 
 bool contains(const std::vector<PartIndex>& parts, PartIndex part) { return std::ranges::binary_search(parts, part); }
 
@@ -39,16 +37,40 @@ std::uint32_t common_hops(const Grant& a, const Grant& b) {
 
 // An instance is lost if it has yet to clear the part when that fails, and its turn on the fallback comes before the
 // keeping node has heard of the failure.
-Micros gap_us(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
+SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
   const auto is_hit = [&](const Hop& hop) { return touches(plant, hop, part); };
-  const std::int64_t first = std::ranges::find_if(twin.hops, is_hit) - twin.hops.begin();
-  const auto last = std::find_if(twin.hops.rbegin(), twin.hops.rend(), is_hit);
-  if (last == twin.hops.rend()) return 0;
+  const auto first = std::ranges::find_if(twin.hops, is_hit);
+  if (first == twin.hops.end()) return {};
+  const auto last = std::find_if(twin.hops.rbegin(), twin.hops.rend(), is_hit).base() - 1;
   const Micros slot_us = plant.timing().slot_us;
-  const Micros cleared_us = (last->runs.back().first + last->runs.back().count) * slot_us;
-  const Micros turn_us = fallback.hops.at(fallback.kept_at).runs.front().first * slot_us;
-  const Micros known_us = kSwitchAfter + kNoticePerHop * std::max<std::int64_t>(first - fallback.kept_at, 0);
-  return ceil_div(std::max<Micros>(cleared_us + known_us - turn_us, 0), twin.period_us) * twin.period_us;
+  const Micros tick_us = micros(timers::kTick + timers::kTickSlack);
+
+  // A frame leaves each agent at the first tick after its slots. A node's last tick is also its last keep-alive, from
+  // which the time to notice is counted.
+  Micros cleared_us = 0;
+  for (auto hop = twin.hops.begin(); hop <= last; ++hop) {
+    cleared_us = std::max(cleared_us, (hop->runs.back().first + hop->runs.back().count) * slot_us);
+    const bool leaves_agent = plant.home(plant.from(hop->resource)) != plant.home(plant.to(hop->resource));
+    if (hop == last ? is_link_part(part) : leaves_agent) cleared_us += tick_us;
+  }
+
+  Micros known_us = micros(timers::kTick + timers::kSwitchMargin);
+  for (auto hop = twin.hops.begin() + std::min<std::ptrdiff_t>(fallback.kept_at, first - twin.hops.begin());
+       hop <= first; ++hop) {
+    if (!is_link_resource(hop->resource)) continue;
+    known_us +=
+        plant.links()[index_of_resource(hop->resource)].delay_us + (hop < first ? micros(timers::kNoticePerHop) : 0);
+  }
+  const auto turn_us = [&](const Grant& grant) { return grant.hops.at(fallback.kept_at).runs.front().first * slot_us; };
+  const Micros late_us = cleared_us + known_us - turn_us(fallback);
+  return {.on_the_way_us = cleared_us - turn_us(twin),
+          .detection_us = known_us,
+          .kept_us = turn_us(fallback) - turn_us(twin),
+          .gap_us = ceil_div(std::max<Micros>(late_us, 0), twin.period_us) * twin.period_us};
+}
+
+Micros gap_us(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
+  return switch_over(plant, twin, fallback, part).gap_us;
 }
 
 Exposure exposure_of(const Plant& plant, const Spec& spec, std::span<const Grant* const> grants) {

@@ -19,6 +19,16 @@ bool is_named_by(Protection protection, const Plant& plant, PartIndex part);
 // How many hops at the start are the same, slot for slot.
 std::uint32_t common_hops(const Grant& a, const Grant& b);
 
+// Where a gap comes from. The times count from the twin's turn at the node that keeps the frames.
+struct SwitchOver {
+  Micros on_the_way_us = 0;  // until a frame has cleared the part, with the agents' ticks
+  Micros detection_us = 0;   // from the part's last keep-alive until the keeping node knows
+  Micros kept_us = 0;        // until the frame's turn on the fallback
+  Micros gap_us = 0;         // the first two less the third, rounded up to whole periods
+};
+
+SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part);
+
 // The cycles that can be lost when the part fails and the fallback takes over from its twin, times the period.
 Micros gap_us(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part);
 

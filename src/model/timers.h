@@ -34,6 +34,19 @@ static_assert(kDownAfter > kMaxLag, "a link that is down has surely lost frames"
 static_assert(kLongStall < kFailAfter, "an agent whose grants may have been freed asks for its table");
 static_assert(kFailAfter > 2 * kMostPatience, "every link of a dead node is reported before the first has failed");
 
+// --- Switching to a fallback, which no controller takes part in.
+
+// Agents send their frames and keep-alives at each tick. A chain's stated gap holds at this one, or a shorter one.
+inline constexpr Duration kTick = 10ms;
+// A host that keeps up is no later than this with a tick.
+inline constexpr Duration kTickSlack = 1ms;
+// A node turns to its fallbacks when a keep-alive is this late. A mistake only sends some frames twice.
+inline constexpr Duration kSwitchMargin = 4ms;
+// What a node takes to pass the notice of that upstream.
+inline constexpr Duration kNoticePerHop = 1ms;
+
+static_assert(kSwitchMargin > kTickSlack, "a host that keeps up causes no switch");
+
 // --- Heartbeats: from each agent to every controller, and between controllers.
 
 inline constexpr Duration kHeartbeatEvery = 100ms;

@@ -1,13 +1,15 @@
 #pragma once
 
-// What both sides of an agent work out from a grant.
+// What both sides of an agent work out from its table.
 
-#include "model/chain.h"
+#include "protocol/management.h"
 
 namespace hollowmere::protocol {
 
 // The same link in the other direction.
 constexpr ResourceIndex reversed(ResourceIndex link) { return link % 3 == 1 ? link + 1 : link - 1; }
+
+inline ResourceIndex way_out(const Slice::Port& port) { return link_resource(port.index, port.node != port.link.a); }
 
 // The first release that is not before `time`.
 inline Micros first_release(const Grant& grant, Micros time) {

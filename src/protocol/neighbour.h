@@ -52,6 +52,7 @@ struct Frame {
   GrantId grant = 0;
   std::uint32_t hop = 0;
   Fate fate = Fate::on_time;
+  bool confirmed = false;  // on a fallback: it stands in for a link that is silent, and not only late
   Micros release_us = 0;
   Micros age_us = 0;  // from the release to its virtual arrival there
   PACKED;
@@ -66,6 +67,24 @@ struct Probe {
   PACKED;
 };
 
+// A time in which a link was not heard. If that goes on, it is told again at each tick with a later end.
+struct Defect {
+  Micros from_us = 0;
+  Micros until_us = 0;
+  bool confirmed = false;  // for long enough to be reported as silent
+  PACKED;
+};
+
+// Passes upstream from a hop of a protected grant, to the nodes that keep its frames.
+struct DefectNotice {
+  GrantId grant = 0;
+  std::uint32_t hop = 0;    // whose link it is
+  std::uint32_t place = 0;  // in the path, that the notice has reached
+  Defect defect;
+  LinkIndex link = 0;  // that it is crossing
+  PACKED;
+};
+
 // The datagrams with these numbers have not come.
 struct Resend {
   std::uint64_t first = 0;
@@ -73,6 +92,6 @@ struct Resend {
   PACKED;
 };
 
-using Record = std::variant<KeepAlive, Frame, Probe, Resend>;
+using Record = std::variant<KeepAlive, Frame, Probe, DefectNotice, Resend>;
 
 }  // namespace hollowmere::protocol

@@ -153,6 +153,7 @@ class AgentProcess {
     const agent::Counters counters = agent_.counters();
     return {{"released", counters.released},
             {"hops_served", counters.hops_served},
+            {"frames_switched", counters.frames_switched},
             {"datagrams_forged", socket_.forged()},
             {"datagrams_unsent", socket_.unsent()},
             {"datagrams_refused", counters.datagrams_refused},

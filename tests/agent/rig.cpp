@@ -43,13 +43,15 @@ Install Way::install(Micros at_us) const {
     const auto first = static_cast<std::int32_t>(release_us / kSlot + 8 * grant.hops.size());
     grant.hops.push_back({resource, {{first, 1, is_link_resource(resource) ? kSlotBytes : 1}}});
   }
-  const Spec spec{.id = chain,
-                  .source = kCam,
-                  .sink = kPlc,
-                  .deadline_us = deadline_us,
-                  .bytes = bytes,
-                  .period_us = period_us,
-                  .stages = {{.wcet_us = kSlot, .out_bytes = 64, .startup_us = startup_us, .program = program}}};
+  Spec spec{.id = chain,
+            .source = kCam,
+            .sink = kPlc,
+            .deadline_us = deadline_us,
+            .bytes = bytes,
+            .period_us = period_us,
+            .stages = {{.wcet_us = kSlot, .out_bytes = 64, .startup_us = startup_us, .program = program}}};
+  spec.priority = static_cast<decltype(spec.priority)>(priority);
+  spec.protection = protection;
   bind_to_chain(grant, spec);
   return {{id, generation, std::make_shared<Spec>(spec), std::make_shared<Grant>(grant)},
           {kCam, kSw1, edge, edge, kSw2, kPlc},

@@ -30,6 +30,8 @@ struct Way {
   std::int32_t bytes = 1000;
   std::int32_t deadline_us = kPeriod;
   std::string program;
+  std::int32_t priority = 5;
+  Protection protection = Protection::none;
 
   [[nodiscard]] protocol::Install install(Micros at_us) const;
   [[nodiscard]] protocol::BeginDuty duty(Micros from_us) const;
@@ -54,6 +56,7 @@ class Rig {
   explicit Rig(bool one_process = false, double traffic = 1, Jitter link_jitter = {});
 
   [[nodiscard]] Micros plant_time() const { return now_ + plant_offset; }
+  [[nodiscard]] Plant plant() const { return Plant(layout_); }
   Process& at(NodeIndex node);
   void run(Micros duration);
   void restart(NodeIndex node);

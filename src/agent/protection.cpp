@@ -1,0 +1,52 @@
+#include "agent/protection.h"
+
+#include <algorithm>
+#include <array>
+
+#include "protocol/grants.h"
+
+namespace hollowmere::agent {
+
+using dataplane::Moment;
+using protocol::DefectNotice;
+
+void ProtectionSwitch::on_defect(ResourceIndex link, const protocol::Defect& defect, const Moment& now) {
+  for (const GrantTable::Entry* entry : grants_.protected_on(link)) {
+    const auto hop =
+        static_cast<std::uint32_t>(std::ranges::find(entry->hops(), link, &Hop::resource) - entry->hops().begin());
+    pass(*entry, {entry->holding.id, hop, hop, defect}, now);
+  }
+}
+
+void ProtectionSwitch::receive(const DefectNotice& notice, const Moment& now) {
+  const GrantTable::Entry* entry = grants_.find(notice.grant);
+  if (entry != nullptr && notice.place <= notice.hop && notice.hop < entry->hops().size() &&
+      is_instant(notice.defect.from_us) && is_instant(notice.defect.until_us))
+    pass(*entry, notice, now);
+}
+
+// Takes the notice back through the stages at its place, and over the link before them.
+void ProtectionSwitch::pass(const GrantTable::Entry& entry, DefectNotice notice, const Moment& now) {
+  for (switch_over(entry, notice, now); notice.place > 0; switch_over(entry, notice, now)) {
+    const ResourceIndex crossed = entry.hops()[--notice.place].resource;
+    if (!is_link_resource(crossed)) continue;
+    notice.link = index_of_resource(crossed);
+    return dataplane_.send(protocol::reversed(crossed), notice, now);
+  }
+}
+
+// Nobody can tell a dead link from a dead node beyond it. A fallback that avoids either end avoids the link too.
+void ProtectionSwitch::switch_over(const GrantTable::Entry& entry, const DefectNotice& notice, const Moment& now) {
+  const std::array suspects{part_of(entry.hops()[notice.hop].resource), node_part(entry.path[notice.hop]),
+                            node_part(entry.path[notice.hop + 1])};
+  for (const GrantTable::Entry* fallback : grants_.fallbacks_of(entry.holding.id)) {
+    const Grant& grant = *fallback->holding.grant;
+    if (grant.kept_at != notice.place || std::ranges::find_first_of(grant.covers, suspects) == grant.covers.end())
+      continue;
+    protocol::Defect defect = notice.defect;
+    defect.from_us = std::max(defect.from_us, fallback->at_us);
+    dataplane_.switch_over(fallback->holding.id, defect, now);
+  }
+}
+
+}  // namespace hollowmere::agent

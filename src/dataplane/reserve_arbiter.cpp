@@ -1,0 +1,131 @@
+#include "dataplane/reserve_arbiter.h"
+
+#include <algorithm>
+#include <span>
+
+#include "model/sharing.h"
+#include "model/timers.h"
+
+namespace hollowmere::dataplane {
+namespace {
+
+constexpr std::int32_t kMostSlots = 1 << 16;  // more than any hyperperiod has
+
+bool is_booked(const Flow& flow) { return !flow.is_fallback && !flow.removed(); }
+
+// The flow's runs on the resource, less what its chain's grants hold there. Of two grants, the earlier holds the slot.
+std::vector<Run> own_runs(const Flow& flow, ResourceIndex resource) {
+  std::vector<const Grant*> others;
+  const bool shares = flow.is_fallback ||
+                      std::ranges::any_of(flow.steps, [](const Flow::Step& step) { return step.shared != nullptr; });
+  for (const Flow* other : flow.siblings->flows) {
+    if (shares && is_booked(*other) && (flow.is_fallback || other->holding.id < flow.holding.id))
+      others.push_back(&other->grant());
+  }
+  const std::vector<Hop> beyond = others.empty() ? std::vector<Hop>() : budget_beyond(flow.grant(), others);
+  std::vector<Run> runs;
+  for (const Hop& hop : others.empty() ? flow.grant().hops : beyond) {
+    if (hop.resource == resource) runs.insert(runs.end(), hop.runs.begin(), hop.runs.end());
+  }
+  return runs;
+}
+
+// Summed over all instances. `slot` counts from the start of plant time.
+std::int64_t amount_in(std::span<const Run> runs, std::int64_t period, std::int64_t slot) {
+  std::int64_t amount = 0;
+  for (const Run& run : runs) {
+    amount += run.amount *
+              (ceil_div(std::int64_t{run.first} + run.count - slot, period) - ceil_div(run.first - slot, period));
+  }
+  return amount;
+}
+
+std::int32_t period_of(const Flow& flow, const Timing& timing) { return std::max(1, flow.period_us / timing.slot_us); }
+
+}  // namespace
+
+ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow::Held& held, ResourceIndex index) {
+  std::vector<Claim>& claims = resources_[index].claims;
+  auto claim = std::ranges::find(claims, fallback.holding.id, &Claim::grant);
+  if (claim == claims.end()) {
+    std::erase_if(claims, [&](const Claim& old) { return old.until_us < held.due_us - 2 * micros(timers::kMaxLag); });
+    claim = claims.insert(claims.end(), {.grant = fallback.holding.id, .until_us = -kNever});
+  }
+  if (std::exchange(claim->version, flows_.version()) != flows_.version()) {
+    claim->siblings = fallback.siblings.get();
+    claim->priority = fallback.holding.spec->priority;
+    claim->period = period_of(fallback, timing_);
+    claim->need = own_runs(fallback, index);
+  }
+  return *claim;
+}
+
+void ReserveArbiter::claim(const Flow& fallback, const Flow::Held& held) {
+  Claim& claim = claim_of(fallback, held, fallback.grant().hops[held.frame.hop].resource);
+  if (held.due_us > claim.until_us) claim.since_us = held.due_us;
+  claim.confirmed = held.frame.confirmed;
+  // Its next frame may come some ticks later than a rival's.
+  const Micros lasts_us = fallback.period_us + 2 * micros(timers::kTick);
+  claim.until_us = std::max(claim.until_us, held.due_us + lasts_us);
+}
+
+const std::vector<std::int64_t>& ReserveArbiter::booked_on(ResourceIndex index) {
+  if (std::exchange(version_, flows_.version()) != version_) {
+    for (auto& [each, resource] : resources_) resource.grants.clear(), resource.booked.clear();
+    for (const Flow* flow : flows_.all()) {
+      for (std::size_t hop = 0; is_booked(*flow) && hop < flow->hops(); ++hop) {
+        if (flow->steps[hop].node == nullptr) continue;
+        std::vector<const Flow*>& grants = resources_[flow->grant().hops[hop].resource].grants;
+        if (grants.empty() || grants.back() != flow) grants.push_back(flow);
+      }
+    }
+  }
+  Resource& resource = resources_[index];
+  if (!resource.booked.empty()) return resource.booked;
+  resource.booked.resize(std::clamp(timing_.hyperperiod_us / timing_.slot_us, 1, kMostSlots));
+  for (const Flow* flow : resource.grants) {
+    const std::vector<Run> runs = own_runs(*flow, index);
+    const std::int64_t period = period_of(*flow, timing_);
+    for (std::int64_t first = 0; first < std::min(period, std::ssize(resource.booked)); ++first) {
+      const std::int64_t amount = amount_in(runs, period, first);
+      for (std::int64_t slot = first; amount > 0 && slot < std::ssize(resource.booked); slot += period)
+        resource.booked[slot] += amount;
+    }
+  }
+  return resource.booked;
+}
+
+bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, std::int64_t base) {
+  const Flow::Step& step = fallback.steps[held.frame.hop];
+  const ResourceIndex index = fallback.grant().hops[held.frame.hop].resource;
+  const std::vector<std::int64_t>& booked = booked_on(index);
+  Claim& own = claim_of(fallback, held, index);
+  const std::vector<Claim>& claims = resources_[index].claims;
+  const std::int64_t first = step.is_link ? std::max(held.ready, step.runs.front().first) : held.done - step.work;
+  bool is_taken = false;
+  own.outranked = false;
+  for (std::int64_t slot = base + first; slot < base + held.done && !own.outranked; ++slot) {
+    const std::int64_t need = amount_in(own.need, own.period, slot);
+    if (need == 0) continue;
+    const std::int64_t capacity = step.is_link ? step.port->capacity_at(slot * timing_.slot_us) : step.node->spec.lanes;
+    std::int64_t room = capacity - booked[static_cast<std::uint64_t>(slot) % booked.size()] - need;
+    // Frames are served at ticks, and not in the order of their slots, so a lower rank may have been here first.
+    std::int64_t taken = 0;
+    for (const Claim& other : claims) {
+      if (other.siblings == own.siblings) continue;
+      const bool goes_first = !other.outranked && other.rank() > own.rank() && slot * timing_.slot_us < other.until_us;
+      if (goes_first) {
+        room -= amount_in(other.need, other.period, slot);
+      } else if (slot < other.used_before) {
+        taken += amount_in(other.need, other.period, slot);
+      }
+    }
+    own.outranked = room < 0;
+    is_taken |= room < taken;
+  }
+  if (is_taken) return false;
+  own.used_before = std::max(own.used_before, base + held.done);
+  return true;
+}
+
+}  // namespace hollowmere::dataplane

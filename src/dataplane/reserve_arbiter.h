@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <cstdint>
+#include <tuple>
+#include <vector>
+
+#include "dataplane/flows.h"
+
+namespace hollowmere::dataplane {
+
+// Decides which fallbacks' frames pass a hop. They get only what the grants' budgets leave free, so no grant is harmed.
+// The ledger keeps enough free for any one failure. When there are several, or false alarms, a confirmed failure comes
+// first, then the higher priority, and then the fallback that has carried for longer.
+class ReserveArbiter {
+ public:
+  ReserveArbiter(const Flows& flows, const Timing& timing) : flows_(flows), timing_(timing) {}
+
+  // The frame has reached its hop, so its fallback wants its budget there in this period and the next.
+  void claim(const Flow& fallback, const Flow::Held& held);
+  // `base` is the first slot of its period.
+  bool admits(const Flow& fallback, const Flow::Held& held, std::int64_t base);
+
+ private:
+  struct Claim {
+    // The greater comes first.
+    [[nodiscard]] auto rank() const { return std::tuple(confirmed, priority, -since_us, grant); }
+
+    GrantId grant = 0;
+    const Siblings* siblings = nullptr;  // only compared
+    bool confirmed = false;
+    bool outranked = false;  // at its last frame
+    std::int32_t priority = 0;
+    std::int32_t period = 0;  // in slots
+    Micros since_us = 0;
+    Micros until_us = 0;
+    std::int64_t used_before = -kNever;  // its frames have taken no slot from this one on
+    std::uint64_t version = 0;           // of the flows, for `need`
+    std::vector<Run> need;               // beyond its own chain's grants
+  };
+
+  struct Resource {
+    std::vector<const Flow*> grants;
+    std::vector<std::int64_t> booked;  // by them, in each slot of the hyperperiod; empty until it is needed
+    std::vector<Claim> claims;
+  };
+
+  Claim& claim_of(const Flow& fallback, const Flow::Held& held, ResourceIndex index);
+  const std::vector<std::int64_t>& booked_on(ResourceIndex index);
+
+  const Flows& flows_;
+  const Timing& timing_;
+  std::uint64_t version_ = 0;  // of the flows, for `grants` and `booked`
+  absl::flat_hash_map<ResourceIndex, Resource> resources_;
+};
+
+}  // namespace hollowmere::dataplane

@@ -1,0 +1,159 @@
+// Switching to fallbacks. No controller takes part: the rig's never react to a report.
+
+#include "model/protection.h"
+
+#include <gtest/gtest.h>
+
+#include "rig.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using namespace protocol;
+
+constexpr Micros kMs = kMillisecond;
+
+std::uint64_t missed(const Delivery& delivery) { return delivery.cycles() - delivery.on_time; }
+
+Way protected_way(GrantId id, std::string chain, std::int32_t release_us = 0, std::int32_t priority = 5) {
+  return {.id = id,
+          .generation = id,
+          .chain = std::move(chain),
+          .release_us = release_us,
+          .deadline_us = 10 * kPeriod,
+          .priority = priority,
+          .protection = Protection::edge};
+}
+
+// Over the second edge node, in the slots that a grant with that release would have so many periods later.
+Install fallback_for(const Way& way, std::int32_t late, std::int32_t release_us = 0,
+                     PartIndex covers = node_part(kEdge1)) {
+  Install install = Way{.edge = kEdge2, .release_us = release_us}.install(0);
+  const Holding twin = way.install(0).holding;
+  Grant grant = *twin.grant;
+  for (std::size_t hop = 1; hop < grant.hops.size(); ++hop) {
+    grant.hops[hop] = install.holding.grant->hops[hop];
+    grant.hops[hop].runs.front().first += late * 80;
+  }
+  grant.hops.back().runs.front().first += 4;  // the twin keeps its own slot there
+  grant.covers = {covers};
+  grant.kept_at = 1;
+  install.holding = {.id = way.id + 100,
+                     .generation = way.generation,
+                     .spec = twin.spec,
+                     .grant = std::make_shared<Grant>(grant),
+                     .twin = way.id};
+  return install;
+}
+
+class Fallbacks : public testing::TestWithParam<bool> {
+ protected:
+  Fallbacks() { rig.run(50 * kMs); }
+
+  void protect(const Way& way, const Install& fallback) {
+    rig.admit(way);
+    rig.send(fallback);
+    rig.run(100 * kMs);
+    ASSERT_EQ(rig.started.back().grant, fallback.holding.id);
+  }
+  void silence(const std::string& node, Micros duration) {
+    rig.fault(kEdge1, {Fault::Kind::silence, {node}});
+    rig.run(duration);
+    rig.fault(kEdge1, {Fault::Kind::restore, {node}});
+    rig.run(500 * kMs);
+  }
+  std::uint64_t switched() { return rig.at(kSw1).agent->counters().frames_switched; }
+
+  Rig rig{GetParam()};
+};
+INSTANTIATE_TEST_SUITE_P(Processes, Fallbacks, testing::Bool());
+
+TEST_P(Fallbacks, AFallbackCarriesOnlyWhileItsPartIsSilent) {
+  const Way way = protected_way(1, "c");
+  protect(way, fallback_for(way, 4));
+  rig.run(kSecond);
+  EXPECT_EQ(switched(), 0);
+  silence("edge1", kSecond);
+  const std::uint64_t frames = switched();
+  EXPECT_NEAR(frames, 104, 3);
+  rig.run(kSecond);
+  EXPECT_EQ(switched(), frames);
+  EXPECT_GT(rig.delivery().on_time, 340);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
+TEST_P(Fallbacks, NoGapIsLongerThanStatedAndAFrameWhoseTurnHasPassedIsLost) {
+  for (const auto& [part, fault] :
+       {std::pair(node_part(kEdge1), Fault{.nodes = {"edge1"}}), std::pair(link_part(1), Fault{.links = {"l1"}}),
+        std::pair(link_part(2), Fault{.links = {"l2"}})}) {
+    for (std::int32_t late = 0; late < 5; ++late) {
+      std::uint64_t longest = 0;
+      const Way way = protected_way(1, "c");
+      const Install fallback = fallback_for(way, late, 0, part);
+      const Micros stated = gap_us(rig.plant(), *way.install(0).holding.grant, *fallback.holding.grant, part);
+      for (int boots = 0; boots < 20; ++boots) {
+        rig = Rig(GetParam());
+        for (int boot = 0; boot < boots; ++boot) rig.restart(boot % 2 == 0 ? kEdge1 : kSw1);
+        rig.run(50 * kMs + boots * 700);
+        protect(way, fallback);
+        rig.fault(kEdge1, fault);
+        rig.run(700 * kMs);
+        longest = std::max(longest, missed(rig.delivery()));
+      }
+      EXPECT_LE(longest * kPeriod, stated) << part << " " << late;
+      if (late == 0) {
+        EXPECT_GE(longest, 2) << part;
+      }
+    }
+  }
+}
+
+TEST_P(Fallbacks, AFallbackNeverTakesAGrantsSlot) {
+  const Way way = protected_way(1, "c", 125, 9);
+  protect(way, fallback_for(way, 4));
+  rig.admit({.id = 2, .generation = 2, .edge = kEdge2, .chain = "d", .priority = 0});
+  silence("edge1", kSecond);
+  EXPECT_EQ(missed(rig.delivery("d")), 0);
+  EXPECT_NEAR(missed(rig.delivery("c")), 100, 3);
+}
+
+TEST_P(Fallbacks, WhereTheReserveIsTooSmallTheHigherPriorityGetsIt) {
+  for (const bool first_is_higher : {true, false}) {
+    rig = Rig(GetParam());
+    rig.run(50 * kMs);
+    const Way one = protected_way(1, "c", 0, first_is_higher ? 9 : 1);
+    const Way other = protected_way(2, "d", 125);
+    protect(one, fallback_for(one, 4));
+    protect(other, fallback_for(other, 4));
+    silence("edge1", kSecond);
+    EXPECT_EQ(missed(rig.delivery(first_is_higher ? "c" : "d")), 0);
+    EXPECT_NEAR(missed(rig.delivery(first_is_higher ? "d" : "c")), 100, 3);
+  }
+}
+
+TEST(FalseSwitch, CostsNoCycleEvenToAChainThatNeedsTheSameReserve) {
+  Rig rig;
+  rig.run(50 * kMs);
+  const Way needy = protected_way(1, "c", 0, 1);
+  const Way mistaken = protected_way(2, "d", 125, 9);
+  for (const Way& way : {needy, mistaken}) rig.admit(way);
+  // The first has really lost its link, and late keep-alives switch the second now and then.
+  rig.send(fallback_for(needy, 4, 0, link_part(2)));
+  rig.send(fallback_for(mistaken, 4, 0, link_part(1)));
+  rig.run(100 * kMs);
+  rig.fault(kSw2, {Fault::Kind::silence, {}, {"l2"}});
+  rig.run(300 * kMs);
+  const std::uint64_t before = rig.at(kSw1).agent->counters().frames_switched;
+  for (int stall = 0; stall < 10; ++stall) {
+    rig.at(kEdge1).paused = true;
+    rig.run(20 * kMs);
+    rig.at(kEdge1).paused = false;
+    rig.run(80 * kMs);
+  }
+  EXPECT_GT(rig.at(kSw1).agent->counters().frames_switched - before, 130);
+  rig.run(500 * kMs);
+  EXPECT_EQ(missed(rig.delivery("c")), 0);
+}
+
+}  // namespace
+}  // namespace hollowmere::agent
