@@ -79,9 +79,8 @@ def tell(agent: Json, **command: Any) -> Json:
 
 
 @contextlib.contextmanager
-def injected(cluster: Cluster, fault: Fault, kill: bool) -> Iterator[int]:
+def injected(cluster: Cluster, fault: Fault, kill: bool, leader: int) -> Iterator[int]:
     """Gives a controller that still works."""
-    leader = cluster.leader()
     agents = cluster.manifest["agents"]
     whole = [agent for agent in agents if set(agent["nodes"]) <= set(fault.nodes)]
     partly = [(agent, {"nodes": sorted(set(agent["nodes"]) & set(fault.nodes))}) for agent in agents
@@ -262,7 +261,7 @@ def measure(cluster: Cluster, faults: list[Fault], options: argparse.Namespace) 
     for fault in faults:
         fault.before = delivery(cluster, cluster.leader())
         time.sleep(0.1)
-        with injected(cluster, fault, options.kill) as controller:
+        with injected(cluster, fault, options.kill, cluster.leader()) as controller:
             time.sleep(DOWN_S)
             fault.after = delivery(cluster, controller)
         time.sleep(REST_S)

@@ -126,7 +126,8 @@ TEST_P(Fallbacks, WhereTheReserveIsTooSmallTheHigherPriorityGetsIt) {
     protect(one, fallback_for(one, 4));
     protect(other, fallback_for(other, 4));
     silence("edge1", kSecond);
-    EXPECT_EQ(missed(rig.delivery(first_is_higher ? "c" : "d")), 0);
+    // The frames of one may say a moment earlier that the failure is confirmed.
+    EXPECT_LE(missed(rig.delivery(first_is_higher ? "c" : "d")), 1);
     EXPECT_NEAR(missed(rig.delivery(first_is_higher ? "d" : "c")), 100, 3);
   }
 }

@@ -13,8 +13,8 @@ using agent::Fault;
 constexpr Micros kPromise = 2 * kSecond;
 // A silence dates from the last keep-alive, which on a starved host may be well before the fault.
 constexpr Micros kSoonestRevocation = 750 * kMillisecond;
-// The agents' clocks differ by up to a trip to a controller anyway, and a skew within that cannot be told from it.
-constexpr Micros kLeastSkew = 300;
+// A smaller one cannot be told from the error of the agents' clocks, and their drift while a machine stands still.
+constexpr Micros kLeastSkew = kMillisecond;
 constexpr Micros kWatchEvery = 10 * kMillisecond;
 // A mended part may still be blamed for this long: evidence, and the frames that it held, are on their way.
 constexpr Micros kAftermath = 500 * kMillisecond;
