@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "analysis/proof.h"
+#include "analysis/survival.h"
 #include "model/load.h"
 #include "model/programs.h"
 
@@ -16,7 +17,9 @@ namespace {
 bool holds(const Chain& chain) { return chain.state == State::admitted || chain.state == State::running; }
 
 const char* status_fault(const Chain& chain) {
-  const auto is_present = [&](const Holding& holding) { return *holding.spec == *chain.spec; };
+  const auto is_present = [&](const Holding& holding) {
+    return !holding.grant->is_fallback() && *holding.spec == *chain.spec;
+  };
   if (holds(chain) && std::ranges::none_of(chain.grants, is_present)) return "has no grant for its spec";
   if (chain.state != State::revoked) return nullptr;
   if (!chain.grants.empty()) return "still has a grant";
@@ -32,6 +35,26 @@ bool check_grant(const Plant& plant, const Holding& holding, Audit& audit) {
     audit.faults.push_back(fmt::format("{}: {}", spec.id, *fault));
   }
   return legal;
+}
+
+const char* fallback_fault(const Plant& plant, const Chain& chain, const Grant& fallback) {
+  if (std::ranges::any_of(fallback.covers, [&](PartIndex part) { return uses(plant, fallback, part); }))
+    return "a fallback uses a part that it is to cover";
+  const auto has_its_phase = [&](const Holding& holding) {
+    return !holding.grant->is_fallback() && holding.grant->release_us == fallback.release_us;
+  };
+  return std::ranges::any_of(chain.grants, has_its_phase) ? nullptr : "a fallback has the phase of no grant";
+}
+
+// A chain may lack its protection for a while, but then its status must say so.
+void check_protection(const Plant& plant, const Chain& chain, Audit& audit) {
+  if (!holds(chain) || chain.spec->protection == Protection::none) return;
+  const std::vector<PartIndex> parts = unsurvived_parts(plant, chain);
+  ++(parts.empty() ? audit.protected_chains : audit.lacking_protection);
+  if (parts.empty() || chain.protection_missing) return;
+  audit.faults.push_back(fmt::format("{}: would not survive the loss of {} {}, and its status does not say so",
+                                     chain.id(), is_link_part(parts.front()) ? "link" : "node",
+                                     plant.part_id(parts.front())));
 }
 
 std::string overbooking(const Plant& plant, ResourceIndex resource, std::size_t slot, std::int64_t amount) {
@@ -81,11 +104,16 @@ Audit audit(const Plant& plant, std::span<const ChainPtr> chains) {
       audit.faults.push_back(fmt::format("{}: is {}, but {}", chain->id(), name_of(chain->state), fault));
     }
     audit.chains += holds(*chain) ? 1 : 0;
-    audit.grants += chain->grants.size();
+    const std::size_t known = legal.size();
     for (const Holding& holding : chain->grants) {
       audit.cutting_frames += holding.grant->cuts_frames ? 1 : 0;
-      if (check_grant(plant, holding, audit)) legal.push_back(holding.grant.get());
+      ++(holding.grant->is_fallback() ? audit.fallbacks : audit.grants);
+      if (!check_grant(plant, holding, audit)) continue;
+      legal.push_back(holding.grant.get());
+      if (const char* fault = holding.grant->is_fallback() ? fallback_fault(plant, *chain, *holding.grant) : nullptr)
+        audit.faults.push_back(fmt::format("{}: {}", chain->id(), fault));
     }
+    if (legal.size() - known == chain->grants.size()) check_protection(plant, *chain, audit);
   }
   check_capacity(plant, legal, audit);
   check_memory(plant, legal, audit);

@@ -7,6 +7,8 @@
 #include "api/parts.h"
 #include "api/routes.h"
 #include "api/writes.h"
+#include "format/write.h"
+#include "model/protection.h"
 
 namespace hollowmere::api {
 namespace {
@@ -39,6 +41,23 @@ void add_grant(Object& out, const Plant& plant, const Holding& holding) {
               [&](Object& entry, const Hop& hop) { add_hop(entry, plant, hop, breakdown.steps[index++]); });
 }
 
+void add_fallback(Object& out, const Plant& plant, const Chain& chain, const Holding& holding) {
+  const Grant& fallback = *holding.grant;
+  add_grant(out, plant, holding);
+  format::write_parts(out.key("covers"), fallback.covers, plant);
+  out.add("kept_on", plant.nodes()[plant.from(fallback.hops.at(fallback.kept_at).resource)].id);
+  const auto twin = std::ranges::find(chain.grants, holding.twin, &Holding::id);
+  if (twin == chain.grants.end()) return;
+  const auto gap_for = [&](PartIndex part) { return switch_over(plant, *twin->grant, fallback, part); };
+  const SwitchOver gap =
+      gap_for(std::ranges::max(fallback.covers, {}, [&](PartIndex part) { return gap_for(part).gap_us; }));
+  Object(out.key("gap"))
+      .add("on_the_way_us", gap.on_the_way_us)
+      .add("detection_us", gap.detection_us)
+      .add("kept_us", gap.kept_us)
+      .add("gap_us", gap.gap_us);
+}
+
 void add_measured(Object& out, const std::vector<Delivery>& deliveries, const std::string& id) {
   const auto seen = std::ranges::lower_bound(deliveries, id, {}, &Delivery::id);
   if (seen == deliveries.end() || seen->id != id || seen->cycles() == 0) {
@@ -69,7 +88,19 @@ void add_chain(Object& out, const Plant& plant, const Chain& chain) {
       .add("max_miss", spec.max_miss)
       .add("slot_us", plant.timing().slot_us);
   if (chain.trouble) out.add("reason", name_of((*chain.trouble)->reason)).add("message", (*chain.trouble)->message);
-  out.objects("grants", chain.grants, [&](Object& entry, const Holding& holding) { add_grant(entry, plant, holding); });
+  std::vector<Holding> grants = chain.grants;
+  const auto fallbacks =
+      std::ranges::stable_partition(grants, [](const Holding& one) { return !one.grant->is_fallback(); });
+  out.objects("grants", std::span(grants.begin(), fallbacks.begin()), [&](Object& entry, const Holding& holding) {
+    add_grant(entry, plant, holding);
+    const bool is_second = holding.twin != 0 && holding.twin == grants.front().id;
+    entry.add("role", !is_second ? "first" : holding.spec->standby ? "standby" : "second_copy");
+  });
+  if (spec.protection == Protection::none) return;
+  out.objects("fallbacks", fallbacks,
+              [&](Object& entry, const Holding& holding) { add_fallback(entry, plant, chain, holding); });
+  format::write_parts(out.key("exposed"), chain.exposed, plant);
+  out.add("gap_us", chain.gap_us).add("protection_missing", chain.protection_missing);
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include <fmt/ranges.h>
 #include <array>
 
 #include "cli/remote.h"
@@ -14,10 +15,19 @@ using client::text_of;
 
 std::string rate_text(double rate) { return rate > 0 ? fmt::format("{:.3g} (1 in {:.0f})", rate, 1 / rate) : "0"; }
 
+std::string parts_text(const json::value& parts) {
+  std::vector<std::string> names;
+  for (const json::value& node : client::list_of(parts, "nodes"))
+    names.push_back(fmt::format("node {}", std::string_view(node.as_string())));
+  for (const json::value& link : client::list_of(parts, "links"))
+    names.push_back(fmt::format("link {}", std::string_view(link.as_string())));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
 // Every column is in microseconds, and the last runs up to the deadline.
-void print_grant(const json::value& grant, const std::string& source) {
+void print_grant(const json::value& grant, const std::string& title, const std::string& source) {
   print_line("");
-  say("Grant ({}), released {} us into each period. Proven chance of a miss: at most {}.", text_of(grant, "phase"),
+  say("{} ({}), released {} us into each period. Proven chance of a miss: at most {}.", title, text_of(grant, "phase"),
       text_of(grant, "release_us"), rate_text(number_of(grant, "miss_bound")));
   Table table({"HOP", "WAIT", "SEND", "COMPUTE", "DELAY", "JITTER", "CHANCES", "ELAPSED us"});
   std::int64_t elapsed = integer_of(grant, "source_jitter_us");
@@ -46,6 +56,23 @@ void print_grant(const json::value& grant, const std::string& source) {
   table.add({"slack", "", "", "", "", "", "", text_of(grant, "slack_us")});
   table.add({"deadline", "", "", "", "", "", "", text_of(grant, "deadline_us")});
   table.print("  ");
+}
+
+void print_protection(const json::value& chain) {
+  for (const json::value& fallback : client::list_of(chain, "fallbacks")) {
+    print_grant(fallback, "Fallback for " + parts_text(field_of(fallback, "covers")), text_of(chain, "source"));
+    const json::value& gap = field_of(fallback, "gap");
+    if (gap.is_null()) continue;
+    const auto time = [&](const char* key) { return duration_text(number_of(gap, key)); };
+    say("  A frame can be on its way for {}, and a failure takes {} to notice. {} keeps each frame {} longer than "
+        "usual.",
+        time("on_the_way_us"), time("detection_us"), text_of(fallback, "kept_on"), time("kept_us"));
+    say("  In whole periods, that leaves a gap of at most {}.", time("gap_us"));
+  }
+  print_line("");
+  if (field_of(chain, "protection_missing") == true) say("It lacks the protection that it asked for.");
+  say("It would stop with the loss of: {}.", parts_text(field_of(chain, "exposed")));
+  say("Any other single loss leaves a gap of at most {}.", duration_text(number_of(chain, "gap_us")));
 }
 
 void print_measured(const json::value& measured) {
@@ -77,7 +104,15 @@ int explain(const Arguments& arguments) {
     const json::value status = client::get(client, path);
     print_refusal("Why", field_of(status, "reason").is_string() ? status : chain);
   }
-  for (const json::value& grant : client::list_of(chain, "grants")) print_grant(grant, text_of(chain, "source"));
+  for (const json::value& grant : client::list_of(chain, "grants")) {
+    const std::string role = text_of(grant, "role");
+    print_grant(grant,
+                role == "standby"       ? "Standby"
+                : role == "second_copy" ? "Second copy"
+                                        : "Grant",
+                text_of(chain, "source"));
+  }
+  if (field_of(chain, "exposed").is_object()) print_protection(chain);
   print_measured(field_of(chain, "measured"));
   return kOk;
 }

@@ -46,7 +46,10 @@ std::vector<timetable::Timetable> chosen_tables(const Arguments& arguments, cons
   if (arguments.has("--link") && !plant.find_link(link)) throw InputError("--link: there is no link " + harmless(link));
   std::vector<const Holding*> holdings;
   for (const ChainPtr& chain : snapshot.chains) {
-    for (const Holding& holding : chain->grants) holdings.push_back(&holding);
+    // Fallbacks share their slots with each other, so no one timetable holds them.
+    for (const Holding& holding : chain->grants) {
+      if (!holding.grant->is_fallback()) holdings.push_back(&holding);
+    }
   }
   std::vector<timetable::Timetable> tables = timetable::lay_out(plant, holdings);
   const auto node_of = [&](const timetable::Timetable& table) { return plant.from(table.resource); };

@@ -3,12 +3,14 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <random>
 
 #include "base/machine.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
 #include "format/read.h"
 #include "format/write.h"
+#include "model/timers.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -25,12 +27,25 @@ std::pair<NodeIndex, Micros> read_skew(const std::string& text, const Plant& pla
   return {*node, us};
 }
 
+// The seed picks its place in the first hyperperiod after one second.
+simulator::Failure read_failure(const std::string& id, const Plant& plant, std::uint64_t seed) {
+  const std::optional<NodeIndex> node = plant.find_node(id);
+  const std::optional<LinkIndex> link = plant.find_link(id);
+  if (!node && !link) throw InputError("--fail: the plant has no node or link " + format::quote(id));
+  const Micros hyperperiod_us = plant.timing().hyperperiod_us;
+  return {node ? node_part(*node) : link_part(*link),
+          ceil_div(kSecond, hyperperiod_us) * hyperperiod_us +
+              static_cast<Micros>(std::mt19937_64(seed)() % hyperperiod_us),
+          micros(timers::kTick + timers::kSwitchMargin)};
+}
+
 simulator::Settings settings_of(const Arguments& arguments, const Plant& plant) {
   simulator::Settings settings{.correlated = arguments.has("--correlated")};
   settings.cycles = arguments.integer("--cycles", 1, 1'000'000'000);
   settings.seed = arguments.integer("--seed", 0, INT64_MAX);
   settings.threads = arguments.has("--threads") ? arguments.integer("--threads", 1, 1'024) : usable_cores();
   for (const std::string& skew : arguments.list("--skew")) settings.clock_ahead_us.insert(read_skew(skew, plant));
+  if (arguments.has("--fail")) settings.failure = read_failure(arguments.text("--fail"), plant, settings.seed);
   return settings;
 }
 
@@ -45,7 +60,8 @@ void print_for_a_person(std::vector<Delivery> chains) {
   std::ranges::stable_sort(chains, {}, &Delivery::on_time);
   say("Chains: {}. Cycles of each: {}. On time: {:.5f}%.", chains.size(), chains.front().cycles(),
       percent_on_time(all));
-  say("Missed: {} from jitter, {} in overbooked slots, {} without a grant.", all.jitter, all.lost, all.no_grant);
+  say("Missed: {} from jitter, {} in overbooked slots or on a failed part, {} without a grant.", all.jitter, all.lost,
+      all.no_grant);
   say("Chains on time in less than 99.9% of cycles: {}.", std::ranges::count(chains, false, &Delivery::keeps_promise));
   if (all.on_time == all.cycles()) return;
   if (chains.front().cycles() < kCyclesToJudgeAlone) {
@@ -60,16 +76,45 @@ void print_for_a_person(std::vector<Delivery> chains) {
   }
 }
 
+void print_failure(const Plant& plant, const simulator::Failure& failure, std::span<const ChainPtr> chains,
+                   const std::vector<Delivery>& deliveries) {
+  std::size_t untouched = 0, stopped = 0, went_on = 0;
+  std::uint64_t most_lost = 0;
+  auto delivery = deliveries.begin();
+  for (const ChainPtr& chain : chains) {
+    if (chain->over()) continue;
+    const std::uint64_t lost = (delivery++)->lost;
+    const auto is_hit = [&](const Holding& one) {
+      return !one.grant->is_fallback() && uses(plant, *one.grant, failure.part);
+    };
+    const bool promised =
+        chain->spec->protection != Protection::none && std::ranges::count(chain->exposed, failure.part) == 0;
+    if (lost == 0) {
+      ++(std::ranges::any_of(chain->grants, is_hit) ? went_on : untouched);
+    } else if (!promised) {
+      ++stopped;
+    } else {
+      ++went_on;
+      most_lost = std::max(most_lost, lost);
+    }
+  }
+  say("{} fails at {}. Chains that it does not touch: {}. Stopped until a repair: {}.", plant.part_id(failure.part),
+      duration_text(static_cast<double>(failure.at_us)), untouched, stopped);
+  say("Carried on by a second copy or a fallback: {}, of which none lost more than {}.", went_on,
+      counted(most_lost, "cycle"));
+}
+
 int simulate(const Arguments& arguments) {
   const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
   const simulator::Settings settings = settings_of(arguments, *plant);
-  std::vector<Delivery> chains =
-      simulator::simulate(*plant, format::load_ledger(arguments.text("LEDGER"), *plant), settings);
+  const std::vector<ChainPtr> ledger = format::load_ledger(arguments.text("LEDGER"), *plant);
+  std::vector<Delivery> chains = simulator::simulate(*plant, ledger, settings);
   if (arguments.json()) {
     std::string list;
     format::write_deliveries(list, chains);
     say("{{\"chains\":{}}}", list);
   } else {
+    if (settings.failure) print_failure(*plant, *settings.failure, ledger, chains);
     print_for_a_person(std::move(chains));
   }
   return kOk;
@@ -85,6 +130,7 @@ const Registration kSimulate({
      {"--seed", "The same seed gives the same result", Option::optional, "1"},
      {"--correlated", "Tie the hops' jitters together; a plant without jitter_independent must pass", Option::flag},
      {"--skew", "NODE=US: that node's clock runs so many microseconds ahead", Option::list},
+     {"--fail", "This node or link falls silent after a second, and nothing is repaired"},
      {"--threads", "[default: one for each core]"}},
     simulate,
 });

@@ -21,6 +21,10 @@ void print_for_a_person(const analysis::Audit& audit) {
   }
   say("Chains held: {}. Grants: {}. Worst chance of a miss: {:.3g}. Compute booked: {:.1f}%.", audit.chains,
       audit.grants, audit.worst_miss_bound, 100 * audit.compute_booked);
+  if (audit.protected_chains + audit.lacking_protection > 0) {
+    say("Chains that survive every single failure that they asked to: {}. Lacking protection: {}. Fallbacks: {}.",
+        audit.protected_chains, audit.lacking_protection, audit.fallbacks);
+  }
   if (audit.cutting_frames > 0) {
     say("Grants that are proven only if frames may be cut, which Ethernet cannot do: {}.", audit.cutting_frames);
   }
@@ -36,6 +40,9 @@ int verify(const Arguments& arguments) {
     print_json({{"ok", audit.faults.empty()},
                 {"chains", audit.chains},
                 {"grants", audit.grants},
+                {"fallbacks", audit.fallbacks},
+                {"protected", audit.protected_chains},
+                {"lacking_protection", audit.lacking_protection},
                 {"grants_cutting_frames", audit.cutting_frames},
                 {"worst_miss_bound", audit.worst_miss_bound},
                 {"compute_booked", audit.compute_booked},
@@ -49,7 +56,7 @@ int verify(const Arguments& arguments) {
 const Registration kVerify({
     "Offline",
     "verify",
-    "Check a ledger's paths, proofs and capacity; exit 1 on a fault",
+    "Check a ledger's paths, proofs, capacity and protection; exit 1 on a fault",
     {{"PLANT", "The plant's file", Option::required},
      {"LEDGER", "A ledger from `schedule` or GET /v1/ledger, or - for standard input", Option::required}},
     verify,

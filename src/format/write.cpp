@@ -135,13 +135,7 @@ void open_grant(std::string& out, const Grant& grant, const Plant& plant) {
 }
 
 void put_parts(std::string& out, std::string_view key, const std::vector<PartIndex>& parts, const Plant& plant) {
-  out += key;
-  for (const bool links : {false, true}) {
-    out += links ? R"(,"links":)" : R"({"nodes":)";
-    write_list(out, parts | std::views::filter([&](PartIndex part) { return is_link_part(part) == links; }),
-               [&](PartIndex part) { write_string(out, plant.part_id(part)); });
-  }
-  out += '}';
+  write_parts(out += key, parts, plant);
 }
 
 // Grants stand in the order of their health, so the second may be a dead one that only awaits its verdict.
@@ -206,6 +200,15 @@ void put_controllers(std::string& out, const std::vector<std::string>& controlle
 }
 
 }  // namespace
+
+void write_parts(std::string& out, const std::vector<PartIndex>& parts, const Plant& plant) {
+  for (const bool links : {false, true}) {
+    out += links ? R"(,"links":)" : R"({"nodes":)";
+    write_list(out, parts | std::views::filter([&](PartIndex part) { return is_link_part(part) == links; }),
+               [&](PartIndex part) { write_string(out, plant.part_id(part)); });
+  }
+  out += '}';
+}
 
 void write_profile(std::string& out, const Jitter& profile) {
   write_string(out, profile.name);

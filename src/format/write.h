@@ -14,6 +14,7 @@ namespace hollowmere::format {
 
 void write_layout(std::string& out, const Layout& layout);    // without removed parts
 void write_profile(std::string& out, const Jitter& profile);  // as a member of an object: "name":{...}
+void write_parts(std::string& out, const std::vector<PartIndex>& parts, const Plant& plant);  // "nodes" and "links"
 void write_spec(std::string& out, const Spec& spec, const Plant& plant);
 void write_event(std::string& out, const Event& event, const Plant& plant);
 void write_status(std::string& out, const Chain& chain, const Plant& plant);

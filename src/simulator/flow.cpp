@@ -1,6 +1,8 @@
 #include "simulator/flow.h"
 
 #include <xxhash.h>
+#include <algorithm>
+#include <array>
 
 #include "simulator/physics.h"
 
@@ -14,16 +16,40 @@ Flow::Flow(const Plant& plant, const Chain& chain, const Settings& settings)
       source_ahead_us_(clock_ahead_us(spec_.source)),
       key_(XXH64(spec_.id.data(), spec_.id.size(), mix(settings.seed))),
       delivery_{.id = spec_.id} {
+  std::size_t copies = spec_.standby || spec_.protection == Protection::full ? 2 : 1;
   for (const Holding& holding : chain.grants) {
-    if (paths_.size() == (spec_.standby ? 2U : 1U)) break;
     if (holding.phase == Phase::draining || *holding.spec != spec_) continue;
-    if (std::optional<Path> path = trace(*holding.grant)) paths_.push_back(std::move(*path));
+    if (holding.grant->is_fallback()) {
+      if (settings.failure) add_fallback(*holding.grant, *settings.failure);
+    } else if (std::optional<Path> path = copies > 0 ? trace(holding.grant) : std::nullopt) {
+      paths_.push_back(std::move(*path));
+      --copies;
+    }
   }
 }
 
+// A node that misses a neighbour cannot tell a dead link from a dead node behind it.
+void Flow::add_fallback(const Grant& fallback, const Failure& failure) {
+  const auto is_started_by = [&](PartIndex covered) {
+    if (covered == failure.part || is_link_part(covered) || !is_link_part(failure.part)) return covered == failure.part;
+    return !paths_.empty() && std::ranges::any_of(paths_.front().grant->hops, [&](const Hop& hop) {
+      return part_of(hop.resource) == failure.part && node_part(plant_.to(hop.resource)) == covered;
+    });
+  };
+  if (std::ranges::none_of(fallback.covers, is_started_by)) return;
+  Grant running = fallback;
+  running.covers.clear();
+  std::optional<Path> path = trace(std::make_shared<const Grant>(std::move(running)));
+  if (!path || fallback.hops[fallback.kept_at].runs.empty()) return;
+  const Micros turn_us = Micros{fallback.hops[fallback.kept_at].runs.front().first} * plant_.timing().slot_us;
+  path->from_us = failure.at_us + failure.detection_us - turn_us;
+  paths_.push_back(std::move(*path));
+}
+
 // Nothing if a message would be left standing on the way.
-std::optional<Flow::Path> Flow::trace(const Grant& grant) const {
-  Path path{&grant, {}};
+std::optional<Flow::Path> Flow::trace(const GrantPtr& held) const {
+  const Grant& grant = *held;
+  Path path{held, {}};
   NodeIndex at = spec_.source;
   std::size_t stages_done = 0;
   bool forwards = true;
@@ -34,6 +60,8 @@ std::optional<Flow::Path> Flow::trace(const Grant& grant) const {
     const std::int64_t work = is_link ? message_bytes(spec_, grant, stages_done)
                                       : job_slots(spec_.stages[stages_done], node, plant_.timing().slot_us);
     Leg& leg = path.legs.emplace_back(Leg{&hop, work, clock_ahead_us(at), 0, &plant_.jitter(node.jitter), nullptr});
+    const std::array touched{node_part(at), part_of(hop.resource), node_part(plant_.to(hop.resource))};
+    leg.fails = settings_.failure && std::ranges::count(touched, settings_.failure->part) > 0;
     at = plant_.to(hop.resource);
     forwards = !is_link || plant_.nodes()[at].kind == NodeKind::network_switch;
     if (!is_link) {
@@ -57,7 +85,7 @@ Micros Flow::clock_ahead_us(NodeIndex node) const {
 std::vector<const Grant*> Flow::grants() const {
   std::vector<const Grant*> grants;
   grants.reserve(paths_.size());
-  for (const Path& path : paths_) grants.push_back(path.grant);
+  for (const Path& path : paths_) grants.push_back(path.grant.get());
   return grants;
 }
 
@@ -76,7 +104,8 @@ Micros Flow::next_release_us() const {
 
 // The uniform number for one of the `places` where a copy meets jitter. Place 0 is the source, which copies share.
 double Flow::draw(std::uint64_t instance, std::size_t copy, std::size_t place, std::size_t places) const {
-  if (!settings_.correlated) return uniform(mix(instance + (place == 0 ? 0 : 2 * place + copy)));
+  if (!settings_.correlated)
+    return uniform(mix(instance + (place == 0 ? 0 : std::max<std::size_t>(paths_.size(), 2) * place + copy)));
   const std::uint64_t turn = cycle_ % 2 == 0 ? 0 : UINT64_MAX / places * place;
   return uniform(instance + turn);
 }
@@ -84,6 +113,8 @@ double Flow::draw(std::uint64_t instance, std::size_t copy, std::size_t place, s
 // Times are true times from the start of the instance's period; each node reads its slots off its own clock.
 Flow::Fate Flow::travel(std::size_t copy, std::uint64_t instance) const {
   const Path& path = paths_[copy];
+  const Micros origin_us = static_cast<Micros>(cycle_) * spec_.period_us;
+  if (origin_us < path.from_us) return Fate::no_path;
   const Micros slot_us = plant_.timing().slot_us;
   const std::size_t places = path.legs.size() + 1;
   const Micros release_us = path.grant->release_us - source_ahead_us_;
@@ -100,11 +131,12 @@ Flow::Fate Flow::travel(std::size_t copy, std::uint64_t instance) const {
       const std::optional<std::int64_t> alone = done;
       const auto origin = static_cast<std::int64_t>(cycle_ * (spec_.period_us / slot_us));
       done = leg.meter->carry(*leg.hop, origin, ready, (due_us + leg.clock_ahead_us) / slot_us, leg.work, framing);
-      if (done != alone && alone && *alone * slot_us - leg.clock_ahead_us <= due_us) miss = Fate::crowded_out;
+      if (done != alone && alone && *alone * slot_us - leg.clock_ahead_us <= due_us) miss = Fate::lost;
     }
     if (!done) return miss;
     now_us = *done * slot_us - leg.clock_ahead_us + leg.delay_us;
     now_us += draw_jitter(*leg.jitter, draw(instance, copy, ++place, places));
+    if (leg.fails && origin_us + now_us >= settings_.failure->at_us) return Fate::lost;
   }
   return now_us <= due_us ? Fate::on_time : miss;
 }
@@ -119,7 +151,7 @@ void Flow::run_cycle() {
     missed_in_a_row_ = 0;
     return;
   }
-  ++(fate == Fate::late ? delivery_.jitter : fate == Fate::crowded_out ? delivery_.lost : delivery_.no_grant);
+  ++(fate == Fate::late ? delivery_.jitter : fate == Fate::lost ? delivery_.lost : delivery_.no_grant);
   delivery_.longest_gap_cycles = std::max(delivery_.longest_gap_cycles, ++missed_in_a_row_);
 }
 

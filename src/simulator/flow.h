@@ -10,7 +10,7 @@
 
 namespace hollowmere::simulator {
 
-// The instances of one chain, on its grant and on its standby if it has one.
+// The instances of one chain, on its grant, its standby or second copy, and the fallbacks that a failure starts.
 // Aligned so that threads which run neighbouring flows do not write to one cache line.
 class alignas(64) Flow {
  public:
@@ -29,7 +29,7 @@ class alignas(64) Flow {
 
  private:
   // Best first: a chain's cycle ends as the best of its copies does.
-  enum class Fate : std::uint8_t { on_time, late, crowded_out, no_path };
+  enum class Fate : std::uint8_t { on_time, late, lost, no_path };
 
   struct Leg {
     const Hop* hop;
@@ -38,14 +38,17 @@ class alignas(64) Flow {
     Micros delay_us;
     const Jitter* jitter;
     Meter* meter;
+    bool fails = false;
   };
 
   struct Path {
-    const Grant* grant;
+    GrantPtr grant;
     std::vector<Leg> legs;
+    Micros from_us = -kNever;  // it carries only the instances whose period starts then or later
   };
 
-  [[nodiscard]] std::optional<Path> trace(const Grant& grant) const;
+  [[nodiscard]] std::optional<Path> trace(const GrantPtr& grant) const;
+  void add_fallback(const Grant& fallback, const Failure& failure);
   [[nodiscard]] Micros clock_ahead_us(NodeIndex node) const;
   [[nodiscard]] double draw(std::uint64_t instance, std::size_t copy, std::size_t place, std::size_t places) const;
   [[nodiscard]] Fate travel(std::size_t copy, std::uint64_t instance) const;

@@ -1,8 +1,8 @@
 #include "model/protection.h"
 
 #include <gtest/gtest.h>
-#include <set>
 
+#include "analysis/survival.h"
 #include "planner/desk.h"
 
 namespace hollowmere::planner {
@@ -25,32 +25,6 @@ Spec protect(Spec spec, Protection level) {
   return spec;
 }
 
-// Whether the topology has any way for the chain without the part, by flooding it stage after stage.
-bool has_way_around(const Plant& plant, const Spec& spec, PartIndex part) {
-  if (part == node_part(spec.source) || part == node_part(spec.sink)) return false;
-  const auto reached_from = [&](const std::set<NodeIndex>& senders) {
-    std::set<NodeIndex> reached;
-    for (std::vector<NodeIndex> queue(senders.begin(), senders.end()); !queue.empty();) {
-      const NodeIndex node = queue.back();
-      queue.pop_back();
-      for (const Plant::Port& port : plant.ports(node)) {
-        if (link_part(port.link) == part || node_part(port.to) == part || !reached.insert(port.to).second) continue;
-        if (plant.nodes()[port.to].kind == NodeKind::network_switch) queue.push_back(port.to);
-      }
-    }
-    return reached;
-  };
-  std::set<NodeIndex> senders{spec.source};
-  for (const Stage& stage : spec.stages) {
-    senders.merge(reached_from(senders));
-    std::erase_if(senders, [&](NodeIndex node) {
-      return plant.nodes()[node].kind != NodeKind::edge || !analysis::has_labels(plant.nodes()[node], stage) ||
-             !analysis::allows(stage, node);
-    });
-  }
-  return reached_from(senders).contains(spec.sink);
-}
-
 TEST(Protection, OnRandomPlantsEveryAvoidablePartIsSurvivedAndEachFailureFits) {
   std::size_t fallbacks = 0;
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
@@ -70,7 +44,7 @@ TEST(Protection, OnRandomPlantsEveryAvoidablePartIsSurvivedAndEachFailureFits) {
       if (grants == nullptr) continue;
       all.insert(all.end(), grants->begin(), grants->end());
       for (const PartIndex part : exposure(desk, spec, *grants).exposed)
-        EXPECT_FALSE(is_named_by(spec.protection, plant, part) && has_way_around(plant, spec, part)) << seed;
+        EXPECT_FALSE(is_named_by(spec.protection, plant, part) && analysis::has_way_around(plant, spec, part)) << seed;
       for (const GrantPtr& grant : *grants) {
         fallbacks += grant->is_fallback() ? 1 : 0;
         for (const PartIndex part : grant->covers) EXPECT_FALSE(uses(plant, *grant, part)) << seed;

@@ -1,0 +1,69 @@
+#include "analysis/survival.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <algorithm>
+
+#include "analysis/proof.h"
+#include "model/protection.h"
+
+namespace hollowmere::analysis {
+namespace {
+
+using Nodes = absl::flat_hash_set<NodeIndex>;
+
+bool avoids(const Plant::Port& port, PartIndex part) {
+  return link_part(port.link) != part && node_part(port.to) != part;
+}
+
+// Only switches forward.
+Nodes reached_from(const Plant& plant, const Nodes& senders, PartIndex without) {
+  Nodes reached;
+  for (std::vector<NodeIndex> queue(senders.begin(), senders.end()); !queue.empty();) {
+    const NodeIndex node = queue.back();
+    queue.pop_back();
+    for (const Plant::Port& port : plant.ports(node)) {
+      if (avoids(port, without) && reached.insert(port.to).second &&
+          plant.nodes()[port.to].kind == NodeKind::network_switch) {
+        queue.push_back(port.to);
+      }
+    }
+  }
+  return reached;
+}
+
+}  // namespace
+
+bool has_way_around(const Plant& plant, const Spec& spec, PartIndex part) {
+  for (const NodeIndex end : {spec.source, spec.sink}) {
+    const auto is_open = [&](const Plant::Port& port) { return avoids(port, part); };
+    if (part == node_part(end) || std::ranges::none_of(plant.ports(end), is_open)) return false;
+  }
+  Nodes senders{spec.source};
+  for (const Stage& stage : spec.stages) {
+    Nodes hosts = reached_from(plant, senders, part);
+    hosts.merge(senders);
+    absl::erase_if(hosts, [&](NodeIndex index) {
+      const Node& node = plant.nodes()[index];
+      return node.kind != NodeKind::edge || !has_labels(node, stage) || !allows(stage, index);
+    });
+    senders = std::move(hosts);
+  }
+  return reached_from(plant, senders, part).contains(spec.sink);
+}
+
+std::vector<PartIndex> unsurvived_parts(const Plant& plant, const Chain& chain) {
+  if (chain.spec->protection == Protection::none) return {};
+  std::vector<Grant> present;
+  for (const Holding& holding : chain.grants) {
+    if (holding.phase != Phase::draining && *holding.spec == *chain.spec)
+      present.emplace_back(*holding.grant).unavoidable.clear();
+  }
+  std::vector<const Grant*> grants;
+  grants.reserve(present.size());
+  for (const Grant& grant : present) grants.push_back(&grant);
+  std::vector<PartIndex> parts = exposure_of(plant, *chain.spec, grants).missing;
+  std::erase_if(parts, [&](PartIndex part) { return !has_way_around(plant, *chain.spec, part); });
+  return parts;
+}
+
+}  // namespace hollowmere::analysis
