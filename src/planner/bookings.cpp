@@ -127,7 +127,7 @@ void Bookings::count(const Grant& grant, std::int32_t sign) {
   for (const Hop& hop : grant.hops) {
     if (is_link_resource(hop.resource)) continue;
     jobs_ = {jobs_.sum + total_of(hop) * repeats, jobs_.count + sign};
-    for (const Run& run : hop.runs) lengths_.add(run.count, sign);
+    for (const Run& run : hop.runs) surveys_by_period_[period].job_lengths.add(run.count, sign);
   }
 }
 
@@ -212,13 +212,13 @@ float Bookings::job_pressure() const {
 }
 
 void Bookings::focus(std::int32_t period) {
-  lengths_.refresh();
-  if (period == period_) return;
-  period_ = period;
-  surveys_ = &surveys_by_period_[period];
-  surveys_->nodes.resize(edges_.size());
-  surveys_->districts.resize(districts_.size());
-  scratch_.resize(period);
+  if (std::exchange(period_, period) != period) {
+    surveys_ = &surveys_by_period_[period];
+    surveys_->nodes.resize(edges_.size());
+    surveys_->districts.resize(districts_.size());
+    scratch_.resize(period);
+  }
+  surveys_->job_lengths.refresh();
 }
 
 void Bookings::prefetch(ResourceIndex resource) const {
@@ -297,9 +297,15 @@ void Bookings::survey(NodeIndex edge, Vacancy& vacancy) {
 }
 
 void Bookings::survey_district(std::uint32_t district) {
-  DistrictSurvey& survey = surveys_->districts[district] = {.version = districts_[district].version};
-  for (const NodeIndex edge : topology_.members_of(district))
-    survey.longest = std::max(survey.longest, vacancy(edge).longest);
+  DistrictSurvey& survey = surveys_->districts[district];
+  survey.version = districts_[district].version;
+  std::vector<std::int32_t>& lengths = survey.lengths;
+  lengths.clear();
+  for (const NodeIndex edge : topology_.members_of(district)) {
+    for (const Gap& gap : vacancy(edge).gaps) lengths.push_back(gap.length);
+  }
+  std::ranges::sort(lengths, std::greater());
+  lengths.erase(std::unique(lengths.begin(), lengths.end()), lengths.end());
 }
 
 bool Bookings::has_frames(ResourceIndex resource, std::uint32_t number, std::int64_t bytes) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -71,15 +72,17 @@ class Bookings {
     if (surveys_->nodes[number].version != versions_[number]) survey(edge, surveys_->nodes[number]);
     return surveys_->nodes[number];
   }
-  // The longest gap on any of its nodes.
-  std::int32_t longest_gap(std::uint32_t district) {
-    if (borrowing_ != nullptr) return INT32_MAX;
+  // The lengths of the gaps on its nodes, each once, from the longest down. Nothing while room is borrowed.
+  std::optional<std::span<const std::int32_t>> gap_lengths(std::uint32_t district) {
+    if (borrowing_ != nullptr) return std::nullopt;
     if (surveys_->districts[district].version != districts_[district].version) survey_district(district);
-    return surveys_->districts[district].longest;
+    return surveys_->districts[district].lengths;
   }
   // Whether a link's free bytes lie so that they can take a message's frames, in whatever order.
   bool has_frames(ResourceIndex resource, std::uint32_t number, std::int64_t bytes);
-  [[nodiscard]] float misfit(std::int32_t gap, std::int32_t length) const { return lengths_.misfit(gap, length); }
+  [[nodiscard]] float misfit(std::int32_t gap, std::int32_t length) const {
+    return surveys_->job_lengths.misfit(gap, length);
+  }
   [[nodiscard]] const Occupancy& occupancy() const { return occupancy_; }
   [[nodiscard]] const LoadedPrograms& programs() const { return occupancy_.programs(); }
   [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const { return occupancy_.booked_for(chain); }
@@ -117,7 +120,7 @@ class Bookings {
   };
   struct DistrictSurvey {
     std::uint32_t version = 0;
-    std::int32_t longest = 0;
+    std::vector<std::int32_t> lengths;
   };
   struct LinkSurvey {
     std::uint32_t version = 0;
@@ -125,6 +128,7 @@ class Bookings {
   };
   // What has been worked out for one period. Each part holds while its version is the resource's.
   struct Surveys {
+    JobLengths job_lengths;
     std::vector<Vacancy> nodes;
     std::vector<DistrictSurvey> districts;
     absl::flat_hash_map<std::uint32_t, LinkSurvey> links;  // only those that are nearly full
@@ -162,11 +166,10 @@ class Bookings {
   std::int64_t node_load_ = 0;
   Mean frames_;
   Mean jobs_;
-  JobLengths lengths_;
   std::map<std::int32_t, std::int64_t> periods_;  // how many grants have each
 
   std::int32_t period_ = 0;
-  absl::flat_hash_map<std::int32_t, Surveys> surveys_by_period_;
+  std::map<std::int32_t, Surveys> surveys_by_period_;
   Surveys* surveys_ = nullptr;
   std::vector<std::int32_t> scratch_;
   const Borrowing* borrowing_ = nullptr;

@@ -81,7 +81,7 @@ void BoundSearch::expand(LabelIndex index) {
   const NodeIndex taken = view_ == apart ? last_host(index) : spec_->source;
   if (layer_ > 0 && view_ != apart && !topology_.is_switch(node) && may_host(node)) run_stage(index);
   for (const Topology::Bay& bay : exits.bays) {
-    if (!costs_.has_gap_in(bay.district, costs_.job_in(bay.district))) continue;
+    if (costs_.least_node_cost(bay.district, costs_.job_in(bay.district)) == kUnusable) continue;
     for (const Arc& arc : bay.arcs) {
       effort_.spend(10);
       if (arc.to == taken || costs_.link_cost(arc) == kUnusable || !may_host(arc.to)) continue;

@@ -20,7 +20,7 @@ constexpr float kLateCost = 10;  // of each slot past the deadline
 constexpr float kDetourWeight = 6;
 constexpr float kTravelWeight = 0.02F;
 // The search stops looking further once it has a job for about this share of the plant's average price.
-constexpr float kBargain = 1.2F;
+constexpr float kBargain = 1.5F;
 // A way is past the horizon if it is late even when its jitter costs only these shares of a guard on each hop: without
 // ladders, and with them. Both are below what routes were seen to need.
 constexpr float kLeastGuard = 0.8F;
@@ -192,6 +192,20 @@ float CostModel::node_cost(NodeIndex node, std::uint32_t number, const Job& job,
   }
   const Strike strike = strike_on(node_resource(node));
   return cost + strike.count * (2 * job.cost() + kHopCost) + strike.fee;
+}
+
+float CostModel::least_node_cost(std::uint32_t district, const Job& job) {
+  if (job.slots == 0) return kUnusable;
+  const auto lengths = filter_.empty ? std::nullopt : bookings_.gap_lengths(district);
+  if (!lengths) return job.cost();
+  if (lengths->empty() || lengths->front() < job.slots) return kUnusable;
+  if (aim_ == Aim::quick) return job.cost();
+  float least = kUnusable;
+  for (const std::int32_t length : *lengths) {
+    if (length < job.slots) break;
+    least = std::min(least, bookings_.misfit(length, job.slots));
+  }
+  return job.cost() + job.price * least;
 }
 
 std::int64_t CostModel::places_on(NodeIndex node, const Job& job) {

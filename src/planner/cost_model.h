@@ -75,10 +75,8 @@ class CostModel {
                                 std::span<const std::int32_t> own = {});
   // How many such jobs the node has room for.
   [[nodiscard]] std::int64_t places_on(NodeIndex node, const Job& job);
-  // False if the job may not run there, or no node has a gap for it.
-  [[nodiscard]] bool has_gap_in(std::uint32_t district, const Job& job) {
-    return job.slots > 0 && (filter_.empty || bookings_.longest_gap(district) >= job.slots);
-  }
+  // No node of the district costs less. It is kUnusable if the job may not run there, or no node has a gap for it.
+  [[nodiscard]] float least_node_cost(std::uint32_t district, const Job& job);
   // Whether the node can load the programs of all these layers' stages together.
   [[nodiscard]] bool has_memory(NodeIndex node, std::span<const std::size_t> layers) const;
   [[nodiscard]] bool needs_memory() const { return stage_->memory_mb > 0; }

@@ -49,18 +49,23 @@ void JobLengths::add(std::int32_t length, std::int32_t sign) {
   if (index >= counts_.size()) counts_.resize(index + 1);
   counts_[index] += sign;
   jobs_ += sign;
+  total_ += sign * static_cast<std::int64_t>(index);
   changed_ = true;
 }
 
+// A gap counts as wasted if two jobs in a row are too long for it. It also costs a part of a job's length just for
+// being there, so that an exact fit stands out.
 void JobLengths::refresh() {
+  constexpr float kGapToll = 0.3F;
   if (!std::exchange(changed_, false)) return;
   waste_.assign(counts_.size() + 1, 0);
   const float share = 1 / static_cast<float>(std::max<std::int64_t>(jobs_, 1));
+  const float toll = kGapToll * static_cast<float>(total_) * share;
   std::int64_t longer = jobs_;
-  for (std::size_t gap = 0; gap < counts_.size() && longer > 0; ++gap) {
+  for (std::size_t gap = 1; gap < counts_.size() && longer > 0; ++gap) {
     longer -= counts_[gap];
-    // A gap is wasted as often as the job that asks for it is too long.
-    waste_[gap] = static_cast<float>(gap) * static_cast<float>(longer) * share;
+    const float too_long = static_cast<float>(longer) * share;
+    waste_[gap] = (static_cast<float>(gap) + toll) * too_long * too_long;
   }
 }
 

@@ -23,7 +23,7 @@ void find_gaps(std::span<const std::int32_t> free, Gaps& gaps);
 // The gaps' lengths once each job in turn has taken the smallest that has room for it, if all find one.
 std::optional<Gaps> left_beside(Gaps gaps, std::span<const std::int32_t> jobs);
 
-// Learns the lengths of the booked jobs, and from them how much of a gap is likely to stay unused.
+// Learns the lengths of the booked jobs of one period, and from them how much of a gap is likely to stay unused.
 class JobLengths {
  public:
   void add(std::int32_t length, std::int32_t sign);
@@ -40,6 +40,7 @@ class JobLengths {
 
   std::vector<std::int32_t> counts_;  // by length
   std::int64_t jobs_ = 0;
+  std::int64_t total_ = 0;  // of their lengths
   bool changed_ = false;
   std::vector<float> waste_{0};
 };

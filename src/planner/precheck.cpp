@@ -46,7 +46,7 @@ bool Precheck::has_nodes(const Spec& spec, std::size_t layer) {
   for (std::uint32_t district = 0; district < topology_.district_count() && wanted > 0; ++district) {
     const Job job = costs_.job_in(district);
     effort_.spend(5);
-    if (!costs_.has_gap_in(district, job)) continue;
+    if (costs_.least_node_cost(district, job) == kUnusable) continue;
     for (const NodeIndex node : topology_.members_of(district)) count_places(node, job);
   }
   return wanted <= 0;

@@ -12,8 +12,6 @@ constexpr std::size_t kInSight = 1100;
 constexpr std::size_t kCompared = 160;
 constexpr int kSecondThoughts = 24;
 constexpr int kFarFromHome = 48;
-// An exact fit can make a job cheaper, by about this share, than its district's price says.
-constexpr float kFitBonus = 0.3F;
 
 std::size_t size_of(const Topology::Bay& bay) { return bay.arcs.size() + 16; }
 
@@ -144,9 +142,7 @@ void Router::find_hosts() {
       continue;
     }
     const Entry entry = pop(bays_);
-
-    const float bonus = kFitBonus * costs_.job_in(entry.bay->district).cost();
-    if (!thorough_ && entry.key - bonus >= best_key_) return;
+    if (!thorough_ && entry.key >= best_key_) return;
     if ((hints_.shares > 1 && scan_bay(entry, hints_.shares)) || scan_bay(entry, 1)) {
       compared += size_of(*entry.bay);
     } else {
@@ -227,8 +223,9 @@ void Router::reach_sink(LabelIndex from) {
 void Router::queue_bay(LabelIndex from, const Topology::Bay& bay) {
   PathCost path = labels_[from].path;
   const Job job = costs_.job_in(bay.district);
-  if (!costs_.has_gap_in(bay.district, job) || !costs_.add_link(path, bay.arcs.front(), costs_.least_link_cost()) ||
-      !costs_.add_job(path, job, bay.job_transit, job.cost())) {
+  const float cost = costs_.least_node_cost(bay.district, job);
+  if (cost == kUnusable || !costs_.add_link(path, bay.arcs.front(), costs_.least_link_cost()) ||
+      !costs_.add_job(path, job, bay.job_transit, cost)) {
     return;
   }
   const float key = costs_.score_after_job(path, distance_after_host(labels_[from].number));
