@@ -93,9 +93,4 @@ std::vector<Testimony> Evidence::answer(const std::vector<Inquiry>& inquiries) c
   return newer;
 }
 
-const Testimony& Evidence::of(NodeIndex node) const {
-  static const Testimony kNothing;
-  return node < nodes_.size() ? nodes_[node].testimony : kNothing;
-}
-
 }  // namespace hollowmere::health

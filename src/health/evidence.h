@@ -47,7 +47,9 @@ class Evidence {
   [[nodiscard]] std::vector<Testimony> answer(const std::vector<Inquiry>& inquiries) const;
 
   // An empty one for a node that has never been heard.
-  [[nodiscard]] const Testimony& of(NodeIndex node) const;
+  [[nodiscard]] const Testimony& of(NodeIndex node) const {
+    return node < nodes_.size() ? nodes_[node].testimony : nothing_;
+  }
 
   // This controller has started, or been stalled, at this time. It may have missed what was said before.
   PlantTime listening_since;
@@ -61,6 +63,7 @@ class Evidence {
   bool take(const Plant& plant, Testimony testimony, bool relayed, PlantTime now);
 
   std::vector<Entry> nodes_;
+  Testimony nothing_;
 };
 
 }  // namespace hollowmere::health

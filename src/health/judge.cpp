@@ -29,12 +29,13 @@ class Evaluation {
         present_(present),
         now_(now),
         links_(plant.links().size()),
+        of_note_(plant.nodes().size()),
         missed_(plant.nodes().size(), Condition::healthy),
         ways_(plant.nodes().size()) {
-    for (LinkIndex link = 0; link < links_.size(); ++link) links_[link] = judge_link(link);
+    judge_links();
     find_missed_agents();
     find_ways();
-    list_last_words();
+    if (!all_alive_) list_last_words();
   }
 
   [[nodiscard]] ledger::SetHealth verdicts() const {
@@ -43,8 +44,10 @@ class Evaluation {
       if (verdict.condition != present_[part].condition && plant_.has_part(part))
         set.verdicts.push_back({part, verdict.condition, micros(verdict.since)});
     };
-    for (LinkIndex link = 0; link < links_.size(); ++link) add(link_part(link), links_[link]);
-    for (NodeIndex node = 0; node < ways_.size(); ++node) add(node_part(node), judge_node(node));
+    for (const LinkIndex link : judged_links_) add(link_part(link), links_[link]);
+    for (NodeIndex node = 0; node < ways_.size(); ++node) {
+      if (of_note_[node] || !is_alive(node)) add(node_part(node), judge_node(node));
+    }
     return set;
   }
 
@@ -63,6 +66,27 @@ class Evaluation {
   [[nodiscard]] bool is_starting(NodeIndex witness, LinkIndex link) const {
     const LinkReport* report = report_of(witness, link);
     return report != nullptr && report->state == LinkState::starting;
+  }
+
+  // Nearly all of a plant is healthy and unreported, and stays so.
+  void judge_links() {
+    PartIndex part = 0;
+    present_.for_each([&](const Health& health) {
+      if (health.condition != Condition::healthy && plant_.has_part(part)) {
+        if (is_link_part(part)) judged_links_.push_back(index_of_part(part));
+        if (!is_link_part(part)) of_note_[index_of_part(part)] = true;
+      }
+      ++part;
+    });
+    for (NodeIndex node = 0; node < of_note_.size(); ++node) {
+      for (const LinkReport& report : evidence_.of(node).reports) judged_links_.push_back(report.link);
+    }
+    std::ranges::sort(judged_links_);
+    judged_links_.erase(std::ranges::unique(judged_links_).begin(), judged_links_.end());
+    for (const LinkIndex link : judged_links_) {
+      links_[link] = judge_link(link);
+      of_note_[plant_.links()[link].a] = of_note_[plant_.links()[link].b] = true;
+    }
   }
 
   // A link is what the worse of its ends says. With no word from either, it stays as it is.
@@ -135,7 +159,7 @@ class Evaluation {
 
   void find_missed_agents() {
     std::vector<bool> seen(missed_.size());
-    for (LinkIndex link = 0; link < links_.size(); ++link) {
+    for (const LinkIndex link : judged_links_) {
       if (!is_silent(links_[link].condition)) continue;
       for (const NodeIndex end : {plant_.links()[link].a, plant_.links()[link].b}) {
         if (seen[end] || !evidence_.of(end).exists()) continue;
@@ -158,6 +182,7 @@ class Evaluation {
         pending.push_back(node);
       }
     }
+    all_alive_ = pending.empty();
     for (std::size_t next = 0; next < pending.size(); ++next) {
       const NodeIndex node = pending[next];
       const std::optional<Condition> before = ways_[node];
@@ -242,30 +267,19 @@ class Evaluation {
   const SharedVector<Health>& present_;
   PlantTime now_;
   std::vector<Verdict> links_;
+  std::vector<LinkIndex> judged_links_;         // the others are healthy
+  std::vector<bool> of_note_;                   // by node: it is not healthy, or one of its links was judged
   std::vector<Condition> missed_;               // by node
   std::vector<std::optional<Condition>> ways_;  // by node; nothing if there is no way at all
-  std::ptrdiff_t plant_size_ = 0;               // in switches and edge nodes
-  std::vector<PlantTime> last_words_;           // of those that are not heard, ascending
+  bool all_alive_ = false;
+  std::ptrdiff_t plant_size_ = 0;      // in switches and edge nodes
+  std::vector<PlantTime> last_words_;  // of those that are not heard, ascending
 };
-
-// The usual case, which spares a large plant the walk over every link.
-bool all_is_well(const Plant& plant, const Evidence& evidence, const SharedVector<Health>& present, PlantTime now) {
-  for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
-    const Testimony& last = evidence.of(node);
-    if (!last.reports.empty() || (now - last.sent() >= timers::kOverdueAfter && plant.has_part(node_part(node))))
-      return false;
-  }
-  for (PartIndex part = 0; part < present.size(); ++part) {
-    if (present[part].condition != Condition::healthy) return false;
-  }
-  return true;
-}
 
 }  // namespace
 
 ledger::SetHealth judge(const Plant& plant, const Evidence& evidence, const SharedVector<Health>& present,
                         PlantTime now) {
-  if (all_is_well(plant, evidence, present, now)) return {};
   return Evaluation(plant, evidence, present, now).verdicts();
 }
 

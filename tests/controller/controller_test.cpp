@@ -165,7 +165,11 @@ TEST_F(Controllers, WithoutALeaderNothingIsGrantedOrReadAndOverloadIsTurnedAway)
 }
 
 TEST_F(Controllers, APlantChangeGoesAheadUnlessAGrantMadeMeanwhileWouldBreak) {
+  const protocol::Hello hello{.nodes = {"sw", "edge-a", "edge-b", "edge-c"}};
+  members[0]->on_agent(1, encode(protocol::ToController(hello)), now);
   const auto change_while_admitting = [&](const std::string& id, auto edit) {
+    const protocol::Heartbeat heartbeat{.plant_us = now, .links = {{kSwitch, kCamera, kPlc, kEdgeA, kEdgeB, kEdgeC}}};
+    members[0]->on_agent(1, encode(protocol::ToController(heartbeat)), now);
     auto layout = std::make_shared<Layout>(ledger().plant().layout());
     edit(layout->links[link_to(kCamera)]);
     const ledger::Tables& tables = ledger().tables();

@@ -1,0 +1,92 @@
+#include "feed/feed.h"
+
+#include <gmock/gmock.h>
+
+#include "base/codec.h"
+#include "support/small_plant.h"
+
+namespace hollowmere::feed {
+namespace {
+
+using namespace hollowmere::testing;
+using namespace protocol;
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+
+// The switch's agent at one controller, whose log commits at once.
+class Feeds : public ::testing::Test, ledger::CommandLog {
+ protected:
+  Feeds() {
+    feed.start_over(ledger.tables());
+    say(Hello{.nodes = {"sw"}, .address = "here"});
+  }
+
+  void propose(ledger::Command command, Done done) override {
+    ledger.apply(command);
+    for (const ledger::Change& change : ledger.take_changes()) feed.on_change(change, now);
+    if (done) done({});
+  }
+  void barrier(std::function<void()> done) override { done(); }
+
+  void say(const ToController& message) {
+    feed.on_frame(1, encode(message));
+    for (int round = 0; round < 2; ++round) feed.work(ledger, now += 10ms, PlantTime(1s));
+  }
+  void admit(const std::string& id, NodeIndex edge) {
+    GrantPtr grant = grant_on(edge);
+    propose(
+        {ledger::Decide{.steps = {ledger::Put{.spec = share(chain_spec(id)), .grants = {grant}}}, .plant_version = 1}},
+        {});
+  }
+  template <class Message>
+  std::size_t told() {
+    std::size_t count = 0;
+    for (const auto& [id, frame] : feed.take_output(now).frames) {
+      for (Decoder in(frame); !in.done();) count += std::holds_alternative<Message>(in.get<ToAgent>()) ? 1 : 0;
+    }
+    return count;
+  }
+
+  ledger::Ledger ledger{ledger::genesis(small_plant(), 1, true)};
+  delivery::Store counts;
+  std::vector<NodeIndex> heard;
+  Feed feed{*this,
+            counts,
+            {[this](std::uint64_t, const Heartbeat& heartbeat) {
+              heard = heartbeat.links.nodes;
+              return Ack{};
+            }},
+            {}};
+  HostTime now;
+};
+
+TEST_F(Feeds, AHeartbeatNeedsNoSubscriptionAndCountsOnlyForTheAgentsOwnNodes) {
+  say(Heartbeat{.links = {{kSwitch, kCamera, kEdgeA, 99}}});
+  EXPECT_THAT(heard, ElementsAre(kSwitch, kCamera));
+  EXPECT_EQ(told<Ack>(), 0);
+  say(Heartbeat{.wants_ack = true});
+  EXPECT_EQ(told<Ack>(), 1);
+}
+
+TEST_F(Feeds, OnlyASubscriberGetsATableAndChanges) {
+  admit("a", kEdgeA);
+  EXPECT_EQ(told<Install>(), 0);
+  say(Subscribe{1});
+  EXPECT_EQ(told<Table>(), 1);
+  EXPECT_EQ(ledger.tables().addresses[kSwitch], "here");
+  admit("b", kEdgeB);
+  EXPECT_EQ(told<Install>(), 1);
+  say(Unsubscribe{});
+  admit("c", kEdgeC);
+  EXPECT_EQ(told<Install>(), 0);
+}
+
+TEST_F(Feeds, ASourceWhoseClockIsAheadCannotPutAStartIntoTheFuture) {
+  say(Subscribe{1});
+  admit("a", kEdgeA);
+  say(Started{"a", ledger.find("a")->grants.at(0).id, micros(1h)});
+  EXPECT_EQ(ledger.find("a")->grants.at(0).start_us, micros(1s + 10ms));
+}
+
+}  // namespace
+}  // namespace hollowmere::feed

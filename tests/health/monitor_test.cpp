@@ -1,0 +1,78 @@
+#include "health/monitor.h"
+
+#include <gtest/gtest.h>
+#include <array>
+
+#include "support/small_plant.h"
+
+namespace hollowmere::health {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Offer;
+
+// A leader and a follower, whose clocks and progress the test sets.
+class Offers : public ::testing::Test, ledger::CommandLog {
+ protected:
+  Offers() { pass(200ms); }
+
+  void propose(ledger::Command /*command*/, Done /*done*/) override {}
+  void barrier(std::function<void()> /*done*/) override {}
+
+  Monitor::Situation at(replica::Member member) {
+    return {member == 1 ? now + step : now, &tables, {1, 0, false}, applied.at(member), true};
+  }
+
+  void pass(Duration time) {
+    for (const HostTime end = now + time; now < end; now += 10ms) {
+      for (const replica::Member from : {0, 1, 0}) {
+        monitors.at(from).work(at(from));
+        for (auto& [to, message] : monitors.at(from).take_output().to_peers) {
+          if (to < 2 && !mute.at(from)) monitors.at(to).on_peer(at(to), from, std::move(message));
+        }
+      }
+    }
+  }
+
+  protocol::Ack ask(replica::Member member) { return monitors.at(member).on_heartbeat(at(member), 1, {}); }
+
+  ledger::Tables tables = ledger::genesis(testing::small_plant(), 1);
+  std::array<PlantClock, 2> clocks;
+  std::array<Monitor, 2> monitors{Monitor(0, 3, *this, clocks[0]), Monitor(1, 3, *this, clocks[1])};
+  std::array<replica::Index, 2> applied{};
+  std::array<bool, 2> mute{};
+  HostTime now{1s};
+  Duration step{};  // of the follower's clock
+};
+
+TEST_F(Offers, AFollowerThatLagsMakesNoneUntilItHasCaughtUp) {
+  EXPECT_EQ(ask(0).offer, Offer::leader);
+  applied[0] = 100;
+  pass(150ms);
+  EXPECT_EQ(ask(1).offer, Offer::follower);
+  pass(150ms);
+  EXPECT_EQ(ask(1).offer, Offer::none);
+  applied[1] = 100;
+  EXPECT_EQ(ask(1).offer, Offer::follower);
+}
+
+TEST_F(Offers, NorDoesOneThatIsCutOffFromTheLeaderInEitherDirection) {
+  for (bool& cut : mute) {
+    cut = true;
+    pass(300ms);
+    EXPECT_EQ(ask(1).offer, Offer::none);
+    cut = false;
+    pass(110ms);
+    EXPECT_EQ(ask(1).offer, Offer::follower);
+  }
+}
+
+TEST_F(Offers, AFollowerWhoseClockHasSteppedTellsNoTimeUntilTheLeaderHasCorrectedIt) {
+  step = 1h;
+  EXPECT_FALSE(ask(1).clock);
+  pass(10ms);
+  EXPECT_EQ(ask(1).clock.value().plant_us, ask(0).clock.value().plant_us);
+}
+
+}  // namespace
+}  // namespace hollowmere::health
