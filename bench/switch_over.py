@@ -73,7 +73,7 @@ def strike(cluster: Cluster, fault: Fault, cycle_us: int, losses: dict[str, Coun
     after = delivery(cluster, cluster.leader())
     parts = {*fault.nodes, *(link["id"] for link in fault.links)}
     for status in statuses:
-        if status["id"] not in before or parts & {*status["exposed"]["nodes"], *status["exposed"]["links"]}:
+        if status["state"] != "running" or parts & {*status["exposed"]["nodes"], *status["exposed"]["links"]}:
             continue
         lost = lost_of(after[status["id"]]) - lost_of(before[status["id"]])
         if not failed_hop(status, fault):

@@ -1,5 +1,6 @@
 """What is left when an agent goes away: its sinks' counts, and its nodes' places in the plant."""
 import os
+import shutil
 import signal
 import time
 from pathlib import Path
@@ -61,6 +62,39 @@ class DeadSink(harness.TestCase):
         self.cluster.up()
         self.assertGreaterEqual(self.row_at(0)["on_time"], before["on_time"])
         harness.wait_for(lambda: self.row_at(0)["on_time"] > before["on_time"] + 100, "more cycles")
+
+    def test_no_count_falls_at_a_controller_with_an_old_disk(self):
+        controller = self.cluster.controller(1)
+        data, old = Path(controller["data_dir"]), self.folder / "old"
+        self.cluster.kill(controller)
+        shutil.copytree(data, old)
+        self.cluster.restart(controller)
+        for _ in range(2):
+            before = self.row_at(0)["on_time"]
+            harness.wait_for(lambda: self.row_at(0)["on_time"] > before + 50, "more cycles")
+            self.cluster.kill(self.cluster.agent("cell"))
+            self.cluster.restart(self.agent)
+            self.cluster.wait_ready()
+        seen = self.row_at(0)
+        self.cluster.kill(self.cluster.controller(1))
+        shutil.rmtree(data)
+        old.rename(data)
+        self.cluster.restart(controller)
+        self.cluster.wait_ready()
+        for index in (1, 0, 1, 2, 1):
+            row = harness.wait_for(lambda: self.row_at(index))
+            self.assertGreaterEqual(row["on_time"], seen["on_time"])
+            self.assertGreaterEqual(row["cycles"], seen["cycles"])
+            seen = row
+
+    def test_a_cluster_from_a_backup_starts_with_no_lost_cycle(self):
+        backup = self.folder / "backup"
+        backup.write_bytes(self.cluster.get("/v1/backup"))
+        restored = harness.Cluster(self.folder / "restored", harness.plant())
+        self.addCleanup(restored.down)
+        harness.run("up", "--backup", backup, "--dir", restored.dir)
+        row = harness.wait_for(lambda: (row := restored.delivery().get("c")) and row["cycles"] > 150 and row)
+        self.assertEqual(row["missed"]["lost"], 0)
 
     def test_a_paused_agent_counts_what_was_due_until_the_revocation(self):
         os.kill(self.agent["pid"], signal.SIGSTOP)

@@ -1,6 +1,9 @@
-"""Stands between an agent and the datagrams that its neighbours send it, so that a test can make it deaf."""
+"""Stands between an agent and the datagrams that its neighbours send it, and loses or delays them as a test says."""
+import collections
+import random
 import socket
 import threading
+import time
 
 
 class Relay:
@@ -8,12 +11,12 @@ class Relay:
         """Restarts the agent, which then tells its neighbours of the relay's address in place of its own."""
         argv = agent.entry["argv"]
         host, port = argv[argv.index("--listen") + 1].split(":")
-        self.is_open = True
+        self.loss = self.delay_s = 0
         self._agent, self._target = agent, (host, int(port))
         self._closing = threading.Event()
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
         self._socket.bind((host, 0))
-        self._socket.settimeout(0.1)
+        self._socket.settimeout(0.002)
         self._thread = threading.Thread(target=self._pass_on)
         self._thread.start()
         self._restart([*argv, "--advertise", f"{host}:{self._socket.getsockname()[1]}"])
@@ -24,13 +27,16 @@ class Relay:
         self._agent.start()
 
     def _pass_on(self):
+        held, rng = collections.deque(), random.Random(1)
         while not self._closing.is_set():
+            while held and held[0][0] <= time.monotonic():
+                self._socket.sendto(held.popleft()[1], self._target)
             try:
                 datagram = self._socket.recv(65536)
             except TimeoutError:
                 continue
-            if self.is_open:
-                self._socket.sendto(datagram, self._target)
+            if rng.random() >= self.loss:
+                held.append((time.monotonic() + self.delay_s, datagram))
 
     def __enter__(self):
         return self

@@ -13,7 +13,7 @@ class DeafAgents(ManualTest):
             self.until(lambda: json.loads(agent.ask('{"op": "status"}'))["serving"])
             self.until(lambda: self.send("PUT", "/v1/chains/pinned", {"id": "pinned", **job(node)}).code == 200)
             self.await_frames("pinned")
-            relay.is_open = False
+            relay.loss = 1
             if loses_controllers_after_s is not None:
                 time.sleep(loses_controllers_after_s)
                 agent.command(json.dumps({"op": "cut"}))
