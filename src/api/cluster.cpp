@@ -7,6 +7,7 @@
 
 #include "api/parts.h"
 #include "api/routes.h"
+#include "api/shortfalls.h"
 
 namespace hollowmere::api {
 namespace {
@@ -64,6 +65,9 @@ void add_ledger(Object& out, const ledger::Tables& tables) {
       .add("version", tables.plant_version)
       .add("nodes", std::ranges::count(plant.nodes(), false, &Node::removed))
       .add("links", std::ranges::count(plant.links(), false, &Link::removed));
+  out.objects("shortfalls", count_shortfalls(tables), [](Object& entry, const Shortfall& shortfall) {
+    entry.add("kind", shortfall.name).add("count", shortfall.count).list("chains", shortfall.first_ids);
+  });
   const StateCounts counts = count_states(tables);
   Object chains(out.key("chains"));
   for (std::size_t state = 0; state < counts.size(); ++state) {

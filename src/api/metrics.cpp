@@ -8,6 +8,7 @@
 #include "api/counts.h"
 #include "api/parts.h"
 #include "api/routes.h"
+#include "api/shortfalls.h"
 #include "api/survey.h"
 
 namespace hollowmere::api {
@@ -107,15 +108,14 @@ void add_chains(Exposition& out, const ledger::Tables& tables) {
   for (std::size_t state = 0; state < counts.size(); ++state) {
     out.sample(counts[state], label("state", name_of(static_cast<State>(state))));
   }
-  std::size_t missing = 0;
-  for_each_chain(tables, [&](const Chain& chain) { missing += chain.standby_missing ? 1 : 0; });
-  out.gauge("chains_without_standby", "Chains that ask for a standby and have none that works.").sample(missing);
+  for (const Shortfall& shortfall : count_shortfalls(tables))
+    out.gauge(fmt::format("chains_{}", shortfall.name), shortfall.meaning).sample(shortfall.count);
 }
 
 void add_parts(Exposition& out, const ledger::Tables& tables, const Survey& survey) {
   struct Kind {
     std::string label;
-    std::array<std::size_t, 5> conditions{};
+    std::array<std::size_t, static_cast<std::size_t>(Condition::failed) + 1> conditions{};
     std::array<std::size_t, 3> modes{};
     Load fullest;
   };

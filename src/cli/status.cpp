@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <deque>
 #include <map>
 
@@ -56,6 +57,15 @@ json::array problems_in(const json::value& view) {
   for (const char* state : {"displaced", "revoked"}) {
     const std::int64_t count = client::integer_of(field_of(view, "chains"), state);
     if (count > 0) problems.emplace_back(fmt::format("{} {}", counted(count, "chain"), state));
+  }
+  for (const json::value& shortfall : list_of(view, "shortfalls")) {
+    const std::int64_t count = client::integer_of(shortfall, "count");
+    const json::array& named = list_of(shortfall, "chains");
+    std::string kind = text_of(shortfall, "kind");
+    std::ranges::replace(kind, '_', ' ');
+    if (count > 0)
+      problems.emplace_back(fmt::format("{} {} ({}{})", counted(count, "chain"), kind,
+                                        count > std::ssize(named) ? "such as " : "", some_of(named)));
   }
   return problems;
 }

@@ -238,6 +238,17 @@ class CrashTest(harness.TestCase):
         revisions = [json.loads(line)["revision"] for line in log.read_text().splitlines()]
         self.assertEqual(revisions, list(range(1, len(revisions) + 1)))
 
+    def test_status_names_a_chain_that_has_lost_its_standby(self):
+        cluster = self.start(harness.plant(edges=2))
+        cluster.put(harness.chain("guarded", standby=True), wait="running")
+        cluster.cli("cordon", "edge-1")
+        cluster.replay([{"at_ms": 0, "op": "fail", "how": "pause", "nodes": ["edge-1"]}])
+        harness.wait_for(lambda: len(cluster.status("guarded")["grants"]) == 1, "the verdict")
+        self.assertIn(b'condition="failed"} 1', cluster.get("/metrics"))
+        cluster.replay([{"at_ms": 0, "op": "restore", "nodes": ["edge-1"]}])
+        harness.wait_for(lambda: cluster.cli_json("status", expect=1)["problems"]
+                         == ["1 chain without standby (guarded)"], "the node to come back")
+
     def test_status_tells_of_lost_controllers_and_a_change_without_quorum_is_unknown(self):
         cluster = self.start(agents=1)
         harness.wait_for(lambda: cluster.cli("status", expect=None).returncode == 0, "a healthy status")

@@ -18,6 +18,9 @@ class Leader final : public CommandLog {
   Leader(Ledger& ledger, std::uint32_t threads) : ledger_(ledger), pool_(threads) {
     pool_.on_new_ledger(ledger);
     service_.reset(ledger);
+    for (const ChainPtr& chain : ledger.tables().sorted_chains()) {
+      for (const Holding& holding : chain->grants) watched_.book(holding.grant);
+    }
   }
   ~Leader() { proposed_.clear(); }
 

@@ -1,0 +1,102 @@
+#include <set>
+
+#include "admission/plan_request.h"
+#include "fixture.h"
+#include "repair/rehearsal.h"
+#include "repair/what_if.h"
+#include "workload/generate.h"
+
+namespace hollowmere::repair {
+namespace {
+
+// A steelworks of three areas, with so many chains offered.
+class Works {
+ public:
+  explicit Works(int chains) : workload_(workload::generate({.edge_nodes = 120, .chains = chains, .seconds = 0})) {
+    for (const Event& event : workload_.scenario) rehearsal_.apply({plan(rehearsal_.ledger(), event.chain)});
+  }
+
+  static Decide plan(const Ledger& ledger, const SpecPtr& spec, planner::Planner& planner) {
+    admission::Request request{.decide = {.steps = {Put{.spec = spec}}}};
+    admission::read_ledger(ledger, request);
+    planning::Progress progress;
+    for (const GrantPtr& grant : admission::plan_request(planner, request, progress)) planner.release(*grant);
+    return request.decide;
+  }
+
+  [[nodiscard]] const Tables& tables() const { return rehearsal_.ledger().tables(); }
+  [[nodiscard]] Tables copy() const { return decode_tables(encode_tables(tables())); }
+  [[nodiscard]] NodeIndex node(const std::string& id) const { return workload_.plant->find_node(id).value(); }
+
+  // One verdict for each link of the node, in the order given, and then the node's.
+  void silence(Leader& leader, NodeIndex node, Condition condition, bool backwards) const {
+    std::vector<Plant::Port> ports(workload_.plant->ports(node).begin(), workload_.plant->ports(node).end());
+    if (backwards) std::ranges::reverse(ports);
+    for (const Plant::Port& port : ports) {
+      leader.apply({SetHealth{{{link_part(port.link), condition, tables().time_us}}}});
+      leader.pass(100);
+      EXPECT_FALSE(leader.plan());
+    }
+    leader.apply({SetHealth{{{node_part(node), condition, tables().time_us}}}});
+  }
+
+ private:
+  Decide plan(const Ledger& ledger, const SpecPtr& spec) { return plan(ledger, spec, rehearsal_.planner()); }
+
+  workload::Workload workload_;
+  planning::Progress progress_;
+  Rehearsal rehearsal_{genesis(workload_.plant, 1, true), progress_};
+};
+
+TEST(FullWorks, WhatIfForetellsTheRevocationsWhateverTheThreadsAndTheOrderOfReports) {
+  const Works works(1'500);
+  for (const char* id : {"a0-edge3", "a1-sw0"}) {
+    std::set<std::string> foretold;
+    for (const Forecast::Loss& loss : what_if(works.tables(), {node_part(works.node(id))}, false).lost)
+      foretold.insert(loss.chain->id());
+    EXPECT_FALSE(foretold.empty());
+    for (const std::uint32_t threads : {1, 4}) {
+      Ledger ledger(works.copy());
+      Leader leader(ledger, threads);
+      for (const Condition condition : {Condition::suspect, Condition::down, Condition::failed}) {
+        works.silence(leader, works.node(id), condition, threads > 1);
+        leader.mend();
+        for (const ChainPtr& chain : ledger.tables().sorted_chains()) {
+          for (const Holding& holding : chain->grants) leader.apply({Started{chain->id(), holding.id, 0}});
+        }
+      }
+      std::set<std::string> revoked;
+      for (const ChainPtr& chain : ledger.tables().sorted_chains()) {
+        EXPECT_NE(chain->state, State::displaced);
+        if (chain->state != State::revoked) continue;
+        revoked.insert(chain->id());
+        // Many are revoked at once, so their numbers come afterwards.
+        EXPECT_NE(chain->trouble.value()->message.find("there is no other place: "), std::string::npos);
+      }
+      EXPECT_EQ(revoked, foretold) << id << " on " << threads << " threads";
+    }
+  }
+}
+
+TEST(RoomyWorks, OnlyARequestThatCompetesWithDisplacedChainsWaits) {
+  const Works works(450);
+  Ledger ledger(works.copy());
+  SetHealth area;
+  for (int edge = 0; edge < 35; ++edge)
+    area.verdicts.push_back({node_part(works.node("a0-edge" + std::to_string(edge))), Condition::suspect});
+  ledger.apply({area});
+  planner::Planner planner = planning::planner_for(ledger.tables());
+  const auto ask_like_one_in = [&](const std::string& zone) {
+    const std::vector<ChainPtr> chains = ledger.tables().sorted_chains();
+    Spec spec = *(*std::ranges::find_if(chains, [&](const ChainPtr& chain) {
+                   return ledger.plant().nodes()[chain->spec->source].id.starts_with(zone);
+                 }))->spec;
+    spec.id = "new-in-" + zone;
+    return ledger.apply({Works::plan(ledger, share(spec), planner)});
+  };
+  EXPECT_TRUE(ask_like_one_in("a0").waits);
+  EXPECT_EQ(ask_like_one_in("a2").statuses.size(), 1U);
+}
+
+}  // namespace
+}  // namespace hollowmere::repair
