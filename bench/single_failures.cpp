@@ -11,7 +11,7 @@
 #include <thread>
 #include <vector>
 
-#include "admission/plan_request.h"
+#include "admission/plan_put.h"
 #include "format/read.h"
 #include "repair/rehearsal.h"
 #include "repair/what_if.h"
@@ -19,7 +19,8 @@
 namespace hollowmere {
 namespace {
 
-int fail_each_part(const ledger::Tables& tables, int thread_count) {
+int fail_each_part(const ledger::Ledger& ledger, int thread_count) {
+  const ledger::Tables& tables = ledger.tables();
   const Plant& plant = *tables.plant;
   std::atomic<PartIndex> next = 0;
   std::atomic<std::size_t> parts = 0, covered = 0, replaced = 0, revoked = 0, broken_promises = 0;
@@ -32,7 +33,9 @@ int fail_each_part(const ledger::Tables& tables, int thread_count) {
       replaced += forecast.replaced.size();
       revoked += forecast.lost.size();
       for (const auto& [chain, why] : forecast.lost) {
-        if (chain->spec->protection == Protection::none || std::ranges::binary_search(chain->exposed, part)) continue;
+        if (chain->spec->protection == Protection::none ||
+            std::ranges::binary_search(ledger.find(chain->id())->exposed, part))
+          continue;
         ++broken_promises;
         fmt::print("{} revokes {}: {}\n", plant.part_id(part), chain->id(), why->message);
       }
@@ -64,5 +67,5 @@ int main(int count, char** arguments) {
     if (event.op == Event::Op::put)
       rehearsal.apply({admission::plan_put(rehearsal.ledger(), rehearsal.planner(), event.chain)});
   }
-  return fail_each_part(rehearsal.ledger().tables(), count > 3 ? std::stoi(arguments[3]) : 1);
+  return fail_each_part(rehearsal.ledger(), count > 3 ? std::stoi(arguments[3]) : 1);
 }

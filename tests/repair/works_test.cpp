@@ -1,6 +1,6 @@
 #include <set>
 
-#include "admission/plan_request.h"
+#include "admission/plan_put.h"
 #include "fixture.h"
 #include "repair/rehearsal.h"
 #include "repair/what_if.h"
@@ -13,15 +13,8 @@ namespace {
 class Works {
  public:
   explicit Works(int chains) : workload_(workload::generate({.edge_nodes = 120, .chains = chains, .seconds = 0})) {
-    for (const Event& event : workload_.scenario) rehearsal_.apply({plan(rehearsal_.ledger(), event.chain)});
-  }
-
-  static Decide plan(const Ledger& ledger, const SpecPtr& spec, planner::Planner& planner) {
-    admission::Request request{.decide = {.steps = {Put{.spec = spec}}}};
-    admission::read_ledger(ledger, request);
-    planning::Progress progress;
-    for (const GrantPtr& grant : admission::plan_request(planner, request, progress)) planner.release(*grant);
-    return request.decide;
+    for (const Event& event : workload_.scenario)
+      rehearsal_.apply({admission::plan_put(rehearsal_.ledger(), rehearsal_.planner(), event.chain)});
   }
 
   [[nodiscard]] const Tables& tables() const { return rehearsal_.ledger().tables(); }
@@ -41,15 +34,13 @@ class Works {
   }
 
  private:
-  Decide plan(const Ledger& ledger, const SpecPtr& spec) { return plan(ledger, spec, rehearsal_.planner()); }
-
   workload::Workload workload_;
   planning::Progress progress_;
   Rehearsal rehearsal_{genesis(workload_.plant, 1, true), progress_};
 };
 
 TEST(FullWorks, WhatIfForetellsTheRevocationsWhateverTheThreadsAndTheOrderOfReports) {
-  const Works works(1'500);
+  const Works works(2'000);
   for (const char* id : {"a0-edge3", "a1-sw0"}) {
     std::set<std::string> foretold;
     for (const Forecast::Loss& loss : what_if(works.tables(), {node_part(works.node(id))}, false).lost)
@@ -92,7 +83,7 @@ TEST(RoomyWorks, OnlyARequestThatCompetesWithDisplacedChainsWaits) {
                    return ledger.plant().nodes()[chain->spec->source].id.starts_with(zone);
                  }))->spec;
     spec.id = "new-in-" + zone;
-    return ledger.apply({Works::plan(ledger, share(spec), planner)});
+    return ledger.apply({admission::plan_put(ledger, planner, share(spec))});
   };
   EXPECT_TRUE(ask_like_one_in("a0").waits);
   EXPECT_EQ(ask_like_one_in("a2").statuses.size(), 1U);
