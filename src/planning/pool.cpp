@@ -17,6 +17,9 @@ constexpr Micros kKeepIdleFor = 60 * kSecond;
 // Enough to keep a thread busy until the controller's thread comes round again.
 constexpr double kQueueFor = 8 * kMillisecond;
 constexpr std::size_t kLongestQueue = 128;
+// Every planner books every change, which in a flood is most of a controller's work. So above this many updates a
+// second one planner stands ready for repairs, and the others of that lane are loaded only when they get a job.
+constexpr std::size_t kFlood = 10'000;
 // With no job for it, a worker is woken only for this many updates.
 constexpr std::size_t kWorthWaking = 256;
 
@@ -198,11 +201,26 @@ void Pool::give(WorkerIndex worker, Task task) {
 
 void Pool::hand_out_updates() {
   if (updates_.empty()) return;
+  updates_this_second_ += updates_.size();
   const auto shared = std::make_shared<const std::vector<Update>>(std::exchange(updates_, {}));
   for (WorkerIndex worker = 0; worker < threads_.size(); ++worker) {
     if (!threads_[worker].loaded) continue;
     tasks_[worker].emplace_back(shared);
     threads_[worker].unsent += shared->size();
+  }
+}
+
+void Pool::rest_idle_threads() {
+  const bool flood = std::exchange(updates_this_second_, 0) > kFlood;
+  const Micros began = std::exchange(second_began_, now_);
+  for (WorkerIndex worker = 0; worker < threads_.size(); ++worker) {
+    const Thread& thread = threads_[worker];
+    if (thread.backlog > 0) continue;
+    if (thread.lane == Lane::background && now_ - thread.used > kKeepIdleFor) unload(worker);
+    const WorkerIndex first = first_of(Lane::repair);
+    if (worker == first || worker >= first + width(Lane::repair)) continue;
+    if (flood && thread.used < began) unload(worker);
+    if (!flood && !thread.loaded) load(worker);
   }
 }
 
@@ -215,10 +233,10 @@ std::vector<std::vector<Task>> Pool::take_tasks(Micros now) {
   now_ = now;
   view_ = nullptr;
   if (updates_.size() >= kWorthWaking) hand_out_updates();
+  if (now - second_began_ >= kSecond) rest_idle_threads();
   std::vector<std::vector<Task>> tasks(threads_.size());
   for (WorkerIndex worker = 0; worker < threads_.size(); ++worker) {
     Thread& thread = threads_[worker];
-    if (thread.lane == Lane::background && thread.backlog == 0 && now - thread.used > kKeepIdleFor) unload(worker);
     const auto can_wait = [](const Task& task) { return std::holds_alternative<task::Updates>(task); };
     if (thread.unsent < kWorthWaking && std::ranges::all_of(tasks_[worker], can_wait)) continue;
     tasks[worker].swap(tasks_[worker]);

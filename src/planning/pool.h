@@ -90,12 +90,15 @@ class Pool {
   void unload(WorkerIndex worker);
   void give(WorkerIndex worker, Task task);
   void hand_out_updates();
+  void rest_idle_threads();
   const ledger::View& view();
 
   ledger::Ledger* ledger_ = nullptr;
   ledger::View view_;             // of the ledger as it is now, if one has been taken
   std::uint64_t generation_ = 0;  // counts new ledgers and plants
   Micros now_ = 0;
+  Micros second_began_ = 0;
+  std::size_t updates_this_second_ = 0;
   std::array<std::size_t, 3> width_{};
   std::vector<Thread> threads_;
   std::vector<std::vector<Task>> tasks_;

@@ -164,25 +164,33 @@ TEST_F(Controllers, WithoutALeaderNothingIsGrantedOrReadAndOverloadIsTurnedAway)
   EXPECT_EQ(ledger().find("c"), nullptr);
 }
 
-TEST_F(Controllers, APlantChangeGoesAheadUnlessAGrantMadeMeanwhileWouldBreak) {
-  const protocol::Hello hello{.nodes = {"sw", "edge-a", "edge-b", "edge-c"}};
-  members[0]->on_agent(1, encode(protocol::ToController(hello)), now);
-  const auto change_while_admitting = [&](const std::string& id, auto edit) {
-    const protocol::Heartbeat heartbeat{.plant_us = now, .links = {{kSwitch, kCamera, kPlc, kEdgeA, kEdgeB, kEdgeC}}};
-    members[0]->on_agent(1, encode(protocol::ToController(heartbeat)), now);
+class WaitingPlantChanges : public Controllers {
+ protected:
+  // Changes the camera's link, and admits a chain on it while the change waits.
+  std::optional<Reason> change_while_admitting(const std::function<void(Link&)>& edit) {
     auto layout = std::make_shared<Layout>(ledger().plant().layout());
     edit(layout->links[link_to(kCamera)]);
     const ledger::Tables& tables = ledger().tables();
     const RequestId request = ask(1, Write{{ledger::SetPlant{layout, tables.plant_version, tables.next_grant}}});
     pass(100 * kMillisecond);
-    put(2, id);
+    const RequestId admission = put(2, "c");
     pass(300 * kMillisecond);
+    EXPECT_EQ(refusal(admission), std::nullopt);
+    EXPECT_EQ(ledger().tables().plant_version, refusal(request) ? 1U : 2U);
     return refusal(request);
-  };
-  EXPECT_EQ(change_while_admitting("a", [](Link& link) { link.slot_bytes *= 2; }), std::nullopt);
-  EXPECT_EQ(change_while_admitting("b", [](Link& link) { link.delay_us = 50'000; }), Reason::stale_revision);
-  EXPECT_EQ(change_while_admitting("c", [](Link& link) { link.slot_bytes = 1; }), Reason::stale_revision);
-  EXPECT_EQ(ledger().tables().plant_version, 2U);
+  }
+};
+
+TEST_F(WaitingPlantChanges, OneGoesAheadIfAGrantMadeMeanwhileStillHolds) {
+  EXPECT_EQ(change_while_admitting([](Link& link) { link.slot_bytes *= 2; }), std::nullopt);
+}
+
+TEST_F(WaitingPlantChanges, OneIsStaleIfAGrantMadeMeanwhileWouldLoseItsProof) {
+  EXPECT_EQ(change_while_admitting([](Link& link) { link.delay_us = 50'000; }), Reason::stale_revision);
+}
+
+TEST_F(WaitingPlantChanges, OneIsStaleIfAGrantMadeMeanwhileWouldLoseItsRoom) {
+  EXPECT_EQ(change_while_admitting([](Link& link) { link.slot_bytes = 1; }), Reason::stale_revision);
 }
 
 TEST_F(Controllers, ARequestThatAFalseAlarmLeavesNoRoomForIsAdmittedAfterIt) {
@@ -219,6 +227,34 @@ TEST_F(Controllers, InAFloodANewGrantWaitsForItsAgentsNextWriteButARepairDoesNot
   pass(5 * kMillisecond);
   ASSERT_EQ(installs.size(), 2U);
   EXPECT_FALSE(installs.back().in_flood);
+}
+
+TEST_F(Controllers, DryRunsWithoutAQuorumLeaveNothingBehind) {
+  elect(std::nullopt);
+  for (int round = 0; round < 3; ++round) {
+    const RequestId request = change(1, ledger::Put{share(chain_spec("c"))}, true);
+    pass(3 * kSecond);
+    EXPECT_EQ(refusal(request), Reason::no_quorum);
+  }
+  elect(0);
+  pass(10 * kMillisecond);
+  EXPECT_EQ(members[1]->counters().plans, 0U);
+}
+
+TEST_F(Controllers, ALargeChangeoverIsNotStarvedByTheLeadersStreamOfRequests) {
+  ledger::Decide changeover{.changeover = true};
+  for (int chain = 0; chain < 12; ++chain)
+    changeover.steps.emplace_back(ledger::Put{share(chain_spec("large" + std::to_string(chain), 1'000))});
+  const RequestId request = ask(1, Write{{changeover}});
+  for (int turn = 0; turn < 400 && !replies.contains(request); ++turn) {
+    const std::string id = "small" + std::to_string(turn);
+    change(0, ledger::Put{share(chain_spec(id, 1'000))});
+    if (turn >= 3) change(0, ledger::Retire{"small" + std::to_string(turn - 3)});
+    pass(kMillisecond);
+  }
+  EXPECT_EQ(refusal(request), std::nullopt);
+  EXPECT_GT(members[1]->counters().lost_races, 0U);
+  EXPECT_LE(members[1]->counters().lost_races, 3U);
 }
 
 TEST_F(Controllers, ADryRunReservesNothing) {

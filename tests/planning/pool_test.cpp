@@ -90,6 +90,29 @@ TEST_F(Pools, AnIdleBackgroundPlannerIsLetGoAndLoadedAgain) {
   for (const Lane lane : {Lane::background, Lane::repair, Lane::admission}) EXPECT_EQ(free_nodes(lane), 1U);
 }
 
+TEST_F(Pools, ARepairPlannerThatRestsDuringAFloodIsUpToDateWhenItIsNeeded) {
+  const auto loads_in_a_second = [&](std::size_t holds) {
+    for (std::size_t count = 0; count < holds; ++count) std::ignore = pool.hold({grant_on(kEdgeA)});
+    now += kSecond;
+    auto tasks = pool.take_tasks(now);
+    const auto loads =
+        std::ranges::count_if(tasks.at(1), [](const Task& task) { return std::holds_alternative<task::Load>(task); });
+    workers.run(std::move(tasks));
+    return loads;
+  };
+  settle();
+  now += kSecond;
+  EXPECT_EQ(loads_in_a_second(100), 0);
+  EXPECT_EQ(loads_in_a_second(10'000), 1);
+  admit("a", grant_on(kEdgeA));
+  EXPECT_EQ(free_nodes(Lane::repair, 1), 2U);
+  now += kSecond;
+  loads_in_a_second(10'000);
+  EXPECT_EQ(loads_in_a_second(10'000), 1);
+  EXPECT_EQ(loads_in_a_second(100), 1);
+  EXPECT_EQ(free_nodes(Lane::repair, 1), 2U);
+}
+
 TEST_F(Pools, AResultIsWorthlessIfItWasAbandonedOrThePlantHasChanged) {
   for (const bool new_plant : {false, true}) {
     std::optional<Hold> result;
