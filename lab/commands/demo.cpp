@@ -11,6 +11,8 @@ namespace {
 
 namespace json = boost::json;
 
+constexpr std::uint8_t kLeastProtected = 8;  // of the priorities
+
 // A storm of silent failures, but for the one with the leader, which is a real crash.
 workload::Workload workload_of(const Arguments& arguments) {
   const workload::Recipe steelworks;
@@ -21,7 +23,13 @@ workload::Workload workload_of(const Arguments& arguments) {
   // A small plant must not be changed out of all recognition.
   recipe.changes_per_second = std::min(recipe.changes_per_second, recipe.chains / recipe.seconds);
   workload::Workload workload = workload::generate(recipe);
-  for (Event& event : workload.scenario) event.kill = event.op == Event::Op::fail && !event.controllers.empty();
+  for (Event& event : workload.scenario) {
+    event.kill = event.op == Event::Op::fail && !event.controllers.empty();
+    if (event.op != Event::Op::put || event.chain->priority < kLeastProtected) continue;
+    Spec spec = *event.chain;
+    spec.protection = spec.priority > kLeastProtected ? Protection::full : Protection::edge;
+    event.chain = std::make_shared<const Spec>(std::move(spec));
+  }
   return workload;
 }
 

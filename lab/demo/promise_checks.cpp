@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "client/calls.h"
+#include "demo/protection_trial.h"
 #include "replay/checks.h"
 
 namespace hollowmere::lab {
@@ -146,11 +147,13 @@ DemoResult check_promises(const TemporaryCluster& cluster, const workload::Workl
   progress("Checking the controllers' ledgers");
   cluster::await_ready(cluster.manifest(), kRecovery);
   const Agreement agreement = compare_ledgers(settings, *workload.plant);
+  progress("Stopping all controllers, and crashing a node under protected chains");
+  const PromiseCheck protection = try_protection(cluster, workload.plant);
   progress("Asking for a chain that is too large, on a node with a wrong clock, and with no quorum");
   const PromiseCheck doubt = DoubtTrial(cluster.manifest(), workload.plant, *workload.scenario.front().chain).run();
   return {figures.as_object(),
           {saved(recording, agreement), not_overbooked(checker.findings(), agreement),
-           one_order(checker.findings(), agreement), doubt, on_time(figures), two_seconds(figures)}};
+           one_order(checker.findings(), agreement), doubt, on_time(figures), two_seconds(figures), protection}};
 }
 
 }  // namespace hollowmere::lab

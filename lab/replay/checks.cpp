@@ -4,7 +4,6 @@
 
 #include "client/calls.h"
 #include "format/read.h"
-#include "model/load.h"
 
 namespace hollowmere::lab {
 
@@ -65,22 +64,11 @@ void RevisionChecker::see(const json::value& status, std::string_view line) {
     newest_ = revision;
   }
   Chain& chain = chains_[client::text_of(status, "id")];
-  book(chain, -1);
+  for (const Holding& holding : chain.grants | std::views::reverse) booked_.release(*holding.grant);
   chain = format::read_status(status, *plant_);
-  if (!book(chain, 1)) ++findings_.overbooked;
-}
-
-bool RevisionChecker::book(const Chain& chain, int sign) {
-  std::vector<const Grant*> grants(chain.grants.size());
-  std::ranges::transform(chain.grants, grants.begin(), [](const Holding& holding) { return holding.grant.get(); });
   bool fits = true;
-  for_each_load(*plant_, grants, [&](ResourceIndex resource, std::span<const std::int64_t> load) {
-    std::vector<std::int64_t>& slots = booked_[resource];
-    slots.resize(load.size());
-    for (std::size_t slot = 0; slot < load.size(); ++slot) slots[slot] += sign * load[slot];
-    fits = fits && std::ranges::max(slots) <= plant_->capacity(resource);
-  });
-  return fits;
+  for (const Holding& holding : chain.grants) fits &= booked_.book(holding.grant);
+  if (!fits) ++findings_.overbooked;
 }
 
 }  // namespace hollowmere::lab

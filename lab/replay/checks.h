@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "analysis/audit.h"
+#include "model/occupancy.h"
 #include "replay/replay.h"
 
 namespace hollowmere::lab {
@@ -39,15 +40,12 @@ class RevisionChecker {
   [[nodiscard]] const Findings& findings() const { return findings_; }
 
  private:
-  // Adds or takes away a chain's grants. Returns whether their slots are within capacity afterwards.
-  bool book(const Chain& chain, int sign);
-
   PlantPtr plant_;
   Findings findings_;
   Revision newest_ = 0;
   absl::flat_hash_map<Revision, std::size_t> line_hashes_;
   absl::flat_hash_map<std::string, Chain> chains_;
-  absl::flat_hash_map<ResourceIndex, std::vector<std::int64_t>> booked_;
+  Occupancy booked_{plant_};
 };
 
 }  // namespace hollowmere::lab

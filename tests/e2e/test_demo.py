@@ -25,14 +25,14 @@ class DemoTest(harness.TestCase):
                     found.append(name)
         return found
 
-    def test_judges_six_promises_and_can_stay_up(self):
+    def test_judges_seven_promises_and_can_stay_up(self):
         done = run("demo", *SMALL, "--keep", "-o", "json", expect=None, **self.options)
         self.assertIn(done.returncode, (0, 1), done.stderr)
         result = json.loads(done.stdout)
         self.addCleanup(run, "down", "--dir", result["dir"])
         kept = [promise["kept"] for promise in result["promises"]]
-        # The last two are about time, which a busy machine can break.
-        self.assertEqual((kept[:4], len(kept)), ([True] * 4, 6), result["promises"])
+        # The last three are about time, which a busy machine can break.
+        self.assertEqual((kept[:4], len(kept)), ([True] * 4, 7), result["promises"])
         self.assertEqual((result["ok"], done.returncode), (True, 0) if all(kept) else (False, 1))
         self.assertEqual([len(fault["controllers"]) for fault in result["report"]["faults"]], [0, 1, 0, 0])
         self.assertRegex(done.stderr, r"http://127.0.0.1:\d+/#token=")
