@@ -10,15 +10,19 @@ add_dependencies(tests simulation)
 if(SANITIZE)
   set(runs 100)
   set(drills 100)
+  set(scenes 60)
 else()
   set(runs 1500)
   set(drills 1000)
+  set(scenes 200)
 endif()
 add_test(NAME simulation.promises
          COMMAND simulation --runs ${runs} --threads 2 --reach "races lost in the log" "snapshots installed"
                  "retries across a change of leader" "decisions repeated for a key" "cold starts" "chains revoked"
                  "chains checked two seconds after their path failed" "cycles checked on healthy paths"
-                 "unsynced writes dropped" "fault: old disk" "fault: empty disk" "atomic changeovers" "edits that kept their grants"
+                 "unsynced writes dropped" "fault: old disk" "fault: empty disk" "atomic changeovers"
+                 "edits that kept their grants" "fault: bad link" "grants that avoided a dead node"
+                 "delivery counts held against earlier ones"
                  "chains whose count was held against their history")
 set_tests_properties(simulation.promises PROPERTIES PROCESSORS 2)
 add_test(NAME simulation.two_seconds
@@ -33,6 +37,21 @@ set_tests_properties(simulation.rolling_faults PROPERTIES PROCESSORS 2)
 add_test(NAME simulation.priorities
          COMMAND simulation --contests --runs ${drills} --threads 2 --reach "contests won by the higher priorities")
 set_tests_properties(simulation.priorities PROPERTIES PROCESSORS 2)
+add_test(NAME simulation.bad_links
+         COMMAND simulation --bad-links --runs ${scenes} --reach "chains that left a bad link"
+                 "chains that could not leave a bad link" "chains revoked for a link that carries nothing on time"
+                 "links that were a little worse than perfect")
+add_test(NAME simulation.regions
+         COMMAND simulation --regions --runs ${scenes} --reach "regions judged one by one"
+                 "chains that were kept and said unheard")
+add_test(NAME simulation.clocks
+         COMMAND simulation --clocks --runs ${scenes} --reach "steps of a follower's clock"
+                 "steps of an agent's clock around a restart of all controllers"
+                 "steps of an agent's clock around a restart of one controller")
+add_test(NAME simulation.protection
+         COMMAND simulation --protection --runs ${scenes} --reach "gaps held against gap_us"
+                 "failures with no controller" "stalls that looked like failures"
+                 "chains protected again when there was room")
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1)
 add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice)
 
@@ -47,7 +66,7 @@ function(plant_bug name file right wrong symptom)
   add_executable(planted_${name} EXCLUDE_FROM_ALL ${copy})
   target_link_libraries(planted_${name} PRIVATE simulation_parts allocator)
   add_dependencies(tests planted_${name})
-  add_test(NAME simulation.catches_${name} COMMAND planted_${name} --runs 3000 --expect ${symptom})
+  add_test(NAME simulation.catches_${name} COMMAND planted_${name} --runs 3000 --expect ${symptom} ${ARGN})
 endfunction()
 
 if(NOT SANITIZE)
@@ -56,6 +75,8 @@ if(NOT SANITIZE)
   plant_bug(no_recheck ledger/admission.cpp "if (book_all(grants))"
             "if (std::ranges::count_if(grants, [&](const GrantPtr& grant) { return occupancy_.book(grant); }) >= 0)"
             "overbooks")
+  plant_bug(thin_reserve model/reserve.cpp "std::int64_t{sums[slot]} + draw.amount" "std::max(sums[slot], draw.amount)"
+            "overbooks the reserve" --protection)
   plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale")
   plant_bug(no_quarantine replica/core.cpp "damaged_(stored.hard_state.damaged)"
             "quarantined_(false), damaged_(stored.hard_state.damaged)" "replicas disagree")

@@ -69,13 +69,27 @@ void Agents::turn(std::size_t number) {
   for (const Member member : output.hang_up) controllers_.hang_up(*host.sessions.extract(member).mapped());
   for (const Member member : output.connect) connect(host, member);
   for (auto& [member, frame] : output.to_controllers) controllers_.send(*host.sessions.at(member), std::move(frame));
-  for (agent::Datagram& datagram : output.datagrams) {
-    Host& neighbour = hosts_.at(std::stoul(datagram.to));
-    if (!neighbour.process.up() || neighbour.deaf || neighbour.socket.size() == kSocketDatagrams) continue;
-    neighbour.socket.emplace_back(number, world_.now(), std::move(datagram.bytes));
-    if (neighbour.core->expects_probe()) neighbour.process.wake(world_.between(50, 300));
-  }
+  for (agent::Datagram& datagram : output.datagrams) carry(number, std::move(datagram));
   host.process.wake(host.core->next_poll() - now);
+}
+
+void Agents::impair(const Host& one, const Host& other, const Impairment& impairment) {
+  impairments_[std::minmax(one.node, other.node)] = impairment;
+}
+
+void Agents::carry(std::size_t from, agent::Datagram datagram) {
+  Host& neighbour = hosts_.at(std::stoul(datagram.to));
+  const auto found = impairments_.find(std::minmax(hosts_[from].node, neighbour.node));
+  if (found == impairments_.end()) return arrive(neighbour, from, std::move(datagram.bytes));
+  if (world_.below(1'000'000) < found->second.loss * 1e6) return;
+  world_.after(found->second.delay_us,
+               [this, &neighbour, from, bytes = std::move(datagram.bytes)] { arrive(neighbour, from, bytes); });
+}
+
+void Agents::arrive(Host& host, std::size_t from, std::string bytes) {
+  if (!host.process.up() || host.deaf || host.socket.size() == kSocketDatagrams) return;
+  host.socket.emplace_back(from, world_.now(), std::move(bytes));
+  if (host.core->expects_probe()) host.process.wake(world_.between(50, 300));
 }
 
 std::string Agents::mismatch(const ledger::Tables& tables) const {
@@ -99,7 +113,9 @@ std::string Agents::mismatch(const ledger::Tables& tables) const {
 
 std::vector<Delivery> Agents::deliveries() {
   std::vector<Delivery> all;
-  for (Host& host : hosts_) std::ranges::move(host.core->tallies(host.process.now()), std::back_inserter(all));
+  for (Host& host : hosts_) {
+    if (host.process.running()) std::ranges::move(host.core->tallies(host.process.now()), std::back_inserter(all));
+  }
   return all;
 }
 

@@ -25,6 +25,12 @@ class Agents {
     std::vector<std::tuple<std::size_t, Micros, std::string>> socket;  // datagrams that wait: from whom, since when
   };
 
+  // What the network between two agents does to their datagrams, both ways.
+  struct Impairment {
+    double loss = 0;  // a share
+    Micros delay_us = 0;
+  };
+
   // All are started.
   Agents(World& world, PlantPtr plant, Controllers& controllers);
 
@@ -35,19 +41,24 @@ class Agents {
   void kill(Host& host, bool closes_socket);
   // Lost if the process is down or has no plant yet. Returns whether it was done.
   bool inject(Host& host, const agent::Fault& fault);
+  void impair(const Host& one, const Host& other, const Impairment& impairment);
 
   // What is wrong with some agent's table, or nothing.
   [[nodiscard]] std::string mismatch(const ledger::Tables& tables) const;
+  // At the sinks of the agents that run.
   [[nodiscard]] std::vector<Delivery> deliveries();
 
  private:
   void turn(std::size_t number);
   void connect(Host& host, Member member);
+  void carry(std::size_t from, agent::Datagram datagram);
+  void arrive(Host& host, std::size_t from, std::string bytes);
 
   World& world_;
   PlantPtr plant_;
   Controllers& controllers_;
   std::deque<Host> hosts_;
+  std::map<std::pair<NodeIndex, NodeIndex>, Impairment> impairments_;
 };
 
 }  // namespace hollowmere::simulation

@@ -10,6 +10,12 @@ namespace {
 
 using agent::Fault;
 
+constexpr std::array<std::string_view, 9> kNames = {  // by Kind
+    "agent killed",         "agent paused",
+    "node silent",          "link silent",
+    "node's clock skewed",  "agent cut off from controllers",
+    "agent deaf",           "bad link",
+    "agent's clock stepped"};
 constexpr Micros kPromise = 2 * kSecond;
 // A silence dates from the last keep-alive, which on a starved host may be well before the fault.
 constexpr Micros kSoonestRevocation = 750 * kMillisecond;
@@ -49,8 +55,8 @@ void Breakdowns::heal() {
   for (Breakdown& breakdown : breakdowns_) mend(breakdown);
 }
 
-void Breakdowns::stall(Agents::Host& host, Micros duration) {
-  stalled_ = true;
+void Breakdowns::stall(Agents::Host& host, Micros duration, bool harmless) {
+  stalled_ |= !harmless;
   host.process.pause();
   world_.after(duration, [this, &host] {
     const auto is_paused = [&](const Breakdown& each) {
@@ -61,66 +67,129 @@ void Breakdowns::stall(Agents::Host& host, Micros duration) {
 }
 
 void Breakdowns::strike(bool lasting, std::optional<NodeIndex> edge) {
-  constexpr std::array kNames = {"agent killed", "agent paused",        "node silent",
-                                 "link silent",  "node's clock skewed", "agent cut off from controllers",
-                                 "agent deaf"};
-  // A deaf switch still serves the chains between its own devices, so only edge nodes go deaf.
-  const auto kind = edge
-                        ? world_.any_of(std::array{Kind::kill, Kind::pause, Kind::silence_node, Kind::skew, Kind::deaf})
-                        : static_cast<Kind>(world_.below(kNames.size()));
+  const auto kind =
+      edge ? world_.any_of(std::array{Kind::kill, Kind::pause, Kind::silence_node, Kind::skew, Kind::deaf})
+           : static_cast<Kind>(world_.below(lasting ? static_cast<std::size_t>(Kind::bad_link) : kNames.size() - 1));
   const LinkIndex link = world_.below(plant_->links().size());
-  const NodeIndex cell = world_.below(kCells);
+  const NodeIndex cell = world_.below(cells_of(*plant_));
+  // A deaf switch still serves the chains between its own devices, so only edge nodes go deaf.
   const NodeIndex node = edge                                       ? *edge
                          : kind == Kind::silence_link               ? plant_->links()[link].a
                          : world_.percent(70) || kind == Kind::deaf ? edge_of(cell)
                                                                     : switch_of(cell);
+  Breakdown* breakdown = nullptr;
+  if (kind == Kind::bad_link) {
+    const double loss = world_.percent(60) ? static_cast<double>(world_.spread(1, 80)) / 100 : 0;
+    const Micros delay_us = loss == 0 || world_.percent(30) ? world_.spread(kMillisecond, 600 * kMillisecond) : 0;
+    breakdown = impair(link, {loss, delay_us}, world_.percent(50));
+  } else {
+    breakdown = kind == Kind::clock_step ? step_clock(node) : inflict(kind, node, link);
+  }
+  if (breakdown == nullptr) return;
+  const Micros lasts =
+      lasting || world_.percent(50) ? kPromise + kWatchEvery : world_.spread(10 * kMillisecond, kPromise);
+  world_.after(lasts, [this, breakdown] { mend(*breakdown); });
+}
+
+bool Breakdowns::is_broken(const Agents::Host& host) const {
+  return std::ranges::any_of(
+      breakdowns_, [&](const Breakdown& each) { return (each.host == &host || each.other == &host) && !each.mended; });
+}
+
+std::vector<PartIndex> Breakdowns::parts_in(const Agents::Host& host) const {
+  std::vector<PartIndex> parts;
+  for (NodeIndex node = 0; node < plant_->nodes().size(); ++node) {
+    if (plant_->home(node) == host.node) parts.push_back(node_part(node));
+  }
+  return parts;
+}
+
+Breakdowns::Breakdown* Breakdowns::inflict(Kind kind, NodeIndex node, LinkIndex link) {
   Breakdown breakdown{kind, &agents_.host_of(node), {.nodes = {plant_->nodes()[node].id}}, {node_part(node)}};
   Agents::Host& host = *breakdown.host;
-  if (std::ranges::any_of(breakdowns_, [&](const Breakdown& other) { return other.host == &host && !other.mended; }))
-    return;
+  if (is_broken(host)) return nullptr;
 
   if (kind == Kind::kill || kind == Kind::pause) {
-    for (NodeIndex device = 0; device < plant_->nodes().size(); ++device) {
-      if (device != node && plant_->home(device) == node) breakdown.parts.push_back(node_part(device));
-    }
+    breakdown.parts = parts_in(host);
     for (const PartIndex part : breakdown.parts) {
       if (kind == Kind::kill) dues_.forget_counts_at(index_of_part(part));
     }
     kind == Kind::kill ? agents_.kill(host, world_.percent(50)) : host.process.pause();
   } else {
     if (kind == Kind::silence_link) breakdown = {kind, &host, {.links = {plant_->links()[link].id}}, {link_part(link)}};
-    if (kind == Kind::skew) breakdown.fault = {Fault::Kind::skew, breakdown.fault.nodes, {}, world_.between(kLeastSkew, 5000)};
+    if (kind == Kind::skew)
+      breakdown.fault = {Fault::Kind::skew, breakdown.fault.nodes, {}, world_.between(kLeastSkew, 5000)};
     if (kind == Kind::cut_management) breakdown = {kind, &host, {Fault::Kind::cut, breakdown.fault.nodes}};
     if (kind == Kind::deaf) breakdown.fault.kind = Fault::Kind::cut;
-    if (!agents_.inject(host, breakdown.fault)) return;
+    if (!agents_.inject(host, breakdown.fault)) return nullptr;
     host.deaf = kind == Kind::deaf;
   }
-  world_.count(fmt::format("fault: {}", kNames[static_cast<std::size_t>(kind)]));
-  world_.trace("{}: {} {}", kNames[static_cast<std::size_t>(kind)], plant_->nodes()[node].id,
-               fmt::join(breakdown.fault.links, ""));
+  Breakdown& kept = begin(std::move(breakdown));
+  std::vector<ChainPtr> hit = record_.tables().sorted_chains();
+  std::erase_if(hit, [&](const ChainPtr& chain) {
+    return chain->state != State::running || !crosses(chain->grants.front(), kept.parts);
+  });
+  check_two_seconds(kept, std::move(hit));
+  return &kept;
+}
 
+Breakdowns::Breakdown* Breakdowns::impair(LinkIndex link, const Agents::Impairment& impairment, bool injected) {
+  const auto homes = [&](LinkIndex each) {
+    return std::pair<NodeIndex, NodeIndex>(
+        std::minmax({plant_->home(plant_->links()[each].a), plant_->home(plant_->links()[each].b)}));
+  };
+  const auto [near, far] = homes(link);
+  Breakdown breakdown{Kind::bad_link,
+                      &agents_.host_of(near),
+                      {Fault::Kind::impair, {}, {plant_->links()[link].id}, 0, impairment.loss, impairment.delay_us},
+                      {link_part(link)}};
+  if (is_broken(*breakdown.host) || is_broken(agents_.host_of(far))) return nullptr;
+  if (injected || near == far) {
+    if (!agents_.inject(*breakdown.host, breakdown.fault)) return nullptr;
+  } else {
+    breakdown.other = &agents_.host_of(far);
+    agents_.impair(*breakdown.host, *breakdown.other, impairment);
+    for (LinkIndex each = 0; each < plant_->links().size(); ++each) {
+      if (each != link && homes(each) == homes(link)) breakdown.parts.push_back(link_part(each));
+    }
+  }
+  world_.trace("loss {} and a delay of {} us, {}", impairment.loss, impairment.delay_us,
+               breakdown.other != nullptr ? "in the network" : "injected");
+  return &begin(std::move(breakdown));
+}
+
+Breakdowns::Breakdown* Breakdowns::step_clock(NodeIndex node) {
+  Agents::Host& host = agents_.host_of(node);
+  if (is_broken(host) || (stepped_ != nullptr && stepped_ != &host)) return nullptr;
+  stepped_ = &host;
+  const Micros step = world_.spread(kMillisecond, 3'600 * kSecond);
+  world_.trace("a step of {} us", step);
+  host.process.step_clock(step);
+  return &begin({Kind::clock_step, &host, {}, parts_in(host)});
+}
+
+Breakdowns::Breakdown& Breakdowns::begin(Breakdown breakdown) {
+  const std::string_view name = kNames[static_cast<std::size_t>(breakdown.kind)];
+  world_.count(fmt::format("fault: {}", name));
+  world_.trace("{}: {} {} {}", name, plant_->nodes()[breakdown.host->node].id, fmt::join(breakdown.fault.links, ""),
+               breakdown.fault.offset_us);
   Breakdown& kept = breakdowns_.emplace_back(std::move(breakdown));
+  kept.struck_at = world_.now();
   // An agent that hears no controller runs on with grants that the ledger has ended, and its sinks go on counting.
   for (const Agents::Host& each : agents_.hosts()) {
     for (const GrantId grant : each.core ? each.core->grants() : std::vector<GrantId>()) {
       if (crosses(holdings_.at(grant), kept.parts)) excuse(holdings_.at(grant).spec->id);
     }
   }
-  std::vector<ChainPtr> hit;
-  for (const ChainPtr& chain : record_.tables().sorted_chains()) {
-    excuse_if_hit(*chain);
-    if (chain->state == State::running && crosses(chain->grants.front(), kept.parts)) hit.push_back(chain);
-  }
-  kept.struck_at = world_.now();
-  check_two_seconds(kept, std::move(hit));
-  const Micros lasts =
-      lasting || world_.percent(50) ? kPromise + kWatchEvery : world_.spread(10 * kMillisecond, kPromise);
-  world_.after(lasts, [this, &kept] { mend(kept); });
+  for (const ChainPtr& chain : record_.tables().sorted_chains()) excuse_if_hit(*chain);
+  return kept;
 }
 
 void Breakdowns::mend(Breakdown& breakdown) {
   if (std::exchange(breakdown.mended, true)) return;
   world_.trace("mended: {}", plant_->nodes()[breakdown.host->node].id);
+  if (breakdown.other != nullptr) return agents_.impair(*breakdown.host, *breakdown.other, {});
+  if (breakdown.kind == Kind::clock_step) return;
   agents_.start(*breakdown.host);
   breakdown.host->process.resume();
   breakdown.host->deaf = false;
@@ -159,6 +228,7 @@ void Breakdowns::excuse_if_hit(const Chain& chain) {
 void Breakdowns::note(const ledger::Change& change) {
   const Chain& after = *change.after;
   excuse_if_hit(after);
+  require_no_grant_on_the_dead(change);
   dues_.note(change);
   for (const Holding& holding : after.grants) holdings_.try_emplace(holding.id, holding);
   if (change.before && cuts_a_drain_short(change)) excuse(after.id());
@@ -166,6 +236,7 @@ void Breakdowns::note(const ledger::Change& change) {
     std::string grants;
     for (const Holding& holding : after.grants) {
       grants += fmt::format(" [{} {} {}..{}", holding.id, name_of(holding.phase), holding.start_us, holding.stop_us);
+      for (const PartIndex part : holding.grant->covers) grants += " !" + plant_->part_id(part);
       any_part(*plant_, *holding.grant, [&](PartIndex part) { return grants += " " + plant_->part_id(part), false; });
       grants += "]";
     }
@@ -183,6 +254,23 @@ void Breakdowns::note(const ledger::Change& change) {
   if (after.state != State::revoked || change.before->state == State::revoked || time_was_bent()) return;
   world_.require(!breakdowns_.empty() && world_.now() - breakdowns_.front().struck_at > kSoonestRevocation,
                  "{} is revoked before its path has had time to come back", after.id());
+}
+
+// Its devices' links say nothing, so a dead switch must be in doubt as soon as its links to other agents are.
+void Breakdowns::require_no_grant_on_the_dead(const ledger::Change& change) const {
+  for (const Breakdown& breakdown : breakdowns_) {
+    if (breakdown.kind > Kind::silence_node || !is_promised(breakdown)) continue;
+    const NodeIndex node = breakdown.host->node;
+    const bool in_doubt = std::ranges::all_of(plant_->ports(node), [&](const Plant::Port& port) {
+      return plant_->home(port.to) == node || is_silent(record_.tables().health[link_part(port.link)].condition);
+    });
+    if (!in_doubt) continue;
+    for (const Holding& holding : new_holdings(change)) {
+      world_.require(!crosses(holding, {node_part(node)}), "{} is granted on {}, which is dead and in doubt",
+                     change.after->id(), plant_->nodes()[node].id);
+      world_.count("grants that avoided a dead node");
+    }
+  }
 }
 
 // Only for a breakdown that stands alone: with a second one, a replacement may fail in turn, or no witness be left.

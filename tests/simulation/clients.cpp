@@ -21,10 +21,11 @@ const ledger::Decide* decide_of(const controller::Request& request) {
 
 }  // namespace
 
-void Clients::admit_steady_chains() {
-  for (int number = 0; number < 8; ++number) {
-    const SpecPtr spec = random_spec(world_, fmt::format("steady{}", number), next_serial());
-    attempt(begin(Write{{ledger::Decide{{ledger::Put{spec}}}}}));
+void Clients::admit_steady_chains(int count, const std::function<void(Spec&)>& adapt) {
+  for (int number = 0; number < count; ++number) {
+    Spec spec = random_spec(world_, cells(), fmt::format("steady{}", number), next_serial());
+    if (adapt) adapt(spec);
+    attempt(begin(Write{{ledger::Decide{{ledger::Put{std::make_shared<const Spec>(std::move(spec))}}}}}));
   }
 }
 

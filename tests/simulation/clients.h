@@ -1,10 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "simulation/breakdowns.h"
+#include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
 
@@ -15,7 +17,7 @@ class Clients {
       : world_(world), record_(record), controllers_(controllers), breakdowns_(breakdowns) {}
 
   // Chains that no client touches again, so that whatever happens to them is the cluster's doing.
-  void admit_steady_chains();
+  void admit_steady_chains(int count = 8, const std::function<void(Spec&)>& adapt = nullptr);
   void rage(Micros mean_gap);
   void change_plant();
   // Asks any controller, and does not wait for the answer.
@@ -40,6 +42,7 @@ class Clients {
     bool has_key = false;
   };
 
+  [[nodiscard]] NodeIndex cells() const { return cells_of(*record_.tables().plant); }
   std::string some_id();
   std::optional<Revision> some_condition(const std::string& id);
   ledger::Put put(const std::string& id);

@@ -19,7 +19,7 @@ bool is_on(const Plant& plant, const Chain& chain, NodeIndex node) {
 }  // namespace
 
 Layout Contest::plant(World& world) {
-  Layout layout = small_plant(world, 100);
+  Layout layout = small_plant(world, {.second_link_percent = 100});
   // A device with one link cannot avoid its switch, however doubtful that is.
   std::erase_if(layout.links, [&](const Link& link) {
     return layout.nodes[link.b].kind == NodeKind::device && link.a != switch_of(link.b / 4) && world.percent(60);
@@ -32,8 +32,8 @@ Layout Contest::plant(World& world) {
 Spec Contest::lane_filler(std::string id, std::uint8_t priority, std::vector<NodeIndex> on) {
   Spec spec = *modest_spec(std::move(id), clients_.next_serial());
   spec.priority = priority;
-  spec.source = camera_of(world_.below(kCells));
-  spec.sink = plc_of(world_.below(kCells));
+  spec.source = camera_of(world_.below(cells_of(*record_.tables().plant)));
+  spec.sink = plc_of(world_.below(cells_of(*record_.tables().plant)));
   spec.stages = {{.wcet_us = spec.period_us * 9 / 10, .out_bytes = 100, .on = std::move(on)}};
   return spec;
 }

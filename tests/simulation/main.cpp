@@ -19,7 +19,22 @@ void check_failed(const char* condition, const char* file, int line) {
 namespace simulation {
 namespace {
 
-constexpr std::array kFlags = {"", " --drills", " --rolling", " --contests"};  // by Kind
+struct Flag {
+  const char* name;
+  const char* help;
+};
+
+// By Kind.
+constexpr std::array<Flag, 8> kFlags{{
+    {"--storms", "Requests and faults of every kind at once; the default"},
+    {"--drills", "One breakdown, with other faults timed around it"},
+    {"--rolling", "One breakdown, while controllers fall silent one after another"},
+    {"--contests", "A drill that leaves too little room for several priorities"},
+    {"--bad-links", "One link loses or delays what it carries"},
+    {"--regions", "Most of the plant falls silent, at once or region by region"},
+    {"--clocks", "The clock of an agent or a follower steps, around restarts of controllers"},
+    {"--protection", "One part fails in a plant that is full of protected chains"},
+}};
 
 struct Plan {
   std::uint64_t first = 1;
@@ -63,8 +78,8 @@ class Campaign {
         counts_[what] = what.starts_with("longest") ? std::max(counts_[what], number) : counts_[what] + number;
       if (violation.empty()) continue;
       ++violations_;
-      fmt::print("--seed {} --controllers {}{}: {}\n", seed, members, kFlags[static_cast<std::size_t>(plan_.kind)],
-                 violation);
+      fmt::print("--seed {} --controllers {} {}: {}\n", seed, members,
+                 kFlags[static_cast<std::size_t>(plan_.kind)].name, violation);
       if (!plan_.expect.empty() && violation.find(plan_.expect) != std::string::npos) caught_ = true;
     }
   }
@@ -101,16 +116,9 @@ int main(int count, char** arguments) {
   app.add_option("--runs", plan.runs, "How many seeds");
   app.add_option("--controllers", plan.controllers, "Sizes of cluster, taken in turn")->check(CLI::IsMember({1, 3, 5}));
   app.add_option("--threads", plan.threads)->check(CLI::PositiveNumber);
-  using hollowmere::simulation::Kind;
-  app.add_flag_callback(
-      "--drills", [&] { plan.kind = Kind::drill; },
-      "Instead of a storm: one breakdown, with other faults timed around it");
-  app.add_flag_callback(
-      "--rolling", [&] { plan.kind = Kind::rolling; },
-      "Or one breakdown, while controllers fall silent one after another");
-  app.add_flag_callback(
-      "--contests", [&] { plan.kind = Kind::contest; },
-      "Or a drill that leaves too little room for several priorities");
+  for (std::uint8_t kind = 0; const auto& [name, help] : hollowmere::simulation::kFlags)
+    app.add_flag_callback(
+        name, [&, kind = hollowmere::simulation::Kind{kind++}] { plan.kind = kind; }, help);
   app.add_flag("--trace", plan.trace, "Print every fault, role, verdict and revision");
   app.add_flag("--twice", plan.twice, "Require each seed to repeat its run");
   app.add_option("--reach", plan.reach, "Counts that must not be zero");

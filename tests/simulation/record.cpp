@@ -17,16 +17,44 @@ bool retires(const ledger::Command* command, const std::string& id) {
          });
 }
 
+// By resource, period, phase and slot. Grants that agree on all four carry the instance there once.
+using Amounts = absl::btree_map<std::tuple<ResourceIndex, std::int32_t, std::int32_t, std::int32_t>, std::int64_t>;
+
+void include(Amounts& most, const Holding& holding, const Timing& timing) {
+  Amounts own;
+  for (const Hop& hop : holding.grant->hops) {
+    for (const Run& run : hop.runs) {
+      for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot)
+        own[{hop.resource, holding.spec->period_us / timing.slot_us, holding.grant->release_us, slot}] += run.amount;
+    }
+  }
+  for (const auto& [key, amount] : own) most[key] = std::max(most[key], amount);
+}
+
 }  // namespace
 
+std::vector<Holding> new_holdings(const ledger::Change& change) {
+  std::vector<Holding> holdings = change.after->grants;
+  std::erase_if(holdings, [&](const Holding& holding) {
+    return change.before && std::ranges::count(change.before->grants, holding.id, &Holding::id) > 0;
+  });
+  return holdings;
+}
+
 Record::Record(World& world, const PlantPtr& plant)
-    : world_(world), ledger_(ledger::genesis(plant, 1)), booked_(plant->resource_bound() * plant->timing().slots()) {}
+    : world_(world),
+      ledger_(ledger::genesis(plant, 1)),
+      booked_(plant->resource_bound() * plant->timing().slots()),
+      drawn_(booked_.size()) {}
 
 void Record::apply(const replica::Entry& entry) {
   if (entry.index <= applied_) return;
   applied_ = entry.index;
   if (entry.data->empty()) return;
   const auto logged = controller::decode_entry(*entry.data);
+  // It began after the world did, and only a leader's clock may move it.
+  world_.require(logged.plant_us <= world_.now() || world_.counts().contains("fault: clock step"),
+                 "plant time has jumped to {}", logged.plant_us);
   ledger_.advance(logged.plant_us);
   take_changes(nullptr);
   for (const controller::Batch& batch : logged.batches) {
@@ -49,6 +77,7 @@ void Record::restore(const ledger::Tables& tables) {
   boundaries_ = {last_};
   statuses_.clear();
   std::ranges::fill(booked_, 0);
+  drawn_.assign(drawn_.size(), {});
   loaded_.clear();
   const auto keep = [this](const ChainPtr& status) {
     if (!status) return;
@@ -97,10 +126,7 @@ void Record::check_transition(const ledger::Change& change, const ledger::Comman
     if (after.state != State::running && after.state != State::admitted)
       world_.count(fmt::format("chains {}", name_of(after.state)));
   }
-  const bool has_new_grant = std::ranges::any_of(after.grants, [&](const Holding& holding) {
-    return !before || std::ranges::find(before->grants, holding.id, &Holding::id) == before->grants.end();
-  });
-  if (!has_new_grant && !is_new) return;
+  if (new_holdings(change).empty() && !is_new) return;
   if (!is_new) world_.count("grants from repairs and drains");
   const analysis::Audit audit = analysis::audit(ledger_.plant(), {&change.after, 1});
   world_.require(audit.faults.empty(), "revision {} fails its audit: {}", after.revision,
@@ -126,31 +152,42 @@ void Record::load_programs(const Chain& chain, std::int64_t sign) {
   }
 }
 
-// The capacity rule of docs/model.md, written out again so that a mistake in the ledger's sums cannot hide.
+// The rules of capacity and the reserve in docs/model.md, written out again so that a mistake in the ledger's sums
+// cannot hide.
 void Record::book(const Chain& chain, std::int64_t sign) {
   const Timing& timing = ledger_.plant().timing();
-  // By resource, period, phase and slot. Grants that agree on all four carry the instance there once.
-  using Amounts = absl::btree_map<std::tuple<ResourceIndex, std::int32_t, std::int32_t, std::int32_t>, std::int64_t>;
-  Amounts most;
+  Amounts granted;
+  std::map<PartIndex, Amounts> wanted;
   for (const Holding& holding : chain.grants) {
-    Amounts own;
-    for (const Hop& hop : holding.grant->hops) {
-      for (const Run& run : hop.runs) {
-        for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot)
-          own[{hop.resource, holding.spec->period_us / timing.slot_us, holding.grant->release_us, slot}] += run.amount;
-      }
-    }
-    for (const auto& [key, amount] : own) most[key] = std::max(most[key], amount);
+    if (holding.grant->covers.empty()) include(granted, holding, timing);
+    for (const PartIndex part : holding.grant->covers) include(wanted[part], holding, timing);
   }
   load_programs(chain, sign);
-  for (const auto& [key, amount] : most) {
+  const auto add = [&](const Amounts::key_type& key, std::int64_t amount, std::optional<PartIndex> failed) {
     const auto [resource, period, release_us, slot] = key;
     for (std::int32_t shift = 0; shift < timing.slots(); shift += period) {
-      std::int64_t& sum = booked_[resource * timing.slots() + (slot + shift) % timing.slots()];
-      sum += sign * amount;
-      world_.require(sign < 0 || sum <= ledger_.plant().capacity(resource), "revision {} overbooks {}", chain.revision,
-                     ledger_.plant().part_id(part_of(resource)));
+      const std::size_t cell = resource * timing.slots() + (slot + shift) % timing.slots();
+      (failed ? drawn_[cell][*failed] : booked_[cell]) += sign * amount;
+      if (sign > 0) require_room(cell, chain.revision);
     }
+  };
+  for (const auto& [key, amount] : granted) add(key, amount, std::nullopt);
+  for (const auto& [part, amounts] : wanted) {
+    for (const auto& [key, amount] : amounts) {
+      if (amount > granted[key]) add(key, amount - granted[key], part);
+    }
+  }
+}
+
+void Record::require_room(std::size_t cell, Revision revision) const {
+  const Plant& plant = ledger_.plant();
+  const auto resource = static_cast<ResourceIndex>(cell / plant.timing().slots());
+  const std::int64_t free = plant.capacity(resource) - booked_[cell];
+  if (free < 0) world_.require(false, "revision {} overbooks {}", revision, plant.part_id(part_of(resource)));
+  for (const auto& [part, amount] : drawn_[cell]) {
+    if (amount <= free) continue;
+    world_.require(false, "revision {} overbooks the reserve of {} for a failure of {}", revision,
+                   plant.part_id(part_of(resource)), plant.part_id(part));
   }
 }
 

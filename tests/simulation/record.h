@@ -12,6 +12,9 @@
 
 namespace hollowmere::simulation {
 
+// The grants and fallbacks that a change has added.
+std::vector<Holding> new_holdings(const ledger::Change& change);
+
 // The one true history: each entry applied at the moment when any member first hands it out. It checks every revision
 // with sums of its own, and is what the controllers' replies, events and tables are held against.
 class Record {
@@ -46,6 +49,7 @@ class Record {
   void check_transition(const ledger::Change& change, const ledger::Command* cause);
   void load_programs(const Chain& chain, std::int64_t sign);
   void book(const Chain& chain, std::int64_t sign);
+  void require_room(std::size_t cell, Revision revision) const;
 
   World& world_;
   ledger::Ledger ledger_;
@@ -56,6 +60,7 @@ class Record {
   std::map<std::string, std::vector<ChainPtr>> statuses_;  // by id, oldest first
   std::set<std::uint32_t> admitted_;
   std::vector<std::int64_t> booked_;                                                  // by resource and slot
+  std::vector<std::map<PartIndex, std::int64_t>> drawn_;                              // likewise, if that part failed
   std::map<std::string, std::map<std::string, std::multiset<std::int32_t>>> loaded_;  // by node and program
 };
 

@@ -25,7 +25,8 @@ std::optional<Revision> Clients::some_condition(const std::string& id) {
 ledger::Put Clients::put(const std::string& id) {
   const ChainPtr known = world_.percent(25) ? record_.status_at(id, record_.revision()) : nullptr;
   const std::uint32_t serial = next_serial();
-  ledger::Put put{known ? edited_spec(world_, *known->spec, serial) : random_spec(world_, id, serial),
+  ledger::Put put{known ? edited_spec(world_, *known->spec, serial)
+                        : std::make_shared<const Spec>(random_spec(world_, cells(), id, serial)),
                   some_condition(id), world_.percent(5)};
   if (put.interrupt) breakdowns_.excuse(id);
   return put;
@@ -47,7 +48,7 @@ ledger::Command Clients::changeover() {
 }
 
 ledger::Command Clients::maintenance() {
-  const PartIndex part = world_.percent(70) ? node_part(edge_of(world_.below(kCells)))
+  const PartIndex part = world_.percent(70) ? node_part(edge_of(world_.below(cells())))
                                             : link_part(world_.below(record_.tables().plant->links().size()));
   if (world_.percent(50)) return {ledger::SetMode{{part}, world_.percent(70) ? Mode::draining : Mode::cordoned}};
   ledger::SetMode open;

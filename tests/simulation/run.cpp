@@ -4,6 +4,8 @@
 #include "replica/tally.h"
 #include "simulation/clients.h"
 #include "simulation/contest.h"
+#include "simulation/delivery_reader.h"
+#include "simulation/scenes.h"
 #include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
@@ -34,13 +36,19 @@ class Run {
 
   void drill(Kind kind) {
     if (kind == Kind::contest) return Contest(world_, record_, clients_, breakdowns_, drill_).run();
-    clients_.admit_steady_chains();
+    const Scene scene{world_, record_, controllers_, agents_, breakdowns_, clients_, drill_};
+    if (kind == Kind::bad_link) return play_bad_link(scene);
+    if (kind == Kind::regions) return play_regions(scene);
+    if (kind == Kind::clocks) return play_clock_step(scene);
+    if (kind == Kind::protection) return play_protection(scene);
+    clients_.admit_steady_chains(world_.percent(30) ? kChainsToFill : 8);
     if (world_.percent(30)) clients_.rage(world_.spread(60 * kMillisecond, 240 * kMillisecond));
     kind == Kind::rolling ? drill_.run_rolling() : drill_.run([this] { breakdowns_.strike_for_good(); });
   }
 
   void heal() {
     clients_.stop();
+    delivery_reader_.stop();
     havoc_.heal();
     breakdowns_.heal();
     await(15 * kSecond, "healing");
@@ -136,15 +144,22 @@ class Run {
   Breakdowns breakdowns_{world_, record_, controllers_, agents_};
   Clients clients_{world_, record_, controllers_, breakdowns_};
   Drill drill_{world_, controllers_, agents_, breakdowns_, clients_};
+  DeliveryReader delivery_reader_{world_, controllers_};
 };
+
+Layout plant_for(World& world, Kind kind) {
+  if (kind == Kind::contest) return Contest::plant(world);
+  // A node with one link has one witness, whose word must get through.
+  const unsigned second_links = kind != Kind::storm && world.percent(50) ? 10 : 70;
+  const bool ring = world.percent(70);
+  return small_plant(world, {kind == Kind::regions ? 6U : 3U, ring, second_links});
+}
 
 }  // namespace
 
 void run_cluster(World& world, std::uint32_t members, Kind kind) {
   const bool drill = kind != Kind::storm;
-  // A node with one link has one witness, whose word must get through.
-  Run run(world, members,
-          kind == Kind::contest ? Contest::plant(world) : small_plant(world, drill && world.percent(50) ? 10 : 70));
+  Run run(world, members, plant_for(world, kind));
   run.start();
   drill ? run.drill(kind) : run.storm();
   run.heal();

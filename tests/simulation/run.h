@@ -6,8 +6,8 @@
 
 namespace hollowmere::simulation {
 
-// In all but the first, a Drill takes the place of the storm.
-enum class Kind : std::uint8_t { storm, drill, rolling, contest };
+// In all but the first, a Drill or a scene takes the place of the storm.
+enum class Kind : std::uint8_t { storm, drill, rolling, contest, bad_link, regions, clocks, protection };
 
 // One life of a whole cluster: a start, a storm of requests and faults, healing, and progress. Throws Violation.
 void run_cluster(World& world, std::uint32_t members, Kind kind);

@@ -14,13 +14,13 @@ constexpr double kSerialStep = 1e-10;
 
 }  // namespace
 
-Layout small_plant(World& world, unsigned second_link_percent) {
+Layout small_plant(World& world, const Shape& shape) {
   Layout layout{.name = "small", .timing = {kCycle, kSlot, 2 * kCycle, 1}};
   const auto connect = [&](NodeIndex a, NodeIndex b, double mbps) {
     layout.links.push_back({fmt::format("l{}", layout.links.size()), a, b, mbps, 1,
                             static_cast<std::int32_t>(format::slot_bytes(mbps, 1, kSlot)), 5});
   };
-  for (NodeIndex cell = 0; cell < kCells; ++cell) {
+  for (NodeIndex cell = 0; cell < shape.cells; ++cell) {
     layout.nodes.push_back({fmt::format("sw{}", cell), NodeKind::network_switch});
     layout.nodes.push_back(
         {.id = fmt::format("edge{}", cell), .kind = NodeKind::edge, .lanes = world.percent(50) ? 1 : 2});
@@ -28,10 +28,12 @@ Layout small_plant(World& world, unsigned second_link_percent) {
     if (world.percent(50)) layout.nodes.back().memory_mb = 4'000;
     layout.nodes.push_back({fmt::format("cam{}", cell), NodeKind::device, fmt::format("cell{}", cell)});
     layout.nodes.push_back({fmt::format("plc{}", cell), NodeKind::device});
-    connect(switch_of(cell), switch_of(cell + 1), 20);
+    const NodeIndex next = switch_of((cell + 1) % shape.cells);
+    const bool has_next = shape.ring || next != 0;
+    if (has_next) connect(switch_of(cell), next, 20);
     for (const NodeIndex node : {edge_of(cell), camera_of(cell), plc_of(cell)}) {
       connect(switch_of(cell), node, 100);
-      if (world.percent(second_link_percent)) connect(switch_of(cell + 1), node, 50);
+      if (has_next && world.percent(shape.second_link_percent)) connect(next, node, 50);
     }
   }
   return layout;
@@ -48,26 +50,27 @@ SpecPtr modest_spec(std::string id, std::uint32_t serial) {
                                            .stages = {{.wcet_us = kSlot, .out_bytes = 100}}});
 }
 
-SpecPtr random_spec(World& world, std::string id, std::uint32_t serial) {
+Spec random_spec(World& world, NodeIndex cells, std::string id, std::uint32_t serial) {
   Spec spec = *modest_spec(std::move(id), serial);
-  spec.source = camera_of(world.below(kCells));
-  spec.sink = plc_of(world.below(kCells));
+  spec.source = camera_of(world.below(cells));
+  spec.sink = plc_of(world.below(cells));
   spec.deadline_us = static_cast<std::int32_t>(world.between(8'000, 80'000));
   spec.bytes = static_cast<std::int32_t>(world.spread(500, 30'000));
   spec.period_us = world.any_of(std::array{kCycle / 2, kCycle, 2 * kCycle, 2 * kCycle});
   if (world.percent(15)) spec.release_us = static_cast<std::int32_t>(world.below(spec.period_us / kSlot)) * kSlot;
   spec.priority = static_cast<std::uint8_t>(world.below(10));
   spec.standby = world.percent(20);
-  spec.stages.resize(world.any_of(std::array{0, 1, 1, 1, 2}));
+  if (world.percent(20)) spec.protection = world.percent(50) ? Protection::edge : Protection::full;
+  spec.stages.resize(world.any_of(std::array{0, 1, 1, 1, 1, 2, 2, 3, 5}));
   for (Stage& stage : spec.stages) {
-    stage = {static_cast<std::int32_t>(world.spread(500, 6'000)), static_cast<std::int32_t>(world.spread(50, 3'000)),
-             world.percent(10) ? 30'000 : 0};
+    stage = {static_cast<std::int32_t>(world.spread(500, spec.stages.size() > 2 ? 2'000 : 6'000)),
+             static_cast<std::int32_t>(world.spread(50, 3'000)), world.percent(10) ? 30'000 : 0};
     if (world.percent(30)) stage.memory_mb = static_cast<std::int32_t>(world.between(500, 3'000));
     if (world.percent(20)) stage.program = fmt::format("model{}", world.below(3));
     if (world.percent(20)) stage.wcet_us_on = {{"quick", stage.wcet_us / 2}};
-    if (world.percent(15)) stage.on = {edge_of(world.below(kCells))};
+    if (world.percent(15)) stage.on = {edge_of(world.below(cells))};
   }
-  return std::make_shared<const Spec>(std::move(spec));
+  return spec;
 }
 
 SpecPtr edited_spec(World& world, Spec spec, std::uint32_t serial) {
@@ -76,6 +79,7 @@ SpecPtr edited_spec(World& world, Spec spec, std::uint32_t serial) {
   if (world.percent(30)) spec.deadline_us = static_cast<std::int32_t>(world.between(8'000, 80'000));
   if (world.percent(30)) spec.bytes = static_cast<std::int32_t>(world.between(spec.bytes / 2, 3 * spec.bytes / 2));
   if (world.percent(20)) spec.standby = !spec.standby;
+  if (world.percent(10)) spec.protection = static_cast<Protection>(world.below(3));
   return std::make_shared<const Spec>(std::move(spec));
 }
 

@@ -1,0 +1,91 @@
+#include <array>
+
+#include "model/timers.h"
+#include "simulation/scenes.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+using Kind = Breakdowns::Kind;
+
+constexpr Micros kPromise = 2 * kSecond;
+
+// Adds the nodes of these cells, which follow each other around the plant, to `silent`.
+void silence(const Scene& scene, Kind kind, NodeIndex first, NodeIndex count, std::vector<PartIndex>& silent) {
+  for (NodeIndex number = first; number < first + count; ++number) {
+    const NodeIndex cell = number % cells_of(scene.plant());
+    for (const NodeIndex node : {switch_of(cell), edge_of(cell)}) scene.breakdowns.inflict(kind, node);
+    for (NodeIndex node = 0; node < kNodesInCell; ++node) silent.push_back(node_part(switch_of(cell) + node));
+  }
+}
+
+bool has_witness(const Plant& plant, const Chain& chain, const std::vector<PartIndex>& silent) {
+  const auto is_heard = [&](NodeIndex node) { return std::ranges::count(silent, node_part(node)) == 0; };
+  return std::ranges::any_of(chain.grants, [&](const Holding& holding) {
+    return any_part(plant, *holding.grant, [&](PartIndex part) {
+      if (is_link_part(part)) return false;
+      // A device falls silent with its agent, so the neighbours of that one see it too.
+      const NodeIndex node = plant.home(index_of_part(part));
+      return is_heard(node) || std::ranges::any_of(plant.ports(node), is_heard, &Plant::Port::to);
+    });
+  });
+}
+
+void play_one_by_one(const Scene& scene, Kind kind) {
+  World& world = scene.world;
+  const NodeIndex cells = cells_of(scene.plant());
+  const NodeIndex first = world.below(cells);
+  std::vector<PartIndex> silent;
+  for (NodeIndex done = 0; done < cells - 1;) {
+    const NodeIndex count = std::min(1 + world.below(2), cells - 1 - done);
+    silence(scene, kind, first + std::exchange(done, done + count), count, silent);
+    world.after(kPromise, [&scene, &world, silent] {
+      for (const ChainPtr& chain : scene.record.tables().sorted_chains())
+        world.require(!scene.is_on(*chain, silent), "{} is in a dead region after two seconds", chain->id());
+      world.count("regions judged one by one");
+    });
+    // Any sooner, and they fall silent at once.
+    world.run_for(micros(timers::kLease + 2 * timers::kHeartbeatEvery) + world.between(0, kSecond));
+  }
+  world.run_for(kPromise);
+}
+
+void play_at_once(const Scene& scene, Kind kind) {
+  World& world = scene.world;
+  const NodeIndex cells = cells_of(scene.plant());
+  const std::vector<ChainPtr> before = scene.steady_chains();
+  std::vector<PartIndex> silent;
+  const NodeIndex first = world.below(cells);
+  silence(scene, kind, first, static_cast<NodeIndex>(world.between(cells / 2 + 1, cells)), silent);
+  world.run_for(kPromise);
+  for (const ChainPtr& was : before) {
+    const ChainPtr chain = scene.status(was->id());
+    if (!has_witness(scene.plant(), *was, silent)) {
+      world.require(!chain->over() && chain->grants.front().id == was->grants.front().id,
+                    "{} has lost its grant, though the controllers may be the island", chain->id());
+      world.require(chain->unheard, "{} does not say that it is unheard after two seconds", chain->id());
+      world.count("chains that were kept and said unheard");
+    } else if (kind == Kind::cut_management) {
+      world.require(chain->state == State::running, "{} was stopped for want of a controller", chain->id());
+    } else {
+      world.require(!scene.is_on(*chain, silent) || chain->unheard,
+                    "{} is in a dead region after two seconds, and does not say that it is unheard", chain->id());
+    }
+  }
+}
+
+}  // namespace
+
+void play_regions(const Scene& scene) {
+  World& world = scene.world;
+  // Most chains stay in their cell, as in a real plant.
+  scene.clients.admit_steady_chains(16, [&](Spec& spec) {
+    if (world.percent(70)) spec.sink = plc_of(spec.source / kNodesInCell);
+  });
+  if (world.percent(30)) scene.clients.rage(world.spread(60 * kMillisecond, 240 * kMillisecond));
+  world.run_for(world.between(kSecond, 3 * kSecond));
+  world.percent(50) ? play_one_by_one(scene, world.percent(50) ? Kind::kill : Kind::pause)
+                    : play_at_once(scene, world.any_of(std::array{Kind::kill, Kind::pause, Kind::cut_management}));
+}
+
+}  // namespace hollowmere::simulation

@@ -1,0 +1,46 @@
+#pragma once
+
+// Each scene does one kind of harm to a loaded plant, and checks the promise that is made for it.
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "simulation/drill.h"
+
+namespace hollowmere::simulation {
+
+// More than a plant of three cells can hold.
+inline constexpr int kChainsToFill = 40;
+
+struct Scene {
+  [[nodiscard]] const Plant& plant() const { return *record.tables().plant; }
+  [[nodiscard]] ChainPtr status(const std::string& id) const { return record.status_at(id, record.revision()); }
+  // Those that no client changes, and that are running.
+  [[nodiscard]] std::vector<ChainPtr> steady_chains() const;
+  // Whether a grant that is neither a fallback nor draining uses any of the parts.
+  [[nodiscard]] bool is_on(const Chain& chain, const std::vector<PartIndex>& parts) const;
+  [[nodiscard]] std::map<std::string, Delivery> deliveries() const;
+  void crash_all_controllers(Micros down_for) const;
+
+  World& world;
+  Record& record;
+  Controllers& controllers;
+  Agents& agents;
+  Breakdowns& breakdowns;
+  Clients& clients;
+  Drill& drill;
+};
+
+// A link that loses or delays too much takes no grant, and its chains leave if they can. One that is only a little
+// worse than perfect costs nothing.
+void play_bad_link(const Scene& scene);
+// Regions that fall silent one after another are judged one by one. If most do at once, chains with no witness are
+// kept, and say that they are unheard.
+void play_regions(const Scene& scene);
+// Only a leader's clock moves plant time, and a step elsewhere costs other chains nothing.
+void play_clock_step(const Scene& scene);
+// A protected chain outlives the failure of one part, within its gap and with no controller, and is protected again.
+void play_protection(const Scene& scene);
+
+}  // namespace hollowmere::simulation
