@@ -15,13 +15,17 @@ import json
 import os
 import random
 import signal
+import sys
 import tempfile
 import time
 from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Iterator
 
-from outage import Cluster, Fault, Json, choose, cpu_seconds, delivery, failed_hop, injected, spread, tell
+from outage import Fault, choose, cpu_seconds, delivery, failed_hop, injected, spread, tell
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests/e2e"))
+from harness import Cluster, Json  # noqa: E402
 
 DOWN_S = 1.0
 REST_S = 1.0
@@ -51,8 +55,9 @@ def report_calm(cluster: Cluster, seconds: float) -> None:
     cores = (cpu_seconds(agents) - used) / seconds
     switched_now, released_now = totals()
     stalls = spread(tell(agent, op="status")["usual_stall_us"] / 1000 for agent in agents)
-    print(f"{len(agents)} agents on {cores:.1f} cores, stalls {stalls} ms, load {os.getloadavg()[0]:.0f}; with no fault "
-          f"{100 * (switched_now - switched) / (released_now - released):.2f}% of frames were switched", flush=True)
+    percent = 100 * (switched_now - switched) / (released_now - released)
+    print(f"{len(agents)} agents on {cores:.1f} cores, stalls {stalls} ms, load {os.getloadavg()[0]:.0f}; "
+          f"with no fault {percent:.2f}% of frames were switched", flush=True)
 
 
 def lost_of(row: Json) -> int:
@@ -112,7 +117,8 @@ def main() -> None:
             for _ in range(int(count)):
                 strike(cluster, choose(kind, plant, rng), plant["cycle_us"], losses)
     for name, row in sorted(losses.items()):
-        print(f"{name}: " + ", ".join(f"{lost}: {row[lost]}" for lost in sorted(row, key=lambda key: str(key).zfill(9))))
+        keys = sorted(row, key=lambda key: str(key).zfill(9))
+        print(f"{name}: " + ", ".join(f"{key}: {row[key]}" for key in keys))
 
 
 if __name__ == "__main__":

@@ -91,9 +91,8 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
     worked_local_ = std::min(worked_local_, arrival.local - keep_alive.deaf_ms * kMillisecond);
   if (refusing_ || keep_alive.deaf_ms > 0) return false;
   if (state_ == LinkState::silent) come_up(settings, now);
-  // On an inner link it is late only because this process is.
-  const bool only_stalled = inner_ && static_cast<std::uint16_t>(sequence_ - confirmed_sequence_) == 1;
-  if (const Micros missed = missed_at(heard_local_, settings); arrival.local > missed && !only_stalled) {
+  const Micros missed = missed_at(heard_local_, settings);
+  if (arrival.local > missed && static_cast<std::uint16_t>(sequence_ - confirmed_sequence_) != 1) {
     defect_from_ = std::min(defect_from_, missed);
     defect_until_ = arrival.local;
   }
@@ -150,14 +149,16 @@ bool LinkSession::judge(const MonitorSettings& settings, const MonitorTime& now)
 }
 
 std::optional<protocol::Defect> LinkSession::take_defect(const MonitorSettings& settings, const MonitorTime& now) {
-  if (const Micros missed = missed_at(heard_local_, settings); now.local > missed) {
+  const Micros missed = missed_at(heard_local_, settings);
+  const bool goes_on = now.local > missed;
+  if (goes_on) {
     defect_from_ = std::min(defect_from_, missed);
     defect_until_ = now.local;
   }
   if (defect_from_ == kNever) return std::nullopt;
   // A simulated link's own delay does not hold up a keep-alive, but a real one's would.
   return protocol::Defect{std::exchange(defect_from_, kNever) + now.correction_us + link_delay_us_,
-                          defect_until_ + now.correction_us, state_ == LinkState::silent};
+                          defect_until_ + now.correction_us, state_ == LinkState::silent, !goes_on};
 }
 
 LinkState LinkSession::working_state(const MonitorTime& now) const {

@@ -201,10 +201,11 @@ void Forwarder::keep(const Flow& twin, Frame frame, const Moment& now) {
 void Forwarder::switch_over(Flow& fallback, const protocol::Defect& defect, const Moment& now) {
   // Notices of one failure may come from several links.
   protocol::Defect& known = fallback.defect;
-  known = defect.from_us > known.until_us
-              ? defect
-              : protocol::Defect{std::min(known.from_us, defect.from_us), std::max(known.until_us, defect.until_us),
-                                 known.confirmed || defect.confirmed};
+  if (defect.from_us > known.until_us) known = defect;
+  known.from_us = std::min(known.from_us, defect.from_us);
+  known.until_us = std::max(known.until_us, defect.until_us);
+  known.confirmed |= defect.confirmed;
+  known.ended = defect.ended;
   std::erase_if(fallback.kept, [&](const Frame& frame) { return send_on(fallback, frame, now); });
 }
 
@@ -213,11 +214,16 @@ Micros Forwarder::turn_of(const Flow& fallback, const Frame& frame) const {
   return runs.empty() ? -kNever : period_start(fallback, frame) + runs.front().first * Micros{fabric_.timing().slot_us};
 }
 
-// A frame whose turn had passed before the node could know of the defect stays where it is.
+// A frame whose turn had passed before the node could know of the defect stays where it is. The others wait for their
+// turn, by which most false alarms are over.
 bool Forwarder::send_on(Flow& fallback, Frame frame, const Moment& now) {
   const protocol::Defect& defect = fallback.defect;
-  if (frame.release_us + frame.age_us > defect.until_us || turn_of(fallback, frame) < defect.from_us) return false;
-  frame.confirmed = defect.confirmed;
+  const Micros turn_us = turn_of(fallback, frame);
+  if (turn_us < defect.from_us || (defect.ended ? frame.release_us + frame.age_us : turn_us) > defect.until_us)
+    return false;
+  const Micros lasted_ms =
+      std::clamp<Micros>((defect.until_us - defect.from_us) / kMillisecond, 0, protocol::kConfirmed - 1);
+  frame.urgency = defect.confirmed ? protocol::kConfirmed : static_cast<std::uint8_t>(lasted_ms);
   hold(fallback, arrive(fallback, frame, now));
   ++counters_.frames_switched;
   return true;

@@ -63,7 +63,7 @@ ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow
 void ReserveArbiter::claim(const Flow& fallback, const Flow::Held& held) {
   Claim& claim = claim_of(fallback, held, fallback.grant().hops[held.frame.hop].resource);
   if (held.due_us > claim.until_us) claim.since_us = held.due_us;
-  claim.confirmed = held.frame.confirmed;
+  claim.urgency = held.frame.urgency;
   // Its next frame may come some ticks later than a rival's.
   const Micros lasts_us = fallback.period_us + 2 * micros(timers::kTick);
   claim.until_us = std::max(claim.until_us, held.due_us + lasts_us);

@@ -10,8 +10,8 @@
 namespace hollowmere::dataplane {
 
 // Decides which fallbacks' frames pass a hop. They get only what the grants' budgets leave free, so no grant is harmed.
-// The ledger keeps enough free for any one failure. When there are several, or false alarms, a confirmed failure comes
-// first, then the higher priority, and then the fallback that has carried for longer.
+// The ledger keeps enough free for any one failure. When there are several, or false alarms, confirmed failures come
+// first, by priority and then by who has carried for longer. Of the others, the longer silence is the likelier failure.
 class ReserveArbiter {
  public:
   ReserveArbiter(const Flows& flows, const Timing& timing) : flows_(flows), timing_(timing) {}
@@ -24,11 +24,11 @@ class ReserveArbiter {
  private:
   struct Claim {
     // The greater comes first.
-    [[nodiscard]] auto rank() const { return std::tuple(confirmed, priority, -since_us, grant); }
+    [[nodiscard]] auto rank() const { return std::tuple(urgency, priority, -since_us, grant); }
 
     GrantId grant = 0;
     const Siblings* siblings = nullptr;  // only compared
-    bool confirmed = false;
+    std::uint8_t urgency = 0;
     bool outranked = false;  // at its last frame
     std::int32_t priority = 0;
     std::int32_t period = 0;  // in slots

@@ -47,12 +47,15 @@ struct KeepAlive {
   PACKED;
 };
 
+// The urgency of a frame that stands in for a link which is reported as silent.
+inline constexpr std::uint8_t kConfirmed = 255;
+
 // An instance on its way to `hop`, or to the sink after the last one. Once dropped, it carries only the news.
 struct Frame {
   GrantId grant = 0;
   std::uint32_t hop = 0;
   Fate fate = Fate::on_time;
-  bool confirmed = false;  // on a fallback: it stands in for a link that is silent, and not only late
+  std::uint8_t urgency = 0;  // on a fallback: for how many milliseconds the defect had lasted, or kConfirmed
   Micros release_us = 0;
   Micros age_us = 0;  // from the release to its virtual arrival there
   PACKED;
@@ -68,10 +71,12 @@ struct Probe {
 };
 
 // A time in which a link was not heard. If that goes on, it is told again at each tick with a later end.
+// Its end is told only if something was lost, and not if a host was only late.
 struct Defect {
   Micros from_us = 0;
   Micros until_us = 0;
   bool confirmed = false;  // for long enough to be reported as silent
+  bool ended = false;
   PACKED;
 };
 

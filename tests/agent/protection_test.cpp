@@ -151,7 +151,7 @@ TEST(FalseSwitch, CostsNoCycleEvenToAChainThatNeedsTheSameReserve) {
     rig.at(kEdge1).paused = false;
     rig.run(80 * kMs);
   }
-  EXPECT_GT(rig.at(kSw1).agent->counters().frames_switched - before, 130);
+  EXPECT_GT(rig.at(kSw1).agent->counters().frames_switched - before, 103);
   rig.run(500 * kMs);
   EXPECT_EQ(missed(rig.delivery("c")), 0);
 }
