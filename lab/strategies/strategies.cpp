@@ -28,7 +28,7 @@ class Comparison {
         router_(search.topology(), costs_, search.effort()),
         placer_(search.bookings(), search.plant(), search.effort()) {
     search.allow_effort(spec);
-    search.bookings().focus(spec.period_us / search.plant().timing().slot_us);
+    search.bookings().focus(spec);
   }
 
   std::optional<Grant> find() {

@@ -38,14 +38,15 @@ std::vector<Chance> latest_chances(const std::vector<HopTiming>& steps, Micros d
 
 Breakdown explain(const Plant& plant, const Spec& spec, const Grant& grant) {
   const Micros slot_us = plant.timing().slot_us;
+  const Micros allowed_us = time_allowed_us(spec);
   std::vector<HopTiming> steps;
   steps.reserve(grant.hops.size());
   HopReader reader(plant, spec, grant);
   for (const Hop& hop : grant.hops) steps.push_back(reader.read(hop));
-  const std::vector<Chance> chosen = latest_chances(steps, spec.deadline_us, slot_us);
+  const std::vector<Chance> chosen = latest_chances(steps, allowed_us, slot_us);
 
-  Breakdown breakdown{.miss_bound = miss_bound(plant, spec, grant)};
-  const auto due_us = [&](std::size_t i) { return i < steps.size() ? chosen[i].ready * slot_us : spec.deadline_us; };
+  Breakdown breakdown{.rate_wait_us = spec.deadline_us - allowed_us, .miss_bound = miss_bound(plant, spec, grant)};
+  const auto due_us = [&](std::size_t i) { return i < steps.size() ? chosen[i].ready * slot_us : allowed_us; };
   breakdown.source_jitter_us = jitter_within(plant.jitter(plant.nodes()[spec.source].jitter), due_us(0));
   Micros now_us = breakdown.source_jitter_us;
   for (std::size_t i = 0; i < steps.size(); ++i) {
@@ -58,7 +59,7 @@ Breakdown explain(const Plant& plant, const Spec& spec, const Grant& grant) {
                                .chances = static_cast<std::int32_t>(steps[i].chances.size())});
     now_us = left_us + breakdown.steps.back().jitter_us;
   }
-  breakdown.slack_us = spec.deadline_us - now_us;
+  breakdown.slack_us = allowed_us - now_us;
   return breakdown;
 }
 

@@ -10,10 +10,11 @@ using Fault = std::optional<std::string>;
 
 Fault timing_fault(const Plant& plant, const Spec& spec, const Grant& grant) {
   const Timing& timing = plant.timing();
-  if (spec.period_us <= 0 || spec.period_us % timing.slot_us != 0 || timing.hyperperiod_us % spec.period_us != 0) {
+  if (!spec.rate.is_valid_for(spec.period_us) || spec.period_us % timing.slot_us != 0 ||
+      timing.hyperperiod_us % (spec.rate ? spec.rate.pattern_us() : spec.period_us) != 0) {
     return fmt::format("the period of {} us does not fit the plant's slots", spec.period_us);
   }
-  if (grant.period_us != spec.period_us) return "the grant's period is not the spec's";
+  if (grant.period_us != spec.period_us || grant.rate != spec.rate) return "the grant's period is not the spec's";
   if (grant.release_us % timing.slot_us != 0 || grant.release_us < 0 || grant.release_us >= spec.period_us ||
       spec.release_us.value_or(grant.release_us) != grant.release_us) {
     return fmt::format("a release at {} us is not allowed", grant.release_us);

@@ -146,8 +146,8 @@ double miss_bound(const Plant& plant, const Spec& spec, const Grant& grant) {
     std::swap(before, after);
     jitter = step.jitter;
   }
-  if (!independent) return least_risk(*before, *jitter, spec.deadline_us);
-  return std::min(1.0, dropped + Lateness(*before, *jitter).after(spec.deadline_us));
+  if (!independent) return least_risk(*before, *jitter, time_allowed_us(spec));
+  return std::min(1.0, dropped + Lateness(*before, *jitter).after(time_allowed_us(spec)));
 }
 
 std::optional<std::string> proof_fault(const Plant& plant, const Spec& spec, const Grant& grant) {

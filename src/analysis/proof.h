@@ -37,6 +37,7 @@ struct Breakdown {
     std::int32_t chances = 0;
   };
 
+  Micros rate_wait_us = 0;  // Rate::wait_us
   Micros source_jitter_us = 0;
   std::vector<Step> steps;
   Micros slack_us = 0;  // all the times add up to the deadline

@@ -53,16 +53,13 @@ void CycleLog::Sum::retract(std::uint64_t count) {
 }
 
 CycleLog::CycleLog(const Duty& duty, Micros watched_from_us)
-    : duty_(duty), base_(std::max<std::int64_t>(0, ceil_div(watched_from_us - duty.from_us, duty.period_us))) {}
+    : duty_(duty), base_(watched_from_us <= duty.from_us ? 0 : cycles_ended_by(duty, watched_from_us - 1) + 1) {}
 
 void CycleLog::join(Micros at_us) {
   if (base_ > 0) joining_until_ = ended_by(at_us + micros(timers::kNewcomerGrace));
 }
 
-// How many periods have ended by then, which is also the period that contains that instant.
-std::int64_t CycleLog::ended_by(Micros time) const {
-  return std::max<Micros>(0, time - duty_.from_us) / duty_.period_us;
-}
+std::int64_t CycleLog::ended_by(Micros time) const { return cycles_ended_by(duty_, time); }
 
 std::int64_t CycleLog::closed_by(Micros now) const { return ended_by(now - duty_.deadline_us - kMaxLag); }
 

@@ -10,7 +10,7 @@
 
 namespace hollowmere::dataplane {
 
-// What became of each period of one duty. Period k is the window [from + k * period, from + (k + 1) * period).
+// What became of each period of one duty. Period k lasts from its k-th release until the next.
 // Nothing here needs a timer: a period of which nothing is recorded is lost, however long the process slept.
 class CycleLog {
  public:

@@ -38,7 +38,7 @@ Micros given_up_since(const SinkRecord& record, const ledger::Tables& tables) {
 struct Unobserved {
   void add(const std::string& chain, const Duty& duty, Micros until_us) {
     const auto periods_since = [&](Micros from_us) {
-      const auto ended_by = [&](Micros time) { return std::max<Micros>(0, time - duty.from_us) / duty.period_us; };
+      const auto ended_by = [&](Micros time) { return cycles_ended_by(duty, time); };
       return static_cast<std::uint64_t>(std::max<Micros>(0, ended_by(std::min(until_us, to_us)) - ended_by(from_us)));
     };
     const std::uint64_t cycles = periods_since(std::max(record.silent_us, record.presumed_us));

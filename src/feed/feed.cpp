@@ -138,9 +138,11 @@ void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime no
   if (source == nullptr || source->id != start.session) return;
   // A source whose clock has jumped ahead must not put its chain's start, and the end of the old grant, into the
   // future.
-  const Micros period_us = holding->spec->period_us;
-  const Micros ahead_us = started.first_release_us - micros(now) - period_us;
-  if (ahead_us > micros(timers::kOverdueAfter)) started.first_release_us -= ahead_us / period_us * period_us;
+  const Cycles cycles(*holding->spec);
+  Micros& first_us = started.first_release_us;
+  const Micros latest_us = micros(now) + cycles.length_us();
+  if (first_us - latest_us > micros(timers::kOverdueAfter))
+    first_us = cycles.first_release(cycles.phase_of(first_us), latest_us);
   log_.propose({ledger::Started{std::move(started.chain), started.grant, started.first_release_us}}, {});
 }
 

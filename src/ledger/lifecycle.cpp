@@ -23,9 +23,13 @@ bool has_taken_over(const Chain& chain) { return chain.duty && chain.duty->gener
 // released everything before then, and no period is left without a frame.
 void take_over(Chain& chain, const Holding& holding, Micros now) {
   const Spec& spec = *chain.spec;
-  const Micros periods = ceil_div(std::max<Micros>(now - holding.start_us, 0), spec.period_us);
-  chain.duty = {chain.generation, spec.sink, spec.period_us, spec.deadline_us,
-                holding.start_us + periods * spec.period_us};
+  const Cycles cycles(spec);
+  chain.duty = {chain.generation,
+                spec.sink,
+                spec.period_us,
+                spec.deadline_us,
+                cycles.first_release(cycles.phase_of(holding.start_us), std::max(now, holding.start_us)),
+                spec.rate};
 }
 
 Holding drained_from(Holding holding, Micros stop_us) {
@@ -46,7 +50,7 @@ void keep_present_grants(const Roster& roster, Micros now, std::vector<Holding>&
         // The kept grant may have another phase, so they overlap by whole periods.
         const Micros started =
             std::max({now, roster.grants[0].holding->start_us, roster.grants[roster.kept - 1].holding->start_us});
-        grants.push_back(drained_from(holding, started + 2 * Micros{holding.grant->period_us}));
+        grants.push_back(drained_from(holding, started + 2 * Cycles(*holding.grant).length_us()));
         continue;
       }
     }
@@ -312,12 +316,12 @@ void settle(const Tables& tables, Chain& chain) {
 Micros end_of_duty(const Chain& before, const Chain& after) {
   if (after.duty) {
     const Micros from_us = after.duty->from_us;
-    const Micros period_us = before.duty->period_us;
+    const Cycles cycles(*before.duty);
     for (const Holding& old : after.grants) {
       if (old.generation != before.duty->generation || old.stop_us != from_us || old.start_us >= from_us) continue;
       // A move to an earlier phase cuts the last period short, though its frame has left and no new one stands for it.
-      const Micros last_us = from_us - 1 - (from_us - 1 - old.start_us) % period_us;
-      if (last_us / period_us < from_us / period_us) return last_us + period_us;
+      const Micros last_us = cycles.after(old.start_us, cycles.between(old.start_us, from_us - 1));
+      if (cycles.containing(last_us) < cycles.containing(from_us)) return cycles.after(last_us, 1);
     }
     return from_us;
   }

@@ -5,6 +5,7 @@
 
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
+#include "model/pattern.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -17,16 +18,18 @@ GrantPtr as_grant(const Grant& fallback, const Grant& twin) {
   return std::make_shared<const Grant>(std::move(grant));
 }
 
-bool has_overbooked_slot(const Plant& plant, const Occupancy& occupancy, const Hop& hop, std::int32_t period) {
+bool has_overbooked_slot(const Plant& plant, const Occupancy& occupancy, const Grant& grant, const Hop& hop) {
   const std::span<const std::int32_t> row = occupancy.row(hop.resource);
-  for (const Run& run : hop.runs) {
+  const std::int32_t period = pattern_slots(grant, plant.timing().slot_us);
+  bool overbooked = false;
+  for_each_in_pattern(grant.rate, hop.runs, [&](const Run& run) {
     for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot) {
       for (std::size_t repeat = slot % period; repeat < row.size(); repeat += period) {
-        if (row[repeat] > plant.capacity(hop.resource)) return true;
+        overbooked |= row[repeat] > plant.capacity(hop.resource);
       }
     }
-  }
-  return false;
+  });
+  return overbooked;
 }
 
 }  // namespace
@@ -65,9 +68,9 @@ bool Ledger::book_from_reserve(const Chain& chain, const GrantPtr& grant) {
   std::vector<Rival> rivals;
   for (const ChainPtr& other : chains_on(parts)) {
     for (const Holding& holding : other->grants) {
-      const std::int32_t period = holding.grant->period_us / plant().timing().slot_us;
       const auto is_in_the_way = [&](const Hop& hop) {
-        return std::ranges::count(crowded, hop.resource) > 0 && has_overbooked_slot(plant(), occupancy_, hop, period);
+        return std::ranges::count(crowded, hop.resource) > 0 &&
+               has_overbooked_slot(plant(), occupancy_, *holding.grant, hop);
       };
       if (!holding.grant->is_fallback() || std::ranges::none_of(holding.grant->hops, is_in_the_way)) continue;
       const bool carries = is_carrying(tables_, *other, holding);

@@ -53,17 +53,23 @@ struct Holding {
        superseded = 10);
 };
 
-// What a sink expects: one frame released in each period from `from_us` on, on whichever grant of the generation.
+// What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.
 struct Duty {
   Revision generation = 0;
   NodeIndex sink = 0;
   std::int32_t period_us = 0;
   std::int32_t deadline_us = 0;
   Micros from_us = 0;
+  Rate rate;
   bool operator==(const Duty&) const = default;
 
-  TAGS(generation = 1, sink = 2, period_us = 3, deadline_us = 4, from_us = 5);
+  TAGS(generation = 1, sink = 2, period_us = 3, deadline_us = 4, from_us = 5, rate = 6);
 };
+
+// How many of its cycles have ended by then, which is also the number of the cycle that contains that instant.
+inline std::int64_t cycles_ended_by(const Duty& duty, Micros time) {
+  return time <= duty.from_us ? 0 : Cycles(duty).between(duty.from_us, time);
+}
 
 // A chain's status at one revision. Immutable once published, so any thread may read it.
 struct Chain {

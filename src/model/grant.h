@@ -57,12 +57,13 @@ struct Grant {
   // hops are those of a grant of its chain. The node after those keeps each frame, and the rest may start late.
   std::vector<PartIndex> covers;  // ascending
   std::uint32_t kept_at = 0;      // the first hop of its own
+  Rate rate;                      // the spec's. Runs leave out its leap slots (model/pattern.h).
   bool operator==(const Grant&) const = default;
 
   [[nodiscard]] bool is_fallback() const { return !covers.empty(); }
 
   TAGS(release_us = 1, period_us = 2, hops = 3, cuts_frames = 4, chain = 5, programs = 6, unavoidable = 7, covers = 8,
-       kept_at = 9);
+       kept_at = 9, rate = 10);
 };
 
 using GrantPtr = std::shared_ptr<const Grant>;

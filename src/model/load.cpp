@@ -7,6 +7,7 @@
 #include <numeric>
 #include <vector>
 
+#include "model/pattern.h"
 #include "model/reserve.h"
 #include "model/sharing.h"
 
@@ -31,7 +32,7 @@ void add_run(std::vector<std::int64_t>& steps, const Run& run, std::size_t perio
 
 void for_each_load(const Plant& plant, std::span<const Grant* const> grants, const LoadVisitor& visit) {
   struct Users {
-    std::vector<std::pair<const Hop*, std::size_t>> hops;  // with their periods
+    std::vector<std::pair<const Hop*, const Grant*>> hops;
     std::map<PartIndex, std::vector<Draw>> draws;
   };
   std::map<ResourceIndex, Users> users;
@@ -41,7 +42,7 @@ void for_each_load(const Plant& plant, std::span<const Grant* const> grants, con
     if (grant->is_fallback()) continue;
     std::vector<const Grant*>& siblings = by_chain[grant->chain];
     for (const Hop& hop : siblings.empty() ? grant->hops : unshared.emplace_back(budget_beyond(*grant, siblings)))
-      users[hop.resource].hops.emplace_back(&hop, grant->period_us / plant.timing().slot_us);
+      users[hop.resource].hops.emplace_back(&hop, grant);
     if (grant->chain != kNoChain) siblings.push_back(grant);
   }
   for (const Grant* grant : grants) {
@@ -63,8 +64,9 @@ void for_each_load(const Plant& plant, std::span<const Grant* const> grants, con
       std::ranges::transform(reserve, slots, reserve.begin(), std::ranges::max);
     }
     slots.assign(reserve.size(), 0);
-    for (const auto& [hop, period] : own.hops) {
-      for (const Run& run : hop->runs) add_run(slots, run, period);
+    for (const auto& [hop, grant] : own.hops) {
+      const std::size_t period = pattern_slots(*grant, plant.timing().slot_us);
+      for_each_in_pattern(grant->rate, hop->runs, [&](const Run& run) { add_run(slots, run, period); });
     }
     std::partial_sum(slots.begin(), slots.end(), slots.begin());
     std::ranges::transform(slots, reserve, slots.begin(), std::plus());

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "model/pattern.h"
 #include "model/sharing.h"
 
 namespace hollowmere {
@@ -23,7 +24,7 @@ bool Occupancy::book(const GrantPtr& grant) {
   bool within = true;
   if (grant->chain == kNoChain) {
     CHECK(!grant->is_fallback());
-    within = add(grant->hops, grant->period_us, 1);
+    within = add(grant->hops, *grant, 1);
   } else {
     auto& booked = by_chain_[grant->chain];
     const std::vector<Draw> before = draws_of(booked);
@@ -44,7 +45,7 @@ bool Occupancy::book(const GrantPtr& grant) {
 void Occupancy::release(const Grant& grant) {
   for (const ProgramUse& use : grant.programs) programs_.remove(use);
   if (grant.chain == kNoChain) {
-    add(grant.hops, grant.period_us, -1);
+    add(grant.hops, grant, -1);
     return;
   }
   const auto chain = by_chain_.find(grant.chain);
@@ -107,20 +108,21 @@ const Reserve* Occupancy::reserve(ResourceIndex resource) const {
 }
 
 bool Occupancy::is_within(const Grant& grant) const {
-  const std::int32_t period = grant.period_us / plant_->timing().slot_us;
+  const std::int32_t period = pattern_slots(grant, plant_->timing().slot_us);
+  bool within = true;
   for (const Hop& hop : grant.hops) {
     const Row& row = rows_[hop.resource];
-    for (const Run& run : hop.runs) {
+    for_each_in_pattern(grant.rate, hop.runs, [&](const Run& run) {
       for (std::int32_t start = run.first % period; start < row.slots; start += period) {
         for (std::int32_t slot = 0; slot < std::min(run.count, row.slots); ++slot) {
           // As unsigned, a sum that has overflowed still reads as too much.
           const auto amount = static_cast<std::uint32_t>(row.amounts[(start + slot) % row.slots]);
-          if (amount > static_cast<std::uint32_t>(row.capacity)) return false;
+          within &= amount <= static_cast<std::uint32_t>(row.capacity);
         }
       }
-    }
+    });
   }
-  return true;
+  return within;
 }
 
 std::span<const GrantPtr> Occupancy::booked_for(ChainKey chain) const {
@@ -172,8 +174,7 @@ bool Occupancy::add_beside(const Grant& grant, std::span<const GrantPtr> sibling
   for (const GrantPtr& sibling : siblings) {
     if (!sibling->is_fallback() && can_share(grant, *sibling)) sharers.push_back(sibling.get());
   }
-  return sharers.empty() ? add(grant.hops, grant.period_us, sign)
-                         : add(budget_beyond(grant, sharers), grant.period_us, sign);
+  return sharers.empty() ? add(grant.hops, grant, sign) : add(budget_beyond(grant, sharers), grant, sign);
 }
 
 void Occupancy::Row::make_room_for(std::int32_t period) {
@@ -186,15 +187,15 @@ void Occupancy::Row::make_room_for(std::int32_t period) {
   slots = longer;
 }
 
-bool Occupancy::add(std::span<const Hop> hops, std::int32_t period_us, std::int32_t sign) {
-  const std::int32_t period = period_us / plant_->timing().slot_us;
+bool Occupancy::add(std::span<const Hop> hops, const Grant& grant, std::int32_t sign) {
+  const std::int32_t period = pattern_slots(grant, plant_->timing().slot_us);
   bool within = true;
   for (const Hop& hop : hops) {
     rows_[hop.resource].make_room_for(period);
     std::int32_t* row = rows_[hop.resource].amounts.get();
     const std::int32_t slots = rows_[hop.resource].slots;
     const std::int64_t capacity = rows_[hop.resource].capacity;
-    for (const Run& run : hop.runs) {
+    for_each_in_pattern(grant.rate, hop.runs, [&](const Run& run) {
       for (std::int32_t start = run.first % period; start < slots; start += period) {
         std::int32_t slot = start;
         for (std::int32_t left = run.count; left > 0; --left) {
@@ -205,7 +206,7 @@ bool Occupancy::add(std::span<const Hop> hops, std::int32_t period_us, std::int3
           if (++slot == slots) slot = 0;
         }
       }
-    }
+    });
   }
   return within;
 }

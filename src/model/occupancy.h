@@ -52,7 +52,7 @@ class Occupancy {
   };
 
   bool add_beside(const Grant& grant, std::span<const GrantPtr> siblings, std::int32_t sign);
-  bool add(std::span<const Hop> hops, std::int32_t period_us, std::int32_t sign);
+  bool add(std::span<const Hop> hops, const Grant& grant, std::int32_t sign);
   [[nodiscard]] std::vector<Draw> draws_of(std::span<const GrantPtr> siblings) const;
   void change_draws(const std::vector<Draw>& before, const std::vector<Draw>& after);
   void change_reserve(std::span<const Draw> draws, bool adds);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "model/pattern.h"
 #include "model/sharing.h"
 
 namespace hollowmere {
@@ -22,8 +23,9 @@ std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t sl
       std::copy_if(grants.begin(), fallback, std::back_inserter(carrying),
                    [&](const Grant* earlier) { return std::ranges::binary_search(earlier->covers, part); });
       for (const Hop& hop : budget_beyond(**fallback, carrying)) {
-        for (const Run& run : hop.runs)
-          draws.push_back({hop.resource, part, (*fallback)->period_us / slot_us, run.first, run.count, run.amount});
+        for_each_in_pattern((*fallback)->rate, hop.runs, [&](const Run& run) {
+          draws.push_back({hop.resource, part, pattern_slots(**fallback, slot_us), run.first, run.count, run.amount});
+        });
       }
     }
   }

@@ -12,7 +12,8 @@ namespace hollowmere {
 
 // Whether the two grants carry the same instances.
 inline bool can_share(const Grant& a, const Grant& b) {
-  return a.chain != kNoChain && a.chain == b.chain && a.period_us == b.period_us && a.release_us == b.release_us;
+  return a.chain != kNoChain && a.chain == b.chain && a.period_us == b.period_us && a.rate == b.rate &&
+         a.release_us == b.release_us;
 }
 
 // What the grant needs beyond the most that any of the `others` holds for the same instance. The hops form no path.

@@ -9,6 +9,7 @@
 
 #include "base/tags.h"
 #include "model/plant.h"
+#include "model/rate.h"
 
 namespace hollowmere {
 
@@ -81,7 +82,7 @@ struct Spec {
   NodeIndex sink = 0;
   std::int32_t deadline_us = 0;
   std::int32_t bytes = 0;
-  std::int32_t period_us = 0;
+  std::int32_t period_us = 0;  // with a rate, the least time between two instances
   std::optional<std::int32_t> release_us;
   std::uint8_t priority = 5;  // 9 is repaired first
   bool standby = false;
@@ -90,10 +91,11 @@ struct Spec {
   std::vector<Stage> stages;
   Protection protection = Protection::none;
   std::optional<std::int32_t> survival_us;  // the longest gap in results that such a failure may cause
+  Rate rate;
   bool operator==(const Spec&) const = default;
 
   TAGS(id = 1, source = 2, sink = 3, deadline_us = 4, bytes = 5, period_us = 6, release_us = 7, priority = 8,
-       standby = 9, written = 10, max_miss = 11, stages = 12, protection = 13, survival_us = 14);
+       standby = 9, written = 10, max_miss = 11, stages = 12, protection = 13, survival_us = 14, rate = 20);
 };
 
 using SpecPtr = std::shared_ptr<const Spec>;
@@ -109,6 +111,16 @@ inline constexpr ChainKey kNoChain = 0;
 ChainKey chain_key(std::string_view id);
 // A stage that names no program has one of its own, which all its chain's grants share.
 ProgramKey program_key(const Spec& spec, std::size_t stage);
+
+// With a leap slot, if there are any.
+inline std::int32_t longest_period_us(const Spec& spec) {
+  return spec.period_us + (spec.rate.has_leap_slots() ? spec.rate.slot_us : 0);
+}
+
+// The part of the deadline in which a grant must carry a message, as its runs count time.
+inline Micros time_allowed_us(const Spec& spec) {
+  return spec.rate ? spec.deadline_us - spec.rate.wait_us(spec.deadline_us) : spec.deadline_us;
+}
 
 inline Micros startup_of(const Spec& spec) {
   Micros total = 0;

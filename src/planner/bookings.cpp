@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "model/frames.h"
+#include "model/pattern.h"
 #include "model/sharing.h"
 
 namespace hollowmere::planner {
@@ -127,7 +128,7 @@ void Bookings::count(const Grant& grant, std::int32_t sign) {
   for (const Hop& hop : grant.hops) {
     if (is_link_resource(hop.resource)) continue;
     jobs_ = {jobs_.sum + total_of(hop) * repeats, jobs_.count + sign};
-    for (const Run& run : hop.runs) surveys_by_period_[period].job_lengths.add(run.count, sign);
+    for (const Run& run : hop.runs) surveys_for(period, grant.rate).job_lengths.add(run.count, sign);
   }
 }
 
@@ -211,9 +212,16 @@ float Bookings::job_pressure() const {
   return price_at(static_cast<float>(static_cast<double>(node_load_) / std::max(lane_slots_, 1.0)));
 }
 
-void Bookings::focus(std::int32_t period) {
-  if (std::exchange(period_, period) != period) {
-    surveys_ = &surveys_by_period_[period];
+Bookings::Surveys& Bookings::surveys_for(std::int32_t period, const Rate& rate) {
+  return surveys_by_period_[rate ? std::pair(rate.slots, rate.instances) : std::pair(period, 1)];
+}
+
+void Bookings::focus(const Spec& spec) {
+  const std::int32_t period = spec.period_us / topology_.plant().timing().slot_us;
+  if (period != period_ || spec.rate != rate_) {
+    period_ = period;
+    rate_ = spec.rate;
+    surveys_ = &surveys_for(period, rate_);
     surveys_->nodes.resize(edges_.size());
     surveys_->districts.resize(districts_.size());
     scratch_.resize(period);
@@ -252,13 +260,17 @@ void Bookings::read_free(ResourceIndex resource, std::span<std::int32_t> free, E
     std::ranges::fill(free, 0);
   } else if (const std::span<const std::int32_t> row = occupancy_.row(resource); row.empty()) {
     std::ranges::fill(free, capacity);
+  } else if (rate_.has_leap_slots()) {
+    pattern_.resize(std::gcd(std::ssize(row), rate_.slots));
+    fold(row.data(), std::ssize(row), capacity, pattern_.data(), std::ssize(pattern_));
+    fold_instances(rate_, pattern_, free);
   } else {
     // Over the hyperperiod, a slot of the period meets every slot of the row that is the same modulo this.
     const std::int64_t common = std::gcd(std::ssize(row), period_);
     fold(row.data(), std::ssize(row), capacity, free.data(), common);
     for (std::int64_t start = common; start < period_; start += common) std::copy_n(free.data(), common, &free[start]);
   }
-  if (borrowing_ != nullptr) borrowing_->add_to(resource, free);
+  if (borrowing_ != nullptr) borrowing_->add_to(resource, rate_, free);
   effort.spend(20 + slots_ / 8);
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "model/occupancy.h"
@@ -43,8 +44,8 @@ class Bookings {
   bool book(const GrantPtr& grant);
   void release(const Grant& grant);
 
-  // Sets the period, in slots, to which everything below refers.
-  void focus(std::int32_t period);
+  // Sets the period to which everything below refers.
+  void focus(const Spec& spec);
   // Until this is called with null, everything below counts the borrowed room as free, and nothing may be booked.
   void lend(const Borrowing* borrowing) { borrowing_ = borrowing; }
 
@@ -138,6 +139,7 @@ class Bookings {
     std::int64_t count = 0;
   };
 
+  Surveys& surveys_for(std::int32_t period, const Rate& rate);
   void count(const Grant& grant, std::int32_t sign);
   void meter(std::span<const GrantPtr> chain, std::int32_t sign);
   void meter(std::span<const Hop> hops, std::int32_t period_us, std::int32_t sign, bool captive);
@@ -169,9 +171,11 @@ class Bookings {
   std::map<std::int32_t, std::int64_t> periods_;  // how many grants have each
 
   std::int32_t period_ = 0;
-  std::map<std::int32_t, Surveys> surveys_by_period_;
+  Rate rate_;
+  std::map<std::pair<std::int32_t, std::int32_t>, Surveys> surveys_by_period_;  // by slots and instances
   Surveys* surveys_ = nullptr;
   std::vector<std::int32_t> scratch_;
+  mutable std::vector<std::int32_t> pattern_;
   const Borrowing* borrowing_ = nullptr;
   Vacancy borrowed_;
 };

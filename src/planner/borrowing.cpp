@@ -3,13 +3,15 @@
 #include <algorithm>
 #include <numeric>
 
+#include "model/pattern.h"
+
 namespace hollowmere::planner {
 
 bool Borrowing::has_any(ResourceIndex resource) const {
   return reserve(resource) != nullptr || std::ranges::count(own_, resource, &Hop::resource) > 0;
 }
 
-void Borrowing::add_to(ResourceIndex resource, std::span<std::int32_t> free) const {
+void Borrowing::add_to(ResourceIndex resource, const Rate& rate, std::span<std::int32_t> free) const {
   const std::size_t period = free.size();
   for (const Hop& hop : own_) {
     if (hop.resource != resource) continue;
@@ -21,7 +23,7 @@ void Borrowing::add_to(ResourceIndex resource, std::span<std::int32_t> free) con
   if (shared == nullptr) return;
   // Over the hyperperiod, a slot of the period meets every slot of the row that is the same modulo this.
   const std::span<const std::int32_t> row = shared->row();
-  const std::size_t common = std::gcd(row.size(), period);
+  const std::size_t common = std::gcd(row.size(), rate ? static_cast<std::size_t>(rate.slots) : period);
   left_.assign(common, INT32_MAX);
   for (const PartIndex part : covers_) {
     shared->read_draws(part, drawn_);
@@ -30,8 +32,13 @@ void Borrowing::add_to(ResourceIndex resource, std::span<std::int32_t> free) con
         left_[slot] = std::min(left_[slot], row[start + slot] - drawn_[start + slot]);
     }
   }
-  for (std::size_t start = 0; start < period; start += common) {
-    for (std::size_t slot = 0; slot < common; ++slot) free[start + slot] += left_[slot];
+  if (rate.has_leap_slots()) {
+    drawn_.resize(period);
+    fold_instances(rate, left_, drawn_);
+    left_.swap(drawn_);
+  }
+  for (std::size_t start = 0; start < period; start += left_.size()) {
+    for (std::size_t slot = 0; slot < left_.size(); ++slot) free[start + slot] += left_[slot];
   }
 }
 

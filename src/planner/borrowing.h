@@ -20,7 +20,7 @@ class Borrowing {
   [[nodiscard]] bool adds_compute() const { return adds_compute_; }
   [[nodiscard]] bool has_any(ResourceIndex resource) const;
   // Adds it to each slot of a period.
-  void add_to(ResourceIndex resource, std::span<std::int32_t> free) const;
+  void add_to(ResourceIndex resource, const Rate& rate, std::span<std::int32_t> free) const;
   // No less than that, in all.
   [[nodiscard]] std::int64_t most(ResourceIndex resource, std::int32_t period) const;
 

@@ -109,7 +109,7 @@ std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const Par
       if (arc.to == failed || (search_.marks()[node_part(arc.to)] & SearchFilter{}.barred) != 0) continue;
       if (!analysis::allows(stage, arc.to)) continue;
       lent.assign(period, 0);
-      if (reserved > 0) borrowing.add_to(lanes, lent);
+      if (reserved > 0) borrowing.add_to(lanes, twin_.rate, lent);
       std::int32_t added = 0;
       for (const Run& run : job->runs) {
         for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot) added += lent[slot % period]-- <= 0;
@@ -130,7 +130,7 @@ std::optional<Grant> Detours::searched(const Spec& pinned, std::span<const PartI
                                        bool adds_compute) const {
   Spec sooner = pinned;
   sooner.release_us = twin_.release_us;
-  sooner.deadline_us -= late * spec_.period_us;
+  sooner.deadline_us -= late * longest_period_us(spec_);
   if (sooner.deadline_us <= 0) return std::nullopt;
   const std::vector<Hop> own = own_budget(late);
   const Borrowing borrowing(search_.bookings().occupancy(), own, covers, adds_compute);

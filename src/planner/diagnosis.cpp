@@ -265,7 +265,10 @@ class Diagnosis {
 
   [[nodiscard]] Refusal with_guess(Refusal refusal) const {
     const Slots slots = deadline_slots(plant_, spec_) + failure_.late;
-    if (slots <= kLongestOfferUs / plant_.timing().slot_us) refusal.best_deadline_us = slots * plant_.timing().slot_us;
+    if (slots <= kLongestOfferUs / plant_.timing().slot_us) {
+      const Micros path_us = slots * plant_.timing().slot_us;
+      refusal.best_deadline_us = path_us + spec_.rate.wait_us(path_us);
+    }
     return refusal;
   }
 

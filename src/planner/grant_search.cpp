@@ -44,7 +44,7 @@ void GrantSearch::allow_effort(const Spec& spec, int searches) {
 }
 
 bool GrantSearch::find_route(const Spec& spec, SearchFilter filter, Aim aim, bool thorough) {
-  bookings_.focus(spec.period_us / plant().timing().slot_us);
+  bookings_.focus(spec);
   costs_.open(spec, filter, aim);
   if (!filter.empty && aim != Aim::any) costs_.set_horizon();
   return (!thorough && router_.find(spec, false, route_)) || router_.find(spec, true, route_);
@@ -107,7 +107,7 @@ void GrantSearch::find_offer(const Spec& spec, SearchFilter filter, SearchResult
 }
 
 void GrantSearch::try_hints(const Spec& spec, SearchFilter filter, SearchResult& result) {
-  bookings_.focus(spec.period_us / plant().timing().slot_us);
+  bookings_.focus(spec);
   costs_.forget_strikes();
   costs_.open(spec, filter, Aim::cheap);
   if (router_.find(spec, false, route_, hints_)) fit(spec, filter, kPasses.front(), result);

@@ -11,7 +11,8 @@ constexpr int kMostClashes = 3;
 std::vector<GrantPtr> own_grants(const Bookings& bookings, const Spec& spec, std::optional<std::int32_t> release_us) {
   std::vector<GrantPtr> grants;
   for (const GrantPtr& grant : bookings.booked_for(chain_key(spec.id))) {
-    if (grant->period_us == spec.period_us && release_us.value_or(grant->release_us) == grant->release_us)
+    if (grant->period_us == spec.period_us && grant->rate == spec.rate &&
+        release_us.value_or(grant->release_us) == grant->release_us)
       grants.push_back(grant);
   }
   return grants;

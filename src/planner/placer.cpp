@@ -278,6 +278,7 @@ void Placer::give_back() {
 Grant Placer::finish() {
   const Slots phase = release_ % period_;
   Grant grant{static_cast<std::int32_t>(phase * plant_.timing().slot_us), spec_->period_us, {}};
+  grant.rate = spec_->rate;
   grant.hops.reserve(route_->size());
   for (std::size_t leg = 0; leg < route_->size(); ++leg) {
     Hop& hop = grant.hops.emplace_back(Hop{(*route_)[leg].resource, runs_[leg]});

@@ -169,7 +169,7 @@ class Protector {
     const auto periods = [&](Micros us) { return static_cast<std::int32_t>(us / spec_.period_us); };
     const Run& last = way.hops.back().runs.front();
     const std::int32_t most =
-        periods(spec_.deadline_us + way.release_us - Micros{last.first} * plant_.timing().slot_us);
+        periods(time_allowed_us(spec_) + way.release_us - Micros{last.first} * plant_.timing().slot_us);
     const Grant prompt = detours().as_fallback(way, covers, 0);
     const std::int32_t wanted = pays_for_short_gaps_ || !reuses_a_job(prompt) ? periods(gap_of(prompt)) : least;
     for (std::int32_t late = std::min(wanted, most); late >= std::min(least, wanted); --late) {
@@ -240,7 +240,7 @@ Plan plan_first(GrantSearch& search, const Spec& spec, SearchFilter filter, Deta
 // its own protection, and then the next one keeps off the part that was not survived.
 Plan plan_sparing(GrantSearch& search, const Spec& spec, std::int32_t spared, SearchFilter filter, Detail detail) {
   Spec sooner = spec;
-  sooner.deadline_us -= spared * spec.period_us;
+  sooner.deadline_us -= spared * longest_period_us(spec);
   std::optional<Refusal> refusal;
   Parts penalized;
   for (int round = 0; round < kMostFirstGrants; ++round) {
@@ -288,7 +288,7 @@ Plan plan_protected(GrantSearch& search, const Spec& spec, SearchFilter filter, 
   Plan plan = plan_sparing(search, spec, spared, filter, spared == 0 ? detail : Detail::none);
   if (std::holds_alternative<Refusal>(plan) && spared > 0)
     plan = plan_sparing(search, spec, spared = 0, filter, detail);
-  const std::int32_t periods = (spec.deadline_us - 1) / spec.period_us;
+  const std::int32_t periods = (spec.deadline_us - 1) / longest_period_us(spec);
   std::optional<Exposure> best;
   while (const Grants* grants = std::get_if<Grants>(&plan)) {
     Exposure exposure = spec.survival_us ? exposure_with(search.plant(), spec, *grants) : Exposure{};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -12,12 +13,15 @@ namespace hollowmere::planner {
 // The proof leaves a little room for rounding, and a table's tail may equal the limit.
 inline double allowed_risk(const Spec& spec) { return spec.max_miss * (1 + 1e-9); }
 
+// A frame's wait can take the whole deadline. The proof then fails whatever is planned.
+inline Micros planned_deadline_us(const Spec& spec) { return std::max<Micros>(time_allowed_us(spec), 1); }
+
 // A deadline is planned as the end of its slot, and the rest of that slot as a delay before the sink.
 inline Slots deadline_slots(const Plant& plant, const Spec& spec) {
-  return ceil_div(spec.deadline_us, plant.timing().slot_us);
+  return ceil_div(planned_deadline_us(spec), plant.timing().slot_us);
 }
 inline Micros odd_us(const Plant& plant, const Spec& spec) {
-  return deadline_slots(plant, spec) * plant.timing().slot_us - spec.deadline_us;
+  return deadline_slots(plant, spec) * plant.timing().slot_us - planned_deadline_us(spec);
 }
 
 // One hop of a route, before it has slots.

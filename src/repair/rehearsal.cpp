@@ -109,7 +109,7 @@ void Rehearsal::follow_changes() {
       for (const Holding& holding : change.after->grants) {
         if (holding.phase != Phase::installing) continue;
         const Grant& grant = *holding.grant;
-        const Micros period_start_us = ceil_div(ledger_.tables().time_us, grant.period_us) * grant.period_us;
+        const Micros period_start_us = Cycles(grant).first_release(0, ledger_.tables().time_us);
         if (ledger_.tables().takes_grant(grant) || holding.repairs)
           ledger_.apply({ledger::Started{change.after->id(), holding.id, period_start_us + grant.release_us}});
       }

@@ -20,7 +20,7 @@ planner::Plan plan_path(planner::Planner& planner, const Chain& chain, const Nee
     options.release_us = need.best->grant->release_us;
     if (need.kind <= Need::carried) options.replaces = need.best->grant;
   } else if (chain.duty && chain.duty->generation == chain.generation) {
-    options.release_us = static_cast<std::int32_t>(chain.duty->from_us % chain.duty->period_us);
+    options.release_us = static_cast<std::int32_t>(Cycles(*chain.duty).phase_of(chain.duty->from_us));
   }
   // One path for each displaced chain comes before a second for any.
   options.alone = need.kind <= Need::carried;
