@@ -17,7 +17,7 @@ const serviceOf = (hop) => ("link" in hop ? "send" : "compute");
 function stretchesOf(grant) {
   let now = 0;
   const take = (kind, us) => [kind, (now += us) - us, us];
-  const source = [take("jitter", grant.source_jitter_us)];
+  const source = [take("wait", grant.wait_us), take("jitter", grant.source_jitter_us)];
   const hops = grant.hops.map((hop) =>
     [take("wait", hop.wait_us), take(serviceOf(hop), hop.service_us + hop.delay_us), take("jitter", hop.jitter_us)]);
   return [source, ...hops, [take("slack", grant.slack_us)]];

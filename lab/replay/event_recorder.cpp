@@ -87,7 +87,9 @@ Revision EventRecorder::read_ledger(const client::Settings& settings) {
 }
 
 void EventRecorder::record(const boost::json::value& status) {
-  const auto period_us = client::integer_of(client::field_of(status, "spec"), "period_us");
+  const boost::json::value& spec = client::field_of(status, "spec");
+  const double rate_hz = client::number_of(spec, "rate_hz");
+  const auto period_us = rate_hz > 0 ? std::lround(1e6 / rate_hz) : client::integer_of(spec, "period_us");
   Change change{monotonic_now(), static_cast<Revision>(client::integer_of(status, "revision")), state_in(status),
                 period_us > 0 ? static_cast<std::int32_t>(period_us) : plant_->timing().cycle_us};
   if (faults_) change.parts = parts_in(status);

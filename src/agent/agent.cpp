@@ -24,7 +24,8 @@ void require(bool condition, const char* complaint) {
 }
 
 void check_duty(const protocol::BeginDuty& begin) {
-  require(begin.duty.period_us > 0 && is_instant(begin.duty.from_us), "a duty is not consistent");
+  require(begin.duty.rate.is_valid_for(begin.duty.period_us) && is_instant(begin.duty.from_us),
+          "a duty is not consistent");
 }
 
 void check_end(const protocol::EndDuty& end) { require(is_instant(end.until_us), "the time is out of range"); }

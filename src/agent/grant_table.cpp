@@ -14,8 +14,8 @@ void check(const protocol::Install& message) {
   const Holding& holding = message.holding;
   const Grant& grant = *holding.grant;
   std::size_t stages = 0;
-  bool good = grant.period_us > 0 && message.path.size() == grant.hops.size() + 1 && is_instant(message.at_us) &&
-              is_instant(holding.start_us) && holding.phase <= Phase::draining;
+  bool good = grant.rate.is_valid_for(grant.period_us) && message.path.size() == grant.hops.size() + 1 &&
+              is_instant(message.at_us) && is_instant(holding.start_us) && holding.phase <= Phase::draining;
   for (const Hop& hop : grant.hops) {
     stages += is_link_resource(hop.resource) ? 0 : 1;
     good &= std::ranges::all_of(hop.runs, [](const Run& run) { return run.count > 0 && run.amount > 0; });

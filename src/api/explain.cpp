@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/proof.h"
+#include "analysis/rate_advice.h"
 #include "api/counts.h"
 #include "api/parts.h"
 #include "api/routes.h"
@@ -34,6 +35,7 @@ void add_grant(Object& out, const Plant& plant, const Holding& holding) {
       .add("release_us", grant.release_us)
       .add("deadline_us", holding.spec->deadline_us)
       .add("miss_bound", breakdown.miss_bound)
+      .add("wait_us", breakdown.rate_wait_us)
       .add("source_jitter_us", breakdown.source_jitter_us)
       .add("slack_us", breakdown.slack_us);
   std::size_t index = 0;
@@ -76,6 +78,11 @@ void add_measured(Object& out, const std::vector<Delivery>& deliveries, const st
       .add("lost", seen->lost);
 }
 
+void add_rate(Object& out, const Plant& plant, const Spec& spec) {
+  out.add("rate_hz", spec.rate.hertz()).add("booked_hz", spec.rate.booked_hertz());
+  if (const std::string waste = analysis::waste_of_rate(plant.timing(), spec); !waste.empty()) out.add("advice", waste);
+}
+
 void add_chain(Object& out, const Plant& plant, const Chain& chain) {
   const Spec& spec = *chain.spec;
   out.add("id", spec.id)
@@ -84,9 +91,10 @@ void add_chain(Object& out, const Plant& plant, const Chain& chain) {
       .add("source", plant.nodes()[spec.source].id)
       .add("sink", plant.nodes()[spec.sink].id)
       .add("deadline_us", spec.deadline_us)
-      .add("period_us", spec.period_us)
+      .add("period_us", Cycles(spec).length_us())
       .add("max_miss", spec.max_miss)
       .add("slot_us", plant.timing().slot_us);
+  if (spec.rate) add_rate(out, plant, spec);
   if (chain.trouble) out.add("reason", name_of((*chain.trouble)->reason)).add("message", (*chain.trouble)->message);
   std::vector<Holding> grants = chain.grants;
   const auto fallbacks =

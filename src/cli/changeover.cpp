@@ -247,7 +247,7 @@ void Changeover::print_table() const {
     if ((items_.size() > kMostRows && !of_note) || ++rows > kMostRows) continue;
     const std::string detail = effect == Effect::moved
                                    ? differences(field_of(status_before(item), "spec"), field_of(item.result, "spec"))
-                                   : "";
+                                   : text_of(item.result, "advice");
     table.add({item.change.id, word_for(effect, dry_run_), state.empty() ? "-" : state,
                edge_nodes_of(effect == Effect::refused ? item.before : item.result),
                of_note ? text_of(item.result, "reason") : detail});

@@ -30,9 +30,10 @@ void print_grant(const json::value& grant, const std::string& title, const std::
   say("{} ({}), released {} us into each period. Proven chance of a miss: at most {}.", title, text_of(grant, "phase"),
       text_of(grant, "release_us"), rate_text(number_of(grant, "miss_bound")));
   Table table({"HOP", "WAIT", "SEND", "COMPUTE", "DELAY", "JITTER", "CHANCES", "ELAPSED us"});
-  std::int64_t elapsed = integer_of(grant, "source_jitter_us");
-  std::array<std::int64_t, 5> totals{0, 0, 0, 0, elapsed};
-  if (elapsed > 0) table.add({"at " + source, "", "", "", "", std::to_string(elapsed), "", std::to_string(elapsed)});
+  std::array<std::int64_t, 5> totals{integer_of(grant, "wait_us"), 0, 0, 0, integer_of(grant, "source_jitter_us")};
+  std::int64_t elapsed = totals[0] + totals[4];
+  const auto cell = [](std::int64_t us) { return us > 0 ? std::to_string(us) : ""; };
+  if (elapsed > 0) table.add({"at " + source, cell(totals[0]), "", "", "", cell(totals[4]), "", cell(elapsed)});
   for (const json::value& hop : client::list_of(grant, "hops")) {
     const bool link = field_of(hop, "link").is_string();
     const std::int64_t service = integer_of(hop, "service_us");
@@ -100,6 +101,7 @@ int explain(const Arguments& arguments) {
       text_of(chain, "state"), text_of(chain, "revision"), text_of(chain, "source"), text_of(chain, "sink"),
       duration_text(number_of(chain, "period_us")), duration_text(number_of(chain, "deadline_us")),
       number_of(chain, "max_miss"));
+  if (field_of(chain, "advice").is_string()) say("{}.", text_of(chain, "advice"));
   if (field_of(chain, "reason").is_string()) {
     const json::value status = client::get(client, path);
     print_refusal("Why", field_of(status, "reason").is_string() ? status : chain);

@@ -6,6 +6,7 @@
 #include "cli/remote.h"
 #include "cli/terminal.h"
 #include "format/read.h"
+#include "model/pattern.h"
 #include "timetable/csv.h"
 #include "timetable/tsnkit.h"
 
@@ -36,6 +37,21 @@ Snapshot snapshot_of(const Arguments& arguments) {
   if (!arguments.has("LEDGER")) throw InputError("give a ledger after the plant, or neither to ask the cluster");
   const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
   return {plant, format::load_ledger(arguments.text("LEDGER"), *plant)};
+}
+
+// In a timetable, each instance of a chain with a rate is a grant by itself.
+Snapshot with_instances(Snapshot snapshot) {
+  for (ChainPtr& chain : snapshot.chains) {
+    if (std::ranges::none_of(chain->grants, [](const Holding& holding) { return bool(holding.grant->rate); })) continue;
+    Chain listed = *chain;
+    listed.grants.clear();
+    for (const Holding& holding : chain->grants) {
+      for (Grant& instance : instances_of(*holding.grant))
+        listed.grants.emplace_back(holding).grant = std::make_shared<const Grant>(std::move(instance));
+    }
+    chain = std::make_shared<const Chain>(std::move(listed));
+  }
+  return snapshot;
 }
 
 std::vector<timetable::Timetable> chosen_tables(const Arguments& arguments, const Snapshot& snapshot) {
@@ -98,16 +114,19 @@ void print_timetables(const Arguments& arguments, const Snapshot& snapshot) {
 void save_for_tsnkit(const Arguments& arguments, const Snapshot& snapshot) {
   const std::filesystem::path folder = arguments.text("--tsnkit");
   std::vector<const Holding*> present;
+  std::size_t chains = 0;
   for (const ChainPtr& chain : snapshot.chains) {
-    const bool has_one = !chain->grants.empty() && chain->grants.front().phase != Phase::draining;
-    if (has_one) present.push_back(&chain->grants.front());
+    if (chain->grants.empty() || chain->grants.front().phase == Phase::draining) continue;
+    ++chains;
+    const std::size_t instances = std::max(chain->grants.front().spec->rate.instances, 1);
+    for (const Holding& holding : std::span(chain->grants).first(instances)) present.push_back(&holding);
   }
   const timetable::TsnkitFiles files = timetable::tsnkit_files(*snapshot.plant, present);
   for (const auto& [name, text] : files.texts) format::save_text(folder / name, text);
   if (arguments.json()) {
-    return print_json({{"chains", present.size()}, {"streams", files.streams}, {"too_full", files.too_full}});
+    return print_json({{"chains", chains}, {"streams", files.streams}, {"too_full", files.too_full}});
   }
-  say("{}: {} as {}.", folder.string(), counted(present.size(), "chain"), counted(files.streams, "stream"));
+  say("{}: {} as {}.", folder.string(), counted(chains, "chain"), counted(files.streams, "stream"));
   if (files.too_full == 0) return;
   say("In {} the frames leave no gaps, so TSNKit's ticks of 100 ns may push one out.",
       counted(files.too_full, "place"));
@@ -120,7 +139,7 @@ int export_timetables(const Arguments& arguments) {
     throw InputError("--tsnkit writes whole paths, so it cannot go with --node or --link");
   }
   const Snapshot snapshot = snapshot_of(arguments);
-  (for_tsnkit ? save_for_tsnkit : print_timetables)(arguments, snapshot);
+  (for_tsnkit ? save_for_tsnkit : print_timetables)(arguments, with_instances(snapshot));
   const analysis::Audit audit = analysis::audit(*snapshot.plant, snapshot.chains);
   if (!audit.faults.empty()) {
     remark(fmt::format("Do not use this timetable: the ledger fails `verify` with {}, such as: {}",

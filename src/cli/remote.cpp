@@ -94,7 +94,7 @@ bool is_old_grant(const boost::json::value& grant) {
 std::string edge_nodes_of(const boost::json::value& status) {
   std::vector<std::string> paths;
   for (const boost::json::value& grant : client::list_of(status, "grants")) {
-    if (is_old_grant(grant)) continue;
+    if (is_old_grant(grant) || client::integer_of(grant, "instance") > 0) continue;
     std::vector<std::string> nodes;
     for (const boost::json::value& hop : client::list_of(grant, "hops")) {
       if (field_of(hop, "node").is_string()) nodes.push_back(text_of(hop, "node"));
@@ -111,7 +111,7 @@ std::string note_on(const boost::json::value& status) {
   if (client::flag_of(status, "unheard")) return "no controller hears its path";
   if (field_of(status, "degraded").is_string()) return "is on the degraded link " + text_of(status, "degraded");
   if (client::flag_of(status, "protection_missing")) return "lacks some of its protection";
-  return client::flag_of(status, "standby_missing") ? "has no standby" : "";
+  return client::flag_of(status, "standby_missing") ? "has no standby" : text_of(status, "advice");
 }
 
 std::string part_name(const boost::json::value& object) {

@@ -47,11 +47,12 @@ Flow& Flows::add(const protocol::Install& message, Micros loaded_local) {
   flow.loaded_local = loaded_local;
   flow.release_us = grant.release_us;
   flow.period_us = grant.period_us;
+  flow.rate = grant.rate;
   flow.frame_bytes = static_cast<std::int16_t>(frame_bytes(grant));
   flow.place = all_.size();
   all_.push_back(&flow);
   flow.is_fallback = grant.is_fallback();
-  std::weak_ptr<Siblings>& siblings = siblings_[{grant.chain, grant.period_us, grant.release_us}];
+  std::weak_ptr<Siblings>& siblings = siblings_[{grant.chain, grant.period_us, grant.rate, grant.release_us}];
   if (grant.chain != kNoChain) flow.siblings = siblings.lock();
   if (!flow.siblings) siblings = flow.siblings = std::make_shared<Siblings>();
   flow.siblings->flows.push_back(&flow);
@@ -119,7 +120,7 @@ void Flows::resolve(Flow& flow, const Moment& now) {
     step.runs = {flow.runs.insert(flow.runs.end(), hop.runs.begin(), hop.runs.end()), hop.runs.size()};
   }
   if (flow.steps.back().node != nullptr && !std::exchange(flow.ends_here, true)) {
-    sinks_.expect(flow.holding, flow.period_us, now.plant);
+    sinks_.expect(flow.holding, now.plant);
   }
 }
 
@@ -145,7 +146,7 @@ void Flows::erase(const Flow& flow) {
   ++version_;
   std::erase(flow.siblings->flows, &flow);
   relate(*flow.siblings);
-  if (flow.siblings->flows.empty()) siblings_.erase({flow.grant().chain, flow.period_us, flow.release_us});
+  if (flow.siblings->flows.empty()) siblings_.erase({flow.grant().chain, flow.period_us, flow.rate, flow.release_us});
   if (flow.ends_here) sinks_.unexpect(flow.holding.generation);
   flows_.erase(GrantId{flow.holding.id});
 }

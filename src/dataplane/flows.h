@@ -57,6 +57,7 @@ struct Flow {
   Micros loaded_local = 0;
   std::int32_t release_us = 0;
   std::int32_t period_us = 0;
+  Rate rate;
   std::int32_t deadline_us = 0;
   std::int16_t frame_bytes = 0;
   bool ends_here = false;
@@ -109,7 +110,7 @@ class Flows {
   absl::flat_hash_map<GrantId, std::unique_ptr<Flow>> flows_;  // finding one does not touch it
   std::vector<Flow*> all_;
   std::uint64_t version_ = 1;
-  absl::flat_hash_map<std::tuple<ChainKey, std::int32_t, std::int32_t>, std::weak_ptr<Siblings>> siblings_;
+  absl::flat_hash_map<std::tuple<ChainKey, std::int32_t, Rate, std::int32_t>, std::weak_ptr<Siblings>> siblings_;
   std::deque<std::pair<Micros, GrantId>> removed_;  // by local time
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
+#include "dataplane/frame_slots.h"
 #include "model/timers.h"
 #include "simulator/physics.h"
 
@@ -18,8 +19,6 @@ constexpr std::size_t kLineLength = 12;
 // A source that was stalled tells the sink of the cycles that it slept through, this far back.
 constexpr Micros kMaxCatchUp = 4 * kMaxLag;
 
-Micros period_start(const Flow& flow, const Frame& frame) { return frame.release_us - flow.release_us; }
-
 // What the frame adds to the load of a slot, which counts from the start of its period.
 std::int64_t added(const Flow& flow, const Frame& frame, std::int64_t slot, std::int64_t amount) {
   SharedSlots* shared = flow.steps[frame.hop].shared;
@@ -28,24 +27,25 @@ std::int64_t added(const Flow& flow, const Frame& frame, std::int64_t slot, std:
                                      static_cast<std::int32_t>(amount));
 }
 
-bool spend_bytes(const Flow& flow, const Frame& frame, std::int64_t base, std::int64_t ready, Micros slot_us) {
+bool spend_bytes(const Flow& flow, const Frame& frame, const FrameSlots& slots, std::int64_t ready, Micros slot_us) {
   const Flow::Step& step = flow.steps[frame.hop];
   Port& port = *step.port;
   bool had_room = true;
   const auto spend = [&](std::int64_t first, std::int64_t bytes, std::int64_t amount) {
     for (std::int64_t slot = first; had_room && bytes > 0; ++slot, bytes -= amount) {
-      had_room = port.bytes.spend(base + slot, added(flow, frame, slot, std::min(bytes, amount)),
-                                  port.capacity_at((base + slot) * slot_us));
+      had_room = port.bytes.spend(slots.in_plant_time(slot), added(flow, frame, slot, std::min(bytes, amount)),
+                                  port.capacity_at(slots.in_plant_time(slot) * slot_us));
     }
   };
   simulator::send(step.runs, ready, step.work, {port.link.slot_bytes, flow.frame_bytes}, spend);
   return had_room;
 }
 
-bool spend_lane(const Flow& flow, const Frame& frame, std::int64_t base, std::int64_t done) {
+bool spend_lane(const Flow& flow, const Frame& frame, const FrameSlots& slots, std::int64_t done) {
   const Flow::Step& step = flow.steps[frame.hop];
   for (std::int64_t slot = done - step.work; slot < done; ++slot) {
-    if (!step.node->lanes.spend(base + slot, added(flow, frame, slot, 1), step.node->spec.lanes)) return false;
+    if (!step.node->lanes.spend(slots.in_plant_time(slot), added(flow, frame, slot, 1), step.node->spec.lanes))
+      return false;
   }
   return true;
 }
@@ -138,7 +138,7 @@ void Forwarder::release(Flow& flow, const Moment& now) {
   const Micros stop_us = std::min(flow.stop_us, flow.until_us);
   Micros& next_us = flow.next_release_us;
   if (next_us < now.plant - kMaxCatchUp) next_us = protocol::first_release(flow.grant(), now.plant - kMaxCatchUp);
-  for (; source != nullptr && next_us <= now.plant && next_us < stop_us; next_us += flow.period_us) {
+  for (; source != nullptr && next_us <= now.plant && next_us < stop_us; next_us = Cycles(flow).after(next_us, 1)) {
     Frame frame{.grant = flow.holding.id, .release_us = next_us, .age_us = -source->skew_us};
     add_jitter(frame, source->spec.jitter);
     hold(flow, arrive(flow, frame, now));
@@ -211,7 +211,8 @@ void Forwarder::switch_over(Flow& fallback, const protocol::Defect& defect, cons
 
 Micros Forwarder::turn_of(const Flow& fallback, const Frame& frame) const {
   const std::span<const Run> runs = fallback.steps[frame.hop].runs;
-  return runs.empty() ? -kNever : period_start(fallback, frame) + runs.front().first * Micros{fabric_.timing().slot_us};
+  const Micros slot_us = fabric_.timing().slot_us;
+  return runs.empty() ? -kNever : FrameSlots(fallback, frame, slot_us).in_plant_time(runs.front().first) * slot_us;
 }
 
 // A frame whose turn had passed before the node could know of the defect stays where it is. The others wait for their
@@ -244,14 +245,16 @@ std::optional<Flow::Held> Forwarder::arrive(const Flow& flow, Frame frame, const
   Flow::Held held{.frame = frame};
   if (frame.fate == Fate::on_time) {
     // A node keeps its slots by its own clock.
-    const Micros start_us = period_start(flow, frame) - step.node->skew_us;
+    const Micros skew_us = step.node->skew_us;
     const Micros slot_us = fabric_.timing().slot_us;
-    const std::int64_t ready = std::max<std::int64_t>(0, ceil_div(arrival_us - start_us, slot_us));
+    const FrameSlots slots(flow, frame, slot_us);
+    const std::int64_t ready = std::max<std::int64_t>(0, slots.first_from(ceil_div(arrival_us + skew_us, slot_us)));
     const auto done = step.is_link
                           ? simulator::send(step.runs, ready, step.work, {step.port->link.slot_bytes, flow.frame_bytes})
                           : simulator::compute(step.runs, ready, step.work);
     if (done) {
-      held = {start_us + *done * slot_us, frame, static_cast<std::int32_t>(ready), static_cast<std::int32_t>(*done)};
+      held = {slots.in_plant_time(*done) * slot_us - skew_us, frame, static_cast<std::int32_t>(ready),
+              static_cast<std::int32_t>(*done)};
       if (flow.is_fallback) arbiter_.claim(flow, held);
     } else {
       held.frame.fate = Fate::jitter;
@@ -281,10 +284,10 @@ Fate Forwarder::serve(const Flow& flow, const Flow::Held& held, const Moment& no
   if (lags(held.due_us, now)) return Fate::host_lag;
   if (held.due_us > flow.until_us) return Fate::no_grant;
   const Flow::Step& step = flow.steps[held.frame.hop];
-  const std::int64_t base = period_start(flow, held.frame) / fabric_.timing().slot_us;
-  if (flow.is_fallback && !arbiter_.admits(flow, held, base)) return Fate::no_grant;
-  const bool had_room = step.is_link ? spend_bytes(flow, held.frame, base, held.ready, fabric_.timing().slot_us)
-                                     : spend_lane(flow, held.frame, base, held.done);
+  const FrameSlots slots(flow, held.frame, fabric_.timing().slot_us);
+  if (flow.is_fallback && !arbiter_.admits(flow, held, slots)) return Fate::no_grant;
+  const bool had_room = step.is_link ? spend_bytes(flow, held.frame, slots, held.ready, fabric_.timing().slot_us)
+                                     : spend_lane(flow, held.frame, slots, held.done);
   ++counters_.hops_served;
   return had_room ? Fate::on_time : Fate::no_grant;
 }

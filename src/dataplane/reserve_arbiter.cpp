@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "model/pattern.h"
 #include "model/sharing.h"
 #include "model/timers.h"
 
@@ -25,7 +26,8 @@ std::vector<Run> own_runs(const Flow& flow, ResourceIndex resource) {
   const std::vector<Hop> beyond = others.empty() ? std::vector<Hop>() : budget_beyond(flow.grant(), others);
   std::vector<Run> runs;
   for (const Hop& hop : others.empty() ? flow.grant().hops : beyond) {
-    if (hop.resource == resource) runs.insert(runs.end(), hop.runs.begin(), hop.runs.end());
+    if (hop.resource == resource)
+      for_each_in_pattern(flow.rate, hop.runs, [&](const Run& run) { runs.push_back(run); });
   }
   return runs;
 }
@@ -40,7 +42,9 @@ std::int64_t amount_in(std::span<const Run> runs, std::int64_t period, std::int6
   return amount;
 }
 
-std::int32_t period_of(const Flow& flow, const Timing& timing) { return std::max(1, flow.period_us / timing.slot_us); }
+std::int32_t period_of(const Flow& flow, const Timing& timing) {
+  return std::max(1, pattern_slots(flow.grant(), timing.slot_us));
+}
 
 }  // namespace
 
@@ -65,7 +69,7 @@ void ReserveArbiter::claim(const Flow& fallback, const Flow::Held& held) {
   if (held.due_us > claim.until_us) claim.since_us = held.due_us;
   claim.urgency = held.frame.urgency;
   // Its next frame may come some ticks later than a rival's.
-  const Micros lasts_us = fallback.period_us + 2 * micros(timers::kTick);
+  const Micros lasts_us = Cycles(fallback).length_us() + 2 * micros(timers::kTick);
   claim.until_us = std::max(claim.until_us, held.due_us + lasts_us);
 }
 
@@ -95,16 +99,17 @@ const std::vector<std::int64_t>& ReserveArbiter::booked_on(ResourceIndex index) 
   return resource.booked;
 }
 
-bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, std::int64_t base) {
+bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const FrameSlots& slots) {
   const Flow::Step& step = fallback.steps[held.frame.hop];
   const ResourceIndex index = fallback.grant().hops[held.frame.hop].resource;
   const std::vector<std::int64_t>& booked = booked_on(index);
   Claim& own = claim_of(fallback, held, index);
   const std::vector<Claim>& claims = resources_[index].claims;
   const std::int64_t first = step.is_link ? std::max(held.ready, step.runs.front().first) : held.done - step.work;
+  const std::int64_t end = slots.in_plant_time(held.done);
   bool is_taken = false;
   own.outranked = false;
-  for (std::int64_t slot = base + first; slot < base + held.done && !own.outranked; ++slot) {
+  for (std::int64_t slot = slots.in_plant_time(first); slot < end && !own.outranked; ++slot) {
     const std::int64_t need = amount_in(own.need, own.period, slot);
     if (need == 0) continue;
     const std::int64_t capacity = step.is_link ? step.port->capacity_at(slot * timing_.slot_us) : step.node->spec.lanes;
@@ -124,7 +129,7 @@ bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, std::i
     is_taken |= room < taken;
   }
   if (is_taken) return false;
-  own.used_before = std::max(own.used_before, base + held.done);
+  own.used_before = std::max(own.used_before, end);
   return true;
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "dataplane/flows.h"
+#include "dataplane/frame_slots.h"
 
 namespace hollowmere::dataplane {
 
@@ -18,8 +19,7 @@ class ReserveArbiter {
 
   // The frame has reached its hop, so its fallback wants its budget there in this period and the next.
   void claim(const Flow& fallback, const Flow::Held& held);
-  // `base` is the first slot of its period.
-  bool admits(const Flow& fallback, const Flow::Held& held, std::int64_t base);
+  bool admits(const Flow& fallback, const Flow::Held& held, const FrameSlots& slots);
 
  private:
   struct Claim {

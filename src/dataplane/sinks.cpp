@@ -29,12 +29,12 @@ Sinks::Account& Sinks::account_of(Revision generation, Micros now) {
   return entry->second;
 }
 
-void Sinks::expect(const Holding& holding, Micros period_us, Micros now) {
+void Sinks::expect(const Holding& holding, Micros now) {
   // A grant that has yet to start has sent nothing, even if this clock is ahead of the one that will date its start.
   const Micros lead = holding.phase == Phase::installing ? kMostClockError : 0;
   Account& account = account_of(holding.generation, std::clamp(watching_since_, now - lead, now));
   ++account.grants;
-  account.period_us = period_us;
+  account.cycles = Cycles(*holding.grant);
 }
 
 void Sinks::unexpect(Revision generation) { --accounts_.at(generation).grants; }
@@ -44,7 +44,7 @@ void Sinks::arrive(Revision generation, Micros release_us, protocol::Fate fate, 
   if (account.log) return account.log->record(release_us, fate, now);
   if (!account.early.empty()) {
     auto& [first_us, last_us, their_fate] = account.early.back();
-    if (fate == their_fate && first_us <= release_us && release_us <= last_us + account.period_us)
+    if (fate == their_fate && first_us <= release_us && release_us <= account.cycles.after(last_us, 1))
       return void(last_us = std::max(last_us, release_us));
   }
   if (account.early.size() == kMaxEarly) {
@@ -61,7 +61,7 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   account.log.emplace(message.duty, account.watched_from_us);
   if (account.watched_from_us <= watching_since_) account.log->join(watching_since_);
   for (const auto& [first_us, last_us, fate] : std::exchange(account.early, {})) {
-    for (Micros at_us = first_us; at_us < last_us; at_us += account.period_us)
+    for (Micros at_us = first_us; at_us < last_us; at_us = account.cycles.after(at_us, 1))
       account.log->record(at_us, fate, std::min(now, at_us));
     account.log->record(last_us, fate, std::min(now, last_us));
   }

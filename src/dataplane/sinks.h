@@ -15,7 +15,7 @@ namespace hollowmere::dataplane {
 class Sinks {
  public:
   // A grant of the generation ends here, or no longer does. Its frames may come before their duty.
-  void expect(const Holding& holding, Micros period_us, Micros now);
+  void expect(const Holding& holding, Micros now);
   void unexpect(Revision generation);
   void arrive(Revision generation, Micros release_us, protocol::Fate fate, Micros now);
   void prefetch(Revision generation) const { accounts_.prefetch(generation); }
@@ -43,7 +43,7 @@ class Sinks {
   struct Account {
     std::uint32_t grants = 0;
     Micros watched_from_us = 0;
-    Micros period_us = 0;
+    Cycles cycles;
     std::vector<Arrivals> early;  // while there is no log
     std::string chain;
     std::optional<CycleLog> log;

@@ -23,7 +23,6 @@ inline constexpr std::size_t kMaxNodes = 200'000;
 inline constexpr std::size_t kMaxLinks = 250'000;
 inline constexpr std::size_t kMaxLabels = 64;
 inline constexpr std::size_t kMaxTablePoints = 10'000;
-inline constexpr std::int32_t kMaxSlots = 20'000;
 inline constexpr std::int32_t kMaxLanes = 4'096;
 inline constexpr std::int32_t kMaxMemoryMb = 1'000'000'000;
 

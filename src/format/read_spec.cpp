@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "format/read.h"
+#include "format/read_period.h"
 #include "format/text.h"
 
 namespace hollowmere::format {
@@ -75,22 +76,6 @@ std::string_view read_id(const Field& spec, const Fields& fields, std::string_vi
   return given;
 }
 
-void read_period_and_release(const Fields& fields, const Timing& timing, Spec& spec) {
-  const auto in_whole_slots = [&](const Field& field, std::int32_t least, std::int32_t most) {
-    const auto us = field.integer<std::int32_t>(least, most);
-    if (us % timing.slot_us != 0) field.must_be(fmt::format("a multiple of the plant's slot_us ({})", timing.slot_us));
-    return us;
-  };
-  spec.period_us = timing.cycle_us;
-  if (const auto period = find_written(fields, "period_us", spec.written, Written::period)) {
-    spec.period_us = in_whole_slots(*period, 1, kMaxTimeUs);
-    if (timing.hyperperiod_us % spec.period_us != 0) {
-      period->must_be(fmt::format("a divisor of the plant's hyperperiod_us ({})", timing.hyperperiod_us));
-    }
-  }
-  if (const auto release = fields.find("release_us")) spec.release_us = in_whole_slots(*release, 0, spec.period_us - 1);
-}
-
 }  // namespace
 
 NodeIndex read_node(const Field& field, const Plant& plant) {
@@ -107,14 +92,14 @@ LinkIndex read_link(const Field& field, const Plant& plant) {
 
 Spec read_spec(const Field& field, const Plant& plant, std::string_view id, bool admitted) {
   const Fields fields(field, {"id", "source", "sink", "deadline_us", "bytes", "stages", "period_us", "release_us",
-                              "max_miss", "priority", "standby", "protection", "survival_us"});
+                              "rate_hz", "trigger_us", "max_miss", "priority", "standby", "protection", "survival_us"});
   Spec spec;
   spec.id = read_id(field, fields, id);
   spec.source = read_node_of_kind(fields.get("source"), plant, NodeKind::device, "a device");
   spec.sink = read_node_of_kind(fields.get("sink"), plant, NodeKind::device, "a device");
   spec.deadline_us = fields.get("deadline_us").integer<std::int32_t>(1, kMaxTimeUs);
   spec.bytes = fields.get("bytes").integer<std::int32_t>(0, kMaxBytes);
-  read_period_and_release(fields, plant.timing(), spec);
+  read_period(fields, plant.timing(), spec);
   if (const auto stages = find_written(fields, "stages", spec.written, Written::stages)) {
     const Items items = stages->items();
     if (items.size() > kMaxStages)

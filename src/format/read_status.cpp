@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "format/read.h"
 #include "format/text.h"
+#include "model/pattern.h"
 #include "model/protection.h"
 
 namespace hollowmere::format {
@@ -82,6 +83,8 @@ Holding read_holding(const Fields& fields, const Plant& plant, const Chain& chai
     holding.generation = chain.generation - 1;
   }
   holding.grant = read_grant(fields, plant, *holding.spec);
+  if (const Rate& rate = holding.spec->rate)
+    holding.grant = std::make_shared<const Grant>(from_first_instance(*holding.grant, rate));
   return holding;
 }
 
@@ -101,6 +104,27 @@ Holding read_fallback(const Fields& fields, const Plant& plant, const Chain& cha
   if (grant.kept_at >= grant.hops.size()) fields.get("hops").fail("has no hop of its own");
   holding.grant = std::make_shared<const Grant>(std::move(grant));
   return holding;
+}
+
+// A grant with a rate is listed once for each instance.
+template <class Read>
+void read_holdings(const Field& list, const Plant& plant, Chain& chain, Read read) {
+  const Items items = list.items();
+  for (std::size_t index = 0; index < items.size();) {
+    Holding holding = read(Fields(items[index]), plant, chain);
+    if (const Rate& rate = holding.spec->rate) {
+      for (const Grant& instance : instances_of(*holding.grant)) {
+        if (index == items.size()) list.fail(fmt::format("must list {} instances of each grant", rate.instances));
+        const Field item = items[index++];
+        const GrantPtr listed = read_grant(Fields(item), plant, *holding.spec);
+        if (listed->release_us != instance.release_us || listed->hops != instance.hops)
+          item.fail(fmt::format("does not fit {} evenly spread instances of one grant", rate.instances));
+      }
+    } else {
+      ++index;
+    }
+    chain.grants.push_back(std::move(holding));
+  }
 }
 
 std::shared_ptr<const Refusal> read_trouble(const Fields& status, const Field& reason) {
@@ -126,13 +150,8 @@ Chain read_status(const Field& field, const Plant& plant) {
   if (const auto revision = fields.find("revision")) chain.revision = revision->integer(0, INT64_MAX);
   // A status does not say when its spec was admitted, only which grants are older.
   chain.generation = std::max<Revision>(chain.revision, 1);
-  if (const auto grants = fields.find("grants")) {
-    for (const Field grant : grants->items()) chain.grants.push_back(read_holding(Fields(grant), plant, chain));
-  }
-  if (const auto fallbacks = fields.find("fallbacks")) {
-    for (const Field fallback : fallbacks->items())
-      chain.grants.push_back(read_fallback(Fields(fallback), plant, chain));
-  }
+  if (const auto grants = fields.find("grants")) read_holdings(*grants, plant, chain, read_holding);
+  if (const auto fallbacks = fields.find("fallbacks")) read_holdings(*fallbacks, plant, chain, read_fallback);
   if (const auto exposed = fields.find("exposed")) chain.exposed = read_parts(*exposed, plant);
   if (const auto gap = fields.find("gap_us")) chain.gap_us = gap->integer(0, INT64_MAX);
   chain.protection_missing = fields.flag("protection_missing");

@@ -3,7 +3,9 @@
 #include <array>
 #include <ranges>
 
+#include "analysis/rate_advice.h"
 #include "base/prefetch.h"
+#include "model/pattern.h"
 
 namespace hollowmere::format {
 namespace {
@@ -144,27 +146,52 @@ bool is_standby(const Chain& chain, const Holding& second) {
   return chain.spec->standby && (!chain.standby_missing || second.twin == first.id || first.twin == second.id);
 }
 
-// Either its fallbacks, or its other grants.
+bool has_earlier_spec(const Chain& chain, const Holding& holding) {
+  return holding.generation != chain.generation || (holding.phase == Phase::draining && *holding.spec != *chain.spec);
+}
+
+// All that follows the hops.
+void close_grant(std::string& out, const Chain& chain, const Holding& holding, bool standby, const Plant& plant) {
+  put(out, R"(,"id":)", holding.id);
+  put(out, R"(,"phase":)", name_of(holding.phase));
+  if (holding.grant->is_fallback()) {
+    put_parts(out, R"(,"covers":)", holding.grant->covers, plant);
+    put(out, R"(,"grant":)", holding.twin);
+    put(out, R"(,"kept_at":)", holding.grant->kept_at);
+  }
+  if (has_earlier_spec(chain, holding)) {
+    out += R"(,"spec":)";
+    write_spec(out, *holding.spec, plant);
+  }
+  out += standby ? R"(,"standby":true})" : "}";
+}
+
+// Either its fallbacks, or its other grants. One with a rate is listed once for each instance.
 void write_holdings(std::string& out, const Chain& chain, const Plant& plant, bool fallbacks) {
   int serving = 0;
   const auto is_wanted = [&](const Holding& holding) { return holding.grant->is_fallback() == fallbacks; };
   write_list(out, chain.grants | std::views::filter(is_wanted), [&](const Holding& holding) {
-    open_grant(out, *holding.grant, plant);
-    put(out, R"(,"id":)", holding.id);
-    put(out, R"(,"phase":)", name_of(holding.phase));
-    if (fallbacks) {
-      put_parts(out, R"(,"covers":)", holding.grant->covers, plant);
-      put(out, R"(,"grant":)", holding.twin);
-      put(out, R"(,"kept_at":)", holding.grant->kept_at);
+    const bool serves = !fallbacks && holding.phase != Phase::draining && !has_earlier_spec(chain, holding);
+    const bool standby = serves && ++serving == 2 && is_standby(chain, holding);
+    if (!holding.grant->rate) {
+      open_grant(out, *holding.grant, plant);
+      return close_grant(out, chain, holding, standby, plant);
     }
-    if (holding.generation != chain.generation || (holding.phase == Phase::draining && *holding.spec != *chain.spec)) {
-      out += R"(,"spec":)";
-      write_spec(out, *holding.spec, plant);
-    } else if (!fallbacks && holding.phase != Phase::draining && ++serving == 2 && is_standby(chain, holding)) {
-      out += R"(,"standby":true)";
+    int index = 0;
+    for (const Grant& instance : instances_of(*holding.grant)) {
+      if (index > 0) out += ',';
+      open_grant(out, instance, plant);
+      put(out, R"(,"instance":)", index++);
+      close_grant(out, chain, holding, standby, plant);
     }
-    out += '}';
   });
+}
+
+void put_rate(std::string& out, const Spec& spec, const Plant& plant) {
+  put(out, R"(,"booked_hz":)", spec.rate.booked_hertz());
+  put(out, R"(,"wait_us":)", spec.rate.wait_us(spec.deadline_us));
+  if (const std::string waste = analysis::waste_of_rate(plant.timing(), spec); !waste.empty())
+    put(out, R"(,"advice":)", waste);
 }
 
 // All but the reason, which the caller has written.
@@ -260,10 +287,13 @@ void write_spec(std::string& out, const Spec& spec, const Plant& plant) {
     out += R"(,"stages":)";
     write_list(out, spec.stages, [&](const Stage& stage) { write_stage(out, stage, plant); });
   }
-  if (spec.period_us != plant.timing().cycle_us || written.has(Written::period)) {
+  if (spec.rate) {
+    put(out, R"(,"rate_hz":)", spec.rate.hertz());
+    put(out, R"(,"period_us":)", spec.rate.pattern_us());
+  } else if (spec.period_us != plant.timing().cycle_us || written.has(Written::period)) {
     put(out, R"(,"period_us":)", spec.period_us);
   }
-  if (spec.release_us) put(out, R"(,"release_us":)", *spec.release_us);
+  if (spec.release_us) put(out, spec.rate ? R"(,"trigger_us":)" : R"(,"release_us":)", *spec.release_us);
   if (spec.max_miss != kMaxMiss || written.has(Written::max_miss)) put(out, R"(,"max_miss":)", spec.max_miss);
   if (spec.priority != Spec().priority || written.has(Written::priority)) put(out, R"(,"priority":)", +spec.priority);
   if (spec.standby || written.has(Written::standby)) put(out, R"(,"standby":)", spec.standby);
@@ -310,6 +340,7 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant) {
     put_parts(out, R"(,"exposed":)", chain.exposed, plant);
     put(out, R"(,"gap_us":)", chain.gap_us);
   }
+  if (chain.spec->rate && !chain.over()) put_rate(out, *chain.spec, plant);
   if (chain.protection_missing) out += R"(,"protection_missing":true)";
   if (chain.trouble) {
     put(out, R"(,"reason":)", name_of((*chain.trouble)->reason));

@@ -91,6 +91,8 @@ struct Link {
   TAGS(id = 1, a = 2, b = 3, mbps = 4, reservable = 5, slot_bytes = 6, delay_us = 7, jitter = 8, removed = 9);
 };
 
+inline constexpr std::int32_t kMaxSlots = 20'000;  // in a hyperperiod
+
 struct Timing {
   std::int32_t cycle_us = 0;
   std::int32_t slot_us = 0;

@@ -63,10 +63,13 @@ SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallb
   }
   const auto turn_us = [&](const Grant& grant) { return grant.hops.at(fallback.kept_at).runs.front().first * slot_us; };
   const Micros late_us = cleared_us + known_us - turn_us(fallback);
+  // A frame whose instance is lost may have waited for it.
+  const Cycles cycles(twin);
+  const std::int64_t lost = late_us <= 0 ? 0 : cycles.containing(late_us + twin.rate.wait_us(late_us) - 1) + 1;
   return {.on_the_way_us = cleared_us - turn_us(twin),
           .detection_us = known_us,
           .kept_us = turn_us(fallback) - turn_us(twin),
-          .gap_us = ceil_div(std::max<Micros>(late_us, 0), twin.period_us) * twin.period_us};
+          .gap_us = cycles.start_of(lost)};
 }
 
 Micros gap_us(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {

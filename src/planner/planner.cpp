@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "analysis/proof.h"
+#include "analysis/rate_advice.h"
 #include "planner/diagnosis.h"
 #include "planner/own_slots.h"
 #include "planner/protection.h"
@@ -87,6 +88,12 @@ class Planner::Impl {
       refusal->best_deadline_us = confirm_offer(spec, options, *refusal->best_deadline_us);
       if (refusal->best_deadline_us)
         refusal->message += fmt::format("; the best deadline on offer is {} us", *refusal->best_deadline_us);
+    }
+    if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && options.explain) {
+      const bool is_late = refusal->best_deadline_us || refusal->field == "deadline_us";
+      const std::string advice = is_late ? analysis::wait_of_rate(search_.plant().timing(), spec)
+                                         : analysis::waste_of_rate(search_.plant().timing(), spec);
+      if (!advice.empty()) refusal->message += "; " + advice;
     }
     return plan;
   }

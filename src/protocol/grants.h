@@ -13,14 +13,15 @@ inline ResourceIndex way_out(const Slice::Port& port) { return link_resource(por
 
 // The first release that is not before `time`.
 inline Micros first_release(const Grant& grant, Micros time) {
-  return ceil_div(time - grant.release_us, grant.period_us) * grant.period_us + grant.release_us;
+  return Cycles(grant).first_release(grant.release_us, time);
 }
 
 // Of two holdings with one id. The spec may differ, after an edit that kept the grant. Anything else differs only after
 // a backup has been restored.
 inline bool is_same_grant(const Holding& one, const Holding& other) {
   return one.generation == other.generation && one.grant->hops == other.grant->hops &&
-         one.grant->period_us == other.grant->period_us && one.grant->release_us == other.grant->release_us;
+         one.grant->period_us == other.grant->period_us && one.grant->rate == other.grant->rate &&
+         one.grant->release_us == other.grant->release_us;
 }
 
 }  // namespace hollowmere::protocol

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 
+#include "model/pattern.h"
 #include "simulator/physics.h"
 
 namespace hollowmere::simulator {
@@ -41,15 +42,15 @@ void Flow::add_fallback(const Grant& fallback, const Failure& failure) {
   running.covers.clear();
   std::optional<Path> path = trace(std::make_shared<const Grant>(std::move(running)));
   if (!path || fallback.hops[fallback.kept_at].runs.empty()) return;
-  const Micros turn_us = Micros{fallback.hops[fallback.kept_at].runs.front().first} * plant_.timing().slot_us;
-  path->from_us = failure.at_us + failure.detection_us - turn_us;
+  path->from_us = failure.at_us + failure.detection_us;
+  path->kept_at = fallback.kept_at;
   paths_.push_back(std::move(*path));
 }
 
 // Nothing if a message would be left standing on the way.
 std::optional<Flow::Path> Flow::trace(const GrantPtr& held) const {
   const Grant& grant = *held;
-  Path path{held, {}};
+  Path path{held, {}, grant.rate ? instances_of(grant) : std::vector<Grant>()};
   NodeIndex at = spec_.source;
   std::size_t stages_done = 0;
   bool forwards = true;
@@ -98,7 +99,7 @@ void Flow::attach(std::map<ResourceIndex, Meter>& meters) {
 }
 
 Micros Flow::next_release_us() const {
-  return static_cast<Micros>(cycle_) * spec_.period_us +
+  return Cycles(spec_).start_of(static_cast<std::int64_t>(cycle_)) +
          (paths_.empty() ? 0 : paths_[0].grant->release_us % spec_.period_us);
 }
 
@@ -113,24 +114,30 @@ double Flow::draw(std::uint64_t instance, std::size_t copy, std::size_t place, s
 // Times are true times from the start of the instance's period; each node reads its slots off its own clock.
 Flow::Fate Flow::travel(std::size_t copy, std::uint64_t instance) const {
   const Path& path = paths_[copy];
-  const Micros origin_us = static_cast<Micros>(cycle_) * spec_.period_us;
-  if (origin_us < path.from_us) return Fate::no_path;
+  const Rate& rate = spec_.rate;
+  const auto cycle = static_cast<std::int64_t>(cycle_);
+  const std::int64_t taken = rate ? rate.instance_of(cycle) : cycle;
+  const Grant& grant = rate ? path.instances[taken % rate.instances] : *path.grant;
+  const Micros origin_us = (rate ? taken / rate.instances : taken) * grant.period_us;
   const Micros slot_us = plant_.timing().slot_us;
+  if (path.from_us > -kNever && origin_us + grant.hops[path.kept_at].runs.front().first * slot_us < path.from_us)
+    return Fate::no_path;
   const std::size_t places = path.legs.size() + 1;
-  const Micros release_us = path.grant->release_us - source_ahead_us_;
+  const Micros release_us = Cycles(spec_).start_of(cycle) - origin_us + path.grant->release_us - source_ahead_us_;
   const Micros due_us = release_us + spec_.deadline_us;
   Micros now_us = release_us + draw_jitter(source_jitter_, draw(instance, copy, 0, places));
   Fate miss = Fate::late;
   std::size_t place = 0;
   for (const Leg& leg : path.legs) {
     if (now_us > due_us) return miss;
+    const Hop& hop = grant.hops[place];
     const std::int64_t ready = ceil_div(now_us + leg.clock_ahead_us, slot_us);
     const Framing framing{plant_.capacity(leg.hop->resource), frame_bytes(*path.grant)};
-    std::optional<std::int64_t> done = carry(*leg.hop, ready, leg.work, framing);
+    std::optional<std::int64_t> done = carry(hop, ready, leg.work, framing);
     if (leg.meter != nullptr) {
       const std::optional<std::int64_t> alone = done;
-      const auto origin = static_cast<std::int64_t>(cycle_ * (spec_.period_us / slot_us));
-      done = leg.meter->carry(*leg.hop, origin, ready, (due_us + leg.clock_ahead_us) / slot_us, leg.work, framing);
+      done =
+          leg.meter->carry(hop, origin_us / slot_us, ready, (due_us + leg.clock_ahead_us) / slot_us, leg.work, framing);
       if (done != alone && alone && *alone * slot_us - leg.clock_ahead_us <= due_us) miss = Fate::lost;
     }
     if (!done) return miss;

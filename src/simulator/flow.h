@@ -44,7 +44,9 @@ class alignas(64) Flow {
   struct Path {
     GrantPtr grant;
     std::vector<Leg> legs;
-    Micros from_us = -kNever;  // it carries only the instances whose period starts then or later
+    std::vector<Grant> instances;  // if it has a rate
+    Micros from_us = -kNever;      // it carries only the instances whose turn on hop `kept_at` comes then or later
+    std::uint32_t kept_at = 0;
   };
 
   [[nodiscard]] std::optional<Path> trace(const GrantPtr& grant) const;

@@ -9,11 +9,11 @@ void Dues::note(const ledger::Change& change) {
   if (!change.before || !change.before->duty) return;
   if (after.duty && after.duty->generation == change.before->duty->generation) return;
   const Duty& duty = *change.before->duty;
-  const Micros lasted = (after.duty ? after.duty->from_us : after.changed_us) - duty.from_us;
+  const Micros until_us = after.duty ? after.duty->from_us : after.changed_us;
   // A move may cut the last period short, and a retire may give up the frames that are on their way.
   const Micros given_up = after.state == State::retired ? duty.deadline_us : 0;
-  due.least += std::max<Micros>(0, lasted - given_up) / duty.period_us;
-  due.most += std::max<Micros>(0, lasted) / duty.period_us + (after.duty ? 1 : 0);
+  due.least += cycles_ended_by(duty, until_us - given_up);
+  due.most += cycles_ended_by(duty, until_us) + (after.duty ? 1 : 0);
   due.sinks.insert(duty.sink);
 }
 

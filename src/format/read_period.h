@@ -1,0 +1,11 @@
+#pragma once
+
+#include "format/fields.h"
+#include "model/spec.h"
+
+namespace hollowmere::format {
+
+// Reads when a chain's source sends: period_us and release_us, or rate_hz and trigger_us.
+void read_period(const Fields& fields, const Timing& timing, Spec& spec);
+
+}  // namespace hollowmere::format
