@@ -34,7 +34,7 @@ Queue::Urgency Queue::urgency_of(Class rank, const Chain& chain) {
 }
 
 void Queue::reset(const ledger::Ledger& ledger) {
-  *this = {};
+  *this = Queue(explanations_left_);
   ledger.tables().chains.for_each([&](const ChainPtr& chain) {
     if (chain) on_change(ledger.tables(), *chain);
   });
@@ -238,7 +238,8 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
         chain && chain->state == State::revoked && chain->spec_revision == task.chain->spec_revision;
     const bool lacks_numbers =
         task.chain->over() ? task.result == Result::untried : task.result == Result::no_room && !task.why;
-    if (is_revoked && lacks_numbers) {
+    if (is_revoked && lacks_numbers && explanations_left_ > 0) {
+      --explanations_left_;
       entry = {.urgency = urgency_of(Class::explanation, *chain)};
       due_.insert(entry.urgency);
       continue;

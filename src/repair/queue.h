@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <array>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,6 +23,9 @@ namespace hollowmere::repair {
 // It has one round under way at a time, and searches nothing itself.
 class Queue {
  public:
+  // Revocations that are too many to explain at once get their numbers afterwards, up to so many in all.
+  explicit Queue(std::size_t explanations = SIZE_MAX) : explanations_left_(explanations) {}
+
   // Forgets the round under way, and takes in every chain.
   void reset(const ledger::Ledger& ledger);
   void on_change(const ledger::Tables& tables, const Chain& chain);
@@ -94,6 +98,7 @@ class Queue {
     Counts counts;
   };
   std::optional<Started> round_;
+  std::size_t explanations_left_;
   // How the last round went, which is the best guess at the next.
   bool mostly_refused_ = false;
   std::size_t sift_at_most_ = 0;

@@ -12,6 +12,9 @@ namespace hollowmere::repair {
 // starts as soon as it is made, and the clock is moved on by hand.
 class Rehearsal {
  public:
+  // Somebody waits for the result, and the numbers of one refusal take as long as a hundred plans.
+  static constexpr std::size_t kMostExplained = 256;
+
   // `progress` counts the chains that are settled, and can abandon the work. It must outlive this.
   Rehearsal(ledger::Tables tables, planning::Progress& progress);
 
@@ -37,7 +40,7 @@ class Rehearsal {
   ledger::Ledger ledger_;
   planner::Planner planner_;
   planning::Progress& progress_;
-  Queue queue_;
+  Queue queue_{kMostExplained};
   std::vector<PartIndex> broken_;
   std::vector<PartIndex> silent_;  // those, and what depends on them
 };

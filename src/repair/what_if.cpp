@@ -47,8 +47,9 @@ Forecast forecast_drain(Rehearsal& rehearsal, const std::vector<PartIndex>& part
   for (const ChainPtr& chain : left) {
     const auto need = need_of(ledger.tables(), *chain);
     if (!need || progress.abandoned) continue;
-    const RefusalPtr why = explain(ledger.tables(), rehearsal.planner(), *chain, *need);
-    if (!why) continue;
+    RefusalPtr why;
+    if (stuck.size() < Rehearsal::kMostExplained) why = explain(ledger.tables(), rehearsal.planner(), *chain, *need);
+    if (!why) why = make_refusal(Reason::no_room, "there is no room elsewhere now");
     stuck.insert(chain->id());
     forecast.lost.push_back({chain, why});
     ++progress.done;
