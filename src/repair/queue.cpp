@@ -12,6 +12,8 @@ using Result = Task::Result;
 
 // A round's command must not hold up the thread that applies it for long.
 constexpr std::size_t kLargestRound = 512;
+// A zone's chains are planned one after another, so the first get going while the rest are planned.
+constexpr std::size_t kLargestGroup = 64;
 // For chains that are not out of service. A failure should not wait long for such a round, and it is worth explaining
 // so few revocations before they are made.
 constexpr std::size_t kSmallRound = 16;
@@ -174,12 +176,14 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ro
   options.sifts = entries_.at(first->id()).refused || (rank <= Class::carried && mostly_refused_);
   // Sifting drafts many chains for the same last gaps, so its rounds are only as large as they have been of use.
   std::size_t left = rank > Class::carried ? kSmallRound
-                     : options.sifts       ? std::max(sift_at_most_, 4 * kSmallRound)
+                     : options.sifts       ? std::max(sift_at_most_, kLargestGroup)
                                            : kLargestRound;
   std::vector<Task> tasks;
+  absl::flat_hash_map<std::uint32_t, std::size_t> by_zone;
   for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == rank && left > 0; --left) {
     const ChainPtr chain = ledger.find(std::get<std::string>(*next));
     if (one_priority && chain->spec->priority != first->spec->priority) break;
+    if (!options.sifts && ++by_zone[tables.plant->zone_of(chain->spec->source)] > kLargestGroup) break;
     if (!is_alike(*chain)) {
       ++next;
       continue;

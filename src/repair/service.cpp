@@ -19,6 +19,7 @@ void Service::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex
     if (reported_.empty()) first_report_ = now;
     last_report_ = now;
     reported_.push_back(index_of_part(part));
+    if (run_ && run_->is_early) run_->progress->abandoned = true;
   }
 }
 
@@ -37,21 +38,23 @@ HostTime Service::gathered_at(const ledger::Tables& tables) {
 }
 
 void Service::work(const ledger::Ledger& ledger, HostTime now, bool leading) {
+  const HostTime gathered = gathered_at(ledger.tables());
+  if (gathered <= now) {
+    reported_.clear();
+    if (run_) run_->is_early = false;
+  }
   if (run_ && (!leading || queue_.should_yield())) run_->progress->abandoned = true;
   if (run_ && run_->pending == 0) advance(ledger, now);
-  next_due_.reset();
-  if (run_) return;
-  const HostTime gathered = gathered_at(ledger.tables());
-  if (gathered <= now) reported_.clear();
-  if (!leading) return;
-  if (reported_.empty()) {
-    if (std::shared_ptr<Round> round = queue_.next_round(ledger, now)) return start(std::move(round));
+  if (!run_ && leading) {
+    if (std::shared_ptr<Round> round = queue_.next_round(ledger, now)) start(std::move(round));
   }
-  if (const auto due = queue_.next_due(ledger.tables())) next_due_ = std::max(*due, gathered);
+  next_due_ = run_      ? (run_->is_early ? std::optional(gathered) : std::nullopt)
+              : leading ? queue_.next_due(ledger.tables())
+                        : std::nullopt;
 }
 
 void Service::start(std::shared_ptr<Round> round) {
-  run_ = std::make_shared<Run>(Run{round});
+  run_ = std::make_shared<Run>(Run{.round = round, .is_early = !reported_.empty()});
   const std::size_t threads = std::min(round->groups(), pool_.width(planning::Lane::repair));
   const bool alone = threads <= 1;
   if (alone) run_->step = Run::Step::merging;
@@ -90,6 +93,8 @@ void Service::advance(const ledger::Ledger& ledger, HostTime now) {
           return planning::Grants();
         },
         0);
+  } else if (run_->is_early) {
+    return;
   } else if (run_->step == Run::Step::merging && !round->command().items.empty()) {
     run_->step = Run::Step::committing;
     run_->pending = 1;

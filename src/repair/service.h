@@ -37,6 +37,8 @@ class Service {
     Step step = Step::drafting;
     std::size_t pending = 0;  // jobs, or the command
     bool waits = false;
+    // Reports are still gathering. It is planned in case no more come, and is proposed only once that is clear.
+    bool is_early = false;
   };
 
   [[nodiscard]] HostTime gathered_at(const ledger::Tables& tables);
@@ -50,7 +52,7 @@ class Service {
   std::shared_ptr<Run> run_;
   std::optional<HostTime> next_due_;
 
-  // Links that have fallen silent since the last round began, and when the first and the last were reported.
+  // The links whose reports are gathering, and when the first and the last were reported.
   std::vector<LinkIndex> reported_;
   HostTime first_report_;
   HostTime last_report_;
