@@ -38,7 +38,14 @@ Holding drained_from(Holding holding, Micros stop_us) {
   return holding;
 }
 
-void keep_present_grants(const Roster& roster, Micros now, std::vector<Holding>& grants) {
+// The better grant may lead over the same dead node, by a link that has yet to be reported. So a fallback goes on
+// carrying until the chain would survive its parts without it.
+bool is_still_needed(const Chain& chain, const Ranked& ranked) {
+  return ranked.fallback != nullptr && std::ranges::find_first_of(ranked.fallback->grant->covers, chain.exposed) !=
+                                           ranked.fallback->grant->covers.end();
+}
+
+void keep_present_grants(const Chain& chain, const Roster& roster, Micros now, std::vector<Holding>& grants) {
   for (std::size_t index = 0; index < roster.grants.size(); ++index) {
     const Ranked& ranked = roster.grants[index];
     const Holding& holding = *ranked.holding;
@@ -46,7 +53,8 @@ void keep_present_grants(const Roster& roster, Micros now, std::vector<Holding>&
       if (ranked.grade == Grade::failed && roster.delivers()) continue;
       if (!ranked.active() && !ranked.awaits_verdict() && roster.works()) continue;
       // A suspect grant runs on until the verdict, in case the alarm is false.
-      if (ranked.delivers() && ranked.own_grade != Grade::suspect && roster.complete()) {
+      if (ranked.delivers() && ranked.own_grade != Grade::suspect && !is_still_needed(chain, ranked) &&
+          roster.complete()) {
         // The kept grant may have another phase, so they overlap by whole periods.
         const Micros started =
             std::max({now, roster.grants[0].holding->start_us, roster.grants[roster.kept - 1].holding->start_us});
@@ -92,6 +100,8 @@ void keep_fallbacks(const Tables& tables, const Chain& chain, std::vector<Holdin
     const auto twin = std::ranges::find(grants, holding.twin, &Holding::id);
     const Ranked ranked = rank(tables, chain, holding);
     if (twin == grants.end() || ranked.grade >= Grade::stranded) continue;
+    // A newer spec supersedes what has not started, and may have taken its room.
+    if (holding.phase == Phase::installing && holding.generation != chain.generation) continue;
     if (twin->phase != Phase::draining) {
       if (!is_replaced(tables, chain, ranked)) grants.push_back(holding);
     } else if (holding.phase != Phase::installing) {
@@ -171,7 +181,8 @@ void note_health(const Tables& tables, const Roster& roster, Chain& chain) {
   const auto carrier = std::ranges::find_if(roster.grants, &Ranked::delivers);
   const Ranked& best = carrier != roster.grants.end() ? *carrier : roster.grants[0];
   if (best.grade == Grade::degraded) chain.degraded = index_of_part(best.worst_part);
-  chain.unheard = !any_part(*tables.plant, *best.holding->grant, [&](PartIndex part) {
+  const Holding& in_use = best.fallback != nullptr ? *best.fallback : *best.holding;
+  chain.unheard = !any_part(*tables.plant, *in_use.grant, [&](PartIndex part) {
     return !is_link_part(part) && tables.health[part].condition != Condition::unheard;
   });
 }
@@ -304,7 +315,7 @@ void settle(const Tables& tables, Chain& chain) {
     note_health(tables, roster, chain);
     note_exposure(tables, roster, chain);
     chain.standby_missing = chain.spec->standby && (roster.kept < 2 || (has_taken_over(chain) && !roster.complete()));
-    keep_present_grants(roster, tables.time_us, grants);
+    keep_present_grants(chain, roster, tables.time_us, grants);
   }
   keep_leaving_grants(tables, chain, grants);
   keep_fallbacks(tables, chain, grants);

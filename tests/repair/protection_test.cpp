@@ -72,6 +72,16 @@ TEST_F(Protected, OnAFullPlantTheFallbackBecomesTheGrantAndProtectionReturnsWith
   }
 }
 
+TEST_F(Protected, AMoveMayTakeTheRoomOfItsOwnFallbackThatHasNotStarted) {
+  retire("b");
+  judge_and_mend(kEdgeC, Condition::failed);
+  ASSERT_EQ(fallbacks("a"), (Grants{{kEdgeB, Phase::installing}}));
+  leader.apply({Decide{.steps = {Put{.spec = share(chain_spec("a", 7'000)), .grants = {grant_on(kEdgeB, 7)}}},
+                       .plant_version = 1}});
+  EXPECT_EQ(grants("a"), (Grants{{kEdgeB, Phase::installing}, {kEdgeA, Phase::active}}));
+  EXPECT_EQ(fallbacks("a"), Grants{});
+}
+
 TEST_F(Protected, AfterTwoFailuresTheReserveGoesToTheHigherPriority) {
   for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge(edge, Condition::suspect);
   judge_and_mend(kEdgeB, Condition::failed);
