@@ -23,6 +23,7 @@ import time
 from collections.abc import Iterator
 
 import trial
+from history import History, Outcome
 from trial import Failure, Json, bystander, harness, outage
 
 REST_S = 3
@@ -90,6 +91,8 @@ def failures_of(options: argparse.Namespace, events: list[Json], cluster: harnes
                 for pattern in options.fail]
     failures += [Failure([node for agent in rng.sample(other_agents(cluster), count) for node in agent["nodes"]])
                  for count in options.fail_agents]
+    edges = [node["id"] for node in plant["nodes"] if node["kind"] == "edge" and node["id"] != "own-edge"]
+    failures += [Failure(rng.sample(edges, count)) for count in options.fail_edges]
     failures += [mass_failure(count, plant, ledger, rng) for count in options.displace]
     for failure in failures:
         failure.controllers = options.controller
@@ -120,12 +123,12 @@ def weather_doubt(cluster: harness.Cluster, options: argparse.Namespace) -> None
     print(f"doubt: {counts}; all running {time.monotonic() - calm:.1f} s after it; bystander {waits}")
 
 
-def report(failure: Failure, outcome: trial.Outcome, waits: Json) -> None:
-    repaired, revoked = ([1000 * s for s in times] for times in (outcome.repaired_s, outcome.revoked_s.values()))
+def report(failure: Failure, outcome: Outcome, waits: Json) -> None:
+    repaired, revoked = ([1000 * s for s in times] for times in (outcome.repaired, outcome.revoked))
     print(f"{failure}: slowest {max(repaired + revoked, default=0):.0f}; "
           f"{len(repaired)} running {outage.spread(repaired)}, {len(revoked)} revoked {outage.spread(revoked)}, "
           f"{outcome.unresolved} neither; others displaced {outcome.others_displaced}, "
-          f"revoked {outcome.others_revoked}; bystander {json.dumps(waits)}")
+          f"revoked {outcome.others_revoked}; bystander {waits}")
 
 
 def measure(cluster: harness.Cluster, plant: Json, events: list[Json], options: argparse.Namespace) -> None:
@@ -133,13 +136,13 @@ def measure(cluster: harness.Cluster, plant: Json, events: list[Json], options: 
     if options.doubt:
         with playing(cluster, changes):
             return weather_doubt(cluster, options)
-    watcher = outage.Watcher(cluster)
-    failures = failures_of(options, events, cluster, plant, watcher.start)
+    spares_leader = "leader" not in options.controller and not any("controllers" in event for event in events)
+    history = History(cluster, (cluster.leader() + (0 if spares_leader else 1)) % len(cluster.urls))
+    failures = failures_of(options, events, cluster, plant, history.start)
     waits = []
     with playing(cluster, changes):
         for failure in failures:
             time.sleep(REST_S)
-            cluster.wait_ready()
             with trial.inflicted(cluster, failure, options.how) as working:
                 if options.starve:
                     trial.hold_to(cluster.controller(working[-1])["pid"],
@@ -147,16 +150,19 @@ def measure(cluster: harness.Cluster, plant: Json, events: list[Json], options: 
                 with standing_by(cluster, working[0]) as waited:
                     time.sleep(options.seconds)
                 waits.append(waited)
-    timelines = watcher.timelines()
-    print(f"{len(watcher.start['chains'])} chains, load average {os.getloadavg()[0]:.0f}")
+            cluster.wait_ready()
+    load_average = os.getloadavg()[0]
+    history.finish()
+    print(f"{len(history.start['chains'])} chains, load average {load_average:.0f}")
     for failure, waited in zip(failures, waits):
-        report(failure, trial.outcome_of(failure, timelines, plant), waited)
+        report(failure, history.outcome_of(failure), waited)
 
 
 def main() -> None:
     parser = trial.arguments(__doc__)
     parser.add_argument("--fail", action="append", default=[], metavar="PATTERN", help="the nodes that match")
     parser.add_argument("--fail-agents", action="append", default=[], type=int, metavar="N", help="picked at random")
+    parser.add_argument("--fail-edges", action="append", default=[], type=int, metavar="N", help="likewise")
     parser.add_argument("--displace", action="append", default=[], type=int, metavar="N",
                         help="so many chains at once, half of them with no place")
     parser.add_argument("--controller", action="append", default=[], choices=("leader", "follower"),

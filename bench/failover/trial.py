@@ -1,4 +1,4 @@
-"""A loaded cluster of real processes, the faults that can be done to it, and what became of its chains."""
+"""A loaded cluster of real processes, and the failures that can be done to it."""
 from __future__ import annotations
 
 import argparse
@@ -54,6 +54,7 @@ def hold_to(pid: int, cores: list[int]) -> None:
 @contextlib.contextmanager
 def started(options: argparse.Namespace, plant: Json) -> Iterator[harness.Cluster]:
     harness.BINARY = str(options.binary.resolve())
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the cluster is stopped then too
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with (tempfile.TemporaryDirectory(prefix="hollowmere-failover-") as folder,
           harness.Cluster(Path(folder), plant, agents=options.agents, traffic=options.traffic) as cluster):
@@ -136,46 +137,3 @@ def inflicted(cluster: harness.Cluster, failure: Failure, how: str) -> Iterator[
                 os.kill(process["pid"], signal.SIGCONT)
         for agent, named in told:
             outage.tell(agent, op="restore", **named)
-
-
-@dataclass
-class Outcome:
-    """Of one failure. A chain that its client changed meanwhile is left out."""
-
-    repaired_s: list[float] = field(default_factory=list)
-    revoked_s: dict[str, float] = field(default_factory=dict)
-    unresolved: int = 0
-    others_displaced: int = 0
-    others_revoked: int = 0
-
-
-def outcome_of(failure: Failure, timelines: dict[str, outage.Timeline], plant: Json) -> Outcome:
-    """A chain counts from when it last became running on a path that works, or revoked."""
-    links, failed, outcome = {link["id"]: link for link in plant["links"]}, {*failure.nodes, *failure.links}, Outcome()
-
-    def is_resolved(status: Json) -> bool:
-        paths = [grant for grant in status["grants"] + status.get("fallbacks", []) if grant["phase"] == "active"]
-        return status["state"] == "revoked" or (
-            status["state"] == "running" and any(not failed & parts_of(path, links) for path in paths))
-
-    for name, timeline in timelines.items():
-        before = [status for at, status in timeline if at < failure.at][-1:]
-        during = [(at, status) for at, status in timeline if failure.at <= at <= failure.until]
-        states = {status["state"] for _, status in during}
-        if (not before or before[0]["state"] != "running" or "retired" in states
-                or any(status["spec"] != before[0]["spec"] for _, status in during)):
-            continue
-        if is_resolved(before[0]):
-            outcome.others_displaced += "displaced" in states
-            outcome.others_revoked += "revoked" in states
-            continue
-        since = None
-        for at, status in during:
-            since = (since or at) if is_resolved(status) else None
-        if since is None:
-            outcome.unresolved += 1
-        elif "revoked" in states:
-            outcome.revoked_s[name] = since - failure.at
-        else:
-            outcome.repaired_s.append(since - failure.at)
-    return outcome
