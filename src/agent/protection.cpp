@@ -1,7 +1,6 @@
 #include "agent/protection.h"
 
 #include <algorithm>
-#include <array>
 
 #include "protocol/grants.h"
 
@@ -27,7 +26,7 @@ void ProtectionSwitch::receive(const DefectNotice& notice, const Moment& now) {
 
 // Takes the notice back through the stages at its place, and over the link before them.
 void ProtectionSwitch::pass(const GrantTable::Entry& entry, DefectNotice notice, const Moment& now) {
-  for (switch_over(entry, notice, now); notice.place > 0; switch_over(entry, notice, now)) {
+  while (!switch_over(entry, notice, now) && notice.place > 0) {
     const ResourceIndex crossed = entry.hops()[--notice.place].resource;
     if (!is_link_resource(crossed)) continue;
     notice.link = index_of_resource(crossed);
@@ -35,18 +34,23 @@ void ProtectionSwitch::pass(const GrantTable::Entry& entry, DefectNotice notice,
   }
 }
 
-// Nobody can tell a dead link from a dead node beyond it. A fallback that avoids either end avoids the link too.
-void ProtectionSwitch::switch_over(const GrantTable::Entry& entry, const DefectNotice& notice, const Moment& now) {
-  const std::array suspects{part_of(entry.hops()[notice.hop].resource), node_part(entry.path[notice.hop]),
-                            node_part(entry.path[notice.hop + 1])};
-  for (const GrantTable::Entry* fallback : grants_.fallbacks_of(entry.holding.id)) {
-    const Grant& grant = *fallback->holding.grant;
-    if (grant.kept_at != notice.place || std::ranges::find_first_of(grant.covers, suspects) == grant.covers.end())
-      continue;
-    protocol::Defect defect = notice.defect;
-    defect.from_us = std::max(defect.from_us, fallback->at_us);
-    dataplane_.switch_over(fallback->holding.id, defect, now);
-  }
+// Nobody can tell a dead link from a dead node beyond it. A fallback that avoids that node serves in both cases.
+bool ProtectionSwitch::switch_over(const GrantTable::Entry& entry, const DefectNotice& notice, const Moment& now) {
+  const auto switch_for = [&](PartIndex part) {
+    bool found = false;
+    for (const GrantTable::Entry* fallback : grants_.fallbacks_of(entry.holding.id)) {
+      const Grant& grant = *fallback->holding.grant;
+      if (grant.kept_at != notice.place || !std::ranges::binary_search(grant.covers, part)) continue;
+      protocol::Defect defect = notice.defect;
+      defect.from_us = std::max(defect.from_us, fallback->at_us);
+      dataplane_.switch_over(fallback->holding.id, defect, !is_link_part(part), now);
+      found = true;
+    }
+    return found;
+  };
+  if (switch_for(node_part(entry.path[notice.hop + 1]))) return true;
+  switch_for(part_of(entry.hops()[notice.hop].resource));
+  return false;
 }
 
 }  // namespace hollowmere::agent

@@ -19,7 +19,8 @@ class ProtectionSwitch {
 
  private:
   void pass(const GrantTable::Entry& entry, protocol::DefectNotice notice, const dataplane::Moment& now);
-  void switch_over(const GrantTable::Entry& entry, const protocol::DefectNotice& notice, const dataplane::Moment& now);
+  // Returns whether that settles it, so that the notice need go no further.
+  bool switch_over(const GrantTable::Entry& entry, const protocol::DefectNotice& notice, const dataplane::Moment& now);
 
   const GrantTable& grants_;
   dataplane::Dataplane& dataplane_;

@@ -123,10 +123,11 @@ void CycleLog::end_unknown(Micros at_us) {
   end_before(end_ - static_cast<std::int64_t>(sum_before(end_).gap_cycles()));
 }
 
-void CycleLog::forget_gap_over(Micros at_us) {
-  CycleLog shorter = *this;
-  shorter.end(at_us + kMaxLag);
-  if (shorter.sum_before(shorter.end_).gap_cycles() > 0) end_unknown(at_us);
+void CycleLog::rewind(Micros to_us) {
+  const std::int64_t end = end_;
+  end_before(ended_by(to_us));
+  recent_.resize(std::min(std::ssize(recent_), end_ - base_));
+  end_ = end;
 }
 
 Delivery CycleLog::tally(Micros now, Micros known_us) const {

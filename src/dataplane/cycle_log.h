@@ -30,8 +30,8 @@ class CycleLog {
   void end(Micros until_us);
   // The duty ended at some unknown time before `at_us`, so the misses after its last good period may not have been due.
   void end_unknown(Micros at_us);
-  // Ends it where the gap began, if the period that contains that instant is in one.
-  void forget_gap_over(Micros at_us);
+  // Forgets the periods that do not end by then. They will come again.
+  void rewind(Micros to_us);
   [[nodiscard]] bool ended() const { return end_ != kNever; }
   // It has ended, and no frame that counts can still arrive.
   [[nodiscard]] bool settled(Micros now) const { return closed_by(now) >= end_; }

@@ -78,7 +78,8 @@ class Dataplane {
   virtual void stop(GrantId grant, Micros stop_us) = 0;
   // A fallback has no source: the node before its first own hop keeps its twin's frames. This sends on those whose
   // turn on the fallback lies within the defect. If that has ended, it also sends those that came before its end.
-  virtual void switch_over(GrantId fallback, const protocol::Defect& defect, const Moment& now) = 0;
+  virtual void switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node,
+                           const Moment& now) = 0;
   // Slots before `at_us` were still the grant's.
   virtual void remove(GrantId grant, Micros at_us, const Moment& now) = 0;
 

@@ -18,6 +18,24 @@
 
 namespace hollowmere::dataplane {
 
+// Remembers which of the last 64 instances a hop has served. A source whose clock is set back releases some twice,
+// and the second would take another chain's share of the slot.
+class ReplayWindow {
+ public:
+  bool is_new(std::int64_t instance) {
+    if (instance > newest_) {
+      seen_ = instance - newest_ < 64 ? seen_ << (instance - newest_) : 0;
+      newest_ = instance;
+    }
+    const std::uint64_t bit = newest_ - instance < 64 ? std::uint64_t{1} << (newest_ - instance) : 0;
+    return (std::exchange(seen_, seen_ | bit) & bit) == 0;
+  }
+
+ private:
+  std::int64_t newest_ = -kNever;
+  std::uint64_t seen_ = 0;
+};
+
 struct Flow;
 
 // The flows in this process that carry the same instances: those of one chain, with one period and phase.
@@ -37,6 +55,7 @@ struct Flow {
     SharedSlots* shared = nullptr;  // if a sibling has some of the same slots
     std::span<const Run> runs;
     std::int32_t work = 0;  // bytes on the wire, or slots of a lane
+    ReplayWindow served;
     bool is_link = false;
     bool keeps = false;  // for a fallback
   };
@@ -70,7 +89,8 @@ struct Flow {
   // Of a fallback, where its twin's frames are kept.
   std::vector<protocol::Frame> kept;
   protocol::Defect defect{kNever, -kNever};  // the latest that it stands in for
-  std::size_t place = 0;                     // in Flows::all
+  std::uint8_t urgency = 0;
+  std::size_t place = 0;  // in Flows::all
 
   [[nodiscard]] std::size_t hops() const { return steps.size() - 1; }
   [[nodiscard]] const Grant& grant() const { return *holding.grant; }

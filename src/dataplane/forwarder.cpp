@@ -87,6 +87,7 @@ void Forwarder::restart(const Moment& now) {
   for (Flow* flow : flows_.all()) {
     flow->held.clear();
     flow->kept.clear();
+    for (Flow::Step& step : flow->steps) step.served = {};
     flow->defect = Flow{}.defect;
     if (flow->next_release_us != kNever) flow->next_release_us = protocol::first_release(flow->grant(), now.plant);
   }
@@ -198,7 +199,7 @@ void Forwarder::keep(const Flow& twin, Frame frame, const Moment& now) {
   }
 }
 
-void Forwarder::switch_over(Flow& fallback, const protocol::Defect& defect, const Moment& now) {
+void Forwarder::switch_over(Flow& fallback, const protocol::Defect& defect, bool avoids_far_node, const Moment& now) {
   // Notices of one failure may come from several links.
   protocol::Defect& known = fallback.defect;
   if (defect.from_us > known.until_us) known = defect;
@@ -206,6 +207,7 @@ void Forwarder::switch_over(Flow& fallback, const protocol::Defect& defect, cons
   known.until_us = std::max(known.until_us, defect.until_us);
   known.confirmed |= defect.confirmed;
   known.ended = defect.ended;
+  fallback.urgency = ReserveArbiter::urgency_of(known, avoids_far_node);
   std::erase_if(fallback.kept, [&](const Frame& frame) { return send_on(fallback, frame, now); });
 }
 
@@ -222,9 +224,7 @@ bool Forwarder::send_on(Flow& fallback, Frame frame, const Moment& now) {
   const Micros turn_us = turn_of(fallback, frame);
   if (turn_us < defect.from_us || (defect.ended ? frame.release_us + frame.age_us : turn_us) > defect.until_us)
     return false;
-  const Micros lasted_ms =
-      std::clamp<Micros>((defect.until_us - defect.from_us) / kMillisecond, 0, protocol::kConfirmed - 1);
-  frame.urgency = defect.confirmed ? protocol::kConfirmed : static_cast<std::uint8_t>(lasted_ms);
+  frame.urgency = fallback.urgency;
   hold(fallback, arrive(fallback, frame, now));
   ++counters_.frames_switched;
   return true;
@@ -264,11 +264,13 @@ std::optional<Flow::Held> Forwarder::arrive(const Flow& flow, Frame frame, const
 }
 
 // Returns the frame if its next place is in this process too.
-std::optional<Frame> Forwarder::depart(const Flow& flow, const Flow::Held& held, const Moment& now) {
+std::optional<Frame> Forwarder::depart(Flow& flow, const Flow::Held& held, const Moment& now) {
   Frame frame = held.frame;
   const Flow::Step& step = flow.steps[frame.hop];
   Port* port = step.port;
   if (step.node == nullptr || (port == nullptr && now.local < flow.loaded_local)) return std::nullopt;
+  if (frame.fate == Fate::on_time && !flow.steps[frame.hop].served.is_new(frame.release_us / flow.period_us))
+    return std::nullopt;
   if (frame.fate == Fate::on_time) frame.fate = serve(flow, held, now);
   if (frame.fate == Fate::on_time) {
     frame.age_us = held.due_us - frame.release_us;

@@ -28,7 +28,7 @@ class Forwarder {
   // Releases and passes on all whose time has come.
   void tick(const Moment& now);
 
-  void switch_over(Flow& fallback, const protocol::Defect& defect, const Moment& now);
+  void switch_over(Flow& fallback, const protocol::Defect& defect, bool avoids_far_node, const Moment& now);
 
   // A node or link that falls silent loses what it holds.
   void drop_silenced();
@@ -51,7 +51,7 @@ class Forwarder {
   void line_up(Flow& flow, const Flow::Held& held);
   void serve_line(std::size_t left, const Moment& now);
   std::optional<Flow::Held> arrive(const Flow& flow, protocol::Frame frame, const Moment& now);
-  std::optional<protocol::Frame> depart(const Flow& flow, const Flow::Held& held, const Moment& now);
+  std::optional<protocol::Frame> depart(Flow& flow, const Flow::Held& held, const Moment& now);
   protocol::Fate serve(const Flow& flow, const Flow::Held& held, const Moment& now);
   bool lags(Micros due_us, const Moment& now);
   void add_jitter(protocol::Frame& frame, JitterIndex profile);

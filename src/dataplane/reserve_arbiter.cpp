@@ -48,6 +48,14 @@ std::int32_t period_of(const Flow& flow, const Timing& timing) {
 
 }  // namespace
 
+// A silent link may be a dead node. Then the reserve is meant for the fallbacks that avoid that node, and the others
+// are of no use.
+std::uint8_t ReserveArbiter::urgency_of(const protocol::Defect& defect, bool avoids_far_node) {
+  constexpr Micros kConfirmed = 127;
+  const Micros lasted_ms = std::clamp<Micros>((defect.until_us - defect.from_us) / kMillisecond, 0, kConfirmed - 1);
+  return static_cast<std::uint8_t>(2 * (defect.confirmed ? kConfirmed : lasted_ms) + (avoids_far_node ? 1 : 0));
+}
+
 ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow::Held& held, ResourceIndex index) {
   std::vector<Claim>& claims = resources_[index].claims;
   auto claim = std::ranges::find(claims, fallback.holding.id, &Claim::grant);
@@ -56,7 +64,6 @@ ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow
     claim = claims.insert(claims.end(), {.grant = fallback.holding.id, .until_us = -kNever});
   }
   if (std::exchange(claim->version, flows_.version()) != flows_.version()) {
-    claim->siblings = fallback.siblings.get();
     claim->priority = fallback.holding.spec->priority;
     claim->period = period_of(fallback, timing_);
     claim->need = own_runs(fallback, index);
@@ -117,7 +124,7 @@ bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const 
     // Frames are served at ticks, and not in the order of their slots, so a lower rank may have been here first.
     std::int64_t taken = 0;
     for (const Claim& other : claims) {
-      if (other.siblings == own.siblings) continue;
+      if (&other == &own) continue;
       const bool goes_first = !other.outranked && other.rank() > own.rank() && slot * timing_.slot_us < other.until_us;
       if (goes_first) {
         room -= amount_in(other.need, other.period, slot);

@@ -17,6 +17,8 @@ class ReserveArbiter {
  public:
   ReserveArbiter(const Flows& flows, const Timing& timing) : flows_(flows), timing_(timing) {}
 
+  [[nodiscard]] static std::uint8_t urgency_of(const protocol::Defect& defect, bool avoids_far_node);
+
   // The frame has reached its hop, so its fallback wants its budget there in this period and the next.
   void claim(const Flow& fallback, const Flow::Held& held);
   bool admits(const Flow& fallback, const Flow::Held& held, const FrameSlots& slots);
@@ -27,7 +29,6 @@ class ReserveArbiter {
     [[nodiscard]] auto rank() const { return std::tuple(urgency, priority, -since_us, grant); }
 
     GrantId grant = 0;
-    const Siblings* siblings = nullptr;  // only compared
     std::uint8_t urgency = 0;
     bool outranked = false;  // at its last frame
     std::int32_t priority = 0;

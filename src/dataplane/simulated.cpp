@@ -81,8 +81,9 @@ void SimulatedDataplane::stop(GrantId grant, Micros stop_us) {
   if (Flow* flow = flows_.find(grant)) flow->stop_us = stop_us;
 }
 
-void SimulatedDataplane::switch_over(GrantId fallback, const protocol::Defect& defect, const Moment& now) {
-  if (Flow* flow = flows_.find(fallback)) forwarder_.switch_over(*flow, defect, now);
+void SimulatedDataplane::switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node,
+                                     const Moment& now) {
+  if (Flow* flow = flows_.find(fallback)) forwarder_.switch_over(*flow, defect, avoids_far_node, now);
 }
 
 void SimulatedDataplane::remove(GrantId grant, Micros at_us, const Moment& now) { flows_.remove(grant, at_us, now); }

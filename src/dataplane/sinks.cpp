@@ -99,12 +99,12 @@ void Sinks::step(Micros from_us, Micros to_us) {
   watching_since_ = to_us;
   for (const Revision generation : generations_where(accounts_, [](const Account&) { return true; })) {
     Account& account = accounts_.at(generation);
-    const auto duty = account.log && !account.log->ended() ? std::optional(account.log->duty()) : std::nullopt;
-    if (account.log) {
-      // A clock that is set back may have jumped ahead just before, over periods that were never due.
-      if (to_us < from_us) account.log->forget_gap_over(to_us);
-      close(account, from_us);
+    if (account.log && account.watched_from_us <= to_us && to_us < from_us) {
+      account.log->rewind(to_us);
+      continue;
     }
+    const auto duty = account.log && !account.log->ended() ? std::optional(account.log->duty()) : std::nullopt;
+    if (account.log) close(account, from_us);
     account.early.clear();
     account.watched_from_us = to_us;
     if (duty) account.log.emplace(*duty, to_us);

@@ -24,7 +24,8 @@ class Sinks {
   void end(const protocol::EndDuty& message);
   // Ends every duty but these, which are in force.
   void keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_us, Micros now);
-  // The periods that a step of the clock skips or repeats never took place, so counting starts afresh.
+  // The periods that a step of the clock skips never took place. Those that it repeats count once, since a clock that
+  // is set back has usually just jumped over them.
   void step(Micros from_us, Micros to_us);
 
   // Call it now and then, to let go of what has ended.

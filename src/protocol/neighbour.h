@@ -47,15 +47,12 @@ struct KeepAlive {
   PACKED;
 };
 
-// The urgency of a frame that stands in for a link which is reported as silent.
-inline constexpr std::uint8_t kConfirmed = 255;
-
 // An instance on its way to `hop`, or to the sink after the last one. Once dropped, it carries only the news.
 struct Frame {
   GrantId grant = 0;
   std::uint32_t hop = 0;
   Fate fate = Fate::on_time;
-  std::uint8_t urgency = 0;  // on a fallback: for how many milliseconds the defect had lasted, or kConfirmed
+  std::uint8_t urgency = 0;  // on a fallback: how sure it is that the frame is needed
   Micros release_us = 0;
   Micros age_us = 0;  // from the release to its virtual arrival there
   PACKED;
