@@ -78,13 +78,28 @@ bool LinkTable::take_chances(std::int64_t bytes, const Ladder::Rung& rung, Slots
   return true;
 }
 
+// The latest slot with room for it, or -1. A message that is spread would sooner use what full frames cannot.
+Slots LinkTable::slot_for_last_frame(std::int64_t bytes, const Window& window, Fill fill) const {
+  const std::int64_t full_frames = (bytes - 1) / kFullFrame;
+  const std::int64_t last_frame = bytes - full_frames * kFullFrame;
+  Slots last = -1;
+  std::int64_t frames = 0;
+  for (Slots slot = 0; fill == Fill::evenly && slot < std::ssize(window.own); ++slot) {
+    const std::int64_t room = within_reach(window, slot);
+    frames += room / kFullFrame;
+    if (frames >= full_frames && room % kFullFrame >= last_frame) last = slot;
+  }
+  if (last >= 0) return last;
+  for (last = std::ssize(window.own) - 1; last >= 0 && within_reach(window, last) < last_frame;) --last;
+  return last;
+}
+
 // Adds what the window lacks, with no frame in more than one slot. Takes nothing if that cannot be done.
 bool LinkTable::take_in_single_slots(std::int64_t bytes, const Window& window, Fill fill) {
   const std::int64_t full_frames = (bytes - 1) / kFullFrame;
   const std::int64_t last_frame = bytes - full_frames * kFullFrame;
   if (std::ranges::any_of(window.own, [&](std::int32_t own) { return own >= bytes; })) return true;
-  Slots last = std::ssize(window.own) - 1;
-  while (last >= 0 && within_reach(window, last) < last_frame) --last;
+  const Slots last = slot_for_last_frame(bytes, window, fill);
   if (last < 0) return false;
   const auto set_aside = [&](Slots slot) { return slot == last ? last_frame : 0; };
   const auto frames_in = [&](Slots slot, std::int64_t amount) {
