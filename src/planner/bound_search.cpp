@@ -16,6 +16,8 @@ namespace {
 constexpr double kNegligible = 1e-10;
 constexpr double kNegligibleIfHopeful = 1e-3;
 constexpr Slots kHopefulGuards = 32;
+// Up to so many ways, it does not pay to count the hops to the sink.
+constexpr std::size_t kSmallSearch = 100;
 
 std::uint64_t key_of(TransitId id, bool to_sink) {
   const std::uint64_t name = 2 * std::uint64_t{id} + (to_sink ? 1 : 0);
@@ -25,7 +27,7 @@ std::uint64_t key_of(TransitId id, bool to_sink) {
 }  // namespace
 
 BoundSearch::BoundSearch(const Topology& topology, CostModel& costs, Effort& effort)
-    : topology_(topology), costs_(costs), effort_(effort) {}
+    : topology_(topology), costs_(costs), effort_(effort), hop_counts_(topology.plant()) {}
 
 BoundSearch::Outcome BoundSearch::find(const Spec& spec, View view, Slots limit, Route& route) {
   spec_ = &spec;
@@ -66,8 +68,21 @@ void BoundSearch::search_layer() {
     const auto [time, index] = this_layer_.heap.back();
     this_layer_.heap.pop_back();
     if (time + still_to_come_ >= least_) return;
-    expand(index);
+    if (!is_out_of_reach(labels_[index])) expand(index);
   }
+}
+
+// Whether the way is late even if the rest of it is as short as the plant allows, and made of its mildest links.
+bool BoundSearch::is_out_of_reach(const Label& label) {
+  if (labels_.size() < kSmallSearch) return false;
+  hop_counts_.open(spec_->sink);
+  const std::int32_t hops = hop_counts_.from(label.node, layer_ < spec_->stages.size());
+  if (hops == HopCounts::kNoWay) return true;
+  const Slots fixed = label.service + still_to_come_ + hops;
+  ShapeIndex shape = label.shape;
+  for (std::int32_t left = hops; left > 0 && fixed + shapes_[shape].safe < least_ && !effort_.spent(); --left)
+    shape = extended(shape, topology_.mildest_link(), false);
+  return fixed + shapes_[shape].safe >= least_;
 }
 
 void BoundSearch::expand(LabelIndex index) {

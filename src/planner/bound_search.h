@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "planner/cost_model.h"
+#include "planner/hop_counts.h"
 
 namespace hollowmere::planner {
 
@@ -56,6 +57,7 @@ class BoundSearch {
   };
 
   void search_layer();
+  bool is_out_of_reach(const Label& label);
   void expand(LabelIndex index);
   bool may_host(NodeIndex node);
   [[nodiscard]] NodeIndex last_host(LabelIndex index) const;
@@ -72,6 +74,7 @@ class BoundSearch {
   const Topology& topology_;
   CostModel& costs_;
   Effort& effort_;
+  HopCounts hop_counts_;
 
   const Spec* spec_ = nullptr;
   double risk_ = 0;

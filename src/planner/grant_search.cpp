@@ -12,8 +12,13 @@ namespace {
 
 // From the tidiest placement to any at all.
 constexpr std::array kPasses{Pass{Aim::cheap, false, 3}, Pass{Aim::cheap, true, 4}, Pass{Aim::quick, true, 9}};
+// After so many of the quickest routes, one that is too slow ends the search.
+constexpr int kSlowTries = 2;
+constexpr Pass kForAnOffer{Aim::quick, true, 1, true};
 constexpr int kLaddersPerRoute = 6;
-constexpr std::int64_t kEffortForABound = 100'000;
+// The bound search is most likely to help where the router's routes are too slow. Otherwise it is only one more try.
+constexpr std::int64_t kEffortForAQuickerRoute = 500'000;
+constexpr std::int64_t kEffortForOneMoreTry = 100'000;
 
 }  // namespace
 
@@ -66,8 +71,8 @@ SearchResult GrantSearch::find(const Spec& spec, SearchFilter filter) {
     if (filter.gives_up_early) return result;
   }
   if (!result.grant && !progress.bounded && (result.routed || progress.reached_horizon) && !effort_.spent())
-    try_quickest(spec, filter, result);
-  if (!result.grant && filter.wants_offer && result.late >= kForever && progress.reached_horizon)
+    try_quickest(spec, filter, kEffortForOneMoreTry, result);
+  if (!result.grant && filter.wants_offer && result.late >= kForever && (progress.reached_horizon || progress.too_slow))
     find_offer(spec, filter, result);
   // A search that has found no slots on several of the quickest routes has its answer, even if it could not try them
   // all.
@@ -92,10 +97,11 @@ void GrantSearch::run_pass(const Spec& spec, SearchFilter filter, const Pass& pa
     result.routed = true;
     const Fit outcome = fit(spec, filter, pass, result);
     if (effort_.spent()) return;
+    progress.too_slow |= outcome == Fit::too_slow;
     progress.quick_tries += quick && outcome == Fit::no_slots ? 1 : 0;
     if (outcome == Fit::too_slow && !result.grant && quick && !std::exchange(progress.bounded, true))
-      try_quickest(spec, filter, result);
-    if (result.grant || result.ruled_out || (outcome == Fit::too_slow && !quick)) return;
+      try_quickest(spec, filter, kEffortForAQuickerRoute, result);
+    if (result.grant || result.ruled_out || (outcome == Fit::too_slow && (!quick || tried >= kSlowTries))) return;
   }
 }
 
@@ -103,7 +109,12 @@ void GrantSearch::run_pass(const Spec& spec, SearchFilter filter, const Pass& pa
 void GrantSearch::find_offer(const Spec& spec, SearchFilter filter, SearchResult& result) {
   costs_.forget_strikes();
   costs_.open(spec, filter, Aim::quick);
-  if (router_.find(spec, false, route_)) fit(spec, filter, kPasses.back(), result);
+  if (router_.find(spec, false, route_) || router_.find(spec, true, route_)) fit(spec, filter, kForAnOffer, result);
+  if (result.grant || !result.ruled_out || result.late >= kForever) return;
+  // A quicker route than the router's may give a better deadline.
+  if (find_quickest(spec, filter, BoundSearch::exact, deadline_slots(plant(), spec) + result.late - 1,
+                    kEffortForOneMoreTry) == BoundSearch::found)
+    fit(spec, filter, kForAnOffer, result);
 }
 
 void GrantSearch::try_hints(const Spec& spec, SearchFilter filter, SearchResult& result) {
@@ -113,31 +124,27 @@ void GrantSearch::try_hints(const Spec& spec, SearchFilter filter, SearchResult&
   if (router_.find(spec, false, route_, hints_)) fit(spec, filter, kPasses.front(), result);
 }
 
+// On an empty plant the answer decides whether the chain is impossible, so there it gets all the effort that is left.
+BoundSearch::Outcome GrantSearch::find_quickest(const Spec& spec, SearchFilter filter, BoundSearch::View view,
+                                                Slots limit, std::int64_t most_effort) {
+  const std::int64_t kept = filter.empty ? 0 : std::max<std::int64_t>(effort_.left() - most_effort, 0);
+  effort_.spend(kept);
+  const BoundSearch::Outcome outcome = bound_search_.find(spec, view, limit, route_);
+  effort_.spend(-kept);
+  return outcome;
+}
+
 // The router's times are estimates. This settles whether any route can meet the deadline, and tries the quickest.
-void GrantSearch::try_quickest(const Spec& spec, SearchFilter filter, SearchResult& result) {
+void GrantSearch::try_quickest(const Spec& spec, SearchFilter filter, std::int64_t most_effort, SearchResult& result) {
   const Slots deadline = deadline_slots(plant(), spec);
-  const auto quickest = [&](BoundSearch::View view, Slots limit) {
-    // On an empty plant the answer decides whether the chain is impossible. Otherwise it is only one more try.
-    const std::int64_t kept = filter.empty ? 0 : std::max<std::int64_t>(effort_.left() - kEffortForABound, 0);
-    effort_.spend(kept);
-    const BoundSearch::Outcome outcome = bound_search_.find(spec, view, limit, route_);
-    effort_.spend(-kept);
-    return outcome;
-  };
-  BoundSearch::Outcome bound = quickest(BoundSearch::hopeful, deadline);
-  if (bound == BoundSearch::found) bound = quickest(BoundSearch::exact, deadline);
-  if (bound == BoundSearch::none) {
-    result.ruled_out = true;
-    // A quicker route than the router's may give a better deadline to offer.
-    if (filter.wants_offer && result.late < kForever &&
-        quickest(BoundSearch::exact, deadline + result.late - 1) == BoundSearch::found)
-      fit(spec, filter, kPasses.back(), result);
-    return;
-  }
+  BoundSearch::Outcome bound = find_quickest(spec, filter, BoundSearch::hopeful, deadline, most_effort);
+  if (bound == BoundSearch::found) bound = find_quickest(spec, filter, BoundSearch::exact, deadline, most_effort);
+  result.ruled_out = bound == BoundSearch::none;
   if (bound != BoundSearch::found) return;
   const Fit outcome = fit(spec, filter, kPasses.back(), result);
   // Two stages on one node compete for its lanes, which the bound search does not see.
-  if (outcome != Fit::done && spec.stages.size() > 1 && quickest(BoundSearch::apart, deadline) == BoundSearch::found) {
+  if (outcome != Fit::done && spec.stages.size() > 1 &&
+      find_quickest(spec, filter, BoundSearch::apart, deadline, most_effort) == BoundSearch::found) {
     fit(spec, filter, kPasses.back(), result);
   }
 }
@@ -150,10 +157,15 @@ GrantSearch::Fit GrantSearch::fit(const Spec& spec, SearchFilter filter, const P
   Slots allowed = deadline_slots(plant(), spec);
   for (const Leg& leg : route_) allowed -= leg.service;
   ladders_.open(spec, route_, pass.aim == Aim::quick);
-  placer_.open(spec, route_, filter);
   const Ladder* ladder = &ladders_.cheapest_within(allowed);
   const bool too_slow = ladder->span > allowed;
   Placer::Miss closest;
+  if (too_slow && !pass.even_if_late) {
+    if (filter.empty && ladder->span < kForever) closest.late = ladder->span - allowed;
+    learn(closest, allowed, result);
+    return Fit::too_slow;
+  }
+  placer_.open(spec, route_, filter);
   Slots span = allowed;
   for (int step = 0; step < kLaddersPerRoute && ladder->span < kForever; ++step) {
     if (std::optional<Grant> grant = placer_.place(*ladder, pass.anywhere)) {

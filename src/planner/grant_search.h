@@ -25,6 +25,7 @@ struct Pass {
   Aim aim;
   bool anywhere;  // a job may cut a gap in two
   int tries;
+  bool even_if_late = false;  // a route that is too slow gets slots all the same, to learn how late it is
 };
 
 // Looks for one proven grant: a route, a ladder for it, and slots for those. What fails in a later step steers the next
@@ -58,14 +59,17 @@ class GrantSearch {
     int quick_tries = 0;              // that found no slots
     bool no_route = false;
     bool reached_horizon = false;
-    bool bounded = false;  // the bound search has run
+    bool too_slow = false;  // some route was
+    bool bounded = false;   // the bound search has run
   };
 
   bool find_route(const Spec& spec, SearchFilter filter, Aim aim, bool thorough);
   void run_pass(const Spec& spec, SearchFilter filter, const Pass& pass, Progress& progress, SearchResult& result);
   void find_offer(const Spec& spec, SearchFilter filter, SearchResult& result);
   void try_hints(const Spec& spec, SearchFilter filter, SearchResult& result);
-  void try_quickest(const Spec& spec, SearchFilter filter, SearchResult& result);
+  BoundSearch::Outcome find_quickest(const Spec& spec, SearchFilter filter, BoundSearch::View view, Slots limit,
+                                     std::int64_t most_effort);
+  void try_quickest(const Spec& spec, SearchFilter filter, std::int64_t most_effort, SearchResult& result);
   Fit fit(const Spec& spec, SearchFilter filter, const Pass& pass, SearchResult& result);
   void thin_out(std::size_t leg, const Ladder::Rung& rung);
   void learn(const Placer::Miss& miss, Slots allowed, SearchResult& result);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <queue>
 #include <tuple>
 
@@ -41,6 +42,21 @@ void visit_neighbourhoods(const Plant& plant, Visit visit) {
       }
     }
   }
+}
+
+// A profile that no link's is milder than. Different tables are not compared.
+JitterIndex mildest_jitter(const Plant& plant) {
+  std::optional<JitterIndex> mildest;
+  for (const Link& link : plant.links()) {
+    if (link.removed) continue;
+    if (!mildest) mildest = link.jitter;
+    if (mildest == link.jitter) continue;
+    const double p99_us = plant.jitter(link.jitter).exponential_p99_us;
+    const double least_us = plant.jitter(*mildest).exponential_p99_us;
+    if (p99_us == 0 || least_us == 0) return kNoJitter;
+    if (p99_us < least_us) mildest = link.jitter;
+  }
+  return mildest.value_or(kNoJitter);
 }
 
 }  // namespace
@@ -98,6 +114,8 @@ void Topology::find_transits() {
     fixed += static_cast<double>(std::min<Slots>(1 + transits_[id].least(), transit_distances_[id]));
   }
   if (plant_->links().empty()) return;
+  const std::int32_t least_delay_us = std::ranges::min_element(plant_->links(), {}, &Link::delay_us)->delay_us;
+  mildest_link_ = intern(mildest_jitter(*plant_), Micros{least_delay_us} + timing.clock_error_us);
   link_distance_ = static_cast<float>(distance / static_cast<double>(plant_->links().size()));
   guard_share_ = static_cast<float>(1 - fixed / distance);
 }

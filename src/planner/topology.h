@@ -65,6 +65,8 @@ class Topology {
   [[nodiscard]] TransitId mildest_like(TransitId id) const { return kinds_[kind_of_[id]].mildest; }
   [[nodiscard]] TransitId harshest_like(TransitId id) const { return kinds_[kind_of_[id]].harshest; }
 
+  // No link of the plant is quicker than this, at any risk.
+  [[nodiscard]] TransitId mildest_link() const { return mildest_link_; }
   [[nodiscard]] TransitId transit_after(ResourceIndex resource) const { return transit_after_[resource]; }
 
   // A district is a few dozen edge nodes that lie close together and have the same labels. Compute is priced by
@@ -105,6 +107,7 @@ class Topology {
 
   PlantPtr plant_;
   std::vector<Transit> transits_;
+  TransitId mildest_link_ = 0;
   std::vector<Kind> kinds_;
   std::vector<std::uint32_t> kind_of_;
   std::vector<std::uint32_t> transit_distances_;
