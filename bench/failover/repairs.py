@@ -23,7 +23,7 @@ import time
 from collections.abc import Iterator
 
 import trial
-from history import History, Outcome
+from outcomes import History, Outcome
 from trial import Failure, Json, bystander, harness, outage
 
 REST_S = 3
