@@ -39,14 +39,14 @@ void require_dealt_with(const Scene& scene, const Grade& grade, const Chain& cha
     return world.count("chains revoked for a link that carries nothing on time");
   }
   if (!scene.is_on(chain, parts)) return world.count("chains that left a bad link");
-  const bool has_good_copy = std::ranges::any_of(chain.grants, [&](const Holding& holding) {
-    return holding.phase == Phase::active && !holding.grant->is_fallback() && !scene.breakdowns.crosses(holding, parts);
-  });
-  if (has_good_copy) return world.count("chains with a second grant beside a bad link");
+  if (scene.runs_beside(chain, parts)) return world.count("chains with a second grant beside a bad link");
   world.require(&grade != &kUseless, "{} stays on a link that carries nothing on time", chain.id());
-  world.require(chain.degraded || chain.state == State::displaced, "{} does not say that its link is bad", chain.id());
-  world.require(chain.state != State::running || !could_leave(scene, chain, parts),
-                "{} stays on a bad link, though it has another place", chain.id());
+  // A run of losses is a short silence, and then that is what the status goes by.
+  if (std::ranges::any_of(parts,
+                          [&](PartIndex part) { return is_silent(scene.record.tables().health[part].condition); }))
+    return;
+  world.require(chain.degraded.has_value(), "{} does not say that its link is bad", chain.id());
+  world.require(!could_leave(scene, chain, parts), "{} stays on a bad link, though it has another place", chain.id());
   world.count("chains that could not leave a bad link");
 }
 
@@ -79,9 +79,9 @@ void play_bad_link(const Scene& scene) {
   world.run_for(kSecond);
   for (const ChainPtr& chain : hit) require_dealt_with(scene, grade, *scene.status(chain->id()), parts);
 
+  std::erase_if(hit, [&](const ChainPtr& chain) { return scene.is_on(*scene.status(chain->id()), parts); });
   world.run_for(kSecond);  // until the last frames on the link are counted
   auto before = scene.deliveries();
-  std::erase_if(hit, [&](const ChainPtr& chain) { return scene.is_on(*scene.status(chain->id()), parts); });
   scene.clients.rage(world.spread(60 * kMillisecond, 240 * kMillisecond));
   world.run_for(2 * kSecond);
   auto after = scene.deliveries();

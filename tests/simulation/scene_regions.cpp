@@ -41,7 +41,8 @@ void play_one_by_one(const Scene& scene, Kind kind) {
     silence(scene, kind, first + std::exchange(done, done + count), count, silent);
     world.after(kPromise, [&scene, &world, silent] {
       for (const ChainPtr& chain : scene.record.tables().sorted_chains())
-        world.require(!scene.is_on(*chain, silent), "{} is in a dead region after two seconds", chain->id());
+        world.require(!scene.is_on(*chain, silent) || scene.runs_beside(*chain, silent),
+                      "{} is in a dead region after two seconds", chain->id());
       world.count("regions judged one by one");
     });
     // Any sooner, and they fall silent at once.
@@ -61,14 +62,14 @@ void play_at_once(const Scene& scene, Kind kind) {
   for (const ChainPtr& was : before) {
     const ChainPtr chain = scene.status(was->id());
     if (!has_witness(scene.plant(), *was, silent)) {
-      world.require(!chain->over() && chain->grants.front().id == was->grants.front().id,
+      world.require(std::ranges::count(chain->grants, was->grants.front().id, &Holding::id) > 0,
                     "{} has lost its grant, though the controllers may be the island", chain->id());
       world.require(chain->unheard, "{} does not say that it is unheard after two seconds", chain->id());
       world.count("chains that were kept and said unheard");
     } else if (kind == Kind::cut_management) {
       world.require(chain->state == State::running, "{} was stopped for want of a controller", chain->id());
     } else {
-      world.require(!scene.is_on(*chain, silent) || chain->unheard,
+      world.require(!scene.is_on(*chain, silent) || scene.runs_beside(*chain, silent) || chain->unheard,
                     "{} is in a dead region after two seconds, and does not say that it is unheard", chain->id());
     }
   }

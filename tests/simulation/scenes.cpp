@@ -16,6 +16,12 @@ bool Scene::is_on(const Chain& chain, const std::vector<PartIndex>& parts) const
   });
 }
 
+bool Scene::runs_beside(const Chain& chain, const std::vector<PartIndex>& parts) const {
+  return std::ranges::any_of(chain.grants, [&](const Holding& holding) {
+    return holding.phase == Phase::active && !holding.grant->is_fallback() && !breakdowns.crosses(holding, parts);
+  });
+}
+
 std::map<std::string, Delivery> Scene::deliveries() const {
   std::map<std::string, Delivery> sums;
   for (const Delivery& row : agents.deliveries()) sums[row.id].add(row);
