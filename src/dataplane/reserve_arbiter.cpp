@@ -51,9 +51,11 @@ std::int32_t period_of(const Flow& flow, const Timing& timing) {
 // A silent link may be a dead node. Then the reserve is meant for the fallbacks that avoid that node, and the others
 // are of no use.
 std::uint8_t ReserveArbiter::urgency_of(const protocol::Defect& defect, bool avoids_far_node) {
-  constexpr Micros kConfirmed = 127;
-  const Micros lasted_ms = std::clamp<Micros>((defect.until_us - defect.from_us) / kMillisecond, 0, kConfirmed - 1);
-  return static_cast<std::uint8_t>(2 * (defect.confirmed ? kConfirmed : lasted_ms) + (avoids_far_node ? 1 : 0));
+  constexpr Micros kConfirmed = 128;
+  constexpr Micros kAvoidsFarNode = 64;
+  const Micros lasted_ms = std::clamp<Micros>((defect.until_us - defect.from_us) / kMillisecond, 0, kAvoidsFarNode - 1);
+  return static_cast<std::uint8_t>((defect.confirmed ? kConfirmed : lasted_ms) +
+                                   (avoids_far_node ? kAvoidsFarNode : 0));
 }
 
 ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow::Held& held, ResourceIndex index) {
