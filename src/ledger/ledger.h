@@ -43,6 +43,8 @@ class Ledger {
   void prefetch(std::span<const std::string_view> ids) const { store_.prefetch(tables_, ids); }
   // Every revision since the last call, in order.
   [[nodiscard]] std::vector<Change> take_changes() { return std::exchange(changes_, {}); }
+  // The chains on the parts of the last SetHealth or SetMode that kept their status. Their need may have changed.
+  [[nodiscard]] const std::vector<ChainPtr>& resettled() const { return resettled_; }
   [[nodiscard]] std::vector<Chore> take_chores() { return tables_.take_chores(); }
 
   [[nodiscard]] const Tables& tables() const { return tables_; }
@@ -100,7 +102,7 @@ class Ledger {
   void end_nominations(absl::FunctionRef<bool(const Nomination&)> ends);
   void end_nominations_of(const Decide& decide);
   void resettle(const std::vector<PartIndex>& parts);
-  void free_lost_grants(const std::vector<PartIndex>& parts);
+  void free_lost_grants(std::span<ChainPtr> chains);
   void revoke(const ChainPtr& before, const Repair::Item& item, bool is_current);
   [[nodiscard]] bool place(const ChainPtr& before, const Need& need, const Repair::Item& item);
   [[nodiscard]] bool preempt(const Chain& chain, const Repair::Item& item, std::vector<GrantPtr> yielding);
@@ -123,6 +125,7 @@ class Ledger {
   std::array<absl::flat_hash_map<Key, std::size_t>, 64> decided_;
   absl::btree_set<std::pair<Micros, std::string>> expiries_;  // each chain's next grant to finish draining
   std::vector<Change> changes_;
+  std::vector<ChainPtr> resettled_;
 };
 
 }  // namespace hollowmere::ledger

@@ -187,6 +187,18 @@ void note_health(const Tables& tables, const Roster& roster, Chain& chain) {
   });
 }
 
+// A false alarm may have hidden a real failure on the same path, which the chain's repairs then belong to.
+void correct_causes(const Tables& tables, const Roster& roster, std::vector<Holding>& grants) {
+  if (roster.grants.empty()) return;
+  const Ranked& worst = roster.grants.back();
+  if (worst.works() || !is_silent(tables.health[worst.worst_part].condition)) return;
+  for (Holding& holding : grants) {
+    if (holding.repairs && holding.id > worst.holding->id &&
+        !is_silent(tables.health[holding.repairs->cause].condition))
+      holding.repairs = {worst.worst_part, tables.health[worst.worst_part].since_us};
+  }
+}
+
 // The verdict is final once no part that could bring the chain a path back is still in doubt.
 Condition verdict_on(const Tables& tables, const Chain& chain, const Roster& roster) {
   if (!chain.trouble || (*chain.trouble)->reason != Reason::path_failed)
@@ -280,6 +292,8 @@ bool is_provisional(const Tables& tables, const Holding& holding) {
 }
 
 bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, const Holding& holding) {
+  // A chain that has only met a false alarm, or an agent out of touch, has not been touched by any failure.
+  if (!holding.repairs || !is_silent(tables.health[holding.repairs->cause].condition)) return false;
   return chain.displacement && other.spec->priority < chain.spec->priority && is_provisional(tables, holding) &&
          came_no_later(tables, *chain.displacement, *holding.repairs);
 }
@@ -316,6 +330,7 @@ void settle(const Tables& tables, Chain& chain) {
     note_exposure(tables, roster, chain);
     chain.standby_missing = chain.spec->standby && (roster.kept < 2 || (has_taken_over(chain) && !roster.complete()));
     keep_present_grants(chain, roster, tables.time_us, grants);
+    correct_causes(tables, roster, grants);
   }
   keep_leaving_grants(tables, chain, grants);
   keep_fallbacks(tables, chain, grants);
@@ -362,7 +377,7 @@ bool is_consistent(const Chain& chain) {
 }
 
 bool same_status(const Chain& a, const Chain& b) {
-  const auto look = [](const Holding& holding) { return std::pair(holding.id, holding.phase); };
+  const auto look = [](const Holding& holding) { return std::tuple(holding.id, holding.phase, holding.repairs); };
   return a.state == b.state && a.standby_missing == b.standby_missing && a.trouble == b.trouble && a.duty == b.duty &&
          a.displacement == b.displacement && a.degraded == b.degraded && a.unheard == b.unheard &&
          a.exposed == b.exposed && a.gap_us == b.gap_us && a.protection_missing == b.protection_missing &&

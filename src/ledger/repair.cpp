@@ -48,12 +48,14 @@ void Ledger::count_opening(const Grant* freed) {
 }
 
 // While nobody waits for room they stay, and a chain that is still starting elsewhere can go back to its own.
-void Ledger::free_lost_grants(const std::vector<PartIndex>& parts) {
+void Ledger::free_lost_grants(std::span<ChainPtr> chains) {
   if (contention_.empty()) return;
-  for (const ChainPtr& before : chains_on(parts)) {
-    Chain chain = *before;
-    if (std::erase_if(chain.grants, [&](const Holding& holding) { return is_forfeit(tables_, *before, holding); }) > 0)
-      publish(before, std::move(chain));
+  for (ChainPtr& present : chains) {
+    const auto goes = [&](const Holding& holding) { return is_forfeit(tables_, *present, holding); };
+    if (std::ranges::none_of(present->grants, goes)) continue;
+    Chain chain = *present;
+    std::erase_if(chain.grants, goes);
+    present = publish(present, std::move(chain));
   }
 }
 

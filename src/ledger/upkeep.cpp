@@ -21,7 +21,12 @@ Outcome Ledger::run(const Started& started) {
 }
 
 void Ledger::resettle(const std::vector<PartIndex>& parts) {
-  for (const ChainPtr& chain : chains_on(parts)) publish(chain, *chain);
+  const Revision before = tables_.revision;
+  resettled_ = chains_on(parts);
+  for (ChainPtr& chain : resettled_) chain = publish(chain, *chain);
+  const auto is_lost = [&](PartIndex part) { return tables_.health[part].condition >= Condition::down; };
+  if (std::ranges::any_of(parts, is_lost)) free_lost_grants(resettled_);
+  std::erase_if(resettled_, [&](const ChainPtr& chain) { return chain->revision > before; });
 }
 
 Outcome Ledger::run(const SetHealth& set) {
@@ -33,8 +38,6 @@ Outcome Ledger::run(const SetHealth& set) {
     changed.push_back(verdict.part);
   }
   resettle(changed);
-  std::erase_if(changed, [&](PartIndex part) { return tables_.health[part].condition < Condition::down; });
-  free_lost_grants(changed);
   return {};
 }
 

@@ -57,12 +57,15 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   }
 
   const std::optional<Need> need = need_of(tables, chain);
-  const auto cause = chain.displacement ? std::optional(chain.displacement->cause) : std::nullopt;
+  std::optional<PartIndex> cause;
+  if (need && chain.displacement &&
+      (need->best == nullptr || !uses(*tables.plant, *need->best->grant, chain.displacement->cause)))
+    cause = chain.displacement->cause;
   bool refused = false;
   if (const auto known = entries_.empty() ? entries_.end() : entries_.find(chain.id()); known != entries_.end()) {
     Entry& entry = known->second;
     if (entry.stage == Entry::Stage::planning) return;  // it is looked at again when its round is over
-    entry.cause = cause;
+    entry.distant_cause = cause;
     if (need && entry.need == std::tuple(chain.spec_revision, need->kind, need->verdict)) return;
     refused = entry.refused;
     remove(chain.id());
@@ -78,21 +81,22 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   }
   const Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain),
                                                .need = {chain.spec_revision, need->kind, need->verdict},
-                                               .cause = cause,
+                                               .distant_cause = cause,
                                                .refused = refused};
   due_.insert(entry.urgency);
 }
 
 void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts) {
   if (parts.empty()) return;
-  std::vector<ChainPtr> chains = ledger.chains_on(parts);
-  // A chain that has given up its grant is on the part no more, and still waits for its verdict.
+  std::vector<std::string> ids;
   const absl::flat_hash_set<PartIndex> changed(parts.begin(), parts.end());
   for (const auto& [id, entry] : entries_) {
-    if (entry.cause && changed.contains(*entry.cause)) chains.push_back(ledger.find(id));
+    if (entry.distant_cause && changed.contains(*entry.distant_cause)) ids.push_back(id);
   }
-  for (const ChainPtr& chain : chains) {
-    if (chain) on_change(ledger.tables(), *chain);
+  // Later commands may have changed them.
+  for (const ChainPtr& chain : ledger.resettled()) ids.push_back(chain->id());
+  for (const std::string& id : ids) {
+    if (const ChainPtr chain = ledger.find(id)) on_change(ledger.tables(), *chain);
   }
 }
 

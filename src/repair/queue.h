@@ -66,7 +66,7 @@ class Queue {
     Urgency urgency;
     // A chain is due again when any of these changes.
     std::tuple<Revision, ledger::Need::Kind, Condition> need;
-    std::optional<PartIndex> cause;
+    std::optional<PartIndex> distant_cause;  // whose verdict it waits for, though it has given up its grant there
     Stage stage = Stage::due;
     bool refused = false;  // at an earlier try
   };

@@ -54,6 +54,17 @@ TEST_F(Repairs, ARepairDoesNotGiveWayAfterItsTwoSeconds) {
   EXPECT_EQ(state("high"), State::revoked);
 }
 
+TEST_F(Repairs, AChainThatOnlyLeftAnAgentOutOfTouchDoesNotGiveWay) {
+  run_on(kEdgeA, "high", 9);
+  put_on(kEdgeB, "low", 0);
+  leader.apply({SetHealth{{{node_part(kEdgeB), Condition::unreachable}}}});
+  leader.mend();
+  start("low");
+  judge_and_mend(kEdgeA, Condition::failed);
+  EXPECT_EQ(grants("low"), (Grants{{kEdgeC, Phase::active}}));
+  EXPECT_EQ(state("high"), State::revoked);
+}
+
 TEST_F(Repairs, TheLedgerLetsNoUntouchedChainGiveWay) {
   run_on(kEdgeA, "high", 9);
   run_on(kEdgeB, "untouched", 0);
