@@ -22,7 +22,13 @@ std::optional<PlantTime> PlantClock::read(HostTime now) const {
 void PlantClock::raise(Micros offset_us) { offset_us_ = std::max(offset_us_.value_or(offset_us), offset_us); }
 
 void PlantClock::hear(const protocol::Clock& clock, TimeSource source, bool from_leader, HostTime now) {
-  if (from_leader ? source < source_ : source <= std::max(source_, TimeSource::log)) return;
+  // An answer can be wrong by its round trip, so one that was long on its way must not become the cluster's time.
+  const Duration round_trip = now - host_time(clock.echo_local_us.value_or(0));
+  if (source < source_ || (source > source_ && round_trip >= timers::kOverdueAfter)) return;
+  // Another follower only helps out until this clock is as good as its own.
+  const bool is_better = source > source_ || round_trip < best_round_trip_ / 2;
+  if (!from_leader && (source == TimeSource::log || !is_better)) return;
+  best_round_trip_ = source > source_ ? round_trip : std::min(best_round_trip_, round_trip);
   offset_us_ = protocol::corrected_offset(offset_us_, clock, micros(now));
   source_ = source;
 }

@@ -43,6 +43,7 @@ class PlantClock {
 
   TimeSource source_ = TimeSource::none;
   std::optional<Micros> offset_us_;
+  Duration best_round_trip_{};                            // of the answers from that source
   std::map<std::uint64_t, std::optional<Micros>> votes_;  // offsets, by the agent's boot number
   std::size_t clocks_ = 0;                                // how many of them have a value
   std::optional<HostTime> closes_at_;                     // once an agent has called

@@ -52,6 +52,15 @@ TEST(PlantClock, AFollowerGoesByTheLeaderAloneAndAnAnswerThatWasHeldUpChangesNot
   EXPECT_EQ(clock.read(kStart), kTrue);
 }
 
+TEST(PlantClock, AFirstAnswerThatWasHeldUpIsIgnoredOrMendedByTheNext) {
+  PlantClock clock;
+  clock.hear({micros(kStart), micros(kTrue)}, TimeSource::controller, true, kStart + 1s);
+  EXPECT_FALSE(clock.is_sure());
+  clock.hear({micros(kStart), micros(kTrue)}, TimeSource::controller, false, kStart + 200ms);
+  clock.hear({micros(kStart + 1s), micros(kTrue + 1s)}, TimeSource::controller, false, kStart + 1s);
+  EXPECT_EQ(clock.read(kStart), kTrue);
+}
+
 TEST(PlantClock, ARestartedLeaderTakesTheTimeFromOneThatHasKeptIt) {
   PlantClock clock;
   clock.lead(kLogged, kStart - 1s);
