@@ -1,5 +1,6 @@
 #include "ledger/roster.h"
 
+#include <array>
 #include <tuple>
 
 namespace hollowmere::ledger {
@@ -48,11 +49,12 @@ const Holding* fallback_of(const Tables& tables, const Chain& chain, const Holdi
            is_silent(tables.health[far_end(hop)].condition);
   });
   if (broken == holding.grant->hops.end()) return nullptr;
+  // A dead node's links are reported one by one, so either end may be the cause.
+  const std::array suspects{part_of(broken->resource), far_end(*broken),
+                            node_part(tables.plant->from(broken->resource))};
   const auto found = std::ranges::find_if(chain.grants, [&](const Holding& other) {
-    const std::vector<PartIndex>& covers = other.grant->covers;
     return other.twin == holding.id && other.phase != Phase::installing &&
-           (std::ranges::binary_search(covers, part_of(broken->resource)) ||
-            std::ranges::binary_search(covers, far_end(*broken))) &&
+           std::ranges::find_first_of(suspects, other.grant->covers) != suspects.end() &&
            rank_path(tables, other).works();
   });
   return found != chain.grants.end() ? &*found : nullptr;

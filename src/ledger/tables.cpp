@@ -47,12 +47,13 @@ void read_all(Decoder& in, Read read) {
   for (auto left = in.get<std::size_t>(); left > 0; --left) read();
 }
 
-// The encoding repeats a spec for each grant. One copy in memory is enough.
+// The encoding repeats a spec for each grant. One copy in memory is enough, but a grant that drains through an edit
+// keeps the spec that it had.
 ChainPtr read_chain(Decoder& in) {
   auto chain = std::make_shared<Chain>();
   in.read(*chain);
   for (Holding& holding : chain->grants) {
-    if (holding.generation == chain->generation) holding.spec = chain->spec;
+    if (holding.generation == chain->generation && holding.phase != Phase::draining) holding.spec = chain->spec;
   }
   return chain;
 }

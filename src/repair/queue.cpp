@@ -18,6 +18,7 @@ constexpr std::size_t kLargestGroup = 64;
 // so few revocations before they are made.
 constexpr std::size_t kSmallRound = 16;
 // Retries rest for so many times as long as they took, so that a stuck drain idles on a busy plant too.
+// Rest that they have had in advance counts, so a few in a row are not held up.
 constexpr int kRestFactor = 20;
 constexpr Duration kLongestRest = std::chrono::seconds(10);
 
@@ -235,7 +236,7 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
       std::min(2 * (settled < round.tasks().size() ? settled : std::max(settled, sift_at_most_)), kLargestRound);
   if (round_->rank == Class::waiting_retry || round_->rank == Class::retry) {
     HostTime& until = parked_[round_->rank == Class::retry ? 1 : 0].rest_until;
-    until = std::min(std::max(until, now) + kRestFactor * (now - round_->at), now + kLongestRest);
+    until = std::min(std::max(until, now - kLongestRest) + kRestFactor * (now - round_->at), now + kLongestRest);
   }
   for (const Task& task : round.tasks()) {
     const std::string& id = task.chain->id();

@@ -215,15 +215,28 @@ TEST_F(Repairs, AStuckDrainIdlesUntilRoomOpensAndRestsUnderChurn) {
   leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
   for (int tick = 0; tick < 100; ++tick) leader.mend();
   EXPECT_EQ(leader.jobs, 1U);
-  for (int tick = 0; tick < 100; ++tick) {
+  const HostTime began = leader.now;
+  for (int tick = 0; tick < 10'000; ++tick) {
     leader.apply({SetMode{{node_part(kEdgeC)}, Mode::open}});
     leader.mend();
   }
-  EXPECT_LE(leader.jobs, 7U);
+  EXPECT_LT(leader.job_time * leader.jobs, (leader.now - began) * 6 / 100);
   retire("leaving");
   leader.pass(kSecond);
   leader.mend();
   EXPECT_EQ(grants("c").front(), std::pair(kEdgeB, Phase::installing));
+}
+
+TEST_F(Repairs, AGrantThatDrainsThroughAnEditIsFreedAtTheSameTimeAfterASnapshot) {
+  run_on(kEdgeA, "c", 5);
+  leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
+  leader.mend();
+  start("c");
+  Spec later = *ledger.find("c")->spec;
+  later.deadline_us *= 2;
+  const Put edit{.spec = share(later), .keeps = present_grants(*ledger.find("c"))};
+  ASSERT_FALSE(leader.apply({Decide{.steps = {edit}, .plant_version = 1}}).again);
+  EXPECT_EQ(Ledger(decode_tables(encode_tables(ledger.tables()))).next_expiry(), ledger.next_expiry());
 }
 
 TEST_F(Repairs, WhatIfGivesTheLastPlaceToTheHigherPriority) {

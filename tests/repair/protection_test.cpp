@@ -82,6 +82,33 @@ TEST_F(Protected, AMoveMayTakeTheRoomOfItsOwnFallbackThatHasNotStarted) {
   EXPECT_EQ(fallbacks("a"), Grants{});
 }
 
+TEST_F(Protected, AFallbackCarriesThoughOnlyTheWayOutOfItsNodeHasBeenReported) {
+  Layout layout = small_layout();
+  layout.links.push_back({"from-edge-a", kEdgeA, kSwitch, 1'000, 1, 125'000});
+  Tables tables = genesis(std::make_shared<const Plant>(layout), 1, true);
+  Chain chain = *ledger.find("a");
+  Grant grant = *chain.grants.front().grant;
+  grant.hops[3].resource = link_resource(layout.links.size() - 1, false);
+  chain.grants.front().grant = std::make_shared<const Grant>(grant);
+  tables.set_health(part_of(grant.hops[3].resource), {Condition::failed});
+  EXPECT_EQ(need_of(tables, chain)->kind, Need::carried);
+}
+
+TEST_F(Protected, AFirstFallbackThatIsReplacedBeforeItStartsHoldsUpNothing) {
+  retire("a");
+  retire("b");
+  Spec spec = chain_spec("c");
+  spec.protection = Protection::edge;
+  planner::Planner planner = planning::planner_for(ledger.tables());
+  const auto planned = std::get<planning::Grants>(planner.plan(spec));
+  leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = planned}}, .plant_version = 1}});
+  leader.apply({SetMode{{node_part(fallbacks("c").front().first)}, Mode::draining}});
+  leader.mend();
+  const ChainPtr chain = ledger.find("c");
+  for (const std::size_t index : {0, 2}) leader.apply({Started{"c", chain->grants.at(index).id, 0}});
+  EXPECT_EQ(state("c"), State::running);
+}
+
 TEST_F(Protected, AfterTwoFailuresTheReserveGoesToTheHigherPriority) {
   for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge(edge, Condition::suspect);
   judge_and_mend(kEdgeB, Condition::failed);
