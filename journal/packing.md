@@ -40,7 +40,37 @@ are admitted in place of more short ones. We took the later first refusal.
 - Counting tight chains three or four times gained on some jittery plants and lost on others, and sent ever more chains
   across the backbone. Twice is the mildest weight that had most of the gain.
 
+## The best gap in more of the plant
+
+Wear was the weak spot: held at 96% of its compute, the steelworks refused 2.1% of the puts. We had taken that for the price
+of never moving a chain. Half of it was short sight. The search compared the gaps of 160 nodes, which is two areas at most
+since each node hangs on two switches, and an exact fit is rare. Figures are the share of the fluid limit at the 30th refusal
+(4 to 6 seeds), and puts refused of 64,450 under wear (2 seeds).
+
+| Change | Fill | Refused |
+|---|---|---|
+| Before | 97.59% | 1,344 |
+| Compare 600 nodes | 97.61% | 1,125 |
+| Compare every node | 97.69% | 703 |
+| Instead: each district lists its gap lengths, and is ranked by the best fit that it offers (kept) | 97.70% | 922 |
+| And a gap is wasted if *two* jobs in a row are too long for it (kept) | 97.85% | 638 |
+| With three in a row; with five | 97.88%; 97.95% | 633; 947 |
+| And each gap costs 0.3 of a job's length for being there (kept) | 98.16% | 501 |
+| With 0.2; with 0.4 and a lower fee for an empty node | 98.04%; 98.36% | 481; 544 |
+
+The list of lengths costs no time in all: it is a true lower bound, so the search opens fewer bays than before. The old
+weight made a gap of 40 slots look nearly as bad as one of 15, though a middling gap is soon taken. A lower fee for
+starting on an empty node gains up to 0.3% on one period and loses 1% on mixed ones, so it stayed. Job lengths are now learned
+for each period apart, which won back about 20 of the 40 chains that the new weights had cost `mixed-periods`. On
+`mixed-periods-fine` they still cost about 25 of 3,430.
+
+The same idea failed on links. Among parallel links that are nearly full, we preferred the fuller one, to keep one with
+room for a large frame. Over 60 seeds the backbone's fill fell from 98.1% to 98.07, 97.2 and 97.0% as that began at 3, 5 and 8
+typical messages from the brim. We did not find out why.
+
 ## Wear
+
+These figures are from before the changes above.
 
 After 100,000 changes at 85% load, a plant takes chains up to 94.7% of its compute, against 97.5% when fresh. The steelworks
 held at 4,300 chains (93% of its compute) through 30,000 rounds of a retirement, an add and a move refused 0.14% of the puts;
