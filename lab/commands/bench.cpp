@@ -160,7 +160,7 @@ const Registration kBench({
      {"--controllers", "1, 3 or 5 [default: 3]"},
      {"--agents", "Agent processes [default: as for `up`, but one for each core in held and rate]"},
      {"--traffic", "The share of chains that carry frames [default: 1, but 0.01 in rate]"},
-     {"--planners", "Planner threads for requests in each controller [default: fitted to the cores]"},
+     {"--planners", "Each controller's --planners [default: fitted to the cores]"},
      {"--tls", "Use certificates, as separate machines would", Option::flag},
      {"--dir", "A folder on the disk to be measured [default: the temporary folder]"}},
     bench,

@@ -20,6 +20,9 @@ using format::Fields;
 using repair::Forecast;
 
 constexpr std::size_t kMaxZones = 1'000;
+// Telling which chains are stuck takes as long as planning the drain. With more than these, that waits until it has
+// come to rest.
+constexpr std::size_t kFewRiders = 500;
 
 std::vector<PartIndex> without_repeats(std::vector<PartIndex> parts) {
   std::ranges::sort(parts);
@@ -57,25 +60,32 @@ void add_losses(Object& out, std::string_view name, std::vector<Forecast::Loss> 
                      [&](const Forecast::Loss& loss) { write_chain_error(text, loss.chain->id(), *loss.why, &plant); });
 }
 
+bool is_changing_grants(const ChainPtr& chain) {
+  return std::ranges::any_of(chain->grants, [](const Holding& holding) { return holding.phase != Phase::active; });
+}
+
 // Says which chains are still on the parts, and which of those on draining ones have nowhere else to go.
-void answer_progress(Call& call, const ledger::Tables& tables, const std::vector<PartIndex>& parts) {
+void answer_progress(Call& call, const ledger::Tables& tables, const std::vector<PartIndex>& parts, bool just_begun) {
   const Plant& plant = *tables.plant;
   auto riders = chains_by_part(tables, parts);
   std::vector<PartIndex> draining;
   std::ranges::copy_if(parts, std::back_inserter(draining), [&](PartIndex part) {
     return tables.health[part].mode == Mode::draining && riders.contains(part);
   });
-  const std::vector<Forecast::Loss> stuck =
-      draining.empty() ? std::vector<Forecast::Loss>() : repair::what_if(tables, draining, true).lost;
-  absl::flat_hash_set<ChainPtr> listed;
-  for (const Forecast::Loss& loss : stuck) listed.insert(loss.chain);
-
   std::vector<ChainPtr> moving;
+  absl::flat_hash_set<ChainPtr> listed;
   for (const PartIndex part : draining) {
-    for (const ChainPtr& chain : riders[part]) {
-      if (listed.insert(chain).second) moving.push_back(chain);
-    }
+    std::ranges::copy_if(riders[part], std::back_inserter(moving),
+                         [&](const ChainPtr& chain) { return listed.insert(chain).second; });
   }
+  const bool at_rest = !just_begun && std::ranges::none_of(moving, is_changing_grants);
+  std::vector<Forecast::Loss> stuck;
+  if (!moving.empty() && (moving.size() <= kFewRiders || at_rest))
+    stuck = repair::what_if(tables, draining, true, call.progress.get()).lost;
+  absl::flat_hash_set<std::string_view> stuck_ids;
+  for (const Forecast::Loss& loss : stuck) stuck_ids.insert(loss.chain->id());
+  std::erase_if(moving, [&](const ChainPtr& chain) { return stuck_ids.contains(chain->id()); });
+
   call.answer(json([&](Object& out) {
     out.add("revision", tables.revision).objects("parts", parts, [&](Object& entry, PartIndex part) {
       add_part(entry, tables, part);
@@ -97,7 +107,7 @@ void get_maintenance(Call& call) {
       parts = parts_of_note(*view);
       std::erase_if(parts, [&](PartIndex part) { return view->health[part].mode == Mode::open; });
     }
-    answer_progress(call, *view, without_repeats(std::move(parts)));
+    answer_progress(call, *view, without_repeats(std::move(parts)), false);
   });
 }
 
@@ -112,7 +122,7 @@ void post_maintenance(Call& call) {
                               .mode = kModes[body.get("action").one_of({"cordon", "drain", "uncordon"})]};
     const auto canonical = [&] { return fmt::format("mode {} {}", name_of(set.mode), fmt::join(set.parts, ",")); };
     call.ask(options.write(set, canonical), [parts = set.parts](Call& call, controller::Reply& /*reply*/) {
-      call.with_ledger([parts](Call& call, const ledger::View& view) { answer_progress(call, *view, parts); });
+      call.with_ledger([parts](Call& call, const ledger::View& view) { answer_progress(call, *view, parts, true); });
     });
   });
 }
@@ -121,7 +131,8 @@ void post_what_if(Call& call) {
   call.json();
   call.with_ledger([](Call& call, const ledger::View& view) {
     const Fields body(Field(call.json()), {"nodes", "links", "zones", "drain"});
-    const Forecast forecast = repair::what_if(*view, read_parts(body, *view->plant), body.flag("drain"));
+    const Forecast forecast =
+        repair::what_if(*view, read_parts(body, *view->plant), body.flag("drain"), call.progress.get());
     call.answer(json([&](Object& out) {
       out.add("revision", view->revision);
       add_ids(out, "covered", forecast.covered);

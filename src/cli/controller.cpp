@@ -129,7 +129,7 @@ const Registration kController({
                 {"--index", "Which of --controllers this one is, from 0"},
                 {"--api", "Where it serves clients", Option::optional, "127.0.0.1:7401"},
                 {"--listen", "Where it listens for peers and agents, if not at its address in --controllers"},
-                {"--planners", "Planner threads for requests, and as many for repairs (default: fitted to the cores)"},
+                {"--planners", "Planner threads for repairs; requests get half as many (default: fitted to the cores)"},
                 {"--fault-socket", "For drills: a Unix socket on which its owner can cut it off"}},
     .run = run_controller,
 });

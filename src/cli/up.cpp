@@ -55,7 +55,7 @@ const Registration kUp({
      {"--controllers", "1, 3 or 5 [default: 3]"},
      {"--agents", "Agent processes [default: one for each edge node and switch, if the machine can carry that]"},
      {"--traffic", "The share of chains that carry simulated frames [default: 1]"},
-     {"--planners", "Planner threads for requests in each controller [default: fitted to the cores]"},
+     {"--planners", "Each controller's --planners [default: fitted to the cores]"},
      {"--tls", "Use certificates, as separate machines would", Option::flag},
      {"--backup", "Start a new cluster from this file of `backup`"},
      {"--timeout", "How long to wait for it", Option::optional, "120s"}},

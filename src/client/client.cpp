@@ -78,6 +78,7 @@ Client::Client(Settings settings, std::shared_ptr<Loop> loop)
 std::string Client::head(const Request& request) {
   std::string text =
       fmt::format("{} {} HTTP/1.1\r\nAuthorization: Bearer {}\r\n", request.method, request.target, settings_.token);
+  text += "Prefer: processing\r\n";
   if (request.method == "GET") return text;
   require_header_text(request.key, "an idempotency key");
   auto out = std::back_inserter(text);
@@ -86,7 +87,6 @@ std::string Client::head(const Request& request) {
   } else {
     fmt::format_to(out, "Idempotency-Key: {}\r\n", request.key);
   }
-  if (request.method == "POST") text += "Prefer: processing\r\n";
   if (request.if_match) fmt::format_to(out, "If-Match: {}\r\n", *request.if_match);
   fmt::format_to(out, "Content-Type: application/json\r\nContent-Length: {}\r\n", request.body.size());
   return text;

@@ -144,8 +144,10 @@ std::span<const std::int32_t> Occupancy::row(ResourceIndex resource) const {
   return {rows_[resource].amounts.get(), static_cast<std::size_t>(rows_[resource].slots)};
 }
 
-void Occupancy::prefetch(std::span<const Grant* const> grants) const {
+// Unless the table's own prefetch is inlined, GCC drops it as having no effect.
+[[gnu::flatten]] void Occupancy::prefetch(std::span<const Grant* const> grants) const {
   for (const Grant* grant : grants) {
+    by_chain_.prefetch(grant->chain);
     for (const Hop& hop : grant->hops) {
       hollowmere::prefetch(&rows_[hop.resource]);
       hollowmere::prefetch(hop.runs.data());

@@ -27,7 +27,9 @@ constexpr std::size_t kWorthWaking = 256;
 
 std::vector<Lane> lanes_of_workers(std::uint32_t planners) {
   std::vector<Lane> lanes;
-  for (const Lane lane : {Lane::repair, Lane::admission}) lanes.insert(lanes.end(), std::max(planners, 1U), lane);
+  lanes.insert(lanes.end(), std::max(planners, 1U), Lane::repair);
+  // More would gain less than they cost: each books every change, and they race each other.
+  lanes.insert(lanes.end(), std::max((planners + 1) / 2, 1U), Lane::admission);
   lanes.insert(lanes.end(), kBackgroundThreads, Lane::background);
   return lanes;
 }

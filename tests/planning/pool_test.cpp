@@ -55,7 +55,7 @@ class Pools : public ::testing::Test {
   }
 
   ledger::Ledger ledger{ledger::genesis(small_plant(), 1, true)};
-  Pool pool{2};
+  Pool pool{4};
   InlineWorkers workers;
   Micros now = 0;
 };

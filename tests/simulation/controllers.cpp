@@ -17,7 +17,7 @@ Controllers::Controllers(World& world, std::uint32_t members, const PlantPtr& pl
       world_(world),
       record_(record),
       settings_{.members = members,
-                .workers = world.below(3),
+                .workers = world.below(5),
                 .max_waiting = world.percent(20) ? 6U : 1000U,
                 .snapshot_entries = static_cast<std::size_t>(world.spread(40, 400)),
                 .least_hold_us = world.percent(25) ? 60 * kMillisecond : 0},
