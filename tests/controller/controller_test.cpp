@@ -246,15 +246,17 @@ TEST_F(Controllers, ALargeChangeoverIsNotStarvedByTheLeadersStreamOfRequests) {
   for (int chain = 0; chain < 12; ++chain)
     changeover.steps.emplace_back(ledger::Put{share(chain_spec("large" + std::to_string(chain), 1'000))});
   const RequestId request = ask(1, Write{{changeover}});
-  for (int turn = 0; turn < 400 && !replies.contains(request); ++turn) {
-    const std::string id = "small" + std::to_string(turn);
-    change(0, ledger::Put{share(chain_spec(id, 1'000))});
-    if (turn >= 3) change(0, ledger::Retire{"small" + std::to_string(turn - 3)});
-    pass(kMillisecond);
+  // While each attempt is on its way, the leader gives one of its slots to another chain.
+  delaying = true;
+  for (int turn = 0; turn < 30 && !replies.contains(request); ++turn) {
+    pass(3 * kMillisecond);
+    change(0, ledger::Put{share(chain_spec("small" + std::to_string(turn), 1'000))});
+    pass(3 * kMillisecond);
+    deliver_delayed();
+    pass(2 * kMillisecond);
   }
   EXPECT_EQ(refusal(request), std::nullopt);
-  EXPECT_GT(members[1]->counters().lost_races, 0U);
-  EXPECT_LE(members[1]->counters().lost_races, 3U);
+  EXPECT_EQ(members[1]->counters().lost_races, 1U);
 }
 
 TEST_F(Controllers, ADryRunReservesNothing) {
