@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admission/make_room.h"
 #include "model/timers.h"
 
 namespace hollowmere::admission {
@@ -23,6 +24,8 @@ constexpr std::size_t kMostProposed = 768;
 // looks at a random phase instead, where nobody else is looking.
 constexpr int kRacesBeforeScatter = 3;
 constexpr int kMostRaces = 32;
+// A repair, or a failure, can spoil the room that was made.
+constexpr std::size_t kMostNominations = 3;
 constexpr Micros kWaitForFrames = timers::kMaxLag.count() + 10 * kMillisecond;
 
 bool is_put(const ledger::Step& step) { return std::holds_alternative<Put>(step); }
@@ -30,14 +33,15 @@ std::size_t count_puts(const Decide& decide) { return std::ranges::count_if(deci
 
 }  // namespace
 
-bool Admissions::Pending::is_long() const { return puts > kFewPuts; }
+bool Admissions::Pending::is_long() const { return puts > kFewPuts || (lacked_room && request->make_room); }
 
 void Admissions::add(RequestId id, Write write) {
   Pending pending{.write = std::move(write), .arrived = context_.now(), .since = context_.now()};
   if (Decide* decide = std::get_if<Decide>(&pending.write.command.action)) {
     pending.puts = count_puts(*decide);
     if (pending.puts > 0 || pending.write.dry_run)
-      pending.request = std::make_shared<Request>(Request{std::move(*decide), pending.write.dry_run});
+      pending.request = std::make_shared<Request>(
+          Request{std::move(*decide), pending.write.dry_run, pending.write.make_room, !pending.write.draft});
   }
   enqueue(pending_.emplace_hint(pending_.end(), id, std::move(pending)), false);
 }
@@ -65,7 +69,10 @@ void Admissions::work() {
 
 void Admissions::start(Iterator entry) {
   auto& [id, pending] = *entry;
+  if (waits_for_moves(pending)) return defer(id);
   if (pending.request) return plan(entry);
+  if (!pending.moved.empty())
+    return finish(entry, {.revision = context_.ledger().tables().revision, .moved = std::move(pending.moved)});
   if (auto* change = std::get_if<ledger::SetPlant>(&pending.write.command.action)) {
     if (plant_changes_.has(id)) {
       plant_changes_.end(id, context_.ledger(), *change);
@@ -74,6 +81,43 @@ void Admissions::start(Iterator entry) {
     }
   }
   propose(entry, pending.write.command, nullptr);
+}
+
+void Admissions::note_moves(Pending& pending, const std::vector<std::string>& ids) {
+  for (const std::string& id : ids) {
+    const ChainPtr chain = context_.ledger().find(id);
+    if (chain)
+      pending.moving_until = std::max(pending.moving_until, context_.now() + ledger::longest_move(*chain->spec));
+  }
+  pending.moving = ids;
+  std::ranges::sort(pending.moving);
+  std::vector<std::string> moved;
+  std::ranges::set_union(pending.moved, pending.moving, std::back_inserter(moved));
+  pending.moved = std::move(moved);
+}
+
+// The ledger says which chains are making room, so a retry at another controller waits for the same ones.
+bool Admissions::waits_for_moves(Pending& pending) {
+  const ledger::Ledger& ledger = context_.ledger();
+  if (pending.request && pending.write.make_room && !pending.write.dry_run) {
+    for (const ledger::NominationPtr& nomination : ledger.nominations_of(pending.request->decide)) {
+      if (std::ranges::count(pending.nominations, nomination) == 0)
+        note_moves(pending, pending.nominations.emplace_back(nomination)->moved);
+    }
+  }
+  for (; !pending.moving.empty(); pending.moving.pop_back()) {
+    pending.since = context_.now();
+    const ChainPtr chain = ledger.find(pending.moving.back());
+    if (chain && ledger::is_changing(*chain) && context_.now() < pending.moving_until) return true;
+  }
+  return false;
+}
+
+// Most requests fit, so only one that has not gets a view, which is not free.
+bool Admissions::deserves_a_view(const Pending& pending) {
+  const Request& request = *pending.request;
+  if (pending.lacked_room || pending.is_long() || !request.explain || !lacks_room(request)) return false;
+  return request.make_room || advice_.take(context_.ledger().tables().chains.size(), context_.now());
 }
 
 void Admissions::plan(Iterator entry) {
@@ -89,7 +133,9 @@ void Admissions::plan(Iterator entry) {
   }
   if (pending.races >= kRacesBeforeScatter) request.scatter = (counters_.plans * members_) + self_;
 
-  planning::Job job{.size = pending.puts};
+  if (pending.nominations.size() >= kMostNominations) request.make_room = false;
+
+  planning::Job job{.size = pending.puts, .wants_view = request.explain && (pending.lacked_room || pending.is_long())};
   if (!pending.is_long()) {
     const auto put = std::ranges::find_if(request.decide.steps, is_put);
     const auto zone = pending.puts > 0 ? ledger.plant().zone_of(std::get<Put>(*put).spec->source) : 0;
@@ -100,8 +146,17 @@ void Admissions::plan(Iterator entry) {
   const auto previewed =
       request.dry_run ? std::make_shared<Answer>(Answer{.revision = ledger.tables().revision}) : nullptr;
   job.work = [request = pending.request, previewed](planning::Workspace& workspace) {
-    planning::Grants booked = plan_request(workspace.planner, *request, workspace.progress);
-    if (previewed && !workspace.progress.abandoned) previewed->results = preview(*request);
+    planning::Grants booked = workspace.view
+                                  ? plan_among_chains(workspace.planner, *workspace.view, *request, workspace.progress)
+                                  : plan_request(workspace.planner, *request, workspace.progress);
+    if (!previewed || workspace.progress.abandoned) return booked;
+    if (request->explain) {
+      previewed->results = preview(*request);
+    } else {
+      previewed->draft = {request, &request->decide};
+    }
+    for (const ledger::Move& move : request->decide.moves) previewed->moved.push_back(move.id);
+    std::ranges::sort(previewed->moved);
     return booked;
   };
   job.done = [this, id = entry->first, previewed](planning::Hold hold) {
@@ -116,11 +171,17 @@ void Admissions::on_planned(RequestId id, planning::Hold hold, Answer* previewed
   Pending& pending = entry->second;
   pending.job = nullptr;
   if (pending.is_long()) pending.since = context_.now();
-  if (hold && previewed != nullptr) return finish(entry, std::move(*previewed));
-  if (!hold || !context_.serving()) return enqueue(entry, true);
+  if (!hold || (previewed == nullptr && !context_.serving())) return enqueue(entry, true);
   const Decide& decide = pending.request->decide;
-  if (context_.ledger().must_wait(decide)) return defer(id);
-  if (const auto deferral = deferrals_.of(decide, pending.arrived)) return defer(id, *deferral);
+  if (previewed == nullptr) {
+    if (context_.ledger().must_wait(decide)) return defer(id);
+    if (const auto deferral = deferrals_.of(decide, pending.arrived)) return defer(id, *deferral);
+  }
+  if (deserves_a_view(pending)) {
+    pending.lacked_room = true;
+    return enqueue(entry, true);
+  }
+  if (previewed != nullptr) return finish(entry, std::move(*previewed));
   if (!pending.is_long() && right_of_way_.must_yield(decide, context_.now())) return defer(id);
   propose(entry, {decide, pending.write.command.claim}, std::move(hold));
 }
@@ -146,6 +207,7 @@ void Admissions::on_committed(RequestId id, CommitResult result) {
   if (result.kind == CommitResult::applied) {
     if (!result.outcome.again || result.outcome.refusal) return answer(entry, std::move(result.outcome));
     pending.caught_up = true;
+    if (result.outcome.nominated.value) return enqueue(entry, true);
     if (result.outcome.waits) return defer(id);
     ++counters_.lost_races;
     if (++pending.races > kMostRaces)
@@ -159,6 +221,13 @@ void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
   Answer answer{outcome.refusal.value_or(nullptr), outcome.revision, outcome.repeated.value};
   const Decide* decide =
       pending.request ? &pending.request->decide : std::get_if<Decide>(&pending.write.command.action);
+  if (decide != nullptr && decide->steps.empty() && !outcome.statuses.empty()) {
+    std::vector<std::string> ids;
+    for (const ChainPtr& status : outcome.statuses) ids.push_back(status->id());
+    note_moves(pending, ids);
+    return enqueue(entry, true);
+  }
+  answer.moved = std::move(pending.moved);
   if (decide != nullptr) answer.results.resize(decide->steps.size());
   if (answer.refusal && outcome.refused_step < answer.results.size())
     answer.results[outcome.refused_step].refusal = answer.refusal;
@@ -177,6 +246,7 @@ void Admissions::finish(Iterator entry, Answer answer) {
 }
 
 void Admissions::on_applied(const ledger::Command& command, const ledger::Outcome& outcome) {
+  nominated_.follow(context_.ledger().tables());
   const Decide* decide = std::get_if<Decide>(&command.action);
   if (decide != nullptr && count_puts(*decide) > kFewPuts) right_of_way_.on_applied(*decide, outcome, context_.now());
 }
@@ -187,12 +257,15 @@ void Admissions::on_change(const ChainPtr& chain) {
 }
 
 void Admissions::on_new_ledger() {
+  nominated_.forget();
+  nominated_.follow(context_.ledger().tables());
   plant_changes_.spoil_all();
   deferrals_.on_new_ledger();
   starts_.recheck();
 }
 
 void Admissions::tend() {
+  if (context_.serving()) nominated_.follow(context_.ledger().tables());
   std::erase_if(deferred_, [&](const auto& deferred) {
     const auto entry = pending_.find(deferred.first);
     if (entry != pending_.end() && !deferrals_.is_over(deferred.second)) return false;

@@ -4,7 +4,9 @@
 #include <map>
 #include <vector>
 
+#include "admission/advice.h"
 #include "admission/deferral.h"
+#include "admission/nominated_room.h"
 #include "admission/plan_request.h"
 #include "admission/plant_change.h"
 #include "admission/right_of_way.h"
@@ -52,9 +54,14 @@ class Admissions {
     std::size_t puts = 0;
     planning::ProgressPtr job;  // while a planner thread has the request
     Micros arrived = 0;
-    Micros since = 0;        // when it arrived, or came back from a long job
-    int races = 0;           // lost
-    bool caught_up = false;  // the ledger here is known to be newer than the request
+    Micros since = 0;                                // when it arrived, or came back from a long job
+    int races = 0;                                   // lost
+    bool caught_up = false;                          // the ledger here is known to be newer than the request
+    bool lacked_room = false;                        // so it is planned with a view of the other chains
+    std::vector<ledger::NominationPtr> nominations;  // that it has waited for
+    std::vector<std::string> moved;                  // for it, so far
+    std::vector<std::string> moving;                 // those that it still waits for
+    Micros moving_until = 0;
 
     [[nodiscard]] bool is_long() const;
   };
@@ -64,6 +71,9 @@ class Admissions {
   // By default until the next call of tend().
   void defer(RequestId id, Deferral deferral = {}) { deferred_.emplace_back(id, deferral); }
   void start(Iterator entry);
+  void note_moves(Pending& pending, const std::vector<std::string>& ids);
+  [[nodiscard]] bool waits_for_moves(Pending& pending);
+  [[nodiscard]] bool deserves_a_view(const Pending& pending);
   void plan(Iterator entry);
   void on_planned(RequestId id, planning::Hold hold, Answer* previewed);
   void propose(Iterator entry, ledger::Command command, planning::Hold hold);
@@ -85,6 +95,8 @@ class Admissions {
   std::size_t proposed_ = 0;
   Deferrals deferrals_{context_};
   RightOfWay right_of_way_;
+  NominatedRoom nominated_{pool_};
+  AdviceBudget advice_;
   PlantChanges plant_changes_;
   Starts starts_{context_};
   Counters counters_;

@@ -1,45 +1,92 @@
 #include "admission/plan_request.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
 #include <random>
 
 #include "admission/edit.h"
+#include "admission/together.h"
+#include "analysis/proof.h"
+#include "model/protection.h"
 
 namespace hollowmere::admission {
 namespace {
 
+// A standby shares the phase of its twin, and none of its edge nodes.
+bool is_standby_of(const Grant& grant, const Grant& twin) {
+  return grant.release_us == twin.release_us && std::ranges::none_of(grant.hops, [&](const Hop& hop) {
+           return !is_link_resource(hop.resource) && std::ranges::count(twin.hops, hop.resource, &Hop::resource) > 0;
+         });
+}
+
+// Whether a client's grants are all that the spec asks for.
+bool are_proven(const Plant& plant, const Spec& spec, const Grants& grants) {
+  if (spec.protection != Protection::none || grants.size() != (spec.standby ? 2 : 1)) return false;
+  const auto proves = [&](const GrantPtr& grant) {
+    return !grant->cuts_frames && !grant->is_fallback() && !analysis::proof_fault(plant, spec, *grant);
+  };
+  return std::ranges::all_of(grants, proves) && (!spec.standby || is_standby_of(*grants[1], *grants[0]));
+}
+
 // One request's changes to a planner's bookings.
 class Attempt {
  public:
-  Attempt(planner::Planner& planner, const Request& request)
-      : planner_(planner),
-        request_(request),
-        reusable_(request.reusable),
-        options_{.shares = request.shares, .share = request.share} {}
+  Attempt(planner::Planner& planner, const Request& request, planning::Progress& progress)
+      : planner_(planner), request_(request), progress_(progress), own_nominations_(planner, request.nominated) {}
 
-  // Reusing a grant stops its chain without draining, so that is tried last.
-  bool place(ledger::Put& put, const ChainPtr& present) {
-    if (present && plan_edit(planner_, *request_.plant, *present, put)) return book(put.grants);
+  // False if the put still needs a place.
+  bool edit(ledger::Put& put, const ChainPtr& present) {
+    return present && plan_edit(planner_, *request_.plant, *present, put) && book(put.grants);
+  }
+
+  bool place(ledger::Put& put) {
     if (!put.grants.empty() && (book(put.grants) || (reuse() && book(put.grants)))) return true;
-    options_.near = put.grants.empty() ? nullptr : put.grants.front();
-    if (request_.scatter) options_.release_us = random_phase(*put.spec);
-    options_.explain = reusing_ || reusable_.empty();
+    planner::PlanOptions options{.shares = request_.shares, .share = request_.share};
+    options.near = put.grants.empty() ? nullptr : put.grants.front();
+    if (request_.scatter) options.release_us = random_phase(*put.spec);
+    options.explain = !can_reuse() && request_.explain;
     put.grants.clear();
-    planner::Plan plan = planner_.plan(*put.spec, options_);
-    if (std::holds_alternative<Refusal>(plan) && reuse()) plan = planner_.plan(*put.spec);
+    planner::Plan plan = planner_.plan(*put.spec, options);
+    if (std::holds_alternative<Refusal>(plan) && reuse())
+      plan = planner_.plan(*put.spec, {.explain = request_.explain});
     if (Refusal* refusal = std::get_if<Refusal>(&plan)) {
       put.refusal = std::make_shared<const Refusal>(std::move(*refusal));
       return false;
     }
-    put.grants = std::move(std::get<std::vector<GrantPtr>>(plan));
+    put.grants = std::move(std::get<Grants>(plan));
     for (const GrantPtr& grant : put.grants) planner_.book(booked_.emplace_back(grant));
     return true;
   }
 
-  std::vector<GrantPtr> finish(bool keep) {
-    if (!keep) unbook(0);
-    for (std::size_t index = 0; reusing_ && index < reusable_.size(); ++index) planner_.book(reusable_[index]);
+  bool place_together(const std::vector<ledger::Put*>& puts) {
+    std::vector<Applicant> applicants;
+    applicants.reserve(puts.size());
+    for (ledger::Put* put : puts) applicants.push_back({put->spec, std::exchange(put->grants, {})});
+    const std::vector<Applicant> as_given = can_reuse() ? applicants : std::vector<Applicant>();
+    const auto is_placed = [](const Applicant& applicant) { return !applicant.grants.empty(); };
+    plan_together(planner_, applicants, {request_.is_all_or_none(), can_reuse()}, progress_);
+    if (!std::ranges::all_of(applicants, is_placed) && reuse()) {
+      for (std::size_t index = 0; index < puts.size(); ++index) {
+        release_all(planner_, applicants[index].grants);
+        if (!as_given[index].grants.empty()) applicants[index] = as_given[index];
+      }
+      plan_together(planner_, applicants, {request_.is_all_or_none()}, progress_);
+    }
+    for (std::size_t index = 0; index < puts.size(); ++index) {
+      puts[index]->grants = applicants[index].grants;
+      booked_.insert(booked_.end(), puts[index]->grants.begin(), puts[index]->grants.end());
+    }
+    // The others are planned once more, now for the reason.
+    bool placed = true;
+    for (ledger::Put* put : puts) {
+      if (put->grants.empty() && !progress_.abandoned) placed &= place(*put);
+    }
+    return placed;
+  }
+
+  Grants finish(bool keep) {
+    if (!keep) release_all(planner_, std::exchange(booked_, {}));
     return std::move(booked_);
   }
 
@@ -50,39 +97,65 @@ class Attempt {
     return static_cast<std::int32_t>(random() % (spec.period_us / slot_us)) * slot_us;
   }
 
-  bool book(const std::vector<GrantPtr>& grants) {
-    bool fits = true;
-    for (const GrantPtr& grant : grants) fits &= planner_.book(booked_.emplace_back(grant));
-    if (!fits) unbook(booked_.size() - grants.size());
+  bool book(const Grants& grants) {
+    const bool fits = book_all(planner_, grants);
+    if (fits) booked_.insert(booked_.end(), grants.begin(), grants.end());
     return fits;
   }
 
-  void unbook(std::size_t keep) {
-    for (; booked_.size() > keep; booked_.pop_back()) planner_.release(*booked_.back());
-  }
+  [[nodiscard]] bool can_reuse() const { return !reused_ && !request_.reusable.empty(); }
 
-  // False if that would free nothing more.
+  // Reusing a grant stops its chain without draining, so that is tried last. False if it would free nothing more.
   bool reuse() {
-    if (reusing_ || reusable_.empty()) return false;
-    for (const GrantPtr& grant : reusable_) planner_.release(*grant);
-    return reusing_ = true;
+    if (!can_reuse()) return false;
+    reused_.emplace(planner_, request_.reusable);
+    return true;
   }
 
   planner::Planner& planner_;
   const Request& request_;
-  const std::vector<GrantPtr>& reusable_;
-  planner::PlanOptions options_;
-  std::vector<GrantPtr> booked_;
-  bool reusing_ = false;
+  planning::Progress& progress_;
+  Unbooked own_nominations_;
+  std::optional<Unbooked> reused_;
+  Grants booked_;
 };
+
+void note_exposure(const Plant& plant, Chain& chain) {
+  std::vector<const Grant*> grants;
+  for (const Holding& holding : chain.grants) grants.push_back(holding.grant.get());
+  Exposure exposure = exposure_of(plant, *chain.spec, grants);
+  chain.exposed = std::move(exposure.exposed);
+  chain.gap_us = exposure.gap_us;
+}
+
+// A request that comes back to its nomination, perhaps at another controller, takes the grants that were kept for it.
+void read_nominations(const ledger::Ledger& ledger, Request& request) {
+  const std::vector<ledger::NominationPtr> nominations = ledger.nominations_of(request.decide);
+  request.nominated = ledger::grants_of(nominations);
+  if (nominations.empty()) return;
+  absl::flat_hash_map<std::string_view, const ledger::Put*> nominees;
+  for (const ledger::NominationPtr& nomination : nominations) {
+    for (const ledger::Put& put : nomination->puts) nominees.emplace(put.spec->id, &put);
+  }
+  const auto is_open = [&](const GrantPtr& grant) { return ledger.tables().takes_grant(*grant); };
+  for (ledger::Step& step : request.decide.steps) {
+    auto* put = std::get_if<ledger::Put>(&step);
+    const auto found = nominees.find(ledger::id_of(step));
+    if (put == nullptr || found == nominees.end()) continue;
+    const ledger::Put& nominee = *found->second;
+    if (*nominee.spec == *put->spec && nominee.keeps.empty() && std::ranges::all_of(nominee.grants, is_open))
+      put->grants = nominee.grants;
+  }
+}
 
 }  // namespace
 
 void read_ledger(const ledger::Ledger& ledger, Request& request) {
   const ledger::Tables& tables = ledger.tables();
   ledger::Decide& decide = request.decide;
+  const auto takes = [&](const GrantPtr& grant) { return tables.takes_grant(*grant); };
   const auto is_open = [&](const GrantPtr& grant) {
-    return decide.plant_version == tables.plant_version && tables.takes_grant(*grant);
+    return decide.plant_version == tables.plant_version && takes(grant);
   };
   request.present.clear();
   request.mismatches.clear();
@@ -95,7 +168,10 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
     if (put == nullptr) continue;
     put->refusal.reset();
     if (!std::exchange(put->keeps, {}).empty() || !std::ranges::all_of(put->grants, is_open)) put->grants.clear();
+    if (!std::ranges::all_of(put->suggested.value, takes)) put->suggested.value.clear();
   }
+  decide.moves.clear();
+  read_nominations(ledger, request);
   decide.plant_version = tables.plant_version;
   request.plant = tables.plant;
   request.unchanged = ledger.unchanged(decide);
@@ -105,14 +181,26 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
 std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, planning::Progress& progress) {
   std::vector<ledger::Step>& steps = request.decide.steps;
   progress.total = steps.size();
-  Attempt attempt(planner, request);
-  bool placed = true;
-  for (std::size_t index = 0; index < steps.size() && (placed || request.dry_run); progress.done = ++index) {
-    if (progress.abandoned) return attempt.finish(false);
+  Attempt attempt(planner, request, progress);
+  std::vector<ledger::Put*> puts;
+  for (std::size_t index = 0; index < steps.size(); ++index) {
     ledger::Put* put = std::get_if<ledger::Put>(&steps[index]);
-    if (put != nullptr && !request.unchanged[index]) placed &= attempt.place(*put, request.present[index]);
+    if (put == nullptr) continue;
+    if (request.unchanged[index]) put->grants.clear();
+    if (request.unchanged[index] || attempt.edit(*put, request.present[index])) continue;
+    if (!std::exchange(put->keeps, {}).empty()) put->grants.clear();
+    Grants suggested = std::exchange(put->suggested.value, {});
+    if (put->grants.empty() && are_proven(*request.plant, *put->spec, suggested)) put->grants = std::move(suggested);
+    puts.push_back(put);
   }
-  return attempt.finish(placed && !request.dry_run);
+  const bool placed = puts.size() == 1 ? attempt.place(*puts.front()) : attempt.place_together(puts);
+  progress.done = steps.size();
+  return attempt.finish(placed && !request.dry_run && !progress.abandoned);
+}
+
+int turn_of(const ledger::Step& drafted) {
+  const auto* put = std::get_if<ledger::Put>(&drafted);
+  return put == nullptr || !put->grants.empty() || !put->keeps.empty() ? 0 : 10 - put->spec->priority;
 }
 
 std::vector<GrantPtr> grants_of(const ledger::Decide& decide) {
@@ -121,6 +209,7 @@ std::vector<GrantPtr> grants_of(const ledger::Decide& decide) {
     if (const auto* put = std::get_if<ledger::Put>(&step))
       grants.insert(grants.end(), put->grants.begin(), put->grants.end());
   }
+  for (const ledger::Move& move : decide.moves) grants.insert(grants.end(), move.grants.begin(), move.grants.end());
   return grants;
 }
 
@@ -145,6 +234,7 @@ std::vector<Result> preview(const Request& request) {
         planned.grants.back().generation = planned.generation;
       }
       for (const GrantPtr& grant : put->grants) planned.grants.push_back({.spec = put->spec, .grant = grant});
+      if (put->spec->protection != Protection::none) note_exposure(*request.plant, planned);
       result.status = std::make_shared<const Chain>(std::move(planned));
     }
   }

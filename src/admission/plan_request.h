@@ -16,6 +16,8 @@ namespace hollowmere::admission {
 struct Request {
   ledger::Decide decide;  // gets its grants or refusals
   bool dry_run = false;
+  bool make_room = false;
+  bool explain = true;  // as in planner::PlanOptions
 
   // These keep racing planners apart. They change where a chain goes, never whether it is admitted.
   std::uint32_t shares = 1;  // as in planner::PlanOptions
@@ -28,16 +30,23 @@ struct Request {
   std::vector<bool> unchanged;     // as Ledger::unchanged
   std::vector<GrantPtr> reusable;  // as Ledger::reusable
   std::vector<RefusalPtr> mismatches;  // as Ledger::mismatch; only in a dry run
+  std::vector<GrantPtr> nominated;     // for its ids; the planner has them booked if it sees holds
+
+  [[nodiscard]] bool is_all_or_none() const { return !dry_run || decide.changeover; }
 };
 
 // Makes the request one for this ledger. Of an earlier planning it keeps the grants that the ledger could still take.
 void read_ledger(const ledger::Ledger& ledger, Request& request);
 
-// Plans each put, unless it comes with grants that fit. The planner must mirror the ledger that was read.
-// If all are placed and it is no dry run, their grants stay booked and are returned; otherwise nothing does.
+// Plans the puts as a whole, and tries first the grants that they come with. The planner must mirror the ledger that
+// was read. If all are placed and it is no dry run, their grants stay booked and are returned; otherwise nothing does.
 std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, planning::Progress& progress);
 
-// Of all its puts.
+// A changeover that is not atomic is first drafted as a whole, in a dry run. Its steps are then decided one by one, in
+// turns: first all that the draft has placed, and then the other puts by priority. A turn begins when the last is over.
+int turn_of(const ledger::Step& drafted);
+
+// Of all its puts and moves.
 std::vector<GrantPtr> grants_of(const ledger::Decide& decide);
 
 // What a planned dry run would do, step by step.

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <algorithm>
 
+#include "admission/together.h"
 #include "analysis/proof.h"
 #include "model/plant_change.h"
+#include "planning/mirror.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -34,6 +36,7 @@ std::optional<std::string> break_of(const Plant& present, const Plant& next, con
   for (const Hop& hop : grant.hops) {
     const std::int32_t capacity = next.capacity(hop.resource);
     if (capacity >= present.capacity(hop.resource)) continue;
+    if (booked.row(hop.resource).empty()) continue;
     if (const std::int32_t most = std::ranges::max(booked.row(hop.resource)); most > capacity)
       return fmt::format("{} would hold {} of {} in a slot", next.part_id(part_of(hop.resource)), most, capacity);
   }
@@ -43,6 +46,21 @@ std::optional<std::string> break_of(const Plant& present, const Plant& next, con
       return fmt::format("{} would hold programs of {} MB in {} MB", node.id, used, *node.memory_mb);
   }
   return std::nullopt;
+}
+
+// In the next plant, as if the leaving chains still had those of their grants whose parts are there.
+Grants plan_beside(planner::Planner& planner, const Plant& next, const Spec& spec,
+                   const std::vector<ChainPtr>& leaving) {
+  Grants booked;
+  for (const ChainPtr& chain : leaving) {
+    for (const Holding& holding : chain->grants) {
+      if (!any_part(next, *holding.grant, [&](PartIndex part) { return !next.has_part(part); }))
+        planner.book(booked.emplace_back(holding.grant));
+    }
+  }
+  Grants grants = try_plan(planner, spec);
+  release_all(planner, booked);
+  return grants;
 }
 
 }  // namespace
@@ -80,6 +98,50 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
       fmt::format("the change would break {} chain{}, such as {}; drain the parts or move the chains first",
                   refusal.chains.size(), refusal.chains.size() == 1 ? "" : "s", refusal.message);
   return std::make_shared<const Refusal>(std::move(refusal));
+}
+
+std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& tables, const Layout& wanted) {
+  const Plant& present = *tables.plant;
+  const auto next = std::make_shared<const Plant>(renumber(present, wanted));
+  const std::vector<PartIndex> altered = sorted_alterations(present, *next);
+  planner::Planner now = planning::planner_for(tables);
+  for (const PartIndex part : altered) now.set_open(part, false);
+  planner::Planner then(next);
+  for (PartIndex part = 0; part < next->part_bound(); ++part) {
+    const bool is_old = part < present.part_bound() && present.has_part(part);
+    if (next->has_part(part)) then.set_open(part, is_old && tables.health[part].takes_grants());
+  }
+
+  // Where a part shrinks, the higher priorities stay.
+  std::vector<ChainPtr> chains = tables.sorted_chains();
+  std::ranges::stable_sort(chains, std::greater(), [](const ChainPtr& chain) { return chain->spec->priority; });
+  const Occupancy nothing(tables.plant);
+  std::erase_if(chains, [&](const ChainPtr& chain) {
+    const auto breaks = [&](const Holding& holding) {
+      return touches(present, holding, altered) && break_of(present, *next, nothing, holding);
+    };
+    return std::ranges::none_of(chain->grants, breaks) && book_all(then, grants_of(*chain));
+  });
+
+  // A new grant must hold in both plants, and in the present one beside the old grants.
+  std::vector<ledger::Move> moves;
+  for (const ChainPtr& chain : chains) {
+    const Spec& spec = *chain->spec;
+    const auto take = [&](const Grants& grants) {
+      const auto holds = [&](const GrantPtr& grant) {
+        return tables.takes_grant(*grant) && !analysis::proof_fault(present, spec, *grant) &&
+               !analysis::proof_fault(*next, spec, *grant);
+      };
+      if (grants.empty() || !std::ranges::all_of(grants, holds) || !book_all(now, grants)) return false;
+      const bool fits = book_all(then, grants);
+      fits ? moves.push_back({spec.id, chain->revision, grants}) : release_all(now, grants);
+      return fits;
+    };
+    if (!is_movable(tables, *chain)) return std::nullopt;
+    if (!take(try_plan(now, spec)) && !take(try_plan(then, spec)) && !take(plan_beside(then, *next, spec, chains)))
+      return std::nullopt;
+  }
+  return moves;
 }
 
 bool PlantChanges::begin(RequestId id, const ledger::Ledger& ledger, const ledger::SetPlant& change) {

@@ -3,6 +3,7 @@
 // Whether a change of the plant would break a grant.
 
 #include <map>
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -15,6 +16,10 @@ namespace hollowmere::admission {
 // that carries it is refused with stale_revision, grants were made meanwhile: ask again with a newer view.
 // It reads every chain, so it does not belong on the controller's thread.
 std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& tables, const Layout& wanted);
+
+// For a change that would break grants: the moves after which it would break none. Nothing if some chain has no place
+// that holds both before and after the change.
+std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& tables, const Layout& wanted);
 
 // Changes of the plant that are waiting to be proposed. A budget is freed by plant time, but an agent that lags may
 // still hold its last frames, so a change waits for those. It was checked against the grants of a moment ago, and this

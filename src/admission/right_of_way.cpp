@@ -14,8 +14,9 @@ constexpr Micros kLongest = kSecond;
 
 void RightOfWay::on_applied(const ledger::Decide& decide, const ledger::Outcome& outcome, Micros now) {
   wanted_.clear();
-  until_ = outcome.again ? now + kLongest : 0;
-  if (!outcome.again) return;
+  const bool has_lost = outcome.again && !outcome.nominated.value;
+  until_ = has_lost ? now + kLongest : 0;
+  if (!has_lost) return;
   for (const GrantPtr& grant : grants_of(decide)) {
     for (const Hop& hop : grant->hops) wanted_.insert(hop.resource);
   }

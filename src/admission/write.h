@@ -3,6 +3,8 @@
 // A client's change of the ledger, and the answer to it.
 
 #include <cstdint>
+#include <memory>
+#include <string>
 #include <vector>
 
 #include "ledger/command.h"
@@ -14,8 +16,9 @@ using RequestId = std::uint64_t;
 
 inline constexpr std::size_t kMaxAtomicSteps = 10'000;
 
-// A Decide without plans, a SetMode or a SetPlant. A changeover that is not atomic is one Write for each change,
-// unless it is a dry run. Gives `results`, one for each step; on a refusal only the step at fault has one.
+// A Decide with only moves is answered when they are over, and gives `moved`.
+// Otherwise it is a Decide without plans, a SetMode or a SetPlant. A changeover that is not atomic is one Write for
+// each change, unless it is a dry run. Gives `results`, one for each step; on a refusal only the step at fault has one.
 struct Write {
   ledger::Command command;
   // Plans every step of a Decide, goes on past refusals, and reserves nothing. A planned status has revision 0;
@@ -25,6 +28,8 @@ struct Write {
   bool bulk = false;          // one of many that a client sent together, so other clients' writes go first
   // May be null. It counts the planned steps of a long request, and abandoning it ends the planning.
   planning::ProgressPtr progress;
+  bool make_room = false;  // other chains may be moved so that its puts fit; gives `moved`
+  bool draft = false;      // a dry run that explains no refusal, and gives `draft` instead of results
 };
 
 struct Result {
@@ -37,6 +42,8 @@ struct Answer {
   Revision revision = 0;
   bool repeated = false;  // this is the first decision for a key, told again
   std::vector<Result> results;
+  std::vector<std::string> moved;               // the other chains that were moved, or would be
+  std::shared_ptr<const ledger::Decide> draft;  // with the grants that were found
 };
 
 }  // namespace hollowmere::admission

@@ -3,8 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <deque>
 #include <mutex>
+#include <numeric>
+
+#include "admission/plan_request.h"
 
 namespace hollowmere::api {
 namespace {
@@ -24,7 +28,11 @@ class Batch : public std::enable_shared_from_this<Batch> {
         plant_(std::move(plant)),
         then_(std::move(then)),
         follower_(steps_.size(), kNone),
-        waiting_(steps_.size()) {
+        waiting_(steps_.size()),
+        passed_(steps_.size()),
+        turns_(steps_.size()),
+        order_(steps_.size()) {
+    std::iota(order_.begin(), order_.end(), 0);
     reply_.plant = plant_;
     call.progress->total = steps_.size();
     reply_.results.resize(steps_.size());
@@ -35,6 +43,35 @@ class Batch : public std::enable_shared_from_this<Batch> {
       follower_[std::exchange(last->second, index)] = index;
       waiting_[index] = true;
     }
+  }
+
+  // The puts are first planned as a whole. Each then goes with the grants that it got, which the ledger checks as ever.
+  void begin() {
+    ledger::Decide whole;
+    std::vector<std::size_t> drafted;
+    for (std::size_t step = 0; step < steps_.size(); ++step) {
+      if (waiting_[step] || !std::holds_alternative<ledger::Put>(steps_[step])) continue;
+      whole.steps.push_back(steps_[step]);
+      drafted.push_back(step);
+    }
+    if (drafted.size() < 2) return advance();
+    controller::Write write{.command = {std::move(whole)}, .dry_run = true, .progress = call_->progress, .draft = true};
+    call_->ask_anyway(std::move(write), [self = shared_from_this(), drafted](Call& call, controller::Reply& reply) {
+      // A controller that is too busy for the draft will say so again for each step.
+      if (reply.draft) self->follow(*reply.draft, drafted);
+      if (call.progress->abandoned) self->reply_.refusal = reply.refusal;
+      call.progress->total = self->steps_.size();
+      call.progress->done = 0;
+      self->advance();
+    });
+  }
+
+ private:
+  void follow(const ledger::Decide& draft, const std::vector<std::size_t>& drafted) {
+    plant_version_ = draft.plant_version;
+    for (std::size_t index = 0; index < drafted.size(); ++index) steps_[drafted[index]] = draft.steps[index];
+    std::ranges::transform(steps_, turns_.begin(), admission::turn_of);
+    std::ranges::stable_sort(order_, {}, [&](std::size_t step) { return turns_[step]; });
   }
 
   void advance() {
@@ -53,7 +90,6 @@ class Batch : public std::enable_shared_from_this<Batch> {
     if (advancing_) call_->executor->post(next_round());
   }
 
- private:
   struct Arrival {
     std::size_t step;
     controller::Reply reply;
@@ -80,6 +116,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
     reply_.results[step] = reply.refusal ? controller::Result{nullptr, reply.refusal} : std::move(reply.results.at(0));
     // A later step on this id might overtake one whose outcome is unknown, and the rest would only time out too.
     if (status == 503) reply_.refusal = reply.refusal;
+    reply_.moved.insert(reply_.moved.end(), reply.moved.begin(), reply.moved.end());
     reply_.revision = std::max(reply_.revision, reply.revision);
     // A plant only ever gains parts, so the largest can name those of every result.
     if (reply.plant && reply.plant->nodes().size() + reply.plant->links().size() >
@@ -88,7 +125,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
     }
     if (const std::size_t follower = follower_[step]; follower != kNone) {
       waiting_[follower] = false;
-      if (follower < next_) ready_.push_back(follower);
+      if (passed_[follower]) ready_.push_back(follower);
     }
     return true;
   }
@@ -98,11 +135,14 @@ class Batch : public std::enable_shared_from_this<Batch> {
       if (!ready_.empty()) {
         send(ready_.front());
         ready_.pop_front();
-      } else if (next_ == steps_.size()) {
-        return;
-      } else if (const std::size_t step = next_++; !waiting_[step]) {
-        send(step);
+        continue;
       }
+      if (next_ == steps_.size()) return;
+      const std::size_t step = order_[next_];
+      if (in_flight_ > 0 && turns_[step] != turns_[order_[next_ - 1]]) return;
+      ++next_;
+      passed_[step] = true;
+      if (!waiting_[step]) send(step);
     }
   }
 
@@ -111,7 +151,8 @@ class Batch : public std::enable_shared_from_this<Batch> {
     WriteOptions own = options_;
     // No client can send such a key, since a header holds no line break.
     if (own.key) *own.key += fmt::format("\n{}", step);
-    auto write = own.write(ledger::Decide{{steps_[step]}}, [&] { return describe(steps_[step], plant_.get()); });
+    auto write = own.write(ledger::Decide{.steps = {steps_[step]}, .plant_version = plant_version_},
+                           [&] { return describe(steps_[step], plant_.get()); });
     write.bulk = true;
     call_->context.service.call(std::move(write), [self = shared_from_this(), step](controller::Reply reply) {
       const std::lock_guard lock(self->mutex_);
@@ -126,6 +167,8 @@ class Batch : public std::enable_shared_from_this<Batch> {
       if (!result.status && !result.refusal) result.refusal = untried;
     }
     steps_ = {};
+    std::ranges::sort(reply_.moved);
+    reply_.moved.erase(std::unique(reply_.moved.begin(), reply_.moved.end()), reply_.moved.end());
     then_(*call_, reply_);
   }
 
@@ -137,8 +180,12 @@ class Batch : public std::enable_shared_from_this<Batch> {
 
   std::vector<std::size_t> follower_;  // the next step on the same id
   std::vector<bool> waiting_;          // for an earlier step on the same id
-  std::deque<std::size_t> ready_;      // steps before next_ that can be sent now
-  std::size_t next_ = 0;
+  std::vector<bool> passed_;           // its turn has come
+  std::vector<int> turns_;             // as admission::turn_of
+  std::vector<std::size_t> order_;
+  std::deque<std::size_t> ready_;    // passed steps that can be sent now
+  std::size_t next_ = 0;             // in order_
+  std::uint64_t plant_version_ = 0;  // of the draft
   std::size_t in_flight_ = 0;
   Micros progress_us_ = monotonic_now();
   controller::Reply reply_;
@@ -152,7 +199,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
 
 void decide_each(Call& call, const WriteOptions& options, std::vector<ledger::Step> steps, PlantPtr plant,
                  Call::OnReply then) {
-  std::make_shared<Batch>(call, options, std::move(steps), std::move(plant), std::move(then))->advance();
+  std::make_shared<Batch>(call, options, std::move(steps), std::move(plant), std::move(then))->begin();
 }
 
 }  // namespace hollowmere::api

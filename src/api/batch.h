@@ -6,8 +6,8 @@
 
 namespace hollowmere::api {
 
-// Decides the steps of a changeover that is not atomic, each by itself and many at a time. Those on one id keep their
-// order. Each takes a key derived from the client's, so that sending it all again repeats no step.
+// Plans a changeover that is not atomic as a whole, and decides its steps each by itself and many at a time. Those on
+// one id keep their order. Each takes a key derived from the client's, so that sending it all again repeats no step.
 // `then` gets a result for every step. The reply has a refusal if some were left undecided or their outcome is unknown.
 void decide_each(Call& call, const WriteOptions& options, std::vector<ledger::Step> steps, PlantPtr plant,
                  Call::OnReply then);

@@ -17,6 +17,7 @@ void answer_status(Call& call, controller::Reply& reply) {
   std::string out;
   out.reserve(2048);
   format::write_status(out, status, *reply.plant);
+  if (!reply.moved.empty()) Object::reopen(out).list("moved", reply.moved);
   call.answer(std::move(out), status.revision > 0 ? std::optional(status.revision) : std::nullopt);
 }
 

@@ -20,6 +20,7 @@ constexpr std::size_t kMaxChanges = 200'000;
 
 struct Changeover {
   bool atomic = false;
+  bool make_room = false;
   std::vector<ledger::Step> steps;
 };
 
@@ -33,13 +34,15 @@ ledger::Step read_step(const Field& field, const Plant& plant, bool atomic) {
     const Fields retire(field, {"op", "id", "if_match"});
     return ledger::Retire{std::string(retire.get("id").name()), read_if_match(retire)};
   }
-  const Fields put(field, {"op", "chain", "if_match", "interrupt"});
+  const Fields put(field, {"op", "chain", "if_match", "interrupt", "grants"});
   if (atomic && put.flag("interrupt")) {
     put.get("interrupt").fail("is not allowed in an atomic changeover; retire the chain and then put it instead");
   }
   auto spec = std::make_shared<const Spec>(format::read_spec(put.get("chain"), plant));
   require_reachable(spec->id, "chain.id");
-  return ledger::Put{std::move(spec), read_if_match(put), put.flag("interrupt")};
+  ledger::Put step{std::move(spec), read_if_match(put), put.flag("interrupt")};
+  if (const auto grants = put.find("grants")) step.suggested.value = format::read_grants(*grants, plant, step.spec);
+  return step;
 }
 
 // Steps that are decided as one may name an id once, or retire it and then put it.
@@ -59,8 +62,8 @@ void check_ids(const std::vector<ledger::Step>& steps, const format::Items& chan
 }
 
 Changeover read_changeover(const boost::json::value& value, const Plant& plant, bool dry_run) {
-  const Fields body(Field(value), {"changes", "atomic"});
-  Changeover changeover{body.flag("atomic")};
+  const Fields body(Field(value), {"changes", "atomic", "make_room"});
+  Changeover changeover{body.flag("atomic"), body.flag("make_room")};
   const format::Items changes =
       body.get("changes").items(changeover.atomic ? controller::kMaxAtomicSteps : kMaxChanges);
   changeover.steps.reserve(changes.size());
@@ -80,6 +83,7 @@ void answer_results(Call& call, controller::Reply& reply) {
   http::Response start = reply.refusal
                              ? error_response(*reply.refusal)
                              : http::Response{200, json([&](Object& out) { out.add("revision", reply.revision); })};
+  if (!reply.moved.empty()) Object::reopen(start.body).list("moved", reply.moved);
   const std::size_t count = reply.results.size();
   call.answer_list(std::move(start), "results", count,
                    [results = std::move(reply.results), plant = reply.plant](std::string& out, std::size_t index) {
@@ -135,10 +139,12 @@ void decide_apart(Call& call, const WriteOptions& options, Changeover changeover
 }  // namespace
 
 void post_changeover(Call& call) {
-  const WriteOptions options(call);
+  const WriteOptions given(call);
   call.json();
-  call.with_plant([options](Call& call, const PlantPtr& plant) {
-    Changeover changeover = read_changeover(call.json(), *plant, options.dry_run);
+  call.with_plant([given](Call& call, const PlantPtr& plant) {
+    Changeover changeover = read_changeover(call.json(), *plant, given.dry_run);
+    WriteOptions options = given;
+    options.make_room |= changeover.make_room;
     call.forget_body();
     if (changeover.atomic || options.dry_run) return decide_whole(call, options, std::move(changeover), *plant);
     decide_apart(call, options, std::move(changeover), plant);

@@ -1,6 +1,7 @@
 // Reading and changing the plant, and backups.
 
 #include <fmt/format.h>
+#include <set>
 
 #include "admission/plant_change.h"
 #include "api/json.h"
@@ -58,6 +59,7 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
     view_ = view;
     const auto verdict = judge();
     if (const auto* refusal = std::get_if<RefusalPtr>(&verdict)) {
+      if ((*refusal)->reason == Reason::breaks_grants && options_.make_room && make_room(call)) return;
       if (options_.key && !options_.dry_run) return write(call, ledger::Refuse{*refusal});
       return call.refuse(**refusal, view->plant.get(), view->revision);
     }
@@ -65,6 +67,23 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
     after_ = set.layout;
     if (options_.dry_run) return answer(call, view->revision, view->plant_version, *after_);
     write(call, *set.layout == view->plant->layout() ? Action(ledger::Decide{}) : Action(set));
+  }
+
+  // False if that cannot be done.
+  bool make_room(Call& call) {
+    auto moves = ++attempts_ < kAttempts ? admission::moves_for_plant(*view_, wanted_) : std::nullopt;
+    if (!moves || moves->empty()) return false;
+    if (options_.dry_run) {
+      for (const ledger::Move& move : *moves) moved_.insert(move.id);
+      answer(call, view_->revision, view_->plant_version, renumber(*view_->plant, wanted_));
+      return true;
+    }
+    ledger::Decide decide{.plant_version = view_->plant_version, .moves = std::move(*moves)};
+    call.ask(controller::Write{{std::move(decide)}}, [self = shared_from_this()](Call& call, auto& reply) {
+      self->moved_.insert(reply.moved.begin(), reply.moved.end());
+      self->attempt(call);
+    });
+    return true;
   }
 
   void write(Call& call, Action action) {
@@ -98,6 +117,7 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
       out.add("revision", revision).add("version", version).add("changed", after != before).add("repeated", repeated);
       add_difference(out, "nodes", before, after, &Layout::nodes);
       add_difference(out, "links", before, after, &Layout::links);
+      if (!moved_.empty()) out.list("moved", moved_);
     });
     call.answer(std::move(text), version);
   }
@@ -105,6 +125,7 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
   const WriteOptions options_;
   const Layout wanted_;
   int attempts_ = 0;
+  std::set<std::string> moved_;
   ledger::View view_;
   std::shared_ptr<const Layout> after_;
 };

@@ -9,12 +9,13 @@ std::span<const Route> routes() {
   using enum Weight;
   // clang-format off
   static const std::vector<Route> kRoutes{
-      {"PUT",    "/v1/chains/{id}",         put_chain,        full,   light, {"wait", "dry_run", "interrupt"}, kSmall},
+      {"PUT",    "/v1/chains/{id}",         put_chain,        full,   light, {"wait", "dry_run", "interrupt", "make_room"}, kSmall},
       {"DELETE", "/v1/chains/{id}",         delete_chain,     full,   light, {"dry_run"}, kSmall},
       {"GET",    "/v1/chains/{id}",         get_chain,        read,   light},
       {"GET",    "/v1/chains",              list_chains,      read,   heavy,
        {"state", "node", "link", "zone", "source", "sink", "prefix", "limit", "page"}},
-      {"POST",   "/v1/changeovers",         post_changeover,  full,   light, {"wait", "dry_run"}, kLarge, true},
+      {"POST",   "/v1/changeovers",         post_changeover,  full,   light, {"wait", "dry_run", "make_room"}, kLarge, true},
+      {"POST",   "/v1/rebalance",           post_rebalance,   full,   search, {"dry_run"}, kSmall, true},
       {"GET",    "/v1/ledger",              get_ledger,       read,   heavy},
       {"GET",    "/v1/events",              get_events,       read,   light, {"after"}},
       {"GET",    "/v1/delivery",            get_delivery,     read,   heavy},
@@ -24,7 +25,7 @@ std::span<const Route> routes() {
       {"POST",   "/v1/maintenance",         post_maintenance, full,   huge,  {}, kSmall, true},
       {"POST",   "/v1/what-if",             post_what_if,     read,   search, {}, kSmall, true},
       {"GET",    "/v1/plant",               get_plant,        read,   heavy},
-      {"PUT",    "/v1/plant",               put_plant,        full,   huge,  {"dry_run"}, kLarge},
+      {"PUT",    "/v1/plant",               put_plant,        full,   huge,  {"dry_run", "make_room"}, kLarge},
       {"GET",    "/v1/backup",              get_backup,       full,   huge},
       {"GET",    "/v1/nodes/{id}",          get_node,         read,   heavy},
       {"GET",    "/v1/links/{id}",          get_link,         read,   heavy},

@@ -41,6 +41,7 @@ void delete_chain(Call& call);
 void get_delivery(Call& call);
 // changeover.cpp
 void post_changeover(Call& call);
+void post_rebalance(Call& call);
 // lists.cpp
 void list_chains(Call& call);
 void get_ledger(Call& call);

@@ -46,6 +46,7 @@ WriteOptions::WriteOptions(const Call& call) : key(call.request.idempotency_key)
     throw InputError("wait: must be admitted or running, not " + format::quote(*wait), "wait");
   }
   wait_running = wait == "running";
+  make_room = call.target.flag("make_room");
 }
 
 std::string describe(std::optional<Revision> if_match) { return if_match ? fmt::format("if {}\n", *if_match) : ""; }

@@ -17,7 +17,8 @@ struct WriteOptions {
   template <class Canonical>
   [[nodiscard]] controller::Write write(decltype(ledger::Command::action) action, Canonical canonical) const {
     controller::Write write{{std::move(action)}, dry_run, wait_running && !dry_run};
-    if (key && !dry_run) write.command.claim = ledger::make_claim(*key, canonical());
+    write.make_room = make_room;
+    if (key && !dry_run) write.command.claim = ledger::make_claim(*key, canonical() + (make_room ? "make room\n" : ""));
     return write;
   }
 
@@ -25,6 +26,7 @@ struct WriteOptions {
   std::optional<Revision> if_match;  // 0 for If-None-Match: *
   bool dry_run = false;
   bool wait_running = false;
+  bool make_room = false;
 };
 
 // The canonical form of a step, and of a condition on a revision.

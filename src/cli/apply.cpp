@@ -23,6 +23,7 @@ bool interrupts(const client::Changes& changes) {
 client::Changes changes_of(const Arguments& arguments, const Plant& plant) {
   if (!arguments.has("--file")) throw InputError("name a file with -f, or give -f - for standard input");
   client::Changes changes = load_files(arguments, plant);
+  changes.make_room = changes.make_room || arguments.has("--make-room");
   for (client::Change& change : changes.list) change.interrupt = change.interrupt || arguments.has("--interrupt");
   if (changes.atomic && interrupts(changes)) {
     throw InputError(
@@ -93,6 +94,7 @@ const Option kFile{"-f,--file", "Specs, changes or a saved plan, in JSON, JSON l
 const Option kAtomic{"--atomic", "All or nothing", Option::flag};
 const Option kInterrupt{"--interrupt", "Let a move reuse its own budget, at the cost of a gap; not with --atomic",
                         Option::flag};
+const Option kMakeRoom{"--make-room", "Move other chains, with no lost cycle, so that these fit", Option::flag};
 
 const Registration kApply({
     "Chains",
@@ -101,6 +103,7 @@ const Registration kApply({
     with_connection({kFile,
                      kAtomic,
                      kInterrupt,
+                     kMakeRoom,
                      {"--no-wait", "Return as soon as they are admitted", Option::flag},
                      {"--timeout", "How long to wait for them to run", Option::optional, "5m"}}),
     apply,
@@ -110,8 +113,11 @@ const Registration kPlan({
     "Chains",
     "plan",
     "Show what `apply` would do, and reserve nothing; exit 1 if something would change",
-    with_connection(
-        {kFile, kAtomic, kInterrupt, {"--save", "Write a plan that `apply -f` makes whole, or refuses as stale"}}),
+    with_connection({kFile,
+                     kAtomic,
+                     kInterrupt,
+                     kMakeRoom,
+                     {"--save", "Write a plan that `apply -f` makes whole, or refuses as stale"}}),
     plan,
 });
 

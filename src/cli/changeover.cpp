@@ -16,7 +16,9 @@ using client::integer_of;
 using client::text_of;
 using Effect = Changeover::Effect;
 
-constexpr std::size_t kChunk = 1000;
+// A file is planned as a whole if one call can carry it. The API takes twice as much.
+constexpr std::size_t kMostChanges = 100'000;
+constexpr std::size_t kMostBytes = 32 << 20;
 constexpr std::size_t kMostRows = 200;
 constexpr std::size_t kMostRefusals = 20;
 
@@ -68,7 +70,7 @@ std::string differences(const json::value& before, const json::value& after) {
 }  // namespace
 
 Changeover::Changeover(client::Client& client, PlantPtr plant, client::Changes changes)
-    : client_(client), plant_(std::move(plant)), atomic_(changes.atomic) {
+    : client_(client), plant_(std::move(plant)), atomic_(changes.atomic), make_room_(changes.make_room) {
   std::vector<std::string> ids(changes.list.size());
   std::ranges::transform(changes.list, ids.begin(), &client::Change::id);
   std::vector<json::value> statuses = client::fetch_statuses(client, ids);
@@ -116,12 +118,17 @@ std::vector<Changeover::Item*> Changeover::to_send() {
   return items;
 }
 
-void Changeover::send(std::span<Item* const> items, bool atomic) {
+std::string Changeover::body_for(std::span<Item* const> items, bool atomic) const {
   std::vector<client::Change> changes(items.size());
   std::ranges::transform(items, changes.begin(), [](const Item* item) { return item->change; });
-  const json::value body =
-      client::body_of(client_.call({"POST", dry_run_ ? "/v1/changeovers?dry_run=true" : "/v1/changeovers",
-                                    client::write_changeover(changes, atomic, *plant_)}));
+  return client::write_changeover(changes, atomic, *plant_, make_room_);
+}
+
+void Changeover::send(std::span<Item* const> items, bool atomic) {
+  const json::value body = client::body_of(
+      client_.call({"POST", dry_run_ ? "/v1/changeovers?dry_run=true" : "/v1/changeovers", body_for(items, atomic)}));
+  if (dry_run_) moved_.clear();
+  for (const json::value& id : client::list_of(body, "moved")) moved_.emplace(id.as_string());
   revision_ = integer_of(body, "revision");
   for (std::size_t i = 0; i < items.size(); ++i) {
     items[i]->result = client::list_of(body, "results").at(i);
@@ -139,18 +146,18 @@ void Changeover::plan() {
   send(to_send(), true);
 }
 
-void Changeover::apply() { atomic_ ? send(to_send(), true) : send_in_chunks(to_send()); }
+void Changeover::apply() { atomic_ ? send(to_send(), true) : send_in_parts(to_send()); }
 
-void Changeover::send_in_chunks(const std::vector<Item*>& items) {
-  Meter meter;
-  for (std::size_t done = 0; done < items.size(); done += kChunk) {
+void Changeover::send_in_parts(std::span<Item* const> items) {
+  for (std::size_t done = 0, count = 0; done < items.size(); done += count) {
+    count = std::min(kMostChanges, items.size() - done);
+    while (count > 1 && body_for(items.subspan(done, count), false).size() > kMostBytes) count /= 2;
     try {
-      send(std::span(items).subspan(done, std::min(kChunk, items.size() - done)), false);
+      send(items.subspan(done, count), false);
     } catch (const client::ApiError&) {
       if (done > 0) remark(fmt::format("The first {} of {} changes were decided before this:", done, items.size()));
       throw;
     }
-    meter.show(fmt::format("{} of {} changes decided", std::min(done + kChunk, items.size()), items.size()));
   }
 }
 
@@ -167,10 +174,11 @@ bool Changeover::await_none(Test test, const char* aim, Micros end) {
   const Micros began = monotonic_now();
   for (std::vector<Item*> waiting; !(waiting = select(test)).empty();) {
     if (monotonic_now() > end) return false;
-    meter.show(fmt::format("Waiting for {} to {}", counted(waiting.size(), "chain"), aim));
     client_.loop().run_for(std::clamp((monotonic_now() - began) / 4, 5 * kMillisecond, 250 * kMillisecond));
     std::vector<std::string> ids(waiting.size());
     std::ranges::transform(waiting, ids.begin(), [](const Item* item) { return item->change.id; });
+    meter.show(fmt::format("Waiting for {} to {}: {}", counted(ids.size(), "chain"), aim,
+                           some_of(json::array(ids.begin(), ids.end()), 3)));
     const std::vector<json::value> statuses = client::fetch_statuses(client_, ids);
     for (std::size_t i = 0; i < waiting.size(); ++i) {
       if (!statuses[i].is_null()) waiting[i]->result = statuses[i];
@@ -184,7 +192,7 @@ void Changeover::settle(Micros timeout_us) {
   // A chain that is retired or moved holds its old budget until its last frame is due.
   while (!select(lacked_room).empty() && !select(holds_an_old_grant).empty() &&
          await_none(holds_an_old_grant, "make room", end)) {
-    send_in_chunks(select(lacked_room));
+    send_in_parts(select(lacked_room));
   }
   await_none(is_starting, "run", end);
 }
@@ -196,7 +204,7 @@ std::string Changeover::pinned() const {
     changes.push_back(item.change);
     if (seen.insert(item.change.id).second) changes.back().if_match = integer_of(item.before, "revision");
   }
-  return client::write_changeover(changes, atomic_, *plant_);
+  return client::write_changeover(changes, atomic_, *plant_, make_room_);
 }
 
 const json::value& Changeover::status_before(const Item& item) {
@@ -257,16 +265,26 @@ void Changeover::print_table() const {
 }
 
 void Changeover::print_refusals() const {
-  std::size_t shown = 0;
+  std::vector<std::vector<const Item*>> groups;
+  absl::flat_hash_map<std::pair<std::string, bool>, std::size_t> by_reason;
   for (const Item& item : items_) {
-    if (effect_of(item) != Effect::refused || ++shown > kMostRefusals) continue;
+    if (effect_of(item) != Effect::refused) continue;
+    const auto [found, is_new] =
+        by_reason.try_emplace({text_of(item.result, "message"), item.was_live && item.change.spec}, groups.size());
+    (is_new ? groups.emplace_back() : groups[found->second]).push_back(&item);
+  }
+  for (const std::vector<const Item*>& group : std::span(groups).first(std::min(groups.size(), kMostRefusals))) {
+    json::array ids;
+    for (const Item* item : group) ids.emplace_back(item->change.id);
     print_line("");
-    print_refusal(item.change.id, item.result);
-    if (item.was_live && item.change.spec) say("  it {} as it was", dry_run_ ? "would stay" : "stays");
+    print_refusal(some_of(ids), group.front()->result);
+    if (group.front()->was_live && group.front()->change.spec)
+      say("  {} {} as it was", ids.size() > 1 ? "each" : "it", dry_run_ ? "would stay" : "stays");
   }
 }
 
 void Changeover::print(bool as_json) const {
+  const json::array moved(moved_.begin(), moved_.end());
   if (as_json) {
     json::array results;
     for (const Item& item : items_) {
@@ -274,11 +292,13 @@ void Changeover::print(bool as_json) const {
       result["id"] = item.change.id;
       result["change"] = word_for(effect_of(item), false);
     }
-    return print_json({{"revision", revision_}, {"dry_run", dry_run_}, {"atomic", atomic_}, {"results", results}});
+    return print_json(
+        {{"revision", revision_}, {"dry_run", dry_run_}, {"atomic", atomic_}, {"moved", moved}, {"results", results}});
   }
   print_table();
   print_refusals();
   print_line("");
+  print_moved(moved, dry_run_);
   dry_run_ ? say("Plan: {}. Nothing is reserved.", summary()) : say("Done: {}.", summary());
 }
 

@@ -3,6 +3,7 @@
 // What `apply`, `plan` and `retire` share: a list of changes, and what became of each.
 
 #include <boost/json/value.hpp>
+#include <set>
 
 #include "cli/remote.h"
 #include "client/changes.h"
@@ -49,7 +50,8 @@ class Changeover {
 
   using Test = bool (*)(const boost::json::value& result);
 
-  void send_in_chunks(const std::vector<Item*>& items);
+  void send_in_parts(std::span<Item* const> items);
+  [[nodiscard]] std::string body_for(std::span<Item* const> items, bool atomic) const;
   void send(std::span<Item* const> items, bool atomic);
   [[nodiscard]] std::vector<Item*> to_send();
   [[nodiscard]] static const boost::json::value& status_before(const Item& item);
@@ -65,9 +67,11 @@ class Changeover {
   client::Client& client_;
   PlantPtr plant_;
   bool atomic_;
+  bool make_room_;
   bool dry_run_ = false;
   Revision revision_ = 0;
   std::vector<Item> items_;
+  std::set<std::string> moved_;  // other chains
 };
 
 }  // namespace hollowmere::cli

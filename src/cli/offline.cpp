@@ -1,12 +1,21 @@
 #include "cli/offline.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <algorithm>
 #include <chrono>
 
-#include "admission/plan_request.h"
+#include "admission/advice.h"
+#include "admission/make_room.h"
 #include "base/check.h"
 
 namespace hollowmere::cli {
 namespace {
+
+using Clock = std::chrono::steady_clock;
+
+float micros_since(Clock::time_point begun) {
+  return std::chrono::duration<float, std::micro>(Clock::now() - begun).count();
+}
 
 std::vector<PartIndex> parts_of(const Event& event) {
   std::vector<PartIndex> parts;
@@ -18,13 +27,35 @@ std::vector<PartIndex> parts_of(const Event& event) {
 
 }  // namespace
 
-Offline::Offline(const PlantPtr& plant, lab::Strategy strategy)
-    : strategy_(strategy), rehearsal_(ledger::genesis(plant, 1, true), progress_) {}
+Offline::Offline(const PlantPtr& plant, Options options)
+    : options_(options), rehearsal_(ledger::genesis(plant, 1, true), progress_) {}
+
+// The puts of one moment are gathered until an event comes that must not overtake them. Retires of other chains may.
+void Offline::play(std::span<const Event> scenario) {
+  std::vector<Event> puts;
+  absl::flat_hash_set<std::string_view> ids;
+  const auto flush = [&] {
+    if (!puts.empty()) puts.size() > 1 ? put_together(puts) : play(puts.front());
+    puts.clear();
+    ids.clear();
+  };
+  for (const Event& event : scenario) {
+    const bool of_a_chain = event.op == Event::Op::put || event.op == Event::Op::retire;
+    if (!puts.empty() && (!of_a_chain || event.at_ms != puts.front().at_ms || ids.contains(event.id))) flush();
+    if (options_.together && event.op == Event::Op::put) {
+      puts.push_back(event);
+      ids.insert(event.id);
+    } else {
+      play(event);
+    }
+  }
+  flush();
+}
 
 void Offline::play(const Event& event) {
   switch (event.op) {
     case Event::Op::put:
-      return put(event.chain);
+      return put({.spec = event.chain});
     case Event::Op::retire:
       tally_.retired += rehearsal_.apply({ledger::Decide{.steps = {ledger::Retire{event.id}}}}).refusal ? 0 : 1;
       return;
@@ -40,25 +71,28 @@ void Offline::play(const Event& event) {
   }
 }
 
-void Offline::put(const SpecPtr& spec) {
+// As the cluster does with a changeover that is not atomic: a draft of the whole, and then each put by itself.
+void Offline::put_together(std::span<const Event> events) {
+  admission::Request draft{.dry_run = true, .explain = false};
+  for (const Event& event : events) draft.decide.steps.emplace_back(ledger::Put{.spec = event.chain});
+  admission::read_ledger(rehearsal_.ledger(), draft);
+  const auto begun = Clock::now();
+  admission::plan_request(rehearsal_.planner(), draft, progress_);
+  const float share_us = micros_since(begun) / static_cast<float>(events.size());
+  std::vector<ledger::Step>& steps = draft.decide.steps;
+  std::ranges::stable_sort(steps, {}, admission::turn_of);
+  for (ledger::Step& step : steps) put(std::get<ledger::Put>(std::move(step)), share_us);
+}
+
+void Offline::put(ledger::Put put, float planning_us) {
   ++tally_.puts;
-  admission::Request request{.decide = {.steps = {ledger::Put{.spec = spec}}}};
-  admission::read_ledger(rehearsal_.ledger(), request);
-  if (!request.unchanged.front()) {
-    const auto begun = std::chrono::steady_clock::now();
-    std::vector<GrantPtr> booked;
-    if (strategy_ == lab::Strategy::ladders) {
-      booked = admission::plan_request(rehearsal_.planner(), request, progress_);
-    } else {
-      plan_for_comparison(std::get<ledger::Put>(request.decide.steps.front()));
-    }
-    tally_.planning_us.push_back(
-        std::chrono::duration<float, std::micro>(std::chrono::steady_clock::now() - begun).count());
-    // The planner follows the ledger, which is about to hold them.
-    for (const GrantPtr& grant : booked) rehearsal_.planner().release(*grant);
-  }
-  const ledger::Outcome outcome = rehearsal_.apply({std::move(request.decide)});
+  const SpecPtr spec = put.spec;
+  admission::Request request{.decide = {.steps = {std::move(put)}, .plant_version = tables().plant_version}};
+  request.make_room = options_.make_room;
+  ledger::Outcome outcome = decide(request, planning_us);
+  if (outcome.nominated.value) outcome = decide(request, planning_us);
   CHECK(!outcome.again);
+  if (!request.unchanged.front()) tally_.planning_us.push_back(planning_us);
   if (outcome.refusal) {
     tally_.refused.push_back({spec->id, *outcome.refusal});
     if (tally_.refused.size() == kRefusalsOfAFullPlant) tally_.admitted_until_full = tally_.admitted;
@@ -68,12 +102,33 @@ void Offline::put(const SpecPtr& spec) {
 }
 
 void Offline::plan_for_comparison(ledger::Put& put) {
-  planner::Plan plan = lab::plan_by(strategy_, rehearsal_.planner(), *put.spec);
+  planner::Plan plan = lab::plan_by(options_.strategy, rehearsal_.planner(), *put.spec);
   if (Refusal* refusal = std::get_if<Refusal>(&plan)) {
     put.refusal = std::make_shared<const Refusal>(std::move(*refusal));
   } else {
     put.grants = std::get<std::vector<GrantPtr>>(std::move(plan));
   }
+}
+
+ledger::Outcome Offline::decide(admission::Request& request, float& planning_us) {
+  planner::Planner& planner = rehearsal_.planner();
+  admission::read_ledger(rehearsal_.ledger(), request);
+  const auto begun = Clock::now();
+  if (options_.strategy != lab::Strategy::ladders) {
+    if (!request.unchanged.front()) plan_for_comparison(std::get<ledger::Put>(request.decide.steps.front()));
+    planning_us += micros_since(begun);
+    return rehearsal_.apply({request.decide});
+  }
+  const std::vector<GrantPtr> booked = admission::plan_request(planner, request, progress_);
+  if (request.make_room && admission::lacks_room(request))
+    admission::make_room(planner, admission::Holders(tables()), request, progress_);
+  planning_us += micros_since(begun);
+  // The planner follows the ledger, which is about to hold them.
+  for (const GrantPtr& grant : booked) planner.release(*grant);
+  if (tally_.refused.size() < kRefusalsOfAFullPlant && admission::lacks_room(request))
+    admission::advise(planner, admission::Holders(tables()), request, progress_);
+  tally_.moved += request.decide.moves.size();
+  return rehearsal_.apply({request.decide});
 }
 
 void Offline::fail(const Event& event) {

@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
+#include "admission/plan_request.h"
 #include "model/scenario.h"
 #include "repair/rehearsal.h"
 #include "strategies/strategies.h"
@@ -16,6 +18,11 @@ class Offline {
  public:
   static constexpr std::size_t kRefusalsOfAFullPlant = 30;
 
+  struct Options {
+    lab::Strategy strategy = lab::Strategy::ladders;  // for puts; repairs are always the planner's own
+    bool together = false;
+    bool make_room = false;
+  };
   struct Refused {
     std::string id;
     RefusalPtr refusal;
@@ -24,6 +31,7 @@ class Offline {
     std::size_t puts = 0;
     std::size_t admitted = 0;
     std::size_t retired = 0;
+    std::size_t moved = 0;  // to make room
     std::vector<Refused> refused;
     std::optional<std::size_t> admitted_until_full;
     std::size_t displaced = 0;
@@ -31,21 +39,23 @@ class Offline {
     std::vector<float> planning_us;  // for each put that was planned
   };
 
-  // The strategy is for puts. Repairs are always the planner's own.
-  Offline(const PlantPtr& plant, lab::Strategy strategy);
+  Offline(const PlantPtr& plant, Options options);
 
-  void play(const Event& event);
+  void play(std::span<const Event> scenario);
 
   [[nodiscard]] const Tally& tally() const { return tally_; }
   [[nodiscard]] const ledger::Tables& tables() const { return rehearsal_.ledger().tables(); }
 
  private:
-  void put(const SpecPtr& spec);
+  void play(const Event& event);
+  void put_together(std::span<const Event> events);
+  void put(ledger::Put put, float planning_us = 0);
+  ledger::Outcome decide(admission::Request& request, float& planning_us);
   void plan_for_comparison(ledger::Put& put);
   void fail(const Event& event);
   void cut(const Event& event);
 
-  lab::Strategy strategy_;
+  Options options_;
   planning::Progress progress_;
   repair::Rehearsal rehearsal_;
   Tally tally_;

@@ -66,13 +66,15 @@ void print_difference(const json::value& result, bool dry_run) {
     }
   }
   table.empty() ? say("Only the name, the timing or jitter profiles differ.") : table.print();
+  print_moved(list_of(result, "moved"), dry_run);
   dry_run ? say("This would change version {} of the plant, and break no grant.", text_of(result, "version"))
           : say("The plant is now at version {}.", text_of(result, "version"));
 }
 
 int change(const Arguments& arguments, const Target& target, client::Client& client) {
   const bool dry_run = arguments.has("--dry-run");
-  client::Request request{"PUT", dry_run ? "/v1/plant?dry_run=true" : "/v1/plant"};
+  client::Request request{"PUT",
+                          fmt::format("/v1/plant?dry_run={}&make_room={}", dry_run, arguments.has("--make-room"))};
   format::write_layout(request.body, format::load_plant(arguments.text("--file"))->layout());
   if (arguments.has("--if-version")) request.if_match = arguments.integer("--if-version", 1, INT64_MAX);
   const json::value result = client::body_of(client.call(request));
@@ -90,7 +92,7 @@ int plant(const Arguments& arguments) {
   const Target target = target_of(arguments);
   client::Client client(target.settings);
   if (arguments.has("--file")) return change(arguments, target, client);
-  if (arguments.has("--dry-run") || arguments.has("--if-version"))
+  if (arguments.has("--dry-run") || arguments.has("--if-version") || arguments.has("--make-room"))
     throw InputError("name the new plant's file with -f");
   if (arguments.has("--zone")) {
     const json::value zone = client::get(client, "/v1/parts?zone=" + client::escape(arguments.text("--zone")));
@@ -108,6 +110,7 @@ const Registration kPlant({
     with_connection({{"--zone", "Show this zone's nodes and links; '' is those without a zone"},
                      {"-f,--file", "Make this file the plant, unless that would break a grant"},
                      {"--dry-run", "Only say what would change; exit 1 if something would", Option::flag},
+                     {"--make-room", "First move the chains that it would break, with no lost cycle", Option::flag},
                      {"--if-version", "Only if the plant is still at this version"}}),
     plant,
 });

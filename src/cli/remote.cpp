@@ -142,6 +142,12 @@ void print_refusal(std::string_view id, const boost::json::value& refusal) {
   for (const std::string& line : refusal_details(refusal)) say("  {}", line);
 }
 
+void print_moved(const boost::json::array& ids, bool dry_run) {
+  if (ids.empty()) return;
+  say("{} {} with no lost cycle: {}.", dry_run ? "Would move" : "Moved", counted(ids.size(), "chain"),
+      some_of(ids, 20));
+}
+
 int report_error(const client::ApiError& error, bool as_json) {
   if (as_json) print_json(error.body());
   const bool of_a_step = error.body().contains("change");

@@ -37,6 +37,8 @@ std::string part_name(const boost::json::value& object);
 std::vector<std::string> refusal_details(const boost::json::value& refusal);
 // Its message and those details, under the chain's id.
 void print_refusal(std::string_view id, const boost::json::value& refusal);
+// The other chains that were moved, or would be. Nothing if there are none.
+void print_moved(const boost::json::array& ids, bool dry_run);
 // Prints the error, and returns the exit code for it.
 int report_error(const client::ApiError& error, bool as_json);
 

@@ -65,6 +65,7 @@ void print_for_a_program(const Offline::Tally& tally, const Summary& summary) {
       {"admitted_before_30th_refusal",
        tally.admitted_until_full ? boost::json::value(*tally.admitted_until_full) : nullptr},
       {"retired", tally.retired},
+      {"moved_to_make_room", tally.moved},
       {"displaced", tally.displaced},
       {"replaced", tally.displaced - tally.revoked},
       {"revoked", tally.revoked},
@@ -80,6 +81,7 @@ void print_for_a_person(const Offline::Tally& tally, const Summary& summary) {
       tally.refused.size(), tally.retired, summary.held);
   for (const auto& [reason, count] : summary.reasons) say("  {}: {}", reason, count);
   if (tally.admitted_until_full) say("Admitted before the 30th refusal: {}.", *tally.admitted_until_full);
+  if (tally.moved > 0) say("Moved {} to make room.", counted(tally.moved, "chain"));
   if (tally.displaced > 0) {
     say("Failures displaced {} chains: {} were re-placed and {} revoked.", tally.displaced,
         tally.displaced - tally.revoked, tally.revoked);
@@ -94,10 +96,12 @@ void print_for_a_person(const Offline::Tally& tally, const Summary& summary) {
 
 int schedule(const Arguments& arguments) {
   const lab::Strategy strategy = strategy_named(arguments.text("--strategy"));
+  if (strategy != lab::Strategy::ladders && (arguments.has("--together") || arguments.has("--make-room")))
+    throw InputError("--strategy compares single plans, so it takes neither --together nor --make-room");
   const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
   const std::vector<Event> scenario = format::load_scenario(arguments.text("SCENARIO"), *plant);
-  Offline offline(plant, strategy);
-  for (const Event& event : scenario) offline.play(event);
+  Offline offline(plant, {strategy, arguments.has("--together"), arguments.has("--make-room")});
+  offline.play(scenario);
 
   const std::vector<ChainPtr> chains = offline.tables().sorted_chains();
   if (arguments.has("--ledger")) {
@@ -118,6 +122,8 @@ const Registration kSchedule({
     {{"PLANT", "The plant's file", Option::required},
      {"SCENARIO", "The events, one on each line", Option::required},
      {"--ledger", "Write the last ledger to this file"},
+     {"--together", "Plan the puts of one at_ms as one changeover", Option::flag},
+     {"--make-room", "Move other chains so that a put fits", Option::flag},
      {"--strategy", fmt::format("For comparisons: {}", fmt::join(lab::kStrategyNames, ", ")), Option::optional,
       "ladders"}},
     schedule,

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 #include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 
+#include "base/error.h"
 #include "format/lines.h"
 #include "format/read.h"
 #include "format/write.h"
@@ -18,9 +20,20 @@ void set_spec(Change& change, const Field& field, const Plant& plant) {
   change.id = change.spec->id;
 }
 
+// They are only a suggestion, so those of another plant are dropped.
+void set_grants(Change& change, const Fields& fields, const Plant& plant) {
+  const auto listed = fields.find("grants");
+  try {
+    if (listed && !format::read_grants(*listed, plant, change.spec).empty())
+      change.grants = boost::json::serialize(listed->value());
+  } catch (const InputError&) {
+    change.grants.clear();
+  }
+}
+
 Change read_operation(const Field& field, const Plant& plant) {
   const bool puts = Fields(field).get("op").one_of({"put", "retire"}) == 0;
-  const Fields fields = puts ? Fields(field, {"op", "chain", "if_match", "interrupt", "at_ms"})
+  const Fields fields = puts ? Fields(field, {"op", "chain", "if_match", "interrupt", "grants", "at_ms"})
                              : Fields(field, {"op", "id", "if_match", "at_ms"});
   if (const auto at = fields.find("at_ms"); at && at->number(0, 1e12) > 0)
     at->fail("is for `replay`, which keeps time");
@@ -28,6 +41,7 @@ Change read_operation(const Field& field, const Plant& plant) {
   if (const auto revision = fields.find("if_match")) change.if_match = revision->integer<Revision>(0, INT64_MAX);
   if (puts) {
     set_spec(change, fields.get("chain"), plant);
+    set_grants(change, fields, plant);
   } else {
     change.id = fields.get("id").name();
   }
@@ -41,7 +55,8 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
   }
   const Fields members(field);
   if (members.find("changes")) {
-    const Fields changeover(field, {"changes", "atomic"});
+    const Fields changeover(field, {"changes", "atomic", "make_room"});
+    changes.make_room = changes.make_room || changeover.flag("make_room");
     changes.atomic = changes.atomic || changeover.flag("atomic");
     for (const Field item : changeover.get("changes").items()) changes.list.push_back(read_operation(item, plant));
   } else if (const auto chains = members.find("chains")) {
@@ -49,7 +64,9 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
   } else if (members.find("op")) {
     changes.list.push_back(read_operation(field, plant));
   } else if (const auto spec = members.find("spec")) {
-    if (members.get("state").text() != "retired") set_spec(changes.list.emplace_back(), *spec, plant);
+    if (members.get("state").text() == "retired") return;
+    set_spec(changes.list.emplace_back(), *spec, plant);
+    set_grants(changes.list.back(), members, plant);
   } else {
     set_spec(changes.list.emplace_back(), field, plant);
   }
@@ -81,13 +98,14 @@ void load_changes(const std::string& path, const Plant& plant, Changes& changes)
   });
 }
 
-std::string write_changeover(std::span<const Change> changes, bool atomic, const Plant& plant) {
-  std::string text = fmt::format(R"({{"atomic":{},"changes":)", atomic);
+std::string write_changeover(std::span<const Change> changes, bool atomic, const Plant& plant, bool make_room) {
+  std::string text = fmt::format(R"({{"atomic":{},{}"changes":)", atomic, make_room ? R"("make_room":true,)" : "");
   format::write_list(text, changes, [&](const Change& change) {
     if (change.spec) {
       text += "\n{\"op\":\"put\",\"chain\":";
       format::write_spec(text, *change.spec, plant);
       if (change.interrupt) text += R"(,"interrupt":true)";
+      if (!change.grants.empty()) text += R"(,"grants":)" + change.grants;
     } else {
       text += "\n{\"op\":\"retire\",\"id\":";
       format::write_string(text, change.id);

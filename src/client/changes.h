@@ -17,11 +17,13 @@ struct Change {
   SpecPtr spec;  // null retires it
   std::optional<Revision> if_match;
   bool interrupt = false;
+  std::string grants;  // a list in JSON, of those that it had where the file was made; may be empty
 };
 
 struct Changes {
   std::vector<Change> list;
   bool atomic = false;
+  bool make_room = false;
 };
 
 // Adds the changes of a file, or of standard input for "-", in JSON, JSON lines or YAML. It holds a spec, a status or a
@@ -29,6 +31,6 @@ struct Changes {
 void load_changes(const std::string& path, const Plant& plant, Changes& changes);
 
 // The body of POST /v1/changeovers, with a line for each change.
-std::string write_changeover(std::span<const Change> changes, bool atomic, const Plant& plant);
+std::string write_changeover(std::span<const Change> changes, bool atomic, const Plant& plant, bool make_room = false);
 
 }  // namespace hollowmere::client

@@ -167,7 +167,9 @@ class Controller::Parts final : private admission::Context {
     reply(id, {.refusal = std::move(answer.refusal),
                .revision = answer.revision,
                .repeated = answer.repeated,
-               .results = std::move(answer.results)});
+               .results = std::move(answer.results),
+               .moved = std::move(answer.moved),
+               .draft = std::move(answer.draft)});
   }
 
   void send(replica::Member to, Gossip gossip) {

@@ -61,6 +61,8 @@ struct Reply {
   bool repeated = false;  // this is the first decision for a key, told again
   PlantPtr plant;         // may be null with the refusals busy and no_quorum, which name no part
   std::vector<Result> results;
+  std::vector<std::string> moved;
+  std::shared_ptr<const ledger::Decide> draft;
   ledger::View view;
   std::shared_ptr<const Cluster> cluster;
   delivery::Tallies tallies;

@@ -142,6 +142,17 @@ bool is_history(const Fields& status) {
 
 }  // namespace
 
+std::vector<GrantPtr> read_grants(const Field& field, const Plant& plant, const SpecPtr& spec) {
+  Chain chain{.spec = spec, .generation = 1};
+  read_holdings(field, plant, chain, read_holding);
+  std::vector<GrantPtr> grants;
+  for (const Holding& holding : chain.grants) {
+    const bool is_present = holding.generation == chain.generation && holding.phase != Phase::draining;
+    if (is_present && grants.size() < (spec->standby ? 2 : 1)) grants.push_back(holding.grant);
+  }
+  return grants;
+}
+
 Chain read_status(const Field& field, const Plant& plant) {
   const Fields fields(field);
   Chain chain;

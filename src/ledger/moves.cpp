@@ -108,7 +108,7 @@ bool Ledger::book_move(const Move& move, const Decide& decide) {
   return false;
 }
 
-// The chain keeps its generation, as in a drain. So it stays `running`, and stays where it is if the new path fails.
+// The chain keeps its generation, as in a drain. So it stays `running`, also if the new path fails.
 ChainPtr Ledger::begin_move(const Move& move) {
   const ChainPtr before = find(move.id);
   Chain chain = *before;
@@ -130,7 +130,8 @@ Outcome Ledger::nominate(const Decide& decide, const std::vector<bool>& same) {
   Nomination nomination;
   for (std::size_t index = 0; index < decide.steps.size(); ++index) {
     const Put* put = std::get_if<Put>(&decide.steps[index]);
-    if (put != nullptr && !same[index]) nomination.puts.push_back({.spec = put->spec, .grants = put->grants});
+    if (put != nullptr && !same[index])
+      nomination.puts.push_back({.spec = put->spec, .grants = put->grants, .keeps = put->keeps});
   }
   if (nomination.puts.empty()) return {.again = true};
 

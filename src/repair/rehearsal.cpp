@@ -53,6 +53,18 @@ ledger::SetHealth verdict_on(const ledger::Tables& tables, const std::vector<Par
 
 }  // namespace
 
+ledger::Tables scratch_copy(const ledger::Tables& tables, bool with_displaced) {
+  ledger::Tables copy = ledger::genesis(tables.plant, tables.epoch, true);
+  copy.revision = tables.revision;
+  copy.time_us = tables.time_us;
+  copy.next_grant = tables.next_grant;
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    if (chain && (with_displaced || chain->state != State::displaced)) copy.chains.push_back(chain);
+  });
+  for (PartIndex part = 0; part < tables.health.size(); ++part) copy.set_health(part, tables.health[part]);
+  return copy;
+}
+
 Rehearsal::Rehearsal(ledger::Tables tables, planning::Progress& progress)
     : ledger_(std::move(tables)), planner_(planning::planner_for(ledger_.tables())), progress_(progress) {}
 

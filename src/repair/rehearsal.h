@@ -8,6 +8,9 @@
 
 namespace hollowmere::repair {
 
+// The chains and the health, without the history.
+ledger::Tables scratch_copy(const ledger::Tables& tables, bool with_displaced);
+
 // A ledger, a planner that follows it, and the leader's repairs, all on one thread and without a cluster. A grant
 // starts as soon as it is made, and the clock is moved on by hand.
 class Rehearsal {

@@ -8,19 +8,6 @@
 namespace hollowmere::repair {
 namespace {
 
-// The chains and the health, without the history.
-ledger::Tables scratch_copy(const ledger::Tables& tables, bool with_displaced) {
-  ledger::Tables copy = ledger::genesis(tables.plant, tables.epoch, true);
-  copy.revision = tables.revision;
-  copy.time_us = tables.time_us;
-  copy.next_grant = tables.next_grant;
-  tables.chains.for_each([&](const ChainPtr& chain) {
-    if (chain && (with_displaced || chain->state != State::displaced)) copy.chains.push_back(chain);
-  });
-  for (PartIndex part = 0; part < tables.health.size(); ++part) copy.set_health(part, tables.health[part]);
-  return copy;
-}
-
 Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& parts) {
   Forecast forecast;
   for (const ChainPtr& hit : rehearsal.fail(parts)) {

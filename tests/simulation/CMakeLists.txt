@@ -21,6 +21,7 @@ add_test(NAME simulation.promises
                  "retries across a change of leader" "decisions repeated for a key" "cold starts" "chains revoked"
                  "chains checked two seconds after their path failed" "cycles checked on healthy paths"
                  "unsynced writes dropped" "fault: old disk" "fault: empty disk" "atomic changeovers"
+                 "requests that room was made for" "rebalancings"
                  "edits that kept their grants" "fault: bad link" "grants that avoided a dead node"
                  "delivery counts held against earlier ones"
                  "chains whose count was held against their history")

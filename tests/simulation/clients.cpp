@@ -45,7 +45,8 @@ void Clients::change_plant() {
 Clients::Call& Clients::begin(controller::Request request) {
   Call& call = calls_.emplace_back(Call{std::move(request), record_.revision()});
   auto* write = std::get_if<Write>(&call.request);
-  call.has_key = decide_of(call.request) != nullptr && !write->dry_run && (stopped_ || world_.percent(75));
+  call.has_key = decide_of(call.request) != nullptr && decide_of(call.request)->moves.empty() && !write->dry_run &&
+                 (stopped_ || world_.percent(75));
   if (call.has_key) write->command.claim = ledger::make_claim(std::to_string(calls_.size()), "request");
   world_.count("requests");
   return call;
@@ -105,6 +106,8 @@ void Clients::check_write(const Call& call, const Reply& reply) const {
   const auto& write = std::get<Write>(call.request);
   const ledger::Decide* decide = decide_of(call.request);
   if (decide == nullptr || write.dry_run) return;
+  world_.require(reply.moved.empty() || write.make_room || decide->steps.empty(), "chains were moved unasked");
+  if (!reply.moved.empty()) world_.count(decide->steps.empty() ? "rebalancings" : "requests that room was made for");
   if (call.answer) {
     const auto gist = [&](const Reply& each) {
       return std::pair(each.refusal ? name_of(each.refusal->reason) : "",
@@ -144,7 +147,7 @@ bool Clients::idle() const {
 void Clients::require_refusals_stood() const {
   for (const Call& call : calls_) {
     const ledger::Decide* decide = decide_of(call.request);
-    if (decide == nullptr) continue;
+    if (decide == nullptr || decide->steps.empty()) continue;
     const bool must_not = std::get<Write>(call.request).dry_run || (call.answer && call.answer->refusal);
     std::set<bool> fates;
     for (const ledger::Step& step : decide->steps) {

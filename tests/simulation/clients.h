@@ -48,6 +48,7 @@ class Clients {
   ledger::Put put(const std::string& id);
   ledger::Command changeover();
   ledger::Command maintenance();
+  ledger::Command rebalance();
   std::optional<ledger::Command> plant_change();
   controller::Request random_request();
 

@@ -3,7 +3,9 @@
 #include <array>
 
 #include "admission/plant_change.h"
+#include "admission/rebalance.h"
 #include "format/read.h"
+#include "planning/mirror.h"
 #include "simulation/clients.h"
 #include "simulation/small_plant.h"
 
@@ -68,6 +70,14 @@ std::optional<ledger::Command> Clients::plant_change() {
   return set != nullptr ? std::optional(ledger::Command{*set}) : std::nullopt;
 }
 
+ledger::Command Clients::rebalance() {
+  const ledger::Tables& tables = record_.tables();
+  planner::Planner planner = planning::planner_for(tables);
+  planning::Progress progress;
+  return {ledger::Decide{.plant_version = tables.plant_version,
+                         .moves = admission::plan_rebalance(planner, tables, progress)}};
+}
+
 controller::Request Clients::random_request() {
   const std::uint32_t draw = world_.below(100);
   if (draw < 20) return controller::ReadChain{some_id()};
@@ -77,13 +87,18 @@ controller::Request Clients::random_request() {
   if (draw < 28) {
     if (const auto command = plant_change()) return controller::Write{*command};
   }
-  if (draw < 36) return controller::Write{changeover(), world_.percent(10)};
+  if (draw < 29) return controller::Write{rebalance()};
+  if (draw < 36)
+    return controller::Write{.command = changeover(), .dry_run = world_.percent(10), .make_room = world_.percent(30)};
   if (draw < 55) {
     const std::string id = some_id();
     return controller::Write{{ledger::Decide{{ledger::Retire{id, some_condition(id)}}}}};
   }
   const std::string id = draw < 80 ? some_id() : ids_.emplace_back(fmt::format("c{}", ids_.size()));
-  return controller::Write{{ledger::Decide{{put(id)}}}, world_.percent(3), world_.percent(10)};
+  return controller::Write{.command = {ledger::Decide{{put(id)}}},
+                           .dry_run = world_.percent(3),
+                           .wait_running = world_.percent(10),
+                           .make_room = world_.percent(30)};
 }
 
 }  // namespace hollowmere::simulation

@@ -1,0 +1,50 @@
+// POST /v1/rebalance.
+
+#include "admission/rebalance.h"
+
+#include <algorithm>
+
+#include "api/json.h"
+#include "api/routes.h"
+#include "api/writes.h"
+#include "base/error.h"
+#include "planning/mirror.h"
+
+namespace hollowmere::api {
+namespace {
+
+void answer(Call& call, Revision revision, std::vector<std::string> moved) {
+  std::ranges::sort(moved);
+  moved.erase(std::unique(moved.begin(), moved.end()), moved.end());
+  call.answer(json([&](Object& out) { out.add("revision", revision).list("moved", moved); }));
+}
+
+// A round is planned on the ledger as it is when the last round's chains have arrived.
+void go_on(Call& call, int round, std::vector<std::string> moved) {
+  call.with_ledger([round, moved = std::move(moved)](Call& call, const ledger::View& view) {
+    ledger::Decide decide{.plant_version = view->plant_version};
+    if (round < admission::kRebalanceRounds) {
+      planner::Planner planner = planning::planner_for(*view);
+      decide.moves = admission::plan_rebalance(planner, *view, *call.progress);
+    }
+    if (decide.moves.empty() || call.progress->abandoned) return answer(call, view->revision, moved);
+    call.ask(controller::Write{{std::move(decide)}}, [round, moved](Call& call, controller::Reply& reply) {
+      reply.moved.insert(reply.moved.begin(), moved.begin(), moved.end());
+      go_on(call, round + 1, std::move(reply.moved));
+    });
+  });
+}
+
+}  // namespace
+
+// Sending it twice does no harm, so it claims no key.
+void post_rebalance(Call& call) {
+  const WriteOptions options(call);
+  if (options.if_match) throw InputError("If-Match: this call does not take it", "If-Match");
+  if (!options.dry_run) return go_on(call, 0, {});
+  call.with_ledger([](Call& call, const ledger::View& view) {
+    answer(call, view->revision, admission::rehearse_rebalance(*view, *call.progress));
+  });
+}
+
+}  // namespace hollowmere::api
