@@ -89,6 +89,12 @@ A storm with stepped controllers then found a follower that was cut off, and tol
 start at that time, and the move never ended. A controller now tells the time only with an offer, and a start is never taken as more than
 a period ahead.
 
+Four of 10,000 later storms stepped every agent back, by up to 1.7 s. The cause that I found was a restarted controller that took its time
+from one answer, which a pause had held up. An answer slower than 300 ms now starts no clock, and a prompter one from any peer mends it.
+
+An agent whose clock stepped while no controller ran had its links reported for the whole outage, and they failed in the very millisecond
+in which its clock was corrected. The wait after a controller's start now holds for links too.
+
 With one agent in the whole plant, its clock does decide at a cold start. Nothing else knows the time.
 
 ## The count

@@ -59,6 +59,9 @@ class Evaluation {
   [[nodiscard]] bool is_heard(NodeIndex node) const { return unheard_for(node) < timers::kOverdueAfter; }
   [[nodiscard]] bool has_lease(NodeIndex node) const { return unheard_for(node) < timers::kLease; }
 
+  // A controller that has just started or woken has yet to hear some agents, and they have yet to hear from it.
+  [[nodiscard]] bool is_informed() const { return now_ - evidence_.listening_since >= timers::kOverdueAfter; }
+
   [[nodiscard]] const LinkReport* report_of(NodeIndex witness, LinkIndex link) const {
     return has_lease(witness) ? evidence_.of(witness).report_on(link) : nullptr;
   }
@@ -108,7 +111,9 @@ class Evaluation {
       // Only the witness's own dates count, so a verdict is the same whoever hears of it, and however late. One that
       // has restarted or been stalled dates the silence afresh, but the ledger knows better.
       const PlantTime since = std::min(plant_time(report->since_us), is_silent(was.condition) ? was.since : sent);
-      return Verdict{std::max(condition_after(sent - since), silence_of(was.condition)), since};
+      const Condition by_age =
+          std::min(condition_after(sent - since), is_informed() ? Condition::failed : Condition::down);
+      return Verdict{std::max(by_age, silence_of(was.condition)), since};
     }
     // The last heartbeat of an agent that died still vouches for its links.
     if (is_silent(was.condition) && sent < was.since + timers::kHeartbeatEvery) return std::nullopt;
@@ -242,19 +247,17 @@ class Evaluation {
     const Testimony& last = evidence_.of(node);
     const PlantTime since = last.exists() ? last.sent() : evidence_.listening_since;
     const Duration silence = now_ - since;
-    // It takes a controller this long to catch up on what it has missed.
-    const bool informed = now_ - evidence_.listening_since >= timers::kOverdueAfter;
 
     const bool island = fell_silent_with_most_of_the_plant(node);
     // If the controllers may be the island, only the word of a node's own witnesses counts.
-    const Condition way = informed && !island ? ways_[node].value_or(missed_[node]) : missed_[node];
+    const Condition way = is_informed() && !island ? ways_[node].value_or(missed_[node]) : missed_[node];
     if (is_silent(way)) {
       const Condition floor = has_lease(node) ? Condition::suspect : silence_of(was.condition);
       return {std::max(floor, std::min(way, condition_after(silence))), since};
     }
     if (has_lease(node)) return {Condition::healthy, now_};
     const bool reached = ways_[node] == Condition::healthy;
-    if (!informed || silence < timers::kLease || (was.condition == Condition::failed && !reached)) return was;
+    if (!is_informed() || silence < timers::kLease || (was.condition == Condition::failed && !reached)) return was;
 
     const bool has_witness =
         std::ranges::any_of(plant_.ports(node), [&](const auto& port) { return is_heard(port.to); });

@@ -245,6 +245,15 @@ TEST_F(Verdicts, AControllerThatHasJustStartedOrWokenBlamesNobodyForWhatItMissed
   }
 }
 
+TEST_F(Verdicts, NorIsItsFirstVerdictFinal) {
+  cut[edge_link(0)] = now - 2s;
+  evidence.listening_since = now;
+  pass(290ms);
+  EXPECT_EQ(link(edge_link(0)), Condition::down);
+  pass(10ms);
+  EXPECT_EQ(link(edge_link(0)), Condition::failed);
+}
+
 TEST_F(Verdicts, AHeartbeatThatIsReadLateIsNoSignOfLifeAndOneFromTheFutureBuysNoLongerLease) {
   out_of_touch = {edge(0), edge(1)};
   const Micros sent_us = micros(now);
