@@ -136,8 +136,8 @@ std::optional<Grant> Detours::searched(const Spec& pinned, std::span<const PartI
   const Borrowing borrowing(search_.bookings().occupancy(), own, covers, adds_compute);
   const Lent lent(search_.bookings(), borrowing);
   SearchFilter filter{.gives_up_early = !adds_compute};
-  if (!covers.empty() && !is_link_part(covers.front()))
-    filter.away_from_zone = plant_.zone_of(index_of_part(covers.front()));
+  if (const auto node = std::ranges::find_if_not(covers, is_link_part); node != covers.end())
+    filter.away_from_zone = plant_.zone_of(index_of_part(*node));
   const GrantPtr found = search_.find(sooner, filter).grant;
   return found ? std::optional(*found) : std::nullopt;
 }

@@ -129,14 +129,16 @@ class Protector {
       covers = avoided_by(detours().route_beside(pinned_to(spec_, twin())), missing);
       if (contains(covers, part) && add_fallback_for(part, covers)) return true;
     }
-    // A neighbour cannot tell a dead node from a dead link to it.
-    const auto is_or_touches = [&](PartIndex other) {
-      if (other == part || is_link_part(part) || !is_link_part(other)) return other == part;
-      const Link& link = plant_.links()[index_of_part(other)];
-      return node_part(link.a) == part || node_part(link.b) == part;
-    };
-    Parts narrow;
-    std::ranges::copy_if(missing, std::back_inserter(narrow), is_or_touches);
+    // A neighbour cannot tell a dead node from a dead link to it, so a link into the node starts the fallback as well.
+    Parts narrow{part};
+    for (const Hop& hop : twin().hops) {
+      if (!is_link_resource(hop.resource)) continue;
+      const PartIndex link = part_of(hop.resource);
+      const bool leaves = node_part(plant_.from(hop.resource)) == part;
+      if (node_part(plant_.to(hop.resource)) == part || (leaves && contains(missing, link))) narrow.push_back(link);
+    }
+    std::ranges::sort(narrow);
+    narrow.erase(std::unique(narrow.begin(), narrow.end()), narrow.end());
     return narrow != covers && add_fallback_for(part, narrow);
   }
 

@@ -144,10 +144,12 @@ class Requests(ContractTest):
         self.until(lambda: self.send("PUT", "/v1/chains/pinned", revoked["spec"]).code == 200)
 
     def test_a_refused_move_leaves_the_chain_as_it_was_and_interrupt_reuses_its_budget(self):
-        before = self.run_chain("big", heavy())
-        self.put("big", heavy(bytes=2000), code=409)
+        """In another phase, the new grant can share no slot with the old one."""
+        before = self.run_chain("big", heavy(release_us=0))
+        moved = heavy(bytes=2000, release_us=5000)
+        self.put("big", moved, code=409)
         self.assertEqual(self.get("big"), before)
-        self.assertEqual(self.put("big", heavy(bytes=2000), "?interrupt=true&wait=running")["spec"]["bytes"], 2000)
+        self.assertEqual(self.put("big", moved, "?interrupt=true&wait=running")["spec"]["bytes"], 2000)
 
     def test_a_move_lists_the_old_grant_with_its_spec(self):
         before = self.run_chain("moving", chain())
