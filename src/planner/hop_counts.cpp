@@ -1,5 +1,6 @@
 #include "planner/hop_counts.h"
 
+#include <deque>
 #include <utility>
 
 namespace hollowmere::planner {
@@ -12,15 +13,15 @@ void HopCounts::open(NodeIndex sink) {
   }
   counts_.assign(kinds_.size(), {kNoWay, kNoWay});
   counts_[sink][0] = 0;
-  std::vector<std::pair<NodeIndex, bool>> reached{{sink, false}};
+  std::deque<std::pair<NodeIndex, bool>> reached{{sink, false}};
   const auto reach = [&](NodeIndex node, bool by_edge, std::int32_t count) {
     if (counts_[node][by_edge] != kNoWay) return;
     counts_[node][by_edge] = count;
     if (kinds_[node] == NodeKind::network_switch || (kinds_[node] == NodeKind::edge && by_edge))
       reached.emplace_back(node, by_edge);
   };
-  for (std::size_t next = 0; next < reached.size(); ++next) {
-    const auto [node, by_edge] = reached[next];
+  for (; !reached.empty(); reached.pop_front()) {
+    const auto [node, by_edge] = reached.front();
     const std::int32_t count = counts_[node][by_edge] + 1;
     for (const Plant::Port& port : plant_.ports(node)) {
       reach(port.to, by_edge, count);
