@@ -94,7 +94,6 @@ void GrantSearch::run_pass(const Spec& spec, SearchFilter filter, const Pass& pa
       progress.no_route = !result.routed && (quick || !too_far);
       return;
     }
-    result.routed = true;
     const Fit outcome = fit(spec, filter, pass, result);
     if (effort_.spent()) return;
     progress.too_slow |= outcome == Fit::too_slow;
@@ -151,6 +150,7 @@ void GrantSearch::try_quickest(const Spec& spec, SearchFilter filter, std::int64
 
 // Starts with the cheapest ladder, and buys a shorter one for the time that the slots turn out to lose.
 GrantSearch::Fit GrantSearch::fit(const Spec& spec, SearchFilter filter, const Pass& pass, SearchResult& result) {
+  result.routed = true;
   // Paid in advance, since it also bounds the memory for a very long route.
   effort_.spend(std::ssize(route_) * (std::ssize(route_) / 2 + spec.period_us / plant().timing().slot_us / 2));
   if (effort_.spent()) return Fit::no_slots;

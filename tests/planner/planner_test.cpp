@@ -207,6 +207,19 @@ TEST(Planner, APlanDependsOnWhatIsBookedAndNotOnHowThatCameAbout) {
   }
 }
 
+// Such rare jitter puts the only route past the router's horizon, so that the bound search alone finds it.
+TEST(Planner, AWishForAPhaseThatIsTakenCostsNoChainItsPlace) {
+  Sketch sketch;
+  const JitterIndex rare = sketch.table({{0, 4e-5}, {5'000, 0}});
+  const NodeIndex hub = sketch.network_switch();
+  Spec spec = chain(sketch.device(), 2, 200);
+  sketch.link(spec.source, hub, 142, rare);
+  sketch.link(sketch.device(), hub, 142, rare);
+  Desk desk(sketch.plant());
+  const std::int32_t taken_us = desk.admit(spec).front()->release_us;
+  EXPECT_NE(desk.admit(spec, {.release_us = taken_us, .explain = false}).front()->release_us, taken_us);
+}
+
 TEST(Planner, RacingPlannersTakeDifferentNodesUntilOnlyOneIsLeft) {
   const Cell cell(2);
   Desk desk(cell.sketch.plant());
