@@ -1,5 +1,7 @@
 # Who is revoked when room is short
 
+Earmarks have since given way to [repairs that preempt](repairs.md).
+
 ## The problem
 
 Sorting displaced chains by priority looked like all that `priority` needed. On the three-switch test plant, with one free

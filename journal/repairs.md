@@ -1,0 +1,110 @@
+# Repairs that preempt
+
+## The problem
+
+[Earmarks](who-is-revoked.md) kept room for chains that were about to be reported. They needed the judge's doubts, lived only in
+the leader's memory, and stopped at 32 and at 256 chains. An outside check of 66dbdd8 then found what they could not do:
+
+- A new priority 0 request took the room of a waiting priority 9 chain in 24 of 24 trials.
+- Repairs were planned on the thread that hears the agents, and took 2.5 to 5.9 s on a full plant of three-stage chains.
+- `what-if` had a policy of its own, and was wrong for 5 of 9 parts of a small mill.
+
+[The manual](../docs/repairs.md) describes what replaced them. This page has the choices.
+
+## When a higher priority takes over
+
+| Option | Verdict |
+|---|---|
+| At `suspect` or `down` | The shortest outage for the higher chain. But its alarm may be false while the lower one's is true, and then a false alarm revokes a chain. Not built. |
+| Plan the whole failure afresh at the verdict | The result would not depend on the order of reports at all. But under churn every plan differs from the last, so every repaired chain would be interrupted again. Not built. |
+| **At `failed`, only instead of a revocation** | A sure loss against a provisional grant. The higher chain is out for 0.9 s in these cases. |
+
+Preemption hardly changes how many chains are held (table below), but it cascades. When a switch of the full three-stage plant fails,
+12 chains of priority 9 take over lower repairs, those take over others, and about 115 chains are placed at the verdict. A last chance is
+planned with all lower repairs released, and nothing steers it to the fewest victims. That is the next thing to improve.
+
+Wrong guess: I made every repair provisional. In 14 of 78,000 contests a new chain had been re-placed only because its agent was
+stalled, and then gave way to a failure that never touched it. A grant now gives way only while the part that displaced it is silent.
+
+## Which requests wait
+
+A request cannot be provisional, since a chain that no failure touched never gives way. So the ledger must know, without planning,
+whether it competes.
+
+| Option | Verdict |
+|---|---|
+| All wait while any chain does | Thousands of hopeless chains would stop a site for 0.9 s, and constant false alarms for ever. |
+| The leader plans, and logs what each chain could use | Exact, but until that entry everything has to wait, so each alarm stops everybody for two commits. |
+| Same zone | A plant without zones is one zone, and a far spare node is in another. |
+| **Room is contested unless there is plenty like it nearby** | Needs nothing stored and no planner. Whatever the waiting chains could have done with that room, they can do with the rest. |
+
+It is a heuristic at two edges. It counts idle lanes as a fluid and ignores memory. And 32 idle lanes around a node are enough, so when
+a failure uses up a whole site, a request far from it can take a lane that one of thousands could have had.
+
+A chain contends until its repair runs, not just until it has one: the repair may lead over the dead node's other link.
+The repair planners see only the ledger. If they saw requests' held grants, a request that is then told to wait would get a chain revoked.
+
+The same test says whether freed room could help a waiting chain. That gives one counter for both the retries and the recheck of a
+revocation, which churn elsewhere does not move.
+
+## Planning in parallel with one result
+
+Threads that each take chains and race in the log give another result each time, and `what-if` could not foretell it. Chains of one zone
+also all reach for the same gap. What parallelises is the "no": a chain that has no place alone has none after others. So rounds draft by
+zone while chains find places, and chain by chain once they mostly don't, and one thread merges.
+
+One thread's processor time in `schedule`, on a busy machine:
+
+| Failure | Displaced | At `suspect` | At `down` | At `failed` |
+|---|---|---|---|---|
+| A full three-stage steelworks, 40 nodes | 549 | 0.6 s | 0.6 s | 0.6 s |
+| The same, then an area switch | 528 | 1.0 s | 1.2 s | 0.3 s |
+| A site of rings, 8 area switches; 5,965 are cut off | 7,336 | 0.2 s | 0.04 s | 0.1 s |
+
+On the steelworks nearly all of it is the one chain in fifteen whose "no" takes 6 to 10 ms. All but a tenth or so of the first two steps is drafting.
+
+**Gathering.** A node's links are reported up to a tick apart, and the first link's chains would get the first choice. The first version waited
+10 ms and then planned up to 512 chains in one go. From `displaced` to the new grant took 15 ms for a cut cable where 66dbdd8 took 3, and 41 ms
+for a switch where it took 10. Now the round is planned during the wait and thrown away if another report comes, and has at most 64
+chains of a zone.
+
+**`what-if`** was wrong because it went straight to the verdict, while the real chains had been placed beside their old grants. It now takes
+the same three steps. Against real failures it named the same chains for 46 of 46 parts of the mill, and for 60 of 60 random parts of a full
+steelworks (414 revoked), at a load average of 30 to 60. For the switch in the table above it foretold 264 and 260 were revoked, not all the
+same: the leader was still at the first step when the second began.
+
+## Chains held
+
+Chains revoked in `schedule`. Each column changes one thing. 66dbdd8's `schedule` went straight to the verdict, and its grants cut frames.
+
+| Steelworks | Chains | 66dbdd8 | Now | Straight to the verdict | Any phase | No preemption | Smallest job first | Largest first |
+|---|---|---|---|---|---|---|---|---|
+| 93% full, an area's nodes | 4,300 | 247 | 240 | 240 | 248 | 239 | 234 | 245 |
+| 93% full, two switches | 4,300 | 264 | 283 | 262 | 263 | 288 | 289 | 274 |
+| 65% full, ten switches | 3,000 | 22 | 43 | 28 | 25 | 43 | 39 | 43 |
+| 97% full, 30 nodes one by one | 4,500 | 276 | 271 | 268 | 274 | 271 | 269 | 270 |
+| Three stages, 40 nodes and a switch | 4,340 | 708 | 692 | 707 | 694 | 691 | 698 | 698 |
+
+I expected small jobs first to hold more. The order within a priority does not matter, so the tightest deadline still goes first. When a switch
+fails, keeping the phase costs 0.5% of the chains, since the surviving uplinks fragment. The contract asks for the phase, so that stays.
+
+## Fallbacks
+
+The ledger promotes a fallback itself, without a planner, so promise 7 does not depend on a search. Each of the 3,068 parts of a plant with
+4,467 fully protected chains and 97% of its compute booked was failed in turn (`bench/single_failures`): 48,325 times a chain ran on, and every
+chain that was revoked had listed that part as `exposed`.
+
+The simulation found three faults in the first version, all from a dead node's links being reported apart. The second copy over the unreported
+link looked sound, so the carrying fallback was drained. A fallback did not count when only the link out of its node was silent. And a fallback
+that was replaced before it started held up its chain's first start.
+
+## Timers and rules, counted
+
+| | 66dbdd8 | Now |
+|---|---|---|
+| Timers | 5: two pauses between retries and a slower third, and two for requests near an alarm | 3: gather, recheck, and the longest rest. Provisional grants use the promise and the agents' patience. |
+| Other constants | 5 sizes | 10: five sizes of rounds and explanations, one factor of rest, four in the test for contested room |
+| Special rules | 11: foresee, slow retry, early-to-final requeue, earmarks for waiting and for barred chains, revisiting them, three last resorts, `is_final`, exchange | 9: gather, exchange, freeing lost grants, three last resorts, waiting requests, recheck, parking |
+
+That is not the half that was aimed at. What went is the kind of rule that predicts or talks back to the judge. Three of the nine are new promises.
+The deferral of refusals, with its three rules and one of the old timers, is now admission's.
