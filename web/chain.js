@@ -61,11 +61,16 @@ function drawTimeline(chain, grant) {
     svg("text", { class: "middle", x: RIGHT, y: -5 }, "deadline"));
 }
 
-function drawGrant(chain, grant, index) {
+const ROLES = { first: "Grant", standby: "Standby", second_copy: "Second copy" };
+
+const partsOf = ({ nodes, links }) => [...nodes.map((id) => link("node", id)), ...links.map((id) => link("link", id))]
+  .map((part, index) => [index > 0 && ", ", part]);
+
+function drawGrant(chain, grant, title) {
   const all = stretchesOf(grant).flat();
   const total = (wanted) => duration(all.reduce((sum, [kind, , us]) => sum + (kind === wanted ? us : 0), 0));
   return [
-    html("h3", {}, chain.grants.length > 1 ? `Grant ${index + 1}` : "Grant", badge(grant.phase),
+    html("h3", {}, title, badge(grant.phase),
       html("small", {}, "the latest frame that is still on time")),
     drawTimeline(chain, grant),
     key([
@@ -88,14 +93,17 @@ export const chainView = {
   draw: (chain) => [
     heading("Chain", chain.id, badge(chain.state)),
     chain.message && html("p", { class: "bad" }, chain.message),
+    chain.protection_missing && html("p", { class: "bad" }, "It lacks the protection that it asked for."),
     facts([
       ["From and to", [link("node", chain.source), " → ", link("node", chain.sink)]],
       ["Deadline", duration(chain.deadline_us)],
       ["Period", duration(chain.period_us)],
       ["Misses, proven at most", chain.grants.length > 0 ? odds(chain.grants[0].miss_bound) : "–"],
       ["Misses, measured", measuredOf(chain)],
+      ...(chain.exposed ? [["Exposed to", partsOf(chain.exposed)], ["Longest gap otherwise", duration(chain.gap_us)]] : []),
     ]),
-    chain.grants.map((grant, index) => drawGrant(chain, grant, index)),
+    chain.grants.map((grant) => drawGrant(chain, grant, ROLES[grant.role])),
+    chain.fallbacks?.map((fallback) => drawGrant(chain, fallback, ["Fallback for ", partsOf(fallback.covers)])),
     chain.grants.length === 0 && note("It holds no grant."),
   ],
 };

@@ -20,6 +20,8 @@ function verdictOn(cluster) {
   const { displaced, revoked } = cluster.chains;
   if (displaced > 0) return ["bad", `${plural(displaced, "chain")} being re-placed`];
   if (revoked > 0) return ["bad", `${plural(revoked, "chain")} revoked`];
+  const short = cluster.shortfalls.find((shortfall) => shortfall.count > 0);
+  if (short) return ["warn", `${plural(short.count, "chain")} ${short.kind.replaceAll("_", " ")}: ${short.chains.join(", ")}`];
   if (!cluster.ready) return ["warn", "Some nodes are down; no chain is displaced"];
   if (cluster.controllers.some(({ health }) => health !== "healthy")) return ["warn", "A controller is down"];
   return ["good", "All is well"];

@@ -54,6 +54,19 @@ class PageTest(harness.TestCase):
         loaded = browser.run("return performance.getEntriesByType('resource').map(({name}) => name)")
         self.assertEqual({urllib.parse.urlsplit(url).netloc for url in loaded}, {cluster.urls[0].split("//")[1]})
 
+    def test_it_shows_a_chains_protection_and_says_when_that_is_missing(self):
+        cluster, browser = self.cluster, self.browser
+        status = cluster.put(chain("safe", on=["edge-1", "edge-3"], protection="full"), wait="running")
+        browser.open(f"{cluster.urls[0]}/#token={cluster.read_token}")
+        browser.wait_text("#verdict", "All is well")
+        browser.type("#search input", "safe" + ENTER)
+        for words in ("Second copy", "Fallback for edge-", "Exposed tocell, cam-1, plc-1"):
+            browser.wait_text("#detail", words)
+        cluster.kill(cluster.agent(harness.edge_nodes(status)[0]))
+        browser.wait_text("#verdict", "1 chain without protection: safe")
+        browser.wait_text("#detail", "It lacks the protection")
+        self.assertEqual(browser.errors(), [])
+
     def test_it_asks_for_a_token_finds_things_and_says_when_it_is_out_of_date(self):
         cluster, browser = self.cluster, self.browser
         cluster.put(chain("weld-1"))
