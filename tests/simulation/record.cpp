@@ -5,6 +5,7 @@
 #include "analysis/audit.h"
 #include "base/codec.h"
 #include "controller/log_entry.h"
+#include "model/pattern.h"
 #include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
@@ -22,10 +23,12 @@ using Amounts = absl::btree_map<std::tuple<ResourceIndex, std::int32_t, std::int
 
 void include(Amounts& most, const Holding& holding, const Timing& timing) {
   Amounts own;
-  for (const Hop& hop : holding.grant->hops) {
-    for (const Run& run : hop.runs) {
-      for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot)
-        own[{hop.resource, holding.spec->period_us / timing.slot_us, holding.grant->release_us, slot}] += run.amount;
+  for (const Grant& grant : instances_of(*holding.grant)) {
+    for (const Hop& hop : grant.hops) {
+      for (const Run& run : hop.runs) {
+        for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot)
+          own[{hop.resource, grant.period_us / timing.slot_us, grant.release_us, slot}] += run.amount;
+      }
     }
   }
   for (const auto& [key, amount] : own) most[key] = std::max(most[key], amount);

@@ -52,7 +52,8 @@ void require_survived(const Scene& scene, const std::vector<ChainPtr>& chains, b
                   was->id());
     world.count("protected chains that survived");
     if (!gap_is_promised) continue;
-    const auto gap_us = static_cast<Micros>(deliveries[was->id()].longest_gap_cycles) * was->spec->period_us;
+    const auto gap_us =
+        Cycles(*was->spec).start_of(static_cast<std::int64_t>(deliveries[was->id()].longest_gap_cycles));
     world.require(gap_us <= was->gap_us, "{} had a gap of {} us, and its status said {}", was->id(), gap_us,
                   was->gap_us);
     world.count("gaps held against gap_us");

@@ -57,6 +57,12 @@ Spec random_spec(World& world, NodeIndex cells, std::string id, std::uint32_t se
   spec.deadline_us = static_cast<std::int32_t>(world.between(8'000, 80'000));
   spec.bytes = static_cast<std::int32_t>(world.spread(500, 30'000));
   spec.period_us = world.any_of(std::array{kCycle / 2, kCycle, 2 * kCycle, 2 * kCycle});
+  if (world.percent(25)) {
+    // With and without leap slots, and with and without a wait for the next instance.
+    spec.rate = Rate::best(world.any_of(std::array{24'000, 29'970, 30'000, 60'000, 75'000}), 2 * kCycle / kSlot, kSlot);
+    spec.period_us = spec.rate.period() * kSlot;
+    spec.deadline_us += static_cast<std::int32_t>(spec.rate.wait_us(spec.deadline_us));
+  }
   if (world.percent(15)) spec.release_us = static_cast<std::int32_t>(world.below(spec.period_us / kSlot)) * kSlot;
   spec.priority = static_cast<std::uint8_t>(world.below(10));
   spec.standby = world.percent(20);
