@@ -9,7 +9,10 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 set(SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
-option(WARNINGS_AS_ERRORS "Stop at any warning" ON)
+# Another compiler's new warnings are no reason to stop a user's build.
+string(REGEX MATCH "^[0-9]+" compiler_major ${CMAKE_CXX_COMPILER_VERSION})
+string(COMPARE EQUAL "${CMAKE_CXX_COMPILER_ID} ${compiler_major}" "GNU 12" is_tested_compiler)
+option(WARNINGS_AS_ERRORS "Stop at any warning" ${is_tested_compiler})
 
 # GCC 12 reports these three inside std::string, std::variant and absl::InlinedVector on correct code.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers

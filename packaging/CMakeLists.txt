@@ -15,12 +15,17 @@ install_completion(bash hollowmere share/bash-completion/completions)
 install_completion(zsh _hollowmere share/zsh/vendor-completions)
 
 # These are compiled into the binary. Debian's copyright files refer to the common licences for the full texts.
-foreach(package libraft-dev libuv1-dev liblz4-dev libboost1.81-dev libyaml-cpp-dev libxxhash-dev
-                libssl-dev libabsl-dev libfmt-dev libcli11-dev libjemalloc-dev libstdc++-12-dev)
-  file(REAL_PATH /usr/share/doc/${package}/copyright copyright)
-  string(REGEX REPLACE "-dev$" ".txt" name ${package})
-  install(FILES ${copyright} DESTINATION ${documents}/licences RENAME ${name})
-endforeach()
+set(compiled_in libraft-dev libuv1-dev liblz4-dev libboost1.${boost_minor}-dev libyaml-cpp-dev libxxhash-dev libssl-dev
+                libabsl-dev libfmt-dev libcli11-dev libjemalloc-dev libprotozero-dev libstdc++-${compiler_major}-dev)
+if(z_ARCHIVE AND zstd_ARCHIVE)
+  list(APPEND compiled_in zlib1g-dev libzstd-dev)
+endif()
+install(CODE "set(binary [[$<TARGET_FILE:hollowmere>]])
+              set(packages ${compiled_in})
+              set(folder [[${CMAKE_CURRENT_BINARY_DIR}/built_with]])
+              include([[${CMAKE_CURRENT_SOURCE_DIR}/built_with.cmake]])")
+install(DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/built_with/ DESTINATION ${documents})
+install(FILES debian/copyright DESTINATION ${documents})
 foreach(name Apache-2.0 GPL-2 GPL-3 LGPL-3)
   install(FILES /usr/share/common-licenses/${name} DESTINATION ${documents}/licences/common-licenses)
 endforeach()

@@ -1,16 +1,18 @@
 #!/usr/bin/env bash
-# Installs the Debian 12 packages that are missing for the given purposes: build, test, lint, package.
+# Installs the packages that are missing for the given purposes: build, test, lint, package.
+# It does so on Debian 12 and 13. On any other system it lists them, and the build says which are not found.
 set -euo pipefail
 
 declare -A packages=(
-  [build]="g++ cmake ninja-build ccache mold libraft-dev libuv1-dev liblz4-dev libboost1.81-dev libboost-json1.81-dev
-           libyaml-cpp-dev libsqlite3-dev libxxhash-dev libssl-dev libabsl-dev libfmt-dev libcli11-dev
+  [build]="g++ cmake ninja-build ccache mold libraft-dev libuv1-dev liblz4-dev boost
+           libyaml-cpp-dev libsqlite3-dev libxxhash-dev libssl-dev zlib1g-dev libzstd-dev libabsl-dev libfmt-dev libcli11-dev
            libjemalloc-dev libprotozero-dev libgtest-dev libgmock-dev librapidcheck-dev python3"
   [test]="chromium chromium-driver curl iproute2"
   [lint]="git clang-format-16 clang-tidy-16 flake8 mypy shellcheck npm"
   [package]="dpkg-dev file"
 )
-readonly raft_version=0.22.1 # Debian 12 itself has 0.15, which lacks raft_step.
+readonly least_boost=81 # 1.81
+readonly raft_version=0.22
 readonly backports=/etc/apt/sources.list.d/hollowmere-backports.sources
 
 fail() {
@@ -28,7 +30,7 @@ apt_get() {
 
 install() {
   apt_get install --yes --no-install-recommends --no-remove "$@" ||
-    fail "apt could not install these without removing anything (its reason is above): $*"
+    fail "apt could not install these, for the reason above (it may remove nothing): $*"
 }
 
 # Every installed package, and every name that one provides.
@@ -36,10 +38,28 @@ installed_names() {
   dpkg-query --show --showformat '${db:Status-Status} ${Package} ${Provides}\n' | sed -n 's/^installed //p' | tr ' ,' '\n'
 }
 
-raft_is_current() {
-  local state version
-  read -r state version < <(dpkg-query --show --showformat '${db:Status-Status} ${Version}\n' libraft-dev 2>/dev/null) &&
-    [[ $state == installed ]] && [[ $version == "$raft_version"[-~+]* ]]
+# The number that a header defines, from /usr/local if it is there, as for the compiler. 0 if there is none.
+defined_in() {
+  { sed -n "s/^#define $2 \([0-9]*\).*/\1/p" {/usr/local,/usr}/include/"$1" 2>/dev/null || true; echo 0; } | sed -n 1p
+}
+
+# Debian's Boosts exclude each other, so one that is new enough is kept, and an older one is the user's to remove.
+boost_packages() {
+  local minor=$(($(defined_in boost/version.hpp BOOST_VERSION) / 100 % 1000))
+  if ((minor == 0)); then
+    [[ $debian == 12 ]] && echo "libboost-json1.$least_boost-dev" || echo libboost-json-dev
+  elif [[ -e /usr/local/include/boost/version.hpp ]]; then
+    return
+  elif ((minor >= least_boost)); then
+    echo "libboost-json1.$minor-dev"
+  else
+    fail "Boost 1.$minor is installed, and 1.$least_boost or later is needed. Debian cannot have both. To replace it, run" \
+      "'apt-get install libboost-json1.$least_boost-dev' as root; apt lists what that removes, and asks first."
+  fi
+}
+
+has_raft() {
+  [[ $(defined_in raft.h RAFT_VERSION_MAJOR).$(defined_in raft.h RAFT_VERSION_MINOR) == "$raft_version" ]]
 }
 
 # Asking apt, not its files, covers both formats of source.
@@ -48,42 +68,64 @@ source_of() {
   apt-get indextargets --format '$(REPO_URI)' "Codename: $1" "Component: main" "${@:2}" | sed '/^cdrom:/d' | sed -n 1p
 }
 
-enable_backports() {
-  [[ -z $(source_of bookworm-backports) ]] || return 0
-  local uri
-  uri=$(source_of bookworm "Origin: Debian")
-  [[ -n $uri ]] || fail "apt has no source for Debian 12 (bookworm), so libraft $raft_version cannot come from its backports"
-  echo "setup: adding bookworm-backports, from this machine's own Debian source, as $backports"
-  printf '%s\n' "Types: deb" "URIs: $uri" "Suites: bookworm-backports" "Components: main" \
-    "Signed-By: /usr/share/keyrings/debian-archive-keyring.gpg" | as_root tee "$backports" >/dev/null
-  apt_get update || true
+backports_have_raft() {
+  [[ $(apt-cache madison libraft-dev) == *" $raft_version."*bookworm-backports* ]]
 }
 
-if ! command -v dpkg-query >/dev/null; then
-  echo "setup: this is not Debian, so nothing is installed; $0 lists what is needed" >&2
+# Debian 12 itself has libraft 0.15, which lacks raft_step.
+install_raft_from_backports() {
+  local uri
+  uri=$(source_of bookworm "Origin: Debian")
+  if ! backports_have_raft && [[ -n $uri && -z $(source_of bookworm-backports) ]]; then
+    echo "setup: adding bookworm-backports, from this machine's own Debian source, as $backports"
+    printf '%s\n' "Types: deb" "URIs: $uri" "Suites: bookworm-backports" "Components: main" \
+      "Signed-By: /usr/share/keyrings/debian-archive-keyring.gpg" | as_root tee "$backports" >/dev/null
+    apt_get update || true
+    # A source that is gone would fail every later update.
+    backports_have_raft || as_root rm "$backports"
+  fi
+  backports_have_raft || fail "apt's sources have no bookworm-backports with libraft $raft_version. Once Debian has" \
+    "taken them off its mirrors, they are in its archive. Run this as root, and then make again:
+  echo 'deb [check-valid-until=no] http://archive.debian.org/debian bookworm-backports main' >/etc/apt/sources.list.d/backports-archive.list
+Or build libraft $raft_version from https://github.com/cowsql/raft and install it in /usr/local, or use Debian 13."
+  install --target-release bookworm-backports libraft-dev
+}
+
+wanted=()
+for purpose in "$@"; do
+  # shellcheck disable=SC2206 # The list is split on purpose.
+  wanted+=(${packages[$purpose]:?is not one of: ${!packages[*]}})
+done
+
+# shellcheck disable=SC1091 # It is the system's.
+debian=$([[ -r /etc/os-release ]] && . /etc/os-release && [[ ${ID-} == debian ]] && echo "${VERSION_ID-}") || true
+if [[ $debian != 1[23] ]]; then
+  echo "setup: this is not Debian 12 or 13, so nothing is installed. Install your system's packages for these, which" \
+    "have Debian's names: ${wanted[*]}. The versions must be g++ 12, CMake 3.25 and Boost 1.$least_boost (with" \
+    "Boost.JSON) or later, and libraft $raft_version (https://github.com/cowsql/raft)." | fold -s -w 120 >&2
   exit 0
 fi
 
 present=$(installed_names)
-from_main=()
-from_backports=()
-for purpose in "$@"; do
-  for name in ${packages[$purpose]:?is not one of: ${!packages[*]}}; do
-    if [[ $name == libraft-dev ]]; then
-      raft_is_current || from_backports+=("$name")
-    elif ! grep -qxF "$name" <<<"$present"; then
-      from_main+=("$name")
-    fi
-  done
+missing=()
+needs_backports=false
+for name in "${wanted[@]}"; do
+  case $debian:$name in
+    *:boost) name=$(boost_packages) ;;
+    *:libraft-dev)
+      has_raft && continue
+      [[ $debian == 12 ]] && needs_backports=true && continue
+      ;;
+    12:zlib1g-dev | 12:libzstd-dev) continue ;; # only the OpenSSL of Debian 13 needs them
+    13:clang-*-16) fail "the linters are those of LLVM 16, which only Debian 12 has" ;;
+  esac
+  [[ -z $name ]] || grep -qxF "$name" <<<"$present" || missing+=("$name")
 done
-((${#from_main[@]} + ${#from_backports[@]} > 0)) || exit 0
+((${#missing[@]} > 0)) || $needs_backports || exit 0
 
-echo "setup: installing with apt:" "${from_main[@]}" "${from_backports[@]/%/ (from bookworm-backports)}"
+echo "setup: installing with apt: ${missing[*]}$($needs_backports && echo " libraft-dev (from bookworm-backports)")"
 ((EUID == 0)) || command -v sudo >/dev/null || fail "that needs root, and sudo is missing: run '$0 $*' as root"
 # One broken source of some other software fails the update; the install says so if it matters.
 apt_get update || true
-((${#from_main[@]} == 0)) || install "${from_main[@]}"
-if ((${#from_backports[@]} > 0)); then
-  enable_backports
-  install --target-release bookworm-backports "${from_backports[@]}"
-fi
+((${#missing[@]} == 0)) || install "${missing[@]}"
+! $needs_backports || install_raft_from_backports
