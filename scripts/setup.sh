@@ -4,7 +4,7 @@
 set -euo pipefail
 
 declare -A packages=(
-  [build]="g++ cmake ninja-build ccache mold libraft-dev libuv1-dev liblz4-dev boost
+  [build]="g++ cmake ninja-build ccache mold libraft-dev libuv1-dev liblz4-dev libboost-json-dev
            libyaml-cpp-dev libsqlite3-dev libxxhash-dev libssl-dev zlib1g-dev libzstd-dev libabsl-dev libfmt-dev libcli11-dev
            libjemalloc-dev libprotozero-dev libgtest-dev libgmock-dev librapidcheck-dev python3"
   [test]="chromium chromium-driver curl iproute2"
@@ -54,7 +54,7 @@ boost_packages() {
     echo "libboost-json1.$minor-dev"
   else
     fail "Boost 1.$minor is installed, and 1.$least_boost or later is needed. Debian cannot have both. To replace it, run" \
-      "'apt-get install libboost-json1.$least_boost-dev' as root; apt lists what that removes, and asks first."
+      "'apt-get install libboost-json1.$least_boost-dev libboost1.$minor-dev-' as root; apt lists what that removes, and asks first."
   fi
 }
 
@@ -111,7 +111,7 @@ missing=()
 needs_backports=false
 for name in "${wanted[@]}"; do
   case $debian:$name in
-    *:boost) name=$(boost_packages) ;;
+    *:libboost-json-dev) name=$(boost_packages) ;;
     *:libraft-dev)
       has_raft && continue
       [[ $debian == 12 ]] && needs_backports=true && continue

@@ -4,10 +4,11 @@
 //
 // A struct with TAGS is a protobuf message, so it can grow: a reader skips the fields that it does not know, and gives
 // their defaults to those that are absent. In it, a variant is a message whose one field is its index plus one, and a
-// list of numbers or of PACKED structs is a single field.
+// list of numbers or of PACKED_FIELDS structs is a single field.
 //
 // Outside such a message, values just follow each other. Integers are varints (zigzag if signed), a list is its size
-// and its items, a variant its index and its value, a PACKED struct its fields, and a message its length and its bytes.
+// and its items, a variant its index and its value, a PACKED_FIELDS struct its fields, and a message its length and its
+// bytes.
 
 #include <algorithm>
 #include <array>

@@ -21,7 +21,7 @@
 #define HOLLOWMERE_TAG(unused, Self, numbered) ::hollowmere::codec::Tagger{} * &Self::numbered
 
 // The fields follow each other without numbers. That is smaller and quicker, but the struct can never change.
-#define PACKED static constexpr bool kPacked = true
+#define PACKED_FIELDS static constexpr bool kPacked = true
 
 namespace hollowmere {
 

@@ -24,13 +24,13 @@ struct Jitter {
   struct Point {
     double us = 0, tail = 0;
     bool operator==(const Point&) const = default;
-    PACKED;
+    PACKED_FIELDS;
   };
   std::string name;
   double exponential_p99_us = 0;
   std::vector<Point> table;
   bool operator==(const Jitter&) const = default;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 enum class NodeKind : std::uint8_t { device, edge, network_switch };
@@ -44,7 +44,7 @@ struct Node {
   std::int32_t jitter = 0;
   bool removed = false;
   bool operator==(const Node&) const = default;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Link {
@@ -54,14 +54,14 @@ struct Link {
   std::int32_t slot_bytes = 0, delay_us = 0, jitter = 0;
   bool removed = false;
   bool operator==(const Link&) const = default;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Timing {
   std::int32_t cycle_us = 0, slot_us = 0, hyperperiod_us = 0, clock_error_us = 0;
   bool jitter_independent = false;
   bool operator==(const Timing&) const = default;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Layout {
@@ -70,7 +70,7 @@ struct Layout {
   std::vector<Jitter> profiles;
   std::vector<Node> nodes;
   std::vector<Link> links;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // Which optional fields a client wrote out. It takes no part in comparisons.
@@ -78,7 +78,7 @@ struct Written {
   enum Field : std::uint8_t { stages, period, max_miss, priority, standby, needs, startup };  // numbers of bits
   std::uint8_t bits = 0;
   bool operator==(const Written& /*other*/) const { return true; }
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Stage {
@@ -87,7 +87,7 @@ struct Stage {
   std::vector<std::string> needs;
   std::vector<Place> on;
   bool operator==(const Stage&) const = default;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Spec {
@@ -101,24 +101,24 @@ struct Spec {
   double max_miss = 0;
   std::vector<Stage> stages;
   bool operator==(const Spec&) const = default;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Run {
   std::int32_t first = 0, count = 0, amount = 0;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Hop {
   Place resource = 0;
   std::vector<Run> runs;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Grant {
   std::int32_t release_us = 0, period_us = 0;
   std::vector<Hop> hops;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 enum class Reason : std::uint8_t {
@@ -145,7 +145,7 @@ enum class Reason : std::uint8_t {
 struct Shortage {
   Place resource = 0;
   std::int64_t needed = 0, available = 0;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Refusal {
@@ -156,7 +156,7 @@ struct Refusal {
   std::optional<Place> part;
   std::string field;
   std::vector<std::string> chains;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 using SpecPtr = std::shared_ptr<const Spec>;
@@ -173,7 +173,7 @@ struct Holding {
   Phase phase{};
   Time start_us = 0, stop_us = 0;
   Serial twin = 0;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Duty {
@@ -182,7 +182,7 @@ struct Duty {
   std::int32_t period_us = 0, deadline_us = 0;
   Time from_us = 0;
   bool operator==(const Duty&) const = default;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Chain {
@@ -196,7 +196,7 @@ struct Chain {
   bool standby_missing = false;
 
   [[nodiscard]] bool over() const { return state >= State::revoked; }
-  PACKED;
+  PACKED_FIELDS;
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;
@@ -208,14 +208,14 @@ struct Health {
   Condition condition{};
   Mode mode{};
   Time since_us = 0;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct EndedDuty {
   std::string chain;
   Duty duty;
   Time until_us = 0, logged_us = 0;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Put {
@@ -224,13 +224,13 @@ struct Put {
   bool interrupt = false;
   std::vector<GrantPtr> grants;
   std::optional<RefusalPtr> refusal;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Retire {
   std::string id;
   std::optional<Serial> if_match;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 using Step = std::variant<Put, Retire>;
@@ -241,14 +241,14 @@ struct Decide {
   std::optional<Serial> if_ledger;
   Serial plant_version = 0;
   std::optional<Serial> basis;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Started {
   std::string id;
   Serial grant = 0;
   Time first_release_us = 0;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct SetHealth {
@@ -256,16 +256,16 @@ struct SetHealth {
     Place part = 0;
     Condition condition{};
     Time since_us = 0;
-    PACKED;
+    PACKED_FIELDS;
   };
   std::vector<Verdict> verdicts;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct SetMode {
   std::vector<Place> parts;
   Mode mode{};
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Repair {
@@ -277,51 +277,51 @@ struct Repair {
     std::vector<GrantPtr> grants;
     Serial twin = 0;
     std::optional<RefusalPtr> revocation;
-    PACKED;
+    PACKED_FIELDS;
   };
   std::vector<Item> items;
   Serial plant_version = 0;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct SetPlant {
   Layout layout;
   Serial plant_version = 0, proven_below = 0;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Register {
   std::vector<Place> nodes;
   std::string address;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Refuse {
   RefusalPtr refusal;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Claim {
   std::uint64_t key_high = 0, key_low = 0, request = 0;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Command {
   std::variant<Decide, Started, SetHealth, SetMode, Repair, SetPlant, Register, Refuse> action;
   std::optional<Claim> claim;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Batch {
   std::uint64_t origin = 0, sequence = 0;
   std::vector<Command> commands;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct LogEntry {
   Time plant_us = 0;
   std::vector<Batch> batches;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Outcome {
@@ -330,13 +330,13 @@ struct Outcome {
   std::optional<RefusalPtr> refusal;
   std::uint32_t refused_step = 0;
   std::vector<ChainPtr> statuses;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Decision {
   Claim claim;
   Outcome outcome;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // How a snapshot or a backup begins. Then come lists of the chains, the retired ones, the decisions and, from version
@@ -349,13 +349,13 @@ struct Head {
   Layout layout;
   std::vector<Health> health;
   std::vector<std::string> addresses;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Delivery {
   std::string id;
   std::uint64_t on_time = 0, jitter = 0, no_grant = 0, host_lag = 0, lost = 0, longest_gap_cycles = 0;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct SinkRecord {
@@ -363,7 +363,7 @@ struct SinkRecord {
     Serial generation = 0;
     std::string chain;
     std::uint64_t cycles = 0;
-    PACKED;
+    PACKED_FIELDS;
   };
   std::uint64_t boot = 0;
   std::vector<Place> nodes;
@@ -372,13 +372,13 @@ struct SinkRecord {
   Time witnessed_us = 0;
   bool failed = false, closed = false;
   std::vector<Unseen> unseen;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct SavedNotes {
   Serial epoch = 0;
   std::vector<SinkRecord> records;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 }  // namespace hollowmere::legacy

@@ -20,7 +20,7 @@ struct Run {
   std::int32_t amount = 0;
   bool operator==(const Run&) const = default;
 
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Hop {

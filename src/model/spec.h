@@ -37,7 +37,7 @@ struct Written {
   [[nodiscard]] bool has(Field field) const { return (fields & field) != 0; }
   bool operator==(const Written& /*other*/) const { return true; }
 
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // A stage's run time on nodes that have a label.

@@ -22,7 +22,7 @@ struct Header {
   std::uint32_t version = 0;
   std::uint32_t stream = 0;  // a new one starts its numbers again
   std::uint64_t number = 0;  // counts up from 1
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // Each end of a link sends one at each tick. It is BFD's control packet, with timestamps.
@@ -31,7 +31,7 @@ struct KeepAlive {
   struct Echo {
     std::uint16_t discriminator = 0;
     Micros transit_us = 0;  // from its stamp to its arrival, by the two clocks without their corrections
-    PACKED;
+    PACKED_FIELDS;
   };
 
   LinkIndex link = 0;
@@ -44,7 +44,7 @@ struct KeepAlive {
   Micros sent_us = 0;          // plant time, by the sending node's clock
   Micros correction_us = 0;    // all that the controllers have added to that clock
   std::optional<Echo> echo;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // An instance on its way to `hop`, or to the sink after the last one. Once dropped, it carries only the news.
@@ -55,7 +55,7 @@ struct Frame {
   std::uint8_t urgency = 0;  // on a fallback: how sure it is that the frame is needed
   Micros release_us = 0;
   Micros age_us = 0;  // from the release to its virtual arrival there
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // Passes from the source to the sink as each hop gets ready for an installing grant, and then back as the answer.
@@ -64,7 +64,7 @@ struct Probe {
   std::uint32_t place = 0;  // in the path
   bool answer = false;
   LinkIndex link = 0;  // that it is crossing
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // A time in which a link was not heard. If that goes on, it is told again at each tick with a later end.
@@ -74,7 +74,7 @@ struct Defect {
   Micros until_us = 0;
   bool confirmed = false;  // for long enough to be reported as silent
   bool ended = false;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // Passes upstream from a hop of a protected grant, to the nodes that keep its frames.
@@ -84,14 +84,14 @@ struct DefectNotice {
   std::uint32_t place = 0;  // in the path, that the notice has reached
   Defect defect;
   LinkIndex link = 0;  // that it is crossing
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // The datagrams with these numbers have not come.
 struct Resend {
   std::uint64_t first = 0;
   std::uint64_t count = 0;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 using Record = std::variant<KeepAlive, Frame, Probe, DefectNotice, Resend>;

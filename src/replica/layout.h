@@ -28,7 +28,7 @@ template <class Head>
 struct Versioned {
   std::uint32_t version = kStoreVersion;
   Head head;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // Followed by one frame with the state.
@@ -36,7 +36,7 @@ struct SnapshotHead {
   Lineage lineage;
   Index index = 0;
   Term term = 0;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // Followed by one or more records.
@@ -44,7 +44,7 @@ struct SegmentHead {
   Lineage lineage;
   std::uint32_t members = 0;         // 0 until a controller has run on it
   std::uint64_t previous_bytes = 0;  // where the segment before it ended, or 0 if earlier segments do not count
-  PACKED;
+  PACKED_FIELDS;
 };
 
 struct Record {
@@ -52,7 +52,7 @@ struct Record {
   Index covered = 0;
   Term previous_term = 0;
   std::vector<Entry> entries;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // How far the log is known to have been synced. It is written after the sync and never synced itself, so it may lag
@@ -60,7 +60,7 @@ struct Record {
 struct Mark {
   std::uint64_t segment = 0;
   std::uint64_t bytes = 0;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // Where a frame belongs. Its checksum covers this, so a block that lands in the wrong place is noticed.

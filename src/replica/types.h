@@ -31,7 +31,7 @@ struct Entry {
   Index index = 0;
   Term term = 0;
   Bytes data;  // empty for an entry that the log made for its own needs
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // The state machine as of one entry.
@@ -39,7 +39,7 @@ struct Snapshot {
   Index index = 0;
   Term term = 0;
   Bytes data;
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // Gives a state's bytes a piece at a time, so that they are never in memory all at once.
@@ -76,7 +76,7 @@ struct Lineage {
   std::uint64_t origin = 0;   // drawn by `seed`, to tell apart two histories that were given the same epoch
   bool operator==(const Lineage&) const = default;
 
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // What a member must remember apart from its entries.
@@ -87,7 +87,7 @@ struct HardState {
   bool damaged = false;  // it lost records that it may have confirmed, and has not caught up since
   bool operator==(const HardState&) const = default;
 
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // A data directory as it was loaded. Empty for a member that has yet to join.
@@ -96,7 +96,7 @@ struct Stored {
   HardState hard_state;
   Snapshot snapshot;           // index 0 and null data if there is none
   std::vector<Entry> entries;  // those after the snapshot; the last ones may never have been committed
-  PACKED;
+  PACKED_FIELDS;
 };
 
 // One step of the log, to be made durable with a single sync.

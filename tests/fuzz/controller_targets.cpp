@@ -60,7 +60,7 @@ class LoneController {
 struct Said {
   bool second_agent = false;
   ToController message;
-  PACKED;
+  PACKED_FIELDS;
 };
 struct PutChain {};
 // Also bytes that may be no message at all, and hundredths of a second that pass.
