@@ -49,6 +49,10 @@ Such a refusal still takes 2 to 6 ms, nearly all of it to confirm the deadline o
 ## What failed
 
 - Stopping a pass after one or two tries that missed by an eighth of the deadline gained nothing that we could tell from noise.
+- The horizon at first charged each hop a ninth of its guard. That suits an exponential tail, but a rare long delay in a table has
+  a long guard and costs nearly nothing, so good routes were dropped. The exact search found them, which hid the fault until a repair
+  took "the router has no route" for "no phase can help" and revoked a chain in the simulation. Each hop now pays its usual delay, and
+  the worst one its guard.
 - Giving the exact search only 100,000 units on a loaded plant lost 3 of 7,968 chains at their least deadline. It now gets five times that
   when the router's routes are too slow.
 

@@ -21,10 +21,6 @@ constexpr float kDetourWeight = 6;
 constexpr float kTravelWeight = 0.02F;
 // The search stops looking further once it has a job for about this share of the plant's average price.
 constexpr float kBargain = 1.5F;
-// A way is past the horizon if it is late even when its jitter costs only these shares of a guard on each hop: without
-// ladders, and with them. Both are below what routes were seen to need.
-constexpr float kLeastGuard = 0.8F;
-constexpr float kLeastPooled = 0.11F;
 // Messages this much smaller than the typical frame take the first link with room, and leave the others whole.
 constexpr float kCrumb = 0.01F;
 // What a job pays extra, in its own lengths, for starting on an empty node or among jobs of another period.
@@ -232,8 +228,11 @@ bool CostModel::has_memory(NodeIndex node, std::span<const std::size_t> layers) 
 
 void CostModel::find_allowance(TransitId id) {
   const Transit& transit = topology_.transits()[id];
-  allowances_[id] = {spec_->max_miss, static_cast<float>(transit.least()),
-                     transit.floor() > spec_->max_miss ? -1 : static_cast<float>(transit.spread(spec_->max_miss))};
+  const double risk = spec_->max_miss;
+  allowances_[id] = {risk, static_cast<float>(transit.least()),
+                     transit.floor() > risk ? -1 : static_cast<float>(transit.spread(risk)),
+                     static_cast<float>(transit.usual_loss()),
+                     static_cast<float>(transit.guard(allowed_risk(*spec_)) - transit.least())};
 }
 
 bool CostModel::add_link(PathCost& path, const Arc& arc, float cost) {
@@ -253,16 +252,14 @@ bool CostModel::add_job(PathCost& path, const Job& job, TransitId after, float c
 // multiplies the cost of the links. Past ten chances the estimate is too rough to rule a route out, and time comes
 // first.
 float CostModel::score(const PathCost& path, float distance, float jobs) {
-  const float guards = path.spread + distance * topology_.guard_share();
-  const float lost = path.widest * kLeastGuard + (guards - path.widest) * (savable_ > 0 ? kLeastPooled : kLeastGuard);
-  if (path.fixed + path.spread + distance - guards + jobs + lost > horizon_) {
+  if (path.fixed + path.lost + path.worst + distance * topology_.unavoidable_share() + jobs > horizon_) {
     reached_horizon_ = true;
     return kUnusable;
   }
   const float links = path.links + distance * distance_cost_;
   const float over = path.fixed + path.spread + distance + jobs - deadline_;
   if (over <= 0) return path.rest + links;
-  const float savable = savable_ * (guards - path.widest);
+  const float savable = savable_ * (path.spread + distance * topology_.guard_share() - path.widest);
   if (over < 0.9F * savable) return path.rest + links * savable / (savable - over);
   return path.rest + links * (savable > 0 ? 10 : 1) + kLateCost * (over - 0.9F * savable);
 }

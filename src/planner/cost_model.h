@@ -29,6 +29,8 @@ struct PathCost {
   float fixed = 0;   // slots without jitter
   float spread = 0;  // slots that a guard on every hop adds
   float widest = 0;  // the longest of those guards
+  float lost = 0;    // slots that jitter takes even with the richest ladder, on each hop
+  float worst = 0;   // and what it takes besides on the worst one
 };
 
 // A stage on the nodes of one district.
@@ -89,6 +91,9 @@ class CostModel {
     path.fixed += allowance.least;
     path.spread += allowance.spread;
     path.widest = std::max(path.widest, allowance.spread);
+    const float lost = savable_ > 0 ? allowance.usual : allowance.guard;
+    path.lost += lost;
+    path.worst = std::max(path.worst, allowance.guard - lost);
     return allowance.spread >= 0;
   }
   [[nodiscard]] bool add_link(PathCost& path, const Arc& arc, float cost);
@@ -112,6 +117,8 @@ class CostModel {
     double risk = -1;  // for which it was worked out
     float least = 0;
     float spread = 0;  // below zero if the transit can never be proven
+    float usual = 0;
+    float guard = 0;  // that it needs if it has all the risk to itself
   };
   struct Strike {
     float count = 0;

@@ -111,6 +111,8 @@ void Topology::find_transits() {
     const TransitId id = intern(link.jitter, Micros{link.delay_us} + timing.clock_error_us);
     transit_after_[link_resource(index, false)] = transit_after_[link_resource(index, true)] = id;
     distance += transit_distances_[id];
+    const auto unavoidable = static_cast<float>(1 + transits_[id].least() + transits_[id].usual_loss());
+    unavoidable_share_ = std::min(unavoidable_share_, unavoidable / static_cast<float>(transit_distances_[id]));
     fixed += static_cast<double>(std::min<Slots>(1 + transits_[id].least(), transit_distances_[id]));
   }
   if (plant_->links().empty()) return;

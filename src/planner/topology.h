@@ -84,6 +84,8 @@ class Topology {
   // The distance that an average link adds, and the share of that which is its guard.
   [[nodiscard]] float link_distance() const { return link_distance_; }
   [[nodiscard]] float guard_share() const { return guard_share_; }
+  // The least share of any link's distance that is lost whatever its ladder.
+  [[nodiscard]] float unavoidable_share() const { return unavoidable_share_; }
 
  private:
   struct Kind {
@@ -120,6 +122,7 @@ class Topology {
   std::uint32_t edge_count_ = 0;
   float link_distance_ = 1;
   float guard_share_ = 0;
+  float unavoidable_share_ = 1;
 
   std::vector<std::uint32_t> numbers_;          // by node: switches are numbered among themselves
   std::vector<std::vector<Reach>> neighbours_;  // by switch number

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <numbers>
 #include <span>
 #include <vector>
 
@@ -37,6 +38,8 @@ class Transit {
   [[nodiscard]] Slots guard(double risk) const;
   // Roughly what a guard adds to the least time, on a route that may miss with a chance of `max_miss` in all.
   [[nodiscard]] Slots spread(double max_miss) const { return guard(std::max(max_miss / 8, floor())) - least_; }
+  // What the jitter usually adds, which no ladder can save. For an exponential tail it is the mean.
+  [[nodiscard]] Slots usual_loss() const { return guard(std::max(1 / std::numbers::e, floor())) - least_; }
   // The risk that no wait can remove.
   [[nodiscard]] double floor() const { return exponential() ? 1e-300 : steps_.back().tail; }
 

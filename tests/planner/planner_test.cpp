@@ -207,7 +207,7 @@ TEST(Planner, APlanDependsOnWhatIsBookedAndNotOnHowThatCameAbout) {
   }
 }
 
-// Such rare jitter puts the only route past the router's horizon, so that the bound search alone finds it.
+// The jitter is so rare that it needs no guard, though a rough estimate would put the only route far past the deadline.
 TEST(Planner, AWishForAPhaseThatIsTakenCostsNoChainItsPlace) {
   Sketch sketch;
   const JitterIndex rare = sketch.table({{0, 4e-5}, {5'000, 0}});
