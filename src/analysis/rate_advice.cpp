@@ -12,7 +12,7 @@ bool wastes_little(const Rate& rate) { return rate.booked_hertz() <= 1.05 * rate
 std::string waste_of_rate(const Timing& timing, const Spec& spec) {
   const Rate& rate = spec.rate;
   if (!rate || wastes_little(rate)) return {};
-  const std::string waste = fmt::format("{:g} frames a second are booked as {:.4g}", rate.hertz(), rate.booked_hertz());
+  std::string waste = fmt::format("{:g} frames a second are booked as {:.4g}", rate.hertz(), rate.booked_hertz());
   // A multiple of the hyperperiod keeps every other chain's period valid.
   for (std::int32_t slots = timing.slots(); slots <= kMaxSlots; slots += timing.slots()) {
     if (!wastes_little(Rate::in_pattern(rate.millihertz, slots, timing.slot_us))) continue;
