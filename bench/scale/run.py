@@ -101,7 +101,7 @@ class Rows:
                                       "nodes": random.Random(1).sample(edges, 100)}])
 
     def starved(self) -> Figures:
-        """In the burst, one follower stalls and 300 edge nodes fall silent, while the other has a single core."""
+        """In the burst, one follower stalls and 300 edge nodes fall silent, while the other has two cores."""
         edges = [node["id"] for node in self.site.plant()["nodes"] if node["kind"] == "edge"]
         events = self.site.events()
         with self.start_site(self.arguments.agents) as cluster:
@@ -110,13 +110,16 @@ class Rows:
             leader = cluster.cli_json("status")["leader"]
             stalled, starved = (index for index in range(3) if index != leader)
             for task in Path(f"/proc/{cluster.manifest['controllers'][starved]['pid']}/task").iterdir():
-                os.sched_setaffinity(int(task.name), {max(os.sched_getaffinity(0))})
+                os.sched_setaffinity(int(task.name), sorted(os.sched_getaffinity(0))[-2:])
             faults = [{"at_ms": 4000, "op": "fail", "how": "pause", "controllers": [stalled],
                        "nodes": random.Random(1).sample(edges, 300)},
                       {"at_ms": 7000, "op": "restore", "controllers": ["all"]}]
             burst = [event for event in events if event["at_ms"] > 0]
             report = cluster.replay(sorted(burst + faults, key=itemgetter("at_ms")))
-            yield {key: report[key] for key in ("changes", "waits_ms", "faults", "false_alarms")}
+            verdicts = events_in(Path(cluster.manifest["controllers"][leader]["log"]), "verdict")
+            commits = sorted(line["commit_us"] for line in verdicts if line["condition"] == "failed")
+            yield {key: report[key] for key in ("changes", "waits_ms", "faults", "false_alarms")} | {
+                "median_commit_of_a_verdict_us": commits[len(commits) // 2]}
 
     def herd(self) -> Figures:
         """With TLS, a minority of followers stall for 3 s, and all their agents look for another controller."""
