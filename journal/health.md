@@ -97,6 +97,20 @@ in which its clock was corrected. The wait after a controller's start now holds 
 
 With one agent in the whole plant, its clock does decide at a cold start. Nothing else knows the time.
 
+## The flood gauge stays
+
+It was to go if it gained under 5%. `hollowmere bench --part rate --agents 524` on the steelworks, with the gauge and with it never
+firing, in turns, on a machine at load 76 to 87:
+
+| | With | Without |
+|---|---|---|
+| Decisions a second | 13,027; 12,667; 12,994 | 12,082; 12,193; 11,947 |
+| The agents' cores | 8.1; 8.0; 8.7 | 11.1; 13.3; 14.0 |
+| p99 of a decision, ms | 176; 169; 179 | 150; 161; 159 |
+
+So it gains 7% of the rate, and saves the agents a third of their time. An earlier set, at a load that rose from 36 to 55, could not tell
+them apart (14,093, 12,484 and 11,404 against 10,371, 12,511 and 12,488). One fixed interval would delay every start in ordinary work.
+
 ## The count
 
 By the review's method: named constants, and rules that each answer a case of their own.

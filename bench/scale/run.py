@@ -118,7 +118,10 @@ class Rows:
             report = cluster.replay(sorted(burst + faults, key=itemgetter("at_ms")))
             verdicts = events_in(Path(cluster.manifest["controllers"][leader]["log"]), "verdict")
             commits = sorted(line["commit_us"] for line in verdicts if line["condition"] == "failed")
+            # The replay times a repair by its event stream, which may come from the starved controller.
+            metrics = controllers_in(cluster.dir / "cluster.json")[leader].send("GET", "/metrics").decode().splitlines()
             yield {key: report[key] for key in ("changes", "waits_ms", "faults", "false_alarms")} | {
+                "in_the_ledger": [line for line in metrics if "replacement_duration_seconds_bucket" in line][-4:],
                 "median_commit_of_a_verdict_us": commits[len(commits) // 2]}
 
     def herd(self) -> Figures:

@@ -11,6 +11,7 @@ namespace hollowmere::feed {
 //
 // A write to an agent costs a system call here and a wake-up there, however little it holds, and so does each step of
 // a probe. That buys a start within milliseconds. In a flood it would take the processors from the admissions instead.
+// journal/health.md has what holding news back gains.
 class FloodGauge {
  public:
   void count_grant(Micros now) { busy_until_ = std::clamp(busy_until_ + kForEachGrant, now, now + kMostBacklog); }
