@@ -23,7 +23,7 @@ Preemption hardly changes how many chains are held (table below), but it cascade
 12 chains of priority 9 take over lower repairs, those take over others, and about 115 chains are placed at the verdict. A last chance is
 planned with all lower repairs released, and nothing steers it to the fewest victims. That is the next thing to improve.
 
-Wrong guess: I made every repair provisional. In 14 of 78,000 contests a new chain had been re-placed only because its agent was
+Wrong guess: I made every repair provisional. In 18 of 100,000 contests a new chain had been re-placed only because its agent was
 stalled, and then gave way to a failure that never touched it. A grant now gives way only while the part that displaced it is silent.
 
 ## Which requests wait
@@ -66,7 +66,7 @@ On the steelworks nearly all of it is the one chain in fifteen whose "no" takes 
 **Gathering.** A node's links are reported up to a tick apart, and the first link's chains would get the first choice. The first version waited
 10 ms and then planned up to 512 chains in one go. From `displaced` to the new grant took 15 ms for a cut cable where 66dbdd8 took 3, and 41 ms
 for a switch where it took 10. Now the round is planned during the wait and thrown away if another report comes, and has at most 64
-chains of a zone.
+chains of a zone; the next may have twice as many. A round that is mostly one zone runs as one job, which saves two wake-ups.
 
 **`what-if`** was wrong because it went straight to the verdict, while the real chains had been placed beside their old grants. It now takes
 the same three steps. Against real failures it named the same chains for 46 of 46 parts of the mill, and for 60 of 60 random parts of a full

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "admission/together.h"
+#include "admission/ways_around.h"
 #include "analysis/proof.h"
 #include "model/plant_change.h"
 #include "planning/mirror.h"
@@ -93,7 +94,8 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
     if (refusal.chains.empty()) refusal.message = fmt::format("{} ({})", id, *fault);
     refusal.chains.push_back(id);
   }
-  if (refusal.chains.empty()) return ledger::SetPlant{layout, tables.plant_version, tables.next_grant};
+  if (refusal.chains.empty())
+    return ledger::SetPlant{layout, tables.plant_version, tables.next_grant, changed_ways_around(tables, next)};
   refusal.message =
       fmt::format("the change would break {} chain{}, such as {}; drain the parts or move the chains first",
                   refusal.chains.size(), refusal.chains.size() == 1 ? "" : "s", refusal.message);

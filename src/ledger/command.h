@@ -128,10 +128,17 @@ struct Repair {
 };
 
 struct SetPlant {
+  // A protected chain's new Holding::avoidable.
+  struct WaysAround {
+    std::string id;
+    std::vector<PartIndex> parts;
+    TAGS(id = 1, parts = 2);
+  };
   std::shared_ptr<const Layout> layout;  // keeps the indices of the present one
   std::uint64_t plant_version = 0;       // of the present one
   GrantId proven_below = 0;              // earlier grants have been proven against the new layout
-  TAGS(layout = 1, plant_version = 2, proven_below = 3);
+  std::vector<WaysAround> ways_around;
+  TAGS(layout = 1, plant_version = 2, proven_below = 3, ways_around = 4);
 };
 
 // Where an agent receives frames.

@@ -129,7 +129,10 @@ std::vector<const Holding*> family_of(const Tables& tables, const Chain& chain, 
 Exposure exposure_of(const Tables& tables, const Chain& chain, const std::vector<const Holding*>& family) {
   std::vector<const Grant*> grants(family.size());
   std::ranges::transform(family, grants.begin(), [](const Holding* holding) { return holding->grant.get(); });
-  return exposure_of(*tables.plant, *chain.spec, grants);
+  Exposure exposure = exposure_of(*tables.plant, *chain.spec, grants);
+  if (!family.empty())
+    std::ranges::set_intersection(exposure.exposed, family.front()->avoidable, std::back_inserter(exposure.missing));
+  return exposure;
 }
 
 void note_exposure(const Tables& tables, const Roster& roster, Chain& chain) {
@@ -380,7 +383,9 @@ bool is_consistent(const Chain& chain) {
 }
 
 bool same_status(const Chain& a, const Chain& b) {
-  const auto look = [](const Holding& holding) { return std::tuple(holding.id, holding.phase, holding.repairs); };
+  const auto look = [](const Holding& holding) {
+    return std::tie(holding.id, holding.phase, holding.repairs, holding.avoidable);
+  };
   return a.state == b.state && a.standby_missing == b.standby_missing && a.trouble == b.trouble && a.duty == b.duty &&
          a.displacement == b.displacement && a.degraded == b.degraded && a.unheard == b.unheard &&
          a.exposed == b.exposed && a.gap_us == b.gap_us && a.protection_missing == b.protection_missing &&

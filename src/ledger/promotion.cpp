@@ -10,11 +10,12 @@
 namespace hollowmere::ledger {
 namespace {
 
-GrantPtr as_grant(const Grant& fallback, const Grant& twin) {
+GrantPtr as_grant(const Grant& fallback, const Holding& twin) {
   Grant grant = fallback;
   grant.covers.clear();
   grant.kept_at = 0;
-  grant.unavoidable = twin.unavoidable;
+  grant.unavoidable.clear();
+  std::ranges::set_difference(twin.grant->unavoidable, twin.avoidable, std::back_inserter(grant.unavoidable));
   return std::make_shared<const Grant>(std::move(grant));
 }
 
@@ -37,7 +38,7 @@ bool has_overbooked_slot(const Plant& plant, const Occupancy& occupancy, const G
 // After one failure this always succeeds, since the reserve holds all the fallbacks for any one part. After several, a
 // chain that finds the reserve taken loses its fallback, and is displaced like any other.
 void Ledger::promote(const ChainPtr& before, const Need& need) {
-  const GrantPtr grant = as_grant(*need.fallback->grant, *need.best->grant);
+  const GrantPtr grant = as_grant(*need.fallback->grant, *need.best);
   const bool booked = book_from_reserve(*before, grant);
   const ChainPtr present = find(before->id());  // it may have lost another fallback of its own
   Chain chain = *present;

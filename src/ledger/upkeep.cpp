@@ -83,6 +83,16 @@ Outcome Ledger::run(const SetPlant& set) {
   ++tables_.plant_version;
   end_nominations([](const Nomination& /*any*/) { return true; });
   contention_.on_new_plant(*next);
+  for (const auto& [id, parts] : set.ways_around) {
+    const ChainPtr before = find(id);
+    if (!before) continue;
+    Chain chain = *before;
+    for (Holding& holding : chain.grants) {
+      holding.avoidable.clear();
+      std::ranges::set_intersection(holding.grant->unavoidable, parts, std::back_inserter(holding.avoidable));
+    }
+    publish(before, std::move(chain));
+  }
   count_opening();
   return {};
 }

@@ -49,8 +49,9 @@ struct Holding {
   GrantId twin = 0;                     // the grant whose standby, second copy or fallback it is, if any
   std::optional<Displacement> repairs;  // if it was made for a displaced chain
   bool superseded = false;              // its chain is moving to grants that can be protected
+  std::vector<PartIndex> avoidable;     // those of Grant::unavoidable that a change of the plant has given a way around
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9,
-       superseded = 10);
+       superseded = 10, avoidable = 11);
 };
 
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.

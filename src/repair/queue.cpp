@@ -13,7 +13,7 @@ using Result = Task::Result;
 // A round's command must not hold up the thread that applies it for long.
 constexpr std::size_t kLargestRound = 512;
 // A zone's chains are planned one after another, so the first get going while the rest are planned.
-constexpr std::size_t kLargestGroup = 64;
+constexpr std::size_t kFirstGroup = 64;
 // For chains that are not out of service. A failure should not wait long for such a round, and it is worth explaining
 // so few revocations before they are made.
 constexpr std::size_t kSmallRound = 16;
@@ -181,14 +181,15 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ro
   options.sifts = entries_.at(first->id()).refused || (rank <= Class::carried && mostly_refused_);
   // Sifting drafts many chains for the same last gaps, so its rounds are only as large as they have been of use.
   std::size_t left = rank > Class::carried ? kSmallRound
-                     : options.sifts       ? std::max(sift_at_most_, kLargestGroup)
+                     : options.sifts       ? std::max(useful_size_, kFirstGroup)
                                            : kLargestRound;
   std::vector<Task> tasks;
   absl::flat_hash_map<std::uint32_t, std::size_t> by_zone;
   for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == rank && left > 0; --left) {
     const ChainPtr chain = ledger.find(std::get<std::string>(*next));
     if (one_priority && chain->spec->priority != first->spec->priority) break;
-    if (!options.sifts && ++by_zone[tables.plant->zone_of(chain->spec->source)] > kLargestGroup) break;
+    if (!options.sifts && ++by_zone[tables.plant->zone_of(chain->spec->source)] > std::max(useful_size_, kFirstGroup))
+      break;
     if (!is_alike(*chain)) {
       ++next;
       continue;
@@ -207,7 +208,7 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
   wake_parked(ledger.tables(), now);
   if (due_.empty()) {
     mostly_refused_ = false;
-    sift_at_most_ = 0;
+    useful_size_ = 0;
     return nullptr;
   }
   const Class rank = std::get<Class>(*due_.begin());
@@ -232,8 +233,8 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
   const auto count = [&](Result result) { return std::ranges::count(round.tasks(), result, &Task::result); };
   mostly_refused_ = count(Result::no_room) > count(Result::placed);
   const std::size_t settled = round.tasks().size() - count(Result::untried);
-  sift_at_most_ =
-      std::min(2 * (settled < round.tasks().size() ? settled : std::max(settled, sift_at_most_)), kLargestRound);
+  useful_size_ =
+      std::min(2 * (settled < round.tasks().size() ? settled : std::max(settled, useful_size_)), kLargestRound);
   if (round_->rank == Class::waiting_retry || round_->rank == Class::retry) {
     HostTime& until = parked_[round_->rank == Class::retry ? 1 : 0].rest_until;
     until = std::min(std::max(until, now - kLongestRest) + kRestFactor * (now - round_->at), now + kLongestRest);

@@ -101,7 +101,7 @@ class Queue {
   std::size_t explanations_left_;
   // How the last round went, which is the best guess at the next.
   bool mostly_refused_ = false;
-  std::size_t sift_at_most_ = 0;
+  std::size_t useful_size_ = 0;
 };
 
 }  // namespace hollowmere::repair

@@ -62,7 +62,8 @@ class Round {
 
   Round(const ledger::Tables& tables, std::vector<Task> tasks, Options options);
 
-  [[nodiscard]] std::size_t groups() const { return groups_.size(); }
+  // How many threads its drafting can keep busy.
+  [[nodiscard]] std::size_t width() const { return groups_.empty() ? 0 : tasks_.size() / groups_.front().size(); }
   // Drafts groups until none is left. Several threads may call it at once.
   void draft(planning::Workspace& workspace);
   // Leaves out the chains that have changed since the round was made.

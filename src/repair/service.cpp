@@ -55,7 +55,7 @@ void Service::work(const ledger::Ledger& ledger, HostTime now, bool leading) {
 
 void Service::start(std::shared_ptr<Round> round) {
   run_ = std::make_shared<Run>(Run{.round = round, .is_early = !reported_.empty()});
-  const std::size_t threads = std::min(round->groups(), pool_.width(planning::Lane::repair));
+  const std::size_t threads = std::min(round->width(), pool_.width(planning::Lane::repair));
   const bool alone = threads <= 1;
   if (alone) run_->step = Run::Step::merging;
   for (std::size_t thread = 0; thread < std::max<std::size_t>(threads, 1); ++thread) {

@@ -1,3 +1,5 @@
+#include "admission/plan_put.h"
+#include "admission/plant_change.h"
 #include "fixture.h"
 #include "repair/what_if.h"
 
@@ -107,6 +109,28 @@ TEST_F(Protected, AFirstFallbackThatIsReplacedBeforeItStartsHoldsUpNothing) {
   const ChainPtr chain = ledger.find("c");
   for (const std::size_t index : {0, 2}) leader.apply({Started{"c", chain->grants.at(index).id, 0}});
   EXPECT_EQ(state("c"), State::running);
+}
+
+TEST_F(Protected, AChainIsProtectedAnewWhenThePlantGainsAWayAround) {
+  retire("b");
+  Spec spec = chain_spec("c", 1'000);
+  spec.protection = Protection::full;
+  planner::Planner planner = planning::planner_for(ledger.tables());
+  leader.apply({admission::plan_put(ledger, planner, share(spec))});
+  start("c");
+  const auto is_exposed = [&] {
+    return std::ranges::count(ledger.find("c")->exposed, link_part(link_to(kCamera))) > 0;
+  };
+  ASSERT_TRUE(is_exposed() && !lacks("c"));
+
+  Layout layout = small_layout();
+  layout.links.push_back({"second-to-cam", kCamera, kSwitch, 1'000, 1, 125'000});
+  leader.apply({std::get<SetPlant>(admission::change_plant(ledger.tables(), layout))});
+  EXPECT_TRUE(lacks("c"));
+  EXPECT_FALSE(lacks("a"));
+  leader.mend();
+  start("c");
+  EXPECT_FALSE(is_exposed() || lacks("c"));
 }
 
 TEST_F(Protected, AfterTwoFailuresTheReserveGoesToTheHigherPriority) {
