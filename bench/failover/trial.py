@@ -88,7 +88,7 @@ class Failure:
     until: float = 0
 
     def __str__(self) -> str:
-        parts = self.nodes + self.links
+        parts = self.nodes + self.links or ["nothing"]
         return " and the ".join([parts[0] + (f" and {len(parts) - 1} more" if parts[1:] else ""), *self.controllers])
 
 
