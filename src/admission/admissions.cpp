@@ -25,7 +25,7 @@ constexpr std::size_t kMostProposed = 768;
 constexpr int kRacesBeforeScatter = 3;
 constexpr int kMostRaces = 32;
 // A repair, or a failure, can spoil the room that was made.
-constexpr std::size_t kMostNominations = 3;
+constexpr std::size_t kMostNominations = 3 * std::size_t{kMostWaves};
 constexpr Micros kWaitForFrames = timers::kMaxLag.count() + 10 * kMillisecond;
 
 bool is_put(const ledger::Step& step) { return std::holds_alternative<Put>(step); }
@@ -207,6 +207,7 @@ void Admissions::on_committed(RequestId id, CommitResult result) {
   if (result.kind == CommitResult::applied) {
     if (!result.outcome.again || result.outcome.refusal) return answer(entry, std::move(result.outcome));
     pending.caught_up = true;
+    if (pending.request) pending.request->resumes = result.outcome.nominated.value;
     if (result.outcome.nominated.value) return enqueue(entry, true);
     if (result.outcome.waits) return defer(id);
     ++counters_.lost_races;

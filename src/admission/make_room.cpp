@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
+#include <climits>
 
 #include "admission/advice.h"
 #include "admission/ejections.h"
@@ -12,6 +13,7 @@ namespace {
 
 using Chains = std::vector<const Chain*>;
 
+constexpr int kWaysForAMove = 6;
 constexpr std::size_t kMostCandidates = 256;
 
 // How hard it is likely to be to find the chain another place. A job needs its slots in a row.
@@ -47,16 +49,12 @@ class Search {
     plans_left_ = plans;
     if (Grants grants = gone_.empty() ? Grants() : plan_without(spec, {}); !grants.empty()) return book(grants);
     std::vector<ResourceIndex> resources = holders_.near(spec);
-    const auto leaves = [&](const Chain& chain) { return may_leave(chain); };
-    absl::flat_hash_set<const Chain*> stuck;
-    for (const Chains& ejected : rank_ejections(holders_, spec, resources, leaves)) {
-      if (plans_left_ <= plans / 2) break;
-      if (std::ranges::any_of(ejected, [&](const Chain* chain) { return stuck.contains(chain); })) continue;
-      Grants grants = plan_without(spec, ejected);
-      if (grants.empty()) continue;
-      const Chain* stays = move_all(collisions(grants, ejected), grants);
-      if (stays == nullptr) return grants;
-      stuck.insert(stays);
+    if (!spec.stages.empty()) {
+      const Ejections ejections(holders_, spec, resources, [&](const Chain& chain) { return may_leave(chain); });
+      const std::int64_t kept = plans / 2;
+      plans_left_ -= kept;
+      if (Grants grants = place_by_ejection(ejections, spec, nullptr, 0); !grants.empty()) return grants;
+      plans_left_ += kept;
     }
     if (at_fault) resources.insert(resources.begin(), *at_fault);
     // Usually one resource is short. Smaller chains fit where this one does not, so they are tried first.
@@ -91,6 +89,43 @@ class Search {
       if (chains.size() < kMostCandidates && std::ranges::count(chains, chain) == 0 && may_leave(*chain))
         chains.push_back(chain);
     }
+  }
+
+  // Books a place for the request's spec, or for a chain that has been ejected, with the moves that it takes.
+  Grants place_by_ejection(const Ejections& ejections, const Spec& spec, const Chain* ejected, std::uint32_t depth) {
+    const auto longest = std::ranges::max_element(spec.stages, {}, &Stage::wcet_us) - spec.stages.begin();
+    int tries = ejected != nullptr ? kWaysForAMove : INT_MAX;
+    for (const Ejections::Way& way : ejections.ways_for(spec.stages[longest])) {
+      if (plans_left_ <= 0 || progress_.abandoned || tries == 0) break;
+      if (way.chain == nullptr ? ejected == nullptr : depth == kMostWaves || !may_leave(*way.chain)) continue;
+      --tries;
+      if (way.chain == nullptr) {
+        if (Grants grants = plan_move(*ejected, spec); !grants.empty()) return book(grants);
+        continue;
+      }
+      Spec there = spec;
+      there.stages[longest].on = {way.node};
+      const Grants old = hollowmere::grants_of(*way.chain);
+      const Grants grants = [&] {
+        const Unbooked left(planner_, old);
+        return ejected != nullptr ? plan_move(*ejected, there) : plan_without(there, {});
+      }();
+      if (grants.empty()) continue;
+      const std::size_t booked = booked_.size();
+      const std::size_t moved = moves_.size();
+      book(grants);
+      if (fit_again(old)) return grants;
+      settled_.insert(way.chain->id());
+      if (Grants place = place_by_ejection(ejections, *way.chain->spec, way.chain, depth + 1); !place.empty()) {
+        const auto wave = static_cast<std::uint32_t>(moves_.size() - moved);
+        moves_.push_back({way.chain->id(), way.chain->revision, std::move(place), wave});
+        gone_.insert(gone_.end(), old.begin(), old.end());
+        return grants;
+      }
+      settled_.erase(way.chain->id());
+      unbook_from(booked);
+    }
+    return {};
   }
 
   // Plans the spec as if the loose chains were gone, and then moves those that it collides with. One that has nowhere
@@ -148,11 +183,14 @@ class Search {
   }
 
   // Beside its old grant a chain's programs cost nothing, so the planner may leave it in the memory that is wanted.
-  Grants plan_move(const Chain& chain) {
+  Grants plan_move(const Chain& chain, const Spec& spec) {
     const Grants old = hollowmere::grants_of(chain);
     const auto plan = [&] {
       --plans_left_;
-      Grants grants = try_plan(planner_, *chain.spec);
+      Grants grants = try_plan(planner_, spec);
+      // Staying where it is would be no move.
+      if (std::ranges::equal(grants, old, [](const GrantPtr& a, const GrantPtr& b) { return *a == *b; }))
+        grants.clear();
       const Unbooked left(planner_, old);
       if (!book_all(planner_, grants)) return std::optional<Grants>();
       release_all(planner_, grants);
@@ -177,10 +215,9 @@ class Search {
     const std::size_t moved = moves_.size();
     book(grants);
     for (const Chain* chain : blockers) {
-      Grants place = plan_move(*chain);
+      Grants place = plan_move(*chain, *chain->spec);
       if (place.empty()) {
-        release_all(planner_, std::span(booked_).subspan(booked));
-        booked_.resize(booked);
+        unbook_from(booked);
         moves_.resize(moved);
         return chain;
       }
@@ -189,6 +226,19 @@ class Search {
     for (const Chain* chain : blockers) settled_.insert(chain->id());
     std::ranges::copy(grants_of(blockers), std::back_inserter(gone_));
     return nullptr;
+  }
+
+  // Whether booked grants still fit beside all that has been booked since.
+  bool fit_again(const Grants& grants) {
+    release_all(planner_, grants);
+    bool fits = true;
+    for (const GrantPtr& grant : grants) fits &= planner_.book(grant);
+    return fits;
+  }
+
+  void unbook_from(std::size_t first) {
+    release_all(planner_, std::span(booked_).subspan(first));
+    booked_.resize(first);
   }
 
   const Grants& book(const Grants& grants) {
@@ -207,6 +257,25 @@ class Search {
 };
 
 }  // namespace
+
+bool resume(Request& request) {
+  if (!std::exchange(request.resumes, false) || !request.nomination || request.nomination->later.empty()) return false;
+  const std::vector<ledger::Put>& nominees = request.nomination->puts;
+  std::vector<ledger::Step> steps = request.decide.steps;
+  auto nominee = nominees.begin();
+  for (std::size_t index = 0; index < steps.size(); ++index) {
+    auto* put = std::get_if<ledger::Put>(&steps[index]);
+    if (put == nullptr || request.unchanged[index]) continue;
+    if (nominee == nominees.end() || *nominee->spec != *put->spec) return false;
+    put->refusal.reset();
+    put->keeps = nominee->keeps;
+    put->grants = nominee++->grants;
+  }
+  request.decide.steps = std::move(steps);
+  request.decide.moves = request.nomination->later;
+  for (ledger::Move& move : request.decide.moves) --move.wave;
+  return true;
+}
 
 bool lacks_room(const Refusal& refusal) {
   return refusal.reason == Reason::no_room || refusal.reason == Reason::search_gave_up;
@@ -252,13 +321,15 @@ Grants plan_among_chains(planner::Planner& planner, const ledger::Tables& tables
                          planning::Progress& progress) {
   Grants booked = plan_request(planner, request, progress);
   if (!lacks_room(request) || progress.abandoned) return booked;
-  const Holders holders(tables);
-  if (!request.make_room || !make_room(planner, holders, request, progress)) {
-    advise(planner, holders, request, progress);
-  } else if (!request.dry_run) {
-    booked = grants_of(request.decide);
-    for (const GrantPtr& grant : booked) planner.book(grant);
+  if (!resume(request)) {
+    const Holders holders(tables);
+    if (!request.make_room || !make_room(planner, holders, request, progress)) {
+      advise(planner, holders, request, progress);
+      return booked;
+    }
   }
+  if (!request.dry_run) booked = grants_of(request.decide);
+  for (const GrantPtr& grant : booked) planner.book(grant);
   return booked;
 }
 

@@ -66,11 +66,13 @@ class Attempt {
     const std::vector<Applicant> as_given = can_reuse() ? applicants : std::vector<Applicant>();
     const auto is_placed = [](const Applicant& applicant) { return !applicant.grants.empty(); };
     plan_together(planner_, applicants, {request_.is_all_or_none(), can_reuse()}, progress_);
-    if (!std::ranges::all_of(applicants, is_placed) && reuse()) {
+    if (!std::ranges::all_of(applicants, is_placed) && can_reuse()) {
       for (std::size_t index = 0; index < puts.size(); ++index) {
         release_all(planner_, applicants[index].grants);
         if (!as_given[index].grants.empty()) applicants[index] = as_given[index];
       }
+      // Only now: a reusable grant may have drained meanwhile, and a new one that equals it must not be taken for it.
+      reuse();
       plan_together(planner_, applicants, {request_.is_all_or_none()}, progress_);
     }
     for (std::size_t index = 0; index < puts.size(); ++index) {
@@ -132,6 +134,7 @@ void note_exposure(const Plant& plant, Chain& chain) {
 void read_nominations(const ledger::Ledger& ledger, Request& request) {
   const std::vector<ledger::NominationPtr> nominations = ledger.nominations_of(request.decide);
   request.nominated = ledger::grants_of(nominations);
+  request.nomination = nominations.empty() ? nullptr : nominations.front();
   if (nominations.empty()) return;
   absl::flat_hash_map<std::string_view, const ledger::Put*> nominees;
   for (const ledger::NominationPtr& nomination : nominations) {

@@ -19,6 +19,8 @@ struct Request {
   bool make_room = false;
   bool explain = true;  // as in planner::PlanOptions
 
+  bool resumes = false;  // the ledger has taken its last plan, so the later waves of that plan still stand
+
   // These keep racing planners apart. They change where a chain goes, never whether it is admitted.
   std::uint32_t shares = 1;  // as in planner::PlanOptions
   std::uint32_t share = 0;
@@ -30,7 +32,8 @@ struct Request {
   std::vector<bool> unchanged;     // as Ledger::unchanged
   std::vector<GrantPtr> reusable;  // as Ledger::reusable
   std::vector<RefusalPtr> mismatches;  // as Ledger::mismatch; only in a dry run
-  std::vector<GrantPtr> nominated;     // for its ids; the planner has them booked if it sees holds
+  ledger::NominationPtr nomination;    // one of those for its ids, or null
+  std::vector<GrantPtr> nominated;     // for its ids; the planner has them booked, as holds
 
   [[nodiscard]] bool is_all_or_none() const { return !dry_run || decide.changeover; }
 };

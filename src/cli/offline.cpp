@@ -90,7 +90,10 @@ void Offline::put(ledger::Put put, float planning_us) {
   admission::Request request{.decide = {.steps = {std::move(put)}, .plant_version = tables().plant_version}};
   request.make_room = options_.make_room;
   ledger::Outcome outcome = decide(request, planning_us);
-  if (outcome.nominated.value) outcome = decide(request, planning_us);
+  for (std::uint32_t wave = 0; wave < admission::kMostWaves && outcome.nominated.value; ++wave) {
+    request.resumes = true;
+    outcome = decide(request, planning_us);
+  }
   CHECK(!outcome.again);
   if (!request.unchanged.front()) tally_.planning_us.push_back(planning_us);
   if (outcome.refusal) {
@@ -113,6 +116,7 @@ void Offline::plan_for_comparison(ledger::Put& put) {
 ledger::Outcome Offline::decide(admission::Request& request, float& planning_us) {
   planner::Planner& planner = rehearsal_.planner();
   admission::read_ledger(rehearsal_.ledger(), request);
+  request.nominated.clear();  // nobody races this planner, so it has not booked them
   const auto begun = Clock::now();
   if (options_.strategy != lab::Strategy::ladders) {
     if (!request.unchanged.front()) plan_for_comparison(std::get<ledger::Put>(request.decide.steps.front()));
@@ -120,14 +124,14 @@ ledger::Outcome Offline::decide(admission::Request& request, float& planning_us)
     return rehearsal_.apply({request.decide});
   }
   const std::vector<GrantPtr> booked = admission::plan_request(planner, request, progress_);
-  if (request.make_room && admission::lacks_room(request))
+  if (request.make_room && admission::lacks_room(request) && !admission::resume(request))
     admission::make_room(planner, admission::Holders(tables()), request, progress_);
   planning_us += micros_since(begun);
   // The planner follows the ledger, which is about to hold them.
   for (const GrantPtr& grant : booked) planner.release(*grant);
   if (tally_.refused.size() < kRefusalsOfAFullPlant && admission::lacks_room(request))
     admission::advise(planner, admission::Holders(tables()), request, progress_);
-  tally_.moved += request.decide.moves.size();
+  tally_.moved += std::ranges::count(request.decide.moves, 0, &ledger::Move::wave);
   return rehearsal_.apply({request.decide});
 }
 

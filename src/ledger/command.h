@@ -45,7 +45,8 @@ struct Move {
   std::string id;
   Revision revision = 0;  // of the status that it was planned for
   std::vector<GrantPtr> grants;
-  TAGS(id = 1, revision = 2, grants = 3);
+  std::uint32_t wave = 0;  // it needs the room that the earlier waves leave, and only wave 0 begins
+  TAGS(id = 1, revision = 2, grants = 3, wave = 4);
 };
 
 // A client's request: one step, or an atomic changeover. All of it takes effect, or none.
@@ -70,8 +71,9 @@ const Put* first_refused(const Decide& decide);
 struct Nomination {
   std::vector<Put> puts;
   std::vector<std::string> moved;
-  Micros until_us = 0;  // in case its controller has died
-  TAGS(puts = 1, moved = 2, until_us = 3);
+  Micros until_us = 0;      // in case its controller has died
+  std::vector<Move> later;  // the waves that have not begun; their grants are nominated too
+  TAGS(puts = 1, moved = 2, until_us = 3, later = 4);
 };
 
 using NominationPtr = std::shared_ptr<const Nomination>;

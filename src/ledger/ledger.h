@@ -66,10 +66,10 @@ class Ledger {
   [[nodiscard]] bool must_wait(const Decide& decide) const;
   // The nominations that name one of the request's ids.
   [[nodiscard]] std::vector<NominationPtr> nominations_of(const Decide& decide) const { return nominated_.of(decide); }
-  // When advance() next has a grant to free or a nomination to end, or kNever.
-  [[nodiscard]] Micros next_expiry() const {
-    return std::min(nominated_.first_end(), expiries_.empty() ? kNever : expiries_.begin()->first);
-  }
+  // When advance() next has a grant to free, or kNever.
+  [[nodiscard]] Micros next_drained() const { return expiries_.empty() ? kNever : expiries_.begin()->first; }
+  // The same, or when it has a nomination to end.
+  [[nodiscard]] Micros next_expiry() const { return std::min(nominated_.first_end(), next_drained()); }
 
  private:
   using Resources = absl::flat_hash_set<ResourceIndex>;

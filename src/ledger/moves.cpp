@@ -28,6 +28,7 @@ std::vector<GrantPtr> grants_of(std::span<const NominationPtr> nominations) {
   std::vector<GrantPtr> grants;
   for (const NominationPtr& nomination : nominations) {
     for (const Put& put : nomination->puts) grants.insert(grants.end(), put.grants.begin(), put.grants.end());
+    for (const Move& move : nomination->later) grants.insert(grants.end(), move.grants.begin(), move.grants.end());
   }
   return grants;
 }
@@ -138,21 +139,27 @@ Outcome Ledger::nominate(const Decide& decide, const std::vector<bool>& same) {
   std::vector<GrantPtr> booked;
   std::vector<GrantPtr> yielding = reusable(decide);
   for (const Move& move : decide.moves) {
-    if (!book_move(move, decide)) break;
-    booked.insert(booked.end(), move.grants.begin(), move.grants.end());
     const ChainPtr chain = find(move.id);
+    if (!chain || (move.wave == 0 && !book_move(move, decide))) break;
     for (const Holding& holding : chain->grants) yielding.push_back(holding.grant);
+    if (move.wave > 0) {
+      nomination.later.push_back(move);
+      continue;
+    }
+    booked.insert(booked.end(), move.grants.begin(), move.grants.end());
     nomination.moved.push_back(move.id);
     nomination.until_us = std::max(nomination.until_us, tables_.time_us + longest_move(*chain->spec));
   }
   const auto wanted = std::make_shared<const Nomination>(std::move(nomination));
   const std::vector<GrantPtr> grants = grants_of({&wanted, 1});
-  const bool fits = wanted->moved.size() == decide.moves.size() && spares_nominations(decide, grants, yielding) &&
-                    book_instead(grants, yielding);
+  const bool fits = wanted->moved.size() + wanted->later.size() == decide.moves.size() &&
+                    spares_nominations(decide, grants, yielding) && book_instead(grants, yielding);
   for (const GrantPtr& grant : fits ? grants : booked) occupancy_.release(*grant);
   if (!fits) return {.again = true};
 
-  for (const Move& move : decide.moves) begin_move(move);
+  for (const Move& move : decide.moves) {
+    if (move.wave == 0) begin_move(move);
+  }
   end_nominations_of(decide);
   tables_.nominations.push_back(wanted);
   nominated_ = NominationIndex(tables_.nominations);

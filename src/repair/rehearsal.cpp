@@ -144,12 +144,13 @@ void Rehearsal::repair() {
 }
 
 void Rehearsal::drain() {
-  while (ledger_.next_expiry() != kNever) ledger_.advance(ledger_.next_expiry());
+  // A nomination outlasts its moves, and ends with its request.
+  while (ledger_.next_drained() != kNever) ledger_.advance(ledger_.next_drained());
   follow_changes();
 }
 
 void Rehearsal::settle() {
-  for (repair(); ledger_.next_expiry() != kNever; repair()) drain();
+  for (repair(); ledger_.next_drained() != kNever; repair()) drain();
 }
 
 }  // namespace hollowmere::repair

@@ -102,6 +102,16 @@ class Live(harness.TestCase):
         self.assertEqual(applied["moved"], planned["moved"])
         self.assert_lost_nothing(cluster, small)
 
+    def test_a_moved_chain_takes_the_place_of_another(self):
+        cluster = self.start(harness.plant(edges=3, lanes=1))
+        for name, wcet_us, node in (("middle", 5000, "edge-1"), ("small", 3000, "edge-2"),
+                                    ("fixed-2", 4500, "edge-2"), ("fixed-3", 6500, "edge-3")):
+            cluster.put(job(name, wcet_us, on=[node]), wait="running")
+        for name, wcet_us in (("middle", 5000), ("small", 3000)):
+            cluster.put(job(name, wcet_us))
+        self.assertEqual(cluster.put(job("big", 8000), make_room="true", wait="running")["moved"], ["middle", "small"])
+        self.assert_lost_nothing(cluster, ["middle", "small"])
+
     def test_no_other_controller_gives_the_room_away(self):
         cluster, small = self.with_holes()
         for name in small:  # a long deadline makes the move slow

@@ -49,6 +49,22 @@ TEST_F(Moves, AChainStaysWhereItIsIfItsNewPathFails) {
   EXPECT_EQ(grants("old"), (Grants{{kHere, Phase::active}}));
 }
 
+TEST_F(Moves, ALaterWaveDoesNotBeginAndItsRoomIsKeptToo) {
+  run("last", kThere);
+  Move later = move();
+  later.wave = 1;
+  const Move first{"last", ledger.find("last")->revision, {grant_on(kEdgeC, 6)}};
+  EXPECT_TRUE(
+      apply({Decide{.steps = {put_on("new", kHere)}, .plant_version = 1, .moves = {first, later}}}).nominated.value);
+  EXPECT_EQ(grants("old"), (Grants{{kHere, Phase::active}}));
+  start("last");
+  pass(ledger.next_drained() - ledger.tables().time_us);
+  EXPECT_TRUE(apply(request(put_on("thief", kThere))).again);
+  EXPECT_TRUE(make_room().nominated.value);
+  finish_move();
+  EXPECT_FALSE(apply(request(put_on("new", kHere))).again);
+}
+
 TEST_F(Moves, NothingMovesForARequestThatWouldNotTakeEffect) {
   Put stale = put_on("new", kHere);
   stale.if_match = 7;
