@@ -175,6 +175,8 @@ void Admissions::on_planned(RequestId id, planning::Hold hold, Answer* previewed
   const Decide& decide = pending.request->decide;
   if (previewed == nullptr) {
     if (context_.ledger().must_wait(decide)) return defer(id);
+    // A retry may have been refused for the room that its own first attempt holds.
+    if (ledger::first_refused(decide) != nullptr && is_key_proposed(pending)) return defer(id);
     if (const auto deferral = deferrals_.of(decide, pending.arrived)) return defer(id, *deferral);
   }
   if (deserves_a_view(pending)) {
@@ -186,8 +188,17 @@ void Admissions::on_planned(RequestId id, planning::Hold hold, Answer* previewed
   propose(entry, {decide, pending.write.command.claim}, std::move(hold));
 }
 
+bool Admissions::is_key_proposed(const Pending& pending) const {
+  const std::optional<ledger::Claim>& own = pending.write.command.claim;
+  return own && std::ranges::any_of(pending_, [&](const auto& other) {
+           const std::optional<ledger::Claim>& claim = other.second.write.command.claim;
+           return other.second.proposed && claim && claim->key_low == own->key_low && claim->key_high == own->key_high;
+         });
+}
+
 void Admissions::propose(Iterator entry, ledger::Command command, planning::Hold hold) {
   ++proposed_;
+  entry->second.proposed = true;
   log_.propose(std::move(command), [this, id = entry->first, hold = std::move(hold)](CommitResult result) {
     on_committed(id, std::move(result));
   });
@@ -198,6 +209,7 @@ void Admissions::on_committed(RequestId id, CommitResult result) {
   const auto entry = pending_.find(id);
   if (entry == pending_.end()) return;
   Pending& pending = entry->second;
+  pending.proposed = false;
   if (result.kind == CommitResult::unknown) {
     // Its first attempt may still be on its way, so no other answer would be safe.
     return finish(entry,

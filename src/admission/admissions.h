@@ -63,6 +63,8 @@ class Admissions {
     std::vector<std::string> moving;                 // those that it still waits for
     Micros moving_until = 0;
 
+    bool proposed = false;
+
     [[nodiscard]] bool is_long() const;
   };
   using Iterator = std::map<RequestId, Pending>::iterator;
@@ -77,6 +79,7 @@ class Admissions {
   void plan(Iterator entry);
   void on_planned(RequestId id, planning::Hold hold, Answer* previewed);
   void propose(Iterator entry, ledger::Command command, planning::Hold hold);
+  [[nodiscard]] bool is_key_proposed(const Pending& pending) const;
   void on_committed(RequestId id, ledger::CommitResult result);
   void answer(Iterator entry, ledger::Outcome outcome);
   void watch_long_job(Iterator entry);

@@ -92,6 +92,7 @@ class Controller::Parts final : private admission::Context {
     const std::size_t waiting = admissions.size() + reads.size() + deliveries.readers();
     if (const auto* read = std::get_if<ReadCluster>(&request)) {
       auto cluster = std::make_shared<Cluster>(describe());
+      if (read->with_view) cluster->agents = monitor.agents(situation());
       cluster->waiting = waiting;
       const bool caught_up = standing.ledger && !standing.role.quarantined;
       reply(id,
@@ -199,11 +200,8 @@ class Controller::Parts final : private admission::Context {
   }
 
   [[nodiscard]] Cluster describe() const {
-    Cluster cluster{.self = settings.self,
-                    .role = standing.role,
-                    .members = monitor.members(situation()),
-                    .agents = monitor.agents(situation()),
-                    .counters = counters};
+    Cluster cluster{
+        .self = settings.self, .role = standing.role, .members = monitor.members(situation()), .counters = counters};
     if (const auto now = standing.clock.read(host_time(standing.now))) cluster.plant_us = micros(*now);
     if (!standing.serving()) cluster.role.leader.reset();
     return cluster;

@@ -40,7 +40,9 @@ struct ReadDelivery {};
 // Gives `cluster` and `view` as this controller sees them. It needs no quorum; `view` and `plant` are null in
 // quarantine.
 struct ReadCluster {
-  bool with_view = true;  // after each view the ledger copies what it changes, so a frequent probe goes without
+  // The view and the list of agents cost the controller's thread more on a larger plant, so a frequent probe goes
+  // without.
+  bool with_view = true;
 };
 
 using Request = std::variant<Write, ReadChain, ReadRevision, ReadLedger, ReadDelivery, ReadCluster>;

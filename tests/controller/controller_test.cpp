@@ -259,6 +259,24 @@ TEST_F(Controllers, ALargeChangeoverIsNotStarvedByTheLeadersStreamOfRequests) {
   EXPECT_EQ(members[1]->counters().lost_races, 1U);
 }
 
+TEST_F(Controllers, ARetryIsNotRefusedForTheRoomThatItsFirstAttemptHolds) {
+  put(0, "a");
+  put(0, "b");
+  pass(10 * kMillisecond);
+  // The retry names another chain only so that it cannot share the first attempt's slots.
+  const auto attempt = [&](const std::string& id) {
+    return ask(1, Write{{ledger::Decide{{ledger::Put{share(chain_spec(id))}}}, ledger::make_claim("key", "c")}});
+  };
+  delaying = true;
+  const RequestId first = attempt("c");
+  pass(5 * kMillisecond);
+  delaying = false;
+  const RequestId retry = attempt("c-again");
+  pass(200 * kMillisecond);
+  EXPECT_EQ(refusal(first), std::nullopt);
+  EXPECT_EQ(refusal(retry), std::nullopt);
+}
+
 TEST_F(Controllers, ADryRunReservesNothing) {
   for (int trial = 0; trial < 5; ++trial) {
     const RequestId request = change(1, ledger::Put{share(chain_spec("c"))}, true);
