@@ -12,6 +12,7 @@
 #include "base/codec.h"
 #include "dataplane/simulated.h"
 #include "model/timers.h"
+#include "protocol/tallies.h"
 #include "simulator/physics.h"
 
 namespace hollowmere::agent {
@@ -202,9 +203,12 @@ class Agent::Parts final : private dataplane::Listener {
     dataplane.end_duty(end);
   }
 
+  // A sink takes cycles back when it learns that they were not due, but a client may have been shown them already.
   void take(const protocol::AskTallies& ask) {
-    session.send(protocol::Tallies{ask.query, dataplane.tallies(now_, ask.known_us), counting_from_, now_.plant,
-                                   settings.traffic});
+    std::vector<Delivery> rows = protocol::merge_tallies(told_, dataplane.tallies(now_, ask.known_us));
+    // Otherwise this clock may have jumped ahead, and the controller will drop the answer.
+    if (now_.plant - micros(timers::kMaxLag) <= ask.plant_us) told_ = rows;
+    session.send(protocol::Tallies{ask.query, std::move(rows), counting_from_, now_.plant, settings.traffic});
   }
 
   PlantClock clock_;
@@ -219,6 +223,7 @@ class Agent::Parts final : private dataplane::Listener {
   bool has_news_ = false;  // for the next heartbeat, which then does not wait for its beat
   Micros table_local_ = 0;
   Micros counting_from_ = 0;
+  std::vector<Delivery> told_;
   Micros stale_until_ = -kNever;
   std::uint64_t stalls_ = 0;
   std::uint64_t tables_ = 0;

@@ -30,9 +30,9 @@ class ClockOffset {
   [[nodiscard]] Micros lead_us() const { return lead_us_; }
 
  private:
-  double allowed_us_ = kNever;  // the clocks were no further apart than this
-  Micros corrections_us_ = 0;   // at that time
-  Micros proven_us_ = -kNever;  // the far clock is at least so far ahead, without the corrections
+  double allowed_us_ = static_cast<double>(kNever);  // the clocks were no further apart than this
+  Micros corrections_us_ = 0;                        // at that time
+  Micros proven_us_ = -kNever;                       // the far clock is at least so far ahead, without the corrections
   Micros delay_us_ = 0;
   Micros lead_us_ = 0;
   bool is_off_ = false;

@@ -36,20 +36,25 @@ void ProtectionSwitch::pass(const GrantTable::Entry& entry, DefectNotice notice,
 
 // Nobody can tell a dead link from a dead node beyond it. A fallback that avoids that node serves in both cases.
 bool ProtectionSwitch::switch_over(const GrantTable::Entry& entry, const DefectNotice& notice, const Moment& now) {
-  const auto switch_for = [&](PartIndex part) {
+  const auto switch_for = [&](PartIndex part, protocol::Defect defect, bool avoids_far_node) {
     bool found = false;
     for (const GrantTable::Entry* fallback : grants_.fallbacks_of(entry.holding.id)) {
       const Grant& grant = *fallback->holding.grant;
       if (grant.kept_at != notice.place || !std::ranges::binary_search(grant.covers, part)) continue;
-      protocol::Defect defect = notice.defect;
       defect.from_us = std::max(defect.from_us, fallback->at_us);
-      dataplane_.switch_over(fallback->holding.id, defect, !is_link_part(part), now);
+      dataplane_.switch_over(fallback->holding.id, defect, avoids_far_node, now);
       found = true;
     }
     return found;
   };
-  if (switch_for(node_part(entry.path[notice.hop + 1]))) return true;
-  switch_for(part_of(entry.hops()[notice.hop].resource));
+  if (switch_for(node_part(entry.path[notice.hop + 1]), notice.defect, true)) return true;
+  if (switch_for(part_of(entry.hops()[notice.hop].resource), notice.defect, false)) return false;
+  // The way around an edge node also avoids the link out of it. No reserve is kept for that, so it comes last.
+  if (notice.hop > 0 && !is_link_resource(entry.hops()[notice.hop - 1].resource)) {
+    protocol::Defect unconfirmed = notice.defect;
+    unconfirmed.confirmed = false;
+    switch_for(node_part(entry.path[notice.hop]), unconfirmed, false);
+  }
   return false;
 }
 

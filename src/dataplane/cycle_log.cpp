@@ -124,9 +124,9 @@ void CycleLog::end_unknown(Micros at_us) {
 }
 
 void CycleLog::rewind(Micros to_us) {
+  if (ended_by(to_us) >= base_) return;
   const std::int64_t end = end_;
   end_before(ended_by(to_us));
-  recent_.resize(std::min(std::ssize(recent_), end_ - base_));
   end_ = end;
 }
 

@@ -30,7 +30,7 @@ class CycleLog {
   void end(Micros until_us);
   // The duty ended at some unknown time before `at_us`, so the misses after its last good period may not have been due.
   void end_unknown(Micros at_us);
-  // Forgets the periods that do not end by then. They will come again.
+  // The periods that do not end by then will come again, so they are open to news once more.
   void rewind(Micros to_us);
   [[nodiscard]] bool ended() const { return end_ != kNever; }
   // It has ended, and no frame that counts can still arrive.

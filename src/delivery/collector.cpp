@@ -71,37 +71,46 @@ void Collector::take(const Tally& tally) {
 
 void Collector::on_message(std::uint32_t from, const Message& message, const ledger::Tables& tables) {
   const auto answer = [&](const Pull& pull) {
-    links_.send(from, Pulled{pull.query, store_.records_other_than(pull.digests)});
+    links_.send(from, Pulled{pull.query, store_.records_other_than(pull.digests),
+                             pull.ask_agents ? store_.digests() : std::vector<Digest>()});
     const Micros known_us = std::max(tables.time_us, tables.revision >= pull.revision ? pull.time_us : 0);
-    if (pull.ask_agents) links_.ask_agents({pull.query, known_us});
+    if (pull.ask_agents) links_.ask_agents({pull.query, known_us, plant_us_});
   };
   const auto adopt = [&](const Pulled& pulled) {
     for (const SinkRecord& record : pulled.records) store_.merge(record);
-    if (round_ && pulled.query == round_->query) round_->controllers.insert(from);
+    if (!round_ || pulled.query != round_->query) return;
+    round_->pulled[from] = pulled.digests;
+    if (round_->result) push(from);
   };
-  std::visit(Overloaded{answer, adopt, [this](const Tally& tally) { take(tally); }}, message);
+  const auto keep = [&](const Push& push) {
+    for (const SinkRecord& record : push.records) store_.merge(record);
+    links_.send(from, Pushed{push.query});
+  };
+  const auto note = [&](const Pushed& pushed) {
+    if (round_ && pushed.query == round_->query) round_->pushed.insert(from);
+  };
+  std::visit(Overloaded{answer, adopt, keep, note, [this](const Tally& tally) { take(tally); }}, message);
 }
 
 std::shared_ptr<const Checkpoint> Collector::poll(const ledger::Tables& tables, bool serving, Micros now,
                                                   Micros plant_us) {
+  plant_us_ = plant_us;
   // A round that nobody waits for gives way to one that somebody does.
   if (readers_.empty() && (!next_readers_.empty() || (!round_ && serving && now >= next_round_)))
-    start_round(tables, now, plant_us);
-  if (!round_) return nullptr;
-  if (!is_complete(tables) && now - round_->started < kLongestRound) {
-    if (now - round_->asked > kRoundEvery) ask(tables, now);  // an agent may have changed its controller
-    return nullptr;
-  }
-  finish_round(tables, now);
-  if (!next_readers_.empty()) start_round(tables, now, plant_us);
+    start_round(tables, now);
+  if (!round_ || !advance_round(tables, now)) return nullptr;
+  for (const Done& done : std::exchange(readers_, {})) done(*round_->result);
+  round_.reset();
+  next_round_ = now + pause_for(store_.live_rows());
+  if (!next_readers_.empty()) start_round(tables, now);
   if (now < next_checkpoint_) return nullptr;
   next_checkpoint_ = now + kRoundsInACheckpoint * pause_for(store_.rows());
   return checkpoint();
 }
 
-void Collector::start_round(const ledger::Tables& tables, Micros now, Micros plant_us) {
+void Collector::start_round(const ledger::Tables& tables, Micros now) {
   readers_ = std::exchange(next_readers_, {});
-  queries_ = std::max<std::uint64_t>(queries_ + 1, plant_us);
+  queries_ = std::max<std::uint64_t>(queries_ + 1, plant_us_);
   round_ = Round{.query = queries_ * kQueryStep + self_, .started = now};
   for (NodeIndex node = 0; !readers_.empty() && node < tables.addresses.size(); ++node) {
     if (!tables.addresses[node].empty()) round_->awaited.insert(node);
@@ -113,7 +122,7 @@ void Collector::ask(const ledger::Tables& tables, Micros now) {
   round_->asked = now;
   const bool has_readers = !readers_.empty();
   links_.send_to_all(Pull{round_->query, store_.digests(), has_readers, tables.revision, tables.time_us});
-  links_.ask_agents({has_readers ? round_->query : 0, tables.time_us});
+  links_.ask_agents({has_readers ? round_->query : 0, tables.time_us, plant_us_});
 }
 
 bool Collector::is_complete(const ledger::Tables& tables) const {
@@ -122,23 +131,37 @@ bool Collector::is_complete(const ledger::Tables& tables) const {
     const Condition condition = tables.health[node_part(node)].condition;
     return is_out_of_touch(condition) || condition == Condition::failed;
   };
-  return has_majority() && std::ranges::all_of(round_->awaited, is_given_up);
+  if (round_->result) return is_majority(round_->pushed.size());
+  return is_majority(round_->pulled.size()) && std::ranges::all_of(round_->awaited, is_given_up);
 }
 
-void Collector::finish_round(const ledger::Tables& tables, Micros now) {
-  // By itself this controller may not know of the process that took over a sink.
-  if (has_majority()) store_.presume_lost(tables);
-  if (!readers_.empty()) {
-    absl::flat_hash_set<std::string_view> agents;
-    tables.addresses.for_each([&](const std::string& address) {
-      if (!address.empty()) agents.insert(address);
-    });
-    Counts counts = store_.counts();
-    counts.unheard_agents = agents.size() - std::min(round_->agents.size(), agents.size());
-    for (const Done& done : std::exchange(readers_, {})) done(counts);
+void Collector::push(std::uint32_t to) {
+  links_.send(to, Push{round_->query, store_.records_other_than(round_->pulled.at(to))});
+}
+
+bool Collector::advance_round(const ledger::Tables& tables, Micros now) {
+  if (!is_complete(tables) && now - round_->started < kLongestRound) {
+    if (now - round_->asked > kRoundEvery) ask(tables, now);  // an agent may have changed its controller
+    return false;
   }
-  round_.reset();
-  next_round_ = now + pause_for(store_.live_rows());
+  if (round_->result) return true;
+  // By itself this controller may not know of the process that took over a sink.
+  if (is_majority(round_->pulled.size())) store_.presume_lost(tables);
+  if (readers_.empty()) return true;
+  round_->result = result(tables);
+  round_->started = round_->asked = now;
+  for (const auto& [member, digests] : round_->pulled) push(member);
+  return is_complete(tables);
+}
+
+Counts Collector::result(const ledger::Tables& tables) const {
+  absl::flat_hash_set<std::string_view> agents;
+  tables.addresses.for_each([&](const std::string& address) {
+    if (!address.empty()) agents.insert(address);
+  });
+  Counts counts = store_.counts();
+  counts.unheard_agents = agents.size() - std::min(round_->agents.size(), agents.size());
+  return counts;
 }
 
 std::shared_ptr<const Checkpoint> Collector::checkpoint() const {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -16,6 +17,7 @@ namespace hollowmere::delivery {
 // A controller's share of the delivery counts, which decide nothing and so stay out of the log.
 //
 // It works in rounds, each of which pulls what a majority of the controllers knows and asks agents for their tallies.
+// Before a client sees the result, a majority has it too, so that no later round can find less.
 // A round starts when a client asks, and now and then unasked, so that little is lost with an agent that dies.
 // `now` is the host's clock, and `plant_us` the same instant in plant time.
 class Collector {
@@ -50,17 +52,22 @@ class Collector {
     std::uint64_t query = 0;
     Micros started = 0;
     Micros asked = 0;
-    absl::flat_hash_set<std::uint32_t> controllers;  // that have answered
-    absl::flat_hash_set<std::uint64_t> agents;       // likewise
-    absl::flat_hash_set<NodeIndex> awaited;          // whose agents have yet to answer
+    std::map<std::uint32_t, std::vector<Digest>> pulled;  // by the controllers that have answered
+    absl::flat_hash_set<std::uint64_t> agents;            // that have answered
+    absl::flat_hash_set<NodeIndex> awaited;               // whose agents have yet to
+    std::optional<Counts> result;
+    absl::flat_hash_set<std::uint32_t> pushed;  // the controllers that have it
   };
 
   void take(const Tally& tally);
-  void start_round(const ledger::Tables& tables, Micros now, Micros plant_us);
+  void start_round(const ledger::Tables& tables, Micros now);
   void ask(const ledger::Tables& tables, Micros now);
-  [[nodiscard]] bool has_majority() const { return 2 * (round_->controllers.size() + 1) > members_; }
+  void push(std::uint32_t to);
+  [[nodiscard]] bool is_majority(std::size_t others) const { return 2 * (others + 1) > members_; }
   [[nodiscard]] bool is_complete(const ledger::Tables& tables) const;
-  void finish_round(const ledger::Tables& tables, Micros now);
+  // Returns whether the round is over.
+  bool advance_round(const ledger::Tables& tables, Micros now);
+  [[nodiscard]] Counts result(const ledger::Tables& tables) const;
 
   std::uint32_t self_;
   std::uint32_t members_;
@@ -71,6 +78,7 @@ class Collector {
   std::vector<Done> readers_;  // of this round
   std::vector<Done> next_readers_;
   std::uint64_t queries_ = 0;
+  Micros plant_us_ = 0;  // at the last poll
   Micros next_round_ = 0;
   Micros next_checkpoint_ = 0;
 };

@@ -31,7 +31,20 @@ struct Pull {
 struct Pulled {
   std::uint64_t query = 0;
   std::vector<SinkRecord> records;
+  std::vector<Digest> digests;  // of all that the sender has, if a client is waiting
+  TAGS(query = 1, records = 2, digests = 3);
+};
+
+// What a client is about to be shown, and the receiver may lack.
+struct Push {
+  std::uint64_t query = 0;
+  std::vector<SinkRecord> records;
   TAGS(query = 1, records = 2);
+};
+
+struct Pushed {
+  std::uint64_t query = 0;
+  TAGS(query = 1);
 };
 
 // An agent's answer, passed on to all.
@@ -42,6 +55,6 @@ struct Tally {
   TAGS(query = 1, record = 2, traffic = 3);
 };
 
-using Message = std::variant<Pull, Pulled, Tally>;
+using Message = std::variant<Pull, Pulled, Push, Pushed, Tally>;
 
 }  // namespace hollowmere::delivery

@@ -3,44 +3,17 @@
 #include <algorithm>
 #include <string>
 
+#include "protocol/tallies.h"
+
 namespace hollowmere::delivery {
-namespace {
-
-// An agent forgets chains that ended long ago. Beyond this, so does its record.
-constexpr std::size_t kMostRows = 200'000;
-
-Delivery greater_of(const Delivery& one, const Delivery& other) {
-  Delivery row{.id = one.id,
-               .on_time = std::max(one.on_time, other.on_time),
-               .jitter = std::max(one.jitter, other.jitter),
-               .no_grant = std::max(one.no_grant, other.no_grant),
-               .host_lag = std::max(one.host_lag, other.host_lag)};
-  row.lost = std::max({one.cycles(), other.cycles(), row.cycles()}) - row.cycles();
-  row.longest_gap_cycles =
-      std::min(std::max(one.longest_gap_cycles, other.longest_gap_cycles), row.cycles() - row.on_time);
-  return row;
-}
-
-std::vector<Delivery> greater_of(const std::vector<Delivery>& ones, const std::vector<Delivery>& others) {
-  std::vector<Delivery> rows;
-  rows.reserve(std::max(ones.size(), others.size()));
-  auto other = others.begin();
-  for (const Delivery& one : ones) {
-    while (other != others.end() && other->id < one.id) rows.push_back(*other++);
-    rows.push_back(other != others.end() && other->id == one.id ? greater_of(one, *other++) : one);
-  }
-  rows.insert(rows.end(), other, others.end());
-  return rows;
-}
-
-}  // namespace
 
 SinkRecord merge(const SinkRecord& one, const SinkRecord& other) {
-  SinkRecord merged = one.counted_us > other.counted_us ? one : other;
+  const auto& [earlier, later] = std::minmax(one, other, [](auto& a, auto& b) { return a.counted_us < b.counted_us; });
+  SinkRecord merged = later;
   merged.silent_us = std::max(one.silent_us, other.silent_us);
   merged.presumed_us = std::max(one.presumed_us, other.presumed_us);
-  std::vector<Delivery> rows = greater_of(*one.chains, *other.chains);
-  if (rows.size() <= kMostRows) merged.chains = std::make_shared<const std::vector<Delivery>>(std::move(rows));
+  merged.chains =
+      std::make_shared<const std::vector<Delivery>>(protocol::merge_tallies(*earlier.chains, *later.chains));
   return merged;
 }
 

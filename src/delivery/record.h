@@ -41,7 +41,6 @@ struct Counts {
   std::size_t unheard_agents = 0;  // whose counts are the last that any controller got
 };
 
-// `lost` is what remains of the cycles, so it alone can fall: when a sink that was given up reports what it saw.
 [[nodiscard]] SinkRecord merge(const SinkRecord& one, const SinkRecord& other);
 
 // Any merge that changes a record changes this.

@@ -174,7 +174,8 @@ struct Table {
 struct AskTallies {
   std::uint64_t query = 0;
   Micros known_us = 0;  // it has been told of every duty that ended before then, so a later miss may not have been due
-  TAGS(query = 1, known_us = 2);
+  Micros plant_us = 0;  // when it was asked
+  TAGS(query = 1, known_us = 2, plant_us = 3);
 };
 
 using ToAgent =

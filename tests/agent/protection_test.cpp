@@ -108,6 +108,15 @@ TEST_P(Fallbacks, NoGapIsLongerThanStatedAndAFrameWhoseTurnHasPassedIsLost) {
   }
 }
 
+TEST_P(Fallbacks, OneForAnEdgeNodeAlsoCarriesWhenTheLinkOutOfItIsCut) {
+  const Way way = protected_way(1, "c");
+  protect(way, fallback_for(way, 5));
+  rig.fault(kSw2, {Fault::Kind::silence, {}, {"l2"}});
+  rig.run(kSecond);
+  EXPECT_GT(rig.delivery().on_time, 90);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
 TEST_P(Fallbacks, AFallbackNeverTakesAGrantsSlot) {
   const Way way = protected_way(1, "c", 125, 9);
   protect(way, fallback_for(way, 4));

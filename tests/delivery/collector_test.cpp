@@ -12,6 +12,8 @@ using namespace hollowmere::ledger;
 
 constexpr Micros kPeriod = 10 * kMillisecond;
 
+auto rows_of(std::vector<Delivery> rows) { return std::make_shared<const std::vector<Delivery>>(std::move(rows)); }
+
 // Three controllers on one ledger, and a chain whose sink is in the switch's process.
 class Counting : public LedgerTest {
  protected:
@@ -37,7 +39,7 @@ class Counting : public LedgerTest {
   }
 
   void tally(std::uint64_t boot, Micros from_us, Delivery row) {
-    row.id = "c";
+    row.id = std::string("c");
     controllers[0]->on_tallies(boot, {kSwitch}, {.chains = {row}, .from_us = from_us, .at_us = now()}, now());
     deliver();
   }
@@ -75,6 +77,15 @@ TEST_F(Counting, AControllerWithAnOldDiskShowsNoLessThanTheOthers) {
   const Delivery row = read(1);
   EXPECT_EQ(row.on_time, 300);
   EXPECT_EQ(row.cycles(), 300);
+}
+
+TEST_F(Counting, WhatOneControllerHasShownOutlivesIt) {
+  tally(7, 0, {.on_time = 5});
+  controllers[0]->on_message(1, Tally{.record = {.boot = 7, .chains = rows_of({{.id = "c", .on_time = 7}})}},
+                             ledger.tables());
+  EXPECT_EQ(read(0).on_time, 7);
+  restart(0, {});
+  EXPECT_EQ(read(1).on_time, 7);
 }
 
 TEST_F(Counting, ALateTallyTakesNothingBack) {

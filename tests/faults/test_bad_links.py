@@ -9,18 +9,18 @@ from test_manual import ManualTest, job, parts
 class BadLinks(ManualTest):
     @contextmanager
     def chains_behind_relay(self, node):
-        """Runs `pinned`, which has no other node, and `free`, which has."""
+        """Runs `pinned`, which has no other node, and one that has. That is named for the node, as counts add up."""
         agent = self.cluster.agent_of(node)
         with Relay(agent) as relay:
             self.until(lambda: json.loads(agent.ask('{"op": "status"}'))["serving"])
             self.until(lambda: self.send("PUT", "/v1/chains/pinned", {"id": "pinned", **job(node)}).code == 200)
-            self.run_chain("free", job(node))
-            self.assertIn(node, parts(self.run_chain("free", job(node, "safe-1"))["grants"][0]))
-            self.await_frames("free")
+            self.run_chain(f"free-{node}", job(node))
+            self.assertIn(node, parts(self.run_chain(f"free-{node}", job(node, "safe-1"))["grants"][0]))
+            self.await_frames(f"free-{node}")
             yield relay
 
     def assert_left(self, node):
-        self.assertEqual(self.await_clear_of("free", node)["state"], "running")
+        self.assertEqual(self.await_clear_of(f"free-{node}", node)["state"], "running")
         self.until(lambda: self.send("PUT", "/v1/chains/new?dry_run=true", {"id": "new", **job(node)}).code == 409)
 
     def test_a_lossy_one_keeps_only_the_chain_that_cannot_leave(self):
@@ -35,7 +35,7 @@ class BadLinks(ManualTest):
         with self.chains_behind_relay("spare-2") as relay:
             relay.delay_s = 0.18
             self.assert_left("spare-2")
-            self.assert_lost_nothing("free")
+            self.assert_lost_nothing("free-spare-2")
 
     def test_one_that_passes_nothing_in_time_is_dead(self):
         with self.chains_behind_relay("spare-3") as relay:
