@@ -236,6 +236,7 @@ void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
       pending.request ? &pending.request->decide : std::get_if<Decide>(&pending.write.command.action);
   if (decide != nullptr && decide->steps.empty() && !outcome.statuses.empty()) {
     std::vector<std::string> ids;
+    ids.reserve(outcome.statuses.size());
     for (const ChainPtr& status : outcome.statuses) ids.push_back(status->id());
     note_moves(pending, ids);
     return enqueue(entry, true);
