@@ -106,7 +106,8 @@ void Contention::count(const Plant& plant, const Spec& spec, std::int64_t sign) 
     const std::int64_t slots = instances * std::max<Micros>(ceil_div(stage.wcet_us, plant.timing().slot_us), 1);
     const auto pool = pools_.try_emplace({stage.needs, stage.on}, Pool{stage}).first;
     add_to(pool->second.by_home, home, sign * slots);
-    if ((pool->second.total += sign * slots) == 0) pools_.erase(pool);
+    pool->second.total += sign * slots;
+    if (pool->second.total == 0) pools_.erase(pool);
   }
   const std::int64_t size = instances * wire_bytes(bytes);
   add_to(sizes_, size, sign);

@@ -46,14 +46,14 @@ void Service::work(const ledger::Ledger& ledger, HostTime now, bool leading) {
   if (run_ && (!leading || queue_.should_yield())) run_->progress->abandoned = true;
   if (run_ && run_->pending == 0) advance(ledger, now);
   if (!run_ && leading) {
-    if (std::shared_ptr<Round> round = queue_.next_round(ledger, now)) start(std::move(round));
+    if (const std::shared_ptr<Round> round = queue_.next_round(ledger, now)) start(round);
   }
   next_due_ = run_      ? (run_->is_early ? std::optional(gathered) : std::nullopt)
               : leading ? queue_.next_due(ledger.tables())
                         : std::nullopt;
 }
 
-void Service::start(std::shared_ptr<Round> round) {
+void Service::start(const std::shared_ptr<Round>& round) {
   run_ = std::make_shared<Run>(Run{.round = round, .is_early = !reported_.empty()});
   const std::size_t threads = std::min(round->width(), pool_.width(planning::Lane::repair));
   const bool alone = threads <= 1;

@@ -42,7 +42,7 @@ class Service {
   };
 
   [[nodiscard]] HostTime gathered_at(const ledger::Tables& tables);
-  void start(std::shared_ptr<Round> round);
+  void start(const std::shared_ptr<Round>& round);
   void submit(planning::Work work, std::size_t thread);
   void advance(const ledger::Ledger& ledger, HostTime now);
 
