@@ -67,6 +67,10 @@ On the steelworks nearly all of it is the one chain in fifteen whose "no" takes 
 10 ms and then planned up to 512 chains in one go. From `displaced` to the new grant took 15 ms for a cut cable where 66dbdd8 took 3, and 41 ms
 for a switch where it took 10. Now the round is planned during the wait and thrown away if another report comes, and has at most 64
 chains of a zone; the next may have twice as many. A round that is mostly one zone runs as one job, which saves two wake-ups.
+On a quiet 8-core machine, before that last change, the last chain ran again as soon as with 66dbdd8 after one node (50 to 65 ms against 53 to 60)
+and after eight with the leader, but later after a switch (102 to 134 against 80) and an area (160 to 190 against 112 to 159). A switch's reports
+take about 17 ms to gather, and each round waits some 5 ms for the last one's commit. That is the price of one result for every order of reports.
+Planning the next round while the last commits would win back part of it.
 
 **`what-if`** was wrong because it went straight to the verdict, while the real chains had been placed beside their old grants. It now takes
 the same three steps. Against real failures it named the same chains for 46 of 46 parts of the mill, and for 60 of 60 random parts of a full

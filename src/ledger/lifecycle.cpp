@@ -339,10 +339,11 @@ void settle(const Tables& tables, Chain& chain) {
   keep_fallbacks(tables, chain, grants);
   const auto stays = [](const Holding& holding) { return holding.phase != Phase::draining; };
   if (!std::ranges::is_partitioned(grants, stays)) std::ranges::stable_partition(grants, stays);
-  const bool has_shed = grants.size() < chain.grants.size();
+  const bool has_shed =
+      grants.size() < chain.grants.size() && std::ranges::any_of(chain.grants, &Grant::is_fallback, &Holding::grant);
   chain.grants = std::move(grants);
   // A fallback that it has let go may have held up a hand-over, or have counted as protection.
-  if (has_shed && is_protected(chain)) settle(tables, chain);
+  if (has_shed) settle(tables, chain);
 }
 
 Micros end_of_duty(const Chain& before, const Chain& after) {

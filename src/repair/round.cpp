@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 #include <functional>
+#include <numeric>
 
 namespace hollowmere::repair {
 namespace {
@@ -97,6 +98,11 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
     groups_[number->second].push_back(index);
   }
   std::ranges::stable_sort(groups_, std::greater(), &std::vector<std::size_t>::size);
+  // Beside a zone with most of the work, drafting the others apart would gain little and have them planned twice.
+  if (groups_.size() > 1 && width() == 1) {
+    groups_.assign(1, std::vector<std::size_t>(tasks_.size()));
+    std::iota(groups_.front().begin(), groups_.front().end(), 0);
+  }
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     for (const std::size_t index : groups_[group]) group_of_[index] = group;
   }

@@ -133,6 +133,19 @@ TEST_F(Protected, AChainIsProtectedAnewWhenThePlantGainsAWayAround) {
   EXPECT_FALSE(is_exposed() || lacks("c"));
 }
 
+TEST_F(Protected, AnEditThatGivesUpProtectionNoLongerWaitsForAFallback) {
+  retire("a");
+  Spec spec = chain_spec("c");
+  spec.protection = Protection::edge;
+  planner::Planner planner = planning::planner_for(ledger.tables());
+  leader.apply({admission::plan_put(ledger, planner, share(spec))});
+  leader.apply({Started{"c", ledger.find("c")->grants.front().id, 0}});
+  ASSERT_EQ(state("c"), State::admitted);
+  const Put edit{.spec = share(chain_spec("c")), .keeps = present_grants(*ledger.find("c"))};
+  leader.apply({Decide{.steps = {edit}, .plant_version = 1}});
+  EXPECT_EQ(state("c"), State::running);
+}
+
 TEST_F(Protected, AfterTwoFailuresTheReserveGoesToTheHigherPriority) {
   for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge(edge, Condition::suspect);
   judge_and_mend(kEdgeB, Condition::failed);
