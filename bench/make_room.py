@@ -15,7 +15,8 @@ from together import schedule
 def main() -> None:
     program, *folders = map(Path, sys.argv[1:])
     for folder in folders:
-        for options in ([], ["--make-room", "--ledger", str(folder / "ledger.json")]):
+        runs: list[list[str]] = [[], ["--make-room", "--ledger", str(folder / "ledger.json")]]
+        for options in runs:
             report, seconds = schedule(program, folder, *options)
             print(f"{folder.name} {' '.join(options[:1])}: refused {report['refused']} of {report['puts']} "
                   f"({report['refused'] / report['puts']:.2%}), {report['moved_to_make_room']} moves, "

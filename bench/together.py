@@ -18,7 +18,8 @@ from typing import Any
 def schedule(program: Path, folder: Path, *options: str) -> tuple[dict[str, Any], float]:
     """The report, and the CPU seconds of the whole process."""
     before = resource.getrusage(resource.RUSAGE_CHILDREN)
-    command = [str(program.resolve()), "schedule", str(folder / "plant.json"), str(folder / "scenario.jsonl"), "-o", "json"]
+    files = [str(folder / "plant.json"), str(folder / "scenario.jsonl")]
+    command = [str(program.resolve()), "schedule", *files, "-o", "json"]
     report = json.loads(subprocess.run([*command, *options], check=True, capture_output=True).stdout)
     after = resource.getrusage(resource.RUSAGE_CHILDREN)
     return report, after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime

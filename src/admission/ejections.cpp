@@ -53,8 +53,9 @@ Ejections::Ejections(const Holders& holders, const Spec& spec, std::span<const R
     longest_ = std::max(longest_, static_cast<std::int32_t>(ceil_div(stage.wcet_us, plant_.timing().slot_us)));
   std::int64_t slots = 0;
   for (const ResourceIndex resource : resources) {
-    if (!is_link_resource(resource) && (slots += period_) <= kMostSlots)
-      survey(holders, index_of_resource(resource), may_leave);
+    if (is_link_resource(resource) || slots >= kMostSlots) continue;
+    slots += period_;
+    survey(holders, index_of_resource(resource), may_leave);
   }
   std::ranges::sort(gaps_);
   std::ranges::stable_sort(jobs_, {}, &Job::length);

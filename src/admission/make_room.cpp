@@ -106,7 +106,7 @@ class Search {
       Spec there = spec;
       there.stages[longest].on = {way.node};
       const Grants old = hollowmere::grants_of(*way.chain);
-      const Grants grants = [&] {
+      Grants grants = [&] {
         const Unbooked left(planner_, old);
         return ejected != nullptr ? plan_move(*ejected, there) : plan_without(there, {});
       }();

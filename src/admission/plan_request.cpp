@@ -124,6 +124,7 @@ class Attempt {
 
 void note_exposure(const Plant& plant, Chain& chain) {
   std::vector<const Grant*> grants;
+  grants.reserve(chain.grants.size());
   for (const Holding& holding : chain.grants) grants.push_back(holding.grant.get());
   Exposure exposure = exposure_of(plant, *chain.spec, grants);
   chain.exposed = std::move(exposure.exposed);

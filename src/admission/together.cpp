@@ -5,6 +5,8 @@
 #include <array>
 #include <numeric>
 #include <random>
+#include <tuple>
+#include <utility>
 
 namespace hollowmere::admission {
 namespace {
@@ -181,7 +183,7 @@ bool book_all(planner::Planner& planner, std::span<const GrantPtr> grants) {
 }
 
 void release_all(planner::Planner& planner, std::span<const GrantPtr> grants) {
-  for (auto grant = grants.rbegin(); grant != grants.rend(); ++grant) planner.release(**grant);
+  for (const GrantPtr& grant : grants) planner.release(*grant);
 }
 
 Unbooked::Unbooked(planner::Planner& planner, std::span<const GrantPtr> grants) : planner_(planner) {

@@ -177,7 +177,8 @@ class Live(harness.TestCase):
         export = cluster.cli_json("get")
 
         def places():
-            return [[(grant["release_us"], grant["hops"]) for grant in cluster.status(name)["grants"]] for name in small]
+            return [[(grant["release_us"], grant["hops"]) for grant in cluster.status(name)["grants"]]
+                    for name in small]
         before = places()
         for options in (["--atomic"], [], []):
             cluster.cli("retire", *small)
