@@ -97,6 +97,25 @@ in which its clock was corrected. The wait after a controller's start now holds 
 
 With one agent in the whole plant, its clock does decide at a cold start. Nothing else knows the time.
 
+## A stalled follower, and a starved one
+
+`bench/scale/run.py starved --agents 300`: in the site's burst one follower stops for 3 s and 300 edge nodes fall silent, while the other
+follower has two cores. Everything ran on one machine, which other work loaded too, so single runs say little. No chain was revoked in any.
+
+| Version | Load | Slowest repair, s | False alarms on links |
+|---|---|---|---|
+| The released one | 50 | 1.71 | 0 |
+| Offers | 90 | **2.89** | 977 |
+| Offers | 55 to 65 | 1.87; 1.61; 1.10 | 588; 1,490; 1,068 |
+| And a warning before each table | 55 | 1.80 | 101 |
+
+With one core and a load of 100 it took 3.1 s. The agents leave the starved follower within half a second. But every commit still needs
+that follower, and took 20 to 430 ms, and the replay may read its events from it. So this machine cannot show that the two seconds hold,
+and the released version's miss on separate machines did not show here either. Turning clients away at a follower that lags is untried.
+
+I had deleted the agents' warning of the stall that loading a table causes, as a leftover of the search. The false alarms showed that it
+matters more now, since followers lag in any burst and their agents move. It is back, as one fixed length.
+
 ## The flood gauge stays
 
 It was to go if it gained under 5%. `hollowmere bench --part rate --agents 524` on the steelworks, with the gauge and with it never
@@ -119,7 +138,7 @@ By the review's method: named constants, and rules that each answer a case of th
 |---|---|---|---|
 | Verdicts | 11 | 5 | heartbeat, down, failed, lease (the same length), hold |
 | Controllers watching each other | 9 | 2 | missed heartbeats, and overdue (their product) |
-| Which controller an agent follows | 25 | 8 | connection timeout, redial, rebalance, the pause between tables and their number; three counts of heartbeats that follow from the others |
+| Which controller an agent follows | 25 | 9 | connection timeout, redial, rebalance, a table's stall, the pause between tables and their number; three counts of heartbeats that follow from the others |
 | The controller's clock (not in the review's 64) | 5 | 2 | quorum, time to improve a vote |
 
 The header's sum has four more, which only the compiler reads.
@@ -127,7 +146,7 @@ The header's sum has four more, which only the compiler reads.
 | Rules | Before | Now | Which |
 |---|---|---|---|
 | The judge | 21 | 11 | age of a silence; worse end; the ledger's date stands; a starting witness abstains; a vouch must follow the silence; best link; missed; best way; island; lease; a controller that has just started or woken waits |
-| Sessions, sharing out and pacing (not counted by the review; my count) | 16 | 7 | best offer; currency; rebalance slowly; the leader only after a pause; ask only where it matters; redial; ask the others |
+| Sessions, sharing out and pacing (not counted by the review; my count) | 16 | 8 | warn of a table; best offer; currency; rebalance slowly; the leader only after a pause; ask only where it matters; redial; ask the others |
 
 The 16 were: greet in turn, keep the old line, insist, insist again, the oldest greeting, two speeds of retry, a stall's share, accusations
 with greetings, spare connections, fair share, shedding, the session's timeout, the leaderless timeout, three ways of being cut off, the

@@ -84,7 +84,7 @@ class Agent::Parts final : private dataplane::Listener {
     if (serving()) {
       probe.poll(now_);
       if (tick) {
-        monitor.send_keep_alives(now_);
+        monitor.send_keep_alives(now_, session.expects_table());
         monitor.take_defects(now_, [this](ResourceIndex link, const protocol::Defect& defect) {
           protection.on_defect(link, defect, now_);
         });

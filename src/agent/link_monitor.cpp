@@ -64,12 +64,14 @@ void LinkMonitor::tick(Micros late_us, const Moment& now) {
   tick_local_ = now.local;
 }
 
-void LinkMonitor::send_keep_alives(const Moment& now) {
+void LinkMonitor::send_keep_alives(const Moment& now, bool expects_table) {
+  MonitorSettings told = shared_;
+  if (expects_table) told.stalls_us = std::max(told.stalls_us, micros(timers::kTableStall));
   const MonitorTime time = time_at(now, now.local);
   for (PortIndex port = 0; port < sessions_.size(); ++port) {
     std::optional<LinkSession>& session = sessions_[port];
     if (!session) session = new_session(ports_[port], time);
-    if (session && !dataplane_.send(port, session->keep_alive(shared_, time), now)) session.reset();
+    if (session && !dataplane_.send(port, session->keep_alive(told, time), now)) session.reset();
   }
 }
 

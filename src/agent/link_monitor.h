@@ -23,7 +23,8 @@ class LinkMonitor {
   void configure(const protocol::Slice& slice, const dataplane::Moment& now);
   // Call it at each tick, with how late that is.
   void tick(Micros late_us, const dataplane::Moment& now);
-  void send_keep_alives(const dataplane::Moment& now);
+  // Loading a table stalls an agent, so the other ends are warned of one.
+  void send_keep_alives(const dataplane::Moment& now, bool expects_table);
   void receive(dataplane::PortIndex port, const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,
                const dataplane::Moment& now);
   // Looks for silences. Call it after each tick, and at `next_look`.

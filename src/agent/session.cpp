@@ -145,11 +145,15 @@ void Session::choose(HostTime now) {
     outbid_since_.reset();
     if (!served) next_news_ = now;
   }
+  leaving_ = false;
   if (best == own_ || offer_of(best) == Offer::none) return outbid_since_.reset();
   if (!outbid_since_) outbid_since_ = now;
   // When the leader has stalled, it is the first to offer service again. The followers' offers come a heartbeat later.
   const Duration for_followers = offer_of(best) == Offer::leader ? timers::kHeartbeatEvery * 3 / 2 : Duration::zero();
-  if (now - *outbid_since_ >= (served ? stretched(timers::kRebalanceAfter) : for_followers)) subscribe(best);
+  const HostTime due = *outbid_since_ + (served ? stretched(timers::kRebalanceAfter) : for_followers);
+  leaving_ = own_ && now >= due;
+  // A keep-alive with the warning leaves first.
+  if (now >= due + (own_ ? 2 * Duration(settings_.tick_us) : Duration::zero())) subscribe(best);
 }
 
 void Session::dial(HostTime now, Output& output) {

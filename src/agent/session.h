@@ -19,6 +19,8 @@ class Session {
 
   // Whether it has had a Table from the controller that it subscribes to, and so follows the ledger.
   [[nodiscard]] bool current() const { return stage_ == Stage::current; }
+  // It is changing controller.
+  [[nodiscard]] bool expects_table() const { return leaving_ || (had_table_ && served_ && !current()); }
 
   // Every message from a controller comes here first. Returns whether the agent should act on it, which leaves out
   // all but a rejection from the other controllers. Throws DecodeError if it is out of order.
@@ -70,6 +72,7 @@ class Session {
   std::uint64_t subscriptions_ = 0;
   bool had_table_ = false;
   bool cut_ = false;
+  bool leaving_ = false;                  // it subscribes elsewhere within two ticks
   bool served_ = false;                   // its own controller's offer stood at the last poll
   std::optional<HostTime> outbid_since_;  // another has had a better one since then
   HostTime next_beat_ = kLongAgo;

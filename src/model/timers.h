@@ -29,6 +29,8 @@ inline constexpr Duration kHoldFor = 5s;
 // when it has waited for that in vain.
 inline constexpr Duration kLongStall = 750ms;
 inline constexpr Duration kTableWait = 400ms;
+// An agent that is about to load a table warns its neighbours of a stall this long.
+inline constexpr Duration kTableStall = 50ms;
 
 static_assert(kDownAfter > kMaxLag, "a link that is down has surely lost frames");
 static_assert(kLongStall < kFailAfter, "an agent whose grants may have been freed asks for its table");

@@ -109,9 +109,23 @@ TEST_F(Sessions, LeavesASilentControllerAfterThreeHeartbeatsHoweverManyOthersAre
   controllers[(lost + 2) % 5].offer = Offer::follower;
   run(190ms);
   EXPECT_EQ(own(), lost);
-  run(120ms);
+  run(130ms);
   EXPECT_EQ(own(), (lost + 2) % 5);
   EXPECT_TRUE(session.current());
+}
+
+TEST_F(Sessions, ExpectsATableFromATickBeforeItMovesUntilItHasOneButNotWhileNobodyOffers) {
+  const std::uint32_t first = own();
+  all_offer(Offer::none);
+  run(1s);
+  EXPECT_FALSE(session.expects_table());
+  controllers[(first + 1) % 5].offer = Offer::follower;
+  for (int waited = 0; waited < 200 && !session.expects_table(); ++waited) run(1ms);
+  run(10ms);
+  EXPECT_EQ(own(), first);
+  run(20ms);
+  EXPECT_NE(own(), first);
+  EXPECT_FALSE(session.expects_table());
 }
 
 TEST_F(Sessions, AStallOfItsOwnOrOfAllControllersCostsNoTable) {
