@@ -44,5 +44,6 @@ The moves ride in the request's own Decide. So a stale condition or a key that h
 ## What the simulation and the long runs found
 
 - A chain that was moved for its memory stayed on its node, where its program is free beside its old grant. The ledger refused that for ever.
+- Binding a protected chain to the node of the job that it ejects made that node unavoidable, so it got no fallback.
 - Equal grants were taken for each other twice: a move to the same place, and a new grant that equalled one which had drained while the
   job waited for a thread.

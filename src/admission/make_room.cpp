@@ -104,7 +104,8 @@ class Search {
         continue;
       }
       Spec there = spec;
-      there.stages[longest].on = {way.node};
+      // Bound to one node, a chain would get no standby and need no fallback.
+      if (!spec.standby && spec.protection == Protection::none) there.stages[longest].on = {way.node};
       const Grants old = hollowmere::grants_of(*way.chain);
       Grants grants = [&] {
         const Unbooked left(planner_, old);

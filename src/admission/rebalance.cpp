@@ -94,6 +94,7 @@ class Round {
     const bool is_packed = cost_of(resources).holes >= holes + static_cast<double>(resources.size());
     exchange({}, present);
     if (is_packed || consider(chain, try_plan(planner_, *chain.spec)) || present.size() > 1) return;
+    if (chain.spec->protection != Protection::none) return;  // bound to its nodes, it would need no fallback
     Spec in_place = *chain.spec;
     auto stage = in_place.stages.begin();
     for (const Hop& hop : present.front()->hops) {
