@@ -85,7 +85,7 @@ def injected(cluster: Cluster, fault: Fault, kill: bool, leader: int) -> Iterato
     whole = [agent for agent in agents if set(agent["nodes"]) <= set(fault.nodes)]
     partly = [(agent, {"nodes": sorted(set(agent["nodes"]) & set(fault.nodes))}) for agent in agents
               if agent not in whole and set(agent["nodes"]) & set(fault.nodes)]
-    partly += [(next(agent for agent in agents if {link["a"], link["b"]} & set(agent["nodes"])), {"links": [link["id"]]})
+    partly += [(next(one for one in agents if {link["a"], link["b"]} & set(one["nodes"])), {"links": [link["id"]]})
                for link in fault.links]
     whole += [cluster.controller(leader)] if fault.kind == "leader" else []
     fault.at = time.monotonic()

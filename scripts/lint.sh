@@ -28,7 +28,7 @@ check() {
       MYPYPATH=tests/e2e:tests/faults:bench each '*.py' ':!tests' -- \
         -n 1 mypy --strict --follow-imports silent --cache-dir "$build/mypy"
       ;;
-    shell) each '*.sh' .ci/run packaging/debian -- shellcheck ;;
+    shell) each '*.sh' .ci/run packaging/debian ':!*/copyright' -- shellcheck ;;
     javascript)
       npm ci --prefix .ci --loglevel error --no-audit --no-fund &&
         each 'web/*.js' -- .ci/node_modules/.bin/eslint --config .ci/eslint.config.mjs --max-warnings 0

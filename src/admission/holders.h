@@ -15,7 +15,9 @@ class Holders {
   explicit Holders(const ledger::Tables& tables);
 
   [[nodiscard]] const ledger::Tables& tables() const { return tables_; }
-  [[nodiscard]] std::span<const Chain* const> in_any_order(ResourceIndex resource) const { return by_resource_[resource]; }
+  [[nodiscard]] std::span<const Chain* const> in_any_order(ResourceIndex resource) const {
+    return by_resource_[resource];
+  }
   // Those that take the most of it come first.
   [[nodiscard]] std::vector<const Chain*> of(ResourceIndex resource) const;
   // The resources that are held and that the spec could use, those nearest to its way first.

@@ -7,8 +7,8 @@
 
 #include "analysis/audit.h"
 #include "base/codec.h"
-#include "format/read.h"
 #include "controller/log_entry.h"
+#include "format/read.h"
 #include "legacy/convert.h"
 #include "legacy/upgrade.h"
 #include "replica/file.h"
