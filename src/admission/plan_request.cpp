@@ -6,28 +6,12 @@
 #include <random>
 
 #include "admission/edit.h"
+#include "admission/suggested.h"
 #include "admission/together.h"
-#include "analysis/proof.h"
 #include "model/protection.h"
 
 namespace hollowmere::admission {
 namespace {
-
-// A standby shares the phase of its twin, and none of its edge nodes.
-bool is_standby_of(const Grant& grant, const Grant& twin) {
-  return grant.release_us == twin.release_us && std::ranges::none_of(grant.hops, [&](const Hop& hop) {
-           return !is_link_resource(hop.resource) && std::ranges::count(twin.hops, hop.resource, &Hop::resource) > 0;
-         });
-}
-
-// Whether a client's grants are all that the spec asks for.
-bool are_proven(const Plant& plant, const Spec& spec, const Grants& grants) {
-  if (spec.protection != Protection::none || grants.size() != (spec.standby ? 2 : 1)) return false;
-  const auto proves = [&](const GrantPtr& grant) {
-    return !grant->cuts_frames && !grant->is_fallback() && !analysis::proof_fault(plant, spec, *grant);
-  };
-  return std::ranges::all_of(grants, proves) && (!spec.standby || is_standby_of(*grants[1], *grants[0]));
-}
 
 // One request's changes to a planner's bookings.
 class Attempt {
@@ -193,8 +177,8 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
     if (request.unchanged[index]) put->grants.clear();
     if (request.unchanged[index] || attempt.edit(*put, request.present[index])) continue;
     if (!std::exchange(put->keeps, {}).empty()) put->grants.clear();
-    Grants suggested = std::exchange(put->suggested.value, {});
-    if (put->grants.empty() && are_proven(*request.plant, *put->spec, suggested)) put->grants = std::move(suggested);
+    const Grants suggested = std::exchange(put->suggested.value, {});
+    if (put->grants.empty()) put->grants = accept_suggested(*request.plant, *put->spec, suggested);
     puts.push_back(put);
   }
   const bool placed = puts.size() == 1 ? attempt.place(*puts.front()) : attempt.place_together(puts);

@@ -34,14 +34,14 @@ ledger::Step read_step(const Field& field, const Plant& plant, bool atomic) {
     const Fields retire(field, {"op", "id", "if_match"});
     return ledger::Retire{std::string(retire.get("id").name()), read_if_match(retire)};
   }
-  const Fields put(field, {"op", "chain", "if_match", "interrupt", "grants"});
+  const Fields put(field, {"op", "chain", "if_match", "interrupt", "grants", "fallbacks"});
   if (atomic && put.flag("interrupt")) {
     put.get("interrupt").fail("is not allowed in an atomic changeover; retire the chain and then put it instead");
   }
   auto spec = std::make_shared<const Spec>(format::read_spec(put.get("chain"), plant));
   require_reachable(spec->id, "chain.id");
   ledger::Put step{std::move(spec), read_if_match(put), put.flag("interrupt")};
-  if (const auto grants = put.find("grants")) step.suggested.value = format::read_grants(*grants, plant, step.spec);
+  step.suggested.value = format::read_grants(put, plant, step.spec);
   return step;
 }
 

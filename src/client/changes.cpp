@@ -22,10 +22,12 @@ void set_spec(Change& change, const Field& field, const Plant& plant) {
 
 // They are only a suggestion, so those of another plant are dropped.
 void set_grants(Change& change, const Fields& fields, const Plant& plant) {
-  const auto listed = fields.find("grants");
   try {
-    if (listed && !format::read_grants(*listed, plant, change.spec).empty())
-      change.grants = boost::json::serialize(listed->value());
+    if (format::read_grants(fields, plant, change.spec).empty()) return;
+    for (const char* key : {"grants", "fallbacks"}) {
+      if (const auto listed = fields.find(key))
+        change.grants += std::string(",\"") + key + "\":" + boost::json::serialize(listed->value());
+    }
   } catch (const InputError&) {
     change.grants.clear();
   }
@@ -33,7 +35,7 @@ void set_grants(Change& change, const Fields& fields, const Plant& plant) {
 
 Change read_operation(const Field& field, const Plant& plant) {
   const bool puts = Fields(field).get("op").one_of({"put", "retire"}) == 0;
-  const Fields fields = puts ? Fields(field, {"op", "chain", "if_match", "interrupt", "grants", "at_ms"})
+  const Fields fields = puts ? Fields(field, {"op", "chain", "if_match", "interrupt", "grants", "fallbacks", "at_ms"})
                              : Fields(field, {"op", "id", "if_match", "at_ms"});
   if (const auto at = fields.find("at_ms"); at && at->number(0, 1e12) > 0)
     at->fail("is for `replay`, which keeps time");
@@ -105,7 +107,7 @@ std::string write_changeover(std::span<const Change> changes, bool atomic, const
       text += "\n{\"op\":\"put\",\"chain\":";
       format::write_spec(text, *change.spec, plant);
       if (change.interrupt) text += R"(,"interrupt":true)";
-      if (!change.grants.empty()) text += R"(,"grants":)" + change.grants;
+      text += change.grants;
     } else {
       text += "\n{\"op\":\"retire\",\"id\":";
       format::write_string(text, change.id);

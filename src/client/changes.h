@@ -17,7 +17,7 @@ struct Change {
   SpecPtr spec;  // null retires it
   std::optional<Revision> if_match;
   bool interrupt = false;
-  std::string grants;  // a list in JSON, of those that it had where the file was made; may be empty
+  std::string grants;  // the JSON members "grants" and "fallbacks" that it had where the file was made; may be empty
 };
 
 struct Changes {

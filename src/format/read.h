@@ -26,8 +26,9 @@ Layout read_layout(const Field& field);
 // A spec that was `admitted` earlier may allow nodes that have been removed since, or are now of another kind.
 Spec read_spec(const Field& field, const Plant& plant, std::string_view id = {}, bool admitted = false);
 Chain read_status(const Field& field, const Plant& plant);
-// Of a status's list of grants, the first that is neither old nor draining, and its standby. They are not proven.
-std::vector<GrantPtr> read_grants(const Field& field, const Plant& plant, const SpecPtr& spec);
+// Of a status's grants that are neither old nor draining: the first, its standby or second copy, and the fallbacks.
+// They are not proven.
+std::vector<GrantPtr> read_grants(const Fields& status, const Plant& plant, const SpecPtr& spec);
 Event read_event(const Field& field, const Plant& plant);
 NodeIndex read_node(const Field& field, const Plant& plant);
 LinkIndex read_link(const Field& field, const Plant& plant);

@@ -142,13 +142,15 @@ bool is_history(const Fields& status) {
 
 }  // namespace
 
-std::vector<GrantPtr> read_grants(const Field& field, const Plant& plant, const SpecPtr& spec) {
+std::vector<GrantPtr> read_grants(const Fields& status, const Plant& plant, const SpecPtr& spec) {
   Chain chain{.spec = spec, .generation = 1};
-  read_holdings(field, plant, chain, read_holding);
+  if (const auto listed = status.find("grants")) read_holdings(*listed, plant, chain, read_holding);
+  if (const auto listed = status.find("fallbacks")) read_holdings(*listed, plant, chain, read_fallback);
   std::vector<GrantPtr> grants;
   for (const Holding& holding : chain.grants) {
-    const bool is_present = holding.generation == chain.generation && holding.phase != Phase::draining;
-    if (is_present && grants.size() < (spec->standby ? 2 : 1)) grants.push_back(holding.grant);
+    if (holding.generation != chain.generation || holding.phase == Phase::draining) continue;
+    if (holding.grant->is_fallback() || grants.size() < (spec->standby || spec->protection == Protection::full ? 2 : 1))
+      grants.push_back(holding.grant);
   }
   return grants;
 }

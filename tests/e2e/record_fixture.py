@@ -23,8 +23,11 @@ def layout() -> harness.Json:
 
 
 def wait_settled(cluster: Cluster) -> None:
-    harness.wait_for(lambda: all(len(status["grants"]) == {"running": 1 + status["spec"].get("standby", False)}.get(
-        status["state"], 0) for status in cluster.get("/v1/ledger")["chains"]), "every old grant to be freed")
+    def is_settled(status: harness.Json) -> bool:
+        copies = 2 if status["spec"].get("standby") or status["spec"].get("protection") == "full" else 1
+        return len(status["grants"]) == (copies if status["state"] == "running" else 0)
+
+    harness.wait_for(lambda: all(map(is_settled, cluster.get("/v1/ledger")["chains"])), "every old grant to be freed")
 
 
 def churn(cluster: Cluster, tag: str, doomed: str) -> None:
@@ -32,6 +35,11 @@ def churn(cluster: Cluster, tag: str, doomed: str) -> None:
     cluster.put(chain(f"{tag}-twin", standby=True), wait="running")
     cluster.put(chain(f"{tag}-moved", release_us=250, priority=9), wait="running")
     cluster.put(chain(f"{tag}-moved", wcet_us=1500), wait="running")
+    model = chain(f"{tag}-protected", protection="full", survival_us=50_000, deadline_us=60_000)
+    model["stages"][0].update(program="surface", memory_mb=3000, wcet_us_on={"gpu": 800})
+    cluster.put(model, wait="running")
+    cluster.put({**model, "priority": 7})
+    cluster.put(chain(f"{tag}-camera", rate_hz=100, deadline_us=40_000), wait="running")
     cluster.put(chain(f"{tag}-pinned", on=[doomed]), wait="running")
     cluster.put(chain(f"{tag}-old"), wait="running")
     cluster.put(chain(f"{tag}-old", wcet_us=1200), wait="running", interrupt="true")

@@ -172,6 +172,24 @@ class Live(harness.TestCase):
             self.assertRegex(said, r"low-1(,| and) low-2: there is no room")
         self.assertEqual(cluster.status("high")["state"], "running")
 
+    def test_an_export_gets_its_own_protection_unless_a_part_of_that_is_missing(self):
+        cluster = self.start()
+        cluster.put(harness.chain("filler", on=["edge-1"], wcet_us=10_000))
+        cluster.put(harness.chain("safe", protection="full"), wait="running")
+        cluster.cli("retire", "filler")
+        before = cluster.status("safe")
+
+        def places(status):
+            return [grant["hops"] for grant in status["grants"] + status["fallbacks"]]
+        for whole in (True, False):
+            cluster.cli("retire", "safe")
+            harness.wait_for(lambda: not cluster.status("safe")["grants"], "an empty plant")
+            cluster.cli("apply", "-f", self.write("export.json", before if whole else {**before, "fallbacks": []}))
+            after = cluster.status("safe")
+            self.assertEqual(places(after) == places(before), whole)
+            self.assertEqual(after["exposed"], before["exposed"])
+            self.assertNotIn("protection_missing", after)
+
     def test_an_export_gets_its_own_grants_unless_they_prove_nothing(self):
         cluster, small = self.with_holes()
         export = cluster.cli_json("get")

@@ -1,0 +1,56 @@
+#include "admission/suggested.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "analysis/proof.h"
+#include "analysis/survival.h"
+#include "model/protection.h"
+
+namespace hollowmere::admission {
+namespace {
+
+bool shares_an_edge_node(const Grant& grant, const Grant& twin) {
+  return std::ranges::any_of(grant.hops, [&](const Hop& hop) {
+    return !is_link_resource(hop.resource) && std::ranges::count(twin.hops, hop.resource, &Hop::resource) > 0;
+  });
+}
+
+bool goes_with(const Plant& plant, const Spec& spec, const Grant& grant, const Grant& first) {
+  if (grant.release_us != first.release_us) return false;
+  if (!grant.is_fallback()) return !spec.standby || !shares_an_edge_node(grant, first);
+  const auto is_bypassed = [&](PartIndex part) { return uses(plant, first, part) && !uses(plant, grant, part); };
+  return spec.protection != Protection::none && common_hops(grant, first) >= grant.kept_at &&
+         std::ranges::is_sorted(grant.covers) && std::ranges::adjacent_find(grant.covers) == grant.covers.end() &&
+         std::ranges::all_of(grant.covers, is_bypassed);
+}
+
+// Each part that they do not survive must be one that nothing could.
+std::vector<GrantPtr> if_protected(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants) {
+  std::vector<const Grant*> all;
+  std::ranges::transform(grants, std::back_inserter(all), &GrantPtr::get);
+  const std::vector<PartIndex> missing = exposure_of(plant, spec, all).missing;
+  if (std::ranges::any_of(missing, [&](PartIndex part) { return analysis::has_way_around(plant, spec, part); }))
+    return {};
+  std::vector<GrantPtr> marked;
+  for (const GrantPtr& grant : grants) {
+    Grant copy = *grant;
+    copy.unavoidable = missing;
+    marked.push_back(std::make_shared<const Grant>(std::move(copy)));
+  }
+  return marked;
+}
+
+}  // namespace
+
+std::vector<GrantPtr> accept_suggested(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants) {
+  const std::size_t least = spec.standby ? 2 : 1;
+  if (grants.size() < least || grants[least - 1]->is_fallback()) return {};
+  for (const GrantPtr& grant : grants) {
+    if (grant->cuts_frames || analysis::proof_fault(plant, spec, *grant)) return {};
+    if (grant != grants.front() && !goes_with(plant, spec, *grant, *grants.front())) return {};
+  }
+  return spec.protection == Protection::none ? grants : if_protected(plant, spec, grants);
+}
+
+}  // namespace hollowmere::admission
