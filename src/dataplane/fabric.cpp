@@ -96,6 +96,11 @@ void Fabric::set_ports(const protocol::Slice& slice, const Moment& now) {
   }
 }
 
+void Fabric::reset_meters() {
+  for (auto& [index, node] : nodes_) node.lanes = {};
+  for (Port* port : port_order_) port->bytes = {};
+}
+
 Port* Fabric::port_to(const Channel& channel, LinkIndex link) {
   const auto found = outer_ports_.find(link);
   return found != outer_ports_.end() && found->second->channel == &channel ? found->second : nullptr;

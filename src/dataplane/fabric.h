@@ -53,6 +53,9 @@ class Fabric {
   // Not for a cut. Throws InputError, and changes nothing.
   void inject(const Fault& fault);
 
+  // After a step of the clock, slots that were used may come again.
+  void reset_meters();
+
   // Puts a record on the link. Returns whether it is now at the twin, which the caller must hand it to.
   template <class Record>
   bool send(Port& port, const Record& record, Micros now) {

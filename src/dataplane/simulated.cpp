@@ -132,6 +132,7 @@ void SimulatedDataplane::on_datagram(std::string_view from, std::string_view byt
 
 void SimulatedDataplane::on_clock_step(Micros before_us, const Moment& now) {
   take_in();
+  fabric_.reset_meters();
   forwarder_.restart(now);
   sinks_.step(before_us, now.plant);
 }

@@ -416,6 +416,17 @@ TEST_P(Frames, CountingGoesOnAfterPlantTimeSteps) {
   EXPECT_LT(missed(rig.delivery()), 30);
 }
 
+TEST_P(Frames, SlotsThatAStepRepeatsAreFreeAgain) {
+  rig.admit({});
+  for (int step = 0; step < 10; ++step) {
+    rig.run(503 * kMs);
+    rig.plant_offset -= 110 * kMs;
+  }
+  rig.run(kSecond);
+  EXPECT_EQ(rig.delivery().no_grant, 0);
+  EXPECT_GT(rig.delivery().on_time, 470);
+}
+
 // Until the move takes over, only the old grant's frames are due. The new one's neither stand in nor count as well.
 TEST(Move, WithNoControllerOneWhoseOldPathFailsCountsEachCycleOnce) {
   Rig rig;

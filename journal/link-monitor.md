@@ -1,0 +1,78 @@
+# Measuring a link instead of being told about it
+
+## The problem
+
+A check from outside found three things that the old watcher could not see. With 300 ms of real delay, 0 of 3,200 cycles were on
+time and the link stayed healthy. With 20% and 5% of real loss, 92% and 99.6% were. And no clock was ever measured: the `skew`
+fault sent its own number to the neighbours. An injected silence was also told to the judge, so our tests took a path that no real
+crash takes.
+
+The cause was that the simulated plant and the control side shared their structs. They now meet at `dataplane.h`. The dataplane
+stamps keep-alives as a network card would, and drops or delays them for injected faults. The monitor knows no more than that.
+
+## Loss
+
+A lost datagram is asked for once, so a loss of p costs chains p(1 - (1 - p)²). That gives 7.2% at 20% and 0.5% at 5%, which
+matches what the check saw. The 0.1% that a chain may miss is used up at 2.2%.
+
+| Way to judge it | Verdict |
+|---|---|
+| Count the frames that are finally lost | Needs traffic, and at 5% sees one event in two seconds. Not built. |
+| A moving average against 2% | Worked out only: a window long enough to keep 1% quiet takes 5 s to find 5%. It is kept for display. |
+| **A leaky bucket: one for each gap, less 0.02 for each keep-alive, full at 8** | Chosen. By arithmetic 20% takes 0.5 s and 5% takes 2.7 s. In the test 1% stays up for 200 s, and its chain keeps the promise. |
+
+A gap counts once however long it is, or one cut cable would make a link degraded. A slow keep-alive goes into the same bucket.
+A repeated datagram comes without its keep-alives, which would otherwise hide the loss. The same bucket, with a slower leak, finds flaps.
+
+## Clocks
+
+This took most of the thought. Agents get their time from controllers, so their clocks differ by tens of microseconds on one
+machine and by milliseconds after an election. `clock_error_us` is 1.
+
+| Rule | Why not |
+|---|---|
+| The offset against `clock_error_us` | Every link fails. |
+| The offset against both agents' own uncertainty | Controllers disagree by up to 20 ms after an election, which no agent knows. |
+| Any jump of the raw offset | If a neighbour restarts during a skew, the end of the skew is the jump, and it never ends. |
+| **The offset may not grow, beyond drift and the corrections that both ends announce** | Chosen. A jump towards agreement is never a fault. |
+
+Two traps were found on paper. An echo that was measured before a correction would tighten the bound wrongly for good, so it travels
+without corrections. And on a busy host some keep-alives are slow enough to hide a skew, so a proven lead stands until a transit the
+other way disproves it. The socket had a third: it dated arrivals too early by the time between two readings of the clock. That had
+been harmless, and would now have looked like a skew.
+
+The price is resolution. With skews from 2 µs the drills missed 2 in 1,000 runs; from 300 µs none in 2,000, but a contest then hid
+one in a stall of 1.1 s, in which drift may explain 550 µs. The simulation now skews by 1 ms or more, and the live test by 0.5 ms instead of 3 µs.
+
+## What is left of the rules
+
+| | Before | Now |
+|---|---|---|
+| Rules | 14 | 9 |
+| Of those, for finding a silence or a flap | 13 | 6 |
+| Durations | 10 | 8, of which the monitor has 5 |
+
+Kept: awake ticks; patience from the second longest stall; telling the other end of deafness; a stall is no outage; a silence is
+dated at most 400 ms back; the newcomer's grace. New: the bucket for loss and delay; a keep-alive that is too late does not count;
+the clock rule, in place of the injected number. Gone: back-dating after a stall, the foreseen stall, skipping patience when told of
+deafness, `content`, bundles, `going_deaf`, marks at the ages of a verdict, `mute`, and the waking of a restored node.
+So the target of half is met for what the old watcher did, and missed with what is new. The durations are the most lag, the most
+patience, the fade of stalls, the grace, the flap window, the hold, the long stall and the wait for a table.
+
+I also tried to drop the date that a deaf end sends, and to stop the awake clock while an agent waits for its table. Together they
+failed 6 drills of 400, each a deaf agent on a machine that had stood still. Both are back.
+
+## What it costs
+
+A session for each link replaced the bundles. Two agents that carry the steelworks need 0.82, 0.70 and 0.75 cores, against 0.58,
+0.58 and 0.69 for the last release (`bench/agent_cpu.py`, in turns, on a busy machine). That also includes whole frames.
+One area as 52 processes needs 0.8 before and after.
+
+Detection is as quick as it was. In two pairs of runs on one area at a load of 56 to 80, `displaced` came after 43 and 45 ms (p50,
+an edge node) against 43 and 44. The outage was one cycle longer for nodes and links and two for a switch. That time went
+into planning and starting, which were rebuilt at the same time, and I did not find out how much of it was the load.
+
+## Prefetching stays
+
+Measured by itself, with the line of twelve and the batches taken out too: 0.82, 0.84 and 0.75 cores with it, and 1.40, 1.25 and 1.32
+without. I had expected to delete it. It saves 39%, which decides whether the steelworks fits on two cores.
