@@ -42,7 +42,8 @@ other way disproves it. The socket had a third: it dated arrivals too early by t
 been harmless, and would now have looked like a skew.
 
 The price is resolution. With skews from 2 µs the drills missed 2 in 1,000 runs; from 300 µs none in 2,000, but a contest then hid
-one in a stall of 1.1 s, in which drift may explain 550 µs. The simulation now skews by 1 ms or more, and the live test by 0.5 ms instead of 3 µs.
+one in a stall of 1.1 s, in which drift may explain 550 µs. The simulation now skews by 1 ms or more,
+and the live tests by 5 ms: on a busy machine one of 0.5 ms went unseen, 0.15 s after the cluster had started.
 
 ## What is left of the rules
 

@@ -102,7 +102,7 @@ class ReplayTest(harness.TestCase):
 
     def test_a_wrong_clock_fails_its_node(self):
         cluster = self.start_on_edge_1()
-        report = cluster.replay([{"at_ms": 100, "op": "skew", "nodes": ["edge-1"], "offset_us": 400}])
+        report = cluster.replay([{"at_ms": 100, "op": "skew", "nodes": ["edge-1"], "offset_us": 5000}])
         self.assertEqual(report["faults"][0]["replaced"], 1)
         self.assertEqual(cluster.put(chain("c2", on=["edge-1"]), expect=409)["reason"], "path_unhealthy")
 

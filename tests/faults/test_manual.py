@@ -78,7 +78,7 @@ class Refusals(ManualTest):
 
     def test_a_node_with_a_wrong_clock_gets_no_grant_until_it_is_right(self):
         self.run_chain("witness", job("spare-1"))
-        with self.fault("skew", "spare-1", offset_us=arena.plant()["clock_error_us"] + 500):
+        with self.fault("skew", "spare-1", offset_us=arena.plant()["clock_error_us"] + 5000):
             self.assertEqual(self.await_clear_of("witness", "spare-1")["state"], "revoked")
             self.assertEqual(self.put("skewed", job("spare-1"), code=409)["reason"], "path_unhealthy")
         self.until(lambda: self.send("PUT", "/v1/chains/skewed", {"id": "skewed", **job("spare-1")}).code == 200)

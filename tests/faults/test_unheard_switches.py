@@ -45,4 +45,4 @@ class DeviceWithASecondLink(ManualTest):
         self.assert_its_chain_outlives(self.told("rack-a", "silence", links=[SECOND_LINK["id"]]))
 
     def test_the_switch_behind_it_has_a_wrong_clock(self):
-        self.assert_its_chain_outlives(self.fault("skew", "rack-a", offset_us=500))
+        self.assert_its_chain_outlives(self.fault("skew", "rack-a", offset_us=5000))
