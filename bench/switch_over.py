@@ -3,8 +3,9 @@
 
     hollowmere generate /tmp/works && bench/switch_over.py /tmp/works edge:10 link:4 switch:2
 
-It first counts the frames that are switched for no fault, and the agents' processor time. Then, for each kind of fault
-and class of deadline, it prints how many chains lost each number of cycles, and how many lost more than their status's
+It first counts the frames that are switched for no fault, and the agents' processor time. Then, for each fault it prints
+all misses by cause: much `host_lag` means that the machine has not kept up. For each kind of fault and class of
+deadline it prints how many chains lost each number of cycles, and how many lost more than their status's
 gap_us. Misses from jitter are left out, and so are chains that are exposed to the part.
 """
 from __future__ import annotations
@@ -76,6 +77,10 @@ def strike(cluster: Cluster, fault: Fault, cycle_us: int, losses: dict[str, Coun
     cluster.wait_ready()
     time.sleep(REST_S)
     after = delivery(cluster, cluster.leader())
+    causes = {cause: sum(row["missed"][cause] - before[name]["missed"][cause]
+                         for name, row in after.items() if name in before)
+              for cause in ("no_grant", "host_lag", "lost")}
+    print(fault.kind, *fault.nodes, causes, f"load {os.getloadavg()[0]:.0f}", flush=True)
     parts = {*fault.nodes, *(link["id"] for link in fault.links)}
     for status in statuses:
         if status["state"] != "running" or parts & {*status["exposed"]["nodes"], *status["exposed"]["links"]}:
