@@ -3,7 +3,7 @@
 
     hollowmere generate /tmp/works && bench/switch_over.py /tmp/works edge:10 link:4 switch:2
 
-It first counts the frames that are switched for no fault, and the agents' processor time. Then, for each fault it prints
+It first counts the frames that are switched for no fault, and the agents' processor time. For each fault it prints
 all misses by cause: much `host_lag` means that the machine has not kept up. For each kind of fault and class of
 deadline it prints how many chains lost each number of cycles, and how many lost more than their status's
 gap_us. Misses from jitter are left out, and so are chains that are exposed to the part.
