@@ -39,7 +39,7 @@ def main() -> None:
         took_s = time.monotonic() - began
         summary = cluster.get("/v1/cluster")
         print(json.dumps({"replay_s": round(took_s, 1), "load": report["load"], "chains": summary["chains"],
-                          "shortfalls": {row["kind"]: row["count"] for row in summary["shortfalls"]},
+                          "attention": [row["message"] for row in summary["attention"]],
                           "peak_mib": [peak_mib(process["pid"]) for process in cluster.manifest["controllers"]]}))
 
 

@@ -34,3 +34,16 @@ give its two ends.
 
 The page's files are served without a token, which the API's rule does not otherwise allow. A browser cannot send the
 header when it opens an address, and the files hold no data.
+
+## Changing the page in place
+
+Each redraw replaced a panel's elements, so the focus was lost, and so was a click whose press and release fell on either side of one.
+Putting the focus back afterwards would have mended only the first. `patch.js` now changes the elements that are there, and matches
+links by their target, so that Enter never opens something other than what had the focus.
+
+## A failover's gap
+
+The second guess at the gap came from the ledger too: from when the failed part was last heard until the first release on the new
+grant. Against the sinks, on 12 chains of one paused node, it said 111 to 120 ms where they had missed 5 or 6 cycles of 10 ms. So the
+gap is now the difference between two readings of the sinks' counts, and the ledger's figure stands in, marked, only until then.
+A miss from another cause between the same two readings is counted with it.

@@ -2,6 +2,7 @@ set(documents share/doc/hollowmere)
 install(TARGETS hollowmere DESTINATION bin)
 install(FILES systemd/hollowmere-controller.service systemd/hollowmere-agent.service DESTINATION lib/systemd/system)
 install(FILES systemd/hollowmere.sysusers DESTINATION lib/sysusers.d RENAME hollowmere.conf)
+install(FILES prometheus/alerts.yml DESTINATION share/hollowmere)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION ${documents})
 install(DIRECTORY ../docs ../examples DESTINATION ${documents} USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 

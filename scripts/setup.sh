@@ -7,7 +7,7 @@ declare -A packages=(
   [build]="g++ cmake ninja-build ccache mold libraft-dev libuv1-dev liblz4-dev libboost-json-dev
            libyaml-cpp-dev libsqlite3-dev libxxhash-dev libssl-dev zlib1g-dev libzstd-dev libabsl-dev libfmt-dev libcli11-dev
            libjemalloc-dev libprotozero-dev libgtest-dev libgmock-dev librapidcheck-dev python3"
-  [test]="chromium chromium-driver curl iproute2"
+  [test]="chromium chromium-driver curl iproute2 promtool"
   [lint]="git clang-format-16 clang-tidy-16 flake8 mypy shellcheck npm"
   [package]="dpkg-dev file"
 )
@@ -116,6 +116,7 @@ for name in "${wanted[@]}"; do
       has_raft && continue
       [[ $debian == 12 ]] && needs_backports=true && continue
       ;;
+    12:promtool) name=prometheus ;;
     12:zlib1g-dev | 12:libzstd-dev) continue ;; # only the OpenSSL of Debian 13 needs them
     13:clang-*-16) fail "the linters are those of LLVM 16, which only Debian 12 has" ;;
   esac

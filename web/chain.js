@@ -1,7 +1,7 @@
 // One chain: where its deadline goes, and the chances that each hop has.
 
 import { get } from "./api.js";
-import { address, badge, facts, heading, html, key, link, note, svg } from "./dom.js";
+import { address, badge, facts, heading, html, key, link, note, svg, table } from "./dom.js";
 import { count, duration, odds, plural, ticks } from "./words.js";
 
 const WIDTH = 900;
@@ -61,6 +61,14 @@ function drawTimeline(chain, grant) {
     svg("text", { class: "middle", x: RIGHT, y: -5 }, "deadline"));
 }
 
+function drawTimes(grant) {
+  const row = (hop, index) => [index,
+    "link" in hop ? link("link", hop.link, `${hop.from} → ${hop.to}`) : link("node", hop.node, `compute on ${hop.node}`),
+    ...[hop.wait_us, hop.service_us, hop.delay_us, hop.jitter_us].map(duration), count(hop.chances)];
+  return html("details", {}, html("summary", {}, "Each hop's times"),
+    table(["Hop", "Wait", "Send or compute", "Delay", "Jitter", "Chances"], grant.hops.map(row)));
+}
+
 const ROLES = { first: "Grant", standby: "Standby", second_copy: "Second copy" };
 
 const partsOf = ({ nodes, links }) => [...nodes.map((id) => link("node", id)), ...links.map((id) => link("link", id))]
@@ -77,6 +85,7 @@ function drawGrant(chain, grant, title) {
       ...["send", "compute", "jitter", "wait", "slack"].map((kind) => [kind, `${kind} ${total(kind)}`]),
       ["chance", "other reserved chances"],
     ]),
+    drawTimes(grant),
   ];
 }
 

@@ -1,5 +1,8 @@
 // Builds elements. A string is always text, never markup.
 
+import { patch } from "./patch.js";
+import { count } from "./words.js";
+
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...present(children));
@@ -16,14 +19,14 @@ export const svg = (tag, attributes = {}, ...children) =>
 
 export const byId = (id) => document.getElementById(id);
 
-const shown = new WeakMap();
+let shown = new WeakMap();
 
-// Fills the element with draw(data), unless it shows that already: drawing again would undo a selection or a click.
+// Makes the element show draw(data), unless it does already.
 export function show(element, data, draw) {
   const text = JSON.stringify(data);
   if (shown.get(element) === text) return;
   shown.set(element, text);
-  element.replaceChildren(...present([draw(data)]));
+  patch(element, [...html("div", {}, draw(data)).childNodes]);
 }
 
 export const address = (kind, id) => `#${new URLSearchParams({ [kind]: id })}`;
@@ -41,14 +44,31 @@ export const facts = (entries) =>
 export const heading = (kind, id, ...more) =>
   html("h2", {}, html("small", {}, kind), html("bdi", {}, id), more, html("a", { href: "#", class: "close" }, "Close"));
 
+// Each row is a key that tells it from the others, and then its cells.
+export const table = (headings, rows) => html("table", {},
+  html("thead", {}, html("tr", {}, headings.map((text) => html("th", { scope: "col" }, text)))),
+  html("tbody", {}, rows.map(([name, ...cells]) => html("tr", { "data-key": name }, cells.map((cell) => html("td", {}, cell))))));
+
 export function meter(share) {
   const bar = html("i");
   bar.style.width = `${100 * share}%`;
   return html("span", { class: "meter" }, bar);
 }
 
-// The first of many items, and how many more there are.
-export const some = (items, most, draw) => [
-  items.slice(0, most).map(draw),
-  items.length > most && html("span", { class: "note" }, `and ${items.length - most} more`),
-];
+// A long list is cut short, with a button that lengthens it.
+const GROWTH = 4;
+const growths = new Map();
+
+export const limitOf = (list, first) => first * (growths.get(list) ?? 1);
+export const forgetLimits = () => growths.clear();
+
+export function lengthen(list) {
+  growths.set(list, limitOf(list, GROWTH));
+  shown = new WeakMap();
+}
+
+export const more = (list, hidden) =>
+  hidden > 0 && html("button", { class: "more", "data-key": list }, `Show more (${count(hidden)} left)`);
+
+export const some = (list, items, first, draw) =>
+  [items.slice(0, limitOf(list, first)).map(draw), more(list, items.length - limitOf(list, first))];

@@ -1,33 +1,69 @@
-// Chains found by state or by the start of their id.
+// Chains by their state or their problem, parts that are out of service, and searches.
 
+import { dateRefusals, drawRefusal } from "./activity.js";
 import { Refused, get } from "./api.js";
-import { address, badge, heading, html, link, note } from "./dom.js";
-import { count, duration, plural } from "./words.js";
+import { address, badge, heading, html, limitOf, link, more, note, partLink, some, table } from "./dom.js";
+import { drawPartRow, worstFirst } from "./status.js";
+import { duration, plural } from "./words.js";
 
 const SHOWN = 100;
+const KEPT_REFUSALS = 1000;
 
-const drawChain = ({ id, state, spec, message }) => html("div", { class: "row" },
-  link("chain", id), badge(state),
-  html("span", { class: "note" }, message ?? `${spec.source} → ${spec.sink} in ${duration(spec.deadline_us)}`));
+async function loadChains(filter) {
+  const { total, chains } = await get(`chains?${new URLSearchParams({ ...filter, limit: limitOf("chains", SHOWN) })}`);
+  return { total, chains };
+}
+
+const drawChains = ({ total, chains }) => total > 0 && [
+  table(["Chain", "State", "Details"], chains.map(({ id, state, spec, message }) => [id, link("chain", id), badge(state),
+    html("span", { class: "note" }, message ?? `${spec.source} → ${spec.sink} in ${duration(spec.deadline_us)}`)])),
+  more("chains", total - chains.length),
+];
 
 const viewBy = (filter, title) => ({
-  async load(value) {
-    const { total, chains } = await get(`chains?${new URLSearchParams({ [filter]: value, limit: SHOWN })}`);
-    return { value, total, chains };
-  },
-  draw: ({ value, total, chains }) => [
-    heading(title, value),
-    note(total > SHOWN ? `The first ${SHOWN} of ${count(total)} chains.` : `${plural(total, "chain")}.`),
-    html("div", { class: "scroll" }, chains.map(drawChain)),
-  ],
+  load: async (value) => ({ value, ...(await loadChains({ [filter]: value })) }),
+  draw: (found) => [heading(title, found.value.replaceAll("_", " ")), note(`${plural(found.total, "chain")}.`), drawChains(found)],
 });
 
 export const stateView = viewBy("state", "Chains in the state");
-export const prefixView = viewBy("prefix", "Chains whose id begins with");
+export const problemView = viewBy("problem", "Chains that are");
 
-// Where a search leads: to whatever has exactly that id, or else to the chains that begin with it.
+export const partsView = {
+  load: async () => worstFirst((await get("cluster")).parts),
+  draw: (parts) => [heading("Out of service", plural(parts.length, "part")), some("parts", parts, SHOWN, drawPartRow)],
+};
+
+const section = (noun, total, body) => total > 0 && html("div", { "data-key": noun }, html("h3", {}, plural(total, noun)), body);
+const chips = (noun, items, draw) => section(noun, items.length, html("div", { class: "chips" }, some(noun, items, SHOWN, draw)));
+
+export const searchView = {
+  async load(text) {
+    const [found, { parts }, { zones }, { refusals }] = await Promise.all([loadChains({ contains: text }),
+      get(`parts?${new URLSearchParams({ contains: text })}`), get("zones"), get(`activity?limit=${KEPT_REFUSALS}`)]);
+    const matches = (name) => name.toLowerCase().includes(text.toLowerCase());
+    return {
+      text,
+      found,
+      parts,
+      zones: zones.map(({ name }) => name).filter(matches),
+      refusals: dateRefusals(refusals).filter(({ id }) => matches(id)),
+    };
+  },
+  draw: ({ text, found, parts, zones, refusals }) => [
+    heading("Names that contain", text),
+    found.total + parts.length + zones.length + refusals.length === 0 && note("No chain, node, link, zone or refusal."),
+    chips("zone", zones, (name) => link("zone", name)),
+    chips("node", parts.filter((part) => "node" in part), partLink),
+    chips("link", parts.filter((part) => "link" in part), partLink),
+    section("chain", found.total, drawChains(found)),
+    section("refusal", refusals.length, some("refusals", refusals, SHOWN, drawRefusal)),
+  ],
+};
+
+// Where a search leads: to whatever has exactly that id, or else to all whose names contain it.
 export async function find(id) {
-  for (const kind of ["chain", "node", "link"]) {
+  // A browser takes these two out of a path.
+  for (const kind of [".", ".."].includes(id) ? [] : ["chain", "node", "link"]) {
     try {
       await get(`${kind}s/${encodeURIComponent(id)}`);
       return address(kind, id);
@@ -35,5 +71,5 @@ export async function find(id) {
       if (!(error instanceof Refused) || error.status !== 404) break;
     }
   }
-  return address("prefix", id);
+  return address("search", id);
 }

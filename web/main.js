@@ -1,15 +1,19 @@
 // Signs in, follows the URL's fragment, and keeps each panel up to date.
 
-import { showActivity } from "./activity.js";
+import { PREVIEWED, failoverView, refusalsView, showActivity } from "./activity.js";
 import { Refused, forgetToken, get, hasToken, keepToken } from "./api.js";
 import { chainView } from "./chain.js";
-import { byId, heading, html, show } from "./dom.js";
-import { find, prefixView, stateView } from "./lists.js";
+import { byId, forgetLimits, heading, html, lengthen, show } from "./dom.js";
+import { find, partsView, problemView, searchView, stateView } from "./lists.js";
 import { linkView, nodeView } from "./part.js";
-import { showAttention, showStatus, showVerdict } from "./status.js";
+import { showOutOfService, showSilence, showStatus } from "./status.js";
 import { showZones, zoneView } from "./zones.js";
 
-const VIEWS = { chain: chainView, node: nodeView, link: linkView, zone: zoneView, state: stateView, prefix: prefixView };
+const VIEWS = {
+  chain: chainView, node: nodeView, link: linkView, zone: zoneView, state: stateView, problem: problemView,
+  parts: partsView, search: searchView, failover: failoverView, refusals: refusalsView,
+};
+const PATIENCE_MS = 1200;
 const main = document.querySelector("main");
 
 function showSignIn(fault = "") {
@@ -17,26 +21,31 @@ function showSignIn(fault = "") {
   byId("sign-in").hidden = !wanted;
   byId("sign-in-fault").textContent = fault;
   byId("search").hidden = main.hidden = wanted;
+  if (wanted) byId("sign-in").elements.token.focus();
+}
+
+let answeredAt = null;
+let awaitedSince = null; // when the first question since the last answer was sent
+
+function checkForSilence() {
+  if (!hasToken() || awaitedSince === null || performance.now() - awaitedSince < PATIENCE_MS) return;
+  main.classList.add("stale");
+  showSilence(answeredAt === null ? null : performance.now() - answeredAt);
 }
 
 async function refreshActivity() {
-  try {
-    const activity = await get("activity");
-    main.classList.toggle("stale", activity.leader === null || activity.quarantined);
-    showStatus(activity);
-    showActivity(activity);
-  } catch (error) {
-    if (error.status === 401) throw error;
-    main.classList.add("stale");
-    showVerdict(["bad", "This controller does not answer: what you see is old"]);
-    throw error;
-  }
+  awaitedSince ??= performance.now();
+  const activity = await get(`activity?limit=${PREVIEWED}`);
+  [answeredAt, awaitedSince] = [performance.now(), null];
+  main.classList.toggle("stale", activity.leader === null || activity.quarantined);
+  showStatus(activity);
+  showActivity(activity);
 }
 
 async function refreshPlant() {
   const [zones, cluster] = await Promise.all([get("zones"), get("cluster")]);
   showZones(zones);
-  showAttention(cluster.parts);
+  showOutOfService(cluster.parts);
 }
 
 async function refreshDetail() {
@@ -45,10 +54,8 @@ async function refreshDetail() {
   const panel = byId("detail");
   const present = (data, draw) => {
     if (hash !== location.hash) return;
-    const scrolled = [...panel.querySelectorAll(".scroll")].map((list) => list.scrollTop);
     panel.hidden = false;
-    show(panel, [hash, data], () => draw(data));
-    panel.querySelectorAll(".scroll").forEach((list, index) => (list.scrollTop = scrolled[index] ?? 0));
+    show(panel, [hash, data], () => html("div", { "data-key": hash }, draw(data)));
   };
   if (kind === undefined) {
     panel.hidden = true;
@@ -69,6 +76,7 @@ async function attempt(refresh) {
   } catch (error) {
     if (error.status !== 401) return console.warn(error);
     forgetToken();
+    awaitedSince = null;
     showSignIn("The controller did not accept that token.");
   }
 }
@@ -100,19 +108,31 @@ function onSubmit(form, act) {
   });
 }
 
+const refreshAll = () => [refreshActivity, refreshPlant, refreshDetail].forEach(attempt);
+
 onSubmit("sign-in", (token) => {
   keepToken(token);
   showSignIn();
-  [refreshActivity, refreshPlant, refreshDetail].forEach(attempt);
+  refreshAll();
 });
 onSubmit("search", async (id) => (location.hash = await find(id)));
 addEventListener("hashchange", async () => {
   takeToken();
+  forgetLimits();
+  const focused = document.activeElement;
   await attempt(refreshDetail);
-  scrollTo(0, 0);
+  // The keyboard goes on in the panel that has opened, unless the reader has moved on meanwhile.
+  if (focused === document.activeElement) byId("detail").focus({ preventScroll: true });
+  byId("detail").hidden ? scrollTo(0, 0) : byId("detail").scrollIntoView({ block: "start" });
+});
+main.addEventListener("click", ({ target }) => {
+  if (!target.matches("button.more")) return;
+  lengthen(target.dataset.key);
+  refreshAll();
 });
 
 takeToken();
+setInterval(checkForSilence, 200);
 repeat(refreshActivity, 300);
 repeat(refreshPlant, 1000);
 repeat(refreshDetail, 2000);

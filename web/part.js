@@ -1,7 +1,7 @@
 // One node or link: its slots, and the chains that use it.
 
 import { get } from "./api.js";
-import { heading, html, link, note, some, svg } from "./dom.js";
+import { heading, html, key, link, note, some, svg } from "./dom.js";
 import { healthBadges } from "./status.js";
 import { count, duration, percent, plural, ticks } from "./words.js";
 
@@ -10,7 +10,7 @@ const HEIGHT = 90;
 const MARGIN = 44;
 const MOST_BARS = 400;
 
-function drawSlots({ slots, capacity }, slotUs, unit) {
+function drawSlots({ slots, reserve_slots: reserve, capacity }, slotUs, unit) {
   // Where slots share a bar it shows the fullest, since that is the one that refuses a chain.
   const perBar = Math.ceil(slots.length / MOST_BARS);
   const x = (slot) => MARGIN + ((WIDTH - 2 * MARGIN) * slot) / slots.length;
@@ -21,6 +21,8 @@ function drawSlots({ slots, capacity }, slotUs, unit) {
     const width = 0.86 * (x(slot + perBar) - x(slot));
     bars.push(svg("rect", { class: used === capacity ? "load5" : "load3", x: x(slot), y: HEIGHT - height, width, height },
       svg("title", {}, `Slot ${slot}, at ${duration(slot * slotUs)}: ${count(used)} of ${plural(capacity, unit)}`)));
+    const kept = (HEIGHT * reserve[slots.indexOf(used, slot)]) / (capacity || 1);
+    if (kept > 0) bars.push(svg("rect", { class: "reserve", x: x(slot), y: HEIGHT - height, width, height: kept }));
   }
   return svg("svg", { class: "chart", viewBox: `0 -6 ${WIDTH} ${HEIGHT + 26}`, role: "img", "aria-label": "Booked slots" },
     svg("rect", { class: "load0", x: MARGIN, width: WIDTH - 2 * MARGIN, height: HEIGHT }),
@@ -36,7 +38,12 @@ function drawResource(resource, slotUs) {
   const name = "link" in resource ? [link("node", resource.from), "→", link("node", resource.to)] : "Lanes";
   const summary = `${plural(resource.capacity, unit)} in each slot of ${duration(slotUs)}; ` +
     `${percent(resource.mean)} booked, ${percent(resource.peak)} in the fullest slot`;
-  return [html("h3", {}, name, html("small", {}, summary)), drawSlots(resource, slotUs, unit)];
+  return [
+    html("h3", {}, name, html("small", {}, summary)),
+    drawSlots(resource, slotUs, unit),
+    resource.reserve_slots.some((amount) => amount > 0) &&
+      key([["load3", "granted"], ["reserve", `reserve for fallbacks, ${percent(resource.reserve)}`]]),
+  ];
 }
 
 const KINDS = { edge: "Edge node", switch: "Switch", device: "Device", link: "Link" };
@@ -46,7 +53,7 @@ const draw = (part) => [
   part.resources.map((resource) => drawResource(resource, part.slot_us)),
   part.resources.length === 0 && note("It has no slots of its own: its links do."),
   html("h3", {}, `${plural(part.chains.length, "chain")} on it`),
-  html("div", { class: "chips" }, some(part.chains, 120, (id) => link("chain", id))),
+  html("div", { class: "chips" }, some("chains", part.chains, 120, (id) => link("chain", id))),
 ];
 
 const viewOf = (path) => ({

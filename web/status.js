@@ -1,9 +1,10 @@
-// The header and the row of figures.
+// The header, the row of figures, and what needs attention.
 
-import { badge, byId, html, partLink, show, some } from "./dom.js";
+import { address, badge, byId, html, link, note, partLink, show } from "./dom.js";
 import { count, plural } from "./words.js";
 
 const RATE_WINDOW_MS = 5000;
+const SHOWN_PARTS = 5;
 const samples = [];
 
 function revisionsPerSecond(revision) {
@@ -13,27 +14,34 @@ function revisionsPerSecond(revision) {
   return samples.length < 2 ? 0 : Math.round((1000 * (revision - samples[0].revision)) / (now - samples[0].now));
 }
 
-// The worst thing that is so.
-function verdictOn(cluster) {
-  if (cluster.quarantined) return ["warn", "This controller is catching up"];
-  if (cluster.leader === null) return ["bad", "No leader: nothing can be decided"];
-  const { displaced, revoked } = cluster.chains;
-  if (displaced > 0) return ["bad", `${plural(displaced, "chain")} being re-placed`];
-  if (revoked > 0) return ["bad", `${plural(revoked, "chain")} revoked`];
-  const short = cluster.shortfalls.find((shortfall) => shortfall.count > 0);
-  if (short) return ["warn", `${plural(short.count, "chain")} ${short.kind.replaceAll("_", " ")}: ${short.chains.join(", ")}`];
-  if (!cluster.ready) return ["warn", "Some nodes are down; no chain is displaced"];
-  if (cluster.controllers.some(({ health }) => health !== "healthy")) return ["warn", "A controller is down"];
-  return ["good", "All is well"];
+const levelOf = ({ urgent }) => (urgent ? "bad" : "warn");
+
+// The controller judges, and puts the worst first.
+function verdictOn({ attention: [worst, ...others] }) {
+  if (!worst) return ["good", "All is well"];
+  return [levelOf(worst), worst.message + (others.length > 0 ? `, and ${plural(others.length, "more problem")}` : "")];
 }
 
-export function showVerdict([level, text]) {
+function drawProblem(problem) {
+  const { subject, kind, message } = problem;
+  const href = { chain: address("problem", kind), node: address("parts", "all"), link: address("parts", "all") }[subject];
+  return html("li", { class: levelOf(problem), "data-key": `${subject} ${kind}` }, href ? html("a", { href }, message) : message);
+}
+
+function showVerdict([level, text]) {
   show(byId("verdict"), [level, text], () => html("span", { class: `verdict ${level}` }, text));
 }
 
 function drawController({ index, health, leads, here }) {
   const words = [health !== "healthy" ? health : leads ? "leader" : "follower", here && "this one"].filter(Boolean);
   return html("span", { class: `controller ${health}`, title: `Controller ${index}` }, `${index} ${words.join(", ")}`);
+}
+
+// Nothing that the controller last said is known to hold still.
+export function showSilence(ageMs) {
+  const age = ageMs === null ? "" : `: what you see is ${count(Math.round(ageMs / 1000))} s old`;
+  showVerdict(["bad", `This controller does not answer${age}`]);
+  show(byId("controllers"), null, () => null);
 }
 
 const drawFigure = ([name, value, level, href]) =>
@@ -45,30 +53,37 @@ export function showStatus(cluster) {
   const controllers = cluster.controllers.map(({ index, health }) =>
     ({ index, health, leads: index === cluster.leader, here: index === cluster.self }));
   show(byId("controllers"), controllers, (all) => all.map(drawController));
+  byId("problems").hidden = cluster.attention.length === 0;
+  show(byId("problems"), cluster.attention, (all) => [html("h2", {}, "Needs attention"), html("ul", {}, all.map(drawProblem))]);
   if (cluster.plant === null) return;
   const { name, nodes, links } = cluster.plant;
   show(byId("plant-name"), `${name} · ${plural(nodes, "node")} · ${plural(links, "link")}`, (text) => text);
   const figures = [
     ["chains running", cluster.chains.running, "", "#state=running"],
+    ["protected", cluster.protected_chains],
     ["being installed", cluster.chains.admitted, "", "#state=admitted"],
     ["displaced", cluster.chains.displaced, "bad", "#state=displaced"],
     ["revoked", cluster.chains.revoked, "bad", "#state=revoked"],
     ["revisions a second", revisionsPerSecond(cluster.revision)],
     ["ledger revision", cluster.revision],
   ];
-  const row = byId("figures");
-  figures.forEach((figure, index) => show(row.children[index] ?? row.appendChild(html("div")), figure, drawFigure));
+  show(byId("figures"), figures, () => figures.map(drawFigure));
 }
 
 export const healthBadges = ({ condition, mode }) =>
   [(condition !== "healthy" || mode === "open") && badge(condition), mode !== "open" && badge(mode)];
 
-export function showAttention(parts) {
-  byId("attention").hidden = parts.length === 0;
-  // A failed node explains the links around it, so nodes come first.
-  const ordered = parts.toSorted((a, b) => ("link" in a) - ("link" in b));
-  show(byId("attention"), ordered, () => [
+// A failed node explains the links around it.
+export const worstFirst = (parts) => parts.toSorted((a, b) => b.at_fault - a.at_fault || ("link" in a) - ("link" in b));
+
+export const drawPartRow = (part) =>
+  html("div", { class: "row", "data-key": part.link ?? part.node }, partLink(part), healthBadges(part));
+
+export function showOutOfService(parts) {
+  byId("out-of-service").hidden = parts.length === 0;
+  show(byId("out-of-service"), [worstFirst(parts).slice(0, SHOWN_PARTS), parts.length], ([first]) => [
     html("h2", {}, "Out of service", html("small", {}, plural(parts.length, "part"))),
-    some(ordered, 5, (part) => html("div", { class: "row" }, partLink(part), healthBadges(part))),
+    first.map(drawPartRow),
+    parts.length > SHOWN_PARTS && note(link("parts", "all", `All ${count(parts.length)}`)),
   ]);
 }

@@ -26,14 +26,18 @@ function drawEdges({ edge_percent: shares, edge_trouble: trouble }) {
 
 const gauge = (name, share) => html("div", { class: "gauge" }, html("span", {}, name), meter(share), percent(share));
 
+const fullnessOf = (zone) => Math.max(zone.lanes, zone.fullest_link);
+
 function drawZone(zone) {
-  const level = zone.unhealthy > 0 ? "alarm" : zone.cordoned > 0 ? "caution" : "";
-  const trouble = zone.unhealthy > 0 ? `${count(zone.unhealthy)} down` : zone.cordoned > 0 && `${zone.cordoned} closed`;
+  const level = zone.at_fault > 0 ? "alarm" : zone.cordoned > 0 ? "caution" : "";
+  const trouble = zone.at_fault > 0 ? `${count(zone.at_fault)} down` : zone.cordoned > 0 && `${zone.cordoned} closed`;
   const hasEdges = zone.edge_percent.length > 0;
-  return html("a", { class: `zone ${level}`, href: address("zone", zone.name) },
+  return html("a", { class: `zone ${level} ${zone.fullest ? "fullest" : ""}`, href: address("zone", zone.name) },
     html("h3", {}, html("bdi", {}, zone.name || "no zone"), html("small", {}, trouble || plural(zone.chains, "chain"))),
+    zone.fullest && html("span", { class: "badge admitted" }, "fullest"),
     hasEdges ? drawEdges(zone) : note("No edge nodes"),
     hasEdges && gauge("lanes", zone.lanes),
+    zone.reserve > 0 && gauge("reserve", zone.reserve),
     gauge("top link", zone.fullest_link));
 }
 
@@ -45,20 +49,23 @@ export function showZones({ zones }) {
   const grid = byId("zones");
   grid.classList.toggle("many", zones.length > MANY_ZONES);
   while (grid.children.length > zones.length) grid.lastChild.remove();
-  zones.forEach((zone, index) => show(grid.children[index] ?? grid.appendChild(html("div")), zone, drawZone));
+  const most = Math.max(...zones.map(fullnessOf));
+  const fullest = zones.length > 1 && most > 0 && zones.find((zone) => fullnessOf(zone) === most);
+  zones.forEach((zone, index) =>
+    show(grid.children[index] ?? grid.appendChild(html("div")), { ...zone, fullest: zone === fullest }, drawZone));
 }
 
 const inService = (part) => part.condition === "healthy" && part.mode === "open";
 
 function drawParts(title, parts) {
   const ordered = parts.toSorted((a, b) => inService(a) - inService(b) || b.mean - a.mean);
-  const drawPart = (part) => html("div", { class: "row" },
+  const drawPart = (part) => html("div", { class: "row", "data-key": part.link ?? part.node },
     partLink(part),
     part.kind === "link" && html("span", { class: "note" }, `${part.a} – ${part.b}`),
     !inService(part) && healthBadges(part),
     ["edge", "link"].includes(part.kind) && gauge("", part.mean));
   return html("div", {}, html("h3", {}, title, html("small", {}, count(parts.length))),
-    html("div", { class: "scroll" }, some(ordered, SHOWN_PARTS, drawPart)));
+    html("div", { class: "scroll" }, some(title, ordered, SHOWN_PARTS, drawPart)));
 }
 
 export const zoneView = {

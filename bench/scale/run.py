@@ -107,7 +107,7 @@ class Rows:
         with self.start_site(self.arguments.agents) as cluster:
             cluster.replay([event for event in events if event["at_ms"] == 0])
             time.sleep(10)  # the agents spread out
-            leader = cluster.cli_json("status")["leader"]
+            leader = cluster.cli_json("status", expect=None)["leader"]
             stalled, starved = (index for index in range(3) if index != leader)
             for task in Path(f"/proc/{cluster.manifest['controllers'][starved]['pid']}/task").iterdir():
                 os.sched_setaffinity(int(task.name), sorted(os.sched_getaffinity(0))[-2:])
@@ -131,7 +131,7 @@ class Rows:
             with harness.Cluster(folder, self.site.plant_file, count, self.arguments.agents, 0.01, tls=True) as cluster:
                 cluster.replay([event for event in self.site.events() if event["at_ms"] == 0])
                 time.sleep(15)  # the agents spread out
-                leader, manifest = cluster.cli_json("status")["leader"], cluster.manifest
+                leader, manifest = cluster.cli_json("status", expect=None)["leader"], cluster.manifest
                 followers = [one["pid"] for index, one in enumerate(manifest["controllers"]) if index != leader]
                 began = time.time()
                 for pid in followers[:count // 2]:

@@ -3,35 +3,51 @@
 #include <absl/container/flat_hash_map.h>
 #include <deque>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "api/json.h"
+#include "api/misses.h"
 #include "server/service.h"
 
 namespace hollowmere::api {
 
 // What has happened of late, in a size that does not grow with the rate of changes: the last revisions, this
-// controller's last refusals, and the last failovers. It reads the history only when asked. For any thread.
+// controller's last refusals, and the last failovers. For any thread.
 class Activity {
  public:
   void note_refusal(std::string id, RefusalPtr refusal, Revision revision);
 
+  // Gives the outages that are over the gaps that their sinks saw. Plant time is `offset_us` behind the misses' clock.
+  void measure(const server::Service& service, Revision revision, const RecentMisses& misses, Micros offset_us);
+
+  struct Wanted {
+    std::size_t limit = 100;         // of refusals, and of each failover's chains
+    std::optional<Micros> failover;  // only the one that began then
+  };
+
   // Catches up with the history as far as `revision`, and adds "events", "refusals" and "failovers".
-  void report(Object& out, const server::Service& service, Revision revision, const Plant& plant);
+  void report(Object& out, const server::Service& service, Revision revision, const Plant& plant, const Wanted& wanted);
 
  private:
   struct Refused {
     std::string id;
     RefusalPtr why;
     Revision revision = 0;
+    Micros noted_us = 0;  // on this host's clock
   };
   struct Outage {
-    std::string id;
+    SpecPtr spec;
     Micros from_us = 0;
     Micros to_us = kNever;
     State outcome = State::displaced;
+    Micros silent_us = 0;  // when the part that failed was last heard
+    GrantPtr before;
+    GrantPtr after;
+    std::optional<Micros> gap_us;  // from then until the first release on a new grant, unless it is measured
+    bool measured = false;
   };
   // Outages that began close together.
   struct Failover {
@@ -43,7 +59,8 @@ class Activity {
   void catch_up(const server::Service& service, Revision revision);
   void take(const Chain& chain);
   void begin_outage(const Chain& chain);
-  static void add_failover(Object& out, const Failover& failover, const Plant& plant);
+  static void add_outage(Object& out, const Outage& outage, const Plant& plant);
+  static void add_failover(Object& out, const Failover& failover, const Plant& plant, std::size_t limit);
 
   // Each list has the newest in front.
   std::mutex refusals_mutex_;  // its own, so that no decision waits for a report

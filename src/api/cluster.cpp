@@ -5,9 +5,10 @@
 #include <algorithm>
 #include <map>
 
+#include "api/attention.h"
+#include "api/counts.h"
 #include "api/parts.h"
 #include "api/routes.h"
-#include "api/shortfalls.h"
 
 namespace hollowmere::api {
 namespace {
@@ -54,7 +55,10 @@ void add_lists(Object& out, const Cluster& cluster, const ledger::Tables& tables
         .add("controller", row.controller)
         .add("health", name_of(row.controller ? row.worst : std::max(row.worst, Condition::unreachable)));
   });
-  out.objects("parts", parts_of_note(tables), [&](Object& entry, PartIndex part) { add_part(entry, tables, part); });
+  out.objects("parts", parts_of_note(tables), [&](Object& entry, PartIndex part) {
+    add_part(entry, tables, part);
+    entry.add("at_fault", is_at_fault(tables, part));
+  });
 }
 
 void add_ledger(Object& out, const ledger::Tables& tables) {
@@ -65,14 +69,29 @@ void add_ledger(Object& out, const ledger::Tables& tables) {
       .add("version", tables.plant_version)
       .add("nodes", std::ranges::count(plant.nodes(), false, &Node::removed))
       .add("links", std::ranges::count(plant.links(), false, &Link::removed));
-  out.objects("shortfalls", count_shortfalls(tables), [](Object& entry, const Shortfall& shortfall) {
-    entry.add("kind", shortfall.name).add("count", shortfall.count).list("chains", shortfall.first_ids);
+  std::size_t protected_chains = 0;
+  for_each_chain(tables, [&](const Chain& chain) {
+    protected_chains +=
+        chain.spec->protection != Protection::none && !chain.over() && !chain.protection_missing ? 1 : 0;
   });
+  out.add("protected_chains", protected_chains);
   const StateCounts counts = count_states(tables);
   Object chains(out.key("chains"));
   for (std::size_t state = 0; state < counts.size(); ++state) {
     chains.add(name_of(static_cast<State>(state)), counts[state]);
   }
+}
+
+void add_attention(Object& out, std::vector<Problem> problems) {
+  std::erase_if(problems, [](const Problem& problem) { return problem.count == 0; });
+  out.objects("attention", problems, [](Object& entry, const Problem& problem) {
+    entry.add("subject", problem.subject)
+        .add("kind", problem.kind)
+        .add("urgent", problem.urgent)
+        .add("count", problem.count)
+        .list("names", problem.names)
+        .add("message", problem.message());
+  });
 }
 
 }  // namespace
@@ -105,7 +124,7 @@ std::span<const NamedCounter> named_counters() {
   return kCounters;
 }
 
-void add_cluster_summary(Object& out, const controller::Reply& reply, const server::Service& service) {
+void add_cluster_summary(Object& out, const controller::Reply& reply, const Context& context) {
   const Cluster& cluster = *reply.cluster;
   out.add("leader", cluster.role.leader)
       .add("self", cluster.self)
@@ -114,7 +133,8 @@ void add_cluster_summary(Object& out, const controller::Reply& reply, const serv
       .add("ready", is_serving(cluster) && reply.view && all_nodes_answer(*reply.view))
       .add("plant_us", cluster.plant_us)
       .add("waiting", cluster.waiting);
-  if (cluster.role.quarantined) out.add("waiting_for", service.status().waiting_for);
+  if (cluster.role.quarantined) out.add("waiting_for", context.service.status().waiting_for);
+  add_attention(out, find_problems(reply, context.counts.misses()));
   if (reply.view) {
     add_ledger(out, *reply.view);
   } else {
@@ -134,7 +154,7 @@ void add_cluster_summary(Object& out, const controller::Reply& reply, const serv
 void get_cluster(Call& call) {
   call.ask(controller::ReadCluster{}, [](Call& call, controller::Reply& reply) {
     call.answer(json([&](Object& out) {
-      add_cluster_summary(out, reply, call.context.service);
+      add_cluster_summary(out, reply, call.context);
       if (reply.view) return add_lists(out, *reply.cluster, *reply.view);
       out.key("agents") += "[]";
       out.key("parts") += "[]";

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <utility>
 
+#include "api/call.h"
 #include "api/json.h"
-#include "server/service.h"
 
 namespace hollowmere::api {
 
@@ -25,6 +25,6 @@ struct NamedCounter {
 std::span<const NamedCounter> named_counters();
 
 // All that a ReadCluster's reply tells, but the lists that grow with the plant.
-void add_cluster_summary(Object& out, const controller::Reply& reply, const server::Service& service);
+void add_cluster_summary(Object& out, const controller::Reply& reply, const Context& context);
 
 }  // namespace hollowmere::api

@@ -1,6 +1,9 @@
 #include "api/counts.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "api/activity.h"
 
 namespace hollowmere::api {
 namespace {
@@ -8,6 +11,26 @@ namespace {
 // 0.6 s for the steelworks' 3,000 chains.
 constexpr Micros kKeptPerChain = 200;
 constexpr Micros kKeptAtMost = 10 * kSecond;
+// Each controller watches, so together they ask about as often as one caller may.
+constexpr Micros kWatchPausePerChain = 3 * kKeptPerChain;
+constexpr Micros kLeastWatchPause = 2 * kSecond;
+constexpr Micros kMostWatchPause = 30 * kSecond;
+
+// The pool stops before the context is destroyed, and then drops an answer that comes late.
+void ask(const Context& context, controller::Request question, std::function<void(const controller::Reply&)> then) {
+  context.service.call(std::move(question), [pool = context.pool, then = std::move(then)](controller::Reply reply) {
+    pool->post([then, reply = std::move(reply)] { then(reply); });
+  });
+}
+
+void measure_failovers(const Context& context) {
+  if (context.counts.misses()->empty()) return;
+  ask(context, controller::ReadCluster{}, [&context](const controller::Reply& reply) {
+    if (!reply.view || !reply.cluster->plant_us) return;
+    context.activity.measure(context.service, reply.view->revision, *context.counts.misses(),
+                             monotonic_now() - *reply.cluster->plant_us);
+  });
+}
 
 }  // namespace
 
@@ -20,6 +43,33 @@ void CountsCache::keep(std::shared_ptr<const Counts> counts) {
   const std::lock_guard lock(mutex_);
   good_until_us_ = monotonic_now() + std::min(kKeptAtMost, kKeptPerChain * std::ssize(counts->deliveries));
   counts_ = std::move(counts);
+}
+
+void CountsCache::note(std::vector<Delivery> deliveries) {
+  auto next = std::make_shared<RecentMisses>(*misses());
+  next->add(watched_, deliveries, monotonic_now());
+  watched_ = std::move(deliveries);
+  const std::lock_guard lock(mutex_);
+  misses_ = std::move(next);
+}
+
+std::shared_ptr<const RecentMisses> CountsCache::misses() {
+  const std::lock_guard lock(mutex_);
+  return misses_;
+}
+
+void watch_counts(const Context& context, std::size_t chains) {
+  const Micros pause = std::clamp(kWatchPausePerChain * static_cast<Micros>(chains), kLeastWatchPause, kMostWatchPause);
+  context.pool->post_after(pause, [&context, chains] {
+    ask(context, controller::ReadDelivery{}, [&context, chains](const controller::Reply& reply) {
+      if (reply.refusal) return watch_counts(context, chains);
+      std::vector<Delivery> deliveries = delivery::add_up(reply.tallies);
+      const std::size_t counted = deliveries.size();
+      context.counts.note(std::move(deliveries));
+      measure_failovers(context);
+      watch_counts(context, counted);
+    });
+  });
 }
 
 void with_recent_counts(Call& call, std::function<void(Call&, const Counts&)> then) {

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "api/call.h"
+#include "api/misses.h"
 
 namespace hollowmere::api {
 
@@ -21,11 +22,22 @@ class CountsCache {
   std::shared_ptr<const Counts> find();
   void keep(std::shared_ptr<const Counts> counts);
 
+  // Takes a reading for misses(). Only one thread at a time may.
+  void note(std::vector<Delivery> deliveries);
+  [[nodiscard]] std::shared_ptr<const RecentMisses> misses();
+
  private:
+  std::vector<Delivery> watched_;  // the last reading, which only note() uses
+
   std::mutex mutex_;
   std::shared_ptr<const Counts> counts_;
   Micros good_until_us_ = 0;
+  std::shared_ptr<const RecentMisses> misses_ = std::make_shared<const RecentMisses>();
 };
+
+// Reads the counts every few seconds from now on, so that a question about health never waits for an agent, and a
+// failover is measured though nobody is looking.
+void watch_counts(const Context& context, std::size_t chains = 0);
 
 // The counts may be a few seconds old on a large plant, or may be a refusal.
 void with_recent_counts(Call& call, std::function<void(Call&, const Counts&)> then);

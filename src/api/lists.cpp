@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "api/attention.h"
+#include "api/counts.h"
 #include "api/json.h"
 #include "api/pages.h"
 #include "api/parts.h"
@@ -33,7 +35,10 @@ std::vector<State> read_states(const Target& target) {
 class Filter {
  public:
   Filter(const Target& target, const Plant& plant)
-      : plant_(plant), states_(read_states(target)), prefix_(target.text("prefix").value_or("")) {
+      : plant_(plant),
+        states_(read_states(target)),
+        prefix_(target.text("prefix").value_or("")),
+        contained_(target.text("contains").value_or("")) {
     if (const auto id = target.text("source")) source_ = index_of_part(named_node(plant, *id, "source"));
     if (const auto id = target.text("sink")) sink_ = index_of_part(named_node(plant, *id, "sink"));
     if (const auto id = target.text("node")) places_.emplace_back(plant, std::vector{named_node(plant, *id, "node")});
@@ -44,8 +49,9 @@ class Filter {
   [[nodiscard]] bool passes(const Chain& chain) const {
     const Spec& spec = *chain.spec;
     return (states_.empty() || std::ranges::find(states_, chain.state) != states_.end()) &&
-           spec.id.starts_with(prefix_) && source_.value_or(spec.source) == spec.source &&
-           sink_.value_or(spec.sink) == spec.sink && std::ranges::all_of(places_, [&](const PartSet& place) {
+           spec.id.starts_with(prefix_) && has_in_name(spec.id, contained_) &&
+           source_.value_or(spec.source) == spec.source && sink_.value_or(spec.sink) == spec.sink &&
+           std::ranges::all_of(places_, [&](const PartSet& place) {
              return place.has(node_part(spec.source)) || place.has(node_part(spec.sink)) ||
                     place.carries(plant_, chain);
            });
@@ -55,6 +61,7 @@ class Filter {
   const Plant& plant_;
   std::vector<State> states_;
   std::string_view prefix_;
+  std::string_view contained_;
   std::optional<NodeIndex> source_;
   std::optional<NodeIndex> sink_;
   std::vector<PartSet> places_;
@@ -83,6 +90,16 @@ RollPtr roll_of(const ledger::Tables& tables, bool with_retired = false) {
   return std::make_shared<const Roll>(std::move(roll));
 }
 
+// Whether a chain has the problem also depends on the parts' health and the sinks' counts, which no roll keeps.
+RollPtr roll_with_problem(const Call& call, const ledger::Tables& tables, std::string_view kind) {
+  const std::vector<Shortfall> all = shortfalls(tables, call.context.counts.misses());
+  const auto wanted = std::ranges::find(all, kind, &Shortfall::kind);
+  if (wanted == all.end()) throw InputError("problem: no chain can have the problem " + format::quote(kind), "problem");
+  Roll roll{tables.revision, false, tables.plant, tables.sorted_chains()};
+  std::erase_if(roll.chains, [&](const ChainPtr& chain) { return !wanted->applies(*chain); });
+  return std::make_shared<const Roll>(std::move(roll));
+}
+
 void answer_page(Call& call, const RollPtr& roll, std::size_t start) {
   const std::uint64_t limit = call.target.number("limit").value_or(UINT64_MAX);
   if (limit == 0) throw InputError("limit: must be at least 1", "limit");
@@ -100,6 +117,7 @@ void answer_page(Call& call, const RollPtr& roll, std::size_t start) {
       next = fmt::format("{}-{}", roll->revision, position);
     }
   }
+  if (call.target.text("problem")) next.reset();
   if (next) call.context.pages.keep(roll);
   const std::size_t count = page.size();
   call.answer_list(
@@ -113,6 +131,12 @@ void answer_page(Call& call, const RollPtr& roll, std::size_t start) {
 
 void list_chains(Call& call) {
   const std::optional<Page> page = read_page(call.target);
+  if (call.target.text("problem")) {
+    if (page) throw InputError("page: a list by problem has one page; raise its limit", "page");
+    return call.with_ledger([](Call& call, const ledger::View& view) {
+      answer_page(call, roll_with_problem(call, *view, call.target.text("problem").value_or("")), 0);
+    });
+  }
   const bool with_retired = std::ranges::count(read_states(call.target), State::retired) > 0;
   if (const RollPtr kept = page ? call.context.pages.find(page->revision, with_retired) : nullptr) {
     return answer_page(call, kept, page->position);

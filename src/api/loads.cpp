@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 
+#include "api/attention.h"
 #include "api/parts.h"
 #include "api/routes.h"
 #include "api/survey.h"
@@ -16,7 +17,9 @@ namespace {
 
 double rounded(double share) { return std::round(share * 1000) / 1000; }
 
-void add_load(Object& out, Load load) { out.add("mean", rounded(load.mean)).add("peak", rounded(load.peak)); }
+void add_load(Object& out, Load load) {
+  out.add("mean", rounded(load.mean)).add("peak", rounded(load.peak)).add("reserve", rounded(load.reserve));
+}
 
 std::string_view kind_of(const Plant& plant, PartIndex part) {
   if (is_link_part(part)) return "link";
@@ -41,13 +44,16 @@ struct Zone {
   std::size_t links = 0;
   std::size_t chains = 0;
   std::size_t unhealthy = 0;
+  std::size_t at_fault = 0;
   std::size_t cordoned = 0;
   double lanes = 0;
   double booked_lanes = 0;
+  double reserve_lanes = 0;
   float fullest_link = 0;
 
   void count(const ledger::Tables& tables, const Survey& survey, PartIndex part) {
     unhealthy += tables.health[part].condition != Condition::healthy ? 1 : 0;
+    at_fault += is_at_fault(tables, part) ? 1 : 0;
     cordoned += tables.health[part].mode != Mode::open ? 1 : 0;
     if (is_link_part(part)) {
       ++links;
@@ -59,6 +65,7 @@ struct Zone {
     chains += survey.sources[index_of_part(part)];
     lanes += node.lanes;
     booked_lanes += static_cast<double>(survey.loads[part].mean) * node.lanes;
+    reserve_lanes += static_cast<double>(survey.loads[part].reserve) * node.lanes;
     if (node.kind == NodeKind::edge) edges.push_back(part);
   }
 };
@@ -68,8 +75,10 @@ void add_zone(Object& out, const Zone& zone, const ledger::Tables& tables, const
       .add("links", zone.links)
       .add("chains", zone.chains)
       .add("unhealthy", zone.unhealthy)
+      .add("at_fault", zone.at_fault)
       .add("cordoned", zone.cordoned)
       .add("lanes", rounded(zone.lanes > 0 ? zone.booked_lanes / zone.lanes : 0))
+      .add("reserve", rounded(zone.lanes > 0 ? zone.reserve_lanes / zone.lanes : 0))
       .add("fullest_link", rounded(zone.fullest_link))
       .list("edge_percent", zone.edges, [&](PartIndex part) { return std::lround(100 * survey.loads[part].mean); });
   Object troubled(out.key("edge_trouble"));
@@ -88,21 +97,34 @@ std::vector<ResourceIndex> resources_of(const Plant& plant, PartIndex part) {
   return {};
 }
 
-void add_slots(Object& out, const Plant& plant, PartIndex part, const std::vector<ChainPtr>& chains) {
-  std::map<ResourceIndex, std::vector<std::int64_t>> rows;
+using Rows = std::map<ResourceIndex, std::vector<std::int64_t>>;
+
+Rows rows_of(const Plant& plant, PartIndex part, std::span<const Grant* const> grants) {
+  Rows rows;
   for (const ResourceIndex resource : resources_of(plant, part)) rows[resource].resize(plant.timing().slots());
+  for_each_load(plant, grants, [&](ResourceIndex resource, std::span<const std::int64_t> slots) {
+    if (rows.contains(resource)) rows[resource].assign(slots.begin(), slots.end());
+  });
+  return rows;
+}
+
+void add_slots(Object& out, const Plant& plant, PartIndex part, const std::vector<ChainPtr>& chains) {
   std::vector<const Grant*> grants;
   for (const ChainPtr& chain : chains) {
     for (const Holding& holding : chain->grants) grants.push_back(holding.grant.get());
   }
-  for_each_load(plant, grants, [&](ResourceIndex resource, std::span<const std::int64_t> slots) {
-    if (rows.contains(resource)) rows[resource].assign(slots.begin(), slots.end());
-  });
+  const Rows rows = rows_of(plant, part, grants);
+  const Rows granted =
+      std::erase_if(grants, std::mem_fn(&Grant::is_fallback)) > 0 ? rows_of(plant, part, grants) : rows;
   out.objects("resources", rows, [&](Object& entry, const auto& row) {
+    const std::int32_t capacity = plant.capacity(row.first);
+    std::vector<std::int64_t> reserve;
+    std::ranges::transform(row.second, granted.at(row.first), std::back_inserter(reserve), std::minus());
+    Load load = load_of(row.second, capacity);
+    load.reserve = load_of(reserve, capacity).mean;
     add_resource(entry, plant, row.first);
-    entry.add("capacity", plant.capacity(row.first));
-    add_load(entry, load_of(row.second, plant.capacity(row.first)));
-    entry.list("slots", row.second);
+    add_load(entry.add("capacity", capacity), load);
+    entry.list("slots", row.second).list("reserve_slots", reserve);
   });
 }
 
@@ -143,12 +165,13 @@ void list_parts(Call& call) {
   call.with_ledger([](Call& call, const ledger::View& view) {
     const auto wanted = call.target.text("zone");
     if (wanted) named_zone(*view->plant, *wanted, "zone");
+    const std::string_view contained = call.target.text("contains").value_or("");
     std::vector<PartIndex> parts;
     for (PartIndex part = 0; part < view->plant->part_bound(); ++part) {
       if (!view->plant->has_part(part)) continue;
       bool inside = !wanted;
       for_each_zone_of(*view->plant, part, [&](const std::string& zone) { inside |= zone == wanted; });
-      if (inside) parts.push_back(part);
+      if (inside && has_in_name(view->plant->part_id(part), contained)) parts.push_back(part);
     }
     const auto survey = call.context.surveys.recent(*view);
     const std::size_t count = parts.size();

@@ -1,14 +1,15 @@
-// GET /metrics, in Prometheus's text format. Every label's value is one of our own words, never a user's text.
+// GET /metrics, in Prometheus's text format.
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
+#include "api/attention.h"
 #include "api/cluster.h"
 #include "api/counts.h"
 #include "api/parts.h"
 #include "api/routes.h"
-#include "api/shortfalls.h"
 #include "api/survey.h"
 
 namespace hollowmere::api {
@@ -60,7 +61,8 @@ class Exposition {
 
 template <class Value>
 std::string label(std::string_view name, const Value& value) {
-  return fmt::format("{}=\"{}\"", name, value);
+  return fmt::format("{}=\"{}\"", name,
+                     absl::StrReplaceAll(fmt::to_string(value), {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
 }
 
 void add_api(Exposition& out, const Tally& tally) {
@@ -108,8 +110,20 @@ void add_chains(Exposition& out, const ledger::Tables& tables) {
   for (std::size_t state = 0; state < counts.size(); ++state) {
     out.sample(counts[state], label("state", name_of(static_cast<State>(state))));
   }
-  for (const Shortfall& shortfall : count_shortfalls(tables))
-    out.gauge(fmt::format("chains_{}", shortfall.name), shortfall.meaning).sample(shortfall.count);
+}
+
+void add_attention(Exposition& out, const std::vector<Problem>& problems) {
+  const auto labels = [](const Problem& one) { return label("subject", one.subject) + "," + label("kind", one.kind); };
+  out.gauge("attention", "How many controllers, nodes, links or chains need attention, by the kind of problem.");
+  for (const Problem& problem : problems) out.sample(problem.count, labels(problem));
+  out.gauge("attention_for", fmt::format("1 for each of the first {} that have a problem.", Problem::kMostNames));
+  for (const Problem& problem : problems) {
+    for (const std::string& name : problem.names) out.sample(1, labels(problem) + "," + label("name", name));
+  }
+  const auto late = std::ranges::find(problems, "below_promise", &Problem::kind);
+  if (late == problems.end()) return;
+  out.gauge("chains_below_promise", "Chains on time in less than 99.9% of the last minutes' cycles.")
+      .sample(late->count);
 }
 
 void add_parts(Exposition& out, const ledger::Tables& tables, const Survey& survey) {
@@ -149,11 +163,7 @@ void add_parts(Exposition& out, const ledger::Tables& tables, const Survey& surv
 
 void add_delivery(Exposition& out, const Counts& reply) {
   Delivery all;
-  std::size_t late = 0;
-  for (const Delivery& chain : reply.deliveries) {
-    all.add(chain);
-    late += chain.cycles() >= kCyclesToJudgeAlone && !chain.keeps_promise() ? 1 : 0;
-  }
+  for (const Delivery& chain : reply.deliveries) all.add(chain);
   // A gauge, since a sink's counts go when its agent restarts or forgets a retired chain.
   out.gauge("cycles", "Cycles that the sinks have counted: on time, or missed for the cause given.")
       .sample(all.on_time, label("outcome", "on_time"))
@@ -161,7 +171,6 @@ void add_delivery(Exposition& out, const Counts& reply) {
       .sample(all.no_grant, label("outcome", "no_grant"))
       .sample(all.host_lag, label("outcome", "host_lag"))
       .sample(all.lost, label("outcome", "lost"));
-  out.gauge("chains_below_promise", "Chains on time in less than 99.9% of at least 10,000 cycles.").sample(late);
   out.gauge("agents_without_counts", "Agents that did not give their counts in time.").sample(reply.unheard_agents);
 }
 
@@ -173,6 +182,7 @@ void get_metrics(Call& call) {
     Exposition out;
     add_api(out, call.context.tally);
     add_controller(out, *reply.cluster, call.context.service.status());
+    add_attention(out, find_problems(reply, call.context.counts.misses()));
     if (reply.view) {
       add_chains(out, *reply.view);
       add_parts(out, *reply.view, *call.context.surveys.recent(*reply.view));

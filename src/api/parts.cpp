@@ -1,5 +1,6 @@
 #include "api/parts.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -34,6 +35,11 @@ std::vector<PartIndex> named_zone(const Plant& plant, std::string_view zone, std
   }
   if (parts.empty()) unknown("zone", zone, field);
   return parts;
+}
+
+bool has_in_name(std::string_view name, std::string_view wanted) {
+  const auto lower = [](char letter) { return absl::ascii_tolower(static_cast<unsigned char>(letter)); };
+  return wanted.empty() || !std::ranges::search(name, wanted, {}, lower, lower).empty();
 }
 
 PartSet::PartSet(const Plant& plant, const std::vector<PartIndex>& parts) : marked_(plant.part_bound()) {

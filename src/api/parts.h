@@ -16,6 +16,9 @@ PartIndex named_node(const Plant& plant, std::string_view id, std::string_view f
 PartIndex named_link(const Plant& plant, std::string_view id, std::string_view field);
 std::vector<PartIndex> named_zone(const Plant& plant, std::string_view zone, std::string_view field);
 
+// How people search: anywhere in the name, with no regard to the case of A to Z.
+bool has_in_name(std::string_view name, std::string_view wanted);
+
 class PartSet {
  public:
   PartSet(const Plant& plant, const std::vector<PartIndex>& parts);

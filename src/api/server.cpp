@@ -74,6 +74,7 @@ class Server::Parts : public http::Handler {
         feed_(service, tally_),
         context_{service, pool_, tally_, feed_, pages_, surveys_, counts_, activity_} {
     tidy();
+    watch_counts(context_);
   }
 
   ~Parts() override {

@@ -54,7 +54,12 @@ class Surveys::Books {
   }
 
   [[nodiscard]] Load load_of_part(PartIndex part) const {
-    const auto load = [&](ResourceIndex one) { return load_of(occupancy_.row(one), plant()->capacity(one)); };
+    const auto load = [&](ResourceIndex one) {
+      Load all = load_of(occupancy_.row(one), plant()->capacity(one));
+      if (const Reserve* kept = occupancy_.reserve(one))
+        all.reserve = load_of(kept->row(), plant()->capacity(one)).mean;
+      return all;
+    };
     const std::uint32_t index = index_of_part(part);
     if (!is_link_part(part)) return load(node_resource(index));
     return load(link_resource(index, false)).or_fuller(load(link_resource(index, true)));

@@ -14,8 +14,11 @@ namespace hollowmere::api {
 struct Load {
   float mean = 0;
   float peak = 0;
+  float reserve = 0;  // the part of the mean that is kept for fallbacks
 
-  [[nodiscard]] Load or_fuller(Load other) const { return {std::max(mean, other.mean), std::max(peak, other.peak)}; }
+  [[nodiscard]] Load or_fuller(Load other) const {
+    return {std::max(mean, other.mean), std::max(peak, other.peak), std::max(reserve, other.reserve)};
+  }
 };
 
 template <class Slots>

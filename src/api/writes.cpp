@@ -34,6 +34,21 @@ std::optional<Revision> wanted_revision(const Call& call) {
                    "If-None-Match");
 }
 
+std::vector<std::string> ids_of_steps(const controller::Write& write) {
+  std::vector<std::string> ids;
+  if (const auto* decision = std::get_if<ledger::Decide>(&write.command.action)) {
+    for (const ledger::Step& step : decision->steps) ids.emplace_back(id_of(step));
+  }
+  return ids;
+}
+
+// Empty if the refusal is of the whole changeover.
+std::string_view id_at_fault(const std::vector<std::string>& ids, const controller::Reply& reply) {
+  const auto fault = std::ranges::find_if(reply.results, [](const auto& result) { return result.refusal != nullptr; });
+  if (fault == reply.results.end() || reply.results.size() != ids.size()) return {};
+  return ids[fault - reply.results.begin()];
+}
+
 }  // namespace
 
 WriteOptions::WriteOptions(const Call& call) : key(call.request.idempotency_key), dry_run(call.target.flag("dry_run")) {
@@ -83,9 +98,11 @@ void decide(Call& call, controller::Write write, Call::OnReply then) {
   write.progress = call.progress;
   const bool counted = !write.dry_run;
   const bool timed = counted && !write.wait_running;
-  call.ask_anyway(std::move(write), [=, then = std::move(then), start = monotonic_now()](Call& call, auto& reply) {
+  auto ids = counted && call.id.empty() ? ids_of_steps(write) : std::vector<std::string>();
+  call.ask_anyway(std::move(write), [=, ids = std::move(ids), then = std::move(then), start = monotonic_now()](
+                                        Call& call, auto& reply) {
     Tally& tally = call.context.tally;
-    if (counted) count_decision(call.context, call.id, reply);
+    if (counted) count_decision(call.context, ids.empty() ? call.id : id_at_fault(ids, reply), reply);
     if (timed) {
       const Micros took = monotonic_now() - start;
       ++tally.decision_buckets[std::ranges::lower_bound(Tally::kDecisionBounds, took) - Tally::kDecisionBounds.begin()];

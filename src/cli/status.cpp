@@ -1,6 +1,5 @@
 #include <algorithm>
 #include <deque>
-#include <map>
 
 #include "cli/remote.h"
 #include "cli/terminal.h"
@@ -44,29 +43,8 @@ std::string role_of(const json::value& view) {
 // What is wrong, as the best informed controller sees it.
 json::array problems_in(const json::value& view) {
   json::array problems;
-  if (field_of(view, "leader").is_null()) problems.emplace_back("no controller leads, so nothing can be decided");
-  for (const json::value& member : list_of(view, "controllers")) {
-    if (text_of(member, "health") == "healthy") continue;
-    problems.emplace_back(fmt::format("controller {} is {}", text_of(member, "index"), text_of(member, "health")));
-  }
-  std::map<std::string, std::size_t> conditions;
-  for (const json::value& part : list_of(view, "parts")) ++conditions[text_of(part, "condition")];
-  conditions.erase("healthy");
-  for (const auto& [condition, count] : conditions)
-    problems.emplace_back(fmt::format("{} {}", counted(count, "part"), condition));
-  for (const char* state : {"displaced", "revoked"}) {
-    const std::int64_t count = client::integer_of(field_of(view, "chains"), state);
-    if (count > 0) problems.emplace_back(fmt::format("{} {}", counted(count, "chain"), state));
-  }
-  for (const json::value& shortfall : list_of(view, "shortfalls")) {
-    const std::int64_t count = client::integer_of(shortfall, "count");
-    const json::array& named = list_of(shortfall, "chains");
-    std::string kind = text_of(shortfall, "kind");
-    std::ranges::replace(kind, '_', ' ');
-    if (count > 0)
-      problems.emplace_back(fmt::format("{} {} ({}{})", counted(count, "chain"), kind,
-                                        count > std::ssize(named) ? "such as " : "", some_of(named)));
-  }
+  if (field_of(view, "attention").is_null()) problems.emplace_back("the controller is too old to judge health");
+  for (const json::value& problem : list_of(view, "attention")) problems.emplace_back(text_of(problem, "message"));
   return problems;
 }
 
@@ -109,6 +87,9 @@ void print_advice(const json::value& view, const Target& target) {
   if (client::integer_of(field_of(view, "chains"), "revoked") > 0) {
     say("To ask for the revoked chains again: hollowmere get --state revoked -o json | hollowmere apply -f -");
   }
+  const auto is_drain = [](const json::value& problem) { return text_of(problem, "kind") == "on_draining_parts"; };
+  if (std::ranges::any_of(list_of(view, "attention"), is_drain))
+    say("To see why a drain is not over: hollowmere drain --dry-run PART");
 }
 
 int status(const Arguments& arguments) {
@@ -145,7 +126,8 @@ int status(const Arguments& arguments) {
     table.print();
     print_plant(best, target);
     print_line("");
-    problems.empty() ? say("Healthy.") : say("Needs attention: {}.", some_of(problems));
+    problems.empty() ? say("Healthy.") : say("Needs attention:");
+    for (const json::value& problem : problems) say("  {}", problem.as_string().c_str());
     print_advice(best, target);
   }
   return problems.empty() ? kOk : kFaultOrChanges;

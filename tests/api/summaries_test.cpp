@@ -1,6 +1,7 @@
 #include <random>
 
 #include "api/activity.h"
+#include "api/misses.h"
 #include "api/survey.h"
 #include "rig.h"
 
@@ -45,7 +46,7 @@ TEST(Activity, TellsEachFailoverApartHoweverSeldomItIsAsked) {
   service.forget_history(10);
   Activity activity;
   const auto failovers = [&](Revision revision) {
-    const std::string text = json([&](Object& out) { activity.report(out, service, revision, *service.plant()); });
+    const std::string text = json([&](Object& out) { activity.report(out, service, revision, *service.plant(), {}); });
     return Answer{.body = text}.json().at("failovers").as_array();
   };
   service.publish({make_status("a", 11, State::displaced, 1'000), make_status("b", 12, State::displaced, 2'000),
@@ -54,8 +55,14 @@ TEST(Activity, TellsEachFailoverApartHoweverSeldomItIsAsked) {
   ASSERT_EQ(seen.size(), 1U);
   EXPECT_EQ(seen[0].at("chains"), 2);
   EXPECT_EQ(seen[0].at("displaced"), 1);
-  EXPECT_EQ(seen[0].at("longest").at(1),
-            (boost::json::value{{"id", "a"}, {"state", "running"}, {"from_us", 1'000}, {"to_us", 31'000}}));
+  EXPECT_EQ(seen[0].at("longest").at(1), (boost::json::value{{"id", "a"},
+                                                             {"state", "running"},
+                                                             {"from_us", 1'000},
+                                                             {"to_us", 31'000},
+                                                             {"gap_us", nullptr},
+                                                             {"measured", false},
+                                                             {"was_on", boost::json::array()},
+                                                             {"went_to", boost::json::array()}}));
 
   service.publish({make_status("b", 15, State::revoked, kSecond), make_status("a", 16, State::displaced, 9 * kSecond)});
   seen = failovers(16);
@@ -65,6 +72,41 @@ TEST(Activity, TellsEachFailoverApartHoweverSeldomItIsAsked) {
 
   service.forget_history(50);
   EXPECT_EQ(failovers(50).size(), 1U) << "an outage whose end may have been missed is not shown as going on";
+}
+
+// One cycle in each millisecond, so 300,000 in the window.
+class Misses : public testing::Test {
+ protected:
+  bool is_below_after(Micros now, std::uint64_t cycles, std::uint64_t missed) {
+    const std::vector<Delivery> reading{{.id = "a", .on_time = cycles - missed, .lost = missed}};
+    misses_.add(std::exchange(last_, reading), reading, now);
+    Spec spec = *make_status("a", 1)->spec;
+    spec.period_us = 1'000;
+    return misses_.is_below_promise({.spec = std::make_shared<const Spec>(spec)});
+  }
+
+ private:
+  RecentMisses misses_;
+  std::vector<Delivery> last_;
+};
+
+TEST_F(Misses, CountForMinutesHoweverLongTheChainHasRunWell) {
+  EXPECT_FALSE(is_below_after(0, 9'000'000, 5'000)) << "those before the first reading may be old";
+  EXPECT_FALSE(is_below_after(2 * kSecond, 9'002'000, 5'300));
+  EXPECT_TRUE(is_below_after(4 * kSecond, 9'004'000, 5'301));
+  EXPECT_TRUE(is_below_after(301 * kSecond, 9'301'000, 5'301));
+  EXPECT_FALSE(is_below_after(303 * kSecond, 9'303'000, 5'301));
+}
+
+TEST_F(Misses, CondemnAYoungChainOnceItsFirstTenThousandCyclesCannotMakeUpForThem) {
+  EXPECT_FALSE(is_below_after(0, 100, 10));
+  EXPECT_TRUE(is_below_after(kSecond, 1'100, 11));
+}
+
+TEST_F(Misses, AreTakenBackWhenASinkReportsThatItGotTheFrames) {
+  EXPECT_TRUE(is_below_after(0, 2'000, 1'000));
+  EXPECT_FALSE(is_below_after(2 * kSecond, 4'000, 0));
+  EXPECT_TRUE(is_below_after(4 * kSecond, 6'000, 20));
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ from typing import Any
 from harness import PATIENCE_S, wait_for
 
 ENTER = "\ue007"
+TAB = "\ue004"
 FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
          "--disable-component-update", "--disable-sync", "--disable-dev-shm-usage", "--no-proxy-server",
          "--hide-scrollbars"]
@@ -91,6 +92,26 @@ class Browser:
     def type(self, selector: str, keys: str) -> None:
         (element,) = self._call("POST", "/element", {"using": "css selector", "value": selector}).values()
         self._call("POST", f"/element/{element}/value", {"text": keys})
+
+    def press(self, key: str) -> None:
+        """On whatever has the focus."""
+        steps = [{"type": "keyDown", "value": key}, {"type": "keyUp", "value": key}]
+        self._call("POST", "/actions", {"actions": [{"type": "key", "id": "keys", "actions": steps}]})
+
+    def point(self, selector: str, kind: str = "mouse", hold_ms: int | None = 0) -> None:
+        """Presses with a real mouse or finger ("touch") for that long, or only moves there."""
+        wait_for(lambda: self.count(selector), selector)
+        element = self._call("POST", "/element", {"using": "css selector", "value": selector})
+        self.run("arguments[0].scrollIntoView({block: 'center'})", element)
+        steps: list[dict[str, Any]] = [{"type": "pointerMove", "origin": element, "x": 0, "y": 0}]
+        if hold_ms is not None:
+            steps += [{"type": "pointerDown", "button": 0}, {"type": "pause", "duration": hold_ms},
+                      {"type": "pointerUp", "button": 0}]
+        pointer = {"type": "pointer", "id": kind, "parameters": {"pointerType": kind}, "actions": steps}
+        self._call("POST", "/actions", {"actions": [pointer]})
+
+    def resize(self, width: int, height: int) -> None:
+        self._call("POST", "/window/rect", {"width": width, "height": height})
 
     def errors(self) -> list[str]:
         """Script errors and breaches of the content security policy since the last call."""

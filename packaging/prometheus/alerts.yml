@@ -1,0 +1,55 @@
+# Alert rules for Prometheus. They expect one job for each cluster, with a name that begins with "hollowmere".
+# Each waits for longer than a normal repair or election takes.
+groups:
+  - name: hollowmere
+    rules:
+      # A controller that knows of no leader may be behind the others.
+      - record: job:hollowmere_attention_for:max
+        expr: max by (job, subject, kind, name) (hollowmere_attention_for and on (job, instance) hollowmere_has_leader == 1)
+      - alert: HollowmereNoLeader
+        expr: max by (job) (hollowmere_has_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No controller leads, so no chain can be repaired"}
+      - alert: HollowmereNotScraped
+        expr: max by (job) (up{job=~"hollowmere.*"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No controller answers"}
+      - alert: HollowmereControllerDown
+        expr: max by (job, name) (job:hollowmere_attention_for:max{subject="controller"})
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Controller {{ $labels.name }} is unreachable or catching up"}
+      - alert: HollowmereChainRevoked
+        expr: job:hollowmere_attention_for:max{subject="chain", kind="revoked"}
+        for: 0s
+        labels: {severity: critical}
+        annotations: {summary: "Chain {{ $labels.name }} is revoked"}
+      # Raise this if a program takes longer to load.
+      - alert: HollowmereChainStopped
+        expr: job:hollowmere_attention_for:max{subject="chain", kind=~"displaced|unheard"}
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Chain {{ $labels.name }} is {{ $labels.kind }}"}
+      # The gap of one repair counts against a chain for 5 minutes.
+      - alert: HollowmereChainBelowPromise
+        expr: job:hollowmere_attention_for:max{subject="chain", kind="below_promise"}
+        for: 7m
+        labels: {severity: critical}
+        annotations: {summary: "Chain {{ $labels.name }} keeps missing more than 0.1% of its cycles"}
+      - alert: HollowmereChainAtRisk
+        expr: job:hollowmere_attention_for:max{subject="chain", kind=~"without_protection|without_standby|on_degraded_links"}
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Chain {{ $labels.name }} has less than it asked for: {{ $labels.kind }}"}
+      - alert: HollowmereDrainStuck
+        expr: job:hollowmere_attention_for:max{subject="chain", kind="on_draining_parts"}
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Chain {{ $labels.name }} cannot leave a draining part"}
+      - alert: HollowmerePartUnhealthy
+        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject=~"node|link"})
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.subject }} {{ $labels.name }} is not healthy"}

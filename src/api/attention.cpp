@@ -1,0 +1,113 @@
+#include "api/attention.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "api/parts.h"
+
+namespace hollowmere::api {
+namespace {
+
+void judge_controllers(std::vector<Problem>& problems, const controller::Cluster& cluster) {
+  problems.push_back(
+      {"cluster", "no_leader", true, "no controller leads, so nothing can be decided", cluster.role.leader ? 0U : 1U});
+  Problem unreachable{"controller", "unreachable", false, "unreachable"};
+  Problem quarantined{"controller", "quarantined", false, "catching up"};
+  for (std::size_t index = 0; index < cluster.members.size(); ++index) {
+    const health::MemberStatus& member = cluster.members[index];
+    if (!member.heard) {
+      unreachable.add(fmt::to_string(index));
+    } else if (member.quarantined) {
+      quarantined.add(fmt::to_string(index));
+    }
+  }
+  problems.insert(problems.end(), {unreachable, quarantined});
+}
+
+void judge_chains(std::vector<Problem>& problems, const ledger::Tables& tables, const std::vector<Shortfall>& all) {
+  const std::size_t first = problems.size();
+  for (const Shortfall& one : all) problems.push_back({"chain", one.kind, one.urgent, one.words});
+  for_each_chain(tables, [&](const Chain& chain) {
+    for (std::size_t index = 0; index < all.size(); ++index) {
+      if (all[index].applies(chain)) problems[first + index].add(chain.id());
+    }
+  });
+}
+
+void judge_parts(std::vector<Problem>& problems, const ledger::Tables& tables) {
+  const std::vector<PartIndex> parts = parts_of_note(tables);
+  for (auto condition = Condition::failed; condition != Condition::healthy;
+       condition = static_cast<Condition>(static_cast<int>(condition) - 1)) {
+    Problem nodes{"node", name_of(condition), false, name_of(condition)};
+    Problem links{"link", name_of(condition), false, name_of(condition)};
+    for (const PartIndex part : parts) {
+      if (tables.health[part].condition != condition || !is_at_fault(tables, part)) continue;
+      (is_link_part(part) ? links : nodes).add(tables.plant->part_id(part));
+    }
+    problems.insert(problems.end(), {nodes, links});
+  }
+}
+
+std::function<bool(const Chain&)> is_on_draining_part(const ledger::Tables& tables) {
+  std::vector<PartIndex> parts = parts_of_note(tables);
+  std::erase_if(parts, [&](PartIndex part) { return tables.health[part].mode != Mode::draining; });
+  if (parts.empty()) return [](const Chain& /*chain*/) { return false; };
+  return [&plant = *tables.plant, set = PartSet(*tables.plant, parts)](const Chain& chain) {
+    return set.carries(plant, chain);
+  };
+}
+
+}  // namespace
+
+std::vector<Shortfall> shortfalls(const ledger::Tables& tables, std::shared_ptr<const RecentMisses> misses) {
+  return {
+      {"revoked", true, "revoked", [](const Chain& chain) { return chain.state == State::revoked; }},
+      {"displaced", true, "displaced", [](const Chain& chain) { return chain.state == State::displaced; }},
+      {"unheard", true, "unheard", [](const Chain& chain) { return chain.unheard; }},
+      {"below_promise", true, "below 99.9% in the last 5 minutes",
+       [misses = std::move(misses)](const Chain& chain) { return misses->is_below_promise(chain); }},
+      {"without_protection", false, "without protection", [](const Chain& chain) { return chain.protection_missing; }},
+      {"without_standby", false, "without standby", [](const Chain& chain) { return chain.standby_missing; }},
+      {"on_degraded_links", false, "on degraded links", [](const Chain& chain) { return chain.degraded.has_value(); }},
+      {"on_draining_parts", false, "still on draining parts", is_on_draining_part(tables)},
+  };
+}
+
+void Problem::add(std::string_view name) {
+  ++count;
+  if (names.size() == kMostNames && name >= names.back()) return;
+  names.emplace(std::lower_bound(names.begin(), names.end(), name), name);
+  names.resize(std::min(names.size(), kMostNames));
+}
+
+std::string Problem::message() const {
+  constexpr std::size_t kSpoken = 3;
+  if (names.empty()) return std::string(words);
+  return fmt::format("{} {}{} {} ({}{})", count, subject, count == 1 ? "" : "s", words,
+                     count > kSpoken ? "such as " : "",
+                     fmt::join(std::span(names).first(std::min(kSpoken, names.size())), ", "));
+}
+
+std::vector<Problem> find_problems(const controller::Reply& reply, std::shared_ptr<const RecentMisses> misses) {
+  std::vector<Problem> problems;
+  judge_controllers(problems, *reply.cluster);
+  if (reply.view) {
+    judge_chains(problems, *reply.view, shortfalls(*reply.view, std::move(misses)));
+    judge_parts(problems, *reply.view);
+  }
+  std::ranges::stable_partition(problems, &Problem::urgent);
+  return problems;
+}
+
+bool is_at_fault(const ledger::Tables& tables, PartIndex part) {
+  if (tables.health[part].condition == Condition::healthy) return false;
+  if (!is_link_part(part)) return true;
+  const Link& link = tables.plant->links()[index_of_part(part)];
+  return !is_silent(tables.health[node_part(link.a)].condition) &&
+         !is_silent(tables.health[node_part(link.b)].condition);
+}
+
+}  // namespace hollowmere::api

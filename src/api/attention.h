@@ -1,0 +1,47 @@
+#pragma once
+
+// What needs attention. This is the one judgement of health: `status`, the live page and the metrics only repeat it.
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "api/misses.h"
+#include "controller/request.h"
+
+namespace hollowmere::api {
+
+// One way in which a chain can have less than it asked for.
+struct Shortfall {
+  std::string_view kind;
+  bool urgent = false;  // results are not arriving, or may not be
+  std::string_view words;
+  std::function<bool(const Chain&)> applies;
+};
+
+// The tests refer to the tables, and must not outlive them.
+std::vector<Shortfall> shortfalls(const ledger::Tables& tables, std::shared_ptr<const RecentMisses> misses);
+
+// All that is wrong in one way.
+struct Problem {
+  static constexpr std::size_t kMostNames = 20;
+
+  std::string_view subject;  // cluster, controller, node, link or chain
+  std::string_view kind;
+  bool urgent = false;
+  std::string_view words;
+  std::size_t count = 0;
+  std::vector<std::string> names;  // the first in alphabetical order
+
+  void add(std::string_view name);
+  [[nodiscard]] std::string message() const;
+};
+
+// Every kind that this controller can judge, also with a count of 0. Urgent ones come first.
+std::vector<Problem> find_problems(const controller::Reply& reply, std::shared_ptr<const RecentMisses> misses);
+
+// The part is not healthy, and is not merely a link of a silent node.
+bool is_at_fault(const ledger::Tables& tables, PartIndex part);
+
+}  // namespace hollowmere::api

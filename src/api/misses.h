@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "model/chain.h"
+#include "model/delivery.h"
+
+namespace hollowmere::api {
+
+// The cycles that each chain has missed in the last minutes. Sinks count since a chain first ran, so this is made from
+// the differences between successive readings.
+class RecentMisses {
+ public:
+  static constexpr Micros kWindow = 300 * kSecond;
+
+  // Both readings are sorted by id. There is none before the first.
+  void add(std::span<const Delivery> before, std::span<const Delivery> after, Micros now);
+
+  [[nodiscard]] bool is_below_promise(const Chain& chain) const;
+  [[nodiscard]] bool empty() const { return trails_.empty(); }
+  // In the readings that cover that time. Nothing unless they cover all of it, and the chain missed some.
+  [[nodiscard]] std::optional<std::uint64_t> missed_around(const std::string& id, Micros from_us, Micros to_us) const;
+
+ private:
+  // Between two readings.
+  struct Stretch {
+    Micros since_us = 0;
+    Micros read_us = 0;
+    std::uint64_t cycles = 0;
+    std::uint64_t missed = 0;
+  };
+  struct Trail {
+    std::uint64_t cycles = 0;  // since the chain first ran
+    std::vector<Stretch> stretches;
+
+    void take_back(std::uint64_t missed);
+  };
+
+  Micros first_read_us_ = kNever;
+  Micros last_read_us_ = -kNever;
+  absl::flat_hash_map<std::string, Trail> trails_;  // only of chains that have missed some
+};
+
+}  // namespace hollowmere::api
