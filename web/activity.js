@@ -19,8 +19,13 @@ function gapOf({ state, gap_us: gap, measured }) {
   return state === "running" ? "kept its path" : "–";
 }
 
-const drawOutages = (outages) => table(["Chain", "Was on", "Went to", "Gap"], outages.map((one) => [one.id,
-  link("chain", one.id), nodesOf(one.was_on), one.state === "running" ? nodesOf(one.went_to) : badge(one.state), gapOf(one)]));
+const wentTo = (outage) => (outage.state === "running" ? nodesOf(outage.went_to) : badge(outage.state));
+
+const drawOutages = (outages) => table(["Chain", "Was on", "Went to", "Gap"],
+  outages.map((one) => [one.id, link("chain", one.id), nodesOf(one.was_on), wentTo(one), gapOf(one)]));
+
+const previewOutages = (outages) =>
+  table(["Chain", "Went to", "Gap"], outages.map((one) => [one.id, link("chain", one.id), wentTo(one), gapOf(one)]));
 
 function drawCause({ parts, part_count: partCount }, most) {
   const named = parts.slice(0, most);
@@ -34,7 +39,7 @@ const drawOutcomes = (failover) => Object.entries(OUTCOMES)
 const drawFailover = (failover, withChains) => html("div", { class: "failover", "data-key": failover.began_us },
   html("div", { class: "row" }, drawCause(failover, 2), html("time", {}, failover.when)),
   html("div", { class: "chips" }, drawOutcomes(failover)),
-  withChains && drawOutages(failover.longest),
+  withChains && previewOutages(failover.longest),
   note(link("failover", String(failover.began_us), `Table of ${plural(failover.chains, "chain")}`),
     failover.longest_gap_us !== null && ` · longest gap ${duration(failover.longest_gap_us)}`));
 

@@ -123,7 +123,8 @@ addEventListener("hashchange", async () => {
   await attempt(refreshDetail);
   // The keyboard goes on in the panel that has opened, unless the reader has moved on meanwhile.
   if (focused === document.activeElement) byId("detail").focus({ preventScroll: true });
-  byId("detail").hidden ? scrollTo(0, 0) : byId("detail").scrollIntoView({ block: "start" });
+  scrollTo(0, 0);
+  if (byId("detail").getBoundingClientRect().top > innerHeight / 2) byId("detail").scrollIntoView();
 });
 main.addEventListener("click", ({ target }) => {
   if (!target.matches("button.more")) return;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <tuple>
 
 #include "api/cluster.h"
 #include "api/routes.h"
@@ -158,8 +159,10 @@ void Activity::add_failover(Object& out, const Failover& failover, const Plant& 
   longest.reserve(failover.outages.size());
   for (const Outage& outage : failover.outages) longest.push_back(&outage);
   const auto shown = std::span(longest).first(std::min(limit, longest.size()));
-  std::ranges::partial_sort(longest, longest.begin() + std::ssize(shown), std::greater(),
-                            [](const Outage* outage) { return outage->to_us - outage->from_us; });
+  std::ranges::partial_sort(longest, longest.begin() + std::ssize(shown), std::greater(), [](const Outage* outage) {
+    // The address settles ties, so that rows keep their places.
+    return std::tuple(outage->outcome != State::running, outage->gap_us, outage->to_us - outage->from_us, outage);
+  });
   out.objects("longest", shown, [&](Object& entry, const Outage* outage) { add_outage(entry, *outage, plant); });
 }
 
