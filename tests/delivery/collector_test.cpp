@@ -23,7 +23,7 @@ class Counting : public LedgerTest {
   }
 
   void restart(std::uint32_t member, Checkpoint disk) {
-    const auto send = [=, this](std::uint32_t to, Message message) { mail_.emplace_back(member, to, message); };
+    const auto send = [=, this](std::uint32_t to, const Message& message) { mail_.emplace_back(member, to, message); };
     const auto send_to_all = [=](const Message& message) {
       for (const std::uint32_t step : {1, 2}) send((member + step) % 3, message);
     };
