@@ -110,12 +110,13 @@ void keep_fallbacks(const Tables& tables, const Chain& chain, std::vector<Holdin
   }
 }
 
-// The best grant, and those of its twins that pass the test.
+// The first of the grants, and those of the others and of their fallbacks that pass the test.
 template <class Test>
-std::vector<const Holding*> family_of(const Tables& tables, const Chain& chain, const Roster& roster, Test test) {
+std::vector<const Holding*> family_of(const Tables& tables, const Chain& chain, std::span<const Ranked> grants,
+                                      Test test) {
   std::vector<const Holding*> family;
-  for (std::size_t index = 0; index < roster.kept; ++index) {
-    if (index == 0 || test(roster.grants[index])) family.push_back(roster.grants[index].holding);
+  for (const Ranked& ranked : grants) {
+    if (family.empty() || test(ranked)) family.push_back(ranked.holding);
   }
   for (const Holding& holding : chain.grants) {
     if (holding.grant->is_fallback() && std::ranges::count(family, holding.twin, &Holding::id) > 0 &&
@@ -137,17 +138,21 @@ Exposure exposure_of(const Tables& tables, const Chain& chain, const std::vector
 
 void note_exposure(const Tables& tables, const Roster& roster, Chain& chain) {
   if (!is_protected(chain)) return;
-  if (!roster.works() || roster.grants[0].fallback != nullptr) {
+  // While a running chain waits for a better grant to start, what counts is those that carry it.
+  const auto carrier = std::ranges::find_if(roster.grants, &Ranked::delivers);
+  const bool is_moving = has_taken_over(chain) && carrier != roster.grants.end() && carrier != roster.grants.begin();
+  const std::span<const Ranked> grants = is_moving ? std::span(carrier, roster.grants.end()) : roster.kept_grants();
+  if (!roster.works() || grants[0].fallback != nullptr) {
     // Whatever carries it now has nothing behind it.
     chain.protection_missing = true;
-    if (roster.works()) chain.exposed = parts_on(*tables.plant, *roster.grants[0].fallback->grant);
+    if (roster.works()) chain.exposed = parts_on(*tables.plant, *grants[0].fallback->grant);
     return;
   }
   // Until a chain first runs, its status says what it is going to have.
   const auto counts = [&](const Ranked& ranked) {
     return ranked.works() && (ranked.active() || !has_taken_over(chain));
   };
-  Exposure exposure = exposure_of(tables, chain, family_of(tables, chain, roster, counts));
+  Exposure exposure = exposure_of(tables, chain, family_of(tables, chain, grants, counts));
   chain.exposed = std::move(exposure.exposed);
   chain.gap_us = exposure.gap_us;
   chain.protection_missing = !exposure.missing.empty();
@@ -259,14 +264,16 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
   const bool lacks =
       lacks_standby ||
       (is_protected(chain) &&
-       !exposure_of(tables, chain, family_of(tables, chain, roster, std::mem_fn(&Ranked::is_sound))).missing.empty());
+       !exposure_of(tables, chain, family_of(tables, chain, roster.kept_grants(), std::mem_fn(&Ranked::is_sound)))
+            .missing.empty());
   if (!lacks || std::ranges::any_of(chain.grants, is_suspect)) return std::nullopt;
   return Need{.kind = lacks_standby ? Need::standby : Need::protection, .best = best};
 }
 
 std::vector<GrantPtr> sound_grants(const Tables& tables, const Chain& chain) {
+  const Roster roster(tables, chain);
   std::vector<GrantPtr> grants;
-  for (const Holding* holding : family_of(tables, chain, Roster(tables, chain), std::mem_fn(&Ranked::is_sound)))
+  for (const Holding* holding : family_of(tables, chain, roster.kept_grants(), std::mem_fn(&Ranked::is_sound)))
     grants.push_back(holding->grant);
   return grants;
 }

@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 #include <algorithm>
 #include <cstdint>
+#include <span>
 
 #include "ledger/tables.h"
 
@@ -55,6 +56,7 @@ struct Roster {
 
   Roster(const Tables& tables, const Chain& chain);
 
+  [[nodiscard]] std::span<const Ranked> kept_grants() const { return std::span(grants).first(kept); }
   [[nodiscard]] bool works() const { return kept > 0 && grants[0].works(); }
   [[nodiscard]] bool delivers() const { return std::ranges::any_of(grants, &Ranked::delivers); }
   // All that the chain is to keep is running.

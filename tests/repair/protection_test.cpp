@@ -129,6 +129,11 @@ TEST_F(Protected, AChainIsProtectedAnewWhenThePlantGainsAWayAround) {
   EXPECT_TRUE(lacks("c"));
   EXPECT_FALSE(lacks("a"));
   leader.mend();
+  const ChainPtr moving = ledger.find("c");
+  for (const Holding& holding : std::span(moving->grants).subspan(1)) {
+    if (holding.grant->is_fallback()) leader.apply({Started{"c", holding.id, 0}});
+  }
+  EXPECT_TRUE(is_exposed() && lacks("c"));  // the old grant still carries it
   start("c");
   EXPECT_FALSE(is_exposed() || lacks("c"));
 }
