@@ -60,6 +60,12 @@ std::function<bool(const Chain&)> is_on_draining_part(const ledger::Tables& tabl
   };
 }
 
+// Only stored data has such a grant, and it is replaced as soon as there is room.
+bool cuts_frames(const Chain& chain) {
+  return std::ranges::any_of(chain.grants,
+                             [](const Holding& one) { return one.phase != Phase::draining && one.grant->cuts_frames; });
+}
+
 }  // namespace
 
 std::vector<Shortfall> shortfalls(const ledger::Tables& tables, std::shared_ptr<const RecentMisses> misses) {
@@ -73,6 +79,7 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, std::shared_ptr<
       {"without_standby", false, "without standby", [](const Chain& chain) { return chain.standby_missing; }},
       {"on_degraded_links", false, "on degraded links", [](const Chain& chain) { return chain.degraded.has_value(); }},
       {"on_draining_parts", false, "still on draining parts", is_on_draining_part(tables)},
+      {"cutting_frames", false, "with an old grant that cuts frames", cuts_frames},
   };
 }
 

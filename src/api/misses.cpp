@@ -1,6 +1,7 @@
 #include "api/misses.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace hollowmere::api {
 namespace {
@@ -11,9 +12,9 @@ std::uint64_t missed_by(const Delivery& delivery) { return delivery.cycles() - d
 
 // A sink that was given up may report later that it did get its frames.
 void RecentMisses::Trail::take_back(std::uint64_t missed) {
-  for (auto stretch = stretches.rbegin(); stretch != stretches.rend(); ++stretch) {
-    const std::uint64_t taken = std::min(missed, stretch->missed);
-    stretch->missed -= taken;
+  for (Stretch& stretch : std::views::reverse(stretches)) {
+    const std::uint64_t taken = std::min(missed, stretch.missed);
+    stretch.missed -= taken;
     missed -= taken;
   }
 }

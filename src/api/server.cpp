@@ -155,7 +155,7 @@ class Server::Parts : public http::Handler {
     return response;
   }
 
-  std::variant<Welcome, http::Response> welcome(const Route& route, CallPtr call) {
+  std::variant<Welcome, http::Response> welcome(const Route& route, const CallPtr& call) {
     call->id = call->target.placeholder(route.path);
     call->changes = route.method != "GET" && route.access == Access::full && !call->target.flag("dry_run");
     const std::size_t most_bytes = std::min(call->request.content_length.value_or(route.body_limit), route.body_limit);

@@ -1,6 +1,7 @@
 #include <random>
 
 #include "api/activity.h"
+#include "api/attention.h"
 #include "api/misses.h"
 #include "api/survey.h"
 #include "rig.h"
@@ -72,6 +73,23 @@ TEST(Activity, TellsEachFailoverApartHoweverSeldomItIsAsked) {
 
   service.forget_history(50);
   EXPECT_EQ(failovers(50).size(), 1U) << "an outage whose end may have been missed is not shown as going on";
+}
+
+TEST(Attention, CountsTheChainsThatStillReleaseOnAGrantThatCutsFrames) {
+  ledger::Tables tables = ledger::genesis(small_plant(), 1, true);
+  tables.chains.grow(2);
+  for (const Phase phase : {Phase::active, Phase::draining}) {
+    Chain chain = *make_status(std::string(name_of(phase)), 1);
+    chain.grants = {{.grant = std::make_shared<const Grant>(Grant{.cuts_frames = true}), .phase = phase}};
+    tables.chains.edit(phase == Phase::active ? 0 : 1) = std::make_shared<const Chain>(chain);
+  }
+  const std::vector<Problem> problems =
+      find_problems({.view = std::make_shared<const ledger::Tables>(std::move(tables)),
+                     .cluster = std::make_shared<const controller::Cluster>()},
+                    std::make_shared<const RecentMisses>());
+  const auto cutting = std::ranges::find(problems, "cutting_frames", &Problem::kind);
+  ASSERT_NE(cutting, problems.end());
+  EXPECT_EQ(cutting->message(), "1 chain with an old grant that cuts frames (active)");
 }
 
 // One cycle in each millisecond, so 300,000 in the window.
