@@ -28,7 +28,7 @@ def plant(backbone_mbps=100, busy_lanes=1):
     for name in RACKS:
         add(name, "switch", "east")
     for name in SPARES:
-        add(name, "edge", *RACKS, lanes=2, labels=["spare"], jitter="bounded")
+        add(name, "edge", *RACKS, lanes=2, labels=["spare"], memory_mb=3000, jitter="bounded")
     for name in SAFE:
         add(name, "edge", "east", lanes=2, jitter="bounded")
     add("busy", "edge", "east", lanes=busy_lanes)
@@ -53,6 +53,14 @@ def racer(rng):
 def local_chain(**placement):
     return {"source": "sensor", "sink": "valve", "bytes": 500,
             "stages": [{"wcet_us": 500, "out_bytes": 64, **placement}]}
+
+
+def ward(rng):
+    """A protected chain on the spares. About twenty fill their lanes, and three programs one's memory."""
+    stages = [{"wcet_us": rng.choice([1500, 3000]), "out_bytes": 64, "needs": ["spare"], "memory_mb": 1000,
+               "program": f"model-{rng.randrange(4)}"} for _ in range(rng.choice([1, 1, 2]))]
+    return {**local_chain(), "stages": stages, "protection": rng.choice(["edge", "full"]),
+            **rng.choice([{}, {}, {"rate_hz": 60}, {"survival_us": 60000, "deadline_us": 60000}])}
 
 
 if __name__ == "__main__":

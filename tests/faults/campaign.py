@@ -16,6 +16,7 @@ from pathlib import Path
 
 import arena
 import check
+import ring
 from check_service import repair_times
 from history import History
 from injector import inject, mixed_stages
@@ -23,11 +24,13 @@ from local_cluster import LocalCluster
 from record import Record, load
 from recorder import Recorder
 from silences import silent_stages
+from single_failures import single_stages
 
 
 def record_run(folder, seed, seconds, controllers=3, tls=False, stages=mixed_stages):
     """Wall clocks jump all the time, except under TLS: a certificate is rightly refused before its first day."""
-    with LocalCluster(folder, arena.plant(), controllers, tls, restless_clocks=not tls) as cluster:
+    plant = ring.plant() if stages is single_stages else arena.plant()
+    with LocalCluster(folder, plant, controllers, tls, restless_clocks=not tls) as cluster:
         with Record(folder / "record.jsonl") as record, Recorder(cluster.access, record, seed, ballast=seed % 2):
             inject(stages(cluster, record, seed), record, seconds)
     return History(load(folder / "record.jsonl"))
@@ -54,6 +57,8 @@ def main():
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--silences", dest="stages", action="store_const", const=silent_stages, default=mixed_stages,
                         help="in place of the usual faults, those of silences.py; best with five controllers")
+    parser.add_argument("--protection", dest="stages", action="store_const", const=single_stages,
+                        help="in place of the usual plant and faults, those of ring.py and single_failures.py")
     parser.add_argument("--timed", action="store_true", help="as in check.py")
     parser.add_argument("--keep", action="store_true", help="keep the folders of good runs too")
     options = parser.parse_args()

@@ -9,17 +9,28 @@ from math import ceil
 
 import check_calls
 import check_ledger
+import check_protection
 import check_service
 import fault_times
-from history import History, mark
+from history import History, fallbacks, mark, parts_of
 from record import load
 
 SHOWN_FOR_EACH_PROMISE = 5
 
 
 def violations(history, timed):
-    checks = check_ledger.CHECKS + check_calls.CHECKS + check_service.CHECKS
-    return [found for check in checks + (check_service.TIMED_CHECKS if timed else []) for found in check(history)]
+    checks = check_ledger.CHECKS + check_calls.CHECKS + check_service.CHECKS + check_protection.CHECKS
+    checks += check_service.TIMED_CHECKS + check_protection.TIMED_CHECKS if timed else []
+    return [found for check in checks for found in check(history)]
+
+
+def _gap_rows(history):
+    kinds = {node["id"]: node["kind"] for node in history.plant["nodes"]}
+    for fault, status, lost in check_protection.gaps(history):
+        away = {index for other in history.entries["fault"] if other["start"] < fault["start"] < other["end"]
+                for index in other["controllers"]}
+        yield (f"gaps: {kinds.get(parts_of(fault)[0], 'link')} failed, {len(away)} controllers down, "
+               f"{check_protection.allowed_cycles(history, status)} cycles stated, {lost} lost")
 
 
 def coverage(history):
@@ -40,6 +51,14 @@ def coverage(history):
     counts.update(f"plant changes: {operation.answer['code']}" for operation in history.operations
                   if (operation.method, operation.path) == ("PUT", "/v1/plant") and operation.answer)
     counts.update(f"maintenance: {begun.body['action']}" for begun, _ in history.maintenance())
+    for status in history.events.values():
+        counts["revisions with fallbacks"] += bool(fallbacks(status))
+        counts["revisions with protection missing"] += status.get("protection_missing", False)
+        counts["revisions with a frame rate"] += "rate_hz" in status["spec"]
+    counts["edits"] = sum(1 for _ in check_ledger.edits(history))
+    counts["chains moved on request"] = sum(len(operation.answer["reply"].get("moved", []))
+                                            for operation in history.operations if operation.answer)
+    counts.update(_gap_rows(history))
     counts["repairs timed"] = sum(1 for _ in check_service.repair_times(history))
     counts["repairs timed under a changing majority"] = sum(
         1 for _ in check_service.repair_times(history, changing_majority_only=True))

@@ -1,9 +1,10 @@
 """Checks that need only the event streams: one order, no gap, told revocations, no overbooking, usable grants."""
-from collections import Counter
-from fractions import Fraction
+from bisect import bisect_right
 from math import ceil, floor
 
-from history import Violation, is_live, new_grants, same_status
+from books import Books, limits_of
+from history import Violation, covered, fallbacks, is_live, new_paths, same_status, spec_of
+from topology import Paths, may_run
 
 STATES = ("admitted", "running", "displaced", "revoked", "retired")
 
@@ -30,7 +31,7 @@ def statuses_are_whole(history):
             yield Violation("contract", f"{where} has the state {state}")
         if state in ("displaced", "revoked") and not (status.get("reason") and status.get("message")):
             yield Violation("revocations are told", f"{where} is {state} without a reason and a message")
-        if state == "revoked" and status["grants"]:
+        if state == "revoked" and (status["grants"] or fallbacks(status)):
             yield Violation("revocations are told", f"{where} is revoked, yet holds budget")
         if state == "revoked" and not is_live(before):
             yield Violation("one order", f"{where} is revoked, but was not live")
@@ -38,61 +39,29 @@ def statuses_are_whole(history):
             yield Violation("admitted is saved", f"{where} is {state} without a grant for its spec")
 
 
-class Capacity:
-    """The capacity rule of docs/model.md: what each slot of each resource can hold, and what a grant puts there."""
-
-    def __init__(self, plant):
-        self.slot_us, self.cycle_us = plant["slot_us"], plant["cycle_us"]
-        self.slots = plant.get("hyperperiod_us", self.cycle_us) // self.slot_us
-        self.limits = {(node["id"], None): node["lanes"] for node in plant["nodes"] if node["kind"] == "edge"}
-        for link in plant["links"]:
-            amount = floor(Fraction(str(link["mbps"])) * self.slot_us / 8 * Fraction(str(link.get("reservable", 1))))
-            self.limits[link["id"], link["a"]] = self.limits[link["id"], link["b"]] = amount
-
-    def use(self, status):
-        """Where a chain's grants name one slot for the same instance, it holds the largest of their amounts."""
-        shared = Counter()
-        for grant in status["grants"]:
-            period = grant.get("spec", status["spec"]).get("period_us", self.cycle_us) // self.slot_us
-            own = Counter()
-            for hop in grant["hops"]:
-                resource = (hop["link"], hop["from"]) if "link" in hop else (hop["node"], None)
-                for first, count, amount in hop["runs"]:
-                    for slot in range(first, first + count):
-                        own[resource, period, grant["release_us"], slot] += amount
-            shared |= own
-        amounts = Counter()
-        for (resource, period, _, slot), amount in shared.items():
-            for shifted in range(slot, slot + self.slots, period):
-                amounts[resource, shifted % self.slots] += amount
-        return amounts
-
-
-def _limits_over_time(history):
+def _plants_over_time(history):
     """One client changes the plant. Between its request and the answer, the old or the new plant may be in force."""
-    limits = Capacity(history.plant).limits
+    plant = history.plant
+    yield history.first - 0.5, [plant]
     for change in history.accepted("/v1/plant"):
-        before, limits = limits, Capacity(change.body).limits
-        yield history.revision_at(change.start) + 0.5, {name: max(before[name], limits[name]) for name in limits}
-        yield change.answer["reply"]["revision"] + 0.5, limits
+        yield history.revision_at(change.start) + 0.5, [plant, change.body]
+        plant = change.body
+        yield change.answer["reply"]["revision"] + 0.5, [plant]
 
 
 def nothing_is_overbooked(history):
     steps = [(history.first, status, None) for status in history.begin["ledger"]["chains"]]
     steps += [(revision, status, None) for revision, status in history.events.items()]
-    steps += [(revision, None, limits) for revision, limits in _limits_over_time(history)]
-    capacity, held, total = Capacity(history.plant), {}, Counter()
-    limits = capacity.limits
-    for revision, status, new_limits in sorted(steps, key=lambda step: step[0]):
-        if new_limits:
-            limits, changed = new_limits, total
-        else:
-            total.subtract(held.get(status["id"], {}))
-            held[status["id"]] = changed = capacity.use(status)
-            total.update(changed)
-        for resource, slot in changed:
-            if total[resource, slot] > limits[resource]:
-                yield Violation("no overbooking", f"revision {floor(revision)} has {total[resource, slot]} in slot "
+    steps += [(revision, None, plants) for revision, plants in _plants_over_time(history)]
+    books = Books(history.plant)
+    for revision, status, plants in sorted(steps, key=lambda step: step[0]):
+        if plants:
+            each = list(map(limits_of, plants))
+            limits = {resource: max(one[resource] for one in each) for resource in each[0]}
+        for place in books.enter(status) if status else books.places():
+            resource, slot = place
+            if books.held(place) > limits[resource]:
+                yield Violation("no overbooking", f"revision {floor(revision)} has {books.held(place)} in slot "
                                 f"{slot} of {resource}, which holds {limits[resource]}")
                 break
 
@@ -104,7 +73,7 @@ def cordoned_nodes_get_no_grant(history):
             if revision not in history.events or ended and history.told_at[revision] > ended.start:
                 break
             status = history.events[revision]
-            for grant in new_grants(history.status_at(status["id"], revision - 1), status):
+            for grant in new_paths(history.status_at(status["id"], revision - 1), status):
                 if any(hop.get("node") in begun.body["nodes"] for hop in grant["hops"]):
                     yield Violation("maintenance", f"revision {revision} grants a node that {begun} had cordoned")
 
@@ -115,10 +84,10 @@ class Walk:
     def __init__(self, plant):
         self.slot_us, self.clock_error_us = plant["slot_us"], plant.get("clock_error_us", 0)
         self.links = {link["id"]: link for link in plant["links"]}
-        self.limits = Capacity(plant).limits
+        self.limits = limits_of(plant)
         self.nodes = {node["id"]: node for node in plant["nodes"]}
 
-    def fault(self, spec, grant):
+    def fault(self, spec, grant, wait_us):
         at, time_us, size, stages = spec["source"], grant["release_us"], spec["bytes"], list(spec["stages"])
         may_send = True
         for hop in grant["hops"]:
@@ -131,7 +100,7 @@ class Walk:
                 at = link["b"] if at == link["a"] else link["a"]
                 may_send, delay_us = self.nodes[at]["kind"] == "switch", link.get("delay_us", 0) + self.clock_error_us
             else:
-                if hop["node"] != at or not stages or not self._may_run(stages[0], self.nodes[at]):
+                if hop["node"] != at or not stages or not may_run(stages[0], self.nodes[at]):
                     return f"has no stage that may run on {hop['node']}"
                 stage = stages.pop(0)
                 done = self._computed(hop["runs"], ready, ceil(self._wcet_us(stage, self.nodes[at]) / self.slot_us))
@@ -141,12 +110,7 @@ class Walk:
             time_us = done * self.slot_us + delay_us
         if at != spec["sink"] or stages:
             return f"ends at {at} with {len(stages)} stages to go"
-        return "misses its deadline" if time_us - grant["release_us"] > spec["deadline_us"] else None
-
-    @staticmethod
-    def _may_run(stage, node):
-        has_labels = set(stage.get("needs", [])) <= set(node.get("labels", []))
-        return has_labels and (not stage.get("on") or node["id"] in stage["on"])
+        return "misses its deadline" if wait_us + time_us - grant["release_us"] > spec["deadline_us"] else None
 
     @staticmethod
     def _wcet_us(stage, node):
@@ -175,15 +139,57 @@ class Walk:
 
 
 def grants_can_deliver(history):
-    """Which slots are held whole depends on a link's speed, so a grant is tried on each plant that was in force."""
-    walks = [Walk(plant) for plant in (history.plant, *(change.body for change in history.accepted("/v1/plant")))]
-    for status in history.events.values():
-        for grant in status["grants"]:
-            spec = grant.get("spec", status["spec"])
-            if all(walk.fault(spec, grant) for walk in walks):
-                yield Violation("on time", f"a grant of {status['id']} at revision {status['revision']} "
-                                f"{walks[0].fault(spec, grant)}")
+    """Which slots are held whole depends on a link's speed, so a grant is tried on each plant that may be in force."""
+    eras = sorted(((since, list(map(Walk, plants))) for since, plants in _plants_over_time(history)),
+                  key=lambda era: era[0])
+    for revision, status in history.events.items():
+        _, walks = eras[bisect_right(eras, revision, key=lambda era: era[0]) - 1]
+        for grant in status["grants"] + fallbacks(status):
+            wait_us = 0 if "spec" in grant else status.get("wait_us", 0)
+            if all(faults := [walk.fault(spec_of(status, grant), grant, wait_us) for walk in walks]):
+                yield Violation("on time", f"a grant of {status['id']} at revision {revision} {faults[0]}")
+
+
+def fallbacks_avoid_what_they_cover(history):
+    paths = Paths(history.plant)
+    for revision, status in history.events.items():
+        for fallback in fallbacks(status):
+            if paths.touches(fallback, covered(fallback)):
+                yield Violation("protected", f"a fallback of {status['id']} at revision {revision} uses what it covers")
+            if all(grant["release_us"] != fallback["release_us"] for grant in status["grants"]):
+                yield Violation("protected", f"a fallback at revision {revision} has the phase of no grant")
+
+
+def every_frame_has_an_instance(history):
+    for revision, status in history.events.items():
+        spec, listed = status["spec"], [grant.get("id") for grant in status["grants"] if "spec" not in grant]
+        if "rate_hz" in spec and any(listed.count(one) * 1e6 < spec["rate_hz"] * spec["period_us"] for one in listed):
+            yield Violation("on time", f"a grant of {status['id']} at revision {revision} has too few instances")
+
+
+def _is_an_edit(before, after):
+    """Whatever proves the first spec proves the second."""
+    def rest(spec):
+        return {name: value for name, value in spec.items() if name not in ("priority", "labels", "deadline_us")}
+
+    return rest(before) == rest(after) and before["deadline_us"] <= after["deadline_us"]
+
+
+def edits(history):
+    """The status before and after each edit of a chain that was running, with nothing on its way or missing."""
+    for before, status in history.transitions():
+        if (before and before["state"] == "running" and is_live(status) and before["spec"] != status["spec"]
+                and _is_an_edit(before["spec"], status["spec"])
+                and all(grant.get("phase", "active") == "active" for grant in before["grants"] + fallbacks(before))
+                and not (before.get("protection_missing") or before.get("standby_missing"))):
+            yield before, status
+
+
+def edits_keep_their_grants(history):
+    for before, status in edits(history):
+        if status["state"] != "running" or new_paths(before, status) or new_paths(status, before):
+            yield Violation("edits keep grants", f"an edit moved {status['id']} at revision {status['revision']}")
 
 
 CHECKS = [streams_agree, statuses_are_whole, nothing_is_overbooked, cordoned_nodes_get_no_grant,
-          grants_can_deliver]
+          grants_can_deliver, fallbacks_avoid_what_they_cover, every_frame_has_an_instance, edits_keep_their_grants]

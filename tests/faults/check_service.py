@@ -4,7 +4,9 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 from math import inf
 
-from history import Violation, is_live, mark, new_grants
+from history import (Violation, begun, fallbacks, is_live, lost_cycles, mark, new_grants, new_paths, parts_of,
+                     period_us, spec_of)
+from topology import Paths
 
 REPAIR_S = 2
 # The work that a fault or a drain began can end this long after it, since the controllers may be away meanwhile.
@@ -19,19 +21,6 @@ PARTIAL = ("partial cut", "slow disk", "lossy")
 
 def _controller_faults(history):
     return [fault for fault in history.entries["fault"] if fault["controllers"]]
-
-
-def _plant_faults(history):
-    return [fault for fault in history.entries["fault"] if _parts(fault)]
-
-
-def _parts(fault):
-    return fault["nodes"] + fault["links"]
-
-
-def _begun(fault):
-    """The earliest moment at which it can have taken hold."""
-    return fault.get("begun", fault["start"])
 
 
 def nothing_went_wrong(history):
@@ -65,7 +54,7 @@ def _outages(history):
     for fault in _controller_faults(history):
         for index in fault["controllers"]:
             first = bisect_right(reads[index], fault["end"], key=lambda call: call["start"])
-            yield index, _begun(fault), reads[index][first]["end"] if first < len(reads[index]) else inf
+            yield index, begun(fault), reads[index][first]["end"] if first < len(reads[index]) else inf
 
 
 def _lasting_faults(history):
@@ -75,40 +64,27 @@ def _lasting_faults(history):
     """
     outages = list(_outages(history))
 
-    def majority_works(begun, start):
+    def majority_works(earliest, start):
         """It need not be the same one throughout. The most are down at a moment when one has just gone down."""
         during = [(index, since, until) for index, since, until in outages
-                  if since < start + REPAIR_S and begun < until]
+                  if since < start + REPAIR_S and earliest < until]
         down = ({index for index, since, until in during if since <= moment <= until} for _, moment, _ in during)
         return 2 * max(map(len, down), default=0) < history.begin["controllers"]
 
-    for fault in _plant_faults(history):
-        returns = sorted((until, max(until, fault["start"])) for _, _, until in outages if until > _begun(fault))
-        for begun, start in [(_begun(fault), fault["start"]), *returns]:
-            if fault["how"] not in PARTIAL and fault["end"] - start > REPAIR_S and majority_works(begun, start):
-                yield {**fault, "begun": begun, "start": start}
+    for fault in history.plant_faults():
+        returns = sorted((until, max(until, fault["start"])) for _, _, until in outages if until > begun(fault))
+        for earliest, start in [(begun(fault), fault["start"]), *returns]:
+            if fault["how"] not in PARTIAL and fault["end"] - start > REPAIR_S and majority_works(earliest, start):
+                yield {**fault, "begun": earliest, "start": start}
                 break
-
-
-class Paths:
-    def __init__(self, plant):
-        self._parts = {link["id"]: {link["id"], link["a"], link["b"]} for link in plant["links"]}
-
-    def touches(self, grant, parts):
-        return any(not self._parts[hop["link"]].isdisjoint(parts) for hop in grant["hops"] if "link" in hop)
-
-    def is_stranded(self, status, parts):
-        """Neither over, nor running clear of these parts."""
-        return is_live(status) and (status["state"] != "running"
-                                    or all(self.touches(grant, parts) for grant in status["grants"]))
 
 
 def _first_hit(history, paths, chain_id, fault):
     """Its first status with no way round the fault. It may have been granted before anyone could know of that."""
-    revision = history.revision_at(_begun(fault))
+    revision = history.revision_at(begun(fault))
     status = history.status_at(chain_id, revision) or history.next_status(chain_id, revision)
-    while status and history.told_at.get(status["revision"], 0) < _begun(fault) + REPAIR_S:
-        if is_live(status) and all(paths.touches(grant, _parts(fault)) for grant in status["grants"]):
+    while status and history.told_at.get(status["revision"], 0) < begun(fault) + REPAIR_S:
+        if is_live(status) and paths.is_cut(status, parts_of(fault)):
             return status
         status = history.next_status(chain_id, status["revision"])
     return None
@@ -127,7 +103,7 @@ def repair_times(history, changing_majority_only=False):
     for fault in _lasting_faults(history):
         if changing_majority_only and not _majority_changes(history, fault):
             continue
-        start, parts = _begun(fault), _parts(fault)
+        start, parts = begun(fault), parts_of(fault)
         revision = history.revision_at(start)
         for chain_id in history.chains:
             if not (status := _first_hit(history, paths, chain_id, fault)):
@@ -143,21 +119,39 @@ def failed_parts_get_no_grant(history):
     for fault in _lasting_faults(history):
         for before, status in history.transitions():
             if fault["start"] + REPAIR_S < history.told_at[status["revision"]] < fault["end"]:
-                if any(paths.touches(grant, _parts(fault)) for grant in new_grants(before, status)):
+                if any(paths.touches(grant, parts_of(fault)) for grant in new_paths(before, status)):
                     yield Violation("in doubt, never grant",
-                                    f"revision {status['revision']} grants {_parts(fault)}, long after its failure")
+                                    f"revision {status['revision']} grants {parts_of(fault)}, long after its failure")
+
+
+def _running_long_after(history, fault):
+    revisions = range(history.revision_at(fault["start"] + REPAIR_S), history.revision_at(fault["end"]) + 1)
+    statuses = [history.status_at(chain_id, revisions[0]) for chain_id in history.chains]
+    statuses += [history.events.get(revision) for revision in revisions[1:]]
+    return [status for status in statuses if status and status["state"] == "running"]
 
 
 def no_chain_returns_to_a_failed_path(history):
     """A repair in time is worth nothing if it is undone while the fault lasts."""
     paths = Paths(history.plant)
     for fault in _lasting_faults(history):
-        revisions = range(history.revision_at(fault["start"] + REPAIR_S), history.revision_at(fault["end"]) + 1)
-        statuses = [history.status_at(chain_id, revisions[0]) for chain_id in history.chains]
-        for status in filter(None, statuses + [history.events.get(revision) for revision in revisions[1:]]):
-            if status["state"] == "running" and paths.is_stranded(status, _parts(fault)):
+        for status in _running_long_after(history, fault):
+            if paths.is_stranded(status, parts_of(fault)):
                 yield Violation("two seconds", f"{status['id']} is running at revision {status['revision']} on "
-                                f"{_parts(fault)} alone, long after the {fault['how']}")
+                                f"{parts_of(fault)} alone, long after the {fault['how']}")
+
+
+def no_status_counts_on_a_failed_part(history):
+    """A grant or a fallback that needs a dead part protects against nothing, and the status must show that."""
+    paths = Paths(history.plant)
+    for fault in _lasting_faults(history):
+        for status in _running_long_after(history, fault):
+            grants, its_fallbacks = ([one for one in some if not paths.touches(one, parts_of(fault))]
+                                     for some in (status["grants"], fallbacks(status)))
+            if "exposed" in status and (working := grants or its_fallbacks):
+                if hidden := paths.vital(working, its_fallbacks) - set(parts_of(status["exposed"])):
+                    yield Violation("protected", f"{status['id']} at revision {status['revision']} does not list "
+                                    f"{sorted(hidden)} as exposed, long after the failure of {parts_of(fault)}")
 
 
 def repairs_take_two_seconds(history):
@@ -183,19 +177,42 @@ def _was_only_a_rescue(history, grant, status):
     return all(hops in held(status) for hops in started or held(before))
 
 
+def _moves_on_request(history, faults):
+    """When a request may have moved other chains, and which: None for any, if its answer cannot tell.
+
+    A request that is refused has moved nothing, unless a repair took the room that it had made.
+    """
+    for operation in history.operations:
+        if not operation.dry_run and ("make_room" in operation.query or operation.path == "/v1/rebalance"):
+            answer, until = operation.answer, operation.attempts[-1]["end"] + AFTERMATH_S
+            met_a_fault = any(since < until and operation.start < end + REPAIR_S for since, end, _ in faults)
+            if operation.was_in_doubt or answer and answer["code"] != 200 and met_a_fault:
+                yield operation.start, until, None
+            elif answer:
+                yield operation.start, until, answer["reply"].get("moved", [])
+
+
 def healthy_chains_keep_their_grants(history):
-    """Only a fault on its path may take a chain's grant. A drain may too, but never revokes."""
+    """Only a fault on its path may take a chain's grant. A drain, a request for room and the search for missing
+    protection may move it, but never revoke it."""
     paths = Paths(history.plant)
-    faults = [(_begun(fault) - 1, fault["end"], _parts(fault)) for fault in _plant_faults(history)]
-    drains = [(begun.start, ended.answer["end"] if ended else inf, begun.body["nodes"])
-              for begun, ended in history.maintenance() if begun.body["action"] == "drain"]
+    faults = [(begun(fault) - 1, fault["end"], parts_of(fault)) for fault in history.plant_faults()]
+    drains = [(first.start, ended.answer["end"] if ended else inf, first.body["nodes"])
+              for first, ended in history.maintenance() if first.body["action"] == "drain"]
+    requests, lacked_at = list(_moves_on_request(history, faults)), defaultdict(lambda: -inf)
     for before, status in history.transitions():
         if not is_live(before) or status["state"] == "retired" or mark(before["spec"]) != mark(status["spec"]):
+            continue
+        at = history.told_at[status["revision"]]
+        if before.get("protection_missing"):
+            lacked_at[status["id"]] = at
+        if status["state"] == "running" and (at < lacked_at[status["id"]] + AFTERMATH_S or any(
+                since < at < until and (moved is None or status["id"] in moved) for since, until, moved in requests)):
             continue
         # A grant that has not started can be given up, say when its agent is out of reach, if the chain lives on.
         if any("spec" not in grant and not (is_live(status) and grant.get("phase") == "installing")
                and not _was_only_a_rescue(history, grant, status) for grant in new_grants(status, before)):
-            at, excuses = history.told_at[status["revision"]], faults + drains * is_live(status)
+            excuses = faults + drains * is_live(status)
             parts = {part for since, until, some in excuses if since < at < until + AFTERMATH_S for part in some}
             if not any(paths.touches(grant, parts) for grant in before["grants"]):
                 yield Violation("healthy chains", f"{status['id']} lost a grant at revision {status['revision']}")
@@ -203,8 +220,9 @@ def healthy_chains_keep_their_grants(history):
 
 def _deliveries(history):
     """The reports taken at rest, each with its time and its counts by chain."""
+    since = max((end["at"] for end in history.entries["end"]), default=-inf)
     return [(call["start"], {chain["id"]: chain for chain in call["reply"]["chains"]})
-            for call in history.entries["call"] if call["path"] == "/v1/delivery" and call["code"] == 200]
+            for call in history.deliveries() if call["start"] > since]
 
 
 def _gains_at_rest(history):
@@ -216,11 +234,7 @@ def _gains_at_rest(history):
     for chain_id in history.chains:
         if (status := history.status_at(chain_id, revision)) and status["state"] == "running":
             before, after = first.get(chain_id, nothing), last.get(chain_id, nothing)
-            yield chain_id, after["on_time"] - before["on_time"], _lost(after) - _lost(before)
-
-
-def _lost(counts):
-    return counts["cycles"] - counts["on_time"] - counts["missed"]["jitter"]
+            yield chain_id, after["on_time"] - before["on_time"], lost_cycles(after) - lost_cycles(before)
 
 
 def running_chains_deliver(history):
@@ -245,11 +259,11 @@ def healthy_chains_lose_no_cycle(history):
             yield Violation("healthy chains", f"{chain_id} has no delivery report")
             continue
         chain = counts[chain_id]
-        period_us = max(one["spec"].get("period_us", history.plant["cycle_us"]) for one in history.chains[chain_id])
-        due = (reported_at - REPORT_LAG_S - history.told_at[running["revision"]]) * 1e6 / period_us
+        longest_us = max(period_us(history.plant, one["spec"]) for one in history.chains[chain_id])
+        due = (reported_at - REPORT_LAG_S - history.told_at[running["revision"]]) * 1e6 / longest_us
         if chain["cycles"] < due:
             yield Violation("healthy chains", f"{chain_id} counts {chain['cycles']} cycles of at least {due:.0f}")
-        if _lost(chain):
+        if lost_cycles(chain):
             yield Violation("healthy chains", f"{chain_id} lost cycles: {chain}")
         total.update(cycles=chain["cycles"], on_time=chain["on_time"])
     if total["on_time"] < 0.999 * total["cycles"]:
@@ -261,9 +275,8 @@ def _spans(history, statuses, asked_at):
     spans = {}
     for status, following in pairwise([*statuses, None]):
         until = history.told_at[following["revision"]] if following else inf
-        for spec in (grant.get("spec", status["spec"]) for grant in status["grants"]):
-            period_us = spec.get("period_us", history.plant["cycle_us"])
-            spans[mark(spec)] = asked_at.get(mark(spec), -inf), until, period_us / 1e6
+        for spec in (spec_of(status, grant) for grant in status["grants"]):
+            spans[mark(spec)] = asked_at.get(mark(spec), -inf), until, period_us(history.plant, spec) / 1e6
     return spans.values()
 
 
@@ -284,10 +297,9 @@ def _most_cycles_due(spans, by):
 def no_cycle_is_counted_twice(history):
     """A chain cannot have counted more cycles than were due, however many grants carried them."""
     asked_at = {mark(change.spec): change.operation.start for change in reversed(history.changes) if change.spec}
-    reports = [call for call in history.entries["call"] if call["path"] == "/v1/delivery" and call["code"] == 200]
     # Those of an earlier run have counted cycles of which this record knows nothing.
     inherited = {status["id"] for status in history.begin["ledger"]["chains"]}
-    for report in reports[-1:]:
+    for report in history.deliveries()[-1:]:
         for chain in report["reply"]["chains"]:
             if chain["id"] in history.chains.keys() - inherited:
                 due = _most_cycles_due(_spans(history, history.chains[chain["id"]], asked_at), report["end"])
@@ -299,4 +311,5 @@ def no_cycle_is_counted_twice(history):
 CHECKS = [nothing_went_wrong, no_grant_without_quorum, running_chains_deliver, no_cycle_is_counted_twice]
 # These assume that the record has every fault, and that the machine gave each process its time.
 TIMED_CHECKS = [repairs_take_two_seconds, no_chain_returns_to_a_failed_path, failed_parts_get_no_grant,
-                healthy_chains_keep_their_grants, healthy_chains_lose_no_cycle, healed_chains_lose_no_cycle]
+                healthy_chains_keep_their_grants, healthy_chains_lose_no_cycle, healed_chains_lose_no_cycle,
+                no_status_counts_on_a_failed_part]

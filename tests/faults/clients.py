@@ -24,7 +24,8 @@ class Client:
     def spec(self, name, shape):
         """No two specs are alike, so each change in the ledger names the request that made it."""
         laps, offset = divmod(next(self._serials), 10000)
-        return {"id": self.run.prefix + name, **shape, "deadline_us": 30000 + offset, "bytes": shape["bytes"] + laps}
+        return {"id": self.run.prefix + name, **shape, "deadline_us": shape.get("deadline_us", 30000) + offset,
+                "bytes": shape["bytes"] + laps}
 
     def request(self, method, path, body=None, *, if_match=None, attempts=1, keyed=False, to=None, timeout=None):
         op = next(self._serials)
@@ -128,7 +129,8 @@ class Mover(Client):
         if name == self.NAMES[1]:
             shape.update(self.rng.choice([{}, {"period_us": 5000}, {"period_us": 20000}, {"sink": "plc-0"},
                                           {"source": "plc-1"}, {"release_us": 125 * self.rng.randrange(80)},
-                                          {"stages": []}, arena.local_chain(on=arena.SAFE) | {"standby": True}]))
+                                          {"stages": []}, {"rate_hz": 60}, {"rate_hz": 29.97},
+                                          arena.local_chain(on=arena.SAFE) | {"standby": True}]))
         self.request("PUT", self.path(name), self.spec(name, shape), keyed=True, attempts=3)
 
 
@@ -145,6 +147,64 @@ class Keeper(Client):
         seen = self.request("GET", self.path(name))
         if seen.code == 404 or seen.code == 200 and (seen.body["state"] == "revoked" or self.rng.random() < 0.03):
             self.request("PUT", self.path(name), self.spec(name, self.SHAPES[name]), keyed=True, attempts=3)
+
+
+class Warden(Client):
+    """Keeps the plant full of protected chains, and now and then edits, moves or retires one."""
+
+    pause = 0.04
+
+    def __init__(self, run, seed, draw, ids, churn):
+        super().__init__(run, seed)
+        self.draw, self.ids, self.churn = draw, ids, churn
+        self.shapes = {}
+
+    def step(self):
+        name = f"ward-{self.rng.randrange(self.ids)}"
+        seen = self.request("GET", self.path(name))
+        if seen.code == 404 or seen.code == 200 and seen.body["state"] in ("revoked", "retired"):
+            self.move(name)
+        elif seen.code == 200 and self.rng.random() < self.churn:
+            self.rng.choice([self.edit, self.edit, self.move, self.retire])(name)
+
+    def put(self, name, shape):
+        if self.request("PUT", self.path(name), self.spec(name, shape), keyed=True, attempts=3).code == 200:
+            self.shapes[name] = shape
+
+    def move(self, name):
+        self.put(name, self.draw(self.rng))
+
+    def edit(self, name):
+        if name in self.shapes:
+            self.put(name, {**self.shapes[name], "priority": self.rng.randrange(10)})
+
+    def retire(self, name):
+        self.request("DELETE", self.path(name), keyed=True, attempts=3)
+
+
+class Pusher(Client):
+    """Asks for nearly all of one safe node, which its steady chains must leave without a lost cycle."""
+
+    pause = 0.5
+    NAMES = ["pusher-0", "pusher-1"]
+
+    def step(self):
+        shape = arena.local_chain(on=[self.rng.choice(arena.SAFE)], wcet_us=8000)
+        for name in self.NAMES:
+            self.insist("PUT", self.path(name) + "?make_room=true", self.spec(name, shape))
+        for name in self.NAMES:
+            self.insist("DELETE", self.path(name))
+        if self.rng.random() < 0.2:
+            self.request("POST", "/v1/rebalance", timeout=10)
+
+
+class Meter(Client):
+    """Reads the sinks' counts all the time, so that the record shows what each fault cost."""
+
+    pause = 0.15
+
+    def step(self):
+        self.request("GET", "/v1/delivery", timeout=1)
 
 
 class Maintainer(Client):

@@ -7,7 +7,8 @@ from typing import Optional
 from urllib.parse import parse_qs, unquote, urlsplit
 
 OVER = ("revoked", "retired")
-STATUS_FIELDS = ("id", "state", "revision", "spec", "grants", "reason", "message")
+STATUS_FIELDS = ("id", "state", "revision", "spec", "grants", "reason", "message", "fallbacks", "exposed", "gap_us",
+                 "protection_missing", "standby_missing", "degraded", "unheard")
 
 
 @dataclass(frozen=True)
@@ -29,9 +30,46 @@ def mark(spec):
     return spec["id"], spec["deadline_us"], spec["bytes"]
 
 
+def spec_of(status, grant):
+    return grant.get("spec", status["spec"])
+
+
+def period_us(plant, spec):
+    """The time between two cycles, as the sink counts them."""
+    return 1e6 / spec["rate_hz"] if "rate_hz" in spec else spec.get("period_us", plant["cycle_us"])
+
+
+def fallbacks(status):
+    return status.get("fallbacks", [])
+
+
+def parts_of(listing):
+    """Of a fault, or of anything else that lists nodes and links."""
+    return listing.get("nodes", []) + listing.get("links", [])
+
+
+def covered(fallback):
+    return set(parts_of(fallback["covers"]))
+
+
 def new_grants(before, status):
     had = [grant["hops"] for grant in before["grants"]] if before else []
     return [grant for grant in status["grants"] if grant["hops"] not in had]
+
+
+def new_paths(before, status):
+    """Grants and fallbacks that take new room. A fallback that becomes a grant takes none."""
+    had = [grant["hops"] for grant in before["grants"] + fallbacks(before)] if before else []
+    return [grant for grant in status["grants"] + fallbacks(status) if grant["hops"] not in had]
+
+
+def begun(fault):
+    """The earliest moment at which it can have taken hold."""
+    return fault.get("begun", fault["start"])
+
+
+def lost_cycles(counts):
+    return counts["cycles"] - counts["on_time"] - counts["missed"]["jitter"]
 
 
 def is_decision(code):
@@ -141,9 +179,15 @@ class History:
     def maintenance(self):
         """Yields each cordon or drain with the uncordon that ended it, or None; one client does them in turn."""
         operations = self.accepted("/v1/maintenance")
-        for begun, ended in zip(operations, [*operations[1:], None]):
-            if begun.body["action"] != "uncordon":
-                yield begun, ended
+        for first, ended in zip(operations, [*operations[1:], None]):
+            if first.body["action"] != "uncordon":
+                yield first, ended
+
+    def plant_faults(self):
+        return [fault for fault in self.entries["fault"] if parts_of(fault)]
+
+    def deliveries(self):
+        return [call for call in self.entries["call"] if call["path"] == "/v1/delivery" and call["code"] == 200]
 
     def revision_at(self, time):
         """The newest revision that a stream had told by then."""

@@ -59,6 +59,17 @@ class Stage:
         else:
             process.start()
 
+    @contextmanager
+    def told(self, node, command, how, **target):
+        """A fault that the node's agent simulates."""
+        agent = self.cluster.agent_of(node)
+        if not wait_for(lambda: json.loads(agent.ask('{"op": "status"}'))["serving"], RECOVERY_S):
+            raise RuntimeError(f"{agent.name} had no table {RECOVERY_S} s after its restart")
+        agent.command(json.dumps(command))
+        with self.in_force(how, **target):
+            yield
+        agent.command(json.dumps({"op": "restore", **target}))
+
     def play(self, stop):
         """Goes through the scenes in a new order each time round, so that a short run has many kinds."""
         while not stop.is_set():
@@ -251,13 +262,8 @@ class AgentStage(Stage):
         self.lose([self.rng.choice(arena.SPARES + arena.RACKS)], 0.01, 1.2)
 
     def tell(self, node, command, how, **target):
-        agent = self.cluster.agent_of(node)
-        if not wait_for(lambda: json.loads(agent.ask('{"op": "status"}'))["serving"], RECOVERY_S):
-            raise RuntimeError(f"{agent.name} had no table {RECOVERY_S} s after its restart")
-        agent.command(json.dumps(command))
-        with self.in_force(how, **target):
+        with self.told(node, command, how, **target):
             self.hold(2.2, 3)
-        agent.command(json.dumps({"op": "restore", **target}))
 
     def lose_link(self):
         node = self.rng.choice(arena.SPARES)

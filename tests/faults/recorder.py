@@ -1,4 +1,4 @@
-"""Puts a cluster that runs arena.py's plant under racing load, and records what it says. Faults come from elsewhere.
+"""Puts a cluster with the plant of arena.py or ring.py under load, and records its answers. Others cause the faults.
 
     HOLLOWMERE_TOKEN=... python3 recorder.py --seconds 60 --out record.jsonl URL URL URL
     python3 check.py record.jsonl
@@ -17,11 +17,14 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import arena
-from clients import PATIENCE_S, Ballast, Client, Keeper, Maintainer, Mover, Prober, Racer
+import ring
+from clients import PATIENCE_S, Ballast, Client, Keeper, Maintainer, Meter, Mover, Prober, Pusher, Racer, Warden
 from endpoint import Access, wait_for
 from record import Record, now
 
 STEADY = {f"steady-{node}": arena.local_chain(on=[node]) for node in arena.SAFE}
+STEADY.update(dict.fromkeys(["lodger-0", "lodger-1"], arena.local_chain(on=arena.SAFE, wcet_us=3500)))
+STEADY["filmed"] = {**arena.local_chain(on=arena.SAFE), "rate_hz": 30}
 STEADY["drained"] = arena.local_chain(on=arena.SAFE)
 # One of its two grants is always on a node that never fails.
 STEADY["guarded"] = {**arena.local_chain(on=[arena.SAFE[0], arena.SPARES[0]]), "standby": True}
@@ -35,11 +38,7 @@ class Recorder:
         self.record = record
         self.prefix = secrets.token_hex(2) + "-"
         self._admin = Client(self, seed)
-        self._clients = [Mover(self, f"{seed}/mover"), Keeper(self, f"{seed}/keeper"), Maintainer(self, seed),
-                         *(Racer(self, f"{seed}/racer/{i}") for i in range(racers)),
-                         *(Prober(self, seed, i) for i in range(len(access.urls)))]
-        self._clients += [Ballast(self, seed)] * ballast
-        self._threads = ThreadPoolExecutor(len(self._clients) + len(access.urls))
+        self._seed, self._racers, self._ballast = seed, racers, ballast
         self._clients_stop = threading.Event()
         self._watchers_stop = threading.Event()
         self._streams = itertools.count()
@@ -50,17 +49,32 @@ class Recorder:
             raise RuntimeError(f"the cluster does not answer: {ledger}")
         self._first_revision = ledger.body["revision"]
         self._seen = [self._first_revision] * len(self.access.urls)
-        steady = {**STEADY, **dict.fromkeys(Mover.NAMES, arena.local_chain(on=arena.SAFE))}
         plant = self._admin.insist("GET", "/v1/plant").body
+        clients, steady, others = self._on_the_ring() if plant["name"] == "ring" else self._in_the_arena()
+        clients += [Prober(self, self._seed, index) for index in range(len(self.access.urls))]
+        clients += [Ballast(self, self._seed)] * self._ballast
+        self._threads = ThreadPoolExecutor(len(clients) + len(self.access.urls))
         self.record.add("begin", plant=plant, controllers=len(self.access.urls), ledger=ledger.body,
                         steady=[self.prefix + name for name in steady])
         self._watchers = [self._threads.submit(self._follow, index) for index in range(len(self.access.urls))]
-        for name, shape in {**steady, **Keeper.SHAPES}.items():
+        for name, shape in {**steady, **others}.items():
             reply = self._admin.insist("PUT", self._admin.path(name) + "?wait=running", self._admin.spec(name, shape))
             if reply.code != 200:
                 self.record.add("trouble", message=f"{name} was not admitted to an empty plant: {reply.body}")
-        self._work = [self._threads.submit(self._drive, client) for client in self._clients]
+        self._work = [self._threads.submit(self._drive, client) for client in clients]
         return self
+
+    def _in_the_arena(self):
+        """The clients, the chains that no fault may disturb, and others that are there from the start."""
+        seed = self._seed
+        clients = [Mover(self, f"{seed}/mover"), Keeper(self, f"{seed}/keeper"), Maintainer(self, seed),
+                   Warden(self, f"{seed}/warden", arena.ward, ids=20, churn=0.3), Pusher(self, f"{seed}/pusher"),
+                   *(Racer(self, f"{seed}/racer/{i}") for i in range(self._racers))]
+        return clients, {**STEADY, **dict.fromkeys(Mover.NAMES, arena.local_chain(on=arena.SAFE))}, Keeper.SHAPES
+
+    def _on_the_ring(self):
+        wardens = [Warden(self, f"{self._seed}/warden/{i}", ring.chain, ids=50, churn=0.02) for i in range(2)]
+        return [*wardens, Meter(self, self._seed)], {}, {}
 
     def __exit__(self, failure, *_):
         self._clients_stop.set()
@@ -150,7 +164,9 @@ class Recorder:
 
 def _at_rest(status):
     if status["state"] == "running":
-        return len(status["grants"]) <= 1 + status["spec"].get("standby", False)
+        copies = 1 + status["spec"].get("standby", False) + (status["spec"].get("protection") == "full")
+        return (len({grant["id"] for grant in status["grants"]}) <= copies
+                and all(grant["phase"] == "active" for grant in status["grants"] + status.get("fallbacks", [])))
     return status["state"] in ("revoked", "retired") and not status["grants"]
 
 

@@ -1,5 +1,4 @@
 """The checker passes a good history, and names the broken promise in each doctored one."""
-import copy
 import tempfile
 import unittest
 
@@ -8,80 +7,9 @@ import check
 import check_service
 import fault_times
 from history import History
+from script import Script, grant, spec
 
-
-def spec(name, serial):
-    return {"id": name, "source": "cam-0", "sink": "plc-0", "deadline_us": 30000 + serial, "bytes": 1000, "stages": []}
-
-
-def grant(slot):
-    return {"release_us": 0, "hops": [{"link": "cam-0.west", "from": "cam-0", "runs": [[slot, 1, 1042]]},
-                                      {"link": "backbone", "from": "west", "runs": [[slot + 2, 1, 1042]]},
-                                      {"link": "plc-0.east", "from": "east", "runs": [[slot + 4, 1, 1042]]}]}
-
-
-class Script:
-    """Writes a history one step after another, a second apart."""
-
-    def __init__(self):
-        self.entries = [{"kind": "begin", "plant": arena.plant(), "controllers": 3, "steady": [],
-                         "ledger": {"revision": 0, "chains": []}},
-                        *({"kind": "watch", "stream": i, "to": i, "after": 0, "code": 200} for i in range(2))]
-        self.time, self.revision, self.latest = 0, 0, {}
-
-    def tell(self, chain, state, slots, **more):
-        self.time += 1
-        self.revision += 1
-        status = {"id": chain["id"], "state": state, "revision": self.revision, "spec": chain,
-                  "grants": [grant(slot) for slot in slots], **more}
-        self.latest[chain["id"]] = status
-        self.entries += [{"kind": "event", "stream": i, "at": self.time, "line": copy.deepcopy(status)}
-                         for i in range(2)]
-        return status
-
-    def call(self, method, path, code, reply, body=None, since=None, **more):
-        self.time += 1
-        if code and code >= 400:
-            reply = {"reason": "some_reason", "message": "Why.", **reply}
-        self.entries.append({"kind": "call", "op": len(self.entries), "to": 0, "method": method, "path": path,
-                             "key": None, "if_match": None, "body": body, "start": since or self.time - 0.5,
-                             "end": self.time, "code": code, "reply": copy.deepcopy(reply), **more})
-        return self.entries[-1]
-
-    def put(self, chain, slot, code=200, **more):
-        since = self.time + 0.5
-        status = self.tell(chain, "admitted", [slot])
-        return self.call("PUT", f"/v1/chains/{chain['id']}", code, status if code == 200 else {}, chain, since, **more)
-
-    def retire(self, chain, code=200):
-        since = self.time + 0.5
-        status = self.tell(chain, "retired", [])
-        return self.call("DELETE", f"/v1/chains/{chain['id']}", code, status if code == 200 else {}, since=since)
-
-    def changeover(self, chains, code, since):
-        body = {"atomic": True, "changes": [{"op": "put", "chain": chain} for chain in chains]}
-        reply = {"results": [self.latest[chain["id"]] for chain in chains]} if code == 200 else {}
-        return self.call("POST", "/v1/changeovers", code, reply, body, since)
-
-    def get(self, status, **more):
-        return self.call("GET", f"/v1/chains/{status['id']}", 200, status, **more)
-
-    def ledger(self):
-        return copy.deepcopy({"revision": self.revision, "chains": list(self.latest.values())})
-
-    def delivery(self, cycles, jitter, lost):
-        counts = {"cycles": cycles, "on_time": cycles - jitter - lost, "missed": {"jitter": jitter, "lost": lost}}
-        self.call("GET", "/v1/delivery", 200, {"chains": [{"id": "a", **counts}]})
-
-    def fault(self, how, seconds, controllers=(), nodes=()):
-        self.entries.append({"kind": "fault", "how": how, "controllers": controllers, "nodes": list(nodes), "links": [],
-                             "start": self.time + 0.1, "end": self.time + seconds})
-
-    def events(self, revision):
-        return [entry for entry in self.entries if entry["kind"] == "event" and entry["line"]["revision"] == revision]
-
-
-A, B, C, MOVED_A = spec("a", 1), spec("b", 2), spec("c", 3), spec("a", 4)
+A, B, C, MOVED_A = spec("a", 1), spec("b", 2), spec("c", 3), {**spec("a", 4), "bytes": 999}
 
 
 class DoctoredHistories(unittest.TestCase):
@@ -373,6 +301,45 @@ class DoctoredHistories(unittest.TestCase):
         self.script.call("POST", "/v1/maintenance", 200, {"revision": 2}, {"action": "drain", "nodes": ["west"]})
         self.script.tell(A, "revoked", [], reason="drained", message="Why.")
         self.assert_breaks("healthy chains")
+
+    def test_a_request_for_room_may_move_only_the_chains_that_it_names_and_revokes_none(self):
+        for moved, state, slots, broken in [(["a"], "running", [20], []), ([], "running", [20], ["healthy chains"]),
+                                            (["a"], "revoked", [], ["healthy chains"])]:
+            self.setUp()
+            since = self.script.time + 0.5
+            self.script.tell(A, state, slots, reason="moved", message="Why.")
+            status = self.script.tell(B, "admitted", [0])
+            self.script.call("PUT", "/v1/chains/b?make_room=true", 200, {**status, "moved": moved}, B, since)
+            self.assert_breaks(*broken)
+
+    def test_an_edit_that_moves_a_chain(self):
+        edited, since = {**A, "priority": 9, "deadline_us": 40000}, self.script.time + 0.5
+        for slots, broken in [([0], []), ([10], ["edits keep grants"])]:
+            self.setUp()
+            self.script.call("PUT", "/v1/chains/a", 200, self.script.tell(edited, "running", slots), edited, since)
+            self.assert_breaks(*broken)
+
+    def test_a_frame_rate_with_too_few_instances_or_too_long_a_wait(self):
+        for rate_hz, wait_us, broken in [(100, 25000, []), (100.001, 0, ["on time"]), (100, 30000, ["on time"])]:
+            self.setUp()
+            self.script.put({**B, "rate_hz": rate_hz, "period_us": 10000}, 1, code=None)
+            for event in self.script.events(3):
+                event["line"]["wait_us"] = wait_us
+            self.assert_breaks(*broken)
+
+    def test_a_frame_that_would_have_to_be_cut(self):
+        self.script.put(B, 1, code=None)
+        for event in self.script.events(3):
+            event["line"]["grants"][0]["hops"][0]["runs"] = [[0, 2, 521]]
+        self.assert_breaks("on time")
+
+    def test_two_grants_of_one_chain_share_a_slot_only_in_the_same_phase(self):
+        for release_us, broken in [(0, []), (125, ["no overbooking"])]:
+            self.setUp()
+            self.script.put(B, 1, code=None)
+            for event in self.script.events(3):
+                event["line"]["grants"].append({**grant(1), "release_us": release_us})
+            self.assert_breaks(*broken)
 
     def test_a_steady_chain_that_loses_cycles(self):
         for cycles, jitter, lost, broken in [(10000, 1, 0, []), (10000, 0, 1, ["healthy chains"]),

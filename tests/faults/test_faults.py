@@ -15,7 +15,8 @@ class PromisesHoldUnderFaults(unittest.TestCase):
         found, counts = check.violations(history, timed=False), check.coverage(history)
         print(check.tabulate(counts))
         self.assertFalse(bool(found), f"\n{check.describe(found)}\nThe record and the logs are in {folder}")
-        for happened in ["faults", "answers 200", "answers 409", "answers missing", "chains running"]:
+        for happened in ["faults", "answers 200", "answers 409", "answers missing", "chains running",
+                         "revisions with fallbacks"]:
             self.assertGreater(counts[happened], 0, happened)
         shutil.rmtree(folder)
 

@@ -1,0 +1,56 @@
+"""Which parts a grant depends on, and which of them a chain could do without."""
+from collections import defaultdict
+
+from history import covered, fallbacks, is_live
+
+
+def may_run(stage, node):
+    has_labels = set(stage.get("needs", [])) <= set(node.get("labels", []))
+    return node["kind"] == "edge" and has_labels and (not stage.get("on") or node["id"] in stage["on"])
+
+
+class Paths:
+    def __init__(self, plant):
+        self.nodes = {node["id"]: node for node in plant["nodes"]}
+        self._parts = {link["id"]: {link["id"], link["a"], link["b"]} for link in plant["links"]}
+        self._ports = defaultdict(list)
+        for link in plant["links"]:
+            self._ports[link["a"]].append((link["id"], link["b"]))
+            self._ports[link["b"]].append((link["id"], link["a"]))
+
+    def parts(self, grant):
+        return set().union(*(self._parts[hop["link"]] for hop in grant["hops"] if "link" in hop))
+
+    def touches(self, grant, parts):
+        return not self.parts(grant).isdisjoint(parts)
+
+    def is_cut(self, status, parts):
+        """Every grant needs one of these parts, and no fallback leads around them."""
+        return all(self.touches(grant, parts) for grant in status["grants"]) and all(
+            self.touches(fallback, parts) or covered(fallback).isdisjoint(parts) for fallback in fallbacks(status))
+
+    def is_stranded(self, status, parts):
+        """Neither over, nor running clear of these parts."""
+        return is_live(status) and (status["state"] != "running" or self.is_cut(status, parts))
+
+    def vital(self, grants, its_fallbacks):
+        """The parts that every grant needs and no fallback covers."""
+        return set.intersection(*map(self.parts, grants)).difference(*map(covered, its_fallbacks))
+
+    def must_survive(self, spec, part):
+        """Its protection names the part, and the topology has a way around it, however full or slow."""
+        is_edge = self.nodes.get(part, {}).get("kind") == "edge"
+        if spec.get("protection") not in (("full", "edge") if is_edge else ("full",)) or part == spec["source"]:
+            return False
+        at = {spec["source"]}
+        for stage in spec["stages"]:
+            at = {node for node in at | self._reached(at, part) if may_run(stage, self.nodes[node])}
+        return spec["sink"] in self._reached(at, part)
+
+    def _reached(self, senders, without):
+        reached, senders = set(), list(senders)
+        while senders:
+            fresh = {to for link, to in self._ports[senders.pop()] if without not in (link, to)} - reached
+            reached |= fresh
+            senders += [node for node in fresh if self.nodes[node]["kind"] == "switch"]
+        return reached
