@@ -33,7 +33,9 @@ def statuses_are_whole(history):
             yield Violation("revocations are told", f"{where} is {state} without a reason and a message")
         if state == "revoked" and (status["grants"] or fallbacks(status)):
             yield Violation("revocations are told", f"{where} is revoked, yet holds budget")
-        if state == "revoked" and not is_live(before):
+        # A further revision may add the numbers to a revocation's message.
+        if state == "revoked" and not is_live(before) and not (
+                before and (before["state"], before["spec"]) == (state, status["spec"])):
             yield Violation("one order", f"{where} is revoked, but was not live")
         if state in ("admitted", "running") and all("spec" in grant for grant in status["grants"]):
             yield Violation("admitted is saved", f"{where} is {state} without a grant for its spec")

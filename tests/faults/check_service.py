@@ -177,6 +177,14 @@ def _was_only_a_rescue(history, grant, status):
     return all(hops in held(status) for hops in started or held(before))
 
 
+def _was_taken_back(history, paths, status, parts):
+    """A repair may give way within its own two seconds, which displaces the chain again."""
+    since = history.revision_at(history.told_at[status["revision"]] - REPAIR_S)
+    return status["state"] == "displaced" and any(
+        since < earlier["revision"] < status["revision"] and earlier["state"] == "displaced"
+        and any(paths.touches(grant, parts) for grant in earlier["grants"]) for earlier in history.chains[status["id"]])
+
+
 def _moves_on_request(history, faults):
     """When a request may have moved other chains, and which: None for any, if its answer cannot tell.
 
@@ -214,7 +222,8 @@ def healthy_chains_keep_their_grants(history):
                and not _was_only_a_rescue(history, grant, status) for grant in new_grants(status, before)):
             excuses = faults + drains * is_live(status)
             parts = {part for since, until, some in excuses if since < at < until + AFTERMATH_S for part in some}
-            if not any(paths.touches(grant, parts) for grant in before["grants"]):
+            if not (any(paths.touches(grant, parts) for grant in before["grants"])
+                    or _was_taken_back(history, paths, status, parts)):
                 yield Violation("healthy chains", f"{status['id']} lost a grant at revision {status['revision']}")
 
 

@@ -73,7 +73,7 @@ class Recorder:
         return clients, {**STEADY, **dict.fromkeys(Mover.NAMES, arena.local_chain(on=arena.SAFE))}, Keeper.SHAPES
 
     def _on_the_ring(self):
-        wardens = [Warden(self, f"{self._seed}/warden/{i}", ring.chain, ids=50, churn=0.02) for i in range(2)]
+        wardens = [Warden(self, f"{self._seed}/warden/{i}", ring.chain, ids=70, churn=0.02) for i in range(2)]
         return [*wardens, Meter(self, self._seed)], {}, {}
 
     def __exit__(self, failure, *_):

@@ -30,7 +30,7 @@ def plant():
 
 
 def chain(rng):
-    """About thirty fill the edge nodes."""
+    """About fifty fill the edge nodes."""
     def stage():
         wcet_us, program = rng.choice([1000, 2000, 3000]), rng.randrange(6)
         return {"wcet_us": wcet_us, "wcet_us_on": {"fast": wcet_us // 2}, "out_bytes": rng.choice([64, 2000]),

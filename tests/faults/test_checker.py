@@ -142,6 +142,16 @@ class DoctoredHistories(unittest.TestCase):
         self.script.tell(A, "revoked", [])
         self.assert_breaks("revocations are told")
 
+    def test_a_revocation_may_be_explained_later_but_a_retired_chain_is_not_revoked(self):
+        for retired, broken in [(False, []), (True, ["one order"])]:
+            self.setUp()
+            self.script.fault("kill", 5, nodes=["west"])
+            self.script.tell(A, "revoked", [], reason="failed", message="Why.")
+            if retired:
+                self.script.retire(A)
+            self.script.tell(A, "revoked", [], reason="failed", message="Why, in numbers.")
+            self.assert_breaks(*broken)
+
     def test_a_healthy_chain_that_is_revoked(self):
         self.script.fault("kill", 5, nodes=["rack-a"])
         self.script.tell(A, "revoked", [], reason="failed", message="Why.")

@@ -122,6 +122,17 @@ class DoctoredHistories(unittest.TestCase):
             self.revoke()
             self.assert_breaks(*broken)
 
+    def test_a_repair_may_be_taken_back_only_within_its_two_seconds(self):
+        for wait, broken in [(-0.5, []), (0.5, ["healthy chains"])]:
+            self.script = Script()
+            self.admit("b", "spare-2", 10, spec={"protection": "none"}, fallbacks=[])
+            self.script.fault("kill", 1.5, nodes=["spare-2"])
+            self.change("b", state="displaced", reason="path_suspect", message="Why.")
+            self.change("b", state="running", grants=[path("spare-3", 10)])
+            self.script.time += wait
+            self.change("b", state="displaced", grants=[])
+            self.assert_breaks(*broken)
+
     def test_a_longer_gap_than_stated_while_no_controller_works(self):
         for lost, broken in [(2, []), (3, ["protected"])]:
             self.setUp()
