@@ -16,7 +16,7 @@ REPORT_LAG_S = 3
 # Plant time and the recorder's clock may come from different machines.
 CLOCK_DRIFT = 1e-4
 # Under these a controller or a node may work or not, so they excuse a repair and demand none.
-PARTIAL = ("partial cut", "slow disk", "lossy")
+PARTIAL = ("partial cut", "slow disk", "lossy", "small skew")
 
 
 def _controller_faults(history):

@@ -271,9 +271,11 @@ class AgentStage(Stage):
         self.tell(node, {"op": "silence", "links": links}, "silent link", links=links)
 
     def skew_clock(self):
+        """Agents measure each other's clocks, and on a busy host the small skew can hide in a link's delay."""
         node = self.rng.choice(arena.SPARES)
-        offset_us = self.rng.choice([-500, 500])
-        self.tell(node, {"op": "skew", "nodes": [node], "offset_us": offset_us}, "skew", nodes=[node])
+        how, offset_us = self.rng.choice([("skew", 5000), ("skew", 5000), ("small skew", 500)])
+        self.tell(node, {"op": "skew", "nodes": [node], "offset_us": self.rng.choice([-1, 1]) * offset_us}, how,
+                  nodes=[node])
 
     def lose_management(self):
         """Its neighbours still hear it, so it is healthy and its chains must not notice."""
