@@ -117,7 +117,7 @@ witnesses' machine was cut off from one pair of controllers after another, as li
 of 42 repairs took 1,127 ms, and there was no violation.
 
 All four were taken again at ba59b47, after changes to when an agent insists on the leader and to how long requests are held. The second pair had
-seeds 11813 and 11815. None had a violation, and no surviving controller's log shows damage. The longest repair took 1,083 ms. [The manual](../docs/promises.md#on-separate-machines) has a later run.
+seeds 11813 and 11815. None had a violation, and no surviving controller's log shows damage. The longest repair took 1,083 ms. [The outside check](outside-check.md#on-separate-machines) has a later run.
 
 ## Beyond the promises
 

@@ -10,7 +10,7 @@ The last check comes first here. All runs were on a
 
 ## The eighth check
 
-The seventh was repeated at 79f6fb5, after bc04a07 had changed how long a silent node stays in doubt. [The manual](../docs/promises.md#measured) has the figures:
+The seventh was repeated at 79f6fb5, after bc04a07 had changed how long a silent node stays in doubt. [Its figures](#the-figures-at-79f6fb5) are from
 campaigns with 2,172 faults, and 1,060 trials of priorities and cut links, with seeds from 161001. None had a violation. The trials were not aimed at the case that bc04a07 mends.
 
 **What 9b65497 added to finding 17 is mended.** For a chain with a standby, the checker and the one before 9b65497 agree on all 39,312 enumerated histories, and
@@ -20,6 +20,77 @@ The kept record of seed 140703 still passes.
 
 **The older gap remains.** If a chain had no standby at the alarm and gets one while displaced, the checker excuses its later loss. Only a doctored history has shown that.
 The eight new records of `--silences` also pass a rule that excuses no rescue of a chain with `standby: true`; the other twelve were not kept.
+
+### The figures at 79f6fb5
+
+The campaigns and the records from separate machines had no violation. Nor had the trials of priorities, or [the simulation](../docs/simulation.md#results).
+
+#### On one machine
+
+Commit 79f6fb5, on a 32-core AMD EPYC virtual machine. Four campaigns ran side by side, at first with other clusters, at a load average of 10 to 33.
+
+| `campaign.py --seconds 80 --parallel 1 --timed` | Faults | Requests | Repairs timed | Until running or revoked: median, longest |
+|---|---|---|---|---|
+| `--seeds 160001 160003` | 281 | 50,313 | 115 | 80 ms, 922 ms |
+| `--seeds 160101 160103 --controllers 5` | 347 | 54,260 | 110 | 74 ms, 925 ms |
+| `--seeds 160201 160203 --tls` | 282 | 45,493 | 94 | 54 ms, 972 ms |
+| `--seeds 160301 160303 --controllers 5 --tls` | 301 | 53,431 | 140 | 116 ms, 1,173 ms |
+| `--seeds 160401 160402 --silences` | 236 | 50,644 | 163 | 907 ms, 1,123 ms |
+| `--seeds 160501 160502 --silences --controllers 5` | 258 | 49,181 | 164 | 896 ms, 1,177 ms |
+| `--seeds 160601 160602 --silences --controllers 5 --tls` | 230 | 48,262 | 167 | 895 ms, 1,160 ms |
+| `--seeds 160701 160702 --silences --tls` | 237 | 52,479 | 172 | 900 ms, 1,054 ms |
+
+The first four had 101,614 revisions, 3,424 puts in atomic changeovers, 256 drains, 259 accepted plant changes and 39 damaged disks.
+A revocation waits 0.9 s for its verdict, so the median depends on how many chains had another place.
+
+| `failover.py`, at a197e53 and a load of about 22: from a leader's silent death until every follower has decided a PUT | Median | p99 | Longest |
+|---|---|---|---|
+| `--deaths 110` | 191 ms | 198 ms | 207 ms |
+| `--deaths 110 --controllers 5` | 199 ms | 212 ms | 212 ms |
+| `--deaths 30 --with-node`, where an agent has just reported a silence | 68 ms | 94 ms | 94 ms |
+
+Ten minutes of full load had no election, in 42.8 million changes (`bench/scale/run.py soak --soak-seconds 600`, at dd6dd3f, on the
+quiet machine). [The journal](#upgrades) has the upgrades under load, which have no script here.
+
+#### Priorities
+
+Commit 79f6fb5, on the same machine, with real processes. Two to six chains of different priorities run on one edge node or behind one
+switch, which then fails, and there is room elsewhere for one or two. In 271 of these trials the only spare node hangs on the same two
+switches as what fails. The script is not in the repository; [the journal](#the-fifth-check) describes it.
+
+| The node or switch is | Trials | Of those, the leader failed too | A lower priority won | Longest until running or revoked |
+|---|---|---|---|---|
+| killed | 114 | 53 | 0 | 972 ms |
+| stopped | 120 | 61 | 0 | 920 ms |
+| silent | 133 | 68 | 0 | 971 ms |
+| given a wrong clock | 529 | 128 | 0 | 954 ms |
+
+In 164 more trials one link was cut, and every chain had another way. None was revoked, and none off that link lost its grant. The slowest
+of 331 ran again after 291 ms, or 373 ms where the leader failed too. `what-if` foretold who would be revoked in every trial.
+
+#### On separate machines
+
+Commit 03d7331, on nine virtual machines of 2 cores on shared AMD EPYC hosts, joined by a tunnel: five for controllers, two for agents,
+and one for each recorder and three more agents. Both clusters ran on them at once, and so met the same faults. Everything used TLS,
+and the records were checked [as the manual says](../docs/promises.md#checking-a-record-from-separate-machines) with `--timed`. Repairs are timed from the earliest
+moment at which a fault can have begun, so those times are up to 0.4 s too long.
+
+| Fault | Times |
+|---|---|
+| A loss of power, with unsynced writes dropped: a controller's machine; all controllers at once; an agents' machine | 3; 4; 4 |
+| A partition: both ways; one way | 4; 4 |
+| A machine paused: of agents; of a controller | 5; 1 |
+| A controller's machine destroyed and replaced | 1 |
+
+| | 3 controllers | 5 controllers |
+|---|---|---|
+| `recorder.py` | `--seed 14203` | `--seed 14205 --ballast` |
+| Requests; revisions | 67,205; 39,542 | 72,223; 36,605 |
+| Puts in atomic changeovers; drains; plant changes | 1,455; 79; 45 | 1,382; 86; 48 |
+| Repairs timed; median, longest | 66; 965 ms, 1,029 ms | 68; 968 ms, 1,027 ms |
+| The same at ba59b47, with the witnesses cut off from one pair of controllers after another | 20; 162 ms, 1,083 ms | 21; 215 ms, 1,010 ms |
+
+[The journal](machine-faults.md) has earlier records with slow and full disks and with wrong wall clocks.
 
 ## The seventh check
 
@@ -66,7 +137,7 @@ of 314 ran again after 297 ms, or 365 ms where the leader failed too. `what-if` 
 ## The sixth check
 
 The fifth was repeated at 03d7331 with new seeds, and had [campaigns with 3,535 faults and
-3,400 trials](#the-figures-at-03d7331) of priorities and cut links, and [two records on separate machines](../docs/promises.md#on-separate-machines). The load average was about 47, and at most 60.
+3,400 trials](#the-figures-at-03d7331) of priorities and cut links, and [two records on separate machines](#on-separate-machines). The load average was about 47, and at most 60.
 
 **Finding 14 is gone.** No lower priority won in 1,975 trials with a wrong clock, nor in 1,004 with other faults. 490 and 436 of them had a new plant, where
 the only spare node hangs on the same two switches as what fails. The scripts still find the fault on 3416755: in 12 of 640 wrong clocks with the old plant, and
@@ -230,7 +301,7 @@ The code changed during the check, so the campaigns were run again with new seed
 | dd6dd3f | 250 deaths of a leader | No violation; p99 193 ms with 3 controllers, and 204 ms with 5 |
 | dd6dd3f | Ten minutes of full load: 42.8 million changes, 71,194 a second | No election. The most memory rose from 913 MiB in the first minute to 1,051 in the last, by 3 MiB in that one |
 | dd6dd3f | [Four records on separate machines](machine-faults.md#two-clusters-on-the-same-machines) | No violation; the longest repair took 1,127 ms |
-| a197e53 | 1,660 faults, 1,464 of `--silences` and 250 deaths of a leader, seeds from 113001 | No violation; the longest of the campaigns' 1,582 repairs took 1,227 ms. The deaths are [in the manual](../docs/promises.md#on-one-machine) |
+| a197e53 | 1,660 faults, 1,464 of `--silences` and 250 deaths of a leader, seeds from 113001 | No violation; the longest of the campaigns' 1,582 repairs took 1,227 ms. The deaths are [in the manual](#on-one-machine) |
 
 The campaigns of a197e53, with up to nine clusters side by side, at a load average of about 22:
 
