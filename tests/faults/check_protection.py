@@ -51,11 +51,12 @@ def chains_are_admitted_with_their_protection(history):
 
 
 def _single_failures(history):
-    """Each fault of one part in a plant that had settled, with the time at which the next fault began."""
+    """Each fault of one part in a plant that had settled, with the end of the last fault and the start of the next."""
     faults = sorted(history.plant_faults(), key=begun)
     for index, (fault, following) in enumerate(pairwise([*faults, None])):
-        if len(parts_of(fault)) == 1 and all(other["end"] + SETTLING_S < begun(fault) for other in faults[:index]):
-            yield fault, begun(following) if following else inf
+        since = max((other["end"] for other in faults[:index]), default=-inf)
+        if len(parts_of(fault)) == 1 and since + SETTLING_S < begun(fault):
+            yield since, fault, begun(following) if following else inf
 
 
 def _protected_against(history, fault):
@@ -79,7 +80,7 @@ def _end_of(history, status, until):
 
 
 def one_failure_revokes_no_protected_chain(history):
-    for fault, until in _single_failures(history):
+    for _, fault, until in _single_failures(history):
         for status in _protected_against(history, fault):
             if (end := _end_of(history, status, until)) and end["state"] == "revoked":
                 yield Violation("protected", f"{status['id']} was protected against {parts_of(fault)} at revision "
@@ -89,9 +90,8 @@ def one_failure_revokes_no_protected_chain(history):
 def gaps(history):
     """For each chain that was protected against a single failure: the fault, its status, and the cycles it lost."""
     reports = [call for call in history.deliveries() if not call["reply"].get("unheard_agents")]
-    for fault, until in _single_failures(history):
-        before = [call for call in reports if begun(fault) - (SETTLING_S - COUNTING_S) < call["start"]
-                  and call["end"] < begun(fault)]
+    for since, fault, until in _single_failures(history):
+        before = [call for call in reports if since + COUNTING_S < call["start"] and call["end"] < begun(fault)]
         after = [call for call in reports if fault["end"] + COUNTING_S < call["start"] and call["end"] < until]
         if not (before and after):
             continue
