@@ -280,7 +280,7 @@ std::vector<GrantPtr> sound_grants(const Tables& tables, const Chain& chain) {
 
 bool is_carrying(const Tables& tables, const Chain& chain, const Holding& fallback) {
   const auto twin = std::ranges::find(chain.grants, fallback.twin, &Holding::id);
-  return twin != chain.grants.end() && rank(tables, chain, *twin).fallback == &fallback;
+  return twin != chain.grants.end() && trigger_of(tables, *twin, fallback) != Trigger::none;
 }
 
 bool is_lost(const Tables& tables, const Chain& chain, const Holding& holding) {

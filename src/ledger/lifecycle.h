@@ -36,7 +36,7 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain);
 
 // What a chain that needs protection can build on: its best grant, and then the twins of that which can stay.
 std::vector<GrantPtr> sound_grants(const Tables& tables, const Chain& chain);
-// Whether the agents send the chain's frames over this fallback.
+// Whether the agents may be sending the chain's frames over this fallback.
 bool is_carrying(const Tables& tables, const Chain& chain, const Holding& fallback);
 
 // Whether the grant is not worth keeping in case the alarm is false, so that its chain may exchange it for another.

@@ -1,6 +1,5 @@
 #include "ledger/roster.h"
 
-#include <array>
 #include <tuple>
 
 namespace hollowmere::ledger {
@@ -41,26 +40,35 @@ Ranked rank_path(const Tables& tables, const Holding& holding) {
   return {&holding, worst, worst, worst_part};
 }
 
-// As the agents choose it: the first silence along the path is the one whose notice gets back to the keeping node.
 const Holding* fallback_of(const Tables& tables, const Chain& chain, const Holding& holding) {
-  const auto far_end = [&](const Hop& hop) { return node_part(tables.plant->to(hop.resource)); };
-  const auto broken = std::ranges::find_if(holding.grant->hops, [&](const Hop& hop) {
-    return is_silent(tables.health[part_of(hop.resource)].condition) ||
-           is_silent(tables.health[far_end(hop)].condition);
-  });
-  if (broken == holding.grant->hops.end()) return nullptr;
-  // A dead node's links are reported one by one, so either end may be the cause.
-  const std::array suspects{part_of(broken->resource), far_end(*broken),
-                            node_part(tables.plant->from(broken->resource))};
-  const auto found = std::ranges::find_if(chain.grants, [&](const Holding& other) {
-    return other.twin == holding.id && other.phase != Phase::installing &&
-           std::ranges::find_first_of(suspects, other.grant->covers) != suspects.end() &&
-           rank_path(tables, other).works();
-  });
-  return found != chain.grants.end() ? &*found : nullptr;
+  const Holding* surest = nullptr;
+  Trigger best = Trigger::none;
+  for (const Holding& other : chain.grants) {
+    const Trigger trigger = trigger_of(tables, holding, other);
+    if (trigger <= best) continue;
+    best = trigger;
+    surest = &other;
+  }
+  return surest;
 }
 
 }  // namespace
+
+// As the agents choose it: the first silence along the path is the one whose notice gets back to the keeping node.
+Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fallback) {
+  if (!fallback.grant->is_fallback() || fallback.twin != grant.id || fallback.phase == Phase::installing)
+    return Trigger::none;
+  const auto far_end = [&](const Hop& hop) { return node_part(tables.plant->to(hop.resource)); };
+  const auto broken = std::ranges::find_if(grant.grant->hops, [&](const Hop& hop) {
+    return is_silent(tables.health[part_of(hop.resource)].condition) ||
+           is_silent(tables.health[far_end(hop)].condition);
+  });
+  if (broken == grant.grant->hops.end() || !rank_path(tables, fallback).works()) return Trigger::none;
+  const auto covers = [&](PartIndex part) { return std::ranges::binary_search(fallback.grant->covers, part); };
+  if (covers(part_of(broken->resource))) return Trigger::link;
+  if (covers(far_end(*broken))) return Trigger::far_end;
+  return covers(node_part(tables.plant->from(broken->resource))) ? Trigger::near_end : Trigger::none;
+}
 
 Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding) {
   Ranked ranked = rank_path(tables, holding);

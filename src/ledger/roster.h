@@ -44,6 +44,11 @@ struct Ranked {
   [[nodiscard]] bool should_move() const { return works() && !is_sound(); }
 };
 
+// What a working fallback covers of its grant's first silent link, from the least sure cause to the surest. A dead
+// node's links are reported one by one, so either end may be the cause.
+enum class Trigger : std::uint8_t { none, near_end, far_end, link };
+Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fallback);
+
 Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding);
 
 // The grants for the present spec that are neither draining nor fallbacks. The first `kept` are the ones that the chain

@@ -94,6 +94,14 @@ TEST_F(Protected, AFallbackCarriesThoughOnlyTheWayOutOfItsNodeHasBeenReported) {
   chain.grants.front().grant = std::make_shared<const Grant>(grant);
   tables.set_health(part_of(grant.hops[3].resource), {Condition::failed});
   EXPECT_EQ(need_of(tables, chain)->kind, Need::carried);
+
+  // One that covers the link itself is the surer carrier, and neither counts as idle.
+  Grant for_link = *chain.grants.back().grant;
+  for_link.covers = {part_of(grant.hops[3].resource)};
+  chain.grants.push_back(Holding(chain.grants.back()));
+  chain.grants.back().grant = std::make_shared<const Grant>(for_link);
+  EXPECT_EQ(need_of(tables, chain)->fallback, &chain.grants.back());
+  EXPECT_TRUE(is_carrying(tables, chain, chain.grants[1]));
 }
 
 TEST_F(Protected, AFirstFallbackThatIsReplacedBeforeItStartsHoldsUpNothing) {
