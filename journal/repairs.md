@@ -102,6 +102,11 @@ The simulation found three faults in the first version, all from a dead node's l
 link looked sound, so the carrying fallback was drained. A fallback did not count when only the link out of its node was silent. And a fallback
 that was replaced before it started held up its chain's first start.
 
+## Contests
+
+100,000 contests with 1.4 million newcomers had 190,079 revocations, and none of a chain that had a right to a place (`--contests --seed 2000000`).
+Five runs failed otherwise: four in the set-up, where a retry was refused for the room that its own first attempt held, and one in the delivery counts.
+
 ## Timers and rules, counted
 
 | | 66dbdd8 | Now |

@@ -5,6 +5,7 @@
 
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
+#include "ledger/roster.h"
 #include "model/pattern.h"
 
 namespace hollowmere::ledger {
@@ -75,8 +76,11 @@ bool Ledger::book_from_reserve(const Chain& chain, const GrantPtr& grant) {
       };
       if (!holding.grant->is_fallback() || std::ranges::none_of(holding.grant->hops, is_in_the_way)) continue;
       const bool carries = is_carrying(tables_, *other, holding);
-      if (other.get() == &chain ? !carries : !carries || other->spec->priority < chain.spec->priority)
-        rivals.push_back({other, &holding, carries});
+      // The reserve holds one fallback of each chain for a failure, so only the surest has a right to stay.
+      const bool is_surest =
+          carries &&
+          rank(tables_, *other, *std::ranges::find(other->grants, holding.twin, &Holding::id)).fallback == &holding;
+      if (!is_surest || other->spec->priority < chain.spec->priority) rivals.push_back({other, &holding, carries});
     }
   }
   std::ranges::stable_sort(rivals, std::greater(),

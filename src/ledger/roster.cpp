@@ -65,9 +65,13 @@ Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fa
   });
   if (broken == grant.grant->hops.end() || !rank_path(tables, fallback).works()) return Trigger::none;
   const auto covers = [&](PartIndex part) { return std::ranges::binary_search(fallback.grant->covers, part); };
+  const PartIndex near_end = node_part(tables.plant->from(broken->resource));
+  for (const PartIndex end : {far_end(*broken), near_end}) {
+    if (covers(end) && is_silent(tables.health[end].condition)) return Trigger::silent_end;
+  }
   if (covers(part_of(broken->resource))) return Trigger::link;
   if (covers(far_end(*broken))) return Trigger::far_end;
-  return covers(node_part(tables.plant->from(broken->resource))) ? Trigger::near_end : Trigger::none;
+  return covers(near_end) ? Trigger::near_end : Trigger::none;
 }
 
 Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding) {

@@ -46,7 +46,7 @@ struct Ranked {
 
 // What a working fallback covers of its grant's first silent link, from the least sure cause to the surest. A dead
 // node's links are reported one by one, so either end may be the cause.
-enum class Trigger : std::uint8_t { none, near_end, far_end, link };
+enum class Trigger : std::uint8_t { none, near_end, far_end, link, silent_end };
 Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fallback);
 
 Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding);
