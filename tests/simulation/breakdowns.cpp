@@ -69,7 +69,7 @@ void Breakdowns::stall(Agents::Host& host, Micros duration, bool harmless) {
 void Breakdowns::strike(bool lasting, std::optional<NodeIndex> edge) {
   const auto kind =
       edge ? world_.any_of(std::array{Kind::kill, Kind::pause, Kind::silence_node, Kind::skew, Kind::deaf})
-           : static_cast<Kind>(world_.below(lasting ? static_cast<std::size_t>(Kind::bad_link) : kNames.size() - 1));
+           : static_cast<Kind>(world_.below(lasting ? static_cast<std::size_t>(Kind::bad_link) : kNames.size()));
   const LinkIndex link = world_.below(plant_->links().size());
   const NodeIndex cell = world_.below(cells_of(*plant_));
   // A deaf switch still serves the chains between its own devices, so only edge nodes go deaf.
