@@ -65,8 +65,7 @@ class Controller::Parts final : private admission::Context {
     if (std::exchange(standing.applied_term, logged.term) != logged.term) proposer.on_term(logged.term);
     standing.applied = logged.index;
     if (!logged.data->empty()) {
-      std::shared_ptr<const LogEntry> entry = proposer.take_own(logged.data);
-      if (!entry) entry = std::make_shared<const LogEntry>(decode_entry(*logged.data));
+      std::shared_ptr<const LogEntry> entry = proposer.read(logged.data);
       standing.ledger->advance(entry->plant_us);
       spread_changes();
       for (const Batch& batch : entry->batches) apply(batch);

@@ -35,9 +35,21 @@ std::string encode_entry(Micros plant_us, std::string_view batches) {
 }
 
 LogEntry decode_entry(std::string_view bytes) {
+  return decode_entry(bytes, [](std::string_view /*fields*/) { return std::optional<Batch>(); });
+}
+
+LogEntry decode_entry(std::string_view bytes, absl::FunctionRef<std::optional<Batch>(std::string_view)> recall) {
   if (!bytes.starts_with(kTaggedEntry)) throw DecodeError("an entry of the log has an unknown form");
   try {
-    return decode<LogEntry>(bytes.substr(kTaggedEntry.size()));
+    const auto encoded = decode<EncodedEntry>(bytes.substr(kTaggedEntry.size()));
+    LogEntry entry{encoded.plant_us};
+    entry.batches.reserve(encoded.batches.size());
+    for (const std::string_view fields : encoded.batches) {
+      std::optional<Batch> known = recall(fields);
+      // A message by itself is its length and its fields, just as a text is.
+      entry.batches.push_back(known ? std::move(*known) : decode<Batch>(encode(fields)));
+    }
+    return entry;
   } catch (const DecodeError& error) {
     throw DecodeError(
         fmt::format("an entry of the log cannot be read ({}); a newer release may have written it", error.what()));

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -29,6 +31,8 @@ std::string encode_entry(const LogEntry& entry);
 std::string encode_entry(Micros plant_us, std::string_view batches);
 // Throws DecodeError.
 LogEntry decode_entry(std::string_view bytes);
+// The same, but it first asks `recall` for each batch, by the batch's fields as they are encoded.
+LogEntry decode_entry(std::string_view bytes, absl::FunctionRef<std::optional<Batch>(std::string_view)> recall);
 
 // Applies a stored entry to a ledger, for a tool that reads a stopped controller's directory.
 void apply_entry(ledger::Ledger& ledger, std::string_view bytes);

@@ -68,7 +68,9 @@ void Proposer::send_batch() {
   Batch batch{open_.origin, open_.sequence, std::exchange(commands_, {})};
   commands_.reserve(batch.commands.size());
   if (!standing_.leading()) {
-    send_(*standing_.role.leader, Proposal{open_.term, encode(batch)});
+    open_.sent = encode(batch);
+    open_.commands = std::move(batch.commands);
+    send_(*standing_.role.leader, Proposal{open_.term, open_.sent});
   } else if (admits(open_.term, batch)) {
     Encoder(encoded_).put(batch);
     entry_.push_back(std::move(batch));
@@ -91,13 +93,22 @@ std::optional<Outbox::Submit> Proposer::flush() {
   return Outbox::Submit{entry_term_, std::move(bytes)};
 }
 
-std::shared_ptr<const LogEntry> Proposer::take_own(const replica::Bytes& bytes) {
+std::shared_ptr<const LogEntry> Proposer::read(const replica::Bytes& bytes) {
   while (!submitted_.empty()) {
     auto [encoded, entry] = std::move(submitted_.front());
     submitted_.pop_front();
     if (encoded == bytes) return std::move(entry);
   }
-  return nullptr;
+  return std::make_shared<const LogEntry>(decode_entry(*bytes, [this](auto fields) { return recall(fields); }));
+}
+
+std::optional<Batch> Proposer::recall(std::string_view fields) {
+  for (Flight& flight : flights_) {
+    if (flight.sent.empty() || decode<std::string_view>(flight.sent) != fields) continue;
+    flight.sent.clear();
+    return Batch{flight.origin, flight.sequence, std::move(flight.commands)};
+  }
+  return std::nullopt;
 }
 
 Proposer::Flight Proposer::take_first() {

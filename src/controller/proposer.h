@@ -42,8 +42,8 @@ class Proposer final : public ledger::CommandLog {
   // Sends what has been proposed. The leader gets one entry to append.
   [[nodiscard]] std::optional<Outbox::Submit> flush();
 
-  // The content of a committed entry if this controller appended it, and otherwise null.
-  std::shared_ptr<const LogEntry> take_own(const replica::Bytes& bytes);
+  // The content of the next committed entry. What this controller has encoded itself is not decoded again.
+  std::shared_ptr<const LogEntry> read(const replica::Bytes& bytes);
 
   // For each batch in the log, just before it is applied.
   [[nodiscard]] Callbacks take_callbacks(const Batch& batch);
@@ -56,9 +56,12 @@ class Proposer final : public ledger::CommandLog {
     std::uint64_t sequence = 0;
     replica::Term term = 0;
     Callbacks callbacks;
+    std::string sent;                       // the batch, if it went to another leader
+    std::vector<ledger::Command> commands;  // of that batch
   };
 
   void send_batch();
+  std::optional<Batch> recall(std::string_view fields);
   Flight take_first();
   void give_up(Flight flight, CommitResult::Kind kind);
   bool admits(replica::Term term, const Batch& batch);
