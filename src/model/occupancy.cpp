@@ -75,15 +75,14 @@ void Occupancy::change_draws(const std::vector<Draw>& before, const std::vector<
     changed.clear();
     std::ranges::set_difference(adds ? after : before, adds ? before : after, std::back_inserter(changed));
     for (auto first = changed.begin(); first != changed.end();) {
-      const auto last = std::find_if(first, changed.end(), [&](const Draw& draw) {
-        return draw.resource != first->resource || draw.part != first->part;
-      });
+      const auto last =
+          std::find_if(first, changed.end(), [&](const Draw& draw) { return draw.resource != first->resource; });
       change_reserve({std::exchange(first, last), last}, adds);
     }
   }
 }
 
-// The draws are for one resource and one part.
+// The draws are for one resource, and sorted.
 void Occupancy::change_reserve(std::span<const Draw> draws, bool adds) {
   const ResourceIndex resource = draws.front().resource;
   Row& row = rows_[resource];
@@ -97,7 +96,11 @@ void Occupancy::change_reserve(std::span<const Draw> draws, bool adds) {
     }
   };
   add_to_row(-1);
-  adds ? reserve.add(draws, row.slots) : reserve.remove(draws);
+  for (auto first = draws.begin(); first != draws.end();) {
+    const auto last = std::find_if(first, draws.end(), [&](const Draw& draw) { return draw.part != first->part; });
+    const std::span<const Draw> of_part(std::exchange(first, last), last);
+    adds ? reserve.add(of_part, row.slots) : reserve.remove(of_part);
+  }
   add_to_row(1);
   if (reserve.empty()) reserves_.erase(resource);
 }
