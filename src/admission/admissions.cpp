@@ -117,7 +117,7 @@ bool Admissions::waits_for_moves(Pending& pending) {
 bool Admissions::deserves_a_view(const Pending& pending) {
   const Request& request = *pending.request;
   if (pending.lacked_room || pending.is_long() || !request.explain || !lacks_room(request)) return false;
-  return request.make_room || advice_.take(context_.ledger().tables().chains.size(), context_.now());
+  return request.make_room || advice_.take(pool_.grants_in_ledger(), context_.now());
 }
 
 void Admissions::plan(Iterator entry) {

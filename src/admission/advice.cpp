@@ -18,7 +18,7 @@ constexpr std::int64_t kPlansInATrial = 40;
 
 // Each advice uses up some fifty times the time that it takes. A few dozen refusals at once all get it, on a plant of
 // some thousand chains.
-constexpr Micros kCostOfAChain = 10;
+constexpr Micros kCostOfAGrant = 10;
 constexpr Micros kCostOfATrial = 100 * kMillisecond;
 constexpr Micros kBurst = 4 * kSecond;
 
@@ -43,9 +43,9 @@ bool fits_without_itself(planner::Planner& planner, const Spec& spec, const Chai
 
 }  // namespace
 
-bool AdviceBudget::take(std::size_t chains, Micros now) {
+bool AdviceBudget::take(std::size_t grants, Micros now) {
   if (paid_until_ > now + kBurst) return false;
-  paid_until_ = std::max(paid_until_, now) + kCostOfATrial + kCostOfAChain * static_cast<Micros>(chains);
+  paid_until_ = std::max(paid_until_, now) + kCostOfATrial + kCostOfAGrant * static_cast<Micros>(grants);
   return true;
 }
 

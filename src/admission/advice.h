@@ -12,11 +12,11 @@ namespace hollowmere::admission {
 // The planner must mirror the holders' tables, and is left as it was.
 void advise(planner::Planner& planner, const Holders& holders, Request& request, planning::Progress& progress);
 
-// Advice reads every chain. This rations it, so that in a flood of refusals most stay plain and cheap.
+// Advice reads every grant. This rations it, so that in a flood of refusals most stay plain and cheap.
 class AdviceBudget {
  public:
-  // Whether there is enough for one more, on a ledger of so many chains.
-  bool take(std::size_t chains, Micros now);
+  // Whether there is enough for one more, on a ledger of so many grants. A protected chain may have a dozen.
+  bool take(std::size_t grants, Micros now);
 
  private:
   Micros paid_until_ = 0;

@@ -113,6 +113,7 @@ void Pool::on_finished(Finished finished) {
   Thread& thread = threads_[running.worker];
   thread.backlog -= running.job.size;
   thread.used = now_;
+  thread.followed = 0;
   thread.pace_us += (static_cast<double>(finished.took) / static_cast<double>(running.job.size) - thread.pace_us) / 32;
   // The worker has booked the grants even of an abandoned job, and lets go of them with the hold.
   Hold held = running.generation == generation_ ? hold(std::move(finished.booked), running.worker) : nullptr;
@@ -144,6 +145,8 @@ void Pool::release(const Grants& grants) {
 
 void Pool::on_new_ledger(ledger::Ledger& ledger) {
   ledger_ = &ledger;
+  grants_ = 0;
+  ledger.tables().chains.for_each([&](const ChainPtr& chain) { grants_ += chain ? chain->grants.size() : 0; });
   for (Grants& grants : held_) grants.clear();
   on_new_plant();
 }
@@ -169,6 +172,7 @@ void Pool::on_new_plant() {
 void Pool::on_changes(std::span<const ledger::Change> changes) {
   view_ = nullptr;
   add_updates(changes, updates_);
+  for (const auto& [before, after] : changes) grants_ += after->grants.size() - (before ? before->grants.size() : 0);
 }
 
 void Pool::on_parts(std::span<const PartIndex> parts) {
@@ -209,6 +213,7 @@ void Pool::hand_out_updates() {
     if (!threads_[worker].loaded) continue;
     tasks_[worker].emplace_back(shared);
     threads_[worker].unsent += shared->size();
+    threads_[worker].followed += shared->size();
   }
 }
 
@@ -218,7 +223,9 @@ void Pool::rest_idle_threads() {
   for (WorkerIndex worker = 0; worker < threads_.size(); ++worker) {
     const Thread& thread = threads_[worker];
     if (thread.backlog > 0) continue;
-    if (thread.lane == Lane::background && now_ - thread.used > kKeepIdleFor) unload(worker);
+    // Once following the ledger has cost as much as loading it afresh would, an idle planner is not worth keeping.
+    const bool is_dear = thread.loaded && thread.followed > grants_ + ledger_->plant().resource_bound();
+    if (thread.lane == Lane::background && (is_dear || now_ - thread.used > kKeepIdleFor)) unload(worker);
     const WorkerIndex first = first_of(Lane::repair);
     if (worker == first || worker >= first + width(Lane::repair)) continue;
     if (flood && thread.used < began) unload(worker);

@@ -51,6 +51,7 @@ class Pool {
   // A thread that would begin a new job within some milliseconds, if there is one; for the same `affinity` the same
   // thread where possible. Its queue is first come, first served, so work that could wait should wait for this.
   [[nodiscard]] std::optional<std::size_t> free_thread(Lane lane, std::size_t affinity = 0) const;
+  [[nodiscard]] std::size_t grants_in_ledger() const { return grants_; }
   // For grants that were made elsewhere.
   [[nodiscard]] Hold hold(Grants grants) { return hold(std::move(grants), std::nullopt); }
 
@@ -72,6 +73,7 @@ class Pool {
     std::size_t backlog = 0;        // the sizes of its unfinished jobs
     double pace_us = kMillisecond;  // for one plan, of late
     std::size_t unsent = 0;         // updates among its tasks
+    std::size_t followed = 0;       // updates since its last job
     Micros used = 0;
   };
   struct Running {
@@ -96,6 +98,7 @@ class Pool {
   ledger::Ledger* ledger_ = nullptr;
   ledger::View view_;             // of the ledger as it is now, if one has been taken
   std::uint64_t generation_ = 0;  // counts new ledgers and plants
+  std::size_t grants_ = 0;
   Micros now_ = 0;
   Micros second_began_ = 0;
   std::size_t updates_this_second_ = 0;

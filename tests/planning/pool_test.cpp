@@ -90,6 +90,25 @@ TEST_F(Pools, AnIdleBackgroundPlannerIsLetGoAndLoadedAgain) {
   for (const Lane lane : {Lane::background, Lane::repair, Lane::admission}) EXPECT_EQ(free_nodes(lane), 1U);
 }
 
+TEST(Pool, HasNoTasksBeforeItsFirstLedger) {
+  for (const std::vector<Task>& tasks : Pool(4).take_tasks(100 * kSecond)) EXPECT_TRUE(tasks.empty());
+}
+
+TEST_F(Pools, AnIdleBackgroundPlannerDoesNotFollowAFlood) {
+  EXPECT_EQ(free_nodes(Lane::background), 3U);
+  admit("a", grant_on(kEdgeA));
+  EXPECT_EQ(pool.grants_in_ledger(), 1U);
+  for (int count = 0; count < 1'000; ++count) std::ignore = pool.hold({grant_on(kEdgeB)});
+  now += kSecond;
+  auto tasks = pool.take_tasks(now);
+  const std::vector<Lane> lanes = lanes_of_workers(4);
+  const std::vector<Task>& own = tasks.at(std::ranges::find(lanes, Lane::background) - lanes.begin());
+  ASSERT_TRUE(std::holds_alternative<task::Load>(own.at(own.size() - 1)));
+  EXPECT_EQ(std::get<task::Load>(own.back()).view, nullptr);
+  workers.run(std::move(tasks));
+  EXPECT_EQ(free_nodes(Lane::background), 2U);
+}
+
 TEST_F(Pools, ARepairPlannerThatRestsDuringAFloodIsUpToDateWhenItIsNeeded) {
   const auto loads_in_a_second = [&](std::size_t holds) {
     for (std::size_t count = 0; count < holds; ++count) std::ignore = pool.hold({grant_on(kEdgeA)});
