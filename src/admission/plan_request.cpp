@@ -161,6 +161,7 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
   decide.moves.clear();
   read_nominations(ledger, request);
   decide.plant_version = tables.plant_version;
+  decide.seen_below = tables.next_grant;
   request.plant = tables.plant;
   request.unchanged = ledger.unchanged(decide);
   request.reusable = ledger.reusable(decide);

@@ -12,6 +12,11 @@ namespace {
 // The planner has proven the new spec on just the grants that the chain has now.
 bool can_keep(const ChainPtr& chain, const Put& put) { return chain && present_grants(*chain) == put.keeps; }
 
+// Such a grant may prove the new spec, and then the chain is to keep it.
+bool has_unseen_grant(const Chain& chain, GrantId seen_below) {
+  return std::ranges::any_of(chain.grants, [&](const Holding& holding) { return holding.id >= seen_below; });
+}
+
 }  // namespace
 
 std::vector<GrantId> present_grants(const Chain& chain) {
@@ -69,7 +74,9 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector
     const Put* put = std::get_if<Put>(&decide.steps[index]);
     if (put == nullptr || same[index]) continue;
     if (decide.plant_version != tables_.plant_version) return again;
-    if (put->keeps.empty() ? put->grants.empty() : !can_keep(find(put->spec->id), *put)) return again;
+    const ChainPtr chain = find(put->spec->id);
+    if (put->keeps.empty() ? put->grants.empty() : !can_keep(chain, *put)) return again;
+    if (decide.basis && chain && has_unseen_grant(*chain, decide.seen_below)) return again;
     if (!std::ranges::all_of(put->grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); })) {
       return again;
     }

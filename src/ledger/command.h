@@ -57,10 +57,11 @@ struct Decide {
   std::optional<Revision> if_ledger;   // the ledger's revision
   std::uint64_t plant_version = 0;     // that the plans were made for
   std::optional<std::uint64_t> basis;  // a refusal stands only if Tables::openings still has this value
+  GrantId seen_below = 0;  // with a basis: a move stands only if the planner saw the grants that it replaces
   // With steps, these make room for its puts: all are made or none, the puts are nominated, and nothing is decided yet.
   // Without steps, each is made if it still can be, and the outcome has the status of each one that was.
   std::vector<Move> moves;
-  TAGS(steps = 1, changeover = 2, if_ledger = 3, plant_version = 4, basis = 5, moves = 6);
+  TAGS(steps = 1, changeover = 2, if_ledger = 3, plant_version = 4, basis = 5, moves = 6, seen_below = 7);
 };
 
 // Null if the planner has refused none of its puts.

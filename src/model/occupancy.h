@@ -25,7 +25,6 @@ class Occupancy {
   // Books even past the capacity, and says whether all that it added, in slots and in memory, is within it.
   // A fallback needs less beside its chain's grants, so those come first.
   bool book(const GrantPtr& grant);
-  bool book(const Grant& grant) { return book(std::make_shared<const Grant>(grant)); }
   // An equal grant must have been booked.
   void release(const Grant& grant);
   // Starts fetching from memory what booking or releasing a wave of grants will touch.

@@ -45,7 +45,6 @@ class Planner {
 
   // Books even past the capacity, as happens while two plans race, and says whether the grant fitted.
   bool book(const GrantPtr& grant);
-  bool book(const Grant& grant) { return book(std::make_shared<const Grant>(grant)); }
   void release(const Grant& grant);
   [[nodiscard]] bool is_booked(const Grant& grant) const;
   // Starts fetching from memory what booking or releasing a wave of grants will touch.

@@ -59,7 +59,7 @@ RC_GTEST_PROP(Audit, SumsEverySlotAsTheLedgerDoes, ()) {
       rc::gen::inRange(0, 200), rc::gen::inRange(1, 150), rc::gen::inRange(1, 1'000)));
   const Grant grant{0, *rc::gen::element(100, 2'000, 3'000, 6'000), {{1, {runs.begin(), runs.end()}}}};
   Occupancy occupancy(plant);
-  occupancy.book(grant);
+  occupancy.book(std::make_shared<const Grant>(grant));
   std::vector<std::int32_t> sums;
   for_each_load(*plant, std::vector{&grant},
                 [&](ResourceIndex, auto slots) { sums.assign(slots.begin(), slots.end()); });

@@ -19,7 +19,7 @@ void plan_chains(std::string_view text) {
     const planner::Plan plan = planner.plan(spec);
     if (plan.index() != 0) continue;
     for (const GrantPtr& grant : std::get<0>(plan)) {
-      CHECK(!analysis::proof_fault(*plant, spec, *grant) && planner.book(*grant));
+      CHECK(!analysis::proof_fault(*plant, spec, *grant) && planner.book(grant));
     }
   }
 }

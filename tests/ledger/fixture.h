@@ -71,7 +71,7 @@ class LedgerTest : public ::testing::Test {
       events.push_back(after);
       EXPECT_EQ(after->revision, events.size());
       for (const Holding& holding : before ? before->grants : std::vector<Holding>()) watched_.release(*holding.grant);
-      for (const Holding& holding : after->grants) EXPECT_TRUE(watched_.book(*holding.grant));
+      for (const Holding& holding : after->grants) EXPECT_TRUE(watched_.book(holding.grant));
     }
   }
 

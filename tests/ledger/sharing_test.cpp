@@ -68,6 +68,15 @@ TEST_F(SharingTest, AnEditThatWasProvenOnOtherGrantsIsPlannedAgain) {
   EXPECT_TRUE(apply(request(edit)).again);
 }
 
+TEST_F(SharingTest, AMoveThatWasPlannedBeforeTheChainsPresentGrantIsPlannedAgain) {
+  const GrantId lagging = ledger.tables().next_grant;
+  run("a", kEdgeA);
+  Decide move{.steps = {put_on("a", kEdgeB, 5)}, .plant_version = 1, .basis = 0, .seen_below = lagging};
+  EXPECT_TRUE(apply({move}).again);
+  move.seen_below = ledger.tables().next_grant;
+  EXPECT_FALSE(apply({move}).again);
+}
+
 // The capacity rule, slot by slot, for grants that use only the camera's link.
 std::vector<std::int64_t> sum_from_scratch(const std::vector<GrantPtr>& booked) {
   std::vector<std::int64_t> worst(10);

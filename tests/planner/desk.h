@@ -26,8 +26,8 @@ class Desk {
       ++admitted_;
       for (const GrantPtr& grant : *grants) {
         EXPECT_EQ(analysis::proof_fault(*plant, spec, *grant), std::nullopt);
-        EXPECT_TRUE(booked_.book(*grant));
-        EXPECT_TRUE(planner.book(*grant));
+        EXPECT_TRUE(booked_.book(grant));
+        EXPECT_TRUE(planner.book(grant));
       }
     }
     return plan;

@@ -140,7 +140,7 @@ class Packer {
     if (most == grants_.size() || !tried_.emplace(placed, table()).second) return;
     for (const Grant& grant : grants_[placed]) {
       if (most == grants_.size()) return;
-      if (booked_.book(grant)) pack(placed + 1);
+      if (booked_.book(std::make_shared<const Grant>(grant))) pack(placed + 1);
       booked_.release(grant);
     }
   }

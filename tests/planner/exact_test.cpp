@@ -70,7 +70,7 @@ TEST(Exact, HardlyAnyChainThatFitsALoadedPlantIsRefused) {
       const Plan plan = planner.plan(spec);
       if (admitted(plan)) {
         ++fitting;
-        ASSERT_TRUE(booked.book(*std::get<0>(plan).front()) && planner.book(*std::get<0>(plan).front()));
+        ASSERT_TRUE(booked.book(std::get<0>(plan).front()) && planner.book(std::get<0>(plan).front()));
       } else if (exact::fits(*made.plant, booked, spec) == Fit::yes) {
         ++fitting;
         ++missed;
@@ -110,7 +110,7 @@ TEST(Exact, APlantIsNearlyAsFullAtTheFirstRefusalAsTheOptimum) {
     for (; count < chains.size(); ++count) {
       const Plan plan = planner.plan(chains[count]);
       if (!admitted(plan)) break;
-      planner.book(*std::get<0>(plan).front());
+      planner.book(std::get<0>(plan).front());
     }
     const std::size_t most = exact::longest_start_that_fits(plant, chains);
     EXPECT_LE(count, most) << "seed " << seed;

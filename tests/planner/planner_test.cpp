@@ -246,7 +246,7 @@ TEST(Planner, OverbookingIsReportedAndUndone) {
   const GrantPtr grant = desk.admit(spec).front();
   Grant rival = *grant;
   rival.chain = chain_key("rival");
-  EXPECT_FALSE(desk.planner.book(rival));
+  EXPECT_FALSE(desk.planner.book(std::make_shared<const Grant>(rival)));
   desk.admit(chain(cell.camera, cell.plc, 9'000, {100}));
   desk.planner.release(rival);
   desk.release(*grant);

@@ -28,7 +28,7 @@ Planned plan(const std::string& topology, bool independent) {
     const planner::Plan plan = planner.plan(*event.chain);
     const auto* grants = std::get_if<std::vector<GrantPtr>>(&plan);
     if (grants == nullptr) continue;
-    planner.book(*grants->front());
+    planner.book(grants->front());
     planned.chains.push_back(chain_of(*event.chain, {*grants->front()}));
     planned.bounds += analysis::miss_bound(*planned.plant, *event.chain, *grants->front());
   }
