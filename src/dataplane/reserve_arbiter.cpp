@@ -77,8 +77,9 @@ void ReserveArbiter::claim(const Flow& fallback, const Flow::Held& held) {
   Claim& claim = claim_of(fallback, held, fallback.grant().hops[held.frame.hop].resource);
   if (held.due_us > claim.until_us) claim.since_us = held.due_us;
   claim.urgency = held.frame.urgency;
-  // Its next frame may come some ticks later than a rival's.
-  const Micros lasts_us = Cycles(fallback).length_us() + 2 * micros(timers::kTick);
+  // Its next frame may come some ticks later than a rival's, and at a rate it may also wait for its instance.
+  const Micros length_us = Cycles(fallback).length_us();
+  const Micros lasts_us = length_us + fallback.rate.wait_us(length_us) + 2 * micros(timers::kTick);
   claim.until_us = std::max(claim.until_us, held.due_us + lasts_us);
 }
 

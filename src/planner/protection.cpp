@@ -122,23 +122,34 @@ class Protector {
     if (auto copy = detours().searched(pinned, {}, 0, false)) take(detours().proven(std::move(*copy)));
   }
 
+  // A neighbour cannot tell a dead node from a dead link to it, so such a link starts the node's fallback as well. The
+  // fallback must therefore be in that link's reserve, even if another one covers the link already.
+  [[nodiscard]] Parts with_links_into(const Parts& parts) const {
+    Parts all = parts;
+    for (const Hop& hop : twin().hops) {
+      if (is_link_resource(hop.resource) && contains(parts, node_part(plant_.to(hop.resource))))
+        all.push_back(part_of(hop.resource));
+    }
+    std::ranges::sort(all);
+    all.erase(std::unique(all.begin(), all.end()), all.end());
+    return all;
+  }
+
   bool add_fallback(PartIndex part, const Parts& missing) {
     Parts covers;
     if (!is_edge(plant_, part)) {
       search_.allow_effort(spec_);
-      covers = avoided_by(detours().route_beside(pinned_to(spec_, twin())), missing);
+      covers = with_links_into(avoided_by(detours().route_beside(pinned_to(spec_, twin())), missing));
       if (contains(covers, part) && add_fallback_for(part, covers)) return true;
     }
-    // A neighbour cannot tell a dead node from a dead link to it, so a link into the node starts the fallback as well.
     Parts narrow{part};
     for (const Hop& hop : twin().hops) {
       if (!is_link_resource(hop.resource)) continue;
       const PartIndex link = part_of(hop.resource);
-      const bool leaves = node_part(plant_.from(hop.resource)) == part;
-      if (node_part(plant_.to(hop.resource)) == part || (leaves && contains(missing, link))) narrow.push_back(link);
+      if (node_part(plant_.from(hop.resource)) == part && contains(missing, link)) narrow.push_back(link);
     }
     std::ranges::sort(narrow);
-    narrow.erase(std::unique(narrow.begin(), narrow.end()), narrow.end());
+    narrow = with_links_into(narrow);
     return narrow != covers && add_fallback_for(part, narrow);
   }
 

@@ -49,6 +49,12 @@ TEST(Protection, OnRandomPlantsEveryAvoidablePartIsSurvivedAndEachFailureFits) {
         fallbacks += grant->is_fallback() ? 1 : 0;
         for (const PartIndex part : grant->covers) EXPECT_FALSE(uses(plant, *grant, part)) << seed;
         EXPECT_EQ(grant->release_us, grants->front()->release_us) << seed;
+        // A cut link looks like a dead node beyond it, so whatever starts for that node draws on the link's reserve.
+        for (const Hop& hop : grants->front()->hops) {
+          const auto covers = [&](PartIndex part) { return std::ranges::binary_search(grant->covers, part); };
+          if (!is_link_resource(hop.resource)) continue;
+          EXPECT_TRUE(!covers(node_part(plant.to(hop.resource))) || covers(part_of(hop.resource))) << seed;
+        }
       }
     }
     // When a part fails, its fallbacks run beside all the grants.
