@@ -80,7 +80,7 @@ TEST(ChainSpec, EachMistakeNamesItsFieldAndCause) {
            {"/period_us", "130", "period_us: must be a multiple of the plant's slot_us"},
            {"/period_us", "3333",
             "period_us: must be a multiple of the plant's slot_us (125), not 3333; the nearest valid periods are 2500 "
-            "and 5000, or give a rate_hz of 300.03 instead"},
+            "and 4000, or give a rate_hz of 300.03 instead"},
            {"/rate_hz", "0", "rate_hz: must be a number from 1 to 8000"},
            {"/rate_hz", "29.97003", "rate_hz: must be a number with at most three decimals"},
            {"/trigger_us", "0", "trigger_us: needs rate_hz"},
