@@ -100,7 +100,8 @@ class DoubtTrial {
   }
 
   int with_a_wrong_clock() {
-    injector_.apply({.op = Event::Op::skew, .offset_us = plant_->timing().clock_error_us + 5000, .nodes = {node_}});
+    injector_.apply(
+        {.op = Event::Op::skew, .offset_us = plant_->timing().clock_error_us + 50 * kMillisecond, .nodes = {node_}});
     client_.loop().run_for(kSecond);
     const int status = ask(client_, spec_);
     injector_.apply({.op = Event::Op::restore, .nodes = {node_}});
