@@ -259,6 +259,9 @@ std::optional<Flow::Held> Forwarder::arrive(const Flow& flow, Frame frame, const
     } else {
       held.frame.fate = Fate::jitter;
     }
+  } else if (flow.is_fallback && frame.urgency > 0) {
+    // A lost frame still clears the way for the next, or each hop in turn could cost another cycle.
+    arbiter_.claim(flow, {.due_us = now.plant, .frame = frame});
   }
   return held;
 }
@@ -272,6 +275,7 @@ std::optional<Frame> Forwarder::depart(Flow& flow, const Flow::Held& held, const
   if (frame.fate == Fate::on_time && !flow.steps[frame.hop].served.is_new(frame.release_us / flow.period_us))
     return std::nullopt;
   if (frame.fate == Fate::on_time) frame.fate = serve(flow, held, now);
+  if (flow.is_fallback && frame.fate != held.frame.fate && arbiter_.is_outranked(flow, held)) frame.urgency = 0;
   if (frame.fate == Fate::on_time) {
     frame.age_us = held.due_us - frame.release_us;
     if (port != nullptr) frame.age_us += Micros{port->link.delay_us} + fabric_.timing().clock_error_us;

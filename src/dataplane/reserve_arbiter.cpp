@@ -11,6 +11,8 @@ namespace hollowmere::dataplane {
 namespace {
 
 constexpr std::int32_t kMostSlots = 1 << 16;  // more than any hyperperiod has
+constexpr Micros kConfirmed = 128;
+constexpr Micros kAvoidsFarNode = 64;
 
 bool is_booked(const Flow& flow) { return !flow.is_fallback && !flow.removed(); }
 
@@ -51,8 +53,6 @@ std::int32_t period_of(const Flow& flow, const Timing& timing) {
 // A silent link may be a dead node. Then the reserve is meant for the fallbacks that avoid that node, and the others
 // are of no use.
 std::uint8_t ReserveArbiter::urgency_of(const protocol::Defect& defect, bool avoids_far_node) {
-  constexpr Micros kConfirmed = 128;
-  constexpr Micros kAvoidsFarNode = 64;
   const Micros lasted_ms = std::clamp<Micros>((defect.until_us - defect.from_us) / kMillisecond, 0, kAvoidsFarNode - 1);
   return static_cast<std::uint8_t>((defect.confirmed ? kConfirmed : lasted_ms) +
                                    (avoids_far_node ? kAvoidsFarNode : 0));
@@ -77,10 +77,16 @@ void ReserveArbiter::claim(const Flow& fallback, const Flow::Held& held) {
   Claim& claim = claim_of(fallback, held, fallback.grant().hops[held.frame.hop].resource);
   if (held.due_us > claim.until_us) claim.since_us = held.due_us;
   claim.urgency = held.frame.urgency;
-  // Its next frame may come some ticks later than a rival's, and at a rate it may also wait for its instance.
+  // Its next frame may come later than a rival's, and at a rate it may also wait for its instance. What may be a false
+  // alarm is soon forgotten.
   const Micros length_us = Cycles(fallback).length_us();
-  const Micros lasts_us = length_us + fallback.rate.wait_us(length_us) + 2 * micros(timers::kTick);
+  const Micros late_us = claim.urgency >= kConfirmed ? micros(timers::kMaxLag) : 2 * micros(timers::kTick);
+  const Micros lasts_us = length_us + fallback.rate.wait_us(length_us) + late_us;
   claim.until_us = std::max(claim.until_us, held.due_us + lasts_us);
+}
+
+bool ReserveArbiter::is_outranked(const Flow& fallback, const Flow::Held& held) {
+  return claim_of(fallback, held, fallback.grant().hops[held.frame.hop].resource).outranked;
 }
 
 const std::vector<std::int64_t>& ReserveArbiter::booked_on(ResourceIndex index) {
@@ -117,6 +123,10 @@ bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const 
   const std::vector<Claim>& claims = resources_[index].claims;
   const std::int64_t first = step.is_link ? std::max(held.ready, step.runs.front().first) : held.done - step.work;
   const std::int64_t end = slots.in_plant_time(held.done);
+  const auto ends_at = [&](const Claim& claim) {
+    const Flow* flow = flows_.find(claim.grant);
+    return flow == nullptr ? -kNever : std::min(claim.until_us, flow->until_us);
+  };
   bool is_taken = false;
   own.outranked = false;
   for (std::int64_t slot = slots.in_plant_time(first); slot < end && !own.outranked; ++slot) {
@@ -128,7 +138,7 @@ bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const 
     std::int64_t taken = 0;
     for (const Claim& other : claims) {
       if (&other == &own) continue;
-      const bool goes_first = !other.outranked && other.rank() > own.rank() && slot * timing_.slot_us < other.until_us;
+      const bool goes_first = !other.outranked && other.rank() > own.rank() && slot * timing_.slot_us < ends_at(other);
       if (goes_first) {
         room -= amount_in(other.need, other.period, slot);
       } else if (slot < other.used_before) {

@@ -15,13 +15,15 @@ namespace hollowmere::dataplane {
 // first, by priority and then by who has carried for longer. Of the others, the longer silence is the likelier failure.
 class ReserveArbiter {
  public:
-  ReserveArbiter(const Flows& flows, const Timing& timing) : flows_(flows), timing_(timing) {}
+  ReserveArbiter(Flows& flows, const Timing& timing) : flows_(flows), timing_(timing) {}
 
   [[nodiscard]] static std::uint8_t urgency_of(const protocol::Defect& defect, bool avoids_far_node);
 
   // The frame has reached its hop, so its fallback wants its budget there in this period and the next.
   void claim(const Flow& fallback, const Flow::Held& held);
   bool admits(const Flow& fallback, const Flow::Held& held, const FrameSlots& slots);
+  // Whether the frame that was just refused lost to a higher rank, and not to a lower one that came first.
+  [[nodiscard]] bool is_outranked(const Flow& fallback, const Flow::Held& held);
 
  private:
   struct Claim {
@@ -49,7 +51,7 @@ class ReserveArbiter {
   Claim& claim_of(const Flow& fallback, const Flow::Held& held, ResourceIndex index);
   const std::vector<std::int64_t>& booked_on(ResourceIndex index);
 
-  const Flows& flows_;
+  Flows& flows_;
   const Timing& timing_;
   std::uint64_t version_ = 0;  // of the flows, for `grants` and `booked`
   absl::flat_hash_map<ResourceIndex, Resource> resources_;
