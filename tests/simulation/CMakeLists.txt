@@ -17,7 +17,7 @@ else()
   set(scenes 200)
 endif()
 add_test(NAME simulation.promises
-         COMMAND simulation --runs ${runs} --threads 2 --reach "races lost in the log" "snapshots installed"
+         COMMAND simulation --runs ${runs} --threads 8 --reach "races lost in the log" "snapshots installed"
                  "retries across a change of leader" "decisions repeated for a key" "cold starts" "chains revoked"
                  "chains checked two seconds after their path failed" "cycles checked on healthy paths"
                  "unsynced writes dropped" "fault: old disk" "fault: empty disk" "atomic changeovers"
@@ -25,7 +25,7 @@ add_test(NAME simulation.promises
                  "edits that kept their grants" "fault: bad link" "grants that avoided a dead node"
                  "delivery counts held against earlier ones"
                  "chains whose count was held against their history")
-set_tests_properties(simulation.promises PROPERTIES PROCESSORS 2)
+set_tests_properties(simulation.promises PROPERTIES PROCESSORS 8)
 add_test(NAME simulation.two_seconds
          COMMAND simulation --drills --runs ${drills} --threads 2 --reach "fault: agents' machine stalled"
                  "fault: agents starved" "fault: agent deaf" "fault: controller cut off from agents" "fault: one-way partition"
