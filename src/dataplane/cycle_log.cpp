@@ -100,7 +100,9 @@ void CycleLog::record(Micros release_us, Fate fate, Micros now) {
   if (release_us < duty_.from_us || release_us > now + kMaxEarly || period < base_ || period >= end_) return;
   if (period < std::exchange(joining_until_, 0)) base_ = period;
   if (period - base_ >= std::ssize(recent_)) recent_.resize(period - base_ + 1, Fate::lost);
-  recent_[period - base_] = std::max(recent_[period - base_], fate);
+  // A cause that may have been reported stands, since reports are merged by the greater count of each cause.
+  Fate& known = recent_[period - base_];
+  if (known == Fate::lost || period >= closed_by(now)) known = std::max(known, fate);
 }
 
 void CycleLog::end_before(std::int64_t period) {

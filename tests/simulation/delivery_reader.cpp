@@ -24,13 +24,16 @@ std::vector<std::uint64_t> DeliveryReader::lives() const {
   return lives;
 }
 
-// Counts are not in the log. They last while their agent does, or a majority of the controllers.
-bool DeliveryReader::may_be_lost(const Known& known, const controller::Reply& reply) const {
+// Counts are not in the log. They last while their agent does, or a majority of the controllers. Losses that the
+// controllers presumed for a silent sink were never the agent's.
+bool DeliveryReader::may_be_lost(const Known& known, const Delivery& row, const controller::Reply& reply) const {
   std::size_t restarted = 0;
   for (Member member = 0; member < known.lives.size(); ++member)
     restarted += controllers_.group[member].process.life() != known.lives[member] ? 1 : 0;
+  const bool only_losses_fell =
+      row.on_time >= known.row.on_time && row.cycles() - row.lost >= known.row.cycles() - known.row.lost;
   return 2 * restarted > known.lives.size() &&
-         (reply.unheard_agents > 0 || world_.counts().contains("fault: agent killed"));
+         (only_losses_fell || reply.unheard_agents > 0 || world_.counts().contains("fault: agent killed"));
 }
 
 void DeliveryReader::check(Member member, const Rows& earlier, const std::vector<std::uint64_t>& lives,
@@ -44,7 +47,7 @@ void DeliveryReader::check(Member member, const Rows& earlier, const std::vector
     const Delivery& row = rows[id];
     if (row.on_time >= was.on_time && row.cycles() >= was.cycles()) continue;
     world_.require(
-        may_be_lost(known, reply),
+        may_be_lost(known, row, reply),
         "the count of {} went back at controller {}, from {} of {} on time to {} of {}, with {} agents unheard", id,
         member, was.on_time, was.cycles(), row.on_time, row.cycles(), reply.unheard_agents);
     world_.count("delivery counts lost with their agent and most controllers");

@@ -23,7 +23,7 @@ class DeliveryReader {
   using Rows = std::map<std::string, Known>;
 
   [[nodiscard]] std::vector<std::uint64_t> lives() const;
-  [[nodiscard]] bool may_be_lost(const Known& known, const controller::Reply& reply) const;
+  [[nodiscard]] bool may_be_lost(const Known& known, const Delivery& row, const controller::Reply& reply) const;
   void read();
   void check(Member member, const Rows& earlier, const std::vector<std::uint64_t>& lives,
              const controller::Reply& reply);
