@@ -8,6 +8,76 @@ It was done for the first release, after the work on speed, after findings 12 an
 The last check comes first here. All runs were on a
 32-core AMD EPYC virtual machine, and those on separate machines have [their own page](machine-faults.md).
 
+## The ninth check
+
+The controller, the agents, the planner and the formats had been rebuilt, and the contract had gained a seventh promise. The checker
+knew nothing of fallbacks, the reserve, memory, edits, `make_room` or frame rates, so its clients now use them and it checks each.
+
+**A second plant was needed.** In the arena, faults overlap and come a second apart, so no lost cycle can be put down to one of them.
+`ring.py` is a ring with a daisy chain, kept full of protected chains of up to three stages (55 to 68% of its lanes granted, and 22 to 39% in
+reserve, in most runs). One part fails at a time, a client reads the sinks' counts all along, and each chain's loss is held against its own `gap_us`.
+Nearly every finding came from this plant. A ring differs from a tree in that a path leaves an edge node by another switch than it came by, so
+one failure silences links that several fallbacks cover.
+
+| Finding | How it showed | Outcome |
+|---|---|---|
+| A status described the grant that was still being installed, and so said "protected" up to 22 ms early. | `statuses_say_what_is_exposed`, in most runs | Mended in e4b69e8. |
+| The ledger took a fallback that merely avoided the cut link for the carrier, and dropped the real one without a drain. | 6 cycles lost, 0 stated | Mended in 1a9c64a. |
+| One failure started the fallbacks of several parts, which the reserve does not hold together. | Up to 31 `no_grant` misses, also at priority 9 | Mended in part, in 203d036 and a295bdb; see the figures. |
+| A controller that had just woken planned an edit as a move. | Once | Mended in ef8f150. |
+| A sink counted 124 cycles twice, when a paused switch woke after the chain had been repaired. | `no_cycle_is_counted_twice`, in two runs | Mended: a counted miss changed its cause at the sink, and reports merge by the most of each cause. |
+| A skew of 0.5 ms went unnoticed for its whole 2 to 3 s. | In 4 of 6 skews, at a load of 35 to 80 | Not mended; see below. |
+
+**My wrong guesses.** I first demanded that `exposed` follow from the `active` grants. But a chain that runs on its fallback keeps its dead grant
+`active`, and its status rightly describes the fallback. So the strict rule applies only while a status claims to be protected. The checker also
+called two documented things violations: a second `revoked` revision that adds the numbers, and a repair that is taken back within its two seconds.
+
+### On separate machines, with protection
+
+Twelve virtual machines of 2 cores (one of 4) on shared AMD EPYC hosts, joined by a tunnel with packets of 1,500 bytes: three controllers, a machine for
+each switch and edge node of the ring, and one for the daisy chain and the recorder. Everything used TLS. Twelve partitions of 3 s each silenced a part. In
+five of them all controllers were paused, and in one they had lost power. A row counts the chains that used the part and said that they would survive it.
+
+| At 203d036 | Controllers | Chains | Lost nothing | Most cycles lost | More than `gap_us` | The same before it, at 8e1d5a3 |
+|---|---|---|---|---|---|---|
+| Edge node | running | 17 | 13 | 4 | 0 | 1 of 17 |
+| Edge node | stopped | 28 | 14 | 4 | 0 | 1 of 24 |
+| Link | running | 25 | 17 | 3 | 0 | 0 of 25 |
+| Link | stopped | 23 | 17 | 3 | 0 | 0 of 25 |
+| Switch | running | 13 | 12 | 6 | 0 | 1 of 20 |
+| Switch | stopped | 16 | 12 | 4 | 0 | 0 of 15 |
+
+The record at 203d036 had no violation, and its 78 repairs took 1,011 ms at most. Links and switches can cost more than two cycles here, since a chain
+often gets a fallback around them and no second copy.
+
+### On one machine, with protection
+
+`campaign.py --protection --timed --seconds 150`, four to six clusters side by side, on a 32-core machine that others used too.
+
+| Commit | Load | Chains that a failure hit | Lost more than `gap_us` | The worst |
+|---|---|---|---|---|
+| 8e1d5a3 | 15 to 45 | 763 | 4 | 38 cycles, 4 stated |
+| 203d036 | 10 to 20 | 1,074 | 8, five of them in one failure | 21 cycles, 4 stated |
+| a295bdb | 15 to 45 | about 1,000 | 15, eight of them in one failure | 40 cycles, 4 stated |
+
+Those that come together, in one failure, look like a late host, which `gap_us` does not allow for. The worst does not: it is the same chain in each run, in
+the first scene of seed 8. A switch is paused with no controller, and a chain of priority 9 loses one frame in ten for `no_grant` on its fallback.
+No protected chain was revoked by a failure that it was protected against, and no revision was overbooked.
+
+### Tests that had become weaker
+
+The changes to `tests/faults`, `tests/e2e` and the simulation's checkers since 66dbdd8 were read line by line, and the deleted unit tests by name.
+
+- **The least skew that must be noticed** went from 3 µs to 5 ms in the live tests, and from 2 µs to 1 ms in the simulation. Agents used to be handed the
+  injected skew, and now measure it, as the contract demands. It is still a weaker promise than before, so the manual names it as an assumption. The campaign
+  keeps its skews of 0.5 ms, but demands only safety of them.
+- **`grants_can_deliver`** accepted a grant that any plant of the whole run could carry. It now tries only those that may be in force at that revision.
+- **The simulation's contests** used to fail if a lower priority ever held the last room. Now they fail if the planner finds a place for a revoked chain.
+  That follows the contract's repairs that may be taken back, but the judge is now the product's own planner.
+- **The simulation's regions** now ask that a chain with no witness is `running`, and no longer that it holds the same grant, which the contract promises.
+- **Gone with no successor of a like name:** that a starved agent leaves a silent controller in the usual time, that racers need no second round, and
+  that a follower of three applies an entry after one hop. The last two tested speed tricks that were removed.
+
 ## The eighth check
 
 The seventh was repeated at 79f6fb5, after bc04a07 had changed how long a silent node stays in doubt. [Its figures](#the-figures-at-79f6fb5) are from

@@ -20,7 +20,7 @@ SHOWN_FOR_EACH_PROMISE = 5
 
 def violations(history, timed):
     checks = check_ledger.CHECKS + check_calls.CHECKS + check_service.CHECKS + check_protection.CHECKS
-    checks += check_ledger.TIMED_CHECKS + check_service.TIMED_CHECKS + check_protection.TIMED_CHECKS if timed else []
+    checks += check_service.TIMED_CHECKS + check_protection.TIMED_CHECKS if timed else []
     return [found for check in checks for found in check(history)]
 
 

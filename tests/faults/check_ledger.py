@@ -194,6 +194,4 @@ def edits_keep_their_grants(history):
 
 
 CHECKS = [streams_agree, statuses_are_whole, nothing_is_overbooked, cordoned_nodes_get_no_grant,
-          grants_can_deliver, fallbacks_avoid_what_they_cover, every_frame_has_an_instance]
-# A controller that lags can take an edit for a move.
-TIMED_CHECKS = [edits_keep_their_grants]
+          grants_can_deliver, fallbacks_avoid_what_they_cover, every_frame_has_an_instance, edits_keep_their_grants]
