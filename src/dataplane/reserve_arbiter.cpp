@@ -141,7 +141,7 @@ bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const 
       const bool goes_first = !other.outranked && other.rank() > own.rank() && slot * timing_.slot_us < ends_at(other);
       if (goes_first) {
         room -= amount_in(other.need, other.period, slot);
-      } else if (slot < other.used_before) {
+      } else if (other.has_used(slot)) {
         taken += amount_in(other.need, other.period, slot);
       }
     }
@@ -149,7 +149,9 @@ bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const 
     is_taken |= room < taken;
   }
   if (is_taken) return false;
-  own.used_before = std::max(own.used_before, end);
+  const std::int64_t forgotten = end - 2 * micros(timers::kMaxLag) / timing_.slot_us;
+  std::erase_if(own.used, [&](const Slots& old) { return old.end < forgotten; });
+  own.used.push_back({slots.in_plant_time(first), end});
   return true;
 }
 

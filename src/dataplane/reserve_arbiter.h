@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <algorithm>
 #include <cstdint>
 #include <tuple>
 #include <vector>
@@ -26,7 +27,15 @@ class ReserveArbiter {
   [[nodiscard]] bool is_outranked(const Flow& fallback, const Flow::Held& held);
 
  private:
+  struct Slots {
+    std::int64_t first = 0;
+    std::int64_t end = 0;
+  };
+
   struct Claim {
+    [[nodiscard]] bool has_used(std::int64_t slot) const {
+      return std::ranges::any_of(used, [&](const Slots& slots) { return slots.first <= slot && slot < slots.end; });
+    }
     // The greater comes first.
     [[nodiscard]] auto rank() const { return std::tuple(urgency, priority, -since_us, grant); }
 
@@ -37,9 +46,9 @@ class ReserveArbiter {
     std::int32_t period = 0;  // in slots
     Micros since_us = 0;
     Micros until_us = 0;
-    std::int64_t used_before = -kNever;  // its frames have taken no slot from this one on
-    std::uint64_t version = 0;           // of the flows, for `need`
-    std::vector<Run> need;               // beyond its own chain's grants
+    std::vector<Slots> used;    // by its recent frames, which need only a part of its budget
+    std::uint64_t version = 0;  // of the flows, for `need`
+    std::vector<Run> need;      // beyond its own chain's grants
   };
 
   struct Resource {
