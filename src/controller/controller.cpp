@@ -216,7 +216,7 @@ class Controller::Parts final : private admission::Context {
     out_.close = std::move(fed.close);
   }
 
-  void answer_reads(std::vector<Reads::Read> ready) {
+  void answer_reads(std::vector<Reads::Read>&& ready) {
     ledger::View view;
     for (auto& [id, request, arrived] : ready) {
       if (Write* dry_run = std::get_if<Write>(&request)) {
