@@ -82,13 +82,14 @@ offer is one that a second request gets.
 
 The reserve is kept for one part at a time, and the simulation agreed with it. Real processes on a full ring did not: about 4 of
 700 chains lost more than their `gap_us`, with the cause `no_grant`, one of them 31 cycles in 3 s. I had assumed that a failure
-starts only its own part's fallbacks. A neighbour sees a silent link, and cannot tell which part is dead. There were three causes.
+starts only its own part's fallbacks. A neighbour sees a silent link, and cannot tell which part is dead. There were four causes.
 
 | Cause | Rule now |
 |---|---|
 | A cut link starts the fallbacks of the nodes at both ends. A switch's fallback left that link out of its `covers` when an edge node's fallback already had it, so the link's reserve did not count it. | Whatever covers a node covers the links into it. Chains held on `fill-protected` did not change (4,444 on seed 1). |
 | A dead node starts link fallbacks that are of no use. They rank lower, but took a slot whenever the better frame's claim had run out: at 29.97 Hz frames can be 40 ms apart, and on real hosts one comes more than two ticks late. | A claim includes the wait for an instance, and lasts 250 ms more once the failure is confirmed. |
 | A frame that lost its slot claimed nothing further on, so the next one lost the next hop: six cycles on a way of nine hops. | A lost frame goes on claiming, unless a higher rank beat it. |
+| The 31 cycles survived all three fixes. A rival that had sent one frame was charged for its whole budget up to that frame's end, though a frame uses only a part of it, so a free slot counted as taken. | The arbiter remembers the slots that frames really took. That scene failed in 3 of 3 runs before, and in 0 of 3 after. |
 
 What is left: a useless frame can reach a hop before the very first frame that has a right to it. That costs one cycle, in 1 of 1,200
 simulated runs (`--protection --seed 31300332 --controllers 3`). Holding link fallbacks back until the far node is known to be alive
