@@ -32,3 +32,15 @@ class Upgrade(harness.TestCase):
         cluster.wait_state("new", "running")
         for controller in cluster.manifest["controllers"]:
             self.assertEqual(Path(controller["log"]).read_text().count("data_converted"), 1)
+
+    def test_every_recorded_backup_restores_its_chains(self):
+        backups = sorted(FIXTURE.parent.glob("*/backup"))
+        self.assertGreaterEqual(len(backups), 2)
+        for backup in backups:
+            with self.subTest(backup.parent.name):
+                cluster = harness.Cluster(self.folder / backup.parent.name, {})
+                self.addCleanup(cluster.down)
+                harness.run("up", "--backup", backup, "--dir", cluster.dir)
+                served = json.loads((backup.parent / "ledger.json").read_text())["chains"]
+                self.assertEqual([status["spec"] for status in cluster.verify()["chains"]],
+                                 [status["spec"] for status in served])
