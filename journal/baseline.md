@@ -5,7 +5,7 @@ The first whole version is the commit tagged `baseline`, `213c792`. Later versio
 
 These figures are one run each, on a 32-core AMD EPYC virtual machine that was **also compiling** (load average 19 to 25).
 They are what we knew when we tagged it. The timings are far worse than the same commit gives on a quiet machine;
-[the figures page](../docs/figures.md) has those, taken alternately with the present version.
+[the first figures](first-figures.md) has those, taken alternately with the present version.
 
 | `hollowmere bench`, seed 1, all checks passed | |
 |---|---|

@@ -337,7 +337,7 @@ Since a197e53, requests are held for a second at a time, with a short turn betwe
 | A follower stopped for 20, 50 and 100 ms at a time, in a flood of 42,000 to 52,000 revisions a second | A dead node's chain was revoked within 0.98 s, and the longest put took 346 ms. The follower kept its agents only at 20 ms |
 
 No run here is known to have reached a hold of a whole second. That rests on `pace_test.cpp` and on
-[the burst with a stalled controller](../docs/figures.md#a-stalled-controller-in-the-burst).
+[the burst with a stalled controller](first-figures.md#a-stalled-controller-in-the-burst).
 
 The changed tests were read for lost strictness, and none was found.
 

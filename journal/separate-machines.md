@@ -60,7 +60,7 @@ permanently slower than the leader lost its agents rather than slowing the clust
 
 Later we had the larger machines, and the faster controllers. On the small ones the present version of that day had a p99 of 176 to 206 ms and kept only
 99.858% of its cycles, while the baseline collapsed, with medians of 19 to 34 s. Now `host_lag` is gone for both, and the baseline survives
-(`docs/figures.md`). So the collapse had needed starved agents, and our gain there was smaller than it had looked.
+(`first-figures.md`). So the collapse had needed starved agents, and our gain there was smaller than it had looked.
 
 The tail is still far from 50 ms. The clients whose p99 was near a second had each sent about 760 requests again, and the others at most 96. The
 same runs show `running` after 0.1 s at one client and 2.4 s at its neighbour, so their event streams lag: each follows all five controllers,

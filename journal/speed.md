@@ -1,7 +1,7 @@
 # Following the bottleneck
 
 The aim was an admission that costs less than a bare put in etcd: half its wait, and twice its rate. Today's figures are in
-`docs/performance.md`. This is how they came about. Rates are for the site at saturation, with three controllers.
+`first-figures.md`. This is how they came about. Rates are for the site at saturation, with three controllers.
 
 ## A fair peer
 

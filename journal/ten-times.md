@@ -1,7 +1,7 @@
 # Ten times the site, on paper
 
 A site is 10,000 edge nodes, 75,000 chains, 1,000 agents and 20,000 changes a second. Nothing below was run: it scales the
-figures of `docs/performance.md` by ten.
+figures of `first-figures.md` by ten.
 
 ## What breaks, in order
 
