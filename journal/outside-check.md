@@ -23,7 +23,7 @@ one failure silences links that several fallbacks cover.
 |---|---|---|
 | A status described the grant that was still being installed, and so said "protected" up to 22 ms early. | `statuses_say_what_is_exposed`, in most runs | Mended in e4b69e8. |
 | The ledger took a fallback that merely avoided the cut link for the carrier, and dropped the real one without a drain. | 6 cycles lost, 0 stated | Mended in 1a9c64a. |
-| One failure started the fallbacks of several parts, which the reserve does not hold together. | Up to 31 `no_grant` misses, also at priority 9 | Mended in part, in 203d036 and a295bdb; see the figures. |
+| One failure started the fallbacks of several parts, which the reserve does not hold together. | Up to 31 `no_grant` misses, also at priority 9 | Mended in 203d036, a295bdb and 1d5f99f; see the figures. |
 | A controller that had just woken planned an edit as a move. | Once | Mended in ef8f150. |
 | A sink counted 124 cycles twice, when a paused switch woke after the chain had been repaired. | `no_cycle_is_counted_twice`, in two runs | Mended: a counted miss changed its cause at the sink, and reports merge by the most of each cause. |
 | A skew of 0.5 ms went unnoticed for its whole 2 to 3 s. | In 4 of 6 skews, at a load of 35 to 80 | Not mended; see below. |
@@ -58,10 +58,13 @@ often gets a fallback around them and no second copy.
 |---|---|---|---|---|
 | 8e1d5a3 | 15 to 45 | 763 | 4 | 38 cycles, 4 stated |
 | 203d036 | 10 to 20 | 1,074 | 8, five of them in one failure | 21 cycles, 4 stated |
-| a295bdb | 15 to 45 | about 1,000 | 15, eight of them in one failure | 40 cycles, 4 stated |
+| a295bdb | 15 to 45 | 1,035 | 15, seven of them in one failure | 40 cycles, 4 stated |
+| 5d2aec2, with `--seconds 100` | 25 to 41 | 517 | 2 | 1 cycle, 0 stated |
 
 Those that come together, in one failure, look like a late host, which `gap_us` does not allow for. The worst does not: it is the same chain in each run, in
 the first scene of seed 8. A switch is paused with no controller, and a chain of priority 9 loses one frame in ten for `no_grant` on its fallback.
+1d5f99f mended that. The two that remain at 5d2aec2 are one `no_grant` miss each, and their cause was not found. Two campaigns in the arena at that commit,
+with 193 faults, had no violation.
 No protected chain was revoked by a failure that it was protected against, and no revision was overbooked.
 
 ### Tests that had become weaker
@@ -74,7 +77,8 @@ The changes to `tests/faults`, `tests/e2e` and the simulation's checkers since 6
 - **`grants_can_deliver`** accepted a grant that any plant of the whole run could carry. It now tries only those that may be in force at that revision.
 - **The simulation's contests** used to fail if a lower priority ever held the last room. Now they fail if the planner finds a place for a revoked chain.
   That follows the contract's repairs that may be taken back, but the judge is now the product's own planner.
-- **The simulation's regions** now ask that a chain with no witness is `running`, and no longer that it holds the same grant, which the contract promises.
+- **The simulation's regions** asked only that a chain with no witness is `running`, and no longer that it holds the same grant. 66d232e restored that.
+- **The simulation's delivery counts** may fall, if only presumed losses do and most controllers have restarted. The manual still says that `cycles` never falls.
 - **Gone with no successor of a like name:** that a starved agent leaves a silent controller in the usual time, that racers need no second round, and
   that a follower of three applies an entry after one hop. The last two tested speed tricks that were removed.
 
