@@ -65,10 +65,14 @@ ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow
     std::erase_if(claims, [&](const Claim& old) { return old.until_us < held.due_us - 2 * micros(timers::kMaxLag); });
     claim = claims.insert(claims.end(), {.grant = fallback.holding.id, .until_us = -kNever});
   }
-  if (std::exchange(claim->version, flows_.version()) != flows_.version()) {
-    claim->priority = fallback.holding.spec->priority;
-    claim->period = period_of(fallback, timing_);
-    claim->need = own_runs(fallback, index);
+  // A rival's need changes too, as when its slots have become a grant.
+  for (Claim& each : claims) {
+    if (std::exchange(each.version, flows_.version()) == flows_.version()) continue;
+    const Flow* flow = flows_.find(each.grant);
+    each.need = flow == nullptr ? std::vector<Run>() : own_runs(*flow, index);
+    if (flow == nullptr) continue;
+    each.priority = flow->holding.spec->priority;
+    each.period = period_of(*flow, timing_);
   }
   return *claim;
 }
