@@ -82,7 +82,7 @@ offer is one that a second request gets.
 
 The reserve is kept for one part at a time, and the simulation agreed with it. Real processes on a full ring did not: about 4 of
 700 chains lost more than their `gap_us`, with the cause `no_grant`, one of them 31 cycles in 3 s. I had assumed that a failure
-starts only its own part's fallbacks. A neighbour sees a silent link, and cannot tell which part is dead. There were four causes.
+starts only its own part's fallbacks. A neighbour sees a silent link, and cannot tell which part is dead. I found four causes at first.
 
 | Cause | Rule now |
 |---|---|
@@ -91,6 +91,10 @@ starts only its own part's fallbacks. A neighbour sees a silent link, and cannot
 | A frame that lost its slot claimed nothing further on, so the next one lost the next hop: six cycles on a way of nine hops. | A lost frame goes on claiming, unless a higher rank beat it. |
 | The 31 cycles survived all three fixes. A rival that had sent one frame was charged for its whole budget up to that frame's end, though a frame uses only a part of it, so a free slot counted as taken. | The arbiter remembers the slots that frames really took. That scene failed in 3 of 3 runs before, and in 0 of 3 after. |
 
-What is left: a useless frame can reach a hop before the very first frame that has a right to it. That costs one cycle, in 1 of 1,200
-simulated runs (`--protection --seed 31300332 --controllers 3`). Holding link fallbacks back until the far node is known to be alive
-would end it, but would lengthen every gap on a link. I did not try that.
+One simulated run in 1,200 still lost a cycle (`--protection --seed 31300332 --controllers 3`). I guessed that a useless frame had
+reached a hop before the first rightful one, and made the lowest ranks wait four ticks. That changed nothing, and I took it out.
+Printing the one refusal showed that it came 3 s after the failure, during the repair. A rival's fallback had become a grant, and
+its claim was renewed only by its own next frame, so its slots counted twice. Now every claim on a resource is renewed when the
+grants change. After that, 3,000 new runs held 5,274 gaps against `gap_us`, and two live campaigns of 120 s had no violation.
+
+The race that I guessed at is still possible in principle, since a claim begins only with a first frame. I have not seen it.

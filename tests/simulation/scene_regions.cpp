@@ -62,9 +62,10 @@ void play_at_once(const Scene& scene, Kind kind) {
   for (const ChainPtr& was : before) {
     const ChainPtr chain = scene.status(was->id());
     if (!has_witness(scene.plant(), *was, silent)) {
-      world.require(
-          chain->state == State::running && std::ranges::count(chain->grants, was->grants.front().id, &Holding::id) > 0,
-          "{} has lost its grant, though the controllers may be the island", chain->id());
+      // One that was moving keeps either the old grant or the new.
+      const auto kept = std::ranges::find_first_of(chain->grants, was->grants, {}, &Holding::id, &Holding::id);
+      world.require(chain->state == State::running && kept != chain->grants.end(),
+                    "{} has lost its grant, though the controllers may be the island", chain->id());
       world.require(chain->unheard, "{} does not say that it is unheard after two seconds", chain->id());
       world.count("chains that were kept and said unheard");
     } else if (kind == Kind::cut_management) {
