@@ -211,7 +211,7 @@ def save(folder: Path, plant: Json, events: list[Json]) -> None:
 
 
 def main() -> None:
-    if len(sys.argv) < 2:
+    if len(sys.argv) < 2 or sys.argv[1].startswith("-"):
         sys.exit(__doc__)
     for name in sys.argv[3:] or NAMES:
         site, events = build(name, random.Random(int(sys.argv[2]) if len(sys.argv) > 2 else 1))
