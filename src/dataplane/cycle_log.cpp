@@ -100,9 +100,9 @@ void CycleLog::record(Micros release_us, Fate fate, Micros now) {
   if (release_us < duty_.from_us || release_us > now + kMaxEarly || period < base_ || period >= end_) return;
   if (period < std::exchange(joining_until_, 0)) base_ = period;
   if (period - base_ >= std::ssize(recent_)) recent_.resize(period - base_ + 1, Fate::lost);
-  // A cause that may have been reported stands, since reports are merged by the greater count of each cause.
+  // A cause that has been reported stands, since reports are merged by the greater count of each cause.
   Fate& known = recent_[period - base_];
-  if (known == Fate::lost || period >= closed_by(now)) known = std::max(known, fate);
+  if (known == Fate::lost || period >= told_before_) known = std::max(known, fate);
 }
 
 void CycleLog::end_before(std::int64_t period) {
@@ -126,6 +126,7 @@ void CycleLog::end_unknown(Micros at_us) {
 }
 
 void CycleLog::rewind(Micros to_us) {
+  told_before_ = std::min(told_before_, ended_by(to_us));
   if (ended_by(to_us) >= base_) return;
   const std::int64_t end = end_;
   end_before(ended_by(to_us));
@@ -138,6 +139,7 @@ Delivery CycleLog::tally(Micros now, Micros known_us) const {
   const std::int64_t due = std::min(end_, ended_by(now - duty_.deadline_us));
   std::int64_t counted = std::max(base_, std::min(end_, closed_by(now)));
   while (counted < due && fate_of(counted) == Fate::on_time) ++counted;
+  told_before_ = std::max(told_before_, counted);
   Sum sum = sum_before(counted);
   if (known_us < now && !ended()) sum.retract(std::max<std::int64_t>(0, counted - ended_by(known_us)));
   sum.close_gap();

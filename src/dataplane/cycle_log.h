@@ -69,7 +69,8 @@ class CycleLog {
   std::int64_t base_;                   // the period of `recent_[0]`
   std::vector<protocol::Fate> recent_;  // still open to news of a cause
   std::int64_t end_ = kNever;
-  std::int64_t joining_until_ = 0;  // counting begins with the first frame, if that is of an earlier period
+  mutable std::int64_t told_before_ = 0;  // a tally has counted the periods before this one
+  std::int64_t joining_until_ = 0;        // counting begins with the first frame, if that is of an earlier period
 };
 
 }  // namespace hollowmere::dataplane
