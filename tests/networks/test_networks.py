@@ -47,7 +47,9 @@ class Networks(harness.TestCase):
         self.certs = self.folder / "certs"
 
     def hosts(self, *lines):
-        self.write("hosts", "".join(line + "\n" for line in lines))
+        # In one write and never empty: a look-up that missed the name would wait minutes for the silent name server.
+        with open(self.folder / "hosts", "r+") as hosts:
+            hosts.write("".join(line + "\n" for line in lines).ljust(1024, "\n"))
 
     def spawn(self, name, *arguments):
         preload = Path(harness.BINARY).with_name("stock_buffers.so")
