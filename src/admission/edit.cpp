@@ -31,6 +31,8 @@ bool still_protects(const Plant& plant, const Spec& before, const Spec& spec, st
 }  // namespace
 
 bool plan_edit(planner::Planner& planner, const Plant& plant, const Chain& present, ledger::Put& put) {
+  // Real bytes take another way through the agents, and need their programs.
+  if (put.spec->attached != present.spec->attached) return false;
   std::vector<GrantId> ids = ledger::present_grants(present);
   const auto grant_of = [&](GrantId id) { return std::ranges::find(present.grants, id, &Holding::id)->grant; };
   std::vector<const Grant*> grants;

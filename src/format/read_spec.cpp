@@ -39,7 +39,7 @@ std::vector<LabelledTime> read_times_by_label(const Field& field) {
   return times;
 }
 
-Stage read_stage(const Field& field, const Plant& plant, bool admitted) {
+Stage read_stage(const Field& field, const Plant& plant, bool admitted, bool attached) {
   const Fields fields(field,
                       {"wcet_us", "out_bytes", "needs", "on", "startup_us", "wcet_us_on", "program", "memory_mb"});
   Stage stage;
@@ -51,6 +51,7 @@ Stage read_stage(const Field& field, const Plant& plant, bool admitted) {
   if (const auto times = find_written(fields, "wcet_us_on", stage.written, Written::wcet_us_on))
     stage.wcet_us_on = read_times_by_label(*times);
   if (const auto program = fields.find("program")) stage.program = program->name();
+  if (attached && stage.program.empty()) field.fail(R"(needs a "program", since its chain is attached)");
   if (const auto memory = find_written(fields, "memory_mb", stage.written, Written::memory))
     stage.memory_mb = memory->integer<std::int32_t>(0, kMaxMemoryMb);
   if (const auto needs = find_written(fields, "needs", stage.written, Written::needs))
@@ -91,8 +92,9 @@ LinkIndex read_link(const Field& field, const Plant& plant) {
 }
 
 Spec read_spec(const Field& field, const Plant& plant, std::string_view id, bool admitted) {
-  const Fields fields(field, {"id", "source", "sink", "deadline_us", "bytes", "stages", "period_us", "release_us",
-                              "rate_hz", "trigger_us", "max_miss", "priority", "standby", "protection", "survival_us"});
+  const Fields fields(field,
+                      {"id", "source", "sink", "deadline_us", "bytes", "stages", "period_us", "release_us", "rate_hz",
+                       "trigger_us", "max_miss", "priority", "standby", "protection", "survival_us", "attached"});
   Spec spec;
   spec.id = read_id(field, fields, id);
   spec.source = read_node_of_kind(fields.get("source"), plant, NodeKind::device, "a device");
@@ -100,12 +102,14 @@ Spec read_spec(const Field& field, const Plant& plant, std::string_view id, bool
   spec.deadline_us = fields.get("deadline_us").integer<std::int32_t>(1, kMaxTimeUs);
   spec.bytes = fields.get("bytes").integer<std::int32_t>(0, kMaxBytes);
   read_period(fields, plant.timing(), spec);
+  if (const auto attached = find_written(fields, "attached", spec.written, Written::attached))
+    spec.attached = attached->boolean();
   if (const auto stages = find_written(fields, "stages", spec.written, Written::stages)) {
     const Items items = stages->items();
     if (items.size() > kMaxStages)
       stages->fail(fmt::format("has {} stages; the limit is {}", items.size(), kMaxStages));
     spec.stages.reserve(items.size());
-    for (const Field stage : items) spec.stages.push_back(read_stage(stage, plant, admitted));
+    for (const Field stage : items) spec.stages.push_back(read_stage(stage, plant, admitted, spec.attached));
   }
   if (const auto max_miss = find_written(fields, "max_miss", spec.written, Written::max_miss)) {
     spec.max_miss = max_miss->number(0, kMaxMiss);

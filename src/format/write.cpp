@@ -302,6 +302,7 @@ void write_spec(std::string& out, const Spec& spec, const Plant& plant) {
     put(out, R"(,"protection":)", kLevels.at(static_cast<std::size_t>(spec.protection)));
   }
   if (spec.survival_us) put(out, R"(,"survival_us":)", *spec.survival_us);
+  if (spec.attached || written.has(Written::attached)) put(out, R"(,"attached":)", spec.attached);
   out += '}';
 }
 

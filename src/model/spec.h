@@ -29,7 +29,10 @@ struct Written {
     startup = 64,
     wcet_us_on = 128,
     memory = 256,
-    protection = 512
+    protection = 512,
+    attached = 1024,
+    labels = 2048,
+    readmit = 4096
   };
 
   std::uint16_t fields = 0;
@@ -75,6 +78,15 @@ enum class Protection : std::uint8_t {
   full,  // of any node or link
 };
 
+// An operator's own note on a chain, for filters. The planner ignores it.
+struct ChainLabel {
+  std::string key;
+  std::string value;
+  bool operator==(const ChainLabel&) const = default;
+
+  TAGS(key = 1, value = 2);
+};
+
 // What a client asks for, already checked against the plant, with every default filled in.
 struct Spec {
   std::string id;
@@ -92,10 +104,14 @@ struct Spec {
   Protection protection = Protection::none;
   std::optional<std::int32_t> survival_us;  // the longest gap in results that such a failure may cause
   Rate rate;
+  bool attached = false;           // the user's programs send, compute and receive its bytes; each stage names one
+  bool readmit = false;            // if revoked, it is admitted again when there is room
+  std::vector<ChainLabel> labels;  // by key
   bool operator==(const Spec&) const = default;
 
   TAGS(id = 1, source = 2, sink = 3, deadline_us = 4, bytes = 5, period_us = 6, release_us = 7, priority = 8,
-       standby = 9, written = 10, max_miss = 11, stages = 12, protection = 13, survival_us = 14, rate = 20);
+       standby = 9, written = 10, max_miss = 11, stages = 12, protection = 13, survival_us = 14, attached = 15,
+       labels = 16, readmit = 17, rate = 20);
 };
 
 using SpecPtr = std::shared_ptr<const Spec>;
