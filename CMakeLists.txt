@@ -5,7 +5,7 @@ include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
 
 # Each folder of src/ is a library, and uses only the folders before it.
-set(layers base model analysis ledger planner format simulator timetable replica protocol dataplane agent
+set(layers base model analysis ledger planner format simulator timetable replica protocol dataplane attachment agent
            planning health repair admission delivery feed controller legacy net server api client cluster)
 set(below third_party)
 foreach(layer IN LISTS layers)

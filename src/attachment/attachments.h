@@ -1,0 +1,129 @@
+#pragma once
+
+// The agent's side of the socket through which users' sources, stages and sinks attach.
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "attachment/buffer.h"
+#include "base/clocks.h"
+
+namespace hollowmere::attachment {
+
+enum class Role : std::uint8_t { source = 1, stage, sink };
+
+// What processes attach as. Several may serve one stage's program. A source or a sink has one.
+struct Program {
+  Role role = Role::stage;
+  std::string node;  // an edge node for a stage, and otherwise the chain's device
+  std::string name;  // a stage's `program`, and otherwise the chain's id
+  auto operator<=>(const Program&) const = default;
+};
+
+// Why an instance has no result. sdk/ has the same numbers.
+enum class Cause : std::uint8_t {
+  none,
+  absent,     // no process was attached and ready, or it went away during its turn
+  overran,    // it had not answered by `finish_by`
+  failed,     // the program said so
+  too_large,  // it answered with more bytes than the spec allows
+  late,       // from here on the network's: too late for a hop's slots, or for the deadline
+  lost,       // nothing came
+  no_grant,   // the chain is displaced, or not yet running
+};
+
+struct Instance {
+  std::string chain;
+  PlantTime name;    // its release in plant time, which is the same on every node
+  HostTime release;  // the same instant on this host
+  Duration period{};
+};
+
+// One call of a source or a stage.
+struct Turn {
+  std::uint64_t tag = 0;  // the caller's own
+  Instance instance;
+  std::uint8_t stage = 0;  // 0 for the source, 1 for the first stage
+  HostTime finish_by;      // for a source, the release
+  Buffer input;
+  std::size_t output_bytes = 0;  // the most that it may write
+};
+
+// How a turn ended.
+struct Done {
+  std::uint64_t tag = 0;
+  Cause cause = Cause::none;
+  Buffer output;                     // as long as the program made it
+  std::optional<Duration> run_time;  // from the hand-over to the answer, if one came in time
+};
+
+// An answer that came after its turn had ended as `overran`. Only its run time is of use.
+struct Overrun {
+  std::uint64_t tag = 0;
+  Duration run_time{};
+};
+
+// What a sink hears of one period.
+struct Result {
+  Instance instance;
+  HostTime deadline;
+  Cause cause = Cause::none;
+  std::optional<std::uint8_t> stage;  // whose fault it was, numbered as in Turn
+  Buffer payload;
+};
+
+// A program now has this many processes that are ready. 0 follows a death, or a second without an overdue answer.
+struct Presence {
+  Program program;
+  std::size_t processes = 0;
+};
+
+struct Events {
+  std::vector<Done> done;
+  std::vector<Overrun> overruns;
+  std::vector<Presence> presence;
+};
+
+struct Settings {
+  std::filesystem::path socket;
+  std::string group;  // whose members may attach, beside the socket's owner; empty for none
+};
+
+// For one thread. No call waits for a program, and nothing that a program does makes one throw.
+class Attachments {
+ public:
+  // Throws if it cannot listen.
+  explicit Attachments(const Settings& settings);
+  ~Attachments();
+
+  // The edge nodes and devices that programs may attach to. Each gets a link to the socket, beside it and under its own
+  // name. Programs on other nodes are dropped, and try again by themselves.
+  void set_nodes(const std::vector<std::string>& nodes);
+
+  // Call poll() when this descriptor is readable, and at next_poll() at the latest.
+  [[nodiscard]] int descriptor() const;
+  [[nodiscard]] HostTime next_poll() const;
+  Events poll(HostTime now);
+
+  [[nodiscard]] std::size_t ready(const Program& program) const;
+
+  // Room for a frame that is meant for this stage or sink. One that was gathered here is handed over without a copy.
+  Buffer buffer_for(const Program& program, std::size_t size);
+
+  // Gives the turn to a free process, at once or as soon as there is one. Exactly one Done comes of it, from a later
+  // poll(), and no later than the first at or after `finish_by`.
+  void call(const Program& program, Turn turn, HostTime now);
+
+  // False if no sink is attached, or if it is too far behind. It is told how many it missed for the second reason.
+  bool deliver(const Program& sink, const Result& result);
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace hollowmere::attachment

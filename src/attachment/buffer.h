@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+
+namespace hollowmere::attachment {
+
+// The most that an attached chain may send from its source or from a stage.
+inline constexpr std::size_t kLargestFrame = std::size_t{32} << 20;
+
+class Arena;
+
+// A frame's bytes, often in memory that a program shares. Copies name the same bytes, which stay valid until the last
+// copy is gone, whatever becomes of the program. A program can change what it wrote at any time, so never parse them.
+class Buffer {
+ public:
+  Buffer() = default;
+  // In the agent's own memory, and not cleared.
+  explicit Buffer(std::size_t size);
+
+  [[nodiscard]] std::byte* data() const { return data_.get(); }
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::span<std::byte> bytes() const { return {data(), size_}; }
+  [[nodiscard]] Buffer first(std::size_t size) const;
+
+ private:
+  friend class Arena;
+  Buffer(std::shared_ptr<std::byte[]> data, std::size_t size) : data_(std::move(data)), size_(size) {}
+
+  std::shared_ptr<std::byte[]> data_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace hollowmere::attachment
