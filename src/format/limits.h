@@ -19,6 +19,7 @@ inline constexpr std::size_t kMaxTextBytes = 65'536;      // in one string
 inline constexpr std::size_t kMaxEvents = 2'000'000;
 
 inline constexpr std::size_t kMaxNameBytes = 253;
+inline constexpr std::size_t kMaxDescriptionBytes = 1'024;
 inline constexpr std::size_t kMaxNodes = 200'000;
 inline constexpr std::size_t kMaxLinks = 250'000;
 inline constexpr std::size_t kMaxLabels = 64;

@@ -80,11 +80,20 @@ Jitter read_profile(std::string_view name, const Field& field) {
   return {.name = std::string(name), .exponential_p99_us = p99->number(0, kMaxTimeUs)};
 }
 
+std::string description_of(const Fields& fields) {
+  const auto description = fields.find("description");
+  if (!description) return {};
+  if (description->text().size() > kMaxDescriptionBytes)
+    description->fail(fmt::format("is longer than {} bytes", kMaxDescriptionBytes));
+  return std::string(description->text());
+}
+
 class LayoutReader {
  public:
   Layout read(const Field& field) && {
     const Fields plant(field, {"name", "cycle_us", "slot_us", "hyperperiod_us", "clock_error_us", "jitter_independent",
-                               "jitter", "nodes", "links"});
+                               "jitter", "nodes", "links", "description"});
+    layout_.description = description_of(plant);
     if (const auto name = plant.find("name")) layout_.name = name->name();
     layout_.timing = read_timing(plant);
     if (const auto profiles = plant.find("jitter")) {
@@ -124,8 +133,8 @@ class LayoutReader {
   }
 
   Node read_node(const Field& field) {
-    const Fields fields(field, {"id", "kind", "zone", "lanes", "labels", "jitter", "memory_mb"});
-    Node node;
+    const Fields fields(field, {"id", "kind", "zone", "lanes", "labels", "jitter", "memory_mb", "description"});
+    Node node{.description = description_of(fields)};
     node.id = new_id(fields.get("id"), node_by_id_, "nodes");
     node.kind = static_cast<NodeKind>(fields.get("kind").one_of({"device", "edge", "switch"}));
     if (const auto zone = fields.find("zone"); zone && !zone->text().empty()) node.zone = zone->name();
@@ -148,8 +157,8 @@ class LayoutReader {
   }
 
   Link read_link(const Field& field) {
-    const Fields fields(field, {"id", "a", "b", "mbps", "delay_us", "jitter", "reservable"});
-    Link link;
+    const Fields fields(field, {"id", "a", "b", "mbps", "delay_us", "jitter", "reservable", "description"});
+    Link link{.description = description_of(fields)};
     link.id = new_id(fields.get("id"), link_by_id_, "links");
     link.a = look_up(fields.get("a"), node_by_id_, "node");
     link.b = look_up(fields.get("b"), node_by_id_, "node");

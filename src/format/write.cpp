@@ -62,6 +62,7 @@ void write_node(std::string& out, const Node& node, const Layout& layout) {
   if (node.memory_mb) put(out, R"(,"memory_mb":)", *node.memory_mb);
   if (!node.labels.empty()) put(out, R"(,"labels":)", node.labels);
   put_jitter(out, node.jitter, layout);
+  if (!node.description.empty()) put(out, R"(,"description":)", node.description);
   out += '}';
 }
 
@@ -73,6 +74,7 @@ void write_link(std::string& out, const Link& link, const Layout& layout) {
   if (link.delay_us != 0) put(out, R"(,"delay_us":)", link.delay_us);
   put_jitter(out, link.jitter, layout);
   if (link.reservable != 1) put(out, R"(,"reservable":)", link.reservable);
+  if (!link.description.empty()) put(out, R"(,"description":)", link.description);
   out += '}';
 }
 
@@ -264,6 +266,7 @@ void write_layout(std::string& out, const Layout& layout) {
   put(out, R"(,"hyperperiod_us":)", timing.hyperperiod_us);
   put(out, R"(,"clock_error_us":)", timing.clock_error_us);
   put(out, R"(,"jitter_independent":)", timing.jitter_independent);
+  if (!layout.description.empty()) put(out, R"(,"description":)", layout.description);
   out += R"(,"jitter":{)";
   for (const Jitter& profile : layout.profiles) {
     if (&profile != layout.profiles.data()) out += ',';

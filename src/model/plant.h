@@ -71,9 +71,10 @@ struct Node {
   JitterIndex jitter = kNoJitter;
   bool removed = false;
   std::optional<std::int32_t> memory_mb;  // for programs; no limit by default
+  std::string description;
   bool operator==(const Node&) const = default;
 
-  TAGS(id = 1, kind = 2, zone = 3, lanes = 4, labels = 5, jitter = 6, removed = 7, memory_mb = 8);
+  TAGS(id = 1, kind = 2, zone = 3, lanes = 4, labels = 5, jitter = 6, removed = 7, memory_mb = 8, description = 9);
 };
 
 struct Link {
@@ -86,9 +87,11 @@ struct Link {
   std::int32_t delay_us = 0;
   JitterIndex jitter = kNoJitter;
   bool removed = false;
+  std::string description;
   bool operator==(const Link&) const = default;
 
-  TAGS(id = 1, a = 2, b = 3, mbps = 4, reservable = 5, slot_bytes = 6, delay_us = 7, jitter = 8, removed = 9);
+  TAGS(id = 1, a = 2, b = 3, mbps = 4, reservable = 5, slot_bytes = 6, delay_us = 7, jitter = 8, removed = 9,
+       description = 10);
 };
 
 inline constexpr std::int32_t kMaxSlots = 20'000;  // in a hyperperiod
@@ -113,9 +116,10 @@ struct Layout {
   std::vector<Jitter> profiles;
   std::vector<Node> nodes;
   std::vector<Link> links;
+  std::string description;
   bool operator==(const Layout&) const = default;
 
-  TAGS(name = 1, timing = 2, profiles = 3, nodes = 4, links = 5);
+  TAGS(name = 1, timing = 2, profiles = 3, nodes = 4, links = 5, description = 6);
 };
 
 // A layout with the look-ups that its users share. Immutable, so any thread may read it.

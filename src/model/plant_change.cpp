@@ -26,7 +26,9 @@ std::vector<Part> all_removed(std::vector<Part> parts) {
 }  // namespace
 
 Layout renumber(const Plant& present, const Layout& wanted) {
-  Layout next{wanted.name, wanted.timing, wanted.profiles, all_removed(present.nodes()), all_removed(present.links())};
+  Layout next{
+      wanted.name,       wanted.timing, wanted.profiles, all_removed(present.nodes()), all_removed(present.links()),
+      wanted.description};
   // A node that was removed gets its place back, since specs that allow it still name that place.
   absl::flat_hash_map<std::pair<std::string_view, NodeKind>, NodeIndex> known;
   for (NodeIndex index = 0; index < present.nodes().size(); ++index) {
