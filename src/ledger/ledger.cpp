@@ -9,6 +9,7 @@
 #include "ledger/features.h"
 #include "ledger/lifecycle.h"
 #include "ledger/prefetch.h"
+#include "model/chain_diff.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -49,6 +50,26 @@ void Ledger::advance(Micros now) {
     const ChainPtr before = find(expiries_.begin()->second);
     publish(before, *before);
   }
+}
+
+void Ledger::rewind(const Tables& earlier, std::span<const Change> changes, std::span<const PartIndex> parts) {
+  CHECK(changes_.empty() && tables_.nominations.empty());
+  for (const PartIndex part : parts) tables_.set_health(part, earlier.health[part]);
+  tables_.revision = earlier.revision;
+  tables_.time_us = earlier.time_us;
+  tables_.next_grant = earlier.next_grant;
+  tables_.ended = {};
+  for (auto change = changes.rbegin(); change != changes.rend(); ++change) {
+    const auto& [before, after] = *change;
+    CHECK(before != nullptr);
+    for_each_only_in(after, before, [&](const Holding& holding) { occupancy_.release(*holding.grant); });
+    for_each_only_in(before, after, [&](const Holding& holding) { occupancy_.book(holding.grant); });
+    expiries_.erase({first_expiry(*after), after->id()});
+    if (const Micros expiry = first_expiry(*before); expiry != kNever) expiries_.emplace(expiry, before->id());
+    contention_.update(tables_, *before);
+    store_.store(tables_, before);
+  }
+  resettled_.clear();
 }
 
 // Some of the chains that are due, and says how many.

@@ -38,6 +38,9 @@ class Ledger {
   // Moves plant time forward, which frees the grants that have drained. An earlier time changes nothing.
   void advance(Micros now);
   Outcome apply(const Command& command);
+  // For a rehearsal of a failure: goes back to `earlier`, given every change since and the parts whose health differs.
+  // No id may be new, and nobody else may have seen the revisions that are taken back.
+  void rewind(const Tables& earlier, std::span<const Change> changes, std::span<const PartIndex> parts);
   // Load into the cache what a wave of commands will touch, or the statuses of a wave of ids.
   void prefetch(std::span<const Command> commands) const;
   void prefetch(std::span<const std::string_view> ids) const { store_.prefetch(tables_, ids); }
