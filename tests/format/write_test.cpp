@@ -31,6 +31,7 @@ TEST(Writing, ASpecShowsExactlyWhatWasSent) {
                                                                   {"/max_miss", "0"},
                                                                   {"/priority", "5"},
                                                                   {"/standby", "false"},
+                                                                  {"/attached", "false"},
                                                                   {"/stages/0/needs", "[]"},
                                                                   {"/stages/0/on", R"(["edge"])"},
                                                                   {"/stages/0/startup_us", "0"}}) {

@@ -1,0 +1,204 @@
+#include "net/sealer.h"
+
+#include <fmt/format.h>
+#include <openssl/core_names.h>
+#include <openssl/err.h>
+#include <openssl/evp.h>
+#include <openssl/kdf.h>
+#include <algorithm>
+#include <array>
+#include <bitset>
+#include <boost/endian/conversion.hpp>
+
+#include "base/check.h"
+
+namespace hollowmere::net {
+namespace {
+
+constexpr std::size_t kNameBytes = 8;
+constexpr std::size_t kKeyBytes = 16;
+constexpr std::size_t kTagBytes = kSealBytes - kSealHeadBytes;
+constexpr std::size_t kWindow = 4'096;
+constexpr std::size_t kMostForgotten = 16'384;
+
+using Secret = std::array<unsigned char, 32>;
+template <class T, auto kFree>
+using Owned = std::unique_ptr<T, decltype([](T* object) { kFree(object); })>;
+
+unsigned char* bytes_of(std::span<char> text) { return reinterpret_cast<unsigned char*>(text.data()); }
+
+// Nothing for one of the few public keys that would give everyone the same secret.
+std::optional<Secret> agree(EVP_PKEY* own, const PublicKey& far) {
+  const Owned<EVP_PKEY, EVP_PKEY_free> key(
+      EVP_PKEY_new_raw_public_key(EVP_PKEY_X25519, nullptr, far.data(), far.size()));
+  const Owned<EVP_PKEY_CTX, EVP_PKEY_CTX_free> context(EVP_PKEY_CTX_new(own, nullptr));
+  CHECK(key && context && EVP_PKEY_derive_init(context.get()) == 1);
+  Secret secret{};
+  std::size_t size = secret.size();
+  // TLS on this thread would take a failure that is left in OpenSSL's queue for its own.
+  const bool agreed = EVP_PKEY_derive_set_peer(context.get(), key.get()) == 1 &&
+                      EVP_PKEY_derive(context.get(), secret.data(), &size) == 1;
+  ERR_clear_error();
+  return agreed ? std::optional(secret) : std::nullopt;
+}
+
+// One direction between two agents.
+class Cipher {
+ public:
+  // Whole contacts go into the key. Otherwise an agent that copied another's public key would have a neighbour use one
+  // key twice.
+  Cipher(Secret secret, Purpose purpose, std::string_view from, std::string_view to, bool encrypts) {
+    std::string info = fmt::format("hollowmere datagrams {}\n{}\n{}", static_cast<int>(purpose), from, to);
+    std::string digest = "SHA256";
+    const std::array parameters{OSSL_PARAM_construct_utf8_string(OSSL_KDF_PARAM_DIGEST, digest.data(), 0),
+                                OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_KEY, secret.data(), secret.size()),
+                                OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_INFO, info.data(), info.size()),
+                                OSSL_PARAM_construct_end()};
+    const Owned<EVP_KDF, EVP_KDF_free> kind(EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_HKDF, nullptr));
+    const Owned<EVP_KDF_CTX, EVP_KDF_CTX_free> hkdf(EVP_KDF_CTX_new(kind.get()));
+    std::array<unsigned char, kKeyBytes + kNameBytes> derived{};
+    CHECK(hkdf && EVP_KDF_derive(hkdf.get(), derived.data(), derived.size(), parameters.data()) == 1);
+    CHECK(EVP_CipherInit_ex2(context_.get(), EVP_aes_128_gcm(), derived.data(), nullptr, encrypts, nullptr) == 1);
+    name_ = boost::endian::load_little_u64(&derived[kKeyBytes]);
+  }
+
+  [[nodiscard]] std::uint64_t name() const { return name_; }
+
+  // The head's last 12 bytes are the nonce. They include the number, and the rest of the head chose the key.
+  void begin(std::span<char> packet) {
+    CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, bytes_of(packet.subspan(4)), -1, nullptr) == 1);
+  }
+  void add(std::string_view in, std::span<char> out) {
+    int size = 0;
+    CHECK(EVP_CipherUpdate(context_.get(), bytes_of(out), &size, reinterpret_cast<const unsigned char*>(in.data()),
+                           static_cast<int>(in.size())) == 1);
+  }
+  void write_tag(std::span<char> tag) {
+    CHECK(finish() && EVP_CIPHER_CTX_get_params(context_.get(), as_parameters(tag).data()) == 1);
+  }
+  [[nodiscard]] bool has_tag(std::span<char> tag) {
+    CHECK(EVP_CIPHER_CTX_set_params(context_.get(), as_parameters(tag).data()) == 1);
+    return finish();
+  }
+
+ private:
+  static std::array<OSSL_PARAM, 2> as_parameters(std::span<char> tag) {
+    return {{OSSL_PARAM_octet_string(OSSL_CIPHER_PARAM_AEAD_TAG, tag.data(), kTagBytes), OSSL_PARAM_END}};
+  }
+  bool finish() {
+    int size = 0;
+    return EVP_CipherFinal_ex(context_.get(), nullptr, &size) == 1;
+  }
+
+  Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_{EVP_CIPHER_CTX_new()};
+  std::uint64_t name_ = 0;
+};
+
+// The numbers that have been taken.
+class ReplayWindow {
+ public:
+  [[nodiscard]] std::uint64_t greatest() const { return greatest_; }
+  [[nodiscard]] bool is_new(std::uint64_t number) const {
+    return number > greatest_ || (greatest_ - number < kWindow && missed_[number % kWindow]);
+  }
+  void take(std::uint64_t number) {
+    if (number > greatest_) {
+      for (std::uint64_t skipped = std::min(number - greatest_, kWindow); skipped > 0; --skipped)
+        missed_.set((number + 1 - skipped) % kWindow);
+      greatest_ = number;
+    }
+    missed_.reset(number % kWindow);
+  }
+  void take_all_to(std::uint64_t number) {
+    greatest_ = number;
+    missed_.reset();
+  }
+
+ private:
+  std::uint64_t greatest_ = 0;
+  std::bitset<kWindow> missed_;
+};
+
+}  // namespace
+
+KeyPair::KeyPair() : private_key_(EVP_PKEY_Q_keygen(nullptr, nullptr, "X25519"), EVP_PKEY_free) {
+  std::size_t size = public_key_.size();
+  CHECK(private_key_ && EVP_PKEY_get_raw_public_key(private_key_.get(), public_key_.data(), &size) == 1);
+}
+
+class Sealer::Peer {
+ public:
+  std::string contact;
+  Cipher out;
+  Cipher in;
+  std::uint64_t sent = 0;
+  ReplayWindow taken;
+};
+
+Sealer::Sealer(KeyPair& keys, std::string own, Purpose purpose)
+    : private_key_(keys.private_key_), own_(std::move(own)), purpose_(purpose) {
+  // A second one would count from zero under the same keys.
+  const unsigned bit = 1U << static_cast<unsigned>(purpose);
+  CHECK((keys.purposes_.fetch_or(bit) & bit) == 0);
+}
+
+Sealer::~Sealer() = default;
+
+Sealer::Peer* Sealer::meet(std::string_view contact) {
+  if (const auto known = peers_.find(absl::string_view(contact.data(), contact.size())); known != peers_.end())
+    return known->second.get();
+  const std::optional<Contact> far = parse_contact(contact);
+  const std::optional<Secret> secret = far && contact != own_ ? agree(private_key_.get(), far->key) : std::nullopt;
+  if (!secret) return nullptr;
+  auto peer = std::make_unique<Peer>(Peer{std::string(contact), Cipher(*secret, purpose_, own_, contact, true),
+                                          Cipher(*secret, purpose_, contact, own_, false), sealed_});
+  for (const auto& [name, greatest] : forgotten_) {
+    if (name == peer->in.name()) peer->taken.take_all_to(greatest);
+  }
+  by_key_name_[peer->in.name()] = peer.get();
+  return (peers_[std::string(contact)] = std::move(peer)).get();
+}
+
+void Sealer::forget(std::string_view contact) {
+  const auto known = peers_.find(absl::string_view(contact.data(), contact.size()));
+  if (known == peers_.end()) return;
+  const Peer& peer = *known->second;
+  forgotten_.emplace_back(peer.in.name(), peer.taken.greatest());
+  if (forgotten_.size() > kMostForgotten) forgotten_.pop_front();
+  by_key_name_.erase(peer.in.name());
+  peers_.erase(known);
+}
+
+std::size_t Sealer::seal(Peer& to, std::span<const std::string_view> parts, std::span<char> packet) {
+  std::size_t size = kSealBytes;
+  for (const std::string_view part : parts) size += part.size();
+  CHECK(size <= packet.size());
+  ++sealed_;
+  boost::endian::store_little_u64(bytes_of(packet), to.out.name());
+  boost::endian::store_little_u64(bytes_of(packet.subspan(kNameBytes)), ++to.sent);
+  to.out.begin(packet);
+  std::span<char> rest = packet.subspan(kSealHeadBytes);
+  for (const std::string_view part : parts) {
+    to.out.add(part, rest);
+    rest = rest.subspan(part.size());
+  }
+  to.out.write_tag(rest);
+  return size;
+}
+
+std::optional<Sealer::Opened> Sealer::open(std::span<char> packet) {
+  if (packet.size() < kSealBytes) return std::nullopt;
+  const auto known = by_key_name_.find(boost::endian::load_little_u64(bytes_of(packet)));
+  if (known == by_key_name_.end()) return std::nullopt;
+  Peer& from = *known->second;
+  const std::uint64_t number = boost::endian::load_little_u64(bytes_of(packet.subspan(kNameBytes)));
+  if (!from.taken.is_new(number)) return std::nullopt;
+  const std::span<char> bytes = packet.subspan(kSealHeadBytes, packet.size() - kSealBytes);
+  from.in.begin(packet);
+  from.in.add({bytes.data(), bytes.size()}, bytes);
+  if (!from.in.has_tag(packet.last(kTagBytes))) return std::nullopt;
+  from.taken.take(number);
+  return Opened{from.contact, bytes};
+}
+
+}  // namespace hollowmere::net
