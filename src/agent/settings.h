@@ -10,7 +10,7 @@ namespace hollowmere::agent {
 
 struct Settings {
   std::vector<std::string> nodes;  // switches and edge nodes
-  std::string address;             // where its neighbours send frames
+  std::string address;             // its contact (net/contact.h): where its neighbours send frames, and its key
   std::uint32_t controllers = 3;
   std::uint64_t boot = 0;                  // random for each start of the process; also seeds the jitter
   double traffic = 1;                      // the share of chains that carry frames; the same on every agent

@@ -22,6 +22,10 @@ constexpr std::size_t kNodesJoinedAtOnce = 1'300;
 
 }  // namespace
 
+bool Feed::Session::is_registered(const ledger::Tables& tables) const {
+  return std::ranges::all_of(named, [&](NodeIndex node) { return tables.addresses[node] == hello.address; });
+}
+
 void Feed::on_frame(SessionId id, std::string_view bytes) try {
   for (Decoder in(bytes); !in.done();) {
     auto message = in.get<protocol::ToController>();
@@ -102,12 +106,11 @@ void Feed::admit(Session& session, const ledger::Tables& tables) {
                                             names.empty() ? "(none named)" : names.back()));
     }
   }
-  const std::string& address = session.hello.address;
-  if (std::ranges::all_of(session.named, [&](NodeIndex node) { return tables.addresses[node] == address; })) {
+  if (session.is_registered(tables)) {
     session.confirmed = true;
     return joining_.push_back(session.id);
   }
-  log_.propose({ledger::Register{session.named, address}},
+  log_.propose({ledger::Register{session.named, session.hello.address}},
                [this, id = session.id, number = session.subscription->number](const ledger::CommitResult&) {
                  admitting_.emplace_back(id, number);
                });
@@ -124,7 +127,10 @@ void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
     if (found == sessions_.end()) continue;
     Session& session = found->second;
     session.slice_is_old = false;
-    if (session.fed) tell(session, protocol::slice_for(ledger.tables(), session.hosted));
+    if (!session.fed) continue;
+    // A dead process's registration may have overtaken its successor's, which makes another when it comes back.
+    session.is_registered(ledger.tables()) ? tell(session, protocol::slice_for(ledger.tables(), session.hosted))
+                                           : close(id);
   }
 }
 
@@ -157,6 +163,10 @@ void Feed::join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
     if (found == sessions_.end()) continue;
     Session& session = found->second;
     if (!session.subscription || !session.confirmed || session.fed) continue;
+    if (!session.is_registered(ledger.tables())) {
+      close(id);
+      continue;
+    }
     if (nodes >= kNodesJoinedAtOnce) {
       joining_.push_back(id);
       continue;
@@ -249,11 +259,12 @@ void Feed::on_change(const ledger::Change& change, HostTime now) {
 }
 
 void Feed::on_registered(const std::vector<NodeIndex>& nodes) {
+  const auto renew = [&](Session* session) {
+    if (session != nullptr && !std::exchange(session->slice_is_old, true)) old_slices_.push_back(session->id);
+  };
   for (const NodeIndex node : protocol::hosted_by(*plant_, nodes)) {
-    for (const Plant::Port& port : plant_->ports(node)) {
-      Session* neighbour = owners_[port.to];
-      if (neighbour != nullptr && !std::exchange(neighbour->slice_is_old, true)) old_slices_.push_back(neighbour->id);
-    }
+    renew(owners_[node]);
+    for (const Plant::Port& port : plant_->ports(node)) renew(owners_[port.to]);
   }
 }
 
@@ -265,10 +276,7 @@ void Feed::start_over(const ledger::Tables& tables) {
     look_up_nodes(session);
     if (!session.subscription || !session.confirmed) continue;
     // Its address must be registered again. It may be dead and replaced by now, so it has to ask for that itself.
-    const auto is_elsewhere = [&, &hello = session.hello](NodeIndex node) {
-      return tables.addresses[node] != hello.address;
-    };
-    (std::ranges::any_of(session.named, is_elsewhere) ? leaving : joining_).push_back(id);
+    (session.is_registered(tables) ? joining_ : leaving).push_back(id);
   }
   for (const SessionId id : leaving) close(id);
   owners_.assign(plant_->nodes().size(), nullptr);

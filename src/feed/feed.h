@@ -69,6 +69,8 @@ class Feed {
     bool unsent = false;  // it is listed for the next output
     std::optional<HostTime> held_until;
     std::string out;
+
+    [[nodiscard]] bool is_registered(const ledger::Tables& tables) const;
   };
   struct Start {
     SessionId session = 0;

@@ -64,8 +64,8 @@ class AgentProcess {
   AgentProcess(const AgentOptions& options, net::Credentials credentials)
       : options_(options),
         credentials_(std::move(credentials)),
-        socket_(loop_, options.listen, options.advertise, options.controllers, credentials_.secret()),
-        agent_(completed(options, socket_.address()), monotonic_now()) {
+        socket_(loop_, options.listen, options.advertise, options.controllers, keys_),
+        agent_(completed(options, socket_.contact()), monotonic_now()) {
     if (!options.fault_socket.empty()) {
       faults_.emplace(loop_, options.fault_socket, [this](std::string_view line) { return obey(line); });
     }
@@ -154,7 +154,7 @@ class AgentProcess {
     return {{"released", counters.released},
             {"hops_served", counters.hops_served},
             {"frames_switched", counters.frames_switched},
-            {"datagrams_forged", socket_.forged()},
+            {"datagrams_unopened", socket_.unopened()},
             {"datagrams_unsent", socket_.unsent()},
             {"datagrams_refused", counters.datagrams_refused},
             {"datagrams_missed", counters.datagrams_missed},
@@ -168,6 +168,7 @@ class AgentProcess {
   const AgentOptions& options_;
   net::Loop loop_;
   net::Credentials credentials_;
+  net::KeyPair keys_;
   AgentSocket socket_;
   agent::Agent agent_;
   std::optional<net::CommandSocket> faults_;

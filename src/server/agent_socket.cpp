@@ -1,10 +1,7 @@
 #include "server/agent_socket.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
-#include <openssl/core_names.h>
-#include <openssl/crypto.h>
-#include <openssl/evp.h>
-#include <openssl/sha.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -25,41 +22,10 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::udp;
 
-constexpr std::size_t kTagBytes = 16;
 constexpr std::size_t kPacketBytes = 1'500;
 constexpr std::size_t kBatch = 32;
 constexpr std::size_t kMaxBatchesInDrain = 512;
-
-using Tag = std::array<unsigned char, kTagBytes>;
-
-const unsigned char* bytes_of(std::string_view text) { return reinterpret_cast<const unsigned char*>(text.data()); }
-
-// SipHash, since its cost is a small part of a datagram's.
-class Authenticator {
- public:
-  explicit Authenticator(std::string_view secret) {
-    const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> kind(EVP_MAC_fetch(nullptr, OSSL_MAC_NAME_SIPHASH, nullptr),
-                                                                 EVP_MAC_free);
-    context_.reset(EVP_MAC_CTX_new(kind.get()));
-    const std::string material = fmt::format("datagrams {}", secret);
-    std::array<unsigned char, SHA256_DIGEST_LENGTH> key{};
-    SHA256(bytes_of(material), material.size(), key.data());
-    CHECK(context_ && EVP_MAC_init(context_.get(), key.data(), kTagBytes, nullptr) == 1);
-  }
-
-  Tag tag(std::string_view sender, std::string_view payload) {
-    Tag tag{};
-    std::size_t size = 0;
-    CHECK(EVP_MAC_init(context_.get(), nullptr, 0, nullptr) == 1 &&
-          EVP_MAC_update(context_.get(), bytes_of(sender), sender.size()) == 1 &&
-          EVP_MAC_update(context_.get(), bytes_of(payload), payload.size()) == 1 &&
-          EVP_MAC_final(context_.get(), tag.data(), &size, tag.size()) == 1);
-    return tag;
-  }
-
- private:
-  std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> context_{nullptr, EVP_MAC_CTX_free};
-};
+constexpr Micros kForgetAfter = 10 * kSecond;  // a neighbour that restarts comes back as another
 
 struct alignas(cmsghdr) Stamp {
   std::array<char, CMSG_SPACE(sizeof(timespec))> bytes;
@@ -106,19 +72,19 @@ class ArrivalClock {
 
 }  // namespace
 
-// On the wire: the tag, the sender's address and a line end, and the payload.
 class AgentSocket::State : public std::enable_shared_from_this<State> {
  public:
   State(net::Loop& loop, const net::Address& listen, const std::optional<net::Address>& advertise,
-        const std::vector<net::Address>& controllers, std::string_view secret)
-      : authenticator_(secret), watcher_(loop.context()) {
+        const std::vector<net::Address>& controllers, net::KeyPair& keys, std::uint16_t payload_port)
+      : watcher_(loop.context()) {
     net::Address own = advertise.value_or(listen);
     own.host = net::address_to_advertise(own.host, controllers);
     udp::socket socket = bind(loop, listen);
     const udp::endpoint bound = socket.local_endpoint();
     if (own.port == 0) own.port = bound.port();
     address = own.text();
-    sender_ = address + '\n';
+    contact = net::Contact{own, payload_port, keys.public_key()}.text();
+    sealer_.emplace(keys, contact, net::Purpose::records);
     descriptor_ = socket.release();  // Asio would wake the loop for every datagram
     out_.emplace(loop, descriptor_, bound.address());
     const int on = 1;
@@ -137,12 +103,9 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
 
   void send(std::span<const agent::Datagram> datagrams) {
     const Micros now = monotonic_now();
+    if (now >= swept_at_ + kForgetAfter) forget_unused(now);
     for (const agent::Datagram& datagram : datagrams) {
-      Tag tag = authenticator_.tag(sender_, datagram.bytes);
-      const std::array<iovec, 3> parts{{{tag.data(), tag.size()},
-                                        {sender_.data(), sender_.size()},
-                                        {const_cast<char*>(datagram.bytes.data()), datagram.bytes.size()}}};
-      if (!out_->send(datagram.to, parts, now)) ++unsent;
+      if (!send(datagram, now)) ++unsent;
     }
   }
 
@@ -170,10 +133,17 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
   }
 
   std::string address;
-  std::uint64_t forged = 0;
+  std::string contact;
+  std::uint64_t unopened = 0;
   std::uint64_t unsent = 0;
 
  private:
+  struct Neighbour {
+    net::Sealer::Peer* peer = nullptr;  // null if its contact is malformed
+    std::string address;
+    Micros used_at = 0;
+  };
+
   static udp::socket bind(net::Loop& loop, const net::Address& listen) try {
     udp::socket socket(loop.context(), {asio::ip::make_address(net::address_to_bind(listen.host)), listen.port});
     socket.set_option(udp::socket::send_buffer_size(net::kDatagramBufferBytes));
@@ -188,24 +158,43 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
     throw std::runtime_error(fmt::format("cannot listen on {}: {}", listen.text(), error.code().message()));
   }
 
-  void open(std::string_view packet, Micros arrived, Take take) {
-    const std::size_t line_end = packet.find('\n', kTagBytes);
-    if (line_end == std::string_view::npos ||
-        CRYPTO_memcmp(authenticator_.tag(packet.substr(kTagBytes), {}).data(), packet.data(), kTagBytes) != 0) {
-      ++forged;
-      return;
-    }
-    take(packet.substr(kTagBytes, line_end - kTagBytes), packet.substr(line_end + 1), arrived);
+  bool send(const agent::Datagram& datagram, Micros now) {
+    const auto [known, added] = neighbours_.try_emplace(datagram.to);
+    Neighbour& to = known->second;
+    if (added) to = {sealer_->meet(datagram.to), std::string(net::address_in(datagram.to))};
+    to.used_at = now;
+    if (to.peer == nullptr) return false;
+    const iovec packet{sealed_.data(), sealer_->seal(*to.peer, std::array{std::string_view(datagram.bytes)}, sealed_)};
+    return out_->send(to.address, {&packet, 1}, now);
   }
 
-  Authenticator authenticator_;
+  void forget_unused(Micros now) {
+    absl::erase_if(neighbours_, [this](const auto& entry) {
+      const bool is_unused = entry.second.used_at < swept_at_;
+      if (is_unused) sealer_->forget(entry.first);
+      return is_unused;
+    });
+    swept_at_ = now;
+  }
+
+  void open(std::span<char> packet, Micros arrived, Take take) {
+    if (const auto opened = sealer_->open(packet)) {
+      take(opened->from, {opened->bytes.data(), opened->bytes.size()}, arrived);
+    } else {
+      ++unopened;
+    }
+  }
+
+  std::optional<net::Sealer> sealer_;
+  absl::flat_hash_map<std::string, Neighbour> neighbours_;  // by contact
+  Micros swept_at_ = 0;
   ArrivalClock arrivals_;
   int descriptor_ = -1;
   asio::posix::stream_descriptor watcher_;
   bool waiting_ = false;
-  std::string sender_;
   std::optional<net::DatagramSender> out_;
 
+  std::array<char, kPacketBytes> sealed_{};
   std::array<std::array<char, kPacketBytes>, kBatch> packets_{};
   std::array<iovec, kBatch> in_parts_{};
   std::array<Stamp, kBatch> stamps_{};
@@ -213,12 +202,13 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
 };
 
 AgentSocket::AgentSocket(net::Loop& loop, const net::Address& listen, const std::optional<net::Address>& advertise,
-                         const std::vector<net::Address>& controllers, std::string_view secret)
-    : state_(std::make_shared<State>(loop, listen, advertise, controllers, secret)) {}
+                         const std::vector<net::Address>& controllers, net::KeyPair& keys, std::uint16_t payload_port)
+    : state_(std::make_shared<State>(loop, listen, advertise, controllers, keys, payload_port)) {}
 AgentSocket::~AgentSocket() { state_->close(); }
 
 const std::string& AgentSocket::address() const { return state_->address; }
-std::uint64_t AgentSocket::forged() const { return state_->forged; }
+const std::string& AgentSocket::contact() const { return state_->contact; }
+std::uint64_t AgentSocket::unopened() const { return state_->unopened; }
 std::uint64_t AgentSocket::unsent() const { return state_->unsent; }
 void AgentSocket::send(std::span<const agent::Datagram> datagrams) { state_->send(datagrams); }
 void AgentSocket::drain(Take take) { state_->drain(take); }

@@ -11,22 +11,24 @@
 #include "agent/agent.h"
 #include "net/address.h"
 #include "net/loop.h"
+#include "net/sealer.h"
 
 namespace hollowmere::server {
 
-// An agent's UDP socket. Each datagram names its sender, and is authenticated with the cluster's secret.
+// An agent's UDP socket. Its neighbours are those that it sends to, by their contacts, and each datagram is sealed.
 // It wakes the loop only when asked to: a busy switch would otherwise wake for each of thousands of datagrams a second.
 class AgentSocket {
  public:
   // Throws InputError if the address is of no use to a neighbour, and std::runtime_error if it cannot be had just now.
   AgentSocket(net::Loop& loop, const net::Address& listen, const std::optional<net::Address>& advertise,
-              const std::vector<net::Address>& controllers, std::string_view secret);
+              const std::vector<net::Address>& controllers, net::KeyPair& keys, std::uint16_t payload_port = 0);
   ~AgentSocket();
 
   // The advertised one, with an IP address for its host.
   [[nodiscard]] const std::string& address() const;
-  // Datagrams that were not authentic, and those that the host would not send.
-  [[nodiscard]] std::uint64_t forged() const;
+  [[nodiscard]] const std::string& contact() const;
+  // Datagrams that were damaged, repeated or from no known neighbour, and those that the host would not send.
+  [[nodiscard]] std::uint64_t unopened() const;
   [[nodiscard]] std::uint64_t unsent() const;
 
   void send(std::span<const agent::Datagram> datagrams);

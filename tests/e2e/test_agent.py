@@ -32,7 +32,7 @@ class Agents(harness.TestCase):
         before = on_time()
         wait_for(lambda: on_time() > before + 20, f"frames of {name}")
 
-    def test_datagrams_without_the_clusters_secret_are_dropped(self):
+    def test_datagrams_from_no_neighbour_are_dropped(self):
         cluster = self.start()
         cluster.put(chain("c1"), wait="running")
         agent = cluster.agent("cell")
@@ -40,10 +40,11 @@ class Agents(harness.TestCase):
             address = next(entry["address"] for entry in map(json.loads, log) if entry["event"] == "agent_started")
         host, port = address.rsplit(":", 1)
         junk = [b"", b"\n", bytes(16) + address.encode() + b"\n\x01\x01\x01", b"\xff" * 9000]
+        before = status_of(agent)["datagrams_unopened"]
         with socket.socket(type=socket.SOCK_DGRAM) as sender:
             for datagram in junk:
                 sender.sendto(datagram, (host, int(port)))
-        wait_for(lambda: status_of(agent)["datagrams_forged"] == len(junk), "the junk to be counted")
+        wait_for(lambda: status_of(agent)["datagrams_unopened"] >= before + len(junk), "the junk to be counted")
         self.delivers(cluster, "c1")
 
     def test_a_restarted_agent_holds_exactly_the_ledgers_grants(self):

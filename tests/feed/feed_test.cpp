@@ -81,6 +81,15 @@ TEST_F(Feeds, OnlyASubscriberGetsATableAndChanges) {
   EXPECT_EQ(told<Install>(), 0);
 }
 
+TEST_F(Feeds, AnAgentWhoseRegistrationIsOvertakenIsSentAwayToMakeAnother) {
+  say(Subscribe{1});
+  EXPECT_THAT(feed.take_output(now).close, ElementsAre());
+  propose({ledger::Register{{kSwitch}, "its last run"}}, {});
+  feed.on_registered({kSwitch});
+  say(Heartbeat{});
+  EXPECT_THAT(feed.take_output(now).close, ElementsAre(1));
+}
+
 TEST_F(Feeds, ASourceWhoseClockIsAheadCannotPutAStartIntoTheFuture) {
   say(Subscribe{1});
   admit("a", kEdgeA);
