@@ -3,6 +3,8 @@ install(TARGETS hollowmere DESTINATION bin)
 install(FILES systemd/hollowmere-controller.service systemd/hollowmere-agent.service DESTINATION lib/systemd/system)
 install(FILES systemd/hollowmere.sysusers DESTINATION lib/sysusers.d RENAME hollowmere.conf)
 install(FILES prometheus/alerts.yml DESTINATION share/hollowmere)
+install(FILES ../sdk/hollowmere.h DESTINATION include)
+install(FILES ../sdk/hollowmere.py DESTINATION lib/python3/dist-packages)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION ${documents})
 install(DIRECTORY ../docs ../examples DESTINATION ${documents} USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 

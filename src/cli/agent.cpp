@@ -1,5 +1,6 @@
 #include "base/error.h"
 #include "cli/command.h"
+#include "net/loop.h"
 #include "server/agent_process.h"
 
 namespace hollowmere::cli {
@@ -17,9 +18,11 @@ int run_agent(const Arguments& arguments) {
                                .controllers = net::parse_addresses(arguments.text("--controllers"), net::kClusterPort),
                                .listen = net::parse_address(arguments.text("--listen"), 0),
                                .credentials = arguments.text("--credentials"),
-                               .fault_socket = arguments.text("--fault-socket")};
+                               .fault_socket = arguments.text("--fault-socket"),
+                               .programs = {arguments.text("--program-socket"), arguments.text("--program-group")}};
   if (arguments.has("--advertise")) options.advertise = net::parse_address(arguments.text("--advertise"), 0);
   if (options.settings.nodes.empty()) throw InputError("--nodes must name at least one switch or edge node");
+  net::raise_open_file_limit();
   server::run_agent(options);
   return kOk;
 }
@@ -34,6 +37,9 @@ const Registration kAgent({
      {"--listen", "HOST:PORT for UDP from its neighbours; port 0 picks a free one", Option::optional, "127.0.0.1:0"},
      {"--advertise", "HOST:PORT at which its neighbours reach it [default: --listen]"},
      {"--traffic", "The share of chains that carry frames; the same on every agent", Option::optional, "1.0"},
+     {"--program-socket",
+      "A Unix socket for sources, stages and sinks; each node gets a link to it in the same folder"},
+     {"--program-group", "A group whose members may use that socket [default: only the agent's user]"},
      {"--fault-socket", "A Unix socket through which `replay` can simulate faults"},
      {"--tick-ms", "How often frames and keep-alives are sent; the same on every agent", Option::optional,
       std::to_string(agent::Settings{}.tick_us / kMillisecond)},

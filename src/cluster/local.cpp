@@ -163,6 +163,9 @@ class Launch {
     if (options_.tls && manifest_.ca.empty()) throw InputError("this cluster was made without --tls");
     find_again(manifest_.controllers);
     find_again(manifest_.agents);
+    for (Process& agent : manifest_.agents) {
+      if (!is_running(agent)) give_program_socket(manifest_, agent);
+    }
     regroup();
   }
 

@@ -1,6 +1,7 @@
 #include "cluster/members.h"
 
 #include <fmt/format.h>
+#include <algorithm>
 
 #include "cluster/grouping.h"
 #include "cluster/process.h"
@@ -74,6 +75,13 @@ void add_agent(Manifest& manifest, std::vector<std::string> nodes) {
     process.argv.push_back(like_an_option ? "--nodes=" + node : node);
   }
   process.nodes = std::move(nodes);
+  give_program_socket(manifest, process);
+}
+
+void give_program_socket(const Manifest& manifest, Process& agent) {
+  if (std::ranges::count(agent.argv, "--program-socket") > 0) return;
+  const fs::path socket = manifest.dir / "programs" / fs::path(agent.fault_socket).filename();
+  agent.argv.insert(std::ranges::find(agent.argv, "--listen"), {"--program-socket", socket});
 }
 
 void add_agents(Manifest& manifest, const std::vector<std::string>& hosts, std::size_t count) {

@@ -10,6 +10,8 @@ namespace hollowmere::cluster {
 void make_credentials(Manifest& manifest, bool tls);
 void add_controllers(Manifest& manifest, std::size_t count, PortClaim& ports);
 void add_agent(Manifest& manifest, std::vector<std::string> nodes);
+// An agent that an earlier release has described has none. It must not be running, as it is known by its arguments.
+void give_program_socket(const Manifest& manifest, Process& agent);
 void add_agents(Manifest& manifest, const std::vector<std::string>& hosts, std::size_t count);
 
 }  // namespace hollowmere::cluster

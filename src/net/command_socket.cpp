@@ -1,6 +1,5 @@
 #include "net/command_socket.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <boost/asio/io_context.hpp>
@@ -8,6 +7,7 @@
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 
+#include "base/descriptor.h"
 #include "base/error.h"
 #include "net/accept.h"
 
@@ -20,22 +20,6 @@ using boost::system::error_code;
 using Local = asio::local::stream_protocol;
 
 constexpr std::size_t kLongestLine = 4 << 20;
-
-// A socket's address holds only about 100 bytes, so the file is named through an open descriptor of its folder.
-class ShortPath {
- public:
-  explicit ShortPath(const fs::path& path)
-      : folder_(open(fs::absolute(path).parent_path().c_str(), O_PATH | O_CLOEXEC)), name_(path.filename()) {}
-  ~ShortPath() { close(folder_); }
-  ShortPath(const ShortPath&) = delete;
-  ShortPath& operator=(const ShortPath&) = delete;
-
-  [[nodiscard]] Local::endpoint endpoint() const { return fmt::format("/proc/self/fd/{}/{}", folder_, name_); }
-
- private:
-  int folder_;
-  std::string name_;
-};
 
 struct Caller {
   Local::socket socket;
@@ -54,12 +38,12 @@ class CommandSocket::Acceptor : public std::enable_shared_from_this<Acceptor> {
     const ShortPath short_path(path);
     if (fs::is_socket(path)) {
       error_code dead;
-      Local::socket(socket.get_executor()).connect(short_path.endpoint(), dead);
+      Local::socket(socket.get_executor()).connect(short_path.text(), dead);
       if (dead == asio::error::connection_refused) fs::remove(path);
     }
     // Linux gives the file the socket's own mode, so it is never open to others, not even for a moment.
     fchmod(socket.native_handle(), S_IRUSR | S_IWUSR);
-    socket.bind(short_path.endpoint());
+    socket.bind(short_path.text());
     socket.listen();
   }
 
@@ -113,7 +97,7 @@ std::string send_command(const fs::path& path, std::string_view line, Micros tim
   Caller self{Local::socket(context), std::string(line) + '\n'};
   const ShortPath short_path(path);
   error_code outcome = asio::error::timed_out;
-  self.socket.async_connect(short_path.endpoint(), [&](const error_code& error) {
+  self.socket.async_connect(short_path.text(), [&](const error_code& error) {
     if (error) {
       outcome = error;
       return;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/settings.h"
+#include "attachment/attachments.h"
 #include "net/address.h"
 
 namespace hollowmere::server {
@@ -16,6 +17,7 @@ struct AgentOptions {
   std::optional<net::Address> advertise;
   std::filesystem::path credentials;
   std::filesystem::path fault_socket;  // empty for none
+  attachment::Settings programs;       // with an empty socket, none can attach
 };
 
 // Runs an agent on this thread until SIGTERM or SIGINT. Throws InputError if a controller rejects its nodes.

@@ -1,0 +1,73 @@
+#include "attachment/listener.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <grp.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <system_error>
+
+#include "base/error.h"
+#include "base/log.h"
+
+namespace hollowmere::attachment {
+namespace {
+
+namespace fs = std::filesystem;
+
+Descriptor new_socket() { return Descriptor(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); }
+
+gid_t group_named(const std::string& name) {
+  const group* found = getgrnam(name.c_str());  // NOLINT(concurrency-mt-unsafe): nothing else looks up groups
+  if (found == nullptr) throw InputError(fmt::format("this machine has no group \"{}\"", name));
+  return found->gr_gid;
+}
+
+}  // namespace
+
+Listener::Listener(const Settings& settings) : path_(fs::absolute(settings.socket)), socket_(new_socket()) {
+  const auto must = [&](int outcome) {
+    if (outcome != 0) throw std::system_error(errno, std::generic_category(), "cannot listen on " + path_.string());
+  };
+  fs::create_directories(path_.parent_path());
+  const ShortPath short_path(path_);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (short_path.text().size() >= sizeof address.sun_path) throw InputError(path_.string() + " has too long a name");
+  short_path.text().copy(address.sun_path, sizeof address.sun_path);
+  const auto* name = reinterpret_cast<const sockaddr*>(&address);
+  const Descriptor probe = new_socket();
+  if (fs::is_socket(path_) && connect(probe.get(), name, sizeof address) != 0 && errno == ECONNREFUSED) {
+    fs::remove(path_);
+  }
+  // Linux gives the file the socket's own mode, so it is never open to others, not even for a moment.
+  must(fchmod(socket_.get(), S_IRUSR | S_IWUSR));
+  must(bind(socket_.get(), name, sizeof address));
+  if (!settings.group.empty()) {
+    must(chown(path_.c_str(), static_cast<uid_t>(-1), group_named(settings.group)));
+    must(chmod(path_.c_str(), S_IRUSR | S_IWUSR | S_IRGRP | S_IWGRP));
+  }
+  must(listen(socket_.get(), SOMAXCONN));
+}
+
+Descriptor Listener::accept() const {
+  return Descriptor(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
+void Listener::set_nodes(const std::vector<std::string>& nodes) {
+  for (const std::string& node : nodes) {
+    if (!has(node)) link(node);
+  }
+  nodes_ = {nodes.begin(), nodes.end()};
+}
+
+void Listener::link(const std::string& node) const {
+  const fs::path name = path_.parent_path() / (absl::StrReplaceAll(node, {{"/", "%2F"}}) + ".sock");
+  std::error_code error;
+  if (name == path_ || fs::read_symlink(name, error) == path_.filename()) return;
+  if (fs::is_symlink(name, error)) fs::remove(name, error);
+  fs::create_symlink(path_.filename(), name, error);
+  if (error) log(Level::warning, "no_link_to_socket", {{"node", node}, {"cause", error.message()}});
+}
+
+}  // namespace hollowmere::attachment

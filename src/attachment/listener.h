@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "attachment/attachments.h"
+#include "base/descriptor.h"
+
+namespace hollowmere::attachment {
+
+// The socket's file, and the links by which programs find it from a node's name.
+class Listener {
+ public:
+  // A socket left by a dead process is replaced. Throws if it cannot listen.
+  explicit Listener(const Settings& settings);
+
+  [[nodiscard]] int descriptor() const { return socket_.get(); }
+  [[nodiscard]] Descriptor accept() const;
+
+  // The link of a node that has left stays, since its new agent may have replaced it already.
+  void set_nodes(const std::vector<std::string>& nodes);
+  [[nodiscard]] bool has(const std::string& node) const { return nodes_.contains(node); }
+
+ private:
+  void link(const std::string& node) const;
+
+  std::filesystem::path path_;
+  Descriptor socket_;
+  absl::flat_hash_set<std::string> nodes_;
+};
+
+}  // namespace hollowmere::attachment

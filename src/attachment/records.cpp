@@ -1,0 +1,83 @@
+#include "attachment/records.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <array>
+#include <cstring>
+
+#include "base/check.h"
+#include "base/error.h"
+
+namespace hollowmere::attachment {
+namespace {
+
+static_assert(static_cast<int>(Role::sink) == HM_SINK && static_cast<int>(Cause::no_grant) == HM_NO_GRANT);
+
+template <typename Record>
+Record copy_of(std::string_view bytes) {
+  Record record;
+  std::memcpy(&record, bytes.data(), sizeof record);
+  return record;
+}
+
+std::string name_in(std::span<const char> field) {
+  std::string name(field.data(), strnlen(field.data(), field.size()));
+  if (name.empty() || name.size() == field.size()) throw InputError("a name is empty or too long");
+  return name;
+}
+
+Program read_attach(const hm_attach_record& record) {
+  if (record.version != HM_VERSION) {
+    throw InputError(fmt::format("this agent speaks version {} of the records", static_cast<int>(HM_VERSION)));
+  }
+  if (record.role < HM_SOURCE || record.role > HM_SINK) throw InputError("there is no such role");
+  return {static_cast<Role>(record.role), name_in(record.node), name_in(record.name)};
+}
+
+}  // namespace
+
+Request read_request(std::string_view bytes) {
+  if (bytes.size() == sizeof(hm_attach_record)) {
+    const auto record = copy_of<hm_attach_record>(bytes);
+    if (record.kind == HM_ATTACH) return read_attach(record);
+  } else if (bytes.size() == sizeof(hm_answer_record)) {
+    const auto record = copy_of<hm_answer_record>(bytes);
+    if (record.kind == HM_READY) return Ready{};
+    if (record.kind == HM_DONE) return Answer{record.number, record.failed != 0, record.length};
+  }
+  throw InputError("it sent something that is no record");
+}
+
+hm_agent_record record_of(hm_kind kind, std::string_view text) {
+  hm_agent_record record{.kind = kind};
+  text.copy(record.text, sizeof record.text - 1);
+  return record;
+}
+
+hm_agent_record record_of(hm_kind kind, const Instance& instance, HostTime end) {
+  hm_agent_record record = record_of(kind, instance.chain);
+  record.instance = micros(instance.name);
+  record.release_us = micros(instance.release);
+  record.finish_by_us = micros(end);
+  record.period_us = micros(instance.period);
+  return record;
+}
+
+bool send_record(int socket, const hm_agent_record& record, std::span<const int> descriptors) {
+  iovec part{const_cast<hm_agent_record*>(&record), sizeof record};
+  msghdr message{.msg_iov = &part, .msg_iovlen = 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(2 * sizeof(int))> control{};
+  if (!descriptors.empty()) {
+    CHECK(descriptors.size() == 2);
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+    cmsghdr* rights = CMSG_FIRSTHDR(&message);
+    rights->cmsg_len = CMSG_LEN(descriptors.size_bytes());
+    rights->cmsg_level = SOL_SOCKET;
+    rights->cmsg_type = SCM_RIGHTS;
+    std::memcpy(CMSG_DATA(rights), descriptors.data(), descriptors.size_bytes());
+  }
+  return sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL) == sizeof record;
+}
+
+}  // namespace hollowmere::attachment

@@ -1,0 +1,36 @@
+#pragma once
+
+// The records of sdk/hollowmere.h, as the agent reads and writes them.
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <variant>
+
+#include "../../sdk/hollowmere.h"
+#include "attachment/attachments.h"
+
+namespace hollowmere::attachment {
+
+struct Ready {};
+
+struct Answer {
+  std::uint64_t number = 0;
+  bool failed = false;
+  std::uint64_t length = 0;
+};
+
+// A Program asks to attach.
+using Request = std::variant<Program, Ready, Answer>;
+inline constexpr std::size_t kLongestRequest = sizeof(hm_attach_record);
+
+// Throws InputError, with a sentence for the program.
+Request read_request(std::string_view bytes);
+
+hm_agent_record record_of(hm_kind kind, std::string_view text = {});
+hm_agent_record record_of(hm_kind kind, const Instance& instance, HostTime end);
+
+// Never waits. False if the program has gone, or its socket is full.
+bool send_record(int socket, const hm_agent_record& record, std::span<const int> descriptors = {});
+
+}  // namespace hollowmere::attachment
