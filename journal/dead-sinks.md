@@ -52,3 +52,7 @@ when a sink dies, now and then, and at exit. As a side effect the counts now go 
 
 200,000 storms then had five chains one cycle short. After a change of leader a sink's clock can be a few milliseconds ahead (0.2 to 15 ms in those), so
 it believed that it had got the grant after the first period began, and left that period out. A grant that is still installing has sent nothing, whatever the clocks say.
+
+The history checker's own bound was wrong once, in a quarter of the runs of one seed: it took a chain to be due only while it held a
+grant. A displaced chain that has given up its dead grant is still due until it is revoked, for up to 0.8 s. The excess in the
+kept records was 13 to 64 cycles, and each of those chains is within the corrected bound.

@@ -16,7 +16,7 @@ REPORT_LAG_S = 3
 # Plant time and the recorder's clock may come from different machines.
 CLOCK_DRIFT = 1e-4
 # Under these a controller or a node may work or not, so they excuse a repair and demand none.
-PARTIAL = ("partial cut", "slow disk", "lossy", "small skew")
+PARTIAL = ("partial cut", "slow disk", "lossy")
 
 
 def _controller_faults(history):
@@ -280,11 +280,13 @@ def healthy_chains_lose_no_cycle(history):
 
 
 def _spans(history, statuses, asked_at):
-    """For each of a chain's specs: from when it was asked for, until when it held a grant, and its period."""
+    """For each of a chain's specs: from when it was asked for, until when it held a grant or waited for a repair, and
+    its period."""
     spans = {}
     for status, following in pairwise([*statuses, None]):
         until = history.told_at[following["revision"]] if following else inf
-        for spec in (spec_of(status, grant) for grant in status["grants"]):
+        awaited = [status["spec"]] if status["state"] == "displaced" else []
+        for spec in [*(spec_of(status, grant) for grant in status["grants"]), *awaited]:
             spans[mark(spec)] = asked_at.get(mark(spec), -inf), until, period_us(history.plant, spec) / 1e6
     return spans.values()
 

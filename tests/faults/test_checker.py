@@ -375,6 +375,16 @@ class DoctoredHistories(unittest.TestCase):
             self.script.delivery(cycles, 0, 0)
             self.assert_breaks(*broken)
 
+    def test_cycles_are_due_while_a_chain_waits_for_its_repair_and_not_after_its_revocation(self):
+        """It held a grant from 0.5 s, had none from 4 s, and was revoked at 5 s."""
+        for cycles, broken in [(450, []), (460, ["counted once"])]:
+            self.setUp()
+            self.script.fault("kill", 5, nodes=["west"])
+            self.script.tell(A, "displaced", [], reason="path_failed", message="Why.")
+            self.script.tell(A, "revoked", [], reason="path_failed", message="Why.")
+            self.script.delivery(cycles, 0, 0)
+            self.assert_breaks(*broken)
+
     def test_cycles_that_are_counted_while_a_chain_is_retired(self):
         """It held a grant from 0.5 to 4 s, and again from 105.5 s until the last report at 110 s."""
         for cycles, broken in [(800, []), (810, ["counted once"])]:
