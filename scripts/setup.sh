@@ -91,6 +91,15 @@ Or build libraft $raft_version from https://github.com/cowsql/raft and install i
   install --target-release bookworm-backports libraft-dev
 }
 
+# Debian 12 has it only in the package of the Prometheus server, which would start to listen once it is installed.
+unpack_promtool() {
+  local folder
+  folder=$(mktemp -d)
+  (cd "$folder" && apt-get -q download prometheus && dpkg-deb --extract ./*.deb .) || fail "apt could not fetch prometheus"
+  as_root cp "$folder/usr/bin/promtool" /usr/local/bin/
+  rm -r "$folder"
+}
+
 wanted=()
 for purpose in "$@"; do
   # shellcheck disable=SC2206 # The list is split on purpose.
@@ -109,6 +118,7 @@ fi
 present=$(installed_names)
 missing=()
 needs_backports=false
+needs_promtool=false
 for name in "${wanted[@]}"; do
   case $debian:$name in
     *:libboost-json-dev) name=$(boost_packages) ;;
@@ -116,17 +126,22 @@ for name in "${wanted[@]}"; do
       has_raft && continue
       [[ $debian == 12 ]] && needs_backports=true && continue
       ;;
-    12:promtool) name=prometheus ;;
+    12:promtool)
+      command -v promtool >/dev/null || needs_promtool=true
+      continue
+      ;;
     12:zlib1g-dev | 12:libzstd-dev) continue ;; # only the OpenSSL of Debian 13 needs them
     13:clang-*-16) fail "the linters are those of LLVM 16, which only Debian 12 has" ;;
   esac
   [[ -z $name ]] || grep -qxF "$name" <<<"$present" || missing+=("$name")
 done
-((${#missing[@]} > 0)) || $needs_backports || exit 0
+((${#missing[@]} > 0)) || $needs_backports || $needs_promtool || exit 0
 
-echo "setup: installing with apt: ${missing[*]}$($needs_backports && echo " libraft-dev (from bookworm-backports)")"
+echo "setup: installing with apt: ${missing[*]}$($needs_backports && echo " libraft-dev (from bookworm-backports)")$(
+  $needs_promtool && echo " promtool (in /usr/local/bin)")"
 ((EUID == 0)) || command -v sudo >/dev/null || fail "that needs root, and sudo is missing: run '$0 $*' as root"
 # One broken source of some other software fails the update; the install says so if it matters.
 apt_get update || true
 ((${#missing[@]} == 0)) || install "${missing[@]}"
 ! $needs_backports || install_raft_from_backports
+! $needs_promtool || unpack_promtool
