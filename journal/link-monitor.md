@@ -77,3 +77,19 @@ into planning and starting, which were rebuilt at the same time, and I did not f
 
 Measured by itself, with the line of twelve and the batches taken out too: 0.82, 0.84 and 0.75 cores with it, and 1.40, 1.25 and 1.32
 without. I had expected to delete it. It saves 39%, which decides whether the steelworks fits on two cores.
+
+## Two clocks, two measurements
+
+Taking the injected number out of the keep-alive left a hole that I had written up as a limit. A `skew` of 0.5 ms moved a node's
+slots, which live in virtual time and are exact to the microsecond, but it was measured through the host's sockets, which are not.
+A record of the history checker showed the cost: a chain stayed `running` on a "healthy" node and missed 295 cycles in a row. The
+tests had been loosened to 5 ms and the demo to 50 ms to live with it.
+
+The mistake was to treat two clocks as one. The simulated card's clock decides slots, and real cards stamp on the wire (802.1AS),
+so a keep-alive now carries a virtual age just as a frame does, and the receiving card's stamp gives an exact transit. The host's
+clock is still measured for real. What that measurement cannot resolve harms no simulated frame. The tests are back at 3 µs.
+
+Two more flaws went with simpler rules. A link that turned slow was `suspect`, `healthy`, `suspect`, `healthy` and then `degraded`,
+and each `healthy` took a repair back; now only a keep-alive that comes in good time ends a bad state. And a witness whose clock
+stepped during a silence made it seconds old at once. I first kept the date in the agent against later corrections, which missed
+the heartbeat that goes out before the correction. Letting the ledger's first date stand covers both, and is shorter than the old rule.

@@ -100,8 +100,7 @@ class DoubtTrial {
   }
 
   int with_a_wrong_clock() {
-    injector_.apply(
-        {.op = Event::Op::skew, .offset_us = plant_->timing().clock_error_us + 50 * kMillisecond, .nodes = {node_}});
+    injector_.apply({.op = Event::Op::skew, .offset_us = plant_->timing().clock_error_us + 2, .nodes = {node_}});
     client_.loop().run_for(kSecond);
     const int status = ask(client_, spec_);
     injector_.apply({.op = Event::Op::restore, .nodes = {node_}});

@@ -1,5 +1,6 @@
 #include "agent/link_session.h"
 
+#include <cstdlib>
 #include <utility>
 
 #include "model/timers.h"
@@ -86,7 +87,9 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   received_awake_ = now.awake;
   far_stalls_ms_ = keep_alive.stalls_ms;
   // A frame in its place would have been dropped.
-  refusing_ = clock_.is_off() || sample.transit_us > link_delay_us_ + micros(timers::kMaxLag);
+  card_lead_us_ = -arrival.card_transit_us;
+  refusing_ = clock_.is_off() || std::abs(card_lead_us_) > settings.clock_error_us ||
+              sample.transit_us > link_delay_us_ + micros(timers::kMaxLag);
   if (keep_alive.deaf_ms > 0)
     worked_local_ = std::min(worked_local_, arrival.local - keep_alive.deaf_ms * kMillisecond);
   if (refusing_ || keep_alive.deaf_ms > 0) return false;
@@ -100,7 +103,10 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   confirmed_awake_ = now.awake;
   confirmed_local_ = now.local;
   heard_local_ = worked_local_ = arrival.local;
-  return enter(working_state(now), now.local);
+  // A link that turns slow begins with a silence. Only a keep-alive that comes in good time says that all is well
+  // again.
+  const bool stays_bad = state_ >= LinkState::degraded && sample.transit_us > link_delay_us_ + kBearableDelay;
+  return enter(stays_bad ? LinkState::degraded : working_state(now), now.local);
 }
 
 bool LinkSession::count_losses(std::uint16_t sequence, const MonitorSettings& settings, const MonitorTime& now) {
@@ -178,7 +184,7 @@ protocol::LinkReport LinkSession::report(const MonitorTime& now) const {
           .since_us = since_local_ + now.correction_us,
           .loss_ppm = static_cast<std::uint32_t>(loss_ * 1e6),
           .delay_us = clock_.delay_us(),
-          .offset_us = clock_.lead_us()};
+          .offset_us = clock_.lead_us() + card_lead_us_};
 }
 
 }  // namespace hollowmere::agent

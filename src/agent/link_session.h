@@ -89,8 +89,9 @@ class LinkSession {
   Micros received_local_;
   std::optional<protocol::KeepAlive::Echo> echo_;
   Micros link_delay_us_;
-  ClockOffset clock_;
-  double loss_ = 0;  // a moving average
+  ClockOffset clock_;        // of the two hosts
+  Micros card_lead_us_ = 0;  // of the far node's simulated clock
+  double loss_ = 0;          // a moving average
   LeakyBucket errors_;
   LeakyBucket outages_;
   Micros error_awake_ = -kNever;

@@ -31,7 +31,10 @@ struct Datagram {
 
 struct Arrival {
   Micros local = 0;
-  Micros stamp_us = 0;  // plant time, by the receiving node's clock
+  Micros stamp_us = 0;  // plant time, by the receiving host's clock
+  // Between the stamps of the two simulated network cards, less the link's delay. They keep the clocks by which
+  // nodes serve their slots, and no host's lateness comes between them.
+  Micros card_transit_us = 0;
 };
 
 // Since the process started.

@@ -31,7 +31,8 @@ bool SimulatedDataplane::is_running(NodeIndex node) const {
 bool SimulatedDataplane::send(PortIndex port, protocol::KeepAlive keep_alive, const Moment& now) {
   Port& end = fabric_.port_at(port);
   if (end.node->silent) return false;
-  keep_alive.sent_us = now.plant + end.node->skew_us;
+  keep_alive.sent_us = now.plant;
+  keep_alive.age_us = -end.node->skew_us;
   if (fabric_.send(end, keep_alive, now.local)) hand_over(*end.twin, keep_alive, now.local, now);
   return true;
 }
@@ -52,8 +53,9 @@ void SimulatedDataplane::send(ResourceIndex link, protocol::DefectNotice notice,
 
 void SimulatedDataplane::hand_over(const Port& port, const protocol::KeepAlive& keep_alive, Micros arrived_local,
                                    const Moment& now) {
-  const Micros stamp_us = now.plant - (now.local - arrived_local) + port.node->skew_us;
-  if (!port.node->silent) listener_.on_keep_alive(port.number, keep_alive, {arrived_local, stamp_us});
+  if (port.node->silent || !is_instant(keep_alive.age_us)) return;
+  const Micros stamp_us = now.plant - (now.local - arrived_local);
+  listener_.on_keep_alive(port.number, keep_alive, {arrived_local, stamp_us, keep_alive.age_us + port.node->skew_us});
 }
 
 void SimulatedDataplane::hand_over(const Port& port, const protocol::Probe& probe, Micros /*arrived_local*/,

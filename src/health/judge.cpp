@@ -108,9 +108,9 @@ class Evaluation {
     const LinkReport* report = report_of(end, link);
     const PlantTime sent = evidence_.of(end).sent();
     if (report != nullptr && report->state == LinkState::silent) {
-      // Only the witness's own dates count, so a verdict is the same whoever hears of it, and however late. One that
-      // has restarted or been stalled dates the silence afresh, but the ledger knows better.
-      const PlantTime since = std::min(plant_time(report->since_us), is_silent(was.condition) ? was.since : sent);
+      // The first witness dates a silence, so a verdict is the same whoever hears of it, and however late. That date
+      // stands, also if the witness then restarts or its clock steps.
+      const PlantTime since = is_silent(was.condition) ? was.since : std::min(plant_time(report->since_us), sent);
       const Condition by_age =
           std::min(condition_after(sent - since), is_informed() ? Condition::failed : Condition::down);
       return Verdict{std::max(by_age, silence_of(was.condition)), since};

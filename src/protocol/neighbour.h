@@ -41,8 +41,9 @@ struct KeepAlive {
   // the receiver must.
   std::uint16_t deaf_ms = 0;
   std::uint8_t stalls_ms = 0;  // how late the sender's host has made it of late
-  Micros sent_us = 0;          // plant time, by the sending node's clock
+  Micros sent_us = 0;          // plant time, by the sending host's clock
   Micros correction_us = 0;    // all that the controllers have added to that clock
+  Micros age_us = 0;           // as a Frame's: from the simulated network card's stamp until it is on the wire
   std::optional<Echo> echo;
   PACKED_FIELDS;
 };

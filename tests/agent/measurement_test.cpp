@@ -99,27 +99,49 @@ TEST_F(Measurement, AStallIsNeitherLossNorDelay) {
   EXPECT_TRUE(stays_up(kSecond));
 }
 
-TEST_F(Measurement, ASkewCountsOnlyIfTheRoundTripCanResolveIt) {
+TEST_F(Measurement, AHostsStepCountsOnlyIfTheRoundTripCanResolveIt) {
   rig.delay = [](const Datagram&) { return kMs; };
   rig.run(3 * kSecond);
-  rig.fault(kEdge1, {Fault::Kind::skew, {"edge1"}, {}, 800});
+  rig.fault(kEdge1, {Fault::Kind::cut});
+  rig.step_clock(kEdge1, 800);
   EXPECT_TRUE(stays_up(kSecond));
-  rig.fault(kEdge1, {Fault::Kind::restore, {"edge1"}});
-  EXPECT_TRUE(stays_up(kSecond));
-  rig.fault(kEdge1, {Fault::Kind::skew, {"edge1"}, {}, 2'500});
-  rig.run(70 * kMs);
-  EXPECT_EQ(rig.silences(), kAroundEdge1);
-  EXPECT_NEAR(rig.reports(kSw1, LinkState::silent).at(0).offset_us, 2'500, 200);
+  rig.step_clock(kEdge1, 2'500);
+  rig.run(250 * kMs);  // it has warned its neighbours that it may load a table
+  EXPECT_EQ(rig.links_in(kSw1, LinkState::silent), Links{1});
+  EXPECT_NEAR(rig.reports(kSw1, LinkState::silent).at(0).offset_us, 3'300, 200);
 }
 
-TEST_F(Measurement, ASkewIsNotExcusedByKeepAlivesThatAreSlowEnoughToHideIt) {
-  rig.fault(kEdge1, {Fault::Kind::skew, {"edge1"}, {}, -2 * kMs});
-  rig.run(70 * kMs);
+TEST_F(Measurement, AHostsStepIsNotExcusedByKeepAlivesThatAreSlowEnoughToHideIt) {
+  rig.fault(kEdge1, {Fault::Kind::cut});
+  rig.step_clock(kEdge1, 2 * kMs);
+  rig.run(250 * kMs);
   delay(0, 5 * kMs);
-  for (int look = 0; look < 200; ++look, rig.run(100 * kMs)) ASSERT_EQ(rig.silences(), kAroundEdge1);
-  rig.fault(kEdge1, {Fault::Kind::restore, {"edge1"}});
-  rig.run(200 * kMs);
+  for (int look = 0; look < 200; ++look, rig.run(100 * kMs)) ASSERT_EQ(rig.links_in(kSw1, LinkState::silent), Links{1});
+  rig.fault(kEdge1, {Fault::Kind::restore});
+  rig.run(30 * kSecond);
   EXPECT_TRUE(stays_up(kSecond));
+}
+
+TEST_F(Measurement, ASkewOfAFewMicrosecondsIsFoundHoweverSlowTheHostsAre) {
+  delay(0, 5 * kMs);
+  rig.run(3 * kSecond);
+  for (const Micros skew : {3, -3}) {
+    rig.fault(kEdge1, {Fault::Kind::skew, {"edge1"}, {}, skew});
+    rig.run(80 * kMs);
+    EXPECT_EQ(rig.silences(), kAroundEdge1);
+    rig.fault(kEdge1, {Fault::Kind::restore, {"edge1"}});
+    rig.run(200 * kMs);
+    EXPECT_TRUE(stays_up(kSecond));
+  }
+}
+
+TEST_F(Measurement, ALinkThatTurnsSlowNeverSeemsWellAfterItsFirstSilence) {
+  rig.delay = [](const Datagram&) { return 180 * kMs; };
+  rig.run(70 * kMs);
+  const auto is_in = [&](LinkState state) { return std::ranges::count(rig.links_in(kSw1, state), 1) == 1; };
+  for (int look = 0; look < 200; ++look, rig.run(5 * kMs))
+    ASSERT_TRUE(is_in(LinkState::silent) || is_in(LinkState::degraded)) << look;
+  EXPECT_TRUE(is_in(LinkState::degraded));
 }
 
 TEST_F(Measurement, ARealStepIsFoundLikeASkewAndLastsUntilAControllerHasCorrectedIt) {

@@ -271,10 +271,9 @@ class AgentStage(Stage):
         self.tell(node, {"op": "silence", "links": links}, "silent link", links=links)
 
     def skew_clock(self):
-        """Agents measure each other's clocks, and on a busy host the small skew can hide in a link's delay."""
         node = self.rng.choice(arena.SPARES)
-        how, offset_us = self.rng.choice([("skew", 5000), ("skew", 5000), ("small skew", 500)])
-        self.tell(node, {"op": "skew", "nodes": [node], "offset_us": self.rng.choice([-1, 1]) * offset_us}, how,
+        offset_us = self.rng.choice([5000, 500, 3])
+        self.tell(node, {"op": "skew", "nodes": [node], "offset_us": self.rng.choice([-1, 1]) * offset_us}, "skew",
                   nodes=[node])
 
     def lose_management(self):

@@ -110,6 +110,16 @@ TEST_F(Verdicts, ASilenceIsSuspectThenDownThenFailedByItsAgeAlone) {
   EXPECT_TRUE(all_is_well());
 }
 
+TEST_F(Verdicts, AWitnessWhoseClockStepsMakesNoSilenceOlder) {
+  dead[edge(0)] = now;
+  pass(100ms);
+  dead[edge(0)] -= 4s;
+  pass(790ms);
+  EXPECT_EQ(node(edge(0)), Condition::down);
+  pass(10ms);
+  EXPECT_EQ(node(edge(0)), Condition::failed);
+}
+
 TEST_F(Verdicts, ADeadSwitchAndItsDevicesAreSuspectWithItsLinks) {
   says[{sw(0), ring_link(0)}] = says[{sw(0), ring_link(5)}] = says[{sw(0), edge_link(0)}] = LinkState::held;
   pass(10ms);

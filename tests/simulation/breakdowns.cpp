@@ -19,8 +19,6 @@ constexpr std::array<std::string_view, 9> kNames = {  // by Kind
 constexpr Micros kPromise = 2 * kSecond;
 // A silence dates from the last keep-alive, which on a starved host may be well before the fault.
 constexpr Micros kSoonestRevocation = 750 * kMillisecond;
-// A smaller one cannot be told from the error of the agents' clocks, and their drift while a machine stands still.
-constexpr Micros kLeastSkew = kMillisecond;
 constexpr Micros kWatchEvery = 10 * kMillisecond;
 // A mended part may still be blamed for this long: evidence, and the frames that it held, are on their way.
 constexpr Micros kAftermath = 500 * kMillisecond;
@@ -118,7 +116,8 @@ Breakdowns::Breakdown* Breakdowns::inflict(Kind kind, NodeIndex node, LinkIndex 
   } else {
     if (kind == Kind::silence_link) breakdown = {kind, &host, {.links = {plant_->links()[link].id}}, {link_part(link)}};
     if (kind == Kind::skew)
-      breakdown.fault = {Fault::Kind::skew, breakdown.fault.nodes, {}, world_.between(kLeastSkew, 5000)};
+      breakdown.fault = {
+          Fault::Kind::skew, breakdown.fault.nodes, {}, world_.between(plant_->timing().clock_error_us + 1, 5000)};
     if (kind == Kind::cut_management) breakdown = {kind, &host, {Fault::Kind::cut, breakdown.fault.nodes}};
     if (kind == Kind::deaf) breakdown.fault.kind = Fault::Kind::cut;
     if (!agents_.inject(host, breakdown.fault)) return nullptr;
