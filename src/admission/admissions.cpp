@@ -185,7 +185,7 @@ void Admissions::on_planned(RequestId id, planning::Hold hold, Answer* previewed
   }
   if (previewed != nullptr) return finish(entry, std::move(*previewed));
   if (!pending.is_long() && right_of_way_.must_yield(decide, context_.now())) return defer(id);
-  propose(entry, {decide, pending.write.command.claim}, std::move(hold));
+  propose(entry, {decide, pending.write.command.claim, pending.write.command.author}, std::move(hold));
 }
 
 bool Admissions::is_key_proposed(const Pending& pending) const {

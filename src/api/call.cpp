@@ -113,6 +113,7 @@ void Call::post(Step step) {
 }
 
 void Call::ask_anyway(controller::Request question, OnReply then) {
+  if (auto* write = std::get_if<controller::Write>(&question)) write->command.author = author;
   context.service.call(std::move(question), [self = shared_from_this(), then = std::move(then)](auto reply) mutable {
     // Everything moves on, so that the controller's thread frees none of it.
     const ExecutorPtr executor = self->executor;

@@ -52,8 +52,9 @@ class Call : public std::enable_shared_from_this<Call> {
   const http::Request request;
   const Target target;
   const http::Exchange exchange;
-  std::string id;        // the placeholder of the route's path
-  bool changes = false;  // it is neither a read nor a dry run
+  std::string id;                   // the placeholder of the route's path
+  bool changes = false;             // it is neither a read nor a dry run
+  std::optional<AuthorPtr> author;  // of a call that may change something
   std::string body;
   ExecutorPtr executor;
   planning::ProgressPtr progress;              // set if the call may take long

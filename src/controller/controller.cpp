@@ -66,7 +66,7 @@ class Controller::Parts final : private admission::Context {
     standing.applied = logged.index;
     if (!logged.data->empty()) {
       std::shared_ptr<const LogEntry> entry = proposer.read(logged.data);
-      standing.ledger->advance(entry->plant_us);
+      standing.ledger->advance(entry->plant_us, entry->wall_us);
       spread_changes();
       for (const Batch& batch : entry->batches) apply(batch);
       if (logged.data->size() >= kSlowToFree) out_.garbage.push_back(std::move(entry));
@@ -364,7 +364,8 @@ void Controller::on_planned(planning::Finished finished, Micros now) {
   parts_->pool.on_finished(std::move(finished));
 }
 
-Outbox Controller::poll(Micros now) {
+Outbox Controller::poll(Micros now, Micros wall_us) {
+  parts_->standing.wall_us = wall_us;
   parts_->standing.now = now;
   return parts_->poll();
 }

@@ -38,7 +38,7 @@ class Controller {
   void on_agent_closed(SessionId session, Micros now);
   void on_planned(planning::Finished finished, Micros now);
 
-  [[nodiscard]] Outbox poll(Micros now);
+  [[nodiscard]] Outbox poll(Micros now, Micros wall_us = 0);
   // When to poll again if nothing happens. Not after `now` while work is left over.
   [[nodiscard]] Micros next_poll() const;
 

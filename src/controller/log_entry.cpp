@@ -14,7 +14,8 @@ constexpr std::string_view kTaggedEntry = "\x01";
 struct EncodedEntry {
   Micros plant_us = 0;
   std::vector<std::string_view> batches;
-  TAGS(plant_us = 1, batches = 2);
+  Micros wall_us = 0;
+  TAGS(plant_us = 1, batches = 2, wall_us = 3);
 };
 
 template <class Entry>
@@ -28,8 +29,8 @@ std::string encode_marked(const Entry& entry) {
 
 std::string encode_entry(const LogEntry& entry) { return encode_marked(entry); }
 
-std::string encode_entry(Micros plant_us, std::string_view batches) {
-  EncodedEntry entry{plant_us};
+std::string encode_entry(Micros plant_us, Micros wall_us, std::string_view batches) {
+  EncodedEntry entry{.plant_us = plant_us, .wall_us = wall_us};
   for (Decoder in(batches); !in.done();) entry.batches.push_back(in.get<std::string_view>());
   return encode_marked(entry);
 }
@@ -42,7 +43,7 @@ LogEntry decode_entry(std::string_view bytes, absl::FunctionRef<std::optional<Ba
   if (!bytes.starts_with(kTaggedEntry)) throw DecodeError("an entry of the log has an unknown form");
   try {
     const auto encoded = decode<EncodedEntry>(bytes.substr(kTaggedEntry.size()));
-    LogEntry entry{encoded.plant_us};
+    LogEntry entry{.plant_us = encoded.plant_us, .wall_us = encoded.wall_us};
     entry.batches.reserve(encoded.batches.size());
     for (const std::string_view fields : encoded.batches) {
       std::optional<Batch> known = recall(fields);
@@ -59,7 +60,7 @@ LogEntry decode_entry(std::string_view bytes, absl::FunctionRef<std::optional<Ba
 void apply_entry(ledger::Ledger& ledger, std::string_view bytes) {
   if (bytes.empty()) return;
   const auto entry = decode_entry(bytes);
-  ledger.advance(entry.plant_us);
+  ledger.advance(entry.plant_us, entry.wall_us);
   for (const Batch& batch : entry.batches) {
     for (const ledger::Command& command : batch.commands) ledger.apply(command);
   }

@@ -23,12 +23,13 @@ struct Batch {
 struct LogEntry {
   Micros plant_us = 0;
   std::vector<Batch> batches;
-  TAGS(plant_us = 1, batches = 2);
+  Micros wall_us = 0;  // by the leader's clock
+  TAGS(plant_us = 1, batches = 2, wall_us = 3);
 };
 
 std::string encode_entry(const LogEntry& entry);
 // The same, from the encodings of its batches, one after another.
-std::string encode_entry(Micros plant_us, std::string_view batches);
+std::string encode_entry(Micros plant_us, Micros wall_us, std::string_view batches);
 // Throws DecodeError.
 LogEntry decode_entry(std::string_view bytes);
 // The same, but it first asks `recall` for each batch, by the batch's fields as they are encoded.

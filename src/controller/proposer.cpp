@@ -85,8 +85,9 @@ std::optional<Outbox::Submit> Proposer::flush() {
   const bool wanted = !commands_.empty() || !open_.callbacks.barriers.empty();
   if (probe || (wanted && flights_.size() < kMostFlights)) send_batch();
   if (entry_.empty()) return std::nullopt;
-  auto entry = std::make_shared<const LogEntry>(LogEntry{standing_.plant_now(), std::exchange(entry_, {})});
-  auto bytes = std::make_shared<const std::string>(encode_entry(entry->plant_us, encoded_));
+  auto entry =
+      std::make_shared<const LogEntry>(LogEntry{standing_.plant_now(), std::exchange(entry_, {}), standing_.wall_us});
+  auto bytes = std::make_shared<const std::string>(encode_entry(entry->plant_us, entry->wall_us, encoded_));
   encoded_.clear();
   submitted_.emplace_back(bytes, std::move(entry));
   if (standing_.leading()) last_sent_ = standing_.now;

@@ -11,7 +11,8 @@ namespace hollowmere::controller {
 // Where this controller stands: in time, in the group and in the log. Only the controller itself changes it.
 struct Standing {
   replica::Member self = 0;
-  Micros now = 0;  // the host's clock
+  Micros now = 0;      // the host's clock
+  Micros wall_us = 0;  // its wall clock, which only stamps the entries that it appends
   health::PlantClock clock;
   replica::Role role;
   replica::Index applied = 0;

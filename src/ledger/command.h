@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/tags.h"
+#include "ledger/access.h"
 #include "model/chain.h"
 #include "model/health.h"
 
@@ -163,6 +164,33 @@ struct RaiseFeatures {
   TAGS(version = 1);
 };
 
+struct CreateToken {
+  Token token;
+  TAGS(token = 1);
+};
+
+struct RevokeToken {
+  std::string name;
+  TAGS(name = 1);
+};
+
+struct RevokeKey {
+  RevokedKey key;
+  TAGS(key = 1);
+};
+
+// What the sinks saw of outages that are over, for the history.
+struct NoteGaps {
+  struct Gap {
+    std::string id;
+    Revision began = 0;
+    Micros gap_us = 0;
+    TAGS(id = 1, began = 2, gap_us = 3);
+  };
+  std::vector<Gap> gaps;
+  TAGS(gaps = 1);
+};
+
 // An Idempotency-Key and the request that it came with, both hashed.
 struct Claim {
   std::uint64_t key_high = 0;
@@ -174,9 +202,12 @@ struct Claim {
 Claim make_claim(std::string_view key, std::string_view request);
 
 struct Command {
-  std::variant<Decide, Started, SetHealth, SetMode, Repair, SetPlant, Register, Refuse, RaiseFeatures> action;
+  std::variant<Decide, Started, SetHealth, SetMode, Repair, SetPlant, Register, Refuse, RaiseFeatures, CreateToken,
+               RevokeToken, RevokeKey, NoteGaps>
+      action;
   std::optional<Claim> claim;
-  TAGS(action = 1, claim = 2);
+  std::optional<AuthorPtr> author;  // if a client asked for it
+  TAGS(action = 1, claim = 2, author = 3);
 };
 
 // The parts of the plant whose health or mode the command sets.

@@ -41,7 +41,8 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
   }
 }
 
-void Ledger::advance(Micros now) {
+void Ledger::advance(Micros now, Micros wall_us) {
+  stamp_.wall_us = wall_us;
   tables_.time_us = std::max(tables_.time_us, now);
   if (nominated_.first_end() <= tables_.time_us)
     end_nominations([&](const Nomination& nomination) { return nomination.until_us <= tables_.time_us; });
@@ -116,8 +117,14 @@ Outcome Ledger::apply(const Command& command) {
               .refusal = make_refusal(Reason::key_reused, "this Idempotency-Key was first used for another request")};
     }
   }
+  if (command.author) {
+    if (!last_author_ || *last_author_ != **command.author) last_author_ = *command.author;
+    stamp_.author = last_author_;
+  }
   Outcome outcome = std::visit([this](const auto& action) { return this->run(action); }, command.action);
   outcome.revision = tables_.revision;
+  if (outcome.refusal && !outcome.again) record_refusal(command, outcome);
+  stamp_.author.reset();
   if (command.claim && !outcome.again) remember(*command.claim, outcome);
   return outcome;
 }
@@ -129,12 +136,27 @@ Outcome Ledger::run(const RaiseFeatures& raise) {
 }
 
 View Ledger::view() {
-  return std::make_shared<const Tables>(
-      Tables{tables_.epoch, tables_.revision, tables_.time_us, tables_.next_grant, tables_.plant_version,
-             tables_.openings, tables_.plant, tables_.chains.freeze(), tables_.retired.freeze(),
-             tables_.decisions.freeze(), tables_.health.freeze(), tables_.addresses.freeze(), tables_.closed_parts,
-             tables_.changeovers.freeze(), tables_.changeover_statuses, tables_.ended.freeze(), tables_.feature_version,
-             tables_.reliefs, tables_.nominations});
+  return std::make_shared<const Tables>(Tables{tables_.epoch,
+                                               tables_.revision,
+                                               tables_.time_us,
+                                               tables_.next_grant,
+                                               tables_.plant_version,
+                                               tables_.openings,
+                                               tables_.plant,
+                                               tables_.chains.freeze(),
+                                               tables_.retired.freeze(),
+                                               tables_.decisions.freeze(),
+                                               tables_.health.freeze(),
+                                               tables_.addresses.freeze(),
+                                               tables_.closed_parts,
+                                               tables_.changeovers.freeze(),
+                                               tables_.changeover_statuses,
+                                               tables_.ended.freeze(),
+                                               tables_.feature_version,
+                                               tables_.reliefs,
+                                               tables_.nominations,
+                                               tables_.access,
+                                               tables_.history.freeze()});
 }
 
 std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) const {
@@ -211,6 +233,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
   CHECK(!before || !before->over() || after.over() || after.generation > before->revision);
   after.revision = ++tables_.revision;
   after.changed_us = tables_.time_us;
+  record_revision(before.get(), after);
   if (before && before->duty && (!after.duty || after.duty->generation != before->duty->generation)) {
     tables_.ended.push_back({before->id(), *before->duty, end_of_duty(*before, after), after.changed_us});
     if (tables_.ended.size() > remembered_) tables_.ended.pop_front();

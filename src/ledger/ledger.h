@@ -36,7 +36,8 @@ class Ledger {
   explicit Ledger(Tables tables, std::size_t remembered = kRemembered);
 
   // Moves plant time forward, which frees the grants that have drained. An earlier time changes nothing.
-  void advance(Micros now);
+  // The wall time stamps whatever happens until the next call.
+  void advance(Micros now, Micros wall_us = 0);
   Outcome apply(const Command& command);
   // For a rehearsal of a failure: goes back to `earlier`, given every change since and the parts whose health differs.
   // No id may be new, and nobody else may have seen the revisions that are taken back.
@@ -86,6 +87,10 @@ class Ledger {
   Outcome run(const SetPlant& set);
   Outcome run(const Register& agent);
   Outcome run(const RaiseFeatures& raise);
+  Outcome run(const CreateToken& create);
+  Outcome run(const RevokeToken& revoke);
+  Outcome run(const RevokeKey& revoke);
+  Outcome run(const NoteGaps& note);
   static Outcome run(const Refuse& refuse) { return {.refusal = refuse.refusal}; }
 
   [[nodiscard]] std::optional<Outcome> objection(const Decide& decide, const std::vector<bool>& same) const;
@@ -113,6 +118,11 @@ class Ledger {
   [[nodiscard]] bool book_from_reserve(const Chain& chain, const GrantPtr& grant);
   void count_opening(const Grant* freed = nullptr);
   ChainPtr publish(const ChainPtr& before, Chain after);
+  // These write the history. An entry gets its stamp and time here, and its revision if it has none.
+  void record(HistoryEntry entry);
+  void record_revision(const Chain* before, Chain& after);
+  void record_refusal(const Command& command, const Outcome& outcome);
+  void record_verdicts(const SetHealth& set);
   [[nodiscard]] std::size_t prefetch_expiries() const;
   void remember(const Claim& claim, const Outcome& outcome);
   auto& shard(const Claim& claim) { return decided_[claim.key_low % decided_.size()]; }
@@ -129,6 +139,8 @@ class Ledger {
   absl::btree_set<std::pair<Micros, std::string>> expiries_;  // each chain's next grant to finish draining
   std::vector<Change> changes_;
   std::vector<ChainPtr> resettled_;
+  Stamp stamp_;            // of the command that is being applied
+  AuthorPtr last_author_;  // which the chains of one changeover share
 };
 
 }  // namespace hollowmere::ledger

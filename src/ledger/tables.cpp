@@ -25,15 +25,17 @@ struct Head {
   std::uint32_t feature_version = 0;
   std::uint64_t reliefs = 0;
   std::vector<NominationPtr> nominations;
+  AccessPtr access;
+  std::uint64_t history_count = 0;
   TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7,
-       reliefs = 8, nominations = 9);
+       reliefs = 8, nominations = 9, access = 20, history_count = 21);
 };
 
 // Of a Head or of Tables.
 template <class Self>
 auto head_of(Self& self) {
   return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings,
-                  self.feature_version, self.reliefs, self.nominations);
+                  self.feature_version, self.reliefs, self.nominations, self.access);
 }
 
 template <class T>
@@ -142,6 +144,7 @@ std::vector<Chore> Tables::take_chores() {
   std::vector<Chore> chores;
   retired.take_chores(chores);
   decisions.take_chores(chores);
+  for (auto& entries : history.topics) entries.take_chores(chores);
   return chores;
 }
 
@@ -199,7 +202,7 @@ void encode_tables(const Tables& tables, const std::function<void(std::string_vi
       piece.clear();
     }
   };
-  Head head;
+  Head head{.history_count = tables.history.count};
   head_of(head) = head_of(tables);
   out.put(kVersion);
   out.put(head);
@@ -220,6 +223,14 @@ void encode_tables(const Tables& tables, const std::function<void(std::string_vi
   });
   put_each(form == Form::snapshot ? tables.ended.begin_position() : tables.ended.end_position(),
            tables.ended.end_position(), [&](std::size_t position) { out.put(tables.ended[position]); });
+  for (std::size_t topic = 0; tables.history.count > 0 && topic < History::kTopics; ++topic) {
+    const auto& entries = tables.history.topics[topic];
+    out.put(tables.history.forgotten_us[topic]);
+    put_each(entries.begin_position(), entries.end_position(), [&](std::size_t position) {
+      out.put(entries.label(position));
+      entries.write_item(position, piece);
+    });
+  }
   take_piece(piece);
 }
 
@@ -255,6 +266,15 @@ Tables decode_tables(std::string_view bytes) {
     do_chores(tables);
   });
   read_all(in, [&] { tables.ended.push_back(in.get<EndedDuty>()); });
+  tables.history.count = head.history_count;
+  for (std::size_t topic = 0; tables.history.count > 0 && topic < History::kTopics; ++topic) {
+    in.read(tables.history.forgotten_us[topic]);
+    read_all(in, [&] {
+      const auto label = in.get<History::Label>();
+      tables.history.topics[topic].push_back(label, in.get<HistoryEntry>());
+      do_chores(tables);
+    });
+  }
   if (!in.done() || tables.health.size() != tables.plant->part_bound() ||
       tables.addresses.size() != tables.plant->nodes().size()) {
     throw DecodeError("the ledger's tables do not match its plant");

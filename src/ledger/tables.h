@@ -11,6 +11,7 @@
 #include "base/tags.h"
 #include "ledger/archive.h"
 #include "ledger/command.h"
+#include "ledger/history.h"
 
 namespace hollowmere::ledger {
 
@@ -52,6 +53,8 @@ struct Tables {
   std::uint32_t feature_version = 1;       // see features.h
   std::uint64_t reliefs = 0;               // counts the openings that might help a displaced chain that is waiting
   std::vector<NominationPtr> nominations;  // oldest first
+  AccessPtr access = std::make_shared<const Access>();
+  History history;
 
   void add_decision(const Claim& claim, Outcome outcome);
   [[nodiscard]] Outcome outcome_at(std::size_t position) const;

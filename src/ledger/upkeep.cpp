@@ -30,6 +30,7 @@ void Ledger::resettle(const std::vector<PartIndex>& parts) {
 }
 
 Outcome Ledger::run(const SetHealth& set) {
+  record_verdicts(set);
   std::vector<PartIndex> changed;
   for (const SetHealth::Verdict& verdict : set.verdicts) {
     if (!plant().has_part(verdict.part) || tables_.health[verdict.part].condition == verdict.condition) continue;
@@ -51,6 +52,7 @@ Outcome Ledger::run(const SetMode& set) {
     tables_.set_health(part, health);
   }
   if (set.mode == Mode::open) count_opening();
+  record({.kind = HistoryEntry::mode_set, .mode = set.mode, .parts = set.parts});
   resettle(set.parts);
   return {};
 }
@@ -81,6 +83,7 @@ Outcome Ledger::run(const SetPlant& set) {
     if (!is_link_part(part)) tables_.addresses.edit(index_of_part(part)).clear();
   }
   ++tables_.plant_version;
+  record({.kind = HistoryEntry::plant_changed, .parts = altered});
   end_nominations([](const Nomination& /*any*/) { return true; });
   contention_.on_new_plant(*next);
   for (const auto& [id, parts] : set.ways_around) {

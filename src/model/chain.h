@@ -10,6 +10,7 @@
 #include "model/grant.h"
 #include "model/refusal.h"
 #include "model/spec.h"
+#include "model/stamp.h"
 
 namespace hollowmere {
 
@@ -92,12 +93,15 @@ struct Chain {
   Micros gap_us = 0;                // the longest that the loss of any other part can cause
   bool protection_missing = false;  // it has less than it asks for
 
+  Stamp changed;  // of this revision
+  Stamp applied;  // of the last put or retire that changed it
+
   [[nodiscard]] const std::string& id() const { return spec->id; }
   [[nodiscard]] bool over() const { return state == State::revoked || state == State::retired; }
 
   TAGS(spec = 1, state = 2, revision = 3, generation = 4, changed_us = 5, grants = 6, duty = 7, trouble = 8,
        standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13, exposed = 14,
-       gap_us = 15, protection_missing = 16);
+       gap_us = 15, protection_missing = 16, changed = 30, applied = 31);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;

@@ -1,5 +1,6 @@
 #include "server/controller_host.h"
 
+#include <absl/time/clock.h>
 #include <algorithm>
 
 #include "base/check.h"
@@ -81,6 +82,11 @@ PlantPtr ControllerHost::plant() const {
   return plant_;
 }
 
+ledger::AccessPtr ControllerHost::access() const {
+  const std::lock_guard lock(plant_mutex_);
+  return access_;
+}
+
 std::optional<std::vector<ChainPtr>> ControllerHost::events(Revision after, std::size_t most) const {
   return history_.read(after, most);
 }
@@ -92,7 +98,7 @@ std::string ControllerHost::backup(const ledger::Tables& tables) const {
 Micros ControllerHost::round() {
   for (planning::Finished& finished : planners_.take_finished()) core_.on_planned(std::move(finished), monotonic_now());
   take_calls(monotonic_now());
-  controller::Outbox outbox = core_.poll(monotonic_now());
+  controller::Outbox outbox = core_.poll(monotonic_now(), absl::ToUnixMicros(absl::Now()));
   if (outbox.submit) replica_.submit(outbox.submit->term, std::move(outbox.submit->entry));
   if (outbox.hurry) replica_.hurry();
   replica_.applier_ran();
@@ -133,6 +139,10 @@ void ControllerHost::publish(controller::Outbox& outbox) {
   if (outbox.plant) {
     const std::lock_guard lock(plant_mutex_);
     outbox.garbage.push_back(std::exchange(plant_, outbox.plant));
+  }
+  if (const ledger::Ledger* ledger = core_.ledger(); ledger != nullptr && ledger->tables().access != access_) {
+    const std::lock_guard lock(plant_mutex_);
+    access_ = ledger->tables().access;
   }
   const bool news = outbox.history_restart || !outbox.events.empty();
   if (outbox.history_restart) history_.restart(*outbox.history_restart, outbox.garbage);

@@ -34,6 +34,7 @@ class ControllerHost final : public Service {
 
   void call(controller::Request request, std::function<void(controller::Reply)> done) override;
   [[nodiscard]] PlantPtr plant() const override;
+  [[nodiscard]] ledger::AccessPtr access() const override;
   [[nodiscard]] std::optional<std::vector<ChainPtr>> events(Revision after, std::size_t most) const override;
   void on_events(std::function<void()> wake) override { wake_watchers_ = std::move(wake); }
   [[nodiscard]] std::string backup(const ledger::Tables& tables) const override;
@@ -74,6 +75,7 @@ class ControllerHost final : public Service {
   std::vector<Call> calls_;
   mutable std::mutex plant_mutex_;
   PlantPtr plant_;
+  ledger::AccessPtr access_;  // under the same lock
 };
 
 }  // namespace hollowmere::server

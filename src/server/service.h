@@ -20,6 +20,9 @@ class Service {
   // The newest plant that this controller has applied, for reading specs and writing events. Null before the first.
   [[nodiscard]] virtual PlantPtr plant() const = 0;
 
+  // The same for the tokens and the revoked keys. A reply comes after the change that it tells of.
+  [[nodiscard]] virtual ledger::AccessPtr access() const = 0;
+
   // Up to `most` revisions after `after`, in order; nothing if the kept history does not reach back to it.
   [[nodiscard]] virtual std::optional<std::vector<ChainPtr>> events(Revision after, std::size_t most) const = 0;
 

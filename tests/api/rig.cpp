@@ -64,6 +64,7 @@ void ScriptedService::call(controller::Request request, std::function<void(contr
   if (auto* write = std::get_if<controller::Write>(&request))
     return writes_.push_back({std::move(*write), std::move(done)});
   controller::Reply reply{.revision = tables_.revision, .plant = applied_ = tables_.plant};
+  if (quorum_) access_ = tables_.access;
   if (!quorum_) reply.refusal = make_refusal(Reason::no_quorum, "scripted");
   reply.cluster = std::make_shared<const controller::Cluster>();
   reply.view = std::make_shared<const ledger::Tables>(ledger::Tables{.revision = tables_.revision,
@@ -125,6 +126,16 @@ void ScriptedService::lag(PlantPtr applied, PlantPtr newest) {
   const std::lock_guard lock(mutex_);
   applied_ = std::move(applied);
   tables_.plant = std::move(newest);
+}
+
+void ScriptedService::lag(ledger::Access newest) {
+  const std::lock_guard lock(mutex_);
+  tables_.access = std::make_shared<const ledger::Access>(std::move(newest));
+}
+
+ledger::AccessPtr ScriptedService::access() const {
+  const std::lock_guard lock(mutex_);
+  return access_;
 }
 
 void ScriptedService::lose_quorum() {

@@ -38,6 +38,7 @@ class ScriptedService : public server::Service {
 
   void call(controller::Request request, std::function<void(controller::Reply)> done) override;
   [[nodiscard]] PlantPtr plant() const override;
+  [[nodiscard]] ledger::AccessPtr access() const override;
   [[nodiscard]] std::optional<std::vector<ChainPtr>> events(Revision after, std::size_t most) const override;
   void on_events(std::function<void()> wake) override { wake_ = std::move(wake); }
   [[nodiscard]] std::string backup(const ledger::Tables& /*tables*/) const override { return {}; }
@@ -51,12 +52,15 @@ class ScriptedService : public server::Service {
   void forget_history(Revision revision);
   // plant() gives `applied` until a read has gone through the log, and `newest` from then on.
   void lag(PlantPtr applied, PlantPtr newest);
+  // The same for access().
+  void lag(ledger::Access newest);
   void lose_quorum();
 
  private:
   mutable std::mutex mutex_;
   ledger::Tables tables_;
   PlantPtr applied_;
+  ledger::AccessPtr access_ = tables_.access;
   bool quorum_ = true;
   server::History history_;
   std::vector<Write> writes_;

@@ -58,7 +58,7 @@ void Record::apply(const replica::Entry& entry) {
   // It began after the world did, and only a leader's clock may move it.
   world_.require(logged.plant_us <= world_.now() || world_.counts().contains("fault: clock step"),
                  "plant time has jumped to {}", logged.plant_us);
-  ledger_.advance(logged.plant_us);
+  ledger_.advance(logged.plant_us, logged.wall_us);
   take_changes(nullptr);
   for (const controller::Batch& batch : logged.batches) {
     for (const ledger::Command& command : batch.commands) {

@@ -1,0 +1,45 @@
+#pragma once
+
+// Who may use the cluster, apart from what the controllers' own files say.
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/tags.h"
+#include "model/stamp.h"
+
+namespace hollowmere::ledger {
+
+// Each may do all that those before it may.
+enum class Role : std::uint8_t { read, write, admin };
+
+struct Token {
+  std::string name;
+  std::string sha256;  // of the secret, in hexadecimal
+  Role role = Role::read;
+  Stamp created;
+  TAGS(name = 1, sha256 = 2, role = 3, created = 4);
+};
+
+// The key is what gets stolen, and its holder could make a certificate's own hash differ.
+struct RevokedKey {
+  std::string sha256;  // of the public key, in hexadecimal
+  std::string name;    // of its certificate, for people
+  Stamp revoked;
+  TAGS(sha256 = 1, name = 2, revoked = 3);
+};
+
+struct Access {
+  std::vector<Token> tokens;        // sorted by hash
+  std::vector<RevokedKey> revoked;  // sorted by hash
+  TAGS(tokens = 1, revoked = 2);
+};
+
+using AccessPtr = std::shared_ptr<const Access>;
+
+std::string_view name_of(Role role);
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,170 @@
+// What the ledger writes in its history.
+
+#include "ledger/history.h"
+
+#include <algorithm>
+
+#include "ledger/ledger.h"
+#include "model/protection.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+History::Topic topic_of(HistoryEntry::Kind kind) {
+  if (kind < HistoryEntry::refused) return History::requests;
+  if (kind == HistoryEntry::refused) return History::refusals;
+  if (kind < HistoryEntry::verdict) return History::outages;
+  return kind == HistoryEntry::verdict ? History::verdicts : History::upkeep;
+}
+
+// The best grant on which it releases, or else the one that is about to start. Null if it has none.
+const Holding* carrier_of(const Chain& chain) {
+  const auto found = std::ranges::find_if(
+      chain.grants, [](const Holding& one) { return one.phase == Phase::active && !one.grant->is_fallback(); });
+  return found != chain.grants.end() ? &*found : chain.grants.empty() ? nullptr : chain.grants.data();
+}
+
+std::vector<NodeIndex> edge_nodes_of(const Holding* holding) {
+  std::vector<NodeIndex> nodes;
+  if (holding == nullptr) return nodes;
+  for (const Hop& hop : holding->grant->hops) {
+    if (!is_link_resource(hop.resource)) nodes.push_back(index_of_resource(hop.resource));
+  }
+  return nodes;
+}
+
+// Of the parts that take no grants. A node explains the links around it.
+std::optional<PartIndex> worst_part_on(const Tables& tables, const Grant& grant) {
+  const auto badness = [&](PartIndex part) {
+    const Health& health = tables.health[part];
+    return std::tuple(is_silent(health.condition), !health.takes_grants(), !is_link_part(part), health.condition);
+  };
+  const PartIndex worst = std::ranges::max(parts_on(*tables.plant, grant), {}, badness);
+  return tables.health[worst].takes_grants() ? std::nullopt : std::optional(worst);
+}
+
+std::optional<HistoryEntry::Kind> request_in(const Chain* before, const Chain& after) {
+  if (before == nullptr) return HistoryEntry::added;
+  if (before->spec_revision != after.spec_revision) return before->over() ? HistoryEntry::added : HistoryEntry::changed;
+  if (after.state == State::retired && before->state != State::retired) return HistoryEntry::retired;
+  return std::nullopt;
+}
+
+std::optional<HistoryEntry::Kind> upset_in(const Chain& before, const Chain& after) {
+  if (before.state == after.state) {
+    const bool has_moved = after.state == State::running && carrier_of(before)->id != carrier_of(after)->id;
+    return has_moved ? std::optional(HistoryEntry::moved) : std::nullopt;
+  }
+  if (after.state == State::displaced) return HistoryEntry::displaced;
+  if (after.state == State::revoked) return HistoryEntry::revoked;
+  if (before.state == State::displaced || before.state == State::revoked) return HistoryEntry::recovered;
+  return std::nullopt;
+}
+
+// A silence is no news until it is final, since each chain that it displaces has an entry of its own.
+bool is_news(const Health& health) {
+  const bool never_heard = health.condition == Condition::unreachable && health.since_us == 0;
+  return health.condition != Condition::healthy && health.condition != Condition::suspect &&
+         health.condition != Condition::down && !never_heard;
+}
+
+}  // namespace
+
+void History::add(HistoryEntry entry, std::size_t most) {
+  const Topic topic = topic_of(entry.kind);
+  Archive<Label, HistoryEntry>& entries = topics[topic];
+  const Label label{++count, entry.stamp.wall_us};
+  entries.push_back(label, std::move(entry));
+  if (entries.size() <= std::min(most, kKept[topic])) return;
+  forgotten_us[topic] = entries.label(entries.begin_position()).wall_us;
+  entries.pop_front();
+}
+
+History History::freeze() {
+  History frozen{.count = count, .forgotten_us = forgotten_us};
+  for (std::size_t topic = 0; topic < kTopics; ++topic) frozen.topics[topic] = topics[topic].freeze();
+  return frozen;
+}
+
+void Ledger::record(HistoryEntry entry) {
+  // A ledger with no wall clock is a rehearsal or an offline one, whose story nobody reads.
+  if (stamp_.wall_us == 0) return;
+  entry.stamp = stamp_;
+  entry.plant_us = tables_.time_us;
+  if (entry.revision == 0) entry.revision = tables_.revision;
+  tables_.history.add(std::move(entry), remembered_);
+}
+
+void Ledger::record_revision(const Chain* before, Chain& after) {
+  after.changed = stamp_;
+  if (const auto request = request_in(before, after)) {
+    after.applied = stamp_.author || before == nullptr ? stamp_ : before->applied;
+    HistoryEntry entry{.kind = *request};
+    if (request == HistoryEntry::retired) {
+      entry.name = after.id();
+    } else {
+      entry.spec = after.spec;
+      if (request == HistoryEntry::changed) entry.previous = before->spec;
+    }
+    return record(std::move(entry));
+  }
+  const auto upset = stamp_.wall_us != 0 ? upset_in(*before, after) : std::nullopt;
+  if (!upset) return;
+  HistoryEntry entry{.kind = *upset, .spec = after.spec};
+  if (upset == HistoryEntry::revoked) entry.why = after.trouble;
+  const Holding* left =
+      upset == HistoryEntry::displaced || upset == HistoryEntry::moved ? carrier_of(*before) : nullptr;
+  entry.was_on = edge_nodes_of(left);
+  if (const auto& displacement = after.displacement ? after.displacement : before->displacement) {
+    entry.parts = {displacement->cause};
+    entry.since_us = displacement->since_us;
+  } else if (const auto cause = left != nullptr ? worst_part_on(tables_, *left->grant) : std::nullopt) {
+    entry.parts = {*cause};
+    entry.since_us = tables_.health[*cause].since_us;
+  }
+  if (!entry.parts.empty()) {
+    entry.condition = tables_.health[entry.parts.front()].condition;
+    entry.mode = tables_.health[entry.parts.front()].mode;
+  }
+  if (upset == HistoryEntry::recovered || upset == HistoryEntry::moved) {
+    entry.went_to = edge_nodes_of(carrier_of(after));
+    entry.until_us = carrier_of(after)->start_us;
+  }
+  record(std::move(entry));
+}
+
+void Ledger::record_refusal(const Command& command, const Outcome& outcome) {
+  if ((*outcome.refusal)->reason == Reason::not_found) return;
+  HistoryEntry entry{.kind = HistoryEntry::refused, .why = outcome.refusal};
+  const auto* decide = std::get_if<Decide>(&command.action);
+  if (decide != nullptr && outcome.refused_step < decide->steps.size() &&
+      (!decide->if_ledger || decide->if_ledger == tables_.revision)) {
+    entry.name = id_of(decide->steps[outcome.refused_step]);
+  }
+  record(std::move(entry));
+}
+
+// Before they take effect, so that a failure is told before the outages that it ends.
+void Ledger::record_verdicts(const SetHealth& set) {
+  std::array<std::vector<PartIndex>, static_cast<std::size_t>(Condition::failed) + 1> by_condition;
+  for (const auto& [part, condition, since_us] : set.verdicts) {
+    if (!plant().has_part(part) || tables_.health[part].condition == condition || condition > Condition::failed)
+      continue;
+    if (is_news(condition == Condition::healthy ? tables_.health[part] : Health{condition, Mode::open, since_us}))
+      by_condition[static_cast<std::size_t>(condition)].push_back(part);
+  }
+  for (std::size_t condition = 0; condition < by_condition.size(); ++condition) {
+    if (by_condition[condition].empty()) continue;
+    record({.kind = HistoryEntry::verdict,
+            .condition = static_cast<Condition>(condition),
+            .parts = std::move(by_condition[condition])});
+  }
+}
+
+Outcome Ledger::run(const NoteGaps& note) {
+  for (const auto& [id, began, gap_us] : note.gaps)
+    record({.kind = HistoryEntry::measured, .revision = began, .name = id, .gap_us = gap_us});
+  return {};
+}
+
+}  // namespace hollowmere::ledger
