@@ -16,6 +16,7 @@ namespace hollowmere::api {
 class Activity;
 class CountsCache;
 class Feed;
+class Gate;
 class Pages;
 class Surveys;
 
@@ -29,6 +30,8 @@ struct Context {
   Surveys& surveys;
   CountsCache& counts;
   Activity& activity;
+  const Gate& gate;
+  const Settings& settings;
 };
 
 // An error as docs/api.md describes it. The plant may be null if the refusal names no part.

@@ -28,8 +28,8 @@ std::string bookmark(Revision revision) { return fmt::format("{{\"revision\":{}}
 
 }  // namespace
 
-Feed::Feed(server::Service& service, Tally& tally)
-    : service_(service), tally_(tally), signal_(std::make_shared<Signal>()) {
+Feed::Feed(server::Service& service, const Gate& gate, Tally& tally)
+    : service_(service), gate_(gate), tally_(tally), signal_(std::make_shared<Signal>()) {
   signal_->executor = std::make_shared<Executor>("api-feed", 1);
   service.on_events([this, signal = signal_] {
     if (signal->armed.exchange(false)) signal->executor->post([this] { pump(); });
@@ -41,7 +41,7 @@ void Feed::watch(Call& call, Revision after, Revision revision) {
   if (tally_.watchers >= kMaxWatchers) return call.refuse(Reason::busy, "this controller has too many watchers");
   ++tally_.answers.at(200);
   ++tally_.watchers;
-  const WatcherPtr watcher(new Watcher{call.exchange, after}, [this](Watcher* gone) {
+  const WatcherPtr watcher(new Watcher{call.exchange, call.request.authorization, after}, [this](Watcher* gone) {
     --tally_.watchers;
     delete gone;
   });
@@ -136,7 +136,12 @@ void Feed::catch_up(WatcherPtr watcher, Revision until) {
 }
 
 void Feed::send(WatcherPtr watcher, std::vector<http::Piece> pieces) {
-  watcher->sent_us = monotonic_now();
+  const Micros now = monotonic_now();
+  // About once a second, since a bookmark is sent when nothing else is.
+  if (std::exchange(watcher->sent_us, now) / kBookmarkEvery != now / kBookmarkEvery &&
+      gate_.identify(watcher->authorization).access == Access::anyone) {
+    return watcher->exchange.end();
+  }
   const http::Exchange exchange = watcher->exchange;
   exchange.send(std::move(pieces), when_sent(std::move(watcher)));
 }

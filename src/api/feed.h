@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "api/call.h"
+#include "api/gate.h"
 
 namespace hollowmere::api {
 
@@ -13,7 +14,7 @@ namespace hollowmere::api {
 // All but watch() runs on the feed's own thread.
 class Feed {
  public:
-  Feed(server::Service& service, Tally& tally);
+  Feed(server::Service& service, const Gate& gate, Tally& tally);
 
   // Answers the call with every revision after `after`. The ledger has reached `revision`.
   void watch(Call& call, Revision after, Revision revision);
@@ -30,6 +31,7 @@ class Feed {
   };
   struct Watcher {
     http::Exchange exchange;
+    std::string authorization;  // the stream ends when its token is revoked
     Revision cursor = 0;
     std::uint64_t era = 0;
     Micros sent_us = 0;
@@ -56,6 +58,7 @@ class Feed {
   void end_all();
 
   server::Service& service_;
+  const Gate& gate_;
   const ExecutorPtr history_reader_ = std::make_shared<Executor>("api-history", 1, Priority::background);
   Tally& tally_;
   const std::shared_ptr<Signal> signal_;

@@ -90,6 +90,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
     });
   }
 
+  void resume(Verdict verdict) {
+    if (auto* refusal = std::get_if<Response>(&verdict)) {
+      keep_alive_ = keep_alive_ && parser_->is_done();
+      return respond(std::move(*refusal));
+    }
+    welcome_ = std::get<Welcome>(std::move(verdict));
+    if (parser_->content_length().value_or(0) > welcome_->body_limit) return reject_body();
+    if (parser_->is_done() || !chunked_ ||
+        !beast::iequals(parser_->get()[beast::http::field::expect], "100-continue")) {
+      return parse();
+    }
+    head_ = "HTTP/1.1 100 Continue\r\n\r\n";
+    write({asio::buffer(head_)}, [this] { parse(); });
+  }
+
   void respond(Response response) {
     progress_ = nullptr;
     if (reporting_) {
@@ -198,20 +213,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     request.if_match = header(message, "If-Match");
     request.if_none_match = header(message, "If-None-Match");
     if (!parser_->chunked()) request.content_length = parser_->content_length().value_or(0);
-    const std::uint64_t length = request.content_length.value_or(0);
-
-    auto verdict = site_->handler.on_head(std::move(request), Exchange(loop_, weak_from_this()));
-    if (auto* refusal = std::get_if<Response>(&verdict)) {
-      keep_alive_ = keep_alive_ && parser_->is_done();
-      return respond(std::move(*refusal));
-    }
-    welcome_ = std::get<Handler::Welcome>(std::move(verdict));
-    if (length > welcome_->body_limit) return reject_body();
-    if (parser_->is_done() || !chunked_ || !beast::iequals(message[beast::http::field::expect], "100-continue")) {
-      return parse();
-    }
-    head_ = "HTTP/1.1 100 Continue\r\n\r\n";
-    write({asio::buffer(head_)}, [this] { parse(); });
+    if (auto verdict = site_->handler.on_head(std::move(request), Exchange(loop_, weak_from_this())))
+      resume(std::move(*verdict));
   }
 
   void reject_body() { reject(413, fmt::format("this call takes a body of at most {} bytes", welcome_->body_limit)); }
@@ -323,7 +326,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   beast::flat_buffer input_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
-  std::optional<Handler::Welcome> welcome_;
+  std::optional<Welcome> welcome_;
   bool keep_alive_ = false;
   bool chunked_ = true;  // the client knows HTTP/1.1
   bool head_only_ = false;
@@ -352,6 +355,10 @@ void Exchange::respond(Response response) const {
     return;
   }
   on_connection([response = std::move(response)](Connection& to) mutable { to.respond(std::move(response)); });
+}
+
+void Exchange::resume(Verdict verdict) const {
+  on_connection([verdict = std::move(verdict)](Connection& to) mutable { to.resume(std::move(verdict)); });
 }
 
 void Exchange::begin(Response start, Executor::Task sent) const {

@@ -37,6 +37,17 @@ struct Response {
 
 using Piece = std::shared_ptr<const std::string>;
 
+// The handler will take the request, if its body is within the limit.
+struct Welcome {
+  std::size_t body_limit = 0;
+  std::function<void(std::string body)> run;
+  // Set for a call that may take long. It then has no time limit, and a client that sent "Prefer: processing" is told
+  // every second how far it has got. It is abandoned when that client turns out to have gone.
+  planning::ProgressPtr progress;
+};
+
+using Verdict = std::variant<Welcome, Response>;
+
 class Connection;
 
 // The way to answer one request, from any thread. It does nothing once the client or the server has gone.
@@ -46,6 +57,8 @@ class Exchange {
       : loop_(std::move(loop)), connection_(std::move(connection)) {}
 
   void respond(Response response) const;
+  // For a head on which the handler gave no verdict.
+  void resume(Verdict verdict) const;
 
   // An answer in pieces: begin, then send any number of times, then end; each step only after the last one's `sent`,
   // which runs on the connection's thread. If the client goes or stalls, `sent` is destroyed without being called.
@@ -66,19 +79,11 @@ class Exchange {
 // Called on the connections' threads.
 class Handler {
  public:
-  // The handler will take the request, if its body is within the limit.
-  struct Welcome {
-    std::size_t body_limit = 0;
-    std::function<void(std::string body)> run;
-    // Set for a call that may take long. It then has no time limit, and a client that sent "Prefer: processing" is told
-    // every second how far it has got. It is abandoned when that client turns out to have gone.
-    planning::ProgressPtr progress;
-  };
-
   virtual ~Handler() = default;
 
   // Comes before the body is read, so that a refused client need not send it.
-  virtual std::variant<Welcome, Response> on_head(Request request, Exchange exchange) = 0;
+  // Without a verdict, the request waits for Exchange::resume.
+  virtual std::optional<Verdict> on_head(Request request, Exchange exchange) = 0;
   // The answer to what is not HTTP (400) or is too large (413).
   virtual Response on_fault(unsigned status, std::string message) = 0;
 };

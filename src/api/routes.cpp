@@ -1,6 +1,16 @@
 #include "api/routes.h"
 
 namespace hollowmere::api {
+namespace {
+
+std::vector<Route> with_messages(std::vector<Route> routes) {
+  for (Route& route : routes) {
+    if (route.changes()) route.parameters.emplace_back("message");
+  }
+  return routes;
+}
+
+}  // namespace
 
 std::span<const Route> routes() {
   constexpr std::size_t kSmall = 1 << 20;
@@ -8,7 +18,7 @@ std::span<const Route> routes() {
   using enum Access;
   using enum Weight;
   // clang-format off
-  static const std::vector<Route> kRoutes{
+  static const std::vector<Route> kRoutes = with_messages({
       {"PUT",    "/v1/chains/{id}",         put_chain,        full,   light, {"wait", "dry_run", "interrupt", "make_room"}, kSmall},
       {"DELETE", "/v1/chains/{id}",         delete_chain,     full,   light, {"dry_run"}, kSmall},
       {"GET",    "/v1/chains/{id}",         get_chain,        read,   light},
@@ -38,7 +48,7 @@ std::span<const Route> routes() {
       {"GET",    "/",                       get_asset,        anyone, light},
       {"GET",    "/page/{file}",            get_asset,        anyone, light},
       {"GET",    "/healthz",                get_health,       anyone, light, {"ready"}},
-  };
+  });
   // clang-format on
   return kRoutes;
 }

@@ -8,10 +8,9 @@
 #include <vector>
 
 #include "api/call.h"
+#include "api/gate.h"
 
 namespace hollowmere::api {
-
-enum class Access : std::uint8_t { anyone, read, full };
 
 // Where a call runs, so that none waits behind a much longer one.
 enum class Weight : std::uint8_t {
@@ -30,6 +29,9 @@ struct Route {
   std::vector<std::string_view> parameters;
   std::size_t body_limit = 0;
   bool reports_progress = false;
+
+  // Unless it is a dry run. Such a route also takes the parameter "message".
+  [[nodiscard]] bool changes() const { return method != "GET" && access >= Access::full; }
 };
 
 std::span<const Route> routes();
@@ -67,6 +69,14 @@ void list_parts(Call& call);
 void get_zones(Call& call);
 // activity.cpp
 void get_activity(Call& call);
+// history.cpp
+void get_history(Call& call);
+// access.cpp
+void list_tokens(Call& call);
+void put_token(Call& call);
+void delete_token(Call& call);
+void list_certificates(Call& call);
+void post_revocation(Call& call);
 // metrics.cpp
 void get_metrics(Call& call);
 // assets.cpp

@@ -1,8 +1,6 @@
 #include "api/server.h"
 
 #include <fmt/format.h>
-#include <openssl/crypto.h>
-#include <strings.h>
 
 #include <algorithm>
 
@@ -15,7 +13,6 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "base/machine.h"
-#include "format/lines.h"
 #include "format/text.h"
 
 namespace hollowmere::api {
@@ -29,6 +26,8 @@ constexpr std::size_t kHeavyCallBytes = 512 << 10;
 
 constexpr std::size_t kHugeCalls = 16;
 constexpr unsigned kHugeThreads = 4;
+constexpr std::size_t kNewTokenChecks = 2'000;  // a tenth of the requests that may wait at a controller
+constexpr std::size_t kMaxMessageBytes = 256;
 
 // An amount that calls in progress share.
 class Budget {
@@ -47,9 +46,14 @@ class Budget {
   std::shared_ptr<std::atomic<std::size_t>> used_ = std::make_shared<std::atomic<std::size_t>>(0);
 };
 
-// Takes the same time wherever the two differ.
-bool is_token(std::string_view given, const std::string& token) {
-  return !token.empty() && given.size() == token.size() && CRYPTO_memcmp(given.data(), token.data(), token.size()) == 0;
+// What a client says of its change. Every status that the change makes repeats it, so it is short.
+std::string message_in(const Target& target) {
+  const std::string_view message = target.text("message").value_or("");
+  if (message.size() > kMaxMessageBytes)
+    throw InputError(fmt::format("message: has {} bytes, and may have {}", message.size(), kMaxMessageBytes),
+                     "message");
+  if (format::find_bad_utf8(message) != std::string_view::npos) throw InputError("message: is not UTF-8", "message");
+  return std::string(message);
 }
 
 // Replies come by the hundred, and wait for each other on a loop long before it is full.
@@ -71,8 +75,10 @@ class Server::Parts : public http::Handler {
       : settings_(settings),
         loops_(make_loops(thread_count(settings))),
         pool_(std::make_shared<Executor>("api-pool", std::max(2U, thread_count(settings) / 2), Priority::lower)),
-        feed_(service, tally_),
-        context_{service, pool_, tally_, feed_, pages_, surveys_, counts_, activity_} {
+        gate_(service),
+        feed_(service, gate_, tally_),
+        context_{service, pool_, tally_, feed_, pages_, surveys_, counts_, activity_, gate_, settings_} {
+    set_tokens(settings.token, settings.read_token);
     tidy();
     watch_counts(context_);
   }
@@ -88,24 +94,25 @@ class Server::Parts : public http::Handler {
 
   std::uint16_t listen() { return listener_.emplace(settings_, loops_, *this).port(); }
 
-  std::variant<Welcome, http::Response> on_head(http::Request request, http::Exchange exchange) override {
-    const Access granted = access_of(request.authorization);
-    try {
-      Target target(request.target);
-      const auto route = std::ranges::find_if(
-          routes(), [&](const Route& one) { return one.method == request.method && target.matches(one.path); });
-      const bool found = route != routes().end();
-      if (granted == Access::anyone && (!found || route->access != Access::anyone)) {
-        return turn_away({Reason::unauthorized, "send a valid token as Authorization: Bearer TOKEN"});
-      }
-      if (!found) return no_such_call(request, target);
-      if (granted < route->access) return turn_away({Reason::forbidden, "this token may only read"});
-      target.refuse_parameters_but(route->parameters);
-      return welcome(*route,
-                     std::make_shared<Call>(context_, std::move(request), std::move(target), std::move(exchange)));
-    } catch (const InputError& error) {
-      return turn_away({.reason = Reason::bad_input, .message = error.what(), .field = error.field()});
-    }
+  void set_tokens(std::string token, std::string read_token) {
+    gate_.set_file_tokens(std::move(token), std::move(read_token));
+  }
+
+  std::optional<http::Verdict> on_head(http::Request request, http::Exchange exchange) override {
+    Gate::Caller caller = gate_.identify(request.authorization);
+    if (!caller.may_be_new || request.target.starts_with("/healthz"))
+      return screen(std::move(request), std::move(exchange), std::move(caller));
+    // Another controller may have just made the token, so this one catches up before it says no.
+    const std::shared_ptr<void> ticket = new_tokens_.take(1);
+    if (!ticket) return turn_away({Reason::busy, "too many unknown tokens are being checked; try again"});
+    context_.service.call(controller::ReadRevision{}, [=, this](const controller::Reply& reply) {
+      exchange.loop()->post([=, this, ticket = ticket, refusal = reply.refusal] {
+        const Gate::Caller known = gate_.identify(request.authorization);
+        if (!known.may_be_new || !refusal) return exchange.resume(screen(request, exchange, known));
+        exchange.resume(turn_away({refusal->reason, "this controller cannot tell yet whether the token is valid"}));
+      });
+    });
+    return std::nullopt;
   }
 
   http::Response on_fault(unsigned status, std::string message) override {
@@ -121,13 +128,28 @@ class Server::Parts : public http::Handler {
     pool_->post_after(kKeptUnused / 4, [this] { tidy(); });
   }
 
-  [[nodiscard]] Access access_of(std::string_view authorization) const {
-    constexpr std::string_view kScheme = "Bearer ";
-    if (authorization.size() < kScheme.size()) return Access::anyone;
-    if (strncasecmp(authorization.data(), kScheme.data(), kScheme.size()) != 0) return Access::anyone;
-    const std::string_view given = format::trimmed(authorization.substr(kScheme.size()));
-    if (is_token(given, settings_.token)) return Access::full;
-    return is_token(given, settings_.read_token) ? Access::read : Access::anyone;
+  http::Verdict screen(http::Request request, http::Exchange exchange, Gate::Caller caller) {
+    try {
+      Target target(request.target);
+      const auto route = std::ranges::find_if(
+          routes(), [&](const Route& one) { return one.method == request.method && target.matches(one.path); });
+      const bool found = route != routes().end();
+      if (caller.access == Access::anyone && (!found || route->access != Access::anyone)) {
+        return turn_away({Reason::unauthorized, "send a valid token as Authorization: Bearer TOKEN"});
+      }
+      if (!found) return no_such_call(request, target);
+      if (caller.access < route->access) {
+        return turn_away({Reason::forbidden, caller.access == Access::read ? "this token may only read"
+                                                                           : "this call needs an admin's token"});
+      }
+      target.refuse_parameters_but(route->parameters);
+      const auto call = std::make_shared<Call>(context_, std::move(request), std::move(target), std::move(exchange));
+      if (route->changes())
+        call->author = std::make_shared<const Author>(Author{std::move(caller.name), message_in(call->target)});
+      return welcome(*route, call);
+    } catch (const InputError& error) {
+      return turn_away({.reason = Reason::bad_input, .message = error.what(), .field = error.field()});
+    }
   }
 
   http::Response turn_away(const Refusal& refusal, std::optional<unsigned> status = {}) {
@@ -155,9 +177,9 @@ class Server::Parts : public http::Handler {
     return response;
   }
 
-  std::variant<Welcome, http::Response> welcome(const Route& route, const CallPtr& call) {
+  http::Verdict welcome(const Route& route, const CallPtr& call) {
     call->id = call->target.placeholder(route.path);
-    call->changes = route.method != "GET" && route.access == Access::full && !call->target.flag("dry_run");
+    call->changes = route.changes() && !call->target.flag("dry_run");
     const std::size_t most_bytes = std::min(call->request.content_length.value_or(route.body_limit), route.body_limit);
     if (route.weight != Weight::light || most_bytes > kLightBodyBytes) {
       call->tickets.push_back(heavy_bytes_.take(most_bytes + kHeavyCallBytes));
@@ -168,20 +190,20 @@ class Server::Parts : public http::Handler {
       return turn_away({Reason::busy, "too many large requests are in progress; try again"});
     }
     if (route.reports_progress) call->progress = std::make_shared<planning::Progress>();
-    return Welcome{route.body_limit,
-                   [this, &route, call](std::string body) {
-                     call->body = std::move(body);
-                     // A body in chunks was counted at the limit until now.
-                     if (!call->request.content_length && !call->tickets.empty()) {
-                       call->tickets.front().reset();
-                       call->tickets.front() = heavy_bytes_.take(call->body.size() + kHeavyCallBytes);
-                     }
-                     if (route.weight == Weight::light && call->body.size() <= kLightBodyBytes)
-                       return call->run(route.handle);
-                     call->executor = lane_of(route.weight);
-                     call->post(route.handle);
-                   },
-                   call->progress};
+    return http::Welcome{route.body_limit,
+                         [this, &route, call](std::string body) {
+                           call->body = std::move(body);
+                           // A body in chunks was counted at the limit until now.
+                           if (!call->request.content_length && !call->tickets.empty()) {
+                             call->tickets.front().reset();
+                             call->tickets.front() = heavy_bytes_.take(call->body.size() + kHeavyCallBytes);
+                           }
+                           if (route.weight == Weight::light && call->body.size() <= kLightBodyBytes)
+                             return call->run(route.handle);
+                           call->executor = lane_of(route.weight);
+                           call->post(route.handle);
+                         },
+                         call->progress};
   }
 
   [[nodiscard]] const ExecutorPtr& lane_of(Weight weight) const {
@@ -192,11 +214,13 @@ class Server::Parts : public http::Handler {
   Budget heavy_bytes_{kHeavyBytes};
   Budget huge_calls_{kHugeCalls};
   Budget searches_{kHugeCalls};
+  Budget new_tokens_{kNewTokenChecks};
   const std::vector<ExecutorPtr> loops_;
   const ExecutorPtr pool_;
   const ExecutorPtr huge_lane_ = std::make_shared<Executor>("api-huge", kHugeThreads, Priority::background);
   const ExecutorPtr search_lane_ = std::make_shared<Executor>("api-search", kHugeThreads, Priority::background);
   Tally tally_;
+  Gate gate_;
   Feed feed_;
   Pages pages_;
   Surveys surveys_;
@@ -212,5 +236,9 @@ Server::Server(server::Service& service, const Settings& settings)
 }
 
 Server::~Server() = default;
+
+void Server::set_tokens(std::string token, std::string read_token) {
+  parts_->set_tokens(std::move(token), std::move(read_token));
+}
 
 }  // namespace hollowmere::api

@@ -30,6 +30,8 @@ class Server {
   Server& operator=(const Server&) = delete;
 
   [[nodiscard]] std::uint16_t port() const { return port_; }
+  // In place of those of the settings. From any thread.
+  void set_tokens(std::string token, std::string read_token);
 
  private:
   class Parts;

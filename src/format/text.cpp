@@ -1,6 +1,8 @@
 #include "format/text.h"
 
+#include <absl/time/time.h>
 #include <fmt/format.h>
+#include <utility>
 
 #include <algorithm>
 #include <boost/locale/utf.hpp>
@@ -61,6 +63,17 @@ void write_number(std::string& out, double number) {
   } else {
     out += "null";
   }
+}
+
+void write_time(std::string& out, std::int64_t wall_us) {
+  // Most statuses that a thread writes one after another are of the same second.
+  thread_local std::int64_t second = INT64_MIN;
+  thread_local std::string start;
+  const std::int64_t ms = std::max<std::int64_t>(wall_us, 0) / 1000;
+  if (std::exchange(second, ms / 1000) != ms / 1000)
+    start = absl::FormatTime("\"%E4Y-%m-%dT%H:%M:%S.", absl::FromUnixSeconds(second), absl::UTCTimeZone());
+  const auto digit = [ms](int unit) { return static_cast<char>('0' + ms / unit % 10); };
+  out.append(start).append({digit(100), digit(10), digit(1), 'Z', '"'});
 }
 
 std::string quote(std::string_view text) {

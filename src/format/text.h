@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include <concepts>
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -20,6 +21,9 @@ void write_number(std::string& out, Integer number) {
   char digits[24];
   out.append(digits, std::to_chars(digits, digits + sizeof digits, number).ptr - digits);
 }
+
+// Microseconds since 1970 as RFC 3339, in UTC and to the millisecond, with its quotes.
+void write_time(std::string& out, std::int64_t wall_us);
 
 // Writes `[a,b,c]`, calling `write_item` for each.
 template <class Items, class WriteItem>

@@ -326,11 +326,20 @@ void write_event(std::string& out, const Event& event, const Plant& plant) {
   out += '}';
 }
 
+void write_stamp(std::string& out, const Stamp& stamp) {
+  write_time(out += R"({"at":)", stamp.wall_us);
+  put(out, R"(,"by":)", stamp.author ? std::string_view((*stamp.author)->name) : kClusterAuthor);
+  if (stamp.author && !(*stamp.author)->message.empty()) put(out, R"(,"message":)", (*stamp.author)->message);
+  out += '}';
+}
+
 void write_status(std::string& out, const Chain& chain, const Plant& plant) {
   prefetch_names(chain, plant);
   put(out, R"({"id":)", chain.id());
   put(out, R"(,"state":)", name_of(chain.state));
   put(out, R"(,"revision":)", chain.revision);
+  if (chain.changed.wall_us != 0) write_stamp(out += R"(,"changed":)", chain.changed);
+  if (chain.applied.wall_us != 0) write_stamp(out += R"(,"applied":)", chain.applied);
   out += R"(,"spec":)";
   write_spec(out, *chain.spec, plant);
   out += R"(,"grants":)";

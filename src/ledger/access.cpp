@@ -23,6 +23,10 @@ std::string_view name_of(Role role) {
   return kNames.at(static_cast<std::size_t>(role));
 }
 
+bool Access::knows(std::string_view author) const {
+  return author == kFileTokenName || std::ranges::find(tokens, author, &Token::name) != tokens.end();
+}
+
 Outcome Ledger::run(const CreateToken& create) {
   const Token& wanted = create.token;
   for (const Token& token : tables_.access->tokens) {

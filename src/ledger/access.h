@@ -13,6 +13,9 @@
 
 namespace hollowmere::ledger {
 
+// The author of what is done with the token in the controllers' files. No named token may have this name.
+inline constexpr std::string_view kFileTokenName = "admin";
+
 // Each may do all that those before it may.
 enum class Role : std::uint8_t { read, write, admin };
 
@@ -35,6 +38,9 @@ struct RevokedKey {
 struct Access {
   std::vector<Token> tokens;        // sorted by hash
   std::vector<RevokedKey> revoked;  // sorted by hash
+
+  [[nodiscard]] bool knows(std::string_view author) const;
+
   TAGS(tokens = 1, revoked = 2);
 };
 

@@ -99,6 +99,8 @@ void Ledger::record_revision(const Chain* before, Chain& after) {
   after.changed = stamp_;
   if (const auto request = request_in(before, after)) {
     after.applied = stamp_.author || before == nullptr ? stamp_ : before->applied;
+    if (before != nullptr && before->state == State::displaced && after.state != State::displaced)
+      record({.kind = HistoryEntry::overtaken, .name = after.id()});
     HistoryEntry entry{.kind = *request};
     if (request == HistoryEntry::retired) {
       entry.name = after.id();

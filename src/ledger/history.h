@@ -25,8 +25,9 @@ struct HistoryEntry {
     displaced,
     recovered,  // it is no longer displaced
     revoked,
-    moved,     // another grant carries it, and it was not displaced
-    measured,  // the gap of the outage that began at `revision`
+    overtaken,  // a put or a retire came while it was displaced
+    moved,      // another grant carries it, and it was not displaced
+    measured,   // the gap of the outage that began at `revision`
     verdict,
     mode_set,
     plant_changed,

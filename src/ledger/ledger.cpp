@@ -104,6 +104,9 @@ std::size_t Ledger::prefetch_expiries() const {
 }
 
 Outcome Ledger::apply(const Command& command) {
+  // The controller that took the request may not have heard of the revocation.
+  if (command.author && !tables_.access->knows((*command.author)->name))
+    return {.revision = tables_.revision, .refusal = make_refusal(Reason::unauthorized, "this token is revoked")};
   if (command.claim) {
     const auto& decided = shard(*command.claim);
     if (const auto found = decided.find(Key{command.claim->key_high, command.claim->key_low}); found != decided.end()) {

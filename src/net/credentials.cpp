@@ -4,7 +4,9 @@
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <openssl/evp.h>
 #include <openssl/rand.h>
+#include <openssl/sha.h>
 #include <unistd.h>
 #include <algorithm>
 #include <boost/asio/ssl/context.hpp>
@@ -118,6 +120,13 @@ void write_private(const fs::path& file, std::string_view content) {
     unlink(draft.c_str());
     throw std::system_error(error);
   }
+}
+
+std::string sha256_of(std::string_view bytes) {
+  std::string hash(SHA256_DIGEST_LENGTH, '\0');
+  CHECK(EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<unsigned char*>(hash.data()), nullptr, EVP_sha256(),
+                   nullptr) == 1);
+  return absl::BytesToHexString(hash);
 }
 
 std::string random_bytes(std::size_t count) {

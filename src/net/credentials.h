@@ -65,6 +65,8 @@ void make_loopback_credentials(const std::filesystem::path& directory);
 
 // Writes a file that only its owner can read, whole or not at all.
 void write_private(const std::filesystem::path& file, std::string_view content);
+// In hexadecimal.
+std::string sha256_of(std::string_view bytes);
 // From the operating system's generator.
 std::string random_bytes(std::size_t count);
 std::uint64_t random_number();

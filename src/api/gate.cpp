@@ -1,0 +1,46 @@
+#include "api/gate.h"
+
+#include <absl/strings/match.h>
+#include <openssl/crypto.h>
+#include <algorithm>
+#include <array>
+
+#include "format/lines.h"
+#include "net/credentials.h"
+
+namespace hollowmere::api {
+namespace {
+
+// Takes the same time wherever the two differ.
+bool is_token(std::string_view given, const std::string& token) {
+  return !token.empty() && given.size() == token.size() && CRYPTO_memcmp(given.data(), token.data(), token.size()) == 0;
+}
+
+}  // namespace
+
+void Gate::set_file_tokens(std::string token, std::string read_token) {
+  const std::lock_guard lock(mutex_);
+  token_ = std::move(token);
+  read_token_ = std::move(read_token);
+}
+
+Gate::Caller Gate::identify(std::string_view authorization) const {
+  constexpr std::string_view kScheme = "Bearer ";
+  if (!absl::StartsWithIgnoreCase({authorization.data(), authorization.size()}, kScheme.data())) return {};
+  const std::string_view given = format::trimmed(authorization.substr(kScheme.size()));
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_token(given, token_)) return {Access::admin, std::string(ledger::kFileTokenName)};
+    if (is_token(given, read_token_)) return {Access::read};
+  }
+  if (!given.starts_with(kTokenPrefix)) return {};
+  const ledger::AccessPtr access = service_.access();
+  if (!access) return {.may_be_new = true};
+  const std::string hash = net::sha256_of(given);
+  const auto token = std::ranges::lower_bound(access->tokens, hash, {}, &ledger::Token::sha256);
+  if (token == access->tokens.end() || token->sha256 != hash) return {.may_be_new = true};
+  constexpr std::array kByRole{Access::read, Access::full, Access::admin};
+  return {kByRole.at(static_cast<std::size_t>(token->role)), token->name};
+}
+
+}  // namespace hollowmere::api

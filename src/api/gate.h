@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "server/service.h"
+
+namespace hollowmere::api {
+
+// Each may do all that those before it may.
+enum class Access : std::uint8_t { anyone, read, full, admin };
+
+// Every named token begins with it.
+inline constexpr std::string_view kTokenPrefix = "hm_";
+
+// Tells who sent a request: by the controller's two token files, or by the ledger's named tokens. For any thread.
+class Gate {
+ public:
+  struct Caller {
+    Access access = Access::anyone;
+    std::string name;
+    bool may_be_new = false;  // it has a named token that this controller does not know, or not yet
+  };
+
+  explicit Gate(const server::Service& service) : service_(service) {}
+
+  // An empty one matches nothing.
+  void set_file_tokens(std::string token, std::string read_token);
+  [[nodiscard]] Caller identify(std::string_view authorization) const;
+
+ private:
+  const server::Service& service_;
+  mutable std::mutex mutex_;
+  std::string token_;
+  std::string read_token_;
+};
+
+}  // namespace hollowmere::api
