@@ -70,8 +70,11 @@ void PathProbe::receive(const Probe& probe, const Moment& now) {
 void PathProbe::pass(const Entry& entry, Probe probe, const Moment& now) {
   while (probe.place < entry.path.size() && dataplane_.is_running(entry.path[probe.place])) {
     const std::uint32_t place = probe.place;
-    probe.answer |= place == entry.hops().size();
-    if (probe.answer && place == 0) return start(entry, now);
+    if (place == entry.hops().size()) {
+      probe.answer = true;
+      probe.flowing = dataplane_.is_flowing(probe.grant);
+    }
+    if (probe.answer && place == 0) return start(entry, probe.flowing, now);
 
     const ResourceIndex crossed = entry.hops()[probe.answer ? --probe.place : probe.place++].resource;
     if (!is_link_resource(crossed)) {
@@ -86,13 +89,15 @@ void PathProbe::pass(const Entry& entry, Probe probe, const Moment& now) {
   }
 }
 
-void PathProbe::start(const Entry& entry, const Moment& now) {
+// The source releases as soon as the path is ready. If results do not flow yet, the probe goes on asking.
+void PathProbe::start(const Entry& entry, bool flowing, const Moment& now) {
   expected_.erase(entry.holding.id);
   const auto found = launches_.find(entry.holding.id);
   if (found == launches_.end() || found->second.first_release_us) return;
   Launch& launch = found->second;
+  dataplane_.start(entry.holding.id, entry.release_from(now.plant));
+  if (!flowing) return;
   launch.first_release_us = entry.release_from(now.plant);
-  dataplane_.start(entry.holding.id, *launch.first_release_us);
   // The report goes out at this poll.
   schedule(entry.holding.id, launch, now.local);
 }

@@ -42,7 +42,7 @@ class PathProbe {
   void schedule(GrantId grant, Launch& launch, Micros at_local);
   void repeat(const Entry& entry, Launch& launch, const Moment& now);
   void pass(const Entry& entry, protocol::Probe probe, const Moment& now);
-  void start(const Entry& entry, const Moment& now);
+  void start(const Entry& entry, bool flowing, const Moment& now);
 
   const GrantTable& grants_;
   dataplane::Dataplane& dataplane_;

@@ -71,11 +71,10 @@ void add_measured(Object& out, const std::vector<Delivery>& deliveries, const st
       .add("on_time", seen->on_time)
       .add("longest_gap_cycles", seen->longest_gap_cycles)
       .add("miss_rate", static_cast<double>(seen->cycles() - seen->on_time) / static_cast<double>(seen->cycles()));
-  Object(measured.key("missed"))
-      .add("jitter", seen->jitter)
-      .add("no_grant", seen->no_grant)
-      .add("host_lag", seen->host_lag)
-      .add("lost", seen->lost);
+  Object missed(measured.key("missed"));
+  for (const MissCause& cause : kMissCauses) {
+    if (cause.is_shown(*seen)) missed.add(cause.name, (*seen).*cause.count);
+  }
 }
 
 void add_rate(Object& out, const Plant& plant, const Spec& spec) {

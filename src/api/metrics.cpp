@@ -165,12 +165,9 @@ void add_delivery(Exposition& out, const Counts& reply) {
   Delivery all;
   for (const Delivery& chain : reply.deliveries) all.add(chain);
   // A gauge, since a sink's counts go when its agent restarts or forgets a retired chain.
-  out.gauge("cycles", "Cycles that the sinks have counted: on time, or missed for the cause given.")
-      .sample(all.on_time, label("outcome", "on_time"))
-      .sample(all.jitter, label("outcome", "jitter"))
-      .sample(all.no_grant, label("outcome", "no_grant"))
-      .sample(all.host_lag, label("outcome", "host_lag"))
-      .sample(all.lost, label("outcome", "lost"));
+  auto&& cycles = out.gauge("cycles", "Cycles that the sinks have counted: on time, or missed for the cause given.");
+  cycles.sample(all.on_time, label("outcome", "on_time"));
+  for (const MissCause& cause : kMissCauses) cycles.sample(all.*cause.count, label("outcome", cause.name));
   out.gauge("agents_without_counts", "Agents that did not give their counts in time.").sample(reply.unheard_agents);
 }
 

@@ -84,9 +84,13 @@ void print_measured(const json::value& measured) {
       integer_of(measured, "cycles") - integer_of(measured, "on_time"), text_of(measured, "cycles"),
       rate_text(number_of(measured, "miss_rate")));
   if (number_of(measured, "miss_rate") == 0) return;
-  say("  By cause: jitter {}, no grant {}, host lag {}, lost {}. The longest gap was {}.", text_of(missed, "jitter"),
-      text_of(missed, "no_grant"), text_of(missed, "host_lag"), text_of(missed, "lost"),
-      counted(integer_of(measured, "longest_gap_cycles"), "cycle"));
+  std::string causes;
+  for (const MissCause& cause : kMissCauses) {
+    const std::string count = text_of(missed, cause.name);
+    if (!count.empty()) causes += fmt::format("{}{} {}", causes.empty() ? "" : ", ", cause.name, count);
+  }
+  std::ranges::replace(causes, '_', ' ');
+  say("  By cause: {}. The longest gap was {}.", causes, counted(integer_of(measured, "longest_gap_cycles"), "cycle"));
 }
 
 int explain(const Arguments& arguments) {

@@ -54,8 +54,10 @@ std::vector<Delivery> deliveries_in(const Response& response) {
   for (const json::value& chain : list_of(body, "chains")) {
     const auto count = [](const json::value& in, const char* field) -> std::uint64_t { return integer_of(in, field); };
     const json::value& missed = field_of(chain, "missed");
-    all.push_back({text_of(chain, "id"), count(chain, "on_time"), count(missed, "jitter"), count(missed, "no_grant"),
-                   count(missed, "host_lag"), count(missed, "lost"), count(chain, "longest_gap_cycles")});
+    all.push_back({.id = text_of(chain, "id"),
+                   .on_time = count(chain, "on_time"),
+                   .longest_gap_cycles = count(chain, "longest_gap_cycles")});
+    for (const MissCause& cause : kMissCauses) all.back().*cause.count = count(missed, cause.name);
   }
   return all;
 }

@@ -30,7 +30,11 @@ void CycleLog::Sum::close_gap() {
                   .no_grant = gap[index_of(Fate::no_grant)],
                   .host_lag = gap[index_of(Fate::host_lag)],
                   .lost = gap[index_of(Fate::lost)],
-                  .longest_gap_cycles = gap_cycles()});
+                  .longest_gap_cycles = gap_cycles(),
+                  .absent = gap[index_of(Fate::absent)],
+                  .overran = gap[index_of(Fate::overran)],
+                  .failed = gap[index_of(Fate::failed)],
+                  .too_large = gap[index_of(Fate::too_large)]});
   gap = {};
 }
 

@@ -27,6 +27,14 @@ bool has_slot_of(const Flow& flow, const Hop& hop) {
 
 }  // namespace
 
+void Flow::restart(Micros now_plant) {
+  held.clear();
+  kept.clear();
+  for (Step& step : steps) step.served = {};
+  defect = Flow{}.defect;
+  if (next_release_us != kNever) next_release_us = protocol::first_release(grant(), now_plant);
+}
+
 void Flows::install(const protocol::Install& message, Micros loaded_local, const Moment& now) {
   Flow* flow = find(message.holding.id);
   if (flow != nullptr && (flow->removed() || !protocol::is_same_grant(flow->holding, message.holding))) {
@@ -119,8 +127,8 @@ void Flows::resolve(Flow& flow, const Moment& now) {
     if (step.node == nullptr) continue;
     step.runs = {flow.runs.insert(flow.runs.end(), hop.runs.begin(), hop.runs.end()), hop.runs.size()};
   }
-  if (flow.steps.back().node != nullptr && !std::exchange(flow.ends_here, true)) {
-    sinks_.expect(flow.holding, now.plant);
+  if (sinks_ != nullptr && flow.steps.back().node != nullptr && !std::exchange(flow.ends_here, true)) {
+    sinks_->expect(flow.holding, now.plant);
   }
 }
 
@@ -147,7 +155,7 @@ void Flows::erase(const Flow& flow) {
   std::erase(flow.siblings->flows, &flow);
   relate(*flow.siblings);
   if (flow.siblings->flows.empty()) siblings_.erase({flow.grant().chain, flow.period_us, flow.rate, flow.release_us});
-  if (flow.ends_here) sinks_.unexpect(flow.holding.generation);
+  if (flow.ends_here) sinks_->unexpect(flow.holding.generation);
   flows_.erase(GrantId{flow.holding.id});
 }
 

@@ -92,6 +92,9 @@ struct Flow {
   std::uint8_t urgency = 0;
   std::size_t place = 0;  // in Flows::all
 
+  // After a step of the clock.
+  void restart(Micros now_plant);
+
   [[nodiscard]] std::size_t hops() const { return steps.size() - 1; }
   [[nodiscard]] const Grant& grant() const { return *holding.grant; }
   [[nodiscard]] bool removed() const { return until_us != kNever; }
@@ -100,7 +103,8 @@ struct Flow {
 // The forwarding table. A removed flow stays for a while, for the frames that are still on their way.
 class Flows {
  public:
-  Flows(Fabric& fabric, Sinks& sinks) : fabric_(fabric), sinks_(sinks) {}
+  // `sinks` is null if another table counts for this one.
+  Flows(Fabric& fabric, Sinks* sinks) : fabric_(fabric), sinks_(sinks) {}
 
   // A grant that it already has keeps its frames, and takes the new spec.
   void install(const protocol::Install& message, Micros loaded_local, const Moment& now);
@@ -126,7 +130,7 @@ class Flows {
   static void relate(Siblings& siblings);
 
   Fabric& fabric_;
-  Sinks& sinks_;
+  Sinks* sinks_;
   absl::flat_hash_map<GrantId, std::unique_ptr<Flow>> flows_;  // finding one does not touch it
   std::vector<Flow*> all_;
   std::uint64_t version_ = 1;

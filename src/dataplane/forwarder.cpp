@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
-#include "dataplane/frame_slots.h"
+#include "dataplane/budget.h"
 #include "model/timers.h"
 #include "simulator/physics.h"
 
@@ -19,42 +19,9 @@ constexpr std::size_t kLineLength = 12;
 // A source that was stalled tells the sink of the cycles that it slept through, this far back.
 constexpr Micros kMaxCatchUp = 4 * kMaxLag;
 
-// What the frame adds to the load of a slot, which counts from the start of its period.
-std::int64_t added(const Flow& flow, const Frame& frame, std::int64_t slot, std::int64_t amount) {
-  SharedSlots* shared = flow.steps[frame.hop].shared;
-  if (shared == nullptr) return amount;
-  return shared->beyond_other_copies(frame.release_us / flow.period_us, static_cast<std::int32_t>(slot),
-                                     static_cast<std::int32_t>(amount));
-}
-
-bool spend_bytes(const Flow& flow, const Frame& frame, const FrameSlots& slots, std::int64_t ready, Micros slot_us) {
-  const Flow::Step& step = flow.steps[frame.hop];
-  Port& port = *step.port;
-  bool had_room = true;
-  const auto spend = [&](std::int64_t first, std::int64_t bytes, std::int64_t amount) {
-    for (std::int64_t slot = first; had_room && bytes > 0; ++slot, bytes -= amount) {
-      had_room = port.bytes.spend(slots.in_plant_time(slot), added(flow, frame, slot, std::min(bytes, amount)),
-                                  port.capacity_at(slots.in_plant_time(slot) * slot_us));
-    }
-  };
-  simulator::send(step.runs, ready, step.work, {port.link.slot_bytes, flow.frame_bytes}, spend);
-  return had_room;
-}
-
-bool spend_lane(const Flow& flow, const Frame& frame, const FrameSlots& slots, std::int64_t done) {
-  const Flow::Step& step = flow.steps[frame.hop];
-  for (std::int64_t slot = done - step.work; slot < done; ++slot) {
-    if (!step.node->lanes.spend(slots.in_plant_time(slot), added(flow, frame, slot, 1), step.node->spec.lanes))
-      return false;
-  }
-  return true;
-}
-
 void hold(Flow& flow, const std::optional<Flow::Held>& held) {
   if (held && flow.held.size() < kMaxHeld) flow.held.push_back(*held);
 }
-
-bool is_stopped(const Flow::Step& step) { return step.node == nullptr || step.node->silent; }
 
 void prefetch_parts(const Flow::Step& step) {
   if (step.node == nullptr) return;
@@ -84,13 +51,7 @@ void Forwarder::prefetch_after(std::size_t index) const {
 }
 
 void Forwarder::restart(const Moment& now) {
-  for (Flow* flow : flows_.all()) {
-    flow->held.clear();
-    flow->kept.clear();
-    for (Flow::Step& step : flow->steps) step.served = {};
-    flow->defect = Flow{}.defect;
-    if (flow->next_release_us != kNever) flow->next_release_us = protocol::first_release(flow->grant(), now.plant);
-  }
+  for (Flow* flow : flows_.all()) flow->restart(now.plant);
 }
 
 void Forwarder::tick(const Moment& now) {
@@ -191,37 +152,25 @@ void Forwarder::keep(const Flow& twin, Frame frame, const Moment& now) {
     if (fallback->grant().kept_at != frame.hop || fallback->removed()) continue;
     frame.grant = fallback->holding.id;
     if (send_on(*fallback, frame, now)) continue;
+    const Micros slot_us = fabric_.timing().slot_us;
     std::vector<Frame>& kept = fallback->kept;
     // Dropping the old ones only when the room runs out keeps the cost for each constant.
     if (kept.size() == kept.capacity())
-      std::erase_if(kept, [&](const Frame& old) { return turn_of(*fallback, old) < now.plant - kMaxLag; });
+      std::erase_if(kept, [&](const Frame& old) { return turn_of(*fallback, old, slot_us) < now.plant - kMaxLag; });
     if (kept.size() < kMaxHeld) kept.push_back(frame);
   }
 }
 
 void Forwarder::switch_over(Flow& fallback, const protocol::Defect& defect, bool avoids_far_node, const Moment& now) {
-  // Notices of one failure may come from several links.
-  protocol::Defect& known = fallback.defect;
-  if (defect.from_us > known.until_us) known = defect;
-  known.from_us = std::min(known.from_us, defect.from_us);
-  known.until_us = std::max(known.until_us, defect.until_us);
-  known.confirmed |= defect.confirmed;
-  known.ended = defect.ended;
-  fallback.urgency = ReserveArbiter::urgency_of(known, avoids_far_node);
+  learn_of(fallback, defect, avoids_far_node);
   std::erase_if(fallback.kept, [&](const Frame& frame) { return send_on(fallback, frame, now); });
-}
-
-Micros Forwarder::turn_of(const Flow& fallback, const Frame& frame) const {
-  const std::span<const Run> runs = fallback.steps[frame.hop].runs;
-  const Micros slot_us = fabric_.timing().slot_us;
-  return runs.empty() ? -kNever : FrameSlots(fallback, frame, slot_us).in_plant_time(runs.front().first) * slot_us;
 }
 
 // A frame whose turn had passed before the node could know of the defect stays where it is. The others wait for their
 // turn, by which most false alarms are over.
 bool Forwarder::send_on(Flow& fallback, Frame frame, const Moment& now) {
   const protocol::Defect& defect = fallback.defect;
-  const Micros turn_us = turn_of(fallback, frame);
+  const Micros turn_us = turn_of(fallback, frame, fabric_.timing().slot_us);
   if (turn_us < defect.from_us || (defect.ended ? frame.release_us + frame.age_us : turn_us) > defect.until_us)
     return false;
   frame.urgency = fallback.urgency;
@@ -244,17 +193,8 @@ std::optional<Flow::Held> Forwarder::arrive(const Flow& flow, Frame frame, const
   if (step.keeps) keep(flow, frame, now);
   Flow::Held held{.frame = frame};
   if (frame.fate == Fate::on_time) {
-    // A node keeps its slots by its own clock.
-    const Micros skew_us = step.node->skew_us;
-    const Micros slot_us = fabric_.timing().slot_us;
-    const FrameSlots slots(flow, frame, slot_us);
-    const std::int64_t ready = std::max<std::int64_t>(0, slots.first_from(ceil_div(arrival_us + skew_us, slot_us)));
-    const auto done = step.is_link
-                          ? simulator::send(step.runs, ready, step.work, {step.port->link.slot_bytes, flow.frame_bytes})
-                          : simulator::compute(step.runs, ready, step.work);
-    if (done) {
-      held = {slots.in_plant_time(*done) * slot_us - skew_us, frame, static_cast<std::int32_t>(ready),
-              static_cast<std::int32_t>(*done)};
+    if (const auto placed = place_in_budget(flow, frame, arrival_us, fabric_.timing().slot_us)) {
+      held = *placed;
       if (flow.is_fallback) arbiter_.claim(flow, held);
     } else {
       held.frame.fate = Fate::jitter;
@@ -289,11 +229,9 @@ std::optional<Frame> Forwarder::depart(Flow& flow, const Flow::Held& held, const
 Fate Forwarder::serve(const Flow& flow, const Flow::Held& held, const Moment& now) {
   if (lags(held.due_us, now)) return Fate::host_lag;
   if (held.due_us > flow.until_us) return Fate::no_grant;
-  const Flow::Step& step = flow.steps[held.frame.hop];
   const FrameSlots slots(flow, held.frame, fabric_.timing().slot_us);
   if (flow.is_fallback && !arbiter_.admits(flow, held, slots)) return Fate::no_grant;
-  const bool had_room = step.is_link ? spend_bytes(flow, held.frame, slots, held.ready, fabric_.timing().slot_us)
-                                     : spend_lane(flow, held.frame, slots, held.done);
+  const bool had_room = spend(flow, held, slots, fabric_.timing().slot_us).has_value();
   ++counters_.hops_served;
   return had_room ? Fate::on_time : Fate::no_grant;
 }

@@ -45,7 +45,6 @@ class Forwarder {
   void prefetch_after(std::size_t index) const;
   void release(Flow& flow, const Moment& now);
   void keep(const Flow& twin, protocol::Frame frame, const Moment& now);
-  [[nodiscard]] Micros turn_of(const Flow& fallback, const protocol::Frame& frame) const;
   bool send_on(Flow& fallback, protocol::Frame frame, const Moment& now);
   void line_up_due(Flow& flow, const Moment& now);
   void line_up(Flow& flow, const Flow::Held& held);

@@ -70,7 +70,8 @@ void SimulatedDataplane::hand_over(const Port& port, const protocol::DefectNotic
 
 void SimulatedDataplane::install(const protocol::Install& install, Micros loaded_local, const Moment& now) {
   take_in();
-  if (protocol::carries_frames(install.holding.spec->id, traffic_)) flows_.install(install, loaded_local, now);
+  const Spec& spec = *install.holding.spec;
+  if (spec.attached || protocol::carries_frames(spec.id, traffic_)) flows_.install(install, loaded_local, now);
 }
 
 void SimulatedDataplane::start(GrantId grant, Micros first_release_us) {
@@ -92,7 +93,7 @@ void SimulatedDataplane::remove(GrantId grant, Micros at_us, const Moment& now) 
 
 void SimulatedDataplane::begin_duty(const protocol::BeginDuty& begin, const Moment& now) {
   take_in();
-  if (protocol::carries_frames(begin.chain, traffic_)) sinks_.begin(begin, now.plant);
+  if (begin.attached || protocol::carries_frames(begin.chain, traffic_)) sinks_.begin(begin, now.plant);
 }
 
 void SimulatedDataplane::end_duty(const protocol::EndDuty& end) { sinks_.end(end); }

@@ -8,13 +8,14 @@
 namespace hollowmere::dataplane {
 
 // Nodes and links that exist only in this process, and frames without payload that cross them in virtual time.
-class SimulatedDataplane final : public Dataplane {
+class SimulatedDataplane : public Dataplane {
  public:
   // `traffic` is the share of chains that carry frames.
   SimulatedDataplane(std::uint64_t seed, double traffic, Listener& listener);
 
   void configure(const protocol::Slice& slice, const Moment& now) override;
   [[nodiscard]] bool is_running(NodeIndex node) const override;
+  [[nodiscard]] bool is_flowing(GrantId /*grant*/) const override { return true; }
 
   bool send(PortIndex port, protocol::KeepAlive keep_alive, const Moment& now) override;
   void send(ResourceIndex link, const protocol::Probe& probe, bool urgent, const Moment& now) override;
@@ -39,6 +40,10 @@ class SimulatedDataplane final : public Dataplane {
   void inject(const Fault& fault);
   [[nodiscard]] const Counters& counters() const override { return counters_; }
 
+ protected:
+  [[nodiscard]] Sinks& sinks() { return sinks_; }
+  [[nodiscard]] Fabric& fabric() { return fabric_; }
+
  private:
   // The record has crossed the link to this port.
   void hand_over(const Port& port, const protocol::KeepAlive& keep_alive, Micros arrived_local, const Moment& now);
@@ -52,7 +57,7 @@ class SimulatedDataplane final : public Dataplane {
   Counters counters_;
   Sinks sinks_;
   Fabric fabric_;
-  Flows flows_{fabric_, sinks_};
+  Flows flows_{fabric_, &sinks_};
   Forwarder forwarder_;
   Moment read_at_;
   Micros next_sweep_ = -kNever;

@@ -75,8 +75,9 @@ void Sinks::end(const protocol::EndDuty& message) {
 void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_us, Micros now) {
   watching_since_ = std::min(watching_since_, now);
   absl::flat_hash_map<std::string_view, const Duty*> kept;
-  for (const auto& [chain, duty] : duties) {
-    kept.emplace(chain, &duty);
+  for (const protocol::BeginDuty& begin : duties) {
+    const Duty& duty = begin.duty;
+    kept.emplace(begin.chain, &duty);
     const auto found = accounts_.find(duty.generation);
     if (found == accounts_.end() || !found->second.log) continue;
     Account& account = found->second;

@@ -252,7 +252,7 @@ void Feed::on_change(const ledger::Change& change, HostTime now) {
   const auto end = [&] {
     return protocol::EndDuty{after.id(), before->duty->generation, ledger::end_of_duty(*before, after)};
   };
-  const auto begin = [&] { return protocol::BeginDuty{after.id(), *after.duty}; };
+  const auto begin = [&] { return protocol::BeginDuty{after.id(), *after.duty, after.spec->attached}; };
   if (before->duty && (!after.duty || after.duty->generation != before->duty->generation))
     tell_hosts({&before->duty->sink, 1}, end, hold, now);
   if (after.duty) tell_hosts({&after.duty->sink, 1}, begin, hold, now);

@@ -27,7 +27,7 @@ void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& draft
     }
   }
   Draft* sink = chain.duty ? drafts[chain.duty->sink] : nullptr;
-  if (sink != nullptr) sink->table.duties.push_back({chain.id(), *chain.duty});
+  if (sink != nullptr) sink->table.duties.push_back({chain.id(), *chain.duty, chain.spec->attached});
 }
 
 std::string finish(Draft draft, const ledger::Tables& tables) {

@@ -386,10 +386,12 @@ void write_deliveries(std::string& out, std::span<const Delivery> chains) {
     put(out, R"(,"cycles":)", chain.cycles());
     put(out, R"(,"on_time":)", chain.on_time);
     put(out, R"(,"longest_gap_cycles":)", chain.longest_gap_cycles);
-    put(out, R"(,"missed":{"jitter":)", chain.jitter);
-    put(out, R"(,"no_grant":)", chain.no_grant);
-    put(out, R"(,"host_lag":)", chain.host_lag);
-    put(out, R"(,"lost":)", chain.lost);
+    const char* before = R"(,"missed":{")";
+    for (const MissCause& cause : kMissCauses) {
+      if (!cause.is_shown(chain)) continue;
+      out.append(std::exchange(before, R"(,")")).append(cause.name);
+      put(out, R"(":)", chain.*cause.count);
+    }
     out += "}}";
   });
 }

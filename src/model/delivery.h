@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <string>
 
@@ -20,21 +21,48 @@ struct Delivery {
   std::uint64_t host_lag = 0;
   std::uint64_t lost = 0;
   std::uint64_t longest_gap_cycles = 0;  // the most cycles missed in a row
+  // Only an attached chain has these: one of its programs was not there, or did not answer as it should.
+  std::uint64_t absent = 0;
+  std::uint64_t overran = 0;
+  std::uint64_t failed = 0;
+  std::uint64_t too_large = 0;
 
-  [[nodiscard]] std::uint64_t cycles() const { return on_time + jitter + no_grant + host_lag + lost; }
+  [[nodiscard]] std::uint64_t cycles() const;
   // On time in at least 99.9% of its cycles.
   [[nodiscard]] bool keeps_promise() const { return 1'000 * on_time >= 999 * cycles(); }
+  void add(const Delivery& other);
 
-  void add(const Delivery& other) {
-    on_time += other.on_time;
-    jitter += other.jitter;
-    no_grant += other.no_grant;
-    host_lag += other.host_lag;
-    lost += other.lost;
-    longest_gap_cycles = std::max(longest_gap_cycles, other.longest_gap_cycles);
-  }
-
-  TAGS(id = 1, on_time = 2, jitter = 3, no_grant = 4, host_lag = 5, lost = 6, longest_gap_cycles = 7);
+  TAGS(id = 1, on_time = 2, jitter = 3, no_grant = 4, host_lag = 5, lost = 6, longest_gap_cycles = 7, absent = 8,
+       overran = 9, failed = 10, too_large = 11);
 };
+
+struct MissCause {
+  const char* name;
+  std::uint64_t Delivery::*count;
+  bool of_program = false;  // users see it only once it has happened
+
+  [[nodiscard]] bool is_shown(const Delivery& delivery) const { return !of_program || delivery.*count > 0; }
+};
+
+inline constexpr std::array<MissCause, 8> kMissCauses{{{"jitter", &Delivery::jitter},
+                                                       {"no_grant", &Delivery::no_grant},
+                                                       {"host_lag", &Delivery::host_lag},
+                                                       {"lost", &Delivery::lost},
+                                                       {"absent", &Delivery::absent, true},
+                                                       {"overran", &Delivery::overran, true},
+                                                       {"failed", &Delivery::failed, true},
+                                                       {"too_large", &Delivery::too_large, true}}};
+
+inline std::uint64_t Delivery::cycles() const {
+  std::uint64_t all = on_time;
+  for (const MissCause& cause : kMissCauses) all += this->*cause.count;
+  return all;
+}
+
+inline void Delivery::add(const Delivery& other) {
+  on_time += other.on_time;
+  for (const MissCause& cause : kMissCauses) this->*cause.count += other.*cause.count;
+  longest_gap_cycles = std::max(longest_gap_cycles, other.longest_gap_cycles);
+}
 
 }  // namespace hollowmere

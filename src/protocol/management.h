@@ -149,7 +149,8 @@ struct Remove {
 struct BeginDuty {
   std::string chain;
   Duty duty;
-  TAGS(chain = 1, duty = 2);
+  bool attached = false;
+  TAGS(chain = 1, duty = 2, attached = 3);
 };
 
 // Periods that do not end by `until_us` were not due.

@@ -16,7 +16,7 @@ namespace hollowmere::protocol {
 inline constexpr std::size_t kMaxDatagramBytes = 1'360;
 
 // What became of one instance. Of several copies, the greatest counts.
-enum class Fate : std::uint8_t { lost, no_grant, host_lag, jitter, on_time };
+enum class Fate : std::uint8_t { lost, no_grant, host_lag, jitter, absent, overran, failed, too_large, on_time };
 
 struct Header {
   std::uint32_t version = 0;
@@ -64,7 +64,8 @@ struct Probe {
   GrantId grant = 0;
   std::uint32_t place = 0;  // in the path
   bool answer = false;
-  LinkIndex link = 0;  // that it is crossing
+  LinkIndex link = 0;    // that it is crossing
+  bool flowing = false;  // in an answer: the sink needs nothing more before the chain may be called running
   PACKED_FIELDS;
 };
 

@@ -9,11 +9,9 @@ namespace {
 constexpr std::size_t kMostRows = 200'000;
 
 Delivery greater_of(const Delivery& one, const Delivery& other) {
-  Delivery row{.id = one.id,
-               .on_time = std::max(one.on_time, other.on_time),
-               .jitter = std::max(one.jitter, other.jitter),
-               .no_grant = std::max(one.no_grant, other.no_grant),
-               .host_lag = std::max(one.host_lag, other.host_lag)};
+  Delivery row{.id = one.id, .on_time = std::max(one.on_time, other.on_time)};
+  for (const MissCause& cause : kMissCauses) row.*cause.count = std::max(one.*cause.count, other.*cause.count);
+  row.lost = 0;
   row.lost = std::max({one.cycles(), other.cycles(), row.cycles()}) - row.cycles();
   row.longest_gap_cycles =
       std::min(std::max(one.longest_gap_cycles, other.longest_gap_cycles), row.cycles() - row.on_time);

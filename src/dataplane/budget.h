@@ -1,0 +1,88 @@
+#pragma once
+
+// How one frame uses its grant's budget on one hop. Simulated and real frames follow the same rules.
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "dataplane/frame_slots.h"
+#include "dataplane/reserve_arbiter.h"
+#include "simulator/physics.h"
+
+namespace hollowmere::dataplane {
+
+inline bool is_stopped(const Flow::Step& step) { return step.node == nullptr || step.node->silent; }
+
+inline simulator::Framing framing_of(const Flow& flow, const Flow::Step& link) {
+  return {link.port->link.slot_bytes, flow.frame_bytes};
+}
+
+// The slot boundary at which a frame that is ready in that slot has passed the hop, if it still has a chance.
+inline std::optional<std::int64_t> done_from(const Flow& flow, const Flow::Step& step, std::int64_t ready) {
+  return step.is_link ? simulator::send(step.runs, ready, step.work, framing_of(flow, step))
+                      : simulator::compute(step.runs, ready, step.work);
+}
+
+// The first chance of a frame that reaches its hop at that plant time. A node keeps its slots by its own clock.
+inline std::optional<Flow::Held> place_in_budget(const Flow& flow, const protocol::Frame& frame, Micros arrival_us,
+                                                 Micros slot_us) {
+  const Flow::Step& step = flow.steps[frame.hop];
+  const Micros skew_us = step.node->skew_us;
+  const FrameSlots slots(flow, frame, slot_us);
+  const std::int64_t ready = std::max<std::int64_t>(0, slots.first_from(ceil_div(arrival_us + skew_us, slot_us)));
+  const std::optional<std::int64_t> done = done_from(flow, step, ready);
+  if (!done) return std::nullopt;
+  return Flow::Held{slots.in_plant_time(*done) * slot_us - skew_us, frame, static_cast<std::int32_t>(ready),
+                    static_cast<std::int32_t>(*done)};
+}
+
+// Takes the frame's slots from what the resource can physically carry. Returns how much that was beyond what other
+// copies of the instance have taken, or nothing if a slot was full.
+inline std::optional<std::int64_t> spend(const Flow& flow, const Flow::Held& held, const FrameSlots& slots,
+                                         Micros slot_us) {
+  const Flow::Step& step = flow.steps[held.frame.hop];
+  std::int64_t total = 0;
+  const auto added = [&](std::int64_t slot, std::int64_t amount) {
+    if (step.shared != nullptr) {
+      amount = step.shared->beyond_other_copies(held.frame.release_us / flow.period_us, static_cast<std::int32_t>(slot),
+                                                static_cast<std::int32_t>(amount));
+    }
+    total += amount;
+    return amount;
+  };
+  bool had_room = true;
+  if (step.is_link) {
+    const auto on_burst = [&](std::int64_t first, std::int64_t bytes, std::int64_t amount) {
+      for (std::int64_t slot = first; had_room && bytes > 0; ++slot, bytes -= amount) {
+        had_room = step.port->bytes.spend(slots.in_plant_time(slot), added(slot, std::min(bytes, amount)),
+                                          step.port->capacity_at(slots.in_plant_time(slot) * slot_us));
+      }
+    };
+    simulator::send(step.runs, held.ready, step.work, framing_of(flow, step), on_burst);
+  } else {
+    for (std::int64_t slot = held.done - step.work; had_room && slot < held.done; ++slot)
+      had_room = step.node->lanes.spend(slots.in_plant_time(slot), added(slot, 1), step.node->spec.lanes);
+  }
+  return had_room ? std::optional(total) : std::nullopt;
+}
+
+// When a kept frame's first chance on the fallback begins.
+inline Micros turn_of(const Flow& fallback, const protocol::Frame& frame, Micros slot_us) {
+  const std::span<const Run> runs = fallback.steps[frame.hop].runs;
+  return runs.empty() ? -kNever : FrameSlots(fallback, frame, slot_us).in_plant_time(runs.front().first) * slot_us;
+}
+
+// Notices of one failure may come from several links.
+inline void learn_of(Flow& fallback, const protocol::Defect& defect, bool avoids_far_node) {
+  protocol::Defect& known = fallback.defect;
+  if (defect.from_us > known.until_us) known = defect;
+  known.from_us = std::min(known.from_us, defect.from_us);
+  known.until_us = std::max(known.until_us, defect.until_us);
+  known.confirmed |= defect.confirmed;
+  known.ended = defect.ended;
+  fallback.urgency = ReserveArbiter::urgency_of(known, avoids_far_node);
+}
+
+}  // namespace hollowmere::dataplane
