@@ -61,11 +61,11 @@ class Controller::Parts final : private admission::Context {
     repairs.reset(*standing.ledger);
   }
 
-  void on_entry(const replica::Entry& logged) {
+  void on_entry(const replica::Entry& logged, std::optional<LogEntry> decoded) {
     if (std::exchange(standing.applied_term, logged.term) != logged.term) proposer.on_term(logged.term);
     standing.applied = logged.index;
     if (!logged.data->empty()) {
-      std::shared_ptr<const LogEntry> entry = proposer.read(logged.data);
+      std::shared_ptr<const LogEntry> entry = proposer.read(logged.data, std::move(decoded));
       standing.ledger->advance(entry->plant_us, entry->wall_us);
       spread_changes();
       for (const Batch& batch : entry->batches) apply(batch);
@@ -80,7 +80,7 @@ class Controller::Parts final : private admission::Context {
 
   void on_gossip(replica::Member from, Gossip gossip) {
     std::visit(
-        Overloaded{[&](const Proposal& proposal) { proposer.on_proposal(proposal); },
+        Overloaded{[&](Proposal& proposal) { proposer.on_proposal(std::move(proposal)); },
                    [&](FeatureOffer offer) { features.on_offer(from, offer, standing.now); },
                    [&](health::PeerMessage& message) { monitor.on_peer(situation(), from, std::move(message)); },
                    [&](const delivery::Message& message) { deliveries.on_message(from, message, standing.tables()); }},
@@ -151,8 +151,7 @@ class Controller::Parts final : private admission::Context {
                    },
                    [this](std::uint64_t boot, const std::vector<NodeIndex>& nodes, protocol::Tallies tallies) {
                      deliveries.on_tallies(boot, nodes, std::move(tallies), standing.plant_now());
-                   }},
-                  Duration(settings.least_hold_us)};
+                   }}};
   admission::Admissions admissions{*this, proposer, pool, settings.self, settings.members};
   Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
   repair::Service repairs{proposer, pool};
@@ -211,9 +210,7 @@ class Controller::Parts final : private admission::Context {
     for (auto& [peer, message] : health.to_peers) send(peer, std::move(message));
     out_.verdicts = std::move(health.verdicts);
     out_.hurry = health.hurry;
-    feed::Feed::Output fed = feed.take_output(host_time(standing.now));
-    out_.to_agents = std::move(fed.frames);
-    out_.close = std::move(fed.close);
+    out_.to_agents = feed.take_orders();
   }
 
   void answer_reads(std::vector<Reads::Read>&& ready) {
@@ -282,7 +279,7 @@ class Controller::Parts final : private admission::Context {
       admissions.on_change(change.after);
       outages_.on_change(change);
       out_.events.push_back(change.after);
-      feed.on_change(change, host_time(standing.now));
+      feed.on_change(std::move(change));
     }
   }
 
@@ -323,24 +320,18 @@ Controller::Controller(const Settings& settings, delivery::Checkpoint notes)
 
 Controller::~Controller() = default;
 
-void Controller::on_notice(const replica::Notice& notice, Micros now) {
+void Controller::on_notice(const replica::Notice& notice, Micros now, std::optional<LogEntry> decoded) {
   parts_->standing.now = now;
-  std::visit(Overloaded{[&](const replica::Entry& entry) { parts_->on_entry(entry); },
+  std::visit(Overloaded{[&](const replica::Entry& entry) { parts_->on_entry(entry, std::move(decoded)); },
                         [&](const replica::Snapshot& snapshot) { parts_->on_snapshot(snapshot); },
                         [&](const replica::Role& role) { parts_->on_role(role); }},
              notice);
 }
 
-void Controller::on_peer(replica::Member from, std::string_view bytes, Micros now) {
+void Controller::on_peer(replica::Member from, Envelope envelope, Micros now) {
   Standing& standing = parts_->standing;
   standing.now = now;
   if (!standing.ledger || from >= parts_->settings.members) return;
-  Envelope envelope;
-  try {
-    envelope = decode<Envelope>(bytes);
-  } catch (const DecodeError&) {
-    return;
-  }
   if (envelope.epoch == standing.tables().epoch) parts_->on_gossip(from, std::move(envelope.gossip));
 }
 

@@ -18,7 +18,6 @@ struct Settings {
   std::size_t remembered = ledger::kRemembered;  // the same on every member
   std::size_t snapshot_bytes = 48 << 20;         // of log between snapshots
   std::size_t snapshot_entries = 100'000;
-  Micros least_hold_us = 0;  // lets a small plant's agents be fed as in a flood
 };
 
 // One controller's logic, without I/O. Feed it whatever has happened, then poll it. `now` is the host's monotonic
@@ -28,9 +27,9 @@ class Controller {
   explicit Controller(const Settings& settings, delivery::Checkpoint notes = {});
   ~Controller();
 
-  void on_notice(const replica::Notice& notice, Micros now);
-  // Bytes that cannot be decoded are dropped.
-  void on_peer(replica::Member from, std::string_view bytes, Micros now);
+  // The host may have decoded an entry already, by decode_entry with this controller's boot number.
+  void on_notice(const replica::Notice& notice, Micros now, std::optional<LogEntry> decoded = std::nullopt);
+  void on_peer(replica::Member from, Envelope envelope, Micros now);
   // Every request gets exactly one reply.
   void on_request(RequestId id, Request request, Micros now);
   // One frame. A session begins with its first frame; one that makes no sense is closed.

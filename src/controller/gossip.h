@@ -17,7 +17,8 @@ namespace hollowmere::controller {
 // To the leader of `term`, and to no later one.
 struct Proposal {
   replica::Term term = 0;
-  std::string batch;  // encoded, so that the leader can append it as it is
+  std::string batch;        // encoded, so that the leader can append it as it is
+  Unstored<Batch> decoded;  // set by read_envelope
   TAGS(term = 1, batch = 2);
 };
 
@@ -28,5 +29,8 @@ struct Envelope {
   Gossip gossip;
   TAGS(epoch = 1, gossip = 2);
 };
+
+// Nothing if the bytes cannot be decoded. Any thread may do this.
+std::optional<Envelope> read_envelope(std::string_view bytes);
 
 }  // namespace hollowmere::controller

@@ -18,6 +18,13 @@ struct EncodedEntry {
   TAGS(plant_us = 1, batches = 2, wall_us = 3);
 };
 
+// A Batch without its commands.
+struct BatchHead {
+  std::uint64_t origin = 0;
+  std::uint64_t sequence = 0;
+  TAGS(origin = 1, sequence = 2);
+};
+
 template <class Entry>
 std::string encode_marked(const Entry& entry) {
   std::string bytes(kTaggedEntry);
@@ -35,20 +42,17 @@ std::string encode_entry(Micros plant_us, Micros wall_us, std::string_view batch
   return encode_marked(entry);
 }
 
-LogEntry decode_entry(std::string_view bytes) {
-  return decode_entry(bytes, [](std::string_view /*fields*/) { return std::optional<Batch>(); });
-}
-
-LogEntry decode_entry(std::string_view bytes, absl::FunctionRef<std::optional<Batch>(std::string_view)> recall) {
+LogEntry decode_entry(std::string_view bytes, std::optional<std::uint64_t> own) {
   if (!bytes.starts_with(kTaggedEntry)) throw DecodeError("an entry of the log has an unknown form");
   try {
     const auto encoded = decode<EncodedEntry>(bytes.substr(kTaggedEntry.size()));
     LogEntry entry{.plant_us = encoded.plant_us, .wall_us = encoded.wall_us};
     entry.batches.reserve(encoded.batches.size());
     for (const std::string_view fields : encoded.batches) {
-      std::optional<Batch> known = recall(fields);
       // A message by itself is its length and its fields, just as a text is.
-      entry.batches.push_back(known ? std::move(*known) : decode<Batch>(encode(fields)));
+      const std::string batch = encode(fields);
+      const auto head = decode<BatchHead>(batch);
+      entry.batches.push_back(head.origin == own ? Batch{head.origin, head.sequence} : decode<Batch>(batch));
     }
     return entry;
   } catch (const DecodeError& error) {

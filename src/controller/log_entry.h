@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -30,10 +29,8 @@ struct LogEntry {
 std::string encode_entry(const LogEntry& entry);
 // The same, from the encodings of its batches, one after another.
 std::string encode_entry(Micros plant_us, Micros wall_us, std::string_view batches);
-// Throws DecodeError.
-LogEntry decode_entry(std::string_view bytes);
-// The same, but it first asks `recall` for each batch, by the batch's fields as they are encoded.
-LogEntry decode_entry(std::string_view bytes, absl::FunctionRef<std::optional<Batch>(std::string_view)> recall);
+// Throws DecodeError. The batches from the origin `own` come without their commands, which their proposer still has.
+LogEntry decode_entry(std::string_view bytes, std::optional<std::uint64_t> own = std::nullopt);
 
 // Applies a stored entry to a ledger, for a tool that reads a stopped controller's directory.
 void apply_entry(ledger::Ledger& ledger, std::string_view bytes);

@@ -8,6 +8,7 @@
 
 #include "controller/gossip.h"
 #include "controller/request.h"
+#include "feed/outlet.h"
 #include "health/verdict_log.h"
 #include "planning/worker.h"
 
@@ -15,7 +16,7 @@ namespace hollowmere::controller {
 
 // The shell numbers requests and agents' connections, and never uses a number twice.
 using admission::RequestId;
-using SessionId = std::uint64_t;
+using feed::SessionId;
 
 // What the controller wants done.
 struct Outbox {
@@ -31,8 +32,7 @@ struct Outbox {
   std::optional<Submit> submit;                                   // to the replica
   bool hurry = false;                                             // for Replica::hurry: chains are out
   std::vector<std::pair<replica::Member, std::string>> to_peers;  // may be lost, repeated or reordered
-  std::vector<std::pair<SessionId, std::string>> to_agents;       // in order, or the session must be closed
-  std::vector<SessionId> close;                                   // after their last bytes are sent
+  feed::Orders to_agents;                                         // for every feed::Outlet, in order
   std::vector<std::vector<planning::Task>> tasks;                 // for each worker; may be empty
   // For watchers, before any reply goes out: a restart drops the kept history, and the events follow that revision.
   std::optional<Revision> history_restart;

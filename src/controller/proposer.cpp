@@ -41,13 +41,8 @@ bool Proposer::admits(replica::Term term, const Batch& batch) {
   return true;
 }
 
-void Proposer::on_proposal(const Proposal& proposal) {
-  Batch batch;
-  try {
-    batch = decode<Batch>(proposal.batch);
-  } catch (const DecodeError&) {
-    return;
-  }
+void Proposer::on_proposal(Proposal proposal) {
+  Batch& batch = proposal.decoded.value;
   if (!admits(proposal.term, batch)) return;
   Flight& flight = flights_.emplace_back(Flight{batch.origin, batch.sequence, proposal.term});
   for (const ledger::Command& command : batch.commands)
@@ -68,9 +63,8 @@ void Proposer::send_batch() {
   Batch batch{open_.origin, open_.sequence, std::exchange(commands_, {})};
   commands_.reserve(batch.commands.size());
   if (!standing_.leading()) {
-    open_.sent = encode(batch);
+    send_(*standing_.role.leader, Proposal{open_.term, encode(batch)});
     open_.commands = std::move(batch.commands);
-    send_(*standing_.role.leader, Proposal{open_.term, open_.sent});
   } else if (admits(open_.term, batch)) {
     Encoder(encoded_).put(batch);
     entry_.push_back(std::move(batch));
@@ -94,22 +88,25 @@ std::optional<Outbox::Submit> Proposer::flush() {
   return Outbox::Submit{entry_term_, std::move(bytes)};
 }
 
-std::shared_ptr<const LogEntry> Proposer::read(const replica::Bytes& bytes) {
+std::shared_ptr<const LogEntry> Proposer::read(const replica::Bytes& bytes, std::optional<LogEntry> decoded) {
   while (!submitted_.empty()) {
     auto [encoded, entry] = std::move(submitted_.front());
     submitted_.pop_front();
     if (encoded == bytes) return std::move(entry);
   }
-  return std::make_shared<const LogEntry>(decode_entry(*bytes, [this](auto fields) { return recall(fields); }));
+  LogEntry entry = decoded ? std::move(*decoded) : decode_entry(*bytes, boot_);
+  const bool is_whole =
+      std::ranges::all_of(entry.batches, [&](Batch& one) { return one.origin != boot_ || recall(one); });
+  return std::make_shared<const LogEntry>(is_whole ? std::move(entry) : decode_entry(*bytes));
 }
 
-std::optional<Batch> Proposer::recall(std::string_view fields) {
+bool Proposer::recall(Batch& batch) {
   for (Flight& flight : flights_) {
-    if (flight.sent.empty() || decode<std::string_view>(flight.sent) != fields) continue;
-    flight.sent.clear();
-    return Batch{flight.origin, flight.sequence, std::move(flight.commands)};
+    if (flight.sequence != batch.sequence || !flight.commands) continue;
+    batch.commands = *std::exchange(flight.commands, {});
+    return true;
   }
-  return std::nullopt;
+  return false;
 }
 
 Proposer::Flight Proposer::take_first() {

@@ -38,12 +38,12 @@ class Proposer final : public ledger::CommandLog {
   // How many commands of its own did not reach the log.
   [[nodiscard]] std::uint64_t lost() const { return lost_; }
 
-  void on_proposal(const Proposal& proposal);
+  void on_proposal(Proposal proposal);
   // Sends what has been proposed. The leader gets one entry to append.
   [[nodiscard]] std::optional<Outbox::Submit> flush();
 
   // The content of the next committed entry. What this controller has encoded itself is not decoded again.
-  std::shared_ptr<const LogEntry> read(const replica::Bytes& bytes);
+  std::shared_ptr<const LogEntry> read(const replica::Bytes& bytes, std::optional<LogEntry> decoded);
 
   // For each batch in the log, just before it is applied.
   [[nodiscard]] Callbacks take_callbacks(const Batch& batch);
@@ -56,12 +56,11 @@ class Proposer final : public ledger::CommandLog {
     std::uint64_t sequence = 0;
     replica::Term term = 0;
     Callbacks callbacks;
-    std::string sent;                       // the batch, if it went to another leader
-    std::vector<ledger::Command> commands;  // of that batch
+    std::optional<std::vector<ledger::Command>> commands;  // if they went to another leader
   };
 
   void send_batch();
-  std::optional<Batch> recall(std::string_view fields);
+  [[nodiscard]] bool recall(Batch& batch);
   Flight take_first();
   void give_up(Flight flight, CommitResult::Kind kind);
   bool admits(replica::Term term, const Batch& batch);

@@ -1,14 +1,11 @@
 #include "feed/feed.h"
 
-#include <absl/container/inlined_vector.h>
 #include <fmt/core.h>
 #include <algorithm>
 
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "feed/welcome.h"
-#include "ledger/lifecycle.h"
-#include "model/chain_diff.h"
 #include "model/timers.h"
 #include "protocol/agent_view.h"
 
@@ -177,6 +174,7 @@ void Feed::join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
     }
     session.fed = true;
     ++subscribers_;
+    orders_.emplace_back(order::Attach{id, session.hosted});
     nodes += session.hosted.size();
     joined.push_back(id);
   }
@@ -188,74 +186,13 @@ void Feed::join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
     joiners.push_back({session.hosted, has_counted ? counts_.informed_until(session.hello.boot) : kNever});
     tell(session, protocol::Welcome{session.subscription->number, {std::nullopt, micros(plant_now)}});
   }
-  const std::vector<std::string> tables = welcome(ledger, joiners, counts_);
-  for (std::size_t index = 0; index < joined.size(); ++index) outgoing(sessions_.at(joined[index])) += tables[index];
+  std::vector<std::string> tables = welcome(ledger, joiners, counts_);
+  for (std::size_t index = 0; index < joined.size(); ++index)
+    orders_.emplace_back(order::Tell{joined[index], std::move(tables[index])});
 }
 
-// The message waits for at most `hold`, or with none until the next one, and goes sooner if a later one does.
-template <class Make>
-void Feed::tell_hosts(std::span<const NodeIndex> nodes, Make make, std::optional<Duration> hold, HostTime now) {
-  absl::InlinedVector<Session*, 16> told;
-  for (const NodeIndex node : nodes) {
-    Session* session = owners_[node];
-    if (session != nullptr && std::ranges::find(told, session) == told.end()) told.push_back(session);
-  }
-  if (told.empty()) return;
-  message_.clear();
-  Encoder(message_).put(protocol::ToAgent(make()));
-  for (Session* session : told) {
-    (hold == Duration::zero() ? outgoing(*session) : session->out) += message_;
-    if (hold > Duration::zero() && !session->held_until)
-      held_.emplace_back(session->held_until.emplace(now + *hold), session->id);
-  }
-}
-
-void Feed::on_change(const ledger::Change& change, HostTime now) {
-  if (subscribers_ == 0) return;
-  const ChainPtr& before = change.before;
-  const Chain& after = *change.after;
-  const bool rescue = after.state == State::displaced;
-  const bool was_out = before && before->state == State::displaced;
-  const Duration usual_hold = std::max(least_hold_, Duration(flood_.hold(subscribers_, micros(now))));
-  const Duration hold = rescue || was_out ? Duration::zero() : usual_hold;
-  const auto install = [&](const Holding& holding) {
-    const std::vector<NodeIndex> path = protocol::path_of(*plant_, *holding.grant);
-    const bool in_flood = micros(hold) >= FloodGauge::kLongHold;
-    tell_hosts(
-        path,
-        [&] {
-          return protocol::Install{holding, path, after.changed_us, rescue, in_flood};
-        },
-        hold, now);
-  };
-  // What is freed goes first, since what is added may take its slots.
-  for_each_only_in(before, change.after, [&](const Holding& holding) {
-    // A grant that has drained carries nothing, so that news is not worth waking an agent: it goes with the next.
-    const bool drained = holding.phase == Phase::draining && ledger::drained_at(holding) <= after.changed_us;
-    const auto remove = [&] { return protocol::Remove{holding.id, after.changed_us}; };
-    tell_hosts(protocol::path_of(*plant_, *holding.grant), remove, drained ? std::nullopt : std::optional(hold), now);
-  });
-  for_each_only_in(change.after, before, [&](const Holding& holding) {
-    install(holding);
-    if (!rescue) flood_.count_grant(micros(now));
-  });
-  if (!before) return;
-  for (const Holding& holding : after.grants) {
-    const auto was = std::ranges::find(before->grants, holding.id, &Holding::id);
-    if (was == before->grants.end()) continue;
-    if (was->spec != holding.spec) install(holding);
-    if (was->phase == holding.phase) continue;
-    const auto update = [&] { return protocol::Update{holding.id, holding.phase, holding.start_us, holding.stop_us}; };
-    tell_hosts(std::array{holding.spec->source, holding.spec->sink}, update, hold, now);
-  }
-  if (before->duty == after.duty) return;
-  const auto end = [&] {
-    return protocol::EndDuty{after.id(), before->duty->generation, ledger::end_of_duty(*before, after)};
-  };
-  const auto begin = [&] { return protocol::BeginDuty{after.id(), *after.duty, after.spec->attached}; };
-  if (before->duty && (!after.duty || after.duty->generation != before->duty->generation))
-    tell_hosts({&before->duty->sink, 1}, end, hold, now);
-  if (after.duty) tell_hosts({&after.duty->sink, 1}, begin, hold, now);
+void Feed::on_change(ledger::Change change) {
+  if (subscribers_ > 0) orders_.emplace_back(std::move(change));
 }
 
 void Feed::on_registered(const std::vector<NodeIndex>& nodes) {
@@ -280,6 +217,7 @@ void Feed::start_over(const ledger::Tables& tables) {
   }
   for (const SessionId id : leaving) close(id);
   owners_.assign(plant_->nodes().size(), nullptr);
+  orders_.emplace_back(plant_);
   next_join_ = kLongAgo;
 }
 
@@ -294,58 +232,28 @@ bool Feed::has_devices(const Session& session) const {
                              [&](NodeIndex node) { return plant_->nodes()[node].kind == NodeKind::device; });
 }
 
-Feed::Output Feed::take_output(HostTime now) {
-  for (const SessionId id : unsent_) {
-    const auto found = sessions_.find(id);
-    if (found != sessions_.end()) release(found->second);
-  }
-  unsent_.clear();
-  for (; !held_.empty() && held_.front().first <= now; held_.pop_front()) {
-    const auto found = sessions_.find(held_.front().second);
-    if (found != sessions_.end() && found->second.held_until == held_.front().first) release(found->second);
-  }
-  return std::exchange(out_, {});
-}
-
-HostTime Feed::next_work() const {
-  return std::min(held_.empty() ? host_time(kNever) : held_.front().first,
-                  joining_.empty() ? host_time(kNever) : next_join_);
-}
-
-void Feed::release(Session& session) {
-  session.unsent = false;
-  session.held_until.reset();
-  out_.frames.emplace_back(session.id, std::exchange(session.out, {}));
-}
-
-void Feed::on_closed(SessionId id) {
-  const auto found = sessions_.find(id);
-  if (found == sessions_.end()) return;
-  stop_feeding(found->second);
-  sessions_.erase(found);
-}
-
 void Feed::reject(SessionId id, std::string why) {
-  out_.frames.emplace_back(id, encode(protocol::ToAgent(protocol::Rejected{std::move(why)})));
+  orders_.emplace_back(order::Tell{id, encode(protocol::ToAgent(protocol::Rejected{std::move(why)}))});
   close(id);
 }
 
 void Feed::close(SessionId id) {
-  out_.close.push_back(id);
-  on_closed(id);
+  if (const auto found = sessions_.find(id); found != sessions_.end()) {
+    stop_feeding(found->second);
+    sessions_.erase(found);
+  }
+  orders_.emplace_back(order::Close{id});
 }
 
 void Feed::stop_feeding(Session& session) {
   if (!std::exchange(session.fed, false)) return;
   for (const NodeIndex node : session.hosted) owners_[node] = nullptr;
   --subscribers_;
+  orders_.emplace_back(order::Detach{session.id});
 }
 
-std::string& Feed::outgoing(Session& session) {
-  if (!std::exchange(session.unsent, true)) unsent_.push_back(session.id);
-  return session.out;
+void Feed::tell(const Session& session, const protocol::ToAgent& message) {
+  orders_.emplace_back(order::Tell{session.id, encode(message)});
 }
-
-void Feed::tell(Session& session, const protocol::ToAgent& message) { Encoder(outgoing(session)).put(message); }
 
 }  // namespace hollowmere::feed

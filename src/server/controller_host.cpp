@@ -11,6 +11,10 @@
 namespace hollowmere::server {
 namespace {
 
+// Less than this is not worth waking another thread for.
+constexpr std::size_t kFewBytes = 4 << 10;
+constexpr std::size_t kFewReplies = 4;
+
 delivery::Checkpoint notes_in(const replica::Store& store) {
   const std::optional<std::string> bytes = store.read_notes();
   return bytes ? decode<delivery::Checkpoint>(*bytes) : delivery::Checkpoint{};
@@ -24,17 +28,22 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
       cuts_(membership.addresses.size()),
       replica_(directory, membership, cuts_),
       peers_(thread_.loop(), net::Channel::control, membership, cuts_,
-             [this](replica::Member from, std::string_view bytes) { core_.on_peer(from, bytes, monotonic_now()); }),
+             [this](replica::Member from, std::string_view bytes) { read(from, bytes); }),
       sessions_(threads.agents, cuts_, thread_.loop(), [this](const Sessions::Arrival& arrival) { hear(arrival); }),
+      self_(membership.self),
+      boot_(net::random_number()),
       core_({.self = membership.self,
              .members = static_cast<std::uint32_t>(membership.addresses.size()),
-             .boot = net::random_number(),
+             .boot = boot_,
              .workers = threads.planners},
             notes_in(replica_.idle_store())) {}
 
 ControllerHost::~ControllerHost() {
   replica_.stop();
+  entry_reader_.stop();
   thread_.stop();
+  proposal_reader_.stop();
+  courier_.stop();
   sessions_.stop();
   planners_.stop();
   sweeper_.stop();
@@ -48,14 +57,37 @@ ControllerHost::~ControllerHost() {
 void ControllerHost::start(const OnFatal& on_fatal) {
   planners_.start(on_fatal);
   sweeper_.start("sweeper", on_fatal);
+  entry_reader_.start("reader", on_fatal);
+  proposal_reader_.start("reader", on_fatal);
+  courier_.start("courier", on_fatal);
   sessions_.start(on_fatal);
   thread_.start("controller", on_fatal, [this] { return round(); });
-  replica_.start([this](std::vector<replica::Notice> notices) { apply(std::move(notices)); }, on_fatal);
+  replica_.start([this](std::vector<replica::Notice> notices) { read(std::move(notices)); }, on_fatal);
 }
 
-void ControllerHost::apply(std::vector<replica::Notice> notices) {
-  thread_.post([this, notices = std::move(notices)] {
-    for (const replica::Notice& notice : notices) core_.on_notice(notice, monotonic_now());
+// A leader has its entries decoded already.
+void ControllerHost::read(std::vector<replica::Notice> notices) {
+  for (replica::Notice& notice : notices) {
+    if (const auto* role = std::get_if<replica::Role>(&notice)) leading_ = role->leader == self_;
+    const auto* entry = std::get_if<replica::Entry>(&notice);
+    const replica::Bytes bytes =
+        entry != nullptr && !leading_ && entry->data->size() >= kFewBytes ? entry->data : nullptr;
+    entry_reader_.run(!bytes, [this, bytes, notice = std::move(notice)] {
+      auto decoded = bytes ? std::optional(controller::decode_entry(*bytes, boot_)) : std::nullopt;
+      thread_.post([this, notice, decoded = std::move(decoded)]() mutable {
+        core_.on_notice(notice, monotonic_now(), std::move(decoded));
+      });
+    });
+  }
+}
+
+void ControllerHost::read(replica::Member from, std::string_view bytes) {
+  proposal_reader_.run(bytes.size() < kFewBytes, [this, from, bytes = std::string(bytes)] {
+    std::optional<controller::Envelope> envelope = controller::read_envelope(bytes);
+    if (!envelope) return;
+    thread_.post([this, from, envelope = std::move(*envelope)]() mutable {
+      core_.on_peer(from, std::move(envelope), monotonic_now());
+    });
   });
 }
 
@@ -107,7 +139,7 @@ Micros ControllerHost::round() {
   if (outbox.compact) take_snapshot(*std::exchange(outbox.compact, {}));
   planners_.give(std::move(outbox.tasks));
   publish(outbox);
-  sessions_.send(std::move(outbox.to_agents), outbox.close);
+  sessions_.send(std::move(outbox.to_agents));
   sweep(outbox);
   return std::min(core_.next_poll(), peers_.redial(monotonic_now()));
 }
@@ -145,14 +177,24 @@ void ControllerHost::publish(controller::Outbox& outbox) {
     access_ = ledger->tables().access;
   }
   const bool news = outbox.history_restart || !outbox.events.empty();
-  if (outbox.history_restart) history_.restart(*outbox.history_restart, outbox.garbage);
-  if (news) history_.append(std::move(outbox.events), outbox.garbage);
-  for (auto& [request, reply] : outbox.replies) {
+  if (!news && outbox.replies.empty()) return;
+  std::vector<Done> waiters;
+  waiters.reserve(outbox.replies.size());
+  for (const auto& [request, reply] : outbox.replies) {
     auto waiter = waiting_.extract(request);
     CHECK(waiter);
-    waiter.mapped()(std::move(reply));
+    waiters.push_back(std::move(waiter.mapped()));
   }
-  if (news) wake_watchers_();
+  const bool is_small = waiters.size() <= kFewReplies;
+  courier_.run(is_small, [this, news, restart = outbox.history_restart, events = std::move(outbox.events),
+                          replies = std::move(outbox.replies), waiters = std::move(waiters)]() mutable {
+    History::Garbage garbage;
+    if (restart) history_.restart(*restart, garbage);
+    if (news) history_.append(std::move(events), garbage);
+    for (std::size_t index = 0; index < waiters.size(); ++index) waiters[index](std::move(replies[index].second));
+    if (news) wake_watchers_();
+    if (!garbage.empty()) sweeper_.post([garbage = std::move(garbage)] {});
+  });
 }
 
 // A view keeps old statuses alive, so no second one waits for a slow disk.

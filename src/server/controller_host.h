@@ -7,6 +7,7 @@
 #include "controller/controller.h"
 #include "server/history.h"
 #include "server/planner_threads.h"
+#include "server/relay.h"
 #include "server/replica_host.h"
 #include "server/service.h"
 #include "server/sessions.h"
@@ -47,7 +48,8 @@ class ControllerHost final : public Service {
     Done done;
   };
 
-  void apply(std::vector<replica::Notice> notices);
+  void read(std::vector<replica::Notice> notices);
+  void read(replica::Member from, std::string_view bytes);
   Micros round();
   void take_calls(Micros now);
   void publish(controller::Outbox& outbox);
@@ -57,6 +59,9 @@ class ControllerHost final : public Service {
 
   LoopThread thread_;
   LoopThread sweeper_;
+  Relay entry_reader_;     // decodes for the replica's thread
+  Relay proposal_reader_;  // and for the controller's
+  Relay courier_;          // passes on events and replies
   PlannerThreads planners_;
   Cuts cuts_;
   ReplicaHost replica_;
@@ -64,6 +69,10 @@ class ControllerHost final : public Service {
   Sessions sessions_;
   History history_{ledger::kRemembered};
   std::function<void()> wake_watchers_ = [] {};
+
+  const replica::Member self_;
+  const std::uint64_t boot_;
+  bool leading_ = false;  // for the replica's thread alone
 
   // For the controller's thread alone.
   controller::Controller core_;

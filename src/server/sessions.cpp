@@ -38,13 +38,8 @@ std::optional<std::string> trespass(const net::Identity& agent, std::string_view
 
 class Sessions::Shard {
  public:
-  struct Departures {
-    std::vector<std::pair<SessionId, std::string>> frames;
-    std::vector<SessionId> close;
-  };
-
-  Shard(const Cuts& cuts, net::Loop& consumer, OnArrival on_arrival)
-      : cuts_(cuts), consumer_(consumer), on_arrival_(std::move(on_arrival)) {}
+  Shard(feed::Outlet outlet, const Cuts& cuts, net::Loop& consumer, OnArrival on_arrival)
+      : outlet_(std::move(outlet)), cuts_(cuts), consumer_(consumer), on_arrival_(std::move(on_arrival)) {}
 
   net::Handlers adopt(SessionId session, const net::ConnectionPtr& connection) {
     connections_[session] = connection;
@@ -52,31 +47,34 @@ class Sessions::Shard {
             .on_close = [this, session](const std::string&) { end(session); }};
   }
 
-  void send(const Departures& departures) {
-    for (const auto& [session, frame] : departures.frames) {
-      const auto found = connections_.find(session);
-      if (found != connections_.end() && passes(session)) found->second->send(frame);
-    }
-    for (const SessionId session : departures.close) end(session);
-  }
+  void take(const feed::Orders& orders) { outlet_.take(orders, host_time(monotonic_now())); }
 
   Micros round() {
+    send(outlet_.take_output(host_time(monotonic_now())));
     if (!cuts_.agents()) {
       for (const SessionId session : std::exchange(broken_, {})) end(session);
     }
-    if (arrivals_.empty()) return kNever;
+    if (arrivals_.empty()) return micros(outlet_.next_due());
     consumer_.post([this, arrivals = std::exchange(arrivals_, {})] {
       for (const Arrival& arrival : arrivals) {
         on_arrival_(arrival);
         if (arrival.frame) unread_bytes_ -= arrival.frame->size();
       }
     });
-    return kNever;
+    return micros(outlet_.next_due());
   }
 
   LoopThread thread;
 
  private:
+  void send(const feed::Outlet::Output& output) {
+    for (const auto& [session, frame] : output.frames) {
+      const auto found = connections_.find(session);
+      if (found != connections_.end() && passes(session)) found->second->send(frame);
+    }
+    for (const SessionId session : output.close) end(session);
+  }
+
   void hear(SessionId session, std::string_view frame) {
     if (!passes(session)) return;
     net::Connection& connection = *connections_.at(session);
@@ -102,6 +100,7 @@ class Sessions::Shard {
     return !broken_.contains(session);
   }
 
+  feed::Outlet outlet_;
   const Cuts& cuts_;
   net::Loop& consumer_;
   OnArrival on_arrival_;
@@ -112,7 +111,10 @@ class Sessions::Shard {
 };
 
 Sessions::Sessions(std::size_t threads, const Cuts& cuts, net::Loop& consumer, const OnArrival& on_arrival) {
-  while (shards_.size() < threads) shards_.push_back(std::make_unique<Shard>(cuts, consumer, on_arrival));
+  for (std::size_t index = 0; index < threads; ++index) {
+    const auto serves = [=](SessionId session) { return session % threads == index; };
+    shards_.push_back(std::make_unique<Shard>(feed::Outlet(serves), cuts, consumer, on_arrival));
+  }
 }
 
 Sessions::~Sessions() { stop(); }
@@ -131,14 +133,16 @@ net::Route Sessions::route() {
   return {&shard.thread.loop(), {}, [&shard, session](const auto& opened) { return shard.adopt(session, opened); }};
 }
 
-void Sessions::send(std::vector<std::pair<SessionId, std::string>> frames, const std::vector<SessionId>& close) {
-  if (frames.empty() && close.empty()) return;
-  std::vector<Shard::Departures> by_shard(shards_.size());
-  for (auto& frame : frames) by_shard[frame.first % shards_.size()].frames.push_back(std::move(frame));
-  for (const SessionId session : close) by_shard[session % shards_.size()].close.push_back(session);
-  for (std::size_t i = 0; i < shards_.size(); ++i) {
-    if (by_shard[i].frames.empty() && by_shard[i].close.empty()) continue;
-    shards_[i]->thread.post([&shard = *shards_[i], departures = std::move(by_shard[i])] { shard.send(departures); });
+void Sessions::send(feed::Orders orders) {
+  if (orders.empty()) return;
+  const auto shared = std::make_shared<const feed::Orders>(std::move(orders));
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    const auto concerns_it = [&](const feed::Order& order) {
+      const auto* tell = std::get_if<feed::order::Tell>(&order);
+      return tell == nullptr || tell->session % shards_.size() == index;
+    };
+    Shard& shard = *shards_[index];
+    if (std::ranges::any_of(*shared, concerns_it)) shard.thread.post([&shard, shared] { shard.take(*shared); });
   }
 }
 

@@ -31,8 +31,7 @@ class Sessions {
 
   // These are safe from any thread.
   [[nodiscard]] net::Route route();
-  void send(std::vector<std::pair<controller::SessionId, std::string>> frames,
-            const std::vector<controller::SessionId>& close);
+  void send(feed::Orders orders);
   void cuts_changed();
 
  private:

@@ -21,8 +21,8 @@ class Controllers : public ::testing::Test {
     const auto seed =
         std::make_shared<const std::string>(ledger::encode_tables(ledger::genesis(small_plant(), 1, true)));
     for (replica::Member member = 0; member < 3; ++member) {
-      members.push_back(std::make_unique<Controller>(
-          Settings{.self = member, .boot = member + 1, .max_waiting = 8, .least_hold_us = 60 * kMillisecond}));
+      members.push_back(std::make_unique<Controller>(Settings{.self = member, .boot = member + 1, .max_waiting = 8}));
+      outlets.emplace_back(nullptr, std::chrono::milliseconds(60));
       members.back()->on_notice(replica::Snapshot{1, 1, seed}, now);
     }
     elect(0);
@@ -53,7 +53,8 @@ class Controllers : public ::testing::Test {
     for (auto& finished : workers[from].run(std::move(outbox.tasks)))
       members[from]->on_planned(std::move(finished), now);
     for (auto& [id, reply] : outbox.replies) EXPECT_TRUE(replies.emplace(id, std::move(reply)).second);
-    for (const auto& [session, frame] : outbox.to_agents) {
+    outlets[from].take(outbox.to_agents, host_time(now));
+    for (const auto& [session, frame] : outlets[from].take_output(host_time(now)).frames) {
       for (Decoder in(frame); !in.done();) {
         const auto message = in.get<protocol::ToAgent>();
         if (const auto* install = std::get_if<protocol::Install>(&message)) installs.push_back(*install);
@@ -64,13 +65,13 @@ class Controllers : public ::testing::Test {
       if (delaying && std::holds_alternative<Proposal>(decode<Envelope>(bytes).gossip)) {
         delayed.emplace_back(from, to, std::move(bytes));
       } else {
-        members[to]->on_peer(from, bytes, now);
+        members[to]->on_peer(from, read_envelope(bytes).value(), now);
       }
     }
   }
 
   void deliver_delayed() {
-    for (const auto& [from, to, bytes] : delayed) members[to]->on_peer(from, bytes, now);
+    for (const auto& [from, to, bytes] : delayed) members[to]->on_peer(from, read_envelope(bytes).value(), now);
   }
 
   RequestId ask(replica::Member member, Request request) {
@@ -93,6 +94,7 @@ class Controllers : public ::testing::Test {
 
   std::vector<std::unique_ptr<Controller>> members;
   std::array<InlineWorkers, 3> workers;
+  std::deque<feed::Outlet> outlets;
   std::map<RequestId, Reply> replies;
   std::vector<protocol::Install> installs;
   Micros now = kSecond;

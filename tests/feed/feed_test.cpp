@@ -23,7 +23,7 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
 
   void propose(ledger::Command command, Done done) override {
     ledger.apply(command);
-    for (const ledger::Change& change : ledger.take_changes()) feed.on_change(change, now);
+    for (const ledger::Change& change : ledger.take_changes()) feed.on_change(change);
     if (done) done({});
   }
   void barrier(std::function<void()> done) override { done(); }
@@ -38,10 +38,14 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
         {ledger::Decide{.steps = {ledger::Put{.spec = share(chain_spec(id)), .grants = {grant}}}, .plant_version = 1}},
         {});
   }
+  Outlet::Output output() {
+    outlet.take(feed.take_orders(), now);
+    return outlet.take_output(now);
+  }
   template <class Message>
   std::size_t told() {
     std::size_t count = 0;
-    for (const auto& [id, frame] : feed.take_output(now).frames) {
+    for (const auto& [id, frame] : output().frames) {
       for (Decoder in(frame); !in.done();) count += std::holds_alternative<Message>(in.get<ToAgent>()) ? 1 : 0;
     }
     return count;
@@ -50,13 +54,11 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
   ledger::Ledger ledger{ledger::genesis(small_plant(), 1, true)};
   delivery::Store counts;
   std::vector<NodeIndex> heard;
-  Feed feed{*this,
-            counts,
-            {[this](std::uint64_t, const Heartbeat& heartbeat) {
+  Feed feed{*this, counts, {[this](std::uint64_t, const Heartbeat& heartbeat) {
               heard = heartbeat.links.nodes;
               return Ack{};
-            }},
-            {}};
+            }}};
+  Outlet outlet;
   HostTime now;
 };
 
@@ -83,11 +85,11 @@ TEST_F(Feeds, OnlyASubscriberGetsATableAndChanges) {
 
 TEST_F(Feeds, AnAgentWhoseRegistrationIsOvertakenIsSentAwayToMakeAnother) {
   say(Subscribe{1});
-  EXPECT_THAT(feed.take_output(now).close, ElementsAre());
+  EXPECT_THAT(output().close, ElementsAre());
   propose({ledger::Register{{kSwitch}, "its last run"}}, {});
   feed.on_registered({kSwitch});
   say(Heartbeat{});
-  EXPECT_THAT(feed.take_output(now).close, ElementsAre(1));
+  EXPECT_THAT(output().close, ElementsAre(1));
 }
 
 TEST_F(Feeds, ASourceWhoseClockIsAheadCannotPutAStartIntoTheFuture) {

@@ -38,7 +38,8 @@ class LoneController {
       controller::Outbox out = controller_.poll(now_);
       for (auto& finished : workers_.run(std::move(out.tasks))) controller_.on_planned(std::move(finished), now_);
       if (out.submit) controller_.on_notice(replica::Entry{++index_, kTerm, out.submit->entry}, now_);
-      for (const controller::SessionId closed : out.close) {
+      outlet_.take(out.to_agents, host_time(now_));
+      for (const controller::SessionId closed : outlet_.take_output(host_time(now_)).close) {
         if (sessions_[closed % 2] == closed) sessions_[closed % 2] += 2;
       }
     }
@@ -49,6 +50,7 @@ class LoneController {
  private:
   static constexpr replica::Term kTerm = 2;
 
+  feed::Outlet outlet_;
   controller::Controller controller_{{.members = 1, .boot = 1}};
   testing::InlineWorkers workers_;
   Micros now_ = kSecond;

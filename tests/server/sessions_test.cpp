@@ -59,9 +59,9 @@ class SessionsTest : public testing::Test {
 
 TEST_F(SessionsTest, SendTheLastFramesBeforeClosing) {
   const controller::SessionId session = greet();
-  sessions_.send({{session, "one"}, {session, "two"}}, {session});
+  sessions_.send({feed::order::Tell{session, "one"}, feed::order::Tell{session, "two"}, feed::order::Close{session}});
   run_until([&] { return closed_ && frames_.size() == 2; });
-  EXPECT_THAT(answers_, ElementsAre("one", "two"));
+  EXPECT_THAT(answers_, ElementsAre("onetwo"));
   EXPECT_THAT(frames_, ElementsAre(hello({"edge-1"}), std::nullopt));
 }
 
@@ -78,7 +78,7 @@ TEST_F(SessionsTest, AreSilentDuringACutAndEndAfterIt) {
   const controller::SessionId session = greet();
   cuts_.obey("cut agents");
   agent_->send(hello({"sw-1"}));
-  sessions_.send({{session, "lost"}}, {session});
+  sessions_.send({feed::order::Tell{session, "lost"}, feed::order::Close{session}});
   const Micros restore_at = monotonic_now() + 300 * kMillisecond;
   run_until([&] { return monotonic_now() >= restore_at; });
   EXPECT_FALSE(closed_);

@@ -19,8 +19,8 @@ Controllers::Controllers(World& world, std::uint32_t members, const PlantPtr& pl
       settings_{.members = members,
                 .workers = world.below(5),
                 .max_waiting = world.percent(20) ? 6U : 1000U,
-                .snapshot_entries = static_cast<std::size_t>(world.spread(40, 400)),
-                .least_hold_us = world.percent(25) ? 60 * kMillisecond : 0},
+                .snapshot_entries = static_cast<std::size_t>(world.spread(40, 400))},
+      least_hold_(world.percent(25) ? 60 * kMillisecond : 0),
       slowest_plan_(world.spread(100, 10 * kMillisecond)),
       shells_(members),
       notes_(members) {
@@ -33,6 +33,7 @@ void Controllers::boot(Member member) {
   settings.boot = world_.bits();
   if (group[member].lost_data) notes_[member] = {};
   shells_[member].core = std::make_unique<controller::Controller>(settings, notes_[member]);
+  shells_[member].outlet = feed::Outlet({}, least_hold_);
   shells_[member].powered = true;
   for (OnFrame& on_frame : std::exchange(shells_[member].half_open, {}))
     world_.after(world_.between(kHop, kRetransmit), [on_frame = std::move(on_frame)] { on_frame(std::nullopt); });
@@ -128,7 +129,7 @@ void Controllers::turn(Member member) {
   if (outbox.hurry) host.replica->hurry(host.process.now());
   for (auto& [peer, bytes] : outbox.to_peers) {
     group.carry(member, peer, [this, member, peer = peer, bytes = bytes_of(std::move(bytes))] {
-      shells_[peer].core->on_peer(member, *bytes, group[peer].process.now());
+      shells_[peer].core->on_peer(member, controller::read_envelope(*bytes).value(), group[peer].process.now());
     });
   }
   for (std::uint32_t planner = 0; planner < outbox.tasks.size(); ++planner) {
@@ -142,7 +143,8 @@ void Controllers::turn(Member member) {
       host.replica->compact(compact.index, replica::source_of(bytes_of(ledger::encode_tables(*compact.view))));
     });
   }
-  host.process.wake(shells_[member].core->next_poll() - host.process.now());
+  const Micros due = std::min(shells_[member].core->next_poll(), micros(shells_[member].outlet.next_due()));
+  host.process.wake(due - host.process.now());
 }
 
 void Controllers::publish(Member member, controller::Outbox& outbox) {
@@ -163,8 +165,11 @@ void Controllers::publish(Member member, controller::Outbox& outbox) {
     if (found == shell.sessions.end() || !passes(member, id)) return;
     world_.after(kHop, [on_frame = found->second, frame = std::move(frame)]() mutable { on_frame(std::move(frame)); });
   };
-  for (auto& [id, frame] : outbox.to_agents) tell(id, std::move(frame));
-  for (const controller::SessionId id : outbox.close) {
+  const HostTime now = host_time(group[member].process.now());
+  shell.outlet.take(outbox.to_agents, now);
+  feed::Outlet::Output output = shell.outlet.take_output(now);
+  for (auto& [id, frame] : output.frames) tell(id, std::move(frame));
+  for (const controller::SessionId id : output.close) {
     tell(id, std::nullopt);
     if (passes(member, id)) shell.sessions.erase(id);
   }

@@ -59,6 +59,7 @@ class Controllers final : public Tenant {
   };
   struct Shell {
     std::unique_ptr<controller::Controller> core;
+    feed::Outlet outlet{};
     std::vector<Planner> planners;
     std::map<controller::RequestId, OnReply> calls;
     std::map<controller::SessionId, OnFrame> sessions;
@@ -79,6 +80,7 @@ class Controllers final : public Tenant {
   World& world_;
   Record& record_;
   controller::Settings settings_;
+  Duration least_hold_;
   Micros slowest_plan_;  // of a repair or admission job
   std::vector<Shell> shells_;
   std::vector<delivery::Checkpoint> notes_;  // on each one's disk

@@ -1,0 +1,170 @@
+#include "feed/outlet.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "base/prefetch.h"
+#include "ledger/lifecycle.h"
+#include "ledger/prefetch.h"
+#include "model/chain_diff.h"
+#include "protocol/agent_view.h"
+#include "protocol/management.h"
+
+namespace hollowmere::feed {
+
+void Outlet::take(std::span<const Order> orders, HostTime now) {
+  const Overloaded obey{[&](const ledger::Change& change) { on_change(change, now); },
+                        [&](const order::Tell& tell) {
+                          if (Session* session = find(tell.session)) outgoing(*session) += tell.messages;
+                        },
+                        [&](const order::Attach& order) { attach(order); },
+                        [&](const order::Detach& order) { detach(order.session); },
+                        [&](const order::Close& order) { close(order.session); },
+                        [&](const PlantPtr& plant) {
+                          plant_ = plant;
+                          owners_.assign(plant->nodes().size(), nullptr);
+                        }};
+  in_waves(orders, [&](std::span<const Order> wave) {
+    prefetch(wave);
+    for (const Order& order : wave) std::visit(obey, order);
+  });
+}
+
+Outlet::Session* Outlet::find(SessionId id) {
+  return !serves_ || serves_(id) ? &sessions_.try_emplace(id, Session{id}).first->second : nullptr;
+}
+
+void Outlet::attach(const order::Attach& attach) {
+  ++subscribers_;
+  Session* session = find(attach.session);
+  if (session == nullptr) return;
+  session->nodes = attach.nodes;
+  for (const NodeIndex node : session->nodes) owners_[node] = session;
+}
+
+void Outlet::detach(SessionId id) {
+  --subscribers_;
+  Session* session = find(id);
+  if (session == nullptr) return;
+  for (const NodeIndex node : std::exchange(session->nodes, {})) owners_[node] = nullptr;
+}
+
+void Outlet::close(SessionId id) {
+  Session* session = find(id);
+  if (session == nullptr) return;
+  if (session->unsent) release(*session);
+  out_.close.push_back(id);
+  sessions_.erase(id);
+}
+
+// Another thread has written the statuses, and will come back to them, so these only read.
+void Outlet::prefetch(std::span<const Order> orders) const {
+  ledger::Wave::List<const Chain*> chains;
+  for (const Order& order : orders) {
+    const auto* change = std::get_if<ledger::Change>(&order);
+    if (change == nullptr) continue;
+    if (change->before) hollowmere::prefetch(chains.emplace_back(change->before.get()));
+    hollowmere::prefetch(chains.emplace_back(change->after.get()));
+  }
+  for (const Chain* chain : chains) hollowmere::prefetch(chain->grants.data(), chain->grants.size());
+  ledger::Wave::List<const Grant*> grants;
+  for (const Chain* chain : chains) {
+    hollowmere::prefetch(chain->spec.get());
+    for (const Holding& holding : chain->grants) hollowmere::prefetch(grants.emplace_back(holding.grant.get()));
+  }
+  for (const Grant* grant : grants) hollowmere::prefetch(grant->hops.data(), grant->hops.size());
+}
+
+// The message waits for at most `hold`, or with none until the next one, and goes sooner if a later one does.
+template <class Make>
+void Outlet::tell_hosts(std::span<const NodeIndex> nodes, Make make, std::optional<Duration> hold, HostTime now) {
+  absl::InlinedVector<Session*, 16> told;
+  for (const NodeIndex node : nodes) {
+    Session* session = owners_[node];
+    if (session != nullptr && std::ranges::find(told, session) == told.end()) told.push_back(session);
+  }
+  if (told.empty()) return;
+  message_.clear();
+  Encoder(message_).put(protocol::ToAgent(make()));
+  for (Session* session : told) {
+    (hold == Duration::zero() ? outgoing(*session) : session->out) += message_;
+    if (hold > Duration::zero() && !session->held_until)
+      held_.emplace_back(session->held_until.emplace(now + *hold), session->id);
+  }
+}
+
+void Outlet::on_change(const ledger::Change& change, HostTime now) {
+  const ChainPtr& before = change.before;
+  const Chain& after = *change.after;
+  const bool rescue = after.state == State::displaced;
+  const bool was_out = before && before->state == State::displaced;
+  const Duration usual_hold = std::max(least_hold_, Duration(flood_.hold(subscribers_, micros(now))));
+  const Duration hold = rescue || was_out ? Duration::zero() : usual_hold;
+  const auto install = [&](const Holding& holding) {
+    const std::vector<NodeIndex> path = protocol::path_of(*plant_, *holding.grant);
+    const bool in_flood = micros(hold) >= FloodGauge::kLongHold;
+    tell_hosts(
+        path,
+        [&] {
+          return protocol::Install{holding, path, after.changed_us, rescue, in_flood};
+        },
+        hold, now);
+  };
+  // What is freed goes first, since what is added may take its slots.
+  for_each_only_in(before, change.after, [&](const Holding& holding) {
+    // A grant that has drained carries nothing, so that news is not worth waking an agent: it goes with the next.
+    const bool drained = holding.phase == Phase::draining && ledger::drained_at(holding) <= after.changed_us;
+    const auto remove = [&] { return protocol::Remove{holding.id, after.changed_us}; };
+    tell_hosts(protocol::path_of(*plant_, *holding.grant), remove, drained ? std::nullopt : std::optional(hold), now);
+  });
+  for_each_only_in(change.after, before, [&](const Holding& holding) {
+    install(holding);
+    if (!rescue) flood_.count_grant(micros(now));
+  });
+  if (!before) return;
+  for (const Holding& holding : after.grants) {
+    const auto was = std::ranges::find(before->grants, holding.id, &Holding::id);
+    if (was == before->grants.end()) continue;
+    if (was->spec != holding.spec) install(holding);
+    if (was->phase == holding.phase) continue;
+    const auto update = [&] { return protocol::Update{holding.id, holding.phase, holding.start_us, holding.stop_us}; };
+    tell_hosts(std::array{holding.spec->source, holding.spec->sink}, update, hold, now);
+  }
+  if (before->duty == after.duty) return;
+  const auto end = [&] {
+    return protocol::EndDuty{after.id(), before->duty->generation, ledger::end_of_duty(*before, after)};
+  };
+  const auto begin = [&] { return protocol::BeginDuty{after.id(), *after.duty, after.spec->attached}; };
+  if (before->duty && (!after.duty || after.duty->generation != before->duty->generation))
+    tell_hosts({&before->duty->sink, 1}, end, hold, now);
+  if (after.duty) tell_hosts({&after.duty->sink, 1}, begin, hold, now);
+}
+
+Outlet::Output Outlet::take_output(HostTime now) {
+  for (const SessionId id : unsent_) {
+    const auto found = sessions_.find(id);
+    if (found != sessions_.end()) release(found->second);
+  }
+  unsent_.clear();
+  for (; !held_.empty() && held_.front().first <= now; held_.pop_front()) {
+    const auto found = sessions_.find(held_.front().second);
+    if (found != sessions_.end() && found->second.held_until == held_.front().first) release(found->second);
+  }
+  return std::exchange(out_, {});
+}
+
+void Outlet::release(Session& session) {
+  session.unsent = false;
+  session.held_until.reset();
+  out_.frames.emplace_back(session.id, std::exchange(session.out, {}));
+}
+
+std::string& Outlet::outgoing(Session& session) {
+  if (!std::exchange(session.unsent, true)) unsent_.push_back(session.id);
+  return session.out;
+}
+
+}  // namespace hollowmere::feed

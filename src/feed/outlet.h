@@ -1,0 +1,100 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/clocks.h"
+#include "feed/flood_gauge.h"
+#include "ledger/ledger.h"
+
+namespace hollowmere::feed {
+
+// The shell numbers the agents' connections, and never uses a number twice.
+using SessionId = std::uint64_t;
+
+// What the feed tells its outlets.
+namespace order {
+struct Tell {
+  SessionId session = 0;
+  std::string messages;
+};
+// From here on it gets the changes that concern these nodes.
+struct Attach {
+  SessionId session = 0;
+  std::vector<NodeIndex> nodes;
+};
+struct Detach {
+  SessionId session = 0;
+};
+// It is detached already.
+struct Close {
+  SessionId session = 0;
+};
+}  // namespace order
+
+// A plant comes only while no session is attached.
+using Order = std::variant<ledger::Change, order::Tell, order::Attach, order::Detach, order::Close, PlantPtr>;
+using Orders = std::vector<Order>;
+
+// Turns the ledger's changes into each subscriber's messages, and decides when they leave. It reads no ledger and gives
+// the feed no answer, so it can run on the thread that has the sockets.
+class Outlet {
+ public:
+  struct Output {
+    std::vector<std::pair<SessionId, std::string>> frames;  // in order, or the session must be closed
+    std::vector<SessionId> close;                           // after their last frames
+  };
+
+  // Several outlets can share the sessions. Each takes all orders. `least_hold` lets a small plant's agents be fed as
+  // in a flood.
+  explicit Outlet(std::function<bool(SessionId)> serves = {}, Duration least_hold = {})
+      : serves_(std::move(serves)), least_hold_(least_hold) {}
+
+  void take(std::span<const Order> orders, HostTime now);
+  [[nodiscard]] Output take_output(HostTime now);
+  // When news that is held back must leave.
+  [[nodiscard]] HostTime next_due() const { return held_.empty() ? host_time(kNever) : held_.front().first; }
+
+ private:
+  struct Session {
+    SessionId id = 0;
+    std::vector<NodeIndex> nodes;  // while it is attached
+    bool unsent = false;           // it is listed for the next output
+    std::optional<HostTime> held_until;
+    std::string out;
+  };
+
+  // Null if another outlet serves it.
+  Session* find(SessionId id);
+  void attach(const order::Attach& attach);
+  void detach(SessionId id);
+  void close(SessionId id);
+  void prefetch(std::span<const Order> orders) const;
+  void on_change(const ledger::Change& change, HostTime now);
+  template <class Make>
+  void tell_hosts(std::span<const NodeIndex> nodes, Make make, std::optional<Duration> hold, HostTime now);
+  // What is added goes with the next output.
+  std::string& outgoing(Session& session);
+  void release(Session& session);
+
+  std::function<bool(SessionId)> serves_;
+  Duration least_hold_;
+  PlantPtr plant_;
+  absl::node_hash_map<SessionId, Session> sessions_;
+  std::vector<Session*> owners_;  // by node
+  std::size_t subscribers_ = 0;   // of all outlets
+  std::vector<SessionId> unsent_;
+  std::deque<std::pair<HostTime, SessionId>> held_;  // some may have been released since
+  FloodGauge flood_;
+  Output out_;
+  std::string message_;  // kept for its memory
+};
+
+}  // namespace hollowmere::feed
