@@ -57,7 +57,7 @@ std::vector<std::string> agent_seeds() {
                                                       ToAgent(Table{}),
                                                       ToAgent(Install{holding, {0, 1, 2, 2, 1, 3}}),
                                                       Record(KeepAlive{1, 9, 1}),
-                                                      Record(KeepAlive{1, 9, 3, 0, 0, 5, 7, {{1, 4}}}),
+                                                      Record(KeepAlive{1, 9, 3, 0, 0, 5, 7, 0, {{1, 4}}}),
                                                       Record(Probe{7, 4, false, 1}),
                                                       Record(Probe{7, 1, true, 1}),
                                                       tick,
