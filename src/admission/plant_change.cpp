@@ -109,6 +109,7 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
   planner::Planner now = planning::planner_for(tables);
   for (const PartIndex part : altered) now.set_open(part, false);
   planner::Planner then(next);
+  then.set_attached(tables.programs);
   for (PartIndex part = 0; part < next->part_bound(); ++part) {
     const bool is_old = part < present.part_bound() && present.has_part(part);
     if (next->has_part(part)) then.set_open(part, is_old && tables.health[part].takes_grants());

@@ -8,6 +8,7 @@
 #include "agent/clocks.h"
 #include "agent/link_monitor.h"
 #include "agent/path_probe.h"
+#include "agent/program_watch.h"
 #include "agent/protection.h"
 #include "base/codec.h"
 #include "dataplane/simulated.h"
@@ -75,6 +76,11 @@ class Agent::Parts final : private dataplane::Listener {
     if (fault.kind == Fault::Kind::restore && (!fault.nodes.empty() || fault.links.empty())) session.set_cut(false);
   }
 
+  void on_program(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes) {
+    programs_.set(role, node, name, processes, now_.local);
+    has_news_ = true;
+  }
+
   Output poll() {
     grants.unload_unused();
     const Micros late_us = now_.local - next_tick_;
@@ -94,7 +100,7 @@ class Agent::Parts final : private dataplane::Listener {
     }
     has_news_ |= monitor.take_news();
     if (std::exchange(has_news_, false) || session.heartbeat_due(host_time(now_.local))) {
-      session.report(has_table_ ? monitor.reports(now_) : protocol::LinkReports{}, host_time(now_.local),
+      session.report(reports(), host_time(now_.local),
                      clock_.known() ? std::optional(plant_time(now_.plant)) : std::nullopt);
     }
     session.poll(host_time(now_.local), output_);
@@ -128,6 +134,13 @@ class Agent::Parts final : private dataplane::Listener {
 
   void on_notice(const protocol::DefectNotice& notice) override { protection.receive(notice, now_); }
 
+  protocol::LinkReports reports() {
+    if (!has_table_) return {};
+    protocol::LinkReports reports = monitor.reports(now_);
+    reports.programs = programs_.reports(now_);
+    return reports;
+  }
+
   // Its nodes may have been given up, and their grants freed, so it serves them again only with the current table.
   void refresh(Micros stall_us) {
     ++stalls_;
@@ -160,6 +173,7 @@ class Agent::Parts final : private dataplane::Listener {
   void take(const protocol::Slice& slice) {
     dataplane.configure(slice, now_);
     grants.set_nodes(slice);
+    programs_.set_nodes(slice);
     monitor.configure(slice, now_);
     has_slice_ = true;
   }
@@ -211,6 +225,7 @@ class Agent::Parts final : private dataplane::Listener {
     session.send(protocol::Tallies{ask.query, std::move(rows), counting_from_, now_.plant, settings.traffic});
   }
 
+  ProgramWatch programs_;
   PlantClock clock_;
   Moment now_;
   Micros set_back_us_ = 0;  // the local clock less the host's
@@ -248,6 +263,12 @@ void Agent::on_datagram(std::string_view from, std::string_view bytes, Micros no
 void Agent::on_fault(const Fault& fault, Micros now) {
   parts_->advance(now);
   parts_->on_fault(fault);
+}
+
+void Agent::on_program(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes,
+                       Micros now) {
+  parts_->advance(now);
+  parts_->on_program(role, node, name, processes);
 }
 
 Output Agent::poll(Micros now) {

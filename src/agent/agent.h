@@ -14,6 +14,7 @@
 #include "agent/settings.h"
 #include "dataplane/dataplane.h"
 #include "dataplane/fault.h"
+#include "model/attached.h"
 
 namespace hollowmere::agent {
 
@@ -57,6 +58,9 @@ class Agent {
   void on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us = 0);
   // Throws InputError, and changes nothing, if it names a node or a link that is not here.
   void on_fault(const Fault& fault, Micros now);
+  // A user's program now has so many processes that are ready.
+  void on_program(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes,
+                  Micros now);
 
   [[nodiscard]] Output poll(Micros now);
   // When to poll again if nothing happens.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "api/parts.h"
+#include "api/programs.h"
 
 namespace hollowmere::api {
 namespace {
@@ -73,10 +74,14 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, std::shared_ptr<
       {"revoked", true, "revoked", [](const Chain& chain) { return chain.state == State::revoked; }},
       {"displaced", true, "displaced", [](const Chain& chain) { return chain.state == State::displaced; }},
       {"unheard", true, "unheard", [](const Chain& chain) { return chain.unheard; }},
+      {"without_source", true, "without a program as the source",
+       [](const Chain& chain) { return chain.source_missing; }},
+      {"without_sink", true, "without a program as the sink", [](const Chain& chain) { return chain.sink_missing; }},
       {"below_promise", true, "below 99.9% in the last 5 minutes",
        [misses = std::move(misses)](const Chain& chain) { return misses->is_below_promise(chain); }},
       {"without_protection", false, "without protection", [](const Chain& chain) { return chain.protection_missing; }},
       {"without_standby", false, "without standby", [](const Chain& chain) { return chain.standby_missing; }},
+      {"short_of_processes", false, "with too few processes of a program", is_short_of_processes(tables)},
       {"on_degraded_links", false, "on degraded links", [](const Chain& chain) { return chain.degraded.has_value(); }},
       {"on_draining_parts", false, "still on draining parts", is_on_draining_part(tables)},
       {"cutting_frames", false, "with an old grant that cuts frames", cuts_frames},

@@ -8,6 +8,7 @@
 #include "api/attention.h"
 #include "api/counts.h"
 #include "api/parts.h"
+#include "api/programs.h"
 #include "api/routes.h"
 
 namespace hollowmere::api {
@@ -59,6 +60,7 @@ void add_lists(Object& out, const Cluster& cluster, const ledger::Tables& tables
     add_part(entry, tables, part);
     entry.add("at_fault", is_at_fault(tables, part));
   });
+  add_programs(out, *tables.plant, tables.programs->all);
 }
 
 void add_ledger(Object& out, const ledger::Tables& tables) {
@@ -158,6 +160,7 @@ void get_cluster(Call& call) {
       if (reply.view) return add_lists(out, *reply.cluster, *reply.view);
       out.key("agents") += "[]";
       out.key("parts") += "[]";
+      out.key("programs") += "[]";
     }));
   });
 }

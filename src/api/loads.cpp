@@ -8,6 +8,7 @@
 
 #include "api/attention.h"
 #include "api/parts.h"
+#include "api/programs.h"
 #include "api/routes.h"
 #include "api/survey.h"
 #include "model/load.h"
@@ -142,6 +143,7 @@ void answer_part(Call& call, const ledger::Tables& tables, std::optional<PartInd
     out.add("slot_us", plant.timing().slot_us);
     add_slots(out, plant, *part, chains);
     out.list("chains", chains, std::mem_fn(&Chain::id));
+    if (!is_link_part(*part)) add_programs(out, plant, tables.programs->on(index_of_part(*part)));
   }));
 }
 

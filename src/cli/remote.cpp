@@ -109,6 +109,10 @@ std::string note_on(const boost::json::value& status) {
     return fmt::format("{}: {}", text_of(status, "reason"), text_of(status, "message"));
   }
   if (client::flag_of(status, "unheard")) return "no controller hears its path";
+  const bool lacks_source = client::flag_of(status, "source_missing");
+  const bool lacks_sink = client::flag_of(status, "sink_missing");
+  if (lacks_source || lacks_sink)
+    return fmt::format("has no {} attached", !lacks_sink ? "source" : !lacks_source ? "sink" : "source and no sink");
   if (field_of(status, "degraded").is_string()) return "is on the degraded link " + text_of(status, "degraded");
   if (client::flag_of(status, "protection_missing")) return "lacks some of its protection";
   return client::flag_of(status, "standby_missing") ? "has no standby" : text_of(status, "advice");

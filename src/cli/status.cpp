@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "cli/remote.h"
 #include "cli/terminal.h"
@@ -80,6 +81,32 @@ void print_plant(const json::value& view, const Target& target) {
   if (parts.size() > kMostParts) say("... and {} more, which -o json lists", parts.size() - kMostParts);
 }
 
+// A row for each stage's program. Sources and sinks are many, and one that is missing needs attention anyway.
+void print_programs(const json::value& view) {
+  struct Row {
+    json::array ready;
+    json::array gone;
+  };
+  std::map<std::string, Row> stages;
+  std::map<std::string, std::size_t> ends;
+  for (const json::value& program : list_of(view, "programs")) {
+    const std::int64_t processes = client::integer_of(program, "processes");
+    if (text_of(program, "role") != "stage") {
+      ends[text_of(program, "role")] += processes > 0 ? 1 : 0;
+      continue;
+    }
+    Row& row = stages[text_of(program, "name")];
+    (processes > 0 ? row.ready : row.gone)
+        .emplace_back(text_of(program, "node") + (processes > 1 ? fmt::format(" x{}", processes) : ""));
+  }
+  if (stages.empty() && ends.empty()) return;
+  print_line("");
+  Table table({"PROGRAM", "READY ON", "GONE FROM"});
+  for (const auto& [name, row] : stages) table.add({name, some_of(row.ready), some_of(row.gone)});
+  if (!stages.empty()) table.print();
+  say("Attached: {} and {}.", counted(ends["source"], "source"), counted(ends["sink"], "sink"));
+}
+
 void print_advice(const json::value& view, const Target& target) {
   const auto unheard = [](const json::value& member) { return text_of(member, "health") == "unreachable"; };
   const bool missing = !flag_of(view, "ready") || std::ranges::any_of(list_of(view, "controllers"), unheard);
@@ -125,6 +152,7 @@ int status(const Arguments& arguments) {
   } else {
     table.print();
     print_plant(best, target);
+    print_programs(best);
     print_line("");
     problems.empty() ? say("Healthy.") : say("Needs attention:");
     for (const json::value& problem : problems) say("  {}", problem.as_string().c_str());

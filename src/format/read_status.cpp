@@ -174,6 +174,8 @@ Chain read_status(const Field& field, const Plant& plant) {
   chain.standby_missing = fields.flag("standby_missing");
   if (const auto link = fields.find("degraded")) chain.degraded = read_link(*link, plant);
   chain.unheard = fields.flag("unheard");
+  chain.source_missing = fields.flag("source_missing");
+  chain.sink_missing = fields.flag("sink_missing");
   return chain;
 }
 

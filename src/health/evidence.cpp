@@ -18,13 +18,34 @@ bool is_own_word(const Plant& plant, NodeIndex node, const LinkReport& report) {
          is_instant(report.since_us);
 }
 
+// Sorted, and without what the node cannot have.
+AttachedPrograms own_programs(const Plant& plant, const Testimony& testimony) {
+  constexpr std::size_t kMostOnANode = 4'096;
+  constexpr std::size_t kLongestName = 256;
+  AttachedPrograms own;
+  const NodeKind kind = plant.nodes()[testimony.node].kind;
+  for (AttachedProgram program : testimony.programs.all) {
+    const bool is_end = program.role == ProgramRole::source || program.role == ProgramRole::sink;
+    const bool fits = kind == NodeKind::edge ? program.role == ProgramRole::stage : kind == NodeKind::device && is_end;
+    if (!fits || program.node != testimony.node || program.processes < 0 || !is_instant(program.since_us) ||
+        program.name.size() > kLongestName || own.all.size() == kMostOnANode) {
+      continue;
+    }
+    program.condition = Condition::healthy;
+    own.set(program);
+  }
+  return own;
+}
+
 bool say_the_same(const Testimony& a, const Testimony& b) {
   const auto gist_in = [](const Testimony& testimony) {
     return [&testimony](const LinkReport& report) {
       return std::tuple(report.link, report.state, condition_after(testimony.sent() - plant_time(report.since_us)));
     };
   };
-  return std::ranges::equal(a.reports, b.reports, {}, gist_in(a), gist_in(b));
+  const auto count = [](const AttachedProgram& program) { return std::pair(program.key(), program.processes); };
+  return std::ranges::equal(a.reports, b.reports, {}, gist_in(a), gist_in(b)) &&
+         std::ranges::equal(a.programs.all, b.programs.all, {}, count, count);
 }
 
 }  // namespace
@@ -43,11 +64,20 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
   if (!heartbeat.plant_us) return false;
   std::vector<LinkReport> reports = heartbeat.links.reports;
   std::ranges::stable_sort(reports, {}, &LinkReport::witness);
+  AttachedPrograms programs{heartbeat.links.programs};
+  std::ranges::stable_sort(programs.all, {}, &AttachedProgram::node);
   bool changed = false;
   for (const NodeIndex node : heartbeat.links.nodes) {
     const auto own = std::ranges::equal_range(reports, node, {}, &LinkReport::witness);
-    changed |=
-        take(plant, {node, boot, *heartbeat.plant_us, heartbeat.controller, {own.begin(), own.end()}}, false, now);
+    const std::span<const AttachedProgram> attached = programs.on(node);
+    changed |= take(plant,
+                    {node,
+                     boot,
+                     *heartbeat.plant_us,
+                     heartbeat.controller,
+                     {own.begin(), own.end()},
+                     {{attached.begin(), attached.end()}}},
+                    false, now);
   }
   return changed;
 }
@@ -64,6 +94,9 @@ bool Evidence::take(const Plant& plant, Testimony testimony, bool relayed, Plant
   const Micros ahead_us = std::max<Micros>(0, testimony.sent_us - micros(now));
   testimony.sent_us -= ahead_us;
   for (LinkReport& report : testimony.reports) report.since_us -= ahead_us;
+  testimony.programs = own_programs(plant, testimony);
+  for (AttachedProgram& program : testimony.programs.all)
+    program.since_us = std::min(program.since_us - ahead_us, testimony.sent_us);
 
   if (nodes_.size() <= testimony.node) nodes_.resize(plant.nodes().size());
   Entry& entry = nodes_[testimony.node];

@@ -17,7 +17,8 @@ struct Testimony {
   Micros sent_us = -kNever;                 // by the agent's own stamp, so one that was held up is no newer for that
   std::optional<std::uint32_t> controller;  // that its agent subscribes to
   std::vector<protocol::LinkReport> reports;
-  TAGS(node = 1, boot = 2, sent_us = 3, controller = 4, reports = 5);
+  AttachedPrograms programs;
+  TAGS(node = 1, boot = 2, sent_us = 3, controller = 4, reports = 5, programs = 6);
 
   [[nodiscard]] bool exists() const { return sent_us != -kNever; }
   [[nodiscard]] PlantTime sent() const { return plant_time(sent_us); }
@@ -38,7 +39,7 @@ Condition condition_after(Duration silence);
 // All that one controller has heard from the agents.
 class Evidence {
  public:
-  // These two return whether a link's verdict may have changed. What does not fit the plant is left out.
+  // These two return whether a link's or a program's verdict may have changed. What does not fit the plant is left out.
   bool hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now);
   bool hear_relayed(const Plant& plant, Testimony testimony, PlantTime now);
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "health/judge.h"
+#include "health/judge_programs.h"
 #include "model/timers.h"
 
 namespace hollowmere::health {
@@ -127,7 +128,8 @@ void Monitor::rule(const Situation& at, PlantTime now) {
   next_ruling_ = at.now + timers::kHeartbeatEvery / 2;
   const Plant& plant = *at.tables->plant;
   ledger::SetHealth set = judge(plant, evidence_, at.tables->health, now);
-  if (set.verdicts.empty()) return;
+  set.programs = judge_programs(plant, evidence_, *at.tables->programs, now);
+  if (set.verdicts.empty() && set.programs.empty()) return;
   std::vector<VerdictRecord> records;
   records.reserve(set.verdicts.size());
   for (const auto& verdict : set.verdicts) records.push_back(record_of(verdict, plant, evidence_, now));

@@ -20,6 +20,7 @@ std::vector<PartIndex> parts_changed_by(const Command& command, const Plant& pla
   std::vector<PartIndex> parts;
   if (const auto* set = std::get_if<SetHealth>(&command.action)) {
     for (const SetHealth::Verdict& verdict : set->verdicts) parts.push_back(verdict.part);
+    for (const AttachedProgram& program : set->programs) parts.push_back(node_part(program.node));
   } else if (const auto* modes = std::get_if<SetMode>(&command.action)) {
     parts = modes->parts;
   }

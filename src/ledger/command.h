@@ -10,6 +10,7 @@
 
 #include "base/tags.h"
 #include "ledger/access.h"
+#include "model/attached.h"
 #include "model/chain.h"
 #include "model/health.h"
 
@@ -96,7 +97,8 @@ struct SetHealth {
     TAGS(part = 1, condition = 2, since_us = 3);
   };
   std::vector<Verdict> verdicts;
-  TAGS(verdicts = 1);
+  std::vector<AttachedProgram> programs;
+  TAGS(verdicts = 1, programs = 2);
 };
 
 struct SetMode {
@@ -210,7 +212,7 @@ struct Command {
   TAGS(action = 1, claim = 2, author = 3);
 };
 
-// The parts of the plant whose health or mode the command sets.
+// The parts of the plant whose health, mode or programs the command sets.
 std::vector<PartIndex> parts_changed_by(const Command& command, const Plant& plant);
 
 struct Outcome {

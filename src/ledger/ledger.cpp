@@ -159,7 +159,8 @@ View Ledger::view() {
                                                tables_.reliefs,
                                                tables_.nominations,
                                                tables_.access,
-                                               tables_.history.freeze()});
+                                               tables_.history.freeze(),
+                                               tables_.programs});
 }
 
 std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) const {
@@ -180,7 +181,8 @@ std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) con
 
 bool Ledger::book_all(const std::vector<GrantPtr>& grants) {
   bool fits = true;
-  for (const GrantPtr& grant : grants) fits &= occupancy_.book(grant);
+  for (const GrantPtr& grant : grants)
+    fits &= occupancy_.book(grant) && occupancy_.has_processes(*grant, *tables_.programs);
   if (!fits) {
     for (const GrantPtr& grant : grants) occupancy_.release(*grant);
   }

@@ -17,6 +17,15 @@ bool awaits_verdict(const Health& health) {
 
 bool is_protected(const Chain& chain) { return chain.spec->protection != Protection::none; }
 
+// Nothing flows, so no new grant can start, and no old one has anything to lose.
+bool is_idle(const Chain& chain) { return chain.source_missing || chain.sink_missing; }
+
+Displacement failure_of(const Tables& tables, const Ranked& ranked) {
+  return {ranked.worst_part, tables.health_of(ranked.worst_part, ranked.worst_program).since_us, ranked.worst_program};
+}
+
+bool lasts(const Tables& tables, const Displacement& failure) { return is_silent(tables.health_of(failure).condition); }
+
 bool has_taken_over(const Chain& chain) { return chain.duty && chain.duty->generation == chain.generation; }
 
 // The duty passes to the new spec at its next release. The old source cannot have heard of that earlier, so it has
@@ -46,15 +55,16 @@ bool is_still_needed(const Chain& chain, const Ranked& ranked) {
 }
 
 void keep_present_grants(const Chain& chain, const Roster& roster, Micros now, std::vector<Holding>& grants) {
+  const bool is_relieved = is_idle(chain) && roster.works();
   for (std::size_t index = 0; index < roster.grants.size(); ++index) {
     const Ranked& ranked = roster.grants[index];
     const Holding& holding = *ranked.holding;
     if (index >= roster.kept) {
-      if (ranked.grade == Grade::failed && roster.delivers()) continue;
+      if (ranked.grade == Grade::failed && (roster.delivers() || is_relieved)) continue;
       if (!ranked.active() && !ranked.awaits_verdict() && roster.works()) continue;
       // A suspect grant runs on until the verdict, in case the alarm is false.
       if (ranked.delivers() && ranked.own_grade != Grade::suspect && !is_still_needed(chain, ranked) &&
-          roster.complete()) {
+          (roster.complete() || is_relieved)) {
         // The kept grant may have another phase, so they overlap by whole periods.
         const Micros started =
             std::max({now, roster.grants[0].holding->start_us, roster.grants[roster.kept - 1].holding->start_us});
@@ -66,12 +76,17 @@ void keep_present_grants(const Chain& chain, const Roster& roster, Micros now, s
   }
 }
 
+bool is_left_idle(const Tables& tables, const Chain& chain, const Holding& holding) {
+  return holding.generation != chain.generation && (tables.programs->lacks(*holding.spec, ProgramRole::source) ||
+                                                    tables.programs->lacks(*holding.spec, ProgramRole::sink));
+}
+
 void keep_leaving_grants(const Tables& tables, const Chain& chain, std::vector<Holding>& grants) {
   for (const Holding& holding : chain.grants) {
     if (holding.grant->is_fallback()) continue;
     if (holding.phase == Phase::draining) {
       if (drained_at(holding) > tables.time_us) grants.push_back(holding);
-    } else if (holding.phase == Phase::active && chain.over()) {
+    } else if (holding.phase == Phase::active && (chain.over() || is_left_idle(tables, chain, holding))) {
       grants.push_back(drained_from(holding, tables.time_us));
     } else if (holding.phase == Phase::active && holding.generation != chain.generation &&
                rank(tables, chain, holding).grade != Grade::failed) {
@@ -163,24 +178,26 @@ void explain_displacement(const Tables& tables, const Roster& roster, Chain& cha
   if (roster.grants.empty()) return;
   if (const Ranked& best = roster.grants[0]; !best.works()) {
     const bool is_known =
-        chain.displacement && is_silent(tables.health[chain.displacement->cause].condition) &&
+        chain.displacement && lasts(tables, *chain.displacement) &&
         (best.grade == Grade::stranded || uses(*tables.plant, *best.holding->grant, chain.displacement->cause));
-    if (!is_known) chain.displacement = {best.worst_part, tables.health[best.worst_part].since_us};
+    if (!is_known) chain.displacement = failure_of(tables, best);
   }
   const Ranked& worst = *std::ranges::max_element(roster.grants, {}, &Ranked::grade);
   const Reason reason = worst.grade >= Grade::down ? Reason::path_failed : Reason::path_suspect;
   if (chain.trouble && ((*chain.trouble)->reason == reason || reason == Reason::path_suspect)) return;
   Refusal trouble{.reason = reason, .part = worst.worst_part};
-  trouble.message = fmt::format("{} {} on its path {}", is_link_part(worst.worst_part) ? "link" : "node",
-                                tables.plant->part_id(worst.worst_part),
-                                reason == Reason::path_failed ? "has failed" : "is not heard");
+  const char* fate = worst.worst_program ? "has gone" : reason == Reason::path_failed ? "has failed" : "is not heard";
+  trouble.message =
+      fmt::format("{} on its path {}", describe(*tables.plant, *chain.spec, failure_of(tables, worst)), fate);
   chain.trouble = std::make_shared<const Refusal>(std::move(trouble));
 }
 
 State state_of(const Chain& chain, const Roster& roster) {
   if (!roster.works()) return State::displaced;
-  if (!has_taken_over(chain)) return State::admitted;
-  return roster.delivers() ? State::running : State::displaced;
+  if (!has_taken_over(chain) || is_idle(chain)) return State::admitted;
+  if (roster.delivers()) return State::running;
+  // An attached chain may have been given this grant while it was idle.
+  return chain.spec->attached && chain.state == State::admitted ? State::admitted : State::displaced;
 }
 
 void note_health(const Tables& tables, const Roster& roster, Chain& chain) {
@@ -199,11 +216,10 @@ void note_health(const Tables& tables, const Roster& roster, Chain& chain) {
 void correct_causes(const Tables& tables, const Roster& roster, std::vector<Holding>& grants) {
   if (roster.grants.empty()) return;
   const Ranked& worst = roster.grants.back();
-  if (worst.works() || !is_silent(tables.health[worst.worst_part].condition)) return;
+  if (worst.works() || !lasts(tables, failure_of(tables, worst))) return;
   for (Holding& holding : grants) {
-    if (holding.repairs && holding.id > worst.holding->id &&
-        !is_silent(tables.health[holding.repairs->cause].condition))
-      holding.repairs = {worst.worst_part, tables.health[worst.worst_part].since_us};
+    if (holding.repairs && holding.id > worst.holding->id && !lasts(tables, *holding.repairs))
+      holding.repairs = failure_of(tables, worst);
   }
 }
 
@@ -212,7 +228,7 @@ Condition verdict_on(const Tables& tables, const Chain& chain, const Roster& ros
   if (!chain.trouble || (*chain.trouble)->reason != Reason::path_failed)
     return std::ranges::count(roster.grants, Grade::suspect, &Ranked::grade) > 0 ? Condition::suspect
                                                                                  : Condition::healthy;
-  const bool in_doubt = (chain.displacement && awaits_verdict(tables.health[chain.displacement->cause])) ||
+  const bool in_doubt = (chain.displacement && awaits_verdict(tables.health_of(*chain.displacement))) ||
                         std::ranges::any_of(roster.grants, &Ranked::awaits_verdict);
   return in_doubt ? Condition::down : Condition::failed;
 }
@@ -270,6 +286,13 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
   return Need{.kind = lacks_standby ? Need::standby : Need::protection, .best = best};
 }
 
+std::string describe(const Plant& plant, const Spec& spec, const Displacement& failure) {
+  std::string part = fmt::format("{} {}", is_link_part(failure.cause) ? "link" : "node", plant.part_id(failure.cause));
+  const auto stage = std::ranges::find(spec.stages, failure.program,
+                                       [](const Stage& one) { return std::optional(key_of_name(one.program)); });
+  return stage == spec.stages.end() ? part : fmt::format("the program {} of {}", stage->program, part);
+}
+
 std::vector<GrantPtr> sound_grants(const Tables& tables, const Chain& chain) {
   const Roster roster(tables, chain);
   std::vector<GrantPtr> grants;
@@ -303,7 +326,7 @@ bool is_provisional(const Tables& tables, const Holding& holding) {
 
 bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, const Holding& holding) {
   // A chain that has only met a false alarm, or an agent out of touch, has not been touched by any failure.
-  if (!holding.repairs || !is_silent(tables.health[holding.repairs->cause].condition)) return false;
+  if (!holding.repairs || !lasts(tables, *holding.repairs)) return false;
   return chain.displacement && other.spec->priority < chain.spec->priority && is_provisional(tables, holding) &&
          came_no_later(tables, *chain.displacement, *holding.repairs);
 }
@@ -320,6 +343,8 @@ void settle(const Tables& tables, Chain& chain) {
   grants.reserve(chain.grants.size());
   chain.degraded.reset();
   chain.unheard = chain.protection_missing = false;
+  chain.source_missing = !chain.over() && tables.programs->lacks(*chain.spec, ProgramRole::source);
+  chain.sink_missing = !chain.over() && tables.programs->lacks(*chain.spec, ProgramRole::sink);
   chain.exposed.clear();
   chain.gap_us = 0;
   if (chain.over()) {
@@ -397,6 +422,7 @@ bool same_status(const Chain& a, const Chain& b) {
   return a.state == b.state && a.standby_missing == b.standby_missing && a.trouble == b.trouble && a.duty == b.duty &&
          a.displacement == b.displacement && a.degraded == b.degraded && a.unheard == b.unheard &&
          a.exposed == b.exposed && a.gap_us == b.gap_us && a.protection_missing == b.protection_missing &&
+         a.source_missing == b.source_missing && a.sink_missing == b.sink_missing &&
          std::ranges::equal(a.grants, b.grants, {}, look, look);
 }
 

@@ -3,6 +3,7 @@
 // How a chain's state follows from its grants and from the health of their paths.
 
 #include <optional>
+#include <string>
 
 #include "ledger/tables.h"
 
@@ -33,6 +34,9 @@ struct Need {
 };
 
 std::optional<Need> need_of(const Tables& tables, const Chain& chain);
+
+// Such as "link up-3".
+std::string describe(const Plant& plant, const Spec& spec, const Displacement& failure);
 
 // What a chain that needs protection can build on: its best grant, and then the twins of that which can stay.
 std::vector<GrantPtr> sound_grants(const Tables& tables, const Chain& chain);

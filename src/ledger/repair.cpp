@@ -14,10 +14,9 @@ namespace {
 // The chain is displaced by its own failure again, and is then placed or revoked like any other.
 Chain without_repair(const Plant& plant, Chain chain, GrantId grant, const Chain& winner) {
   const auto holding = std::ranges::find(chain.grants, grant, &Holding::id);
-  const PartIndex cause = holding->repairs->cause;
-  Refusal trouble{.reason = Reason::path_failed, .part = cause};
-  trouble.message = fmt::format("{} {} on its path has failed, and {}, of a higher priority, needed its new place",
-                                is_link_part(cause) ? "link" : "node", plant.part_id(cause), winner.id());
+  Refusal trouble{.reason = Reason::path_failed, .part = holding->repairs->cause};
+  trouble.message = fmt::format("{} on its path has failed, and {}, of a higher priority, needed its new place",
+                                describe(plant, *chain.spec, *holding->repairs), winner.id());
   chain.trouble = std::make_shared<const Refusal>(std::move(trouble));
   chain.displacement = holding->repairs;
   chain.grants.erase(holding);
@@ -106,7 +105,9 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
     const Health& health = tables_.health[part];
     return !health.takes_grants() && !(need.is_last_chance() && health.is_last_resort());
   };
-  if (std::ranges::any_of(item.grants, [&](const GrantPtr& grant) { return any_part(plant(), *grant, is_closed); }))
+  if (std::ranges::any_of(item.grants, [&](const GrantPtr& grant) {
+        return any_part(plant(), *grant, is_closed) || !tables_.programs->can_run(*grant);
+      }))
     return true;
 
   Chain chain = *before;

@@ -23,6 +23,10 @@ int blame_of(const Plant& plant, PartIndex part) {
   return kind == NodeKind::network_switch ? 3 : kind == NodeKind::edge ? 2 : 1;
 }
 
+std::span<const ProgramUse> called_programs(const Grant& grant) {
+  return grant.attached ? grant.programs : std::span<const ProgramUse>();
+}
+
 Ranked rank_path(const Tables& tables, const Holding& holding) {
   Grade worst = holding.superseded ? Grade::evacuated : holding.grant->cuts_frames ? Grade::cuts_frames : Grade::good;
   PartIndex worst_part = 0;
@@ -37,7 +41,20 @@ Ranked rank_path(const Tables& tables, const Holding& holding) {
     return false;
   };
   if (tables.closed_parts > 0) any_part(plant, *holding.grant, weigh);
-  return {&holding, worst, worst, worst_part};
+  Ranked ranked{&holding, worst, worst, worst_part};
+  for (const ProgramUse& use : called_programs(*holding.grant)) {
+    const Grade grade = grade_of(tables.health_of(node_part(use.node), use.program), holding.phase);
+    if (grade > ranked.grade) ranked = {&holding, grade, grade, node_part(use.node), use.program};
+  }
+  return ranked;
+}
+
+// To one grant, a node on which its program has gone is as silent as a dead one.
+bool is_silent_to(const Tables& tables, const Grant& grant, PartIndex part) {
+  return is_silent(tables.health[part].condition) ||
+         std::ranges::any_of(called_programs(grant), [&](const ProgramUse& use) {
+           return node_part(use.node) == part && is_silent(tables.health_of(part, use.program).condition);
+         });
 }
 
 const Holding* fallback_of(const Tables& tables, const Chain& chain, const Holding& holding) {
@@ -61,13 +78,13 @@ Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fa
   const auto far_end = [&](const Hop& hop) { return node_part(tables.plant->to(hop.resource)); };
   const auto broken = std::ranges::find_if(grant.grant->hops, [&](const Hop& hop) {
     return is_silent(tables.health[part_of(hop.resource)].condition) ||
-           is_silent(tables.health[far_end(hop)].condition);
+           is_silent_to(tables, *grant.grant, far_end(hop));
   });
   if (broken == grant.grant->hops.end() || !rank_path(tables, fallback).works()) return Trigger::none;
   const auto covers = [&](PartIndex part) { return std::ranges::binary_search(fallback.grant->covers, part); };
   const PartIndex near_end = node_part(tables.plant->from(broken->resource));
   for (const PartIndex end : {far_end(*broken), near_end}) {
-    if (covers(end) && is_silent(tables.health[end].condition)) return Trigger::silent_end;
+    if (covers(end) && is_silent_to(tables, *grant.grant, end)) return Trigger::silent_end;
   }
   if (covers(part_of(broken->resource))) return Trigger::link;
   if (covers(far_end(*broken))) return Trigger::far_end;

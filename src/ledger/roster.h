@@ -11,7 +11,7 @@
 
 namespace hollowmere::ledger {
 
-// A path is as bad as its worst part.
+// A path is as bad as its worst part, or its worst program if its chain is attached.
 enum class Grade : std::uint8_t {
   good,
   cuts_frames,
@@ -30,7 +30,8 @@ struct Ranked {
   Grade grade = Grade::good;
   Grade own_grade = Grade::good;  // without its fallback
   PartIndex worst_part = 0;
-  const Holding* fallback = nullptr;  // that carries it
+  std::optional<ProgramKey> worst_program;  // if it is only that program on the node
+  const Holding* fallback = nullptr;        // that carries it
 
   [[nodiscard]] bool works() const { return grade < Grade::suspect; }
   [[nodiscard]] bool active() const { return holding->phase == Phase::active; }

@@ -27,15 +27,16 @@ struct Head {
   std::vector<NominationPtr> nominations;
   AccessPtr access;
   std::uint64_t history_count = 0;
+  AttachedProgramsPtr programs;
   TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7,
-       reliefs = 8, nominations = 9, access = 20, history_count = 21);
+       reliefs = 8, nominations = 9, access = 20, history_count = 21, programs = 25);
 };
 
 // Of a Head or of Tables.
 template <class Self>
 auto head_of(Self& self) {
   return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings,
-                  self.feature_version, self.reliefs, self.nominations, self.access);
+                  self.feature_version, self.reliefs, self.nominations, self.access, self.programs);
 }
 
 template <class T>
@@ -109,7 +110,16 @@ void Tables::set_health(PartIndex part, const Health& value) {
   health.edit(part) = value;
 }
 
+Health Tables::health_of(PartIndex part, std::optional<ProgramKey> program) const {
+  if (!program) return health[part];
+  if (programs->assumed) return {};
+  const AttachedProgram* known = programs->find(index_of_part(part), ProgramRole::stage, *program);
+  return known != nullptr ? Health{.condition = known->condition, .since_us = known->since_us}
+                          : Health{.condition = Condition::failed, .since_us = time_us};
+}
+
 bool Tables::takes_grant(const Grant& grant) const {
+  if (!programs->can_run(grant)) return false;
   return closed_parts == 0 || !any_part(*plant, grant, [&](PartIndex part) { return !health[part].takes_grants(); });
 }
 
@@ -150,6 +160,7 @@ std::vector<Chore> Tables::take_chores() {
 
 Tables genesis(PlantPtr plant, std::uint64_t epoch, bool without_agents) {
   Tables tables{.epoch = epoch, .plant = std::move(plant)};
+  tables.programs = std::make_shared<const AttachedPrograms>(AttachedPrograms{.assumed = without_agents});
   tables.health.grow(tables.plant->part_bound());
   tables.addresses.grow(tables.plant->nodes().size());
   for (NodeIndex node = 0; !without_agents && node < tables.plant->nodes().size(); ++node) {

@@ -55,6 +55,7 @@ struct Tables {
   std::vector<NominationPtr> nominations;  // oldest first
   AccessPtr access = std::make_shared<const Access>();
   History history;
+  AttachedProgramsPtr programs = std::make_shared<const AttachedPrograms>();
 
   void add_decision(const Claim& claim, Outcome outcome);
   [[nodiscard]] Outcome outcome_at(std::size_t position) const;
@@ -63,6 +64,11 @@ struct Tables {
   void forget_changeover();
 
   void set_health(PartIndex part, const Health& value);
+  // Of a node or a link, or of one stage's program on a node.
+  [[nodiscard]] Health health_of(PartIndex part, std::optional<ProgramKey> program) const;
+  [[nodiscard]] Health health_of(const Displacement& failure) const {
+    return health_of(failure.cause, failure.program);
+  }
   [[nodiscard]] bool takes_grant(const Grant& grant) const;
   // The chains without the gaps, sorted by id.
   [[nodiscard]] std::vector<ChainPtr> sorted_chains() const;
@@ -76,7 +82,8 @@ struct Tables {
 // The ledger at one revision. Any thread may read it.
 using View = std::shared_ptr<const Tables>;
 
-// A new cluster's state. Nodes take no grants until their agents are heard, unless `without_agents`.
+// A new cluster's state. Nodes take no grants until their agents are heard, and have no programs until those attach,
+// unless `without_agents`.
 Tables genesis(PlantPtr plant, std::uint64_t epoch, bool without_agents = false);
 
 // Starts a new history after a restore or an override. Revisions and grant ids jump to at least `floor`, which the

@@ -7,6 +7,22 @@
 #include "model/plant_change.h"
 
 namespace hollowmere::ledger {
+namespace {
+
+// Long enough for the repairs that it causes, and for an operator to see what happened.
+constexpr Micros kRememberGonePrograms = 60 * kSecond;
+
+AttachedProgramsPtr with_programs(const Tables& tables, const std::vector<AttachedProgram>& verdicts) {
+  AttachedPrograms programs = *tables.programs;
+  for (const AttachedProgram& program : verdicts) programs.set(program);
+  std::erase_if(programs.all, [&](const AttachedProgram& program) {
+    return !tables.plant->has_part(node_part(program.node)) ||
+           (program.condition == Condition::failed && tables.time_us - program.since_us > kRememberGonePrograms);
+  });
+  return std::make_shared<const AttachedPrograms>(std::move(programs));
+}
+
+}  // namespace
 
 Outcome Ledger::run(const Started& started) {
   const ChainPtr before = find(started.id);
@@ -24,7 +40,12 @@ void Ledger::resettle(const std::vector<PartIndex>& parts) {
   const Revision before = tables_.revision;
   resettled_ = chains_on(parts);
   for (ChainPtr& chain : resettled_) chain = publish(chain, *chain);
-  const auto is_lost = [&](PartIndex part) { return tables_.health[part].condition >= Condition::down; };
+  const auto is_lost = [&](PartIndex part) {
+    const auto programs =
+        is_link_part(part) ? std::span<const AttachedProgram>() : tables_.programs->on(index_of_part(part));
+    return tables_.health[part].condition >= Condition::down ||
+           std::ranges::any_of(programs, [](const AttachedProgram& one) { return one.condition >= Condition::down; });
+  };
   if (std::ranges::any_of(parts, is_lost)) free_lost_grants(resettled_);
   std::erase_if(resettled_, [&](const ChainPtr& chain) { return chain->revision > before; });
 }
@@ -38,6 +59,12 @@ Outcome Ledger::run(const SetHealth& set) {
     if (verdict.condition <= Condition::held) count_opening();
     changed.push_back(verdict.part);
   }
+  for (const AttachedProgram& program : set.programs) {
+    if (!plant().has_part(node_part(program.node))) continue;
+    if (program.processes > 0 && program.role == ProgramRole::stage) count_opening();
+    changed.push_back(node_part(program.node));
+  }
+  if (!set.programs.empty()) tables_.programs = with_programs(tables_, set.programs);
   resettle(changed);
   return {};
 }
@@ -82,6 +109,7 @@ Outcome Ledger::run(const SetPlant& set) {
     tables_.set_health(part, {});
     if (!is_link_part(part)) tables_.addresses.edit(index_of_part(part)).clear();
   }
+  tables_.programs = with_programs(tables_, {});
   ++tables_.plant_version;
   record({.kind = HistoryEntry::plant_changed, .parts = altered});
   end_nominations([](const Nomination& /*any*/) { return true; });

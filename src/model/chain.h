@@ -32,10 +32,11 @@ std::optional<State> state_named(std::string_view name);
 // The failure that took a chain's path.
 struct Displacement {
   PartIndex cause = 0;
-  Micros since_us = 0;  // when that part fell silent
+  Micros since_us = 0;                // when that part fell silent
+  std::optional<ProgramKey> program;  // if it was only this program on that node
   bool operator==(const Displacement&) const = default;
 
-  TAGS(cause = 1, since_us = 2);
+  TAGS(cause = 1, since_us = 2, program = 3);
 };
 
 // A grant that holds capacity in the ledger.
@@ -92,6 +93,9 @@ struct Chain {
   std::vector<PartIndex> exposed;   // whose loss would stop it now
   Micros gap_us = 0;                // the longest that the loss of any other part can cause
   bool protection_missing = false;  // it has less than it asks for
+  // Of an attached chain. Without either program no result flows, so it is admitted and not running.
+  bool source_missing = false;
+  bool sink_missing = false;
 
   Stamp changed;  // of this revision
   Stamp applied;  // of the last put or retire that changed it
@@ -101,7 +105,7 @@ struct Chain {
 
   TAGS(spec = 1, state = 2, revision = 3, generation = 4, changed_us = 5, grants = 6, duty = 7, trouble = 8,
        standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13, exposed = 14,
-       gap_us = 15, protection_missing = 16, changed = 30, applied = 31);
+       gap_us = 15, protection_missing = 16, source_missing = 25, sink_missing = 26, changed = 30, applied = 31);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;

@@ -4,6 +4,7 @@ namespace hollowmere {
 
 void bind_to_chain(Grant& grant, const Spec& spec) {
   grant.chain = chain_key(spec.id);
+  grant.attached = spec.attached;
   grant.programs.clear();
   std::size_t index = 0;
   for (const Hop& hop : grant.hops) {

@@ -51,6 +51,7 @@ struct Grant {
   // These follow from the spec too (bind_to_chain).
   ChainKey chain = kNoChain;
   std::vector<ProgramUse> programs;  // of the stages that must be loaded
+  bool attached = false;             // then every stage has one, and runs only where that is ready
   // Of a protected chain: the parts of the path that the topology has no way around. Ascending.
   std::vector<PartIndex> unavoidable;
   // A fallback carries nothing until one of the parts that it covers fails, and is booked in the reserve. Its first
@@ -63,7 +64,7 @@ struct Grant {
   [[nodiscard]] bool is_fallback() const { return !covers.empty(); }
 
   TAGS(release_us = 1, period_us = 2, hops = 3, cuts_frames = 4, chain = 5, programs = 6, unavoidable = 7, covers = 8,
-       kept_at = 9, rate = 10);
+       kept_at = 9, rate = 10, attached = 11);
 };
 
 using GrantPtr = std::shared_ptr<const Grant>;

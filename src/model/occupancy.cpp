@@ -37,13 +37,20 @@ bool Occupancy::book(const GrantPtr& grant) {
   }
   for (const ProgramUse& use : grant->programs) {
     programs_.add(use);
+    if (grant->attached) ++callers_[{use.node, use.program}][grant->chain];
     within &= has_memory(use.node);
   }
   return within;
 }
 
 void Occupancy::release(const Grant& grant) {
-  for (const ProgramUse& use : grant.programs) programs_.remove(use);
+  for (const ProgramUse& use : grant.programs) {
+    programs_.remove(use);
+    if (!grant.attached) continue;
+    auto& chains = callers_.at({use.node, use.program});
+    if (--chains.at(grant.chain) == 0) chains.erase(grant.chain);
+    if (chains.empty()) callers_.erase({use.node, use.program});
+  }
   if (grant.chain == kNoChain) {
     add(grant.hops, grant, -1);
     return;
@@ -131,6 +138,32 @@ bool Occupancy::is_within(const Grant& grant) const {
 std::span<const GrantPtr> Occupancy::booked_for(ChainKey chain) const {
   const auto found = by_chain_.find(chain);
   return found == by_chain_.end() ? std::span<const GrantPtr>() : found->second;
+}
+
+// A chain's grants carry the same instances, so it counts with the most that any of them needs.
+std::vector<std::int32_t> Occupancy::calls(NodeIndex node, ProgramKey program, ChainKey without) const {
+  std::vector<std::int32_t> all(plant_->timing().slots());
+  const auto callers = callers_.find({node, program});
+  if (callers == callers_.end()) return all;
+  for (const auto& [chain, uses] : callers->second) {
+    if (chain == without) continue;
+    std::vector<std::int32_t> most(all.size());
+    for (const GrantPtr& grant : booked_for(chain)) {
+      std::ranges::transform(most, calls_of(*grant, plant_->timing(), node, program), most.begin(), std::ranges::max);
+    }
+    std::ranges::transform(all, most, all.begin(), std::plus());
+  }
+  return all;
+}
+
+bool Occupancy::finds_processes(const Grant& grant, const AttachedPrograms& attached) const {
+  return std::ranges::all_of(grant.programs, [&](const ProgramUse& use) {
+    const std::int32_t processes = attached.processes(use.node, ProgramRole::stage, use.program);
+    if (processes >= plant_->capacity(node_resource(use.node))) return true;
+    return std::ranges::equal(
+        calls_of(grant, plant_->timing(), use.node, use.program), calls(use.node, use.program, grant.chain),
+        [&](std::int32_t own, std::int32_t others) { return own == 0 || own + others <= processes; });
+  });
 }
 
 bool Occupancy::has_memory(NodeIndex node) const {

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "model/attached.h"
 #include "model/grant.h"
 #include "model/programs.h"
 #include "model/reserve.h"
@@ -40,6 +41,12 @@ class Occupancy {
   [[nodiscard]] const LoadedPrograms& programs() const { return programs_; }
   // Valid until the next change.
   [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const;
+  // How many attached chains, other than one, may call a program on a node in each slot of the hyperperiod.
+  [[nodiscard]] std::vector<std::int32_t> calls(NodeIndex node, ProgramKey program, ChainKey without = kNoChain) const;
+  // Whether each call of a booked grant finds a process of its own.
+  [[nodiscard]] bool has_processes(const Grant& grant, const AttachedPrograms& attached) const {
+    return !grant.attached || finds_processes(grant, attached);
+  }
 
  private:
   struct Row {
@@ -56,6 +63,7 @@ class Occupancy {
   void change_draws(const std::vector<Draw>& before, const std::vector<Draw>& after);
   void change_reserve(std::span<const Draw> draws, bool adds);
   [[nodiscard]] bool is_within(const Grant& grant) const;
+  [[nodiscard]] bool finds_processes(const Grant& grant, const AttachedPrograms& attached) const;
   [[nodiscard]] bool has_memory(NodeIndex node) const;
 
   PlantPtr plant_;
@@ -63,6 +71,8 @@ class Occupancy {
   absl::flat_hash_map<ChainKey, absl::InlinedVector<GrantPtr, 1>> by_chain_;
   absl::flat_hash_map<ResourceIndex, Reserve> reserves_;
   LoadedPrograms programs_;
+  // For each program on a node, the attached chains that call it, with the number of their uses of it.
+  absl::flat_hash_map<std::pair<NodeIndex, ProgramKey>, absl::flat_hash_map<ChainKey, std::int32_t>> callers_;
 };
 
 }  // namespace hollowmere

@@ -14,11 +14,13 @@ std::int32_t wcet_on(const Stage& stage, const Node& node) {
   return longest > 0 ? longest : stage.wcet_us;
 }
 
-ChainKey chain_key(std::string_view id) { return std::max<ChainKey>(XXH3_64bits(id.data(), id.size()), kNoChain + 1); }
+std::uint64_t key_of_name(std::string_view name) { return XXH3_64bits(name.data(), name.size()); }
+
+ChainKey chain_key(std::string_view id) { return std::max<ChainKey>(key_of_name(id), kNoChain + 1); }
 
 ProgramKey program_key(const Spec& spec, std::size_t stage) {
   const std::string& name = spec.stages[stage].program;
-  if (!name.empty()) return XXH3_64bits(name.data(), name.size());
+  if (!name.empty()) return key_of_name(name);
   // Not the stage as a seed: short ids collide across neighbouring seeds.
   const std::array<std::uint64_t, 2> own{chain_key(spec.id), stage};
   return XXH3_64bits(own.data(), sizeof own);

@@ -124,6 +124,7 @@ using ChainKey = std::uint64_t;
 using ProgramKey = std::uint64_t;
 inline constexpr ChainKey kNoChain = 0;
 
+std::uint64_t key_of_name(std::string_view name);
 ChainKey chain_key(std::string_view id);
 // A stage that names no program has one of its own, which all its chain's grants share.
 ProgramKey program_key(const Spec& spec, std::size_t stage);

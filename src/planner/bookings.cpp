@@ -98,7 +98,7 @@ Bookings::Bookings(const PlantPtr& plant, const Topology& topology)
 bool Bookings::book(const GrantPtr& grant) {
   const bool is_metered = !grant->is_fallback();
   if (is_metered) meter(occupancy_.booked_for(grant->chain), -1);
-  const bool fits = occupancy_.book(grant);
+  const bool fits = occupancy_.book(grant) && occupancy_.has_processes(*grant, *attached_);
   if (is_metered) meter(grant->chain == kNoChain ? std::span(&grant, 1) : occupancy_.booked_for(grant->chain), 1);
   count(*grant, 1);
   return fits;
@@ -254,11 +254,8 @@ void Bookings::prefetch(std::span<const Grant* const> grants) const {
   }
 }
 
-void Bookings::read_free(ResourceIndex resource, std::span<std::int32_t> free, Effort& effort) const {
-  const std::int32_t capacity = topology_.plant().capacity(resource);
-  if (borrowing_ != nullptr && !borrowing_->adds_compute() && !is_link_resource(resource)) {
-    std::ranges::fill(free, 0);
-  } else if (const std::span<const std::int32_t> row = occupancy_.row(resource); row.empty()) {
+void Bookings::fold_free(std::span<const std::int32_t> row, std::int32_t capacity, std::span<std::int32_t> free) const {
+  if (row.empty()) {
     std::ranges::fill(free, capacity);
   } else if (rate_.has_leap_slots()) {
     pattern_.resize(std::gcd(std::ssize(row), rate_.slots));
@@ -270,8 +267,36 @@ void Bookings::read_free(ResourceIndex resource, std::span<std::int32_t> free, E
     fold(row.data(), std::ssize(row), capacity, free.data(), common);
     for (std::int64_t start = common; start < period_; start += common) std::copy_n(free.data(), common, &free[start]);
   }
+}
+
+void Bookings::read_free(ResourceIndex resource, std::span<std::int32_t> free, Effort& effort) const {
+  if (borrowing_ != nullptr && !borrowing_->adds_compute() && !is_link_resource(resource)) {
+    std::ranges::fill(free, 0);
+  } else {
+    fold_free(occupancy_.row(resource), topology_.plant().capacity(resource), free);
+  }
   if (borrowing_ != nullptr) borrowing_->add_to(resource, rate_, free);
   effort.spend(20 + slots_ / 8);
+}
+
+void Bookings::limit_to_processes(const Spec& spec, std::size_t stage, NodeIndex node, std::span<std::int32_t> free,
+                                  Effort& effort) const {
+  const ProgramKey program = program_key(spec, stage);
+  const std::int32_t processes = attached_->processes(node, ProgramRole::stage, program);
+  if (processes >= topology_.plant().capacity(node_resource(node))) return;
+  std::vector<std::int32_t> idle(free.size());
+  fold_free(occupancy_.calls(node, program, chain_key(spec.id)), processes, idle);
+  for (std::size_t slot = 0; slot < free.size(); ++slot) free[slot] = std::min(free[slot], std::max(idle[slot], 0));
+  effort.spend(20 + slots_ / 8);
+}
+
+std::int32_t Bookings::longest_call(const Spec& spec, std::size_t stage, NodeIndex node, Effort& effort) const {
+  std::vector<std::int32_t> free(period_);
+  read_free(node_resource(node), free, effort);
+  limit_to_processes(spec, stage, node, free, effort);
+  Gaps gaps;
+  find_gaps(free, gaps);
+  return gaps.empty() ? 0 : std::ranges::max(gaps, {}, &Gap::length).length;
 }
 
 const Bookings::Vacancy& Bookings::borrowed_vacancy(NodeIndex edge) {

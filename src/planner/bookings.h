@@ -44,6 +44,9 @@ class Bookings {
   bool book(const GrantPtr& grant);
   void release(const Grant& grant);
 
+  void set_attached(AttachedProgramsPtr programs) { attached_ = std::move(programs); }
+  [[nodiscard]] const AttachedPrograms& attached() const { return *attached_; }
+
   // Sets the period to which everything below refers.
   void focus(const Spec& spec);
   // Until this is called with null, everything below counts the borrowed room as free, and nothing may be booked.
@@ -51,6 +54,11 @@ class Bookings {
 
   // What a new grant can take in each slot of the period, in every repeat of it.
   void read_free(ResourceIndex resource, std::span<std::int32_t> free, Effort& effort) const;
+  // Lowers a node's free lanes to the processes that are idle for a stage of an attached chain.
+  void limit_to_processes(const Spec& spec, std::size_t stage, NodeIndex node, std::span<std::int32_t> free,
+                          Effort& effort) const;
+  // The most slots in a row that such a stage can then have.
+  [[nodiscard]] std::int32_t longest_call(const Spec& spec, std::size_t stage, NodeIndex node, Effort& effort) const;
   // Starts fetching that from memory.
   void prefetch(ResourceIndex resource) const;
   void prefetch(std::span<const Grant* const> grants) const;
@@ -140,6 +148,7 @@ class Bookings {
   };
 
   Surveys& surveys_for(std::int32_t period, const Rate& rate);
+  void fold_free(std::span<const std::int32_t> row, std::int32_t capacity, std::span<std::int32_t> free) const;
   void count(const Grant& grant, std::int32_t sign);
   void meter(std::span<const GrantPtr> chain, std::int32_t sign);
   void meter(std::span<const Hop> hops, std::int32_t period_us, std::int32_t sign, bool captive);
@@ -153,6 +162,7 @@ class Bookings {
 
   const Topology& topology_;
   Occupancy occupancy_;
+  AttachedProgramsPtr attached_ = std::make_shared<const AttachedPrograms>(AttachedPrograms{.assumed = true});
   std::int32_t slots_;
   std::vector<Traffic> traffic_;
   std::vector<std::uint32_t> link_versions_;

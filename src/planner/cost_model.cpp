@@ -170,6 +170,9 @@ float CostModel::load_cost(NodeIndex node) const {
 
 float CostModel::node_cost(NodeIndex node, std::uint32_t number, const Job& job, std::span<const std::int32_t> own) {
   if (!allowed_.empty() && !std::ranges::binary_search(allowed_, node)) return kUnusable;
+  // A node that lacks the program is closed to this stage.
+  if (spec_->attached && (filter_.barred & kClosed) != 0 && !bookings_.attached().is_ready(node, program_))
+    return kUnusable;
   float cost = 0;
   if (filter_.empty) {
     const std::int64_t needed = std::accumulate(own.begin(), own.end(), std::int64_t{job.slots});
@@ -179,6 +182,8 @@ float CostModel::node_cost(NodeIndex node, std::uint32_t number, const Job& job,
   } else {
     const Bookings::Vacancy& vacancy = bookings_.vacancy(node, number);
     if (vacancy.longest < job.slots) return kUnusable;
+    if (spec_->attached && bookings_.longest_call(*spec_, stage_ - spec_->stages.data(), node, effort_) < job.slots)
+      return kUnusable;
     const float waste = own.empty() ? misfit(vacancy.gaps, vacancy.home_period, job.slots)
                                     : misfit(left_beside(vacancy.gaps, own).value_or(Gaps{}), period_, job.slots);
     if (waste == kUnusable) return kUnusable;

@@ -7,6 +7,7 @@
 #include "analysis/proof.h"
 #include "model/frames.h"
 #include "planner/link_table.h"
+#include "planner/missing_programs.h"
 #include "planner/own_slots.h"
 
 namespace hollowmere::planner {
@@ -36,7 +37,8 @@ class Diagnosis {
   Refusal run() {
     const SearchResult on_empty = ask(spec_, kEmpty);
     if (on_empty.grant) return failure_.gave_up ? gave_up() : no_room(*on_empty.grant);
-    const SearchResult on_healthy = search_.marks().any_closed() ? ask(spec_, kEmptyAndHealthy) : on_empty;
+    const SearchResult on_healthy =
+        search_.marks().any_closed() || spec_.attached ? ask(spec_, kEmptyAndHealthy) : on_empty;
     const auto hopeless = [](const SearchResult& result) {
       return result.ruled_out || (!result.routed && !result.gave_up);
     };
@@ -83,11 +85,15 @@ class Diagnosis {
   }
 
   Refusal unhealthy(const Grant& grant) {
+    const AttachedPrograms& attached = search_.bookings().attached();
+    if (std::optional<Refusal> missing = missing_program(plant_, attached, spec_)) return std::move(*missing);
     Refusal refusal{.reason = Reason::path_unhealthy};
     any_part(plant_, grant, [&](PartIndex part) {
       if ((search_.marks()[part] & kClosed) != 0) refusal.part = part;
       return refusal.part.has_value();
     });
+    if (!refusal.part && !attached.can_run(grant))
+      return with_guess({Reason::path_unhealthy, "only nodes on which its programs are not ready could carry it"});
     if (!refusal.part) return gave_up();
     refusal.message = fmt::format("only parts that are failed, doubted or cordoned could carry it, such as {} {}",
                                   is_link_part(*refusal.part) ? "link" : "node", plant_.part_id(*refusal.part));
@@ -170,6 +176,8 @@ class Diagnosis {
     for (NodeIndex i = 0; i < count; ++i) {
       const NodeIndex node = stage.on.empty() ? i : stage.on[i];
       if (plant_.capacity(node_resource(node)) == 0 || !analysis::has_labels(plant_.nodes()[node], stage)) continue;
+      if (!empty && spec_.attached && !search_.bookings().attached().is_ready(node, key_of_name(stage.program)))
+        continue;
       if ((empty || (search_.marks()[node_part(node)] & SearchFilter{}.barred) == 0) && visit(node)) return;
     }
   }
@@ -224,7 +232,9 @@ class Diagnosis {
     Shortage closest;
     for_each_host(stage, empty, [&](NodeIndex node) {
       if (district && search_.topology().district_of(node) != *district) return false;
-      const Shortage here{node_resource(node), slots_of(stage, node), available_on(node_resource(node), empty)};
+      Shortage here{node_resource(node), slots_of(stage, node), available_on(node_resource(node), empty)};
+      if (spec_.attached && !empty)
+        here.available = search_.bookings().longest_call(spec_, &stage - spec_.stages.data(), node, search_.effort());
       if (closest.needed == 0 || here.available - here.needed > closest.available - closest.needed) closest = here;
       return !district && closest.available >= closest.needed;
     });

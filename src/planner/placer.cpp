@@ -54,6 +54,7 @@ void Placer::open(const Spec& spec, const Route& route, SearchFilter filter) {
   if (runs_.size() < route.size()) runs_.resize(route.size());
   if (rows_.size() < route.size() * period_) rows_.resize(route.size() * period_);
   anchor_ = 0;
+  std::size_t stage = 0;
   for (std::size_t leg = 0; leg < route.size(); ++leg) {
     const ResourceIndex resource = route[leg].resource;
     row_of_[leg] = std::ranges::find(route, resource, &Leg::resource) - route.begin();
@@ -63,6 +64,8 @@ void Placer::open(const Spec& spec, const Route& route, SearchFilter filter) {
     } else if (row_of_[leg] == leg) {
       bookings_.read_free(resource, row(leg), effort_);
     }
+    if (spec.attached && !filter.empty && !route[leg].is_link())
+      bookings_.limit_to_processes(spec, stage++, index_of_resource(resource), row(leg), effort_);
     // Bytes can be split over any slots and jobs cannot, so the first job has the choice, or else the dearest link.
     if (route[anchor_].is_link() && (!route[leg].is_link() || route[leg].cost > route[anchor_].cost)) anchor_ = leg;
   }

@@ -6,6 +6,7 @@
 #include "analysis/proof.h"
 #include "analysis/rate_advice.h"
 #include "planner/diagnosis.h"
+#include "planner/missing_programs.h"
 #include "planner/own_slots.h"
 #include "planner/protection.h"
 #include "planner/standby.h"
@@ -171,6 +172,16 @@ void Planner::set_open(PartIndex part, bool open) { impl_->search().marks().set(
 
 GrantSearch& Planner::search() { return impl_->search(); }
 
-Plan Planner::plan(const Spec& spec, const PlanOptions& options) { return impl_->plan(spec, options); }
+void Planner::set_attached(AttachedProgramsPtr programs) {
+  impl_->search().bookings().set_attached(std::move(programs));
+}
+
+Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
+  Plan plan = impl_->plan(spec, options);
+  Refusal* refusal = std::get_if<Refusal>(&plan);
+  if (refusal != nullptr && options.explain && refusal->reason != Reason::impossible)
+    refusal->message += limits_of_programs(search().plant(), search().bookings().attached(), spec);
+  return plan;
+}
 
 }  // namespace hollowmere::planner

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "model/attached.h"
 #include "model/grant.h"
 #include "model/refusal.h"
 #include "model/spec.h"
@@ -52,6 +53,8 @@ class Planner {
 
   // A closed part gets no new grant. All start open.
   void set_open(PartIndex part, bool open);
+  // An attached chain's stage goes only where its program has a process for it. At first that is everywhere.
+  void set_attached(AttachedProgramsPtr programs);
 
   // Books nothing. Every grant has passed analysis::proof_fault.
   [[nodiscard]] Plan plan(const Spec& spec, const PlanOptions& options = {});

@@ -59,6 +59,7 @@ planner::Planner planner_for(const ledger::Tables& tables) {
     if (!chain) return;
     for (const Holding& holding : chain->grants) updates.push_back({holding.grant, true});
   });
+  planner.set_attached(tables.programs);
   follow_all(planner, updates);
   for (PartIndex part = 0; part < tables.health.size(); ++part) {
     if (!tables.health[part].takes_grants()) planner.set_open(part, false);

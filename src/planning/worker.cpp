@@ -11,6 +11,7 @@ std::optional<Finished> Worker::run(Task task) {
       Overloaded{[&](const task::Load& view) { load(view); }, [&](const task::Updates& updates) { catch_up(*updates); },
                  [&](const task::SetOpen& set) {
                    for (const auto& [part, open] : set.parts) planner_->set_open(part, open);
+                   planner_->set_attached(set.programs);
                  },
                  [&](const task::Run& job) { finished = run_job(job); }},
       task);

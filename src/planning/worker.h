@@ -26,6 +26,7 @@ using Updates = std::shared_ptr<const std::vector<Update>>;
 
 struct SetOpen {
   std::vector<std::pair<PartIndex, bool>> parts;
+  AttachedProgramsPtr programs;
 };
 
 struct Run {

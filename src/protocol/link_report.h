@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "model/attached.h"
 #include "model/plant.h"
 
 namespace hollowmere::protocol {
@@ -34,9 +35,10 @@ struct LinkReport {
 
 // All that one agent knows now. Each node listed is alive, and vouches for those of its links that have no report.
 struct LinkReports {
-  std::vector<NodeIndex> nodes;     // ascending, devices included
-  std::vector<LinkReport> reports;  // of the links that are not up
-  TAGS(nodes = 1, reports = 2);
+  std::vector<NodeIndex> nodes;           // ascending, devices included
+  std::vector<LinkReport> reports;        // of the links that are not up
+  std::vector<AttachedProgram> programs;  // on those nodes; with no process if one has just gone
+  TAGS(nodes = 1, reports = 2, programs = 3);
 };
 
 }  // namespace hollowmere::protocol

@@ -58,6 +58,7 @@ ledger::Tables scratch_copy(const ledger::Tables& tables, bool with_displaced) {
   copy.revision = tables.revision;
   copy.time_us = tables.time_us;
   copy.next_grant = tables.next_grant;
+  copy.programs = tables.programs;
   tables.chains.for_each([&](const ChainPtr& chain) {
     if (chain && (with_displaced || chain->state != State::displaced)) copy.chains.push_back(chain);
   });
@@ -108,6 +109,7 @@ ledger::Outcome Rehearsal::commit(const ledger::Command& command) {
   ledger::Outcome outcome = ledger_.apply(command);
   const std::vector<PartIndex> parts = ledger::parts_changed_by(command, ledger_.plant());
   for (const PartIndex part : parts) planner_.set_open(part, ledger_.tables().health[part].takes_grants());
+  planner_.set_attached(ledger_.tables().programs);
   follow_changes();
   queue_.on_parts(ledger_, parts);
   return outcome;

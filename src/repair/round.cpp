@@ -135,7 +135,7 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
            !(means == Means::last_resort && tables.health[part].is_last_resort());
   };
   const auto fits = [&](const GrantPtr& grant) {
-    return !any_part(*tables.plant, *grant, is_closed) && trial.book(grant);
+    return !any_part(*tables.plant, *grant, is_closed) && tables.programs->can_run(*grant) && trial.book(grant);
   };
   if (!task.grants.empty() && std::ranges::all_of(task.grants, fits)) return true;
   trial.undo_to(freed);

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "dataplane/dataplane.h"
+#include "model/attached.h"
+#include "protocol/management.h"
+
+namespace hollowmere::agent {
+
+// The programs that are attached to this agent, as its heartbeats tell of them. They may come before the plant does.
+class ProgramWatch {
+ public:
+  void set_nodes(const protocol::Slice& slice);
+  void set(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes, Micros local_us);
+
+  // One that has gone is told of for as long as a new leader might need to know when it went.
+  [[nodiscard]] std::vector<AttachedProgram> reports(const dataplane::Moment& now);
+
+ private:
+  struct State {
+    std::int32_t processes = 0;
+    Micros since_local_us = 0;
+  };
+
+  absl::flat_hash_map<std::string, NodeIndex> nodes_;
+  absl::btree_map<std::tuple<std::string, ProgramRole, std::string>, State> programs_;  // by node, role and name
+};
+
+}  // namespace hollowmere::agent

@@ -1,0 +1,18 @@
+#pragma once
+
+// The programs that are attached to the agents, as clients see them.
+
+#include <functional>
+#include <span>
+
+#include "api/json.h"
+#include "ledger/tables.h"
+
+namespace hollowmere::api {
+
+void add_programs(Object& out, const Plant& plant, std::span<const AttachedProgram> programs);
+
+// A program has lost some of its processes, and the chain's calls of it may now find the others busy.
+std::function<bool(const Chain&)> is_short_of_processes(const ledger::Tables& tables);
+
+}  // namespace hollowmere::api

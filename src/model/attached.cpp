@@ -1,0 +1,67 @@
+#include "model/attached.h"
+
+#include <algorithm>
+
+#include "model/pattern.h"
+
+namespace hollowmere {
+
+std::string_view name_of(ProgramRole role) {
+  return role == ProgramRole::source ? "source" : role == ProgramRole::sink ? "sink" : "stage";
+}
+
+const AttachedProgram* AttachedPrograms::find(NodeIndex node, ProgramRole role, ProgramKey program) const {
+  const std::span<const AttachedProgram> here = on(node);
+  const std::tuple key(node, role, program);
+  const auto found = std::ranges::lower_bound(here, key, {}, &AttachedProgram::key);
+  return found != here.end() && found->key() == key ? &*found : nullptr;
+}
+
+std::span<const AttachedProgram> AttachedPrograms::on(NodeIndex node) const {
+  const auto range = std::ranges::equal_range(all, node, {}, &AttachedProgram::node);
+  return {range.begin(), range.end()};
+}
+
+std::int32_t AttachedPrograms::processes(NodeIndex node, ProgramRole role, ProgramKey program) const {
+  if (assumed) return INT32_MAX;
+  const AttachedProgram* found = find(node, role, program);
+  return found != nullptr ? found->processes : 0;
+}
+
+bool AttachedPrograms::can_run(const Grant& grant) const {
+  return !grant.attached ||
+         std::ranges::all_of(grant.programs, [&](const ProgramUse& use) { return is_ready(use.node, use.program); });
+}
+
+bool AttachedPrograms::lacks(const Spec& spec, ProgramRole end) const {
+  return spec.attached &&
+         processes(end == ProgramRole::source ? spec.source : spec.sink, end, key_of_name(spec.id)) == 0;
+}
+
+void AttachedPrograms::set(const AttachedProgram& program) {
+  const auto place = std::ranges::lower_bound(all, program.key(), {}, &AttachedProgram::key);
+  if (place != all.end() && place->key() == program.key()) {
+    *place = program;
+  } else {
+    all.insert(place, program);
+  }
+}
+
+std::vector<std::int32_t> calls_of(const Grant& grant, const Timing& timing, NodeIndex node, ProgramKey program) {
+  std::vector<std::int32_t> calls(timing.slots());
+  if (!grant.attached) return calls;
+  const std::int32_t period = pattern_slots(grant, timing.slot_us);
+  auto use = grant.programs.begin();
+  for (const Hop& hop : grant.hops) {
+    if (is_link_resource(hop.resource) || use == grant.programs.end()) continue;
+    if (const ProgramUse& here = *use++; here.node != node || here.program != program) continue;
+    for_each_in_pattern(grant.rate, hop.runs, [&](const Run& run) {
+      for (std::int64_t start = run.first % period; start < std::ssize(calls); start += period) {
+        for (std::int64_t slot = start; slot < start + run.count; ++slot) calls[slot % std::ssize(calls)] += run.amount;
+      }
+    });
+  }
+  return calls;
+}
+
+}  // namespace hollowmere

@@ -1,0 +1,236 @@
+// Attached chains go only where their programs are, and leave when those go.
+
+#include <gmock/gmock.h>
+#include <memory>
+#include <set>
+
+#include "fixture.h"
+#include "repair/what_if.h"
+
+namespace hollowmere::repair {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+class Programs : public RepairTest {
+ protected:
+  // The same plant with three lanes on each node, and no program yet.
+  Programs() {
+    Layout layout = small_layout();
+    for (Node& node : layout.nodes) node.lanes *= 3;
+    Tables tables = genesis(std::make_shared<const Plant>(layout), 1, true);
+    tables.programs = std::make_shared<const AttachedPrograms>();
+    std::destroy_at(&leader);
+    ledger = Ledger(std::move(tables));
+    std::construct_at(&leader, ledger, 2);
+  }
+
+  static Spec attached(const std::string& id, const std::string& program = "find") {
+    Spec spec = chain_spec(id, 4'000);
+    spec.attached = true;
+    spec.stages[0].program = program;
+    return spec;
+  }
+
+  void attach(NodeIndex node, const std::string& name = "find", std::int32_t processes = 3,
+              ProgramRole role = ProgramRole::stage) {
+    leader.apply({SetHealth{.programs = {{node, role, name, processes}}}});
+  }
+  void lose(NodeIndex node, Condition condition, const std::string& name = "find",
+            ProgramRole role = ProgramRole::stage) {
+    leader.apply({SetHealth{.programs = {{node, role, name, 0, 0, condition}}}});
+    leader.mend();
+  }
+
+  planner::Plan plan(const Spec& spec) { return planning::planner_for(ledger.tables()).plan(spec); }
+  Decide decide(const Spec& spec) {
+    return {.steps = {Put{.spec = share(spec), .grants = std::get<planning::Grants>(plan(spec))}}, .plant_version = 1};
+  }
+  void run(const Spec& spec) {
+    attach(kCamera, spec.id, 1, ProgramRole::source);
+    attach(kPlc, spec.id, 1, ProgramRole::sink);
+    ASSERT_FALSE(leader.apply({decide(spec)}).again);
+    start(spec.id);
+    ASSERT_EQ(state(spec.id), State::running);
+  }
+};
+
+TEST_F(Programs, AStageGoesOnlyWhereItsProgramIsReady) {
+  const Refusal refusal = std::get<Refusal>(plan(attached("a")));
+  EXPECT_EQ(refusal.reason, Reason::path_unhealthy);
+  EXPECT_EQ(refusal.field, "stages[0].program");
+  EXPECT_EQ(refusal.message,
+            "the program find is not attached and ready on any node that may run stage 0: edge-a, edge-b, edge-c");
+  attach(kEdgeA, "other");
+  attach(kEdgeC);
+  run(attached("a"));
+  EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeC, Phase::active)));
+}
+
+TEST_F(Programs, APlanLosesItsRaceIfTheProgramHasGoneMeanwhile) {
+  attach(kEdgeA);
+  const Decide planned = decide(attached("a"));
+  lose(kEdgeA, Condition::suspect);
+  EXPECT_TRUE(leader.apply({planned}).again);
+}
+
+TEST_F(Programs, AStandbyOrAFallbackNeedsTheProgramOnASecondNode) {
+  attach(kEdgeA);
+  Spec with_standby = attached("a");
+  with_standby.standby = true;
+  Spec with_fallback = attached("b");
+  with_fallback.protection = Protection::edge;
+  for (const Spec& spec : {with_standby, with_fallback}) {
+    EXPECT_THAT(std::get<Refusal>(plan(spec)).message,
+                HasSubstr("the program find is ready on edge-a, and not on edge-b, edge-c"));
+  }
+  attach(kEdgeC);
+  for (const Spec& spec : {with_standby, with_fallback}) {
+    run(spec);
+    std::set<NodeIndex> used;
+    for (const Holding& holding : ledger.find(spec.id)->grants) used.insert(edge_of(holding));
+    EXPECT_THAT(used, ElementsAre(kEdgeA, kEdgeC));
+  }
+}
+
+TEST_F(Programs, NoTwoCallsAreBookedOnOneProcessAtOnce) {
+  attach(kEdgeA, "find", 1);
+  Spec twin = attached("twin");
+  Decide raced = decide(attached("a"));
+  auto& put = std::get<Put>(raced.steps[0]);
+  Grant same_slots = *put.grants[0];
+  bind_to_chain(same_slots, twin);
+  put = {.spec = share(twin), .grants = {std::make_shared<const Grant>(same_slots)}};
+
+  run(attached("a"));
+  EXPECT_TRUE(leader.apply({raced}).again);
+  run(attached("b"));
+  EXPECT_EQ(std::ranges::max(ledger.occupancy().calls(kEdgeA, key_of_name("find"))), 1);
+  const Refusal refusal = std::get<Refusal>(plan(attached("c")));
+  EXPECT_EQ(refusal.reason, Reason::no_room);
+  EXPECT_THAT(refusal.message, HasSubstr("edge-a (1 process for 3 lanes)"));
+  attach(kEdgeA, "find", 2);
+  EXPECT_FALSE(leader.apply({decide(attached("c"))}).again);
+}
+
+TEST_F(Programs, ADeadProgramDisplacesOnlyItsOwnChains) {
+  attach(kEdgeA);
+  attach(kEdgeA, "other");
+  run(attached("a"));
+  run(attached("b", "other"));
+  run_on(kEdgeA, "simulated", 5);
+  attach(kEdgeB);
+  const std::array bystanders{ledger.find("b"), ledger.find("simulated")};
+  lose(kEdgeA, Condition::suspect);
+  EXPECT_EQ(state("a"), State::displaced);
+  EXPECT_EQ(reason("a"), "the program find of node edge-a on its path has gone");
+  start("a");
+  EXPECT_EQ(state("a"), State::running);
+  lose(kEdgeA, Condition::down);
+  lose(kEdgeA, Condition::failed);
+  EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeB, Phase::active)));
+  EXPECT_EQ(bystanders, (std::array{ledger.find("b"), ledger.find("simulated")}));
+}
+
+TEST_F(Programs, AChainKeepsItsGrantIfItsOnlyProgramIsBackInTimeAndIsRevokedIfNot) {
+  attach(kEdgeA);
+  run(attached("a"));
+  const GrantId own = ledger.find("a")->grants.at(0).id;
+  lose(kEdgeA, Condition::suspect);
+  lose(kEdgeA, Condition::down);
+  EXPECT_EQ(state("a"), State::displaced);
+  attach(kEdgeA);
+  EXPECT_EQ(state("a"), State::running);
+  EXPECT_EQ(ledger.find("a")->grants.at(0).id, own);
+
+  lose(kEdgeA, Condition::failed);
+  EXPECT_EQ(state("a"), State::revoked);
+  EXPECT_THAT(reason("a"), HasSubstr("has gone, and there is no other place: the program find is not attached"));
+}
+
+TEST_F(Programs, AWaitingChainIsPlacedWhenItsProgramStartsElsewhere) {
+  attach(kEdgeA);
+  run(attached("a"));
+  lose(kEdgeA, Condition::suspect);
+  attach(kEdgeC);
+  leader.mend();
+  EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeC, Phase::installing), std::pair(kEdgeA, Phase::active)));
+}
+
+TEST_F(Programs, AProtectedChainRunsOnThroughTheDeathOfItsProgram) {
+  attach(kEdgeA);
+  attach(kEdgeB);
+  Spec spec = attached("a");
+  spec.protection = Protection::edge;
+  run(spec);
+  const NodeIndex first = grants("a").at(0).first;
+  const NodeIndex spare = grants("a", true).at(0).first;
+  for (const Condition condition : {Condition::suspect, Condition::down, Condition::failed}) {
+    lose(first, condition);
+    EXPECT_EQ(state("a"), State::running);
+    start("a");
+  }
+  leader.pass(kSecond);
+  EXPECT_THAT(grants("a"), ElementsAre(std::pair(spare, Phase::active)));
+  EXPECT_TRUE(ledger.find("a")->protection_missing);
+
+  attach(first);
+  leader.mend();
+  start("a");
+  EXPECT_FALSE(ledger.find("a")->protection_missing);
+}
+
+TEST_F(Programs, AChainWithoutItsSourceOrSinkIsNotRunningAndKeepsItsPlace) {
+  attach(kEdgeA);
+  run(attached("a"));
+  for (const auto& [device, role] : {std::pair(kCamera, ProgramRole::source), std::pair(kPlc, ProgramRole::sink)}) {
+    lose(device, Condition::failed, "a", role);
+    EXPECT_EQ(state("a"), State::admitted);
+    EXPECT_EQ(ledger.find("a")->source_missing, role == ProgramRole::source);
+    EXPECT_EQ(ledger.find("a")->sink_missing, role == ProgramRole::sink);
+    attach(device, "a", 1, role);
+    EXPECT_EQ(state("a"), State::running);
+    EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeA, Phase::active)));
+  }
+}
+
+TEST_F(Programs, ADrainDoesNotWaitForAChainThatHasNoSource) {
+  attach(kEdgeA);
+  run(attached("a"));
+  attach(kEdgeB);
+  lose(kCamera, Condition::failed, "a", ProgramRole::source);
+  leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
+  leader.mend();
+  leader.pass(kSecond);
+  EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeB, Phase::installing)));
+  attach(kCamera, "a", 1, ProgramRole::source);
+  EXPECT_EQ(state("a"), State::admitted);
+  start("a");
+  EXPECT_EQ(state("a"), State::running);
+}
+
+TEST_F(Programs, AWhatIfAndASnapshotKnowWhereTheyAre) {
+  attach(kEdgeA);
+  run(attached("a"));
+  EXPECT_EQ(what_if(ledger.tables(), {node_part(kEdgeA)}, false).lost.size(), 1U);
+  attach(kEdgeB);
+  const Tables loaded = decode_tables(encode_tables(ledger.tables()));
+  EXPECT_EQ(loaded.programs->all, ledger.tables().programs->all);
+  EXPECT_THAT(what_if(loaded, {node_part(kEdgeA)}, false).lost, IsEmpty());
+}
+
+TEST_F(RepairTest, WithoutAgentsEveryProgramCountsAsReady) {
+  Spec spec = chain_spec("a");
+  spec.attached = true;
+  spec.stages[0].program = "find";
+  const Put put{.spec = share(spec),
+                .grants = std::get<planning::Grants>(planning::planner_for(ledger.tables()).plan(spec))};
+  leader.apply({Decide{.steps = {put}, .plant_version = 1}});
+  start("a");
+  EXPECT_EQ(state("a"), State::running);
+}
+
+}  // namespace
+}  // namespace hollowmere::repair
