@@ -93,3 +93,10 @@ Two more flaws went with simpler rules. A link that turned slow was `suspect`, `
 and each `healthy` took a repair back; now only a keep-alive that comes in good time ends a bad state. And a witness whose clock
 stepped during a silence made it seconds old at once. I first kept the date in the agent against later corrections, which missed
 the heartbeat that goes out before the correction. Letting the ledger's first date stand covers both, and is shorter than the old rule.
+
+## Loss adds up along a path
+
+The 2% above was worked out for one link. The manual then warned that a path over several such links could miss more than 0.1% with
+every link healthy, which is a broken promise with a note on it. Lowering the threshold to suit the longest path would make
+1% of loss take minutes to tell from bad luck. Asking three times instead of once makes a link's cost p(1 - (1 - p)²)³, which is
+1.2 in a million at 2%. It costs nothing where nothing is lost.

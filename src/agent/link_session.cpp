@@ -12,8 +12,7 @@ using protocol::LinkState;
 
 // The next stall may be so many times longer than those seen.
 constexpr Micros kStallMargin = 4;
-// A lost datagram is asked for once, so a link that loses a share p costs its chains about 2p² of their cycles.
-// At this share that is nearly all of the 0.1% that they may miss.
+// Lost datagrams are asked for again. Up to this share, that keeps the promise on a path of any length.
 constexpr double kBearableLoss = 0.02;
 // Errors beyond that share which make a link degraded. At a loss of 5% that takes under 3 s, and at 1% many hours.
 constexpr double kExcessErrors = 8;

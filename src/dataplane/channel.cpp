@@ -1,5 +1,6 @@
 #include "dataplane/channel.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/codec.h"
@@ -37,7 +38,17 @@ void Channel::seal(Micros now) {
   others_.clear();
 }
 
+void Channel::ask_for_gaps(Micros now) {
+  std::erase_if(gaps_, [this](Gap& gap) {
+    auto& [first, count] = gap.request;
+    for (; count > 0 && seen_.test(first % kWindow); --count) ++first;
+    return count == 0 || gap.requests_left-- == 0;
+  });
+  for (const Gap& gap : gaps_) send(gap.request, now);
+}
+
 void Channel::flush(Micros now, std::vector<Datagram>& out) {
+  ask_for_gaps(now);
   seal(now);
   for (std::string& bytes : sealed_) out.push_back({address_, std::move(bytes)});
   sealed_.clear();
@@ -56,6 +67,7 @@ bool Channel::is_news(const protocol::Header& header, std::uint64_t& skipped) {
     far_stream_ = header.stream;
     far_number_ = header.number - 1;
     seen_.reset();
+    gaps_.clear();
   }
   if (header.number > far_number_) {
     skipped = header.number - far_number_ - 1;
@@ -69,14 +81,14 @@ bool Channel::is_news(const protocol::Header& header, std::uint64_t& skipped) {
   return true;
 }
 
-std::uint64_t Channel::receive(std::string_view bytes, Micros now,
-                               absl::FunctionRef<void(const protocol::Record&)> take) {
+std::uint64_t Channel::receive(std::string_view bytes, absl::FunctionRef<void(const protocol::Record&)> take) {
   Decoder decoder(bytes);
   const auto header = decoder.get<protocol::Header>();
   if (header.version != protocol::kVersion || header.number == 0) throw DecodeError("a datagram of another version");
   std::uint64_t skipped = 0;
   if (!is_news(header, skipped)) return 0;
-  if (skipped > 0) send(protocol::Resend{header.number - skipped, skipped}, now);
+  const std::uint64_t wanted = std::min<std::uint64_t>(skipped, kWindow - 1);
+  if (wanted > 0 && gaps_.size() < kWindow) gaps_.push_back({{header.number - wanted, wanted}});
   while (!decoder.done()) {
     const auto record = decoder.get<protocol::Record>();
     if (const auto* request = std::get_if<protocol::Resend>(&record)) {

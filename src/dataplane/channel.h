@@ -12,10 +12,12 @@
 namespace hollowmere::dataplane {
 
 // The datagrams to and from one neighbouring agent. Each is taken at most once, since a repeated frame would spend
-// its slots twice. One that is missed is asked for once. Only its frames come again, since keep-alives measure the
-// loss.
+// its slots twice. One that is missed is asked for. Only its frames come again, since keep-alives measure the loss.
 class Channel {
  public:
+  // How often. At the most loss that a healthy link may have, a hundred links then lose 0.013% of the frames.
+  static constexpr int kRequests = 3;
+
   Channel(std::string address, std::uint32_t stream) : address_(std::move(address)), stream_(stream) {}
 
   [[nodiscard]] const std::string& address() const { return address_; }
@@ -27,7 +29,7 @@ class Channel {
   void flush(Micros now, std::vector<Datagram>& out);
 
   // Returns how many datagrams were skipped before this one. Throws DecodeError.
-  std::uint64_t receive(std::string_view bytes, Micros now, absl::FunctionRef<void(const protocol::Record&)> take);
+  std::uint64_t receive(std::string_view bytes, absl::FunctionRef<void(const protocol::Record&)> take);
 
  private:
   static constexpr std::size_t kWindow = 1024;
@@ -38,7 +40,13 @@ class Channel {
     std::string bytes;
   };
 
+  struct Gap {
+    protocol::Resend request;
+    int requests_left = kRequests;
+  };
+
   void seal(Micros now);
+  void ask_for_gaps(Micros now);
   void resend(const protocol::Resend& request);
   bool is_news(const protocol::Header& header, std::uint64_t& skipped);
 
@@ -54,6 +62,7 @@ class Channel {
   std::uint32_t far_stream_ = 0;
   std::uint64_t far_number_ = 0;  // the greatest so far
   std::bitset<kWindow> seen_;     // by number, modulo the window
+  std::vector<Gap> gaps_;
 };
 
 }  // namespace hollowmere::dataplane

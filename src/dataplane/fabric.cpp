@@ -141,8 +141,11 @@ void Fabric::inject(const Fault& fault) {
 
 bool Fabric::passes(const Port& port, const protocol::Record& record, bool inbound, Micros now) {
   const auto is_lost = [&] { return simulator::uniform(simulator::mix(++draws_)) <= port.loss; };
-  // As on a channel, a frame is gone only if the request for it, or its repeat, is lost too.
-  if (is_lost() && (!std::holds_alternative<protocol::Frame>(record) || is_lost() || is_lost())) return false;
+  // As on a channel, a frame is gone only if each request for it, or its repeat, is lost too.
+  bool gone = is_lost();
+  const int requests = std::holds_alternative<protocol::Frame>(record) ? Channel::kRequests : 0;
+  for (int request = 0; gone && request < requests; ++request) gone = is_lost() || is_lost();
+  if (gone) return false;
   if (port.delay_us == 0) return true;
   delayed_.emplace(now + port.delay_us, Delayed{port.out, inbound, record});
   return false;

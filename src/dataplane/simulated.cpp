@@ -127,7 +127,7 @@ void SimulatedDataplane::on_datagram(std::string_view from, std::string_view byt
                         [](const protocol::Resend&) {}, for_control};
   try {
     counters_.datagrams_missed +=
-        channel->receive(bytes, now.local, [&](const protocol::Record& record) { std::visit(take, record); });
+        channel->receive(bytes, [&](const protocol::Record& record) { std::visit(take, record); });
   } catch (const DecodeError&) {
     ++counters_.datagrams_refused;
   }

@@ -69,6 +69,14 @@ TEST_F(Measurement, ALinkThatStaysUpKeepsThePromise) {
   EXPECT_TRUE(rig.delivery().keeps_promise());
 }
 
+TEST_F(Measurement, LinksThatEachLoseNearlyTooMuchKeepThePromiseTogether) {
+  rig.admit({});
+  rig.copies = [this](Datagram&) { return chance(random) < 0.019 ? 0 : 1; };
+  rig.run(200 * kSecond);
+  EXPECT_GT(rig.delivery().cycles(), 19'000);
+  EXPECT_LE(rig.delivery().lost, 1);
+}
+
 TEST_F(Measurement, ReorderingIsNoLoss) {
   delay(0, 18 * kMs);
   EXPECT_TRUE(stays_up(30 * kSecond));
@@ -202,7 +210,7 @@ TEST_P(Injected, LossAndDelayActAsRealOnesDo) {
   rig.run(20 * kSecond);
   EXPECT_EQ(rig.at(kEdge2).links.reports.size(), GetParam() ? 2 : 0);
   EXPECT_FALSE(rig.at(kEdge1).links.reports.empty());
-  EXPECT_NEAR(static_cast<double>(rig.delivery().lost) / rig.delivery().cycles(), 0.072, 0.02);
+  EXPECT_NEAR(static_cast<double>(rig.delivery().lost) / rig.delivery().cycles(), 0.0093, 0.006);
   rig.fault(kSw1, {.kind = Fault::Kind::impair, .links = {"l1"}, .delay_us = 300 * kMs});
   rig.run(kSecond);
   EXPECT_EQ(rig.silences(), (Names{"edge1:l1", "sw1:l1"}));

@@ -114,6 +114,16 @@ TEST_F(Sessions, LeavesASilentControllerAfterThreeHeartbeatsHoweverManyOthersAre
   EXPECT_TRUE(session.current());
 }
 
+TEST_F(Sessions, AStarvedAgentStillLeavesASilentController) {
+  const std::uint32_t lost = own();
+  controllers[lost].offer = std::nullopt;
+  for (int stall = 0; stall < 9; ++stall) {
+    now += 49ms;
+    run(1ms);
+  }
+  EXPECT_NE(own(), lost);
+}
+
 TEST_F(Sessions, ExpectsATableFromATickBeforeItMovesUntilItHasOneButNotWhileNobodyOffers) {
   const std::uint32_t first = own();
   all_offer(Offer::none);
