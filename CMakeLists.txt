@@ -5,8 +5,8 @@ include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
 
 # Each folder of src/ is a library, and uses only the folders before it.
-set(layers base model analysis ledger planner format simulator timetable replica protocol dataplane attachment agent
-           planning health repair admission delivery feed controller legacy net server api client cluster)
+set(layers base model analysis ledger planner format simulator timetable replica protocol dataplane attachment carrier
+           agent planning health repair admission delivery feed controller legacy net server api client cluster)
 set(below third_party)
 foreach(layer IN LISTS layers)
   file(GLOB sources CONFIGURE_DEPENDS src/${layer}/*.cpp)

@@ -11,7 +11,7 @@
 #include "agent/program_watch.h"
 #include "agent/protection.h"
 #include "base/codec.h"
-#include "dataplane/simulated.h"
+#include "carrier/mixed_dataplane.h"
 #include "model/timers.h"
 #include "protocol/tallies.h"
 #include "simulator/physics.h"
@@ -81,6 +81,13 @@ class Agent::Parts final : private dataplane::Listener {
     has_news_ = true;
   }
 
+  void on_carrier(const carrier::Report& report) {
+    dataplane.count(report.outcomes, now_);
+    for (const auto& [program, processes] : report.presence)
+      on_program(static_cast<ProgramRole>(program.role), program.node, program.name,
+                 static_cast<std::int32_t>(processes));
+  }
+
   Output poll() {
     grants.unload_unused();
     const Micros late_us = now_.local - next_tick_;
@@ -89,11 +96,12 @@ class Agent::Parts final : private dataplane::Listener {
     if (tick) monitor.tick(late_us, now_);
     if (serving()) {
       probe.poll(now_);
-      if (tick) {
-        monitor.send_keep_alives(now_, session.expects_table());
+      if (tick) monitor.send_keep_alives(now_, session.expects_table());
+      if (tick || now_.local >= next_defect_) {
         monitor.take_defects(now_, [this](ResourceIndex link, const protocol::Defect& defect) {
           protection.on_defect(link, defect, now_);
         });
+        next_defect_ = dataplane.protects_real_frames() ? monitor.next_defect(now_) : kNever;
       }
       dataplane.poll(now_, tick, output_.datagrams);
       if (tick || now_.local >= monitor.next_look()) monitor.judge(now_);
@@ -104,11 +112,13 @@ class Agent::Parts final : private dataplane::Listener {
                      clock_.known() ? std::optional(plant_time(now_.plant)) : std::nullopt);
     }
     session.poll(host_time(now_.local), output_);
+    tell_time(false);
+    output_.for_carrier = dataplane.take_orders();
     return std::exchange(output_, {});
   }
 
   [[nodiscard]] Micros next_poll() const {
-    const Micros for_links = serving() ? std::min(probe.next_poll(), monitor.next_look()) : kNever;
+    const Micros for_links = serving() ? std::min({probe.next_poll(), monitor.next_look(), next_defect_}) : kNever;
     return std::min({next_tick_, micros(session.next_poll()), for_links}) - set_back_us_;
   }
 
@@ -118,7 +128,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   const Settings settings;
   Session session{settings};
-  dataplane::SimulatedDataplane dataplane{settings.boot, settings.traffic, *this};
+  carrier::MixedDataplane dataplane{settings.boot, settings.traffic, *this};
   GrantTable grants{dataplane};
   PathProbe probe{grants, dataplane, session};
   ProtectionSwitch protection{grants, dataplane};
@@ -140,6 +150,8 @@ class Agent::Parts final : private dataplane::Listener {
     reports.programs = programs_.reports(now_);
     return reports;
   }
+
+  void tell_time(bool stepped) { dataplane.set_clock({now_.plant - now_.local + set_back_us_, stepped, serving()}); }
 
   // Its nodes may have been given up, and their grants freed, so it serves them again only with the current table.
   void refresh(Micros stall_us) {
@@ -165,6 +177,7 @@ class Agent::Parts final : private dataplane::Listener {
     const Micros before = now_.plant;
     const bool stepped = clock_.correct(message, now_.local);
     now_.plant = clock_.at(now_.local);
+    tell_time(stepped);
     if (!stepped) return;
     output_.remarks.push_back(fmt::format("Plant time has stepped by {} ms.", (now_.plant - before) / kMillisecond));
     dataplane.on_clock_step(before, now_);
@@ -230,6 +243,7 @@ class Agent::Parts final : private dataplane::Listener {
   Moment now_;
   Micros set_back_us_ = 0;  // the local clock less the host's
   Micros next_tick_;
+  Micros next_defect_ = kNever;
   Output output_;
   std::uint32_t speaker_ = 0;  // the controller whose frame is being read
 
@@ -260,6 +274,11 @@ void Agent::on_datagram(std::string_view from, std::string_view bytes, Micros no
   parts_->dataplane.on_datagram(from, bytes, parts_->advance(now), waited_us);
 }
 
+void Agent::on_carrier(const carrier::Report& report, Micros now) {
+  parts_->advance(now);
+  parts_->on_carrier(report);
+}
+
 void Agent::on_fault(const Fault& fault, Micros now) {
   parts_->advance(now);
   parts_->on_fault(fault);
@@ -277,7 +296,7 @@ Output Agent::poll(Micros now) {
 }
 
 Micros Agent::next_poll() const { return parts_->next_poll(); }
-bool Agent::expects_probe() const { return parts_->probe.expects_probe(); }
+bool Agent::expects_probe() const { return parts_->probe.expects_probe() || parts_->dataplane.protects_real_frames(); }
 bool Agent::serving() const { return parts_->serving(); }
 std::vector<GrantId> Agent::grants() const { return parts_->grants.ids(); }
 std::vector<Delivery> Agent::tallies(Micros now) { return parts_->dataplane.tallies(parts_->advance(now), kNever); }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "agent/settings.h"
+#include "carrier/orders.h"
 #include "dataplane/dataplane.h"
 #include "dataplane/fault.h"
 #include "model/attached.h"
@@ -27,6 +28,7 @@ struct Output {
   std::vector<std::uint32_t> connect;
   std::vector<std::pair<std::uint32_t, std::string>> to_controllers;  // a frame waits until its connection is open
   std::vector<Datagram> datagrams;
+  std::vector<carrier::Order> for_carrier;
   std::vector<std::string> remarks;     // rare events, as sentences for the operator's log
   std::optional<std::string> rejected;  // a controller says that the settings are wrong: stop the process
 };
@@ -56,6 +58,7 @@ class Agent {
   // `from` is the sender's Settings::address. Hand over all that are waiting before each poll.
   // `waited_us` is how long before `now` it came. That may be too little, or negative, but never too much.
   void on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us = 0);
+  void on_carrier(const carrier::Report& report, Micros now);
   // Throws InputError, and changes nothing, if it names a node or a link that is not here.
   void on_fault(const Fault& fault, Micros now);
   // A user's program now has so many processes that are ready.

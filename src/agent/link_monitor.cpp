@@ -104,6 +104,15 @@ void LinkMonitor::take_defects(const Moment& now,
   }
 }
 
+Micros LinkMonitor::next_defect(const Moment& now) const {
+  Micros next = kNever;
+  for (const std::optional<LinkSession>& session : sessions_) {
+    const Micros overdue = session ? session->overdue_at(shared_) : kNever;
+    if (overdue > now.local) next = std::min(next, overdue);
+  }
+  return next;
+}
+
 protocol::LinkReports LinkMonitor::reports(const Moment& now) const {
   protocol::LinkReports all;
   std::ranges::copy_if(nodes_, std::back_inserter(all.nodes),

@@ -35,6 +35,8 @@ class LinkMonitor {
   // Call it at each tick. `take` gets the direction that leaves this end.
   void take_defects(const dataplane::Moment& now, absl::FunctionRef<void(ResourceIndex, const protocol::Defect&)> take);
 
+  // When the next defect begins unless a keep-alive comes, by the local clock.
+  [[nodiscard]] Micros next_defect(const dataplane::Moment& now) const;
   // Whether a link's state has changed since the last call.
   bool take_news() { return std::exchange(has_news_, false); }
   [[nodiscard]] protocol::LinkReports reports(const dataplane::Moment& now) const;

@@ -166,6 +166,8 @@ std::optional<protocol::Defect> LinkSession::take_defect(const MonitorSettings& 
                           defect_until_ + now.correction_us, state_ == LinkState::silent, !goes_on};
 }
 
+Micros LinkSession::overdue_at(const MonitorSettings& settings) const { return missed_at(heard_local_, settings) + 1; }
+
 LinkState LinkSession::working_state(const MonitorTime& now) const {
   return now.local < degraded_until_ ? LinkState::degraded : now.local < held_until_ ? LinkState::held : LinkState::up;
 }

@@ -59,6 +59,9 @@ class LinkSession {
   // not to use a fallback. Call it at each tick.
   std::optional<protocol::Defect> take_defect(const MonitorSettings& settings, const MonitorTime& now);
 
+  // From when it would give one, by the local clock.
+  [[nodiscard]] Micros overdue_at(const MonitorSettings& settings) const;
+
   [[nodiscard]] protocol::LinkState state() const { return state_; }
   [[nodiscard]] protocol::LinkReport report(const MonitorTime& now) const;
   void set_link_delay(Micros delay_us) { link_delay_us_ = delay_us; }

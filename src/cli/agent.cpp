@@ -21,6 +21,8 @@ int run_agent(const Arguments& arguments) {
                                .fault_socket = arguments.text("--fault-socket"),
                                .programs = {arguments.text("--program-socket"), arguments.text("--program-group")}};
   if (arguments.has("--advertise")) options.advertise = net::parse_address(arguments.text("--advertise"), 0);
+  options.payload_port = arguments.integer("--payload-port", 0, UINT16_MAX);
+  options.injects_jitter = arguments.has("--inject-jitter");
   if (options.settings.nodes.empty()) throw InputError("--nodes must name at least one switch or edge node");
   net::raise_open_file_limit();
   server::run_agent(options);
@@ -40,6 +42,8 @@ const Registration kAgent({
      {"--program-socket",
       "A Unix socket for sources, stages and sinks; each node gets a link to it in the same folder"},
      {"--program-group", "A group whose members may use that socket [default: only the agent's user]"},
+     {"--payload-port", "The UDP port for attached chains' frames; 0 picks a free one", Option::optional, "0"},
+     {"--inject-jitter", "Add the plant's delays and jitter to the real ones of attached chains", Option::flag},
      {"--fault-socket", "A Unix socket through which `replay` can simulate faults"},
      {"--tick-ms", "How often frames and keep-alives are sent; the same on every agent", Option::optional,
       std::to_string(agent::Settings{}.tick_us / kMillisecond)},

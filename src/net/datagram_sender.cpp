@@ -1,10 +1,14 @@
 #include "net/datagram_sender.h"
 
+#include <fmt/format.h>
+#include <netinet/udp.h>
 #include <sys/socket.h>
+#include <array>
 #include <boost/asio/io_context.hpp>
+#include <cstring>
 
 #include "base/log.h"
-#include "net/address.h"
+#include "net/own_address.h"
 
 namespace hollowmere::net {
 namespace {
@@ -25,16 +29,26 @@ std::optional<udp::endpoint> endpoint_of(const std::string& text) try {
 
 }  // namespace
 
+udp::socket bind_datagrams(Loop& loop, const Address& listen) try {
+  udp::socket socket(loop.context(), {asio::ip::make_address(address_to_bind(listen.host)), listen.port});
+  socket.set_option(udp::socket::send_buffer_size(kDatagramBufferBytes));
+  socket.set_option(udp::socket::receive_buffer_size(kDatagramBufferBytes));
+  return socket;
+} catch (const boost::system::system_error& error) {
+  throw std::runtime_error(fmt::format("cannot listen on {}: {}", listen.text(), error.code().message()));
+}
+
 DatagramSender::DatagramSender(Loop& loop, int shared, asio::ip::address source)
     : loop_(loop), shared_(shared), source_(std::move(source)) {}
 
-bool DatagramSender::send(const std::string& to, std::span<const iovec> parts, Micros now) {
+bool DatagramSender::send(const std::string& to, std::span<const iovec> parts, Micros now,
+                          std::uint16_t segment_bytes) {
   if (now >= swept_at_ + kForgetAfter) forget_unused(now);
   const auto [known, added] = destinations_.try_emplace(to);
   Destination& destination = known->second;
   if (added) destination.endpoint = endpoint_of(to);
   destination.used_at = now;
-  const error_code error = transmit(destination, parts);
+  const error_code error = transmit(destination, parts, segment_bytes);
   if (error && now >= destination.quiet_until) {
     destination.quiet_until = now + kComplainEvery;
     const bool full = error == asio::error::would_block;
@@ -44,7 +58,8 @@ bool DatagramSender::send(const std::string& to, std::span<const iovec> parts, M
   return !error;
 }
 
-error_code DatagramSender::transmit(Destination& destination, std::span<const iovec> parts) {
+error_code DatagramSender::transmit(Destination& destination, std::span<const iovec> parts,
+                                    std::uint16_t segment_bytes) {
   if (!destination.endpoint) return asio::error::invalid_argument;
   udp::endpoint& to = *destination.endpoint;
   // Nothing ever waits on loopback, and a thousand agents on one machine would run out of ports.
@@ -52,10 +67,20 @@ error_code DatagramSender::transmit(Destination& destination, std::span<const io
   if (!shares && !destination.socket) {
     if (const error_code error = open(destination)) return error;
   }
-  const msghdr message{.msg_name = to.data(),
-                       .msg_namelen = static_cast<socklen_t>(to.size()),
-                       .msg_iov = const_cast<iovec*>(parts.data()),
-                       .msg_iovlen = parts.size()};
+  msghdr message{.msg_name = to.data(),
+                 .msg_namelen = static_cast<socklen_t>(to.size()),
+                 .msg_iov = const_cast<iovec*>(parts.data()),
+                 .msg_iovlen = parts.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof segment_bytes)> control{};
+  if (segment_bytes > 0) {
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+    cmsghdr* option = CMSG_FIRSTHDR(&message);
+    option->cmsg_len = CMSG_LEN(sizeof segment_bytes);
+    option->cmsg_level = SOL_UDP;
+    option->cmsg_type = UDP_SEGMENT;
+    std::memcpy(CMSG_DATA(option), &segment_bytes, sizeof segment_bytes);
+  }
   if (sendmsg(shares ? shared_ : destination.socket->native_handle(), &message, MSG_DONTWAIT) >= 0) return {};
   return {errno, boost::system::system_category()};
 }

@@ -8,12 +8,16 @@
 #include <string>
 
 #include "base/time.h"
+#include "net/address.h"
 #include "net/loop.h"
 
 namespace hollowmere::net {
 
 // Holds a quarter of a second of a large switch's traffic. The kernel takes only what is in use, and may allow less.
 inline constexpr int kDatagramBufferBytes = 4 << 20;
+
+// With buffers of that size, as far as the kernel allows. Throws std::runtime_error if the address cannot be had.
+boost::asio::ip::udp::socket bind_datagrams(Loop& loop, const Address& listen);
 
 // Sends UDP datagrams, through a socket of its own for each destination.
 //
@@ -27,7 +31,8 @@ class DatagramSender {
 
   // `to` is an IP address and a port; a name is never looked up. False if the datagram was dropped: it never waits.
   // The reason is logged, at most once in a while for each destination.
-  bool send(const std::string& to, std::span<const iovec> parts, Micros now);
+  // With `segment_bytes`, the kernel cuts the parts into datagrams of that length and a last one with the rest.
+  bool send(const std::string& to, std::span<const iovec> parts, Micros now, std::uint16_t segment_bytes = 0);
 
  private:
   struct Destination {
@@ -37,7 +42,8 @@ class DatagramSender {
     Micros quiet_until = 0;
   };
 
-  boost::system::error_code transmit(Destination& destination, std::span<const iovec> parts);
+  boost::system::error_code transmit(Destination& destination, std::span<const iovec> parts,
+                                     std::uint16_t segment_bytes);
   boost::system::error_code open(Destination& destination);
   void forget_unused(Micros now);
 

@@ -17,6 +17,7 @@
 #include "net/command_socket.h"
 #include "net/connection.h"
 #include "server/agent_socket.h"
+#include "server/carrier_thread.h"
 
 namespace hollowmere::server {
 namespace {
@@ -64,7 +65,10 @@ class AgentProcess {
   AgentProcess(const AgentOptions& options, net::Credentials credentials)
       : options_(options),
         credentials_(std::move(credentials)),
-        socket_(loop_, options.listen, options.advertise, options.controllers, keys_),
+        payloads_(loop_, {options.listen.host, options.payload_port}),
+        socket_(loop_, options.listen, options.advertise, options.controllers, keys_, payloads_.port()),
+        carrier_(loop_, payloads_, keys_, socket_.contact(), {net::random_number(), options.injects_jitter},
+                 options.programs),
         agent_(completed(options, socket_.contact()), monotonic_now()) {
     if (!options.fault_socket.empty()) {
       faults_.emplace(loop_, options.fault_socket, [this](std::string_view line) { return obey(line); });
@@ -80,6 +84,7 @@ class AgentProcess {
       socket_.drain([&](std::string_view from, std::string_view bytes, Micros arrived) {
         agent_.on_datagram(from, bytes, now, now - arrived);
       });
+      hear_carrier(now);
       carry_out(agent_.poll(now));
       socket_.wake_on_datagram(agent_.expects_probe());
       loop_.turn(agent_.next_poll());
@@ -88,7 +93,15 @@ class AgentProcess {
   }
 
  private:
-  void carry_out(const agent::Output& output) {
+  void hear_carrier(Micros now) {
+    std::optional<CarrierThread::Report> report = carrier_.take_report();
+    if (!report) return;
+    agent_.on_carrier(*report, now);
+    carried_ = {{.counters = report->counters}, report->parcels_unopened, report->parcels_unsent};
+  }
+
+  void carry_out(agent::Output output) {
+    carrier_.give(std::move(output.for_carrier));
     socket_.send(output.datagrams);
     if (output.rejected) throw InputError("a controller rejects this agent: " + *output.rejected);
     for (const std::uint32_t controller : output.hang_up) std::exchange(connections_[controller], nullptr)->close();
@@ -100,6 +113,8 @@ class AgentProcess {
   void dial(std::uint32_t controller) {
     net::Handlers handlers;
     handlers.on_frame = [this, controller](std::string_view frame) {
+      // It may be asked for its counts.
+      hear_carrier(monotonic_now());
       agent_.on_controller(controller, frame, monotonic_now());
     };
     handlers.on_close = std::bind_front(&AgentProcess::on_close, this, controller);
@@ -158,6 +173,12 @@ class AgentProcess {
             {"datagrams_unsent", socket_.unsent()},
             {"datagrams_refused", counters.datagrams_refused},
             {"datagrams_missed", counters.datagrams_missed},
+            {"messages_sent", carried_.counters.messages_sent},
+            {"messages_switched", carried_.counters.messages_switched},
+            {"parcels_unopened", carried_.parcels_unopened},
+            {"parcels_unsent", carried_.parcels_unsent},
+            {"parcels_refused", carried_.counters.parcels_refused},
+            {"worst_wake_us", carried_.counters.worst_wake_us},
             {"accusations", counters.silences},
             {"stalls", counters.stalls},
             {"tables", counters.tables},
@@ -169,7 +190,10 @@ class AgentProcess {
   net::Loop loop_;
   net::Credentials credentials_;
   net::KeyPair keys_;
+  PayloadSocket payloads_;
   AgentSocket socket_;
+  CarrierThread carrier_;
+  CarrierThread::Report carried_;  // only its counters
   agent::Agent agent_;
   std::optional<net::CommandSocket> faults_;
   std::vector<net::ConnectionPtr> connections_{options_.controllers.size()};

@@ -1,7 +1,6 @@
 #include "server/agent_socket.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <fmt/format.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -144,18 +143,14 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
     Micros used_at = 0;
   };
 
-  static udp::socket bind(net::Loop& loop, const net::Address& listen) try {
-    udp::socket socket(loop.context(), {asio::ip::make_address(net::address_to_bind(listen.host)), listen.port});
-    socket.set_option(udp::socket::send_buffer_size(net::kDatagramBufferBytes));
-    udp::socket::receive_buffer_size buffer(net::kDatagramBufferBytes);
-    socket.set_option(buffer);
+  static udp::socket bind(net::Loop& loop, const net::Address& listen) {
+    udp::socket socket = net::bind_datagrams(loop, listen);
+    udp::socket::receive_buffer_size buffer;
     socket.get_option(buffer);
     if (buffer.value() < net::kDatagramBufferBytes) {
       log(Level::warning, "small_receive_buffer", {{"bytes", buffer.value()}, {"raise", "net.core.rmem_max"}});
     }
     return socket;
-  } catch (const boost::system::system_error& error) {
-    throw std::runtime_error(fmt::format("cannot listen on {}: {}", listen.text(), error.code().message()));
   }
 
   bool send(const agent::Datagram& datagram, Micros now) {

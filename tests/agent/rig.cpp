@@ -52,13 +52,16 @@ Install Way::install(Micros at_us) const {
             .stages = {{.wcet_us = kSlot, .out_bytes = 64, .startup_us = startup_us, .program = program}}};
   spec.priority = static_cast<decltype(spec.priority)>(priority);
   spec.protection = protection;
+  spec.attached = attached;
   bind_to_chain(grant, spec);
   return {{id, generation, std::make_shared<Spec>(spec), std::make_shared<Grant>(grant)},
           {kCam, kSw1, edge, edge, kSw2, kPlc},
           at_us};
 }
 
-BeginDuty Way::duty(Micros from_us) const { return {chain, {generation, kPlc, period_us, deadline_us, from_us}}; }
+BeginDuty Way::duty(Micros from_us) const {
+  return {chain, {generation, kPlc, period_us, deadline_us, from_us}, attached};
+}
 
 Rig::Rig(bool one_process, double traffic, Jitter link_jitter)
     : layout_(small_plant(std::move(link_jitter))), traffic_(traffic) {
@@ -95,6 +98,7 @@ void Rig::run(Micros duration) {
     for (Process& process : processes_) {
       const bool woken = !process.frames.empty() || (process.agent->expects_probe() && !process.datagrams.empty());
       if (!process.paused && (woken || process.agent->next_poll() <= now_ + process.clock_us)) turn(process);
+      if (!process.paused) at_each_step(process);
     }
   }
 }
@@ -112,6 +116,7 @@ void Rig::turn(Process& process) {
   for (const auto& [from, came, bytes] : std::exchange(process.datagrams, {}))
     process.agent->on_datagram(from, bytes, now_ + process.clock_us, now_ - came);
   Output output = process.agent->poll(now_ + process.clock_us);
+  after_poll(process, output);
   for (Datagram& datagram : output.datagrams) {
     for (int left = copies(datagram); left > 0; --left) {
       on_their_way_.emplace(now_ + delay(datagram), std::pair(address_of(process), datagram));

@@ -32,6 +32,7 @@ struct Way {
   std::string program;
   std::int32_t priority = 5;
   Protection protection = Protection::none;
+  bool attached = false;
 
   [[nodiscard]] protocol::Install install(Micros at_us) const;
   [[nodiscard]] protocol::BeginDuty duty(Micros from_us) const;
@@ -56,6 +57,8 @@ class Rig {
   explicit Rig(bool one_process = false, double traffic = 1, Jitter link_jitter = {});
 
   [[nodiscard]] Micros plant_time() const { return now_ + plant_offset; }
+  [[nodiscard]] Micros now() const { return now_; }
+  [[nodiscard]] static std::string address_of(const Process& process) { return std::to_string(process.nodes[0]); }
   [[nodiscard]] Plant plant() const { return Plant(layout_); }
   Process& at(NodeIndex node);
   void run(Micros duration);
@@ -79,6 +82,8 @@ class Rig {
   std::function<bool(std::uint32_t controller, const protocol::Hello&)> answers = [](auto, auto&) { return true; };
   std::function<int(Datagram&)> copies = [](Datagram&) { return 1; };
   std::function<Micros(const Datagram&)> delay = [](const Datagram&) { return 0; };
+  std::function<void(Process&, const Output&)> after_poll = [](auto&, auto&) {};
+  std::function<void(Process&)> at_each_step = [](auto&) {};
   std::map<GrantId, protocol::Install> grants;
   std::map<Revision, protocol::BeginDuty> duties;
   std::vector<protocol::EndDuty> ended;
@@ -90,7 +95,6 @@ class Rig {
   void turn(Process& process);
   void serve(Process& process, const protocol::ToController& message, std::uint32_t controller);
   [[nodiscard]] protocol::Slice slice_for(const Process& process);
-  [[nodiscard]] static std::string address_of(const Process& process) { return std::to_string(process.nodes[0]); }
 
   Layout layout_;
   double traffic_;

@@ -1,0 +1,439 @@
+#include "carrier/carrier.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/codec.h"
+#include "base/error.h"
+#include "dataplane/budget.h"
+#include "model/timers.h"
+
+namespace hollowmere::carrier {
+namespace {
+
+using dataplane::FrameSlots;
+using dataplane::Port;
+using protocol::Frame;
+
+// A source that was stalled tells the sink of the cycles that it slept through, this far back.
+constexpr Micros kMostCatchUp = 4 * micros(timers::kMaxLag);
+// A neighbour's clock may be so far ahead.
+constexpr Micros kMostEarly = 100 * kMillisecond;
+constexpr Micros kMostInjected = 10 * kSecond;
+// A defect that goes on is told again at each tick, and a frame cannot wait to learn that it has.
+constexpr Micros kDefectLasts = 2 * micros(timers::kTick);
+
+}  // namespace
+
+Carrier::Carrier(const Settings& settings, Host& host)
+    : settings_(settings), host_(host), draws_(settings.seed), fabric_(settings.seed) {}
+
+void Carrier::obey(const Order& order, Micros now) {
+  set_time(now);
+  std::visit([this](const auto& held) { take(held); }, order);
+}
+
+void Carrier::take(const SetClock& clock) {
+  clock_ = clock;
+  set_time(now_.local);
+  if (!clock.stepped) return;
+  tasks_.clear();
+  kept_.clear();
+  crossings_.clear();
+  inbox_.clear();
+  calls_.clear();
+  fabric_.reset_meters();
+  outlets_.restart(now_);
+  for (Flow* flow : flows_.all()) {
+    flow->restart(now_.plant);
+    if (flow->next_release_us != kNever) schedule_source(*flow, flow->next_release_us);
+  }
+}
+
+void Carrier::take(const protocol::Slice& slice) {
+  fabric_.configure(slice, now_);
+  flows_.resolve(now_);
+}
+
+void Carrier::take(const dataplane::Fault& fault) try { fabric_.inject(fault); } catch (const InputError&) {
+  // It was given before this thread started, and the plant has lost that part since.
+}
+
+void Carrier::take(const protocol::Install& install) {
+  const GrantId grant = install.holding.id;
+  // After a backup has been restored, the id may come again with another path.
+  if (const Flow* old = flows_.find(grant); old != nullptr && old->removed()) {
+    kept_.erase(grant);
+    std::erase_if(tasks_, [grant](const auto& entry) {
+      const auto* depart = std::get_if<Depart>(&entry.second);
+      return depart != nullptr && depart->message.label.frame.grant == grant;
+    });
+  }
+  flows_.install(install, -kNever, now_);
+  const Flow& flow = *flows_.find(grant);
+  if (flow.steps.back().node != nullptr) outlets_.install(flow, now_);
+}
+
+void Carrier::take(const Start& start) {
+  Flow* flow = flows_.find(start.grant);
+  if (flow != nullptr && !flow->is_fallback && flow->next_release_us == kNever)
+    schedule_source(*flow, start.first_release_us);
+}
+
+void Carrier::take(const Stop& stop) {
+  if (Flow* flow = flows_.find(stop.grant)) flow->stop_us = stop.stop_us;
+}
+
+void Carrier::take(const SwitchOver& order) {
+  Flow* fallback = flows_.find(order.fallback);
+  if (fallback == nullptr) return;
+  learn_of(*fallback, order.defect, order.avoids_far_node);
+  std::deque<Kept> waiting = std::exchange(kept_[order.fallback], {});
+  for (Kept& kept : waiting) {
+    if (!send_on(*fallback, kept)) kept_[order.fallback].push_back(std::move(kept));
+  }
+}
+
+void Carrier::take(const protocol::Remove& remove) {
+  const Flow* flow = flows_.find(remove.grant);
+  if (flow == nullptr) return;
+  flows_.remove(remove.grant, remove.at_us, now_);
+  kept_.erase(remove.grant);
+  outlets_.remove(*flow, now_);
+}
+
+bool Carrier::step(Micros now) {
+  set_time(now);
+  if (tasks_.empty() || tasks_.begin()->first > now_.plant) {
+    // Only now, since a result that was among the tasks beats the news that there is none.
+    outlets_.poll(now_);
+    sweep();
+    return false;
+  }
+  auto task = tasks_.extract(tasks_.begin());
+  report_.counters.worst_wake_us = std::max(report_.counters.worst_wake_us, now_.plant - task.key());
+  std::visit([this](auto& held) { run(std::move(held)); }, task.mapped());
+  take_answers();
+  return true;
+}
+
+Micros Carrier::next_step() const {
+  const Micros at_us = std::min(tasks_.empty() ? kNever : tasks_.begin()->first, outlets_.next_poll());
+  return at_us == kNever ? kNever : at_us - clock_.offset_us;
+}
+
+void Carrier::sweep() {
+  flows_.sweep(now_);
+  inbox_.sweep(now_.plant);
+  calls_.sweep(now_.plant);
+  while (!crossings_.empty() && crossings_.front().until_us < now_.plant) crossings_.pop_front();
+}
+
+void Carrier::schedule(Micros at_us, Task task) { tasks_.emplace(std::max(at_us, now_.plant), std::move(task)); }
+
+// A source gets its turn a period ahead, and its frame waits for the release.
+void Carrier::schedule_source(Flow& flow, Micros release_us) {
+  flow.next_release_us = std::max(release_us, protocol::first_release(flow.grant(), now_.plant - kMostCatchUp));
+  schedule(Cycles(flow).after(flow.next_release_us, -1), CallSource{flow.holding.id, flow.next_release_us});
+}
+
+void Carrier::run(CallSource task) {
+  Flow* flow = flows_.find(task.grant);
+  if (flow == nullptr || flow->next_release_us != task.release_us) return;
+  flow->next_release_us = kNever;
+  if (task.release_us >= std::min(flow->stop_us, flow->until_us)) return;
+  schedule_source(*flow, Cycles(*flow).after(task.release_us, 1));
+  const Frame frame{.grant = task.grant, .release_us = task.release_us};
+  if (flow_of(frame) != nullptr) calls_.call_source(*flow, {{frame}}, now_);
+}
+
+void Carrier::on_programs(attachment::Events events, Micros now) {
+  set_time(now);
+  for (attachment::Done& done : events.done) calls_.on_done(std::move(done), now_);
+  for (const attachment::Overrun& overrun : events.overruns) calls_.on_overrun(overrun);
+  std::ranges::move(events.presence, std::back_inserter(report_.presence));
+  take_answers();
+}
+
+void Carrier::take_answers() {
+  for (auto& [message, by_source] : calls_.take_answered()) {
+    Frame& frame = message.label.frame;
+    const Flow* flow = flow_of(frame);
+    if (flow == nullptr || (by_source && frame.release_us >= flow->stop_us)) continue;
+    const Micros injected_us = injected(flow->steps[frame.hop].node->spec.jitter);
+    if (!by_source) ++frame.hop;
+    // A source's frame may take its place before the release, since no slot begins earlier. That saves a timer.
+    const bool goes_at_once = injected_us == 0 && message.is_alive();
+    const Micros at_us = goes_at_once ? now_.plant : std::max(now_.plant, frame.release_us) + injected_us;
+    schedule(at_us, Arrive{std::move(message)});
+  }
+}
+
+Flow* Carrier::flow_of(const Frame& frame) {
+  Flow* flow = clock_.serving ? flows_.find(frame.grant) : nullptr;
+  return flow == nullptr || frame.hop > flow->hops() || is_stopped(flow->steps[frame.hop]) ? nullptr : flow;
+}
+
+void Carrier::on_parcel(std::string_view from, std::string_view bytes, Micros now) {
+  set_time(now);
+  try {
+    receive(from, bytes);
+  } catch (const DecodeError&) {
+    ++report_.counters.parcels_refused;
+  }
+}
+
+void Carrier::receive(std::string_view from, std::string_view bytes) {
+  Decoder decoder(bytes);
+  const auto head = decoder.get<ParcelHead>();
+  const auto payload = decoder.get<std::string_view>();
+  const Frame& frame = head.label.frame;
+  if (!is_instant(frame.release_us) || !is_instant(frame.age_us) || !is_instant(head.label.taken_us) ||
+      frame.fate > Fate::on_time || head.injected_us < 0 || head.injected_us > kMostInjected || !decoder.done())
+    throw DecodeError("a parcel makes no sense");
+  const Flow* flow = flow_of(frame);
+  if (flow == nullptr) return;
+  const Port* entry = flow->steps[frame.hop].entry;
+  if (entry == nullptr || entry->channel == nullptr || entry->channel->address() != from)
+    throw DecodeError("a parcel is from the wrong neighbour");
+  // These limits bound the memory that a neighbour can take.
+  const Micros deadline_us = deadline_of(*flow, head.label);
+  if (frame.release_us > now_.plant + kMostEarly || deadline_us < now_.plant - kMostCatchUp ||
+      protocol::first_release(flow->grant(), frame.release_us) != frame.release_us)
+    throw DecodeError("a parcel is of no current instance");
+
+  std::optional<Message> message;
+  if (frame.fate == Fate::on_time && now_.plant <= deadline_us) {
+    message = inbox_.add(*flow, head, payload);
+  } else if (head.same_as != 0 || head.offset + payload.size() == head.size) {
+    message = Message{head.label};
+  }
+  if (message && !is_lost_on(*entry)) cross(*flow, std::move(*message), head.injected_us + entry->delay_us);
+}
+
+// The message is whole at the far end of a link. If it came after its deadline, it has no payload.
+void Carrier::cross(const Flow& flow, Message message, Micros injected_us) {
+  const Frame& frame = message.label.frame;
+  if (message.is_alive()) {
+    const Micros planned_us = frame.release_us + frame.age_us + flow.steps[frame.hop].entry->link.delay_us;
+    report_.delays.push_back(
+        {flow.grant().hops[frame.hop - 1].resource, std::max<Micros>(0, now_.plant + injected_us - planned_us)});
+    if (now_.plant > deadline_of(flow, message.label)) message.drop(Fate::jitter);
+  }
+  schedule(now_.plant + injected_us, Arrive{std::move(message)});
+}
+
+void Carrier::run(Arrive task) {
+  if (Flow* flow = flow_of(task.message.label.frame)) arrive(*flow, std::move(task.message));
+}
+
+void Carrier::arrive(Flow& flow, Message message) {
+  const Frame frame = message.label.frame;
+  if (frame.hop == flow.hops()) {
+    const Fate fate = outlets_.arrive(flow, std::move(message), now_);
+    return report_.outcomes.push_back({frame.grant, flow.holding.generation, frame.release_us, fate});
+  }
+  if (flow.steps[frame.hop].keeps && message.is_alive()) keep(flow, message);
+  enter_hop(flow, std::move(message));
+}
+
+void Carrier::keep(const Flow& twin, const Message& message) {
+  for (Flow* fallback : twin.fallbacks) {
+    if (fallback->grant().kept_at != message.label.frame.hop || fallback->removed()) continue;
+    std::deque<Kept>& all = kept_[fallback->holding.id];
+    while (!all.empty() && !place_in_budget(*fallback, all.front().message.label.frame, now_.plant, slot_us()))
+      all.pop_front();
+    Kept kept{message, now_.plant};
+    kept.message.label.frame.grant = fallback->holding.id;
+    if (!send_on(*fallback, kept)) all.push_back(std::move(kept));
+  }
+}
+
+// Returns whether the frame need be kept no longer.
+bool Carrier::send_on(Flow& fallback, Kept& kept) {
+  Frame& frame = kept.message.label.frame;
+  if (flow_of(frame) == nullptr || !place_in_budget(fallback, frame, now_.plant, slot_us())) return true;
+  const protocol::Defect& defect = fallback.defect;
+  const Micros needed_at_us = defect.ended ? kept.arrived_us : turn_of(fallback, frame, slot_us()) - kDefectLasts;
+  if (needed_at_us > defect.until_us) return false;
+  frame.urgency = fallback.urgency;
+  ++report_.counters.messages_switched;
+  enter_hop(fallback, std::move(kept.message));
+  return true;
+}
+
+void Carrier::enter_hop(Flow& flow, Message message) {
+  const Frame& frame = message.label.frame;
+  const auto held = message.is_alive() ? place_in_budget(flow, frame, now_.plant, slot_us()) : std::nullopt;
+  if (!held) {
+    if (message.is_alive()) message.drop(Fate::jitter);
+    // A lost frame still clears the way for the next, or each hop in turn could cost another cycle.
+    if (flow.is_fallback && frame.urgency > 0) arbiter_.claim(flow, {.due_us = now_.plant, .frame = frame});
+    return pass_news(flow, std::move(message));
+  }
+  if (flow.is_fallback) arbiter_.claim(flow, *held);
+  Depart task{.message = std::move(message), .held = *held};
+  task.pieces = pieces_of(flow, task);
+  const Micros at_us = task.pieces.front().at_us;
+  schedule(at_us, std::move(task));
+}
+
+// Each series of frames leaves at the start of its slot, and a long one in parts. A stage is one piece.
+absl::InlinedVector<Carrier::Piece, 2> Carrier::pieces_of(const Flow& flow, const Depart& task) const {
+  const Flow::Step& step = flow.steps[task.held.frame.hop];
+  const FrameSlots slots(flow, task.held.frame, slot_us());
+  const auto start_of = [&](std::int64_t slot) { return slots.in_plant_time(slot) * slot_us() - step.node->skew_us; };
+  if (!step.is_link) return {{start_of(task.held.done - step.work)}};
+
+  constexpr std::int64_t kMostOnWire = wire_bytes(kMostParcelPayload);
+  const std::size_t size = task.message.payload.size();
+  absl::InlinedVector<Piece, 2> pieces;
+  std::int64_t on_wire = 0;
+  const auto on_burst = [&](std::int64_t slot, std::int64_t bytes, std::int64_t amount) {
+    for (std::int64_t first = 0; first < bytes && (pieces.empty() || pieces.back().end < size); first += kMostOnWire) {
+      on_wire += std::min(bytes - first, kMostOnWire);
+      const std::size_t end =
+          on_wire >= step.work ? size : std::min<std::size_t>(size, on_wire / kFullFrame * kFramePayload);
+      if (end > (pieces.empty() ? 0 : pieces.back().end) || end == size)
+        pieces.push_back({start_of(slot + first / amount), end});
+    }
+  };
+  simulator::send(step.runs, task.held.ready, step.work, framing_of(flow, step), on_burst);
+  CHECK(!pieces.empty());
+  // Within the process nothing is copied, so only the last one matters.
+  if (step.port->twin != nullptr) return {pieces.back()};
+  return pieces;
+}
+
+void Carrier::run(Depart task) {
+  Flow* flow = flow_of(task.message.label.frame);
+  if (flow == nullptr) return;
+  Frame& frame = task.message.label.frame;
+  Flow::Step& step = flow->steps[frame.hop];
+  if (task.sent == 0) {
+    if (frame.hop == 0 && frame.release_us >= flow->stop_us) return;
+    if (!step.served.is_new(frame.release_us / flow->period_us)) return;
+    if (const Fate fate = claim_slots(*flow, task); fate != Fate::on_time) {
+      if (flow->is_fallback && arbiter_.is_outranked(*flow, task.held)) frame.urgency = 0;
+      task.message.drop(fate);
+      return pass_news(*flow, std::move(task.message));
+    }
+    if (step.is_link && is_lost_on(*step.port)) return;
+    if (task.head.same_as != 0 && task.held.due_us > now_.plant) {
+      // By the end of the slots the sibling has sent all of its pieces.
+      task.sent = task.pieces.size();
+      const Micros at_us = task.held.due_us;
+      return schedule(at_us, std::move(task));
+    }
+  }
+  if (step.is_link) return send_piece(*flow, std::move(task));
+  const Calls::Window window{task.pieces.front().at_us, task.held.due_us, last_chance(*flow, frame)};
+  calls_.call_stage(*flow, std::move(task.message), window, now_);
+}
+
+// Capacity is spent only now, when it is known that the slots are still the grant's.
+Fate Carrier::claim_slots(Flow& flow, Depart& task) {
+  const Flow::Held& held = task.held;
+  if (now_.plant > last_chance(flow, held.frame)) return Fate::host_lag;
+  if (held.due_us > flow.until_us) return Fate::no_grant;
+  const FrameSlots slots(flow, held.frame, slot_us());
+  if (flow.is_fallback && !arbiter_.admits(flow, held, slots)) return Fate::no_grant;
+  const std::optional<std::int64_t> spent = spend(flow, held, slots, slot_us());
+  if (!spent) return Fate::no_grant;
+  const Flow::Step& step = flow.steps[held.frame.hop];
+  if (step.is_link && step.port->twin == nullptr && step.shared != nullptr) share_crossing(flow, task, *spent > 0);
+  return Fate::on_time;
+}
+
+void Carrier::share_crossing(const Flow& flow, Depart& task, bool has_own_slots) {
+  const Frame& frame = task.held.frame;
+  const std::size_t stages = stages_before(flow, frame.hop);
+  const auto has_same_bytes = [&](const Crossing& earlier) {
+    const Flow* other = earlier.frame.release_us == frame.release_us ? flow_of(earlier.frame) : nullptr;
+    return other != nullptr && other->siblings == flow.siblings && earlier.size == task.message.payload.size() &&
+           other->steps[earlier.frame.hop].port == flow.steps[frame.hop].port &&
+           stages_before(*other, earlier.frame.hop) == stages &&
+           (stages == 0 || other->holding.generation == flow.holding.generation);
+  };
+  const auto earlier = has_own_slots ? crossings_.end() : std::ranges::find_if(crossings_, has_same_bytes);
+  if (earlier == crossings_.end())
+    return crossings_.push_back({deadline_of(flow, task.message.label), frame, task.message.payload.size()});
+  task.head.same_as = earlier->frame.grant;
+  task.head.same_hop = earlier->frame.hop + 1;
+}
+
+void Carrier::send_piece(Flow& flow, Depart task) {
+  const Port& port = *flow.steps[task.held.frame.hop].port;
+  ParcelHead& head = task.head;
+  head.label = task.message.label;
+  head.label.frame.age_us = task.held.due_us - head.label.frame.release_us;
+  ++head.label.frame.hop;
+  head.size = task.message.payload.size();
+  const bool is_last = head.same_as != 0 || task.sent + 1 == task.pieces.size();
+  if (is_last) {
+    ++report_.counters.messages_sent;
+    head.injected_us = port.delay_us + injected(port.link.jitter);
+    if (settings_.injects_jitter)
+      head.injected_us += std::max<Micros>(0, task.held.due_us - now_.plant) + port.link.delay_us;
+    head.injected_us = std::min(head.injected_us, kMostInjected);
+  }
+  if (port.twin != nullptr) return cross(flow, {head.label, std::move(task.message.payload)}, head.injected_us);
+  if (head.same_as != 0) return transmit(port, head, {});
+
+  const std::size_t end = task.pieces[task.sent++].end;
+  do {
+    const std::size_t count = std::min(end - head.offset, kMostParcelPayload);
+    transmit(port, head, task.message.payload.bytes().subspan(head.offset, count));
+    head.offset += count;
+  } while (head.offset < end);
+  if (is_last) return;
+  const Micros at_us = task.pieces[task.sent].at_us;
+  schedule(at_us, std::move(task));
+}
+
+// News needs no slot.
+void Carrier::pass_news(Flow& flow, Message message) {
+  const Flow::Step& step = flow.steps[message.label.frame.hop++];
+  if (step.is_link && is_lost_on(*step.port)) return;
+  if (step.is_link && step.port->twin == nullptr) return transmit(*step.port, {message.label}, {});
+  schedule(now_.plant, Arrive{std::move(message)});
+}
+
+// The payload follows the head as a string would, after its length.
+void Carrier::transmit(const Port& port, const ParcelHead& head, std::span<const std::byte> bytes) {
+  if (port.channel == nullptr) return;
+  head_.clear();
+  Encoder encoder(head_);
+  encoder.put(head);
+  encoder.put(bytes.size());
+  CHECK(head_.size() <= kMostParcelHead);
+  host_.send(port.channel->address(), head_, bytes);
+}
+
+// After this plant time, what comes out of the frame's hop is too late for the next one.
+Micros Carrier::last_chance(const Flow& flow, Frame frame) const {
+  const Micros deadline_us = frame.release_us + flow.deadline_us;
+  if (++frame.hop == flow.hops() || flow.grant().hops[frame.hop].runs.empty()) return deadline_us;
+  const Flow::Step& next = flow.steps[frame.hop];
+  const Run& last = flow.grant().hops[frame.hop].runs.back();
+  const std::int64_t end = std::int64_t{last.first} + last.count;
+  // What another agent's hop needs is not known here, so all of its slots count.
+  const auto has_chance = [&](std::int64_t ready) { return next.node == nullptr || done_from(flow, next, ready); };
+  const auto slots =
+      std::views::iota(std::int32_t{0}, static_cast<std::int32_t>(std::clamp<std::int64_t>(end, 0, INT32_MAX)));
+  const std::int64_t ready = std::ranges::partition_point(slots, has_chance) - slots.begin() - 1;
+  return std::min(deadline_us, FrameSlots(flow, frame, slot_us()).in_plant_time(ready) * slot_us());
+}
+
+bool Carrier::is_lost_on(const Port& port) {
+  return port.loss > 0 && simulator::uniform(simulator::mix(++draws_)) <= port.loss;
+}
+
+Micros Carrier::injected(JitterIndex profile) {
+  if (!settings_.injects_jitter) return 0;
+  const double draw = simulator::uniform(simulator::mix(++draws_));
+  return std::min(simulator::draw_jitter(fabric_.jitter(profile), draw), kMostInjected);
+}
+
+}  // namespace hollowmere::carrier

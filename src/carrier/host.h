@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "attachment/attachments.h"
+
+namespace hollowmere::carrier {
+
+// What the carrier needs of the world. No call waits, or calls back.
+class Host {
+ public:
+  // One parcel for a neighbour, named as in the Slice. It may be lost, or overtaken.
+  virtual void send(const std::string& to, std::string_view head, std::span<const std::byte> payload) = 0;
+
+  // These are Attachments' calls of the same names.
+  [[nodiscard]] virtual std::size_t ready(const attachment::Program& program) const = 0;
+  virtual attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) = 0;
+  virtual void call(const attachment::Program& program, attachment::Turn turn) = 0;
+  virtual bool deliver(const attachment::Program& sink, const attachment::Result& result) = 0;
+
+ protected:
+  ~Host() = default;
+};
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,56 @@
+#include "carrier/inbox.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace hollowmere::carrier {
+
+std::optional<Message> Inbox::add(const Flow& flow, const ParcelHead& head, std::string_view bytes) {
+  const protocol::Frame& frame = head.label.frame;
+  const std::size_t from = head.offset;
+  const std::size_t to = from + bytes.size();
+  if (head.size > most_bytes(*flow.holding.spec, stages_before(flow, frame.hop)) || to > head.size)
+    throw DecodeError("a parcel is larger than its message may be");
+  if (head.same_as != 0) return copy_of_sibling(flow, head);
+
+  const auto [found, is_new] =
+      entries_.try_emplace({deadline_of(flow, head.label), frame.release_us, frame.grant, frame.hop});
+  Entry& entry = found->second;
+  if (is_new) {
+    entry.payload = flow.steps[frame.hop].is_link ? attachment::Buffer(head.size)
+                                                  : host_.buffer_for(program_at(flow, frame.hop), head.size);
+    entry.missing = head.size;
+  }
+  const auto overlaps = [&](const auto& part) { return from < part.second && part.first < to; };
+  if (entry.payload.size() != head.size || (!is_new && bytes.empty()) || std::ranges::any_of(entry.filled, overlaps))
+    throw DecodeError("a parcel does not fit the others of its message");
+  std::ranges::copy(std::as_bytes(std::span(bytes)), entry.payload.bytes().subspan(from).begin());
+  if (!entry.filled.empty() && entry.filled.back().second == from) {
+    entry.filled.back().second = to;
+  } else {
+    entry.filled.emplace_back(from, to);
+  }
+  entry.missing -= bytes.size();
+  if (entry.missing > 0) return std::nullopt;
+  Message message{head.label, entry.payload};
+  if (flow.siblings->flows.size() == 1) entries_.erase(found);
+  return message;
+}
+
+std::optional<Message> Inbox::copy_of_sibling(const Flow& flow, const ParcelHead& head) const {
+  const protocol::Frame& frame = head.label.frame;
+  for (const Flow* other : flow.siblings->flows) {
+    if (other->holding.id != head.same_as) continue;
+    const auto found = entries_.find({deadline_of(*other, head.label), frame.release_us, head.same_as, head.same_hop});
+    if (found != entries_.end() && found->second.missing == 0 && found->second.payload.size() == head.size)
+      return Message{head.label, found->second.payload};
+  }
+  return std::nullopt;
+}
+
+void Inbox::sweep(Micros now_plant) {
+  while (!entries_.empty() && std::get<0>(entries_.begin()->first) < now_plant) entries_.erase(entries_.begin());
+}
+
+}  // namespace hollowmere::carrier

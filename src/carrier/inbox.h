@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+#include <optional>
+#include <string_view>
+#include <tuple>
+
+#include "carrier/host.h"
+#include "carrier/message.h"
+
+namespace hollowmere::carrier {
+
+// Puts messages together from their parcels, where their program will read them if that is next.
+class Inbox {
+ public:
+  explicit Inbox(Host& host) : host_(host) {}
+
+  // Returns the message if this parcel completes it. The head is of a live message on a hop of the flow that is here.
+  // Throws DecodeError if the parcel does not fit the spec, or the others.
+  std::optional<Message> add(const Flow& flow, const ParcelHead& head, std::string_view bytes);
+  // Lets go of what has passed its deadline.
+  void sweep(Micros now_plant);
+  void clear() { entries_.clear(); }
+
+ private:
+  // The deadline, the release, the grant and the hop.
+  using Key = std::tuple<Micros, Micros, GrantId, std::uint32_t>;
+
+  struct Entry {
+    attachment::Buffer payload;
+    absl::InlinedVector<std::pair<std::size_t, std::size_t>, 1> filled;  // from and to, without overlap
+    std::size_t missing = 0;
+  };
+
+  [[nodiscard]] std::optional<Message> copy_of_sibling(const Flow& flow, const ParcelHead& head) const;
+
+  Host& host_;
+  absl::btree_map<Key, Entry> entries_;  // a whole one stays if a sibling may name it
+};
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,77 @@
+#pragma once
+
+// One instance of an attached chain on its way, and its form between agents.
+
+#include <cstddef>
+#include <cstdint>
+
+#include "attachment/attachments.h"
+#include "dataplane/dataplane.h"
+#include "dataplane/flows.h"
+#include "model/frames.h"
+
+namespace hollowmere::carrier {
+
+using dataplane::Flow;
+using dataplane::Moment;
+using protocol::Fate;
+
+struct Label {
+  protocol::Frame frame;  // its `age_us` is the end of the slots that it has just used
+  // The release that its source was called for. In a move that may be the other grant's, in the same cycle.
+  Micros taken_us = 0;
+  std::uint8_t culprit = 0;  // if its fate is a program's fault: 0 for the source, 1 for the first stage
+  PACKED_FIELDS;
+};
+
+// Once it is dropped, only the news goes on.
+struct Message {
+  Label label;
+  attachment::Buffer payload;
+
+  [[nodiscard]] bool is_alive() const { return label.frame.fate == Fate::on_time; }
+  void drop(Fate fate) {
+    label.frame.fate = fate;
+    payload = {};
+  }
+};
+
+// A parcel is this head, and then the part of a message that leaves at one time.
+struct ParcelHead {
+  Label label;
+  std::uint32_t size = 0;  // of the whole message
+  std::uint32_t offset = 0;
+  // Grants of a chain that share a link's slots pass it once. The later one then names the earlier, and has no bytes.
+  GrantId same_as = 0;
+  std::uint32_t same_hop = 0;
+  Micros injected_us = 0;  // the receiver holds the message for so long
+  PACKED_FIELDS;
+};
+
+// So that a parcel, with all that is put around it, is one write to the kernel.
+inline constexpr std::size_t kMostParcelPayload = 41 * kFramePayload;
+inline constexpr std::size_t kMostParcelHead = 96;
+
+inline HostTime on_host(Micros plant_us, const Moment& now) { return host_time(plant_us - now.plant + now.local); }
+
+inline Micros deadline_of(const Flow& flow, const Label& label) { return label.frame.release_us + flow.deadline_us; }
+
+// How many stages come before that place of the path.
+inline std::size_t stages_before(const Flow& flow, std::size_t place) {
+  return std::ranges::count(std::span(flow.steps).first(place), false, &Flow::Step::is_link);
+}
+
+// The most that a message may hold after so many stages.
+inline std::size_t most_bytes(const Spec& spec, std::size_t stages) {
+  return stages == 0 ? spec.bytes : spec.stages[stages - 1].out_bytes;
+}
+
+// The stage or the sink at that place, which is here.
+inline attachment::Program program_at(const Flow& flow, std::size_t place) {
+  const Spec& spec = *flow.holding.spec;
+  const std::string& node = flow.steps[place].node->spec.id;
+  if (place == flow.hops()) return {attachment::Role::sink, node, spec.id};
+  return {attachment::Role::stage, node, spec.stages[stages_before(flow, place)].program};
+}
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,96 @@
+#include "carrier/mixed_dataplane.h"
+
+#include <algorithm>
+
+namespace hollowmere::carrier {
+
+void MixedDataplane::configure(const protocol::Slice& slice, const Moment& now) {
+  SimulatedDataplane::configure(slice, now);
+  orders_.emplace_back(slice);
+}
+
+bool MixedDataplane::is_flowing(GrantId grant) const {
+  const auto found = grants_.find(grant);
+  return found == grants_.end() || found->second.is_flowing;
+}
+
+void MixedDataplane::send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) {
+  const dataplane::Port* port = grants_.contains(notice.grant) ? fabric().port(link) : nullptr;
+  if (port != nullptr && port->channel != nullptr) port->channel->hurry();
+  SimulatedDataplane::send(link, notice, now);
+}
+
+// The simulated side has the grant too, so that its sinks expect it and its fallbacks keep off its slots.
+void MixedDataplane::install(const protocol::Install& install, Micros loaded_local, const Moment& now) {
+  SimulatedDataplane::install(install, loaded_local, now);
+  const Holding& holding = install.holding;
+  if (!holding.spec->attached) return;
+  Attached& grant = grants_[holding.id];
+  grant.is_flowing |= holding.grant->is_fallback();
+  if (holding.spec->protection != Protection::none && !std::exchange(grant.is_protected, true)) ++protected_;
+  orders_.emplace_back(install);
+}
+
+void MixedDataplane::start(GrantId grant, Micros first_release_us) {
+  if (!grants_.contains(grant)) return SimulatedDataplane::start(grant, first_release_us);
+  orders_.emplace_back(Start{grant, first_release_us});
+}
+
+void MixedDataplane::stop(GrantId grant, Micros stop_us) {
+  if (!grants_.contains(grant)) return SimulatedDataplane::stop(grant, stop_us);
+  orders_.emplace_back(Stop{grant, stop_us});
+}
+
+void MixedDataplane::switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node,
+                                 const Moment& now) {
+  if (!grants_.contains(fallback)) return SimulatedDataplane::switch_over(fallback, defect, avoids_far_node, now);
+  orders_.emplace_back(SwitchOver{fallback, defect, avoids_far_node});
+}
+
+void MixedDataplane::remove(GrantId grant, Micros at_us, const Moment& now) {
+  SimulatedDataplane::remove(grant, at_us, now);
+  const auto removed = grants_.extract(grant);
+  if (!removed) return;
+  if (removed.mapped().is_protected) --protected_;
+  orders_.emplace_back(protocol::Remove{grant, at_us});
+}
+
+void MixedDataplane::begin_duty(const protocol::BeginDuty& begin, const Moment& now) {
+  SimulatedDataplane::begin_duty(begin, now);
+  if (!begin.attached) return;
+  duties_[begin.duty.generation] = begin.chain;
+  orders_.emplace_back(begin);
+}
+
+void MixedDataplane::end_duty(const protocol::EndDuty& end) {
+  SimulatedDataplane::end_duty(end);
+  if (duties_.erase(end.generation) > 0) orders_.emplace_back(end);
+}
+
+void MixedDataplane::set_duties(const protocol::Table& table, const Moment& now) {
+  auto over = duties_;
+  for (const protocol::BeginDuty& begin : table.duties) over.erase(begin.duty.generation);
+  SimulatedDataplane::set_duties(table, now);
+  for (const auto& [generation, chain] : over) {
+    if (duties_.erase(generation) > 0) orders_.emplace_back(protocol::EndDuty{chain, generation, table.at_us});
+  }
+}
+
+void MixedDataplane::inject(const dataplane::Fault& fault) {
+  SimulatedDataplane::inject(fault);
+  orders_.emplace_back(fault);
+}
+
+void MixedDataplane::set_clock(const SetClock& clock) {
+  if (std::exchange(clock_, clock) != clock) orders_.emplace_back(clock);
+}
+
+void MixedDataplane::count(const std::vector<Outcome>& outcomes, const Moment& now) {
+  for (const Outcome& outcome : outcomes) {
+    sinks().arrive(outcome.generation, outcome.release_us, outcome.fate, now.plant);
+    const auto found = grants_.find(outcome.grant);
+    if (found != grants_.end() && outcome.fate == protocol::Fate::on_time) found->second.is_flowing = true;
+  }
+}
+
+}  // namespace hollowmere::carrier

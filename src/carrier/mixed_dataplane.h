@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <vector>
+
+#include "carrier/orders.h"
+#include "dataplane/simulated.h"
+
+namespace hollowmere::carrier {
+
+// The simulated dataplane, with the frames of attached chains left to the carrier. Keep-alives, probes and notices
+// still take the simulated links, and the same sinks count both kinds of frame.
+class MixedDataplane final : public dataplane::SimulatedDataplane {
+ public:
+  using Moment = dataplane::Moment;
+  using SimulatedDataplane::send;
+  using SimulatedDataplane::SimulatedDataplane;
+
+  void configure(const protocol::Slice& slice, const Moment& now) override;
+  [[nodiscard]] bool is_flowing(GrantId grant) const override;
+  void send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) override;
+
+  void install(const protocol::Install& install, Micros loaded_local, const Moment& now) override;
+  void start(GrantId grant, Micros first_release_us) override;
+  void stop(GrantId grant, Micros stop_us) override;
+  void switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node, const Moment& now) override;
+  void remove(GrantId grant, Micros at_us, const Moment& now) override;
+
+  void begin_duty(const protocol::BeginDuty& begin, const Moment& now) override;
+  void end_duty(const protocol::EndDuty& end) override;
+  void set_duties(const protocol::Table& table, const Moment& now) override;
+
+  void inject(const dataplane::Fault& fault);
+  // Call it at each poll. It gives an order only if something has changed.
+  void set_clock(const SetClock& clock);
+
+  [[nodiscard]] std::vector<Order> take_orders() { return std::exchange(orders_, {}); }
+  void count(const std::vector<Outcome>& outcomes, const Moment& now);
+  // A real frame cannot be switched to its fallback after the event, so then no notice may wait for a tick.
+  [[nodiscard]] bool protects_real_frames() const { return protected_ > 0; }
+
+ private:
+  struct Attached {
+    bool is_flowing = false;
+    bool is_protected = false;
+  };
+
+  absl::flat_hash_map<GrantId, Attached> grants_;
+  std::size_t protected_ = 0;
+  absl::btree_map<Revision, std::string> duties_;  // of attached chains, with the chain's id
+  SetClock clock_;
+  std::vector<Order> orders_;
+};
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,85 @@
+#pragma once
+
+// What passes between an agent's control side and the thread that carries its attached chains' frames.
+
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "attachment/attachments.h"
+#include "dataplane/fault.h"
+#include "protocol/management.h"
+#include "protocol/neighbour.h"
+
+namespace hollowmere::carrier {
+
+struct SetClock {
+  Micros offset_us = 0;  // plant time less the host's monotonic clock
+  bool stepped = false;
+  bool serving = false;  // false while the table may be too old to send by
+  bool operator==(const SetClock&) const = default;
+};
+
+// These three are Dataplane's calls of the same names.
+struct Start {
+  GrantId grant = 0;
+  Micros first_release_us = 0;
+};
+
+struct Stop {
+  GrantId grant = 0;
+  Micros stop_us = 0;
+};
+
+struct SwitchOver {
+  GrantId fallback = 0;
+  protocol::Defect defect;
+  bool avoids_far_node = false;
+};
+
+using Order = std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, SwitchOver,
+                           protocol::Remove, protocol::BeginDuty, protocol::EndDuty>;
+
+// One copy of an instance has reached its sink, or the news of its end has.
+struct Outcome {
+  GrantId grant = 0;
+  Revision generation = 0;
+  Micros release_us = 0;
+  protocol::Fate fate = protocol::Fate::lost;
+};
+
+// What a link's profile is meant to bound: how long after its slots and its `delay_us` a message was whole at the far
+// end. It includes the lateness of both hosts.
+struct LinkDelay {
+  ResourceIndex link = 0;  // the direction that arrives here
+  Micros jitter_us = 0;
+};
+
+struct RunTime {
+  std::string chain;
+  std::uint8_t stage = 0;  // from 0
+  NodeIndex node = 0;
+  Micros us = 0;
+  // What the node's profile is meant to bound: how long after its slots the result was there.
+  Micros jitter_us = 0;
+};
+
+// Since the process started.
+struct Counters {
+  std::uint64_t messages_sent = 0;      // over a link, to this process or another
+  std::uint64_t messages_switched = 0;  // to a fallback
+  std::uint64_t parcels_refused = 0;    // malformed, or of no grant that comes from that neighbour
+  Micros worst_wake_us = 0;             // after a timer's time
+};
+
+// What has happened since the last one.
+struct Report {
+  std::vector<Outcome> outcomes;
+  std::vector<attachment::Presence> presence;
+  std::vector<LinkDelay> delays;
+  std::vector<RunTime> run_times;
+  Counters counters;
+};
+
+}  // namespace hollowmere::carrier

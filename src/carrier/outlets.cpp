@@ -1,0 +1,204 @@
+#include "carrier/outlets.h"
+
+#include <algorithm>
+
+namespace hollowmere::carrier {
+namespace {
+
+using attachment::Cause;
+
+// After a longer stall the sink is not told of each cycle that it has missed.
+constexpr Micros kMostCatchUp = 2 * kSecond;
+
+Cause cause_of(Fate fate) {
+  switch (fate) {
+    case Fate::lost:
+      return Cause::lost;
+    case Fate::no_grant:
+      return Cause::no_grant;
+    case Fate::host_lag:
+    case Fate::jitter:
+      return Cause::late;
+    case Fate::absent:
+      return Cause::absent;
+    case Fate::overran:
+      return Cause::overran;
+    case Fate::failed:
+      return Cause::failed;
+    case Fate::too_large:
+      return Cause::too_large;
+    case Fate::on_time:
+      break;
+  }
+  return Cause::none;
+}
+
+bool is_fault_of_program(Fate fate) { return fate >= Fate::absent && fate <= Fate::too_large; }
+
+}  // namespace
+
+Outlets::Timing Outlets::timing_of(const Flow& flow) {
+  return {flow.holding.generation, flow.period_us, flow.rate, flow.release_us, flow.deadline_us};
+}
+
+Outlets::Outlet& Outlets::outlet_of(Key key) {
+  auto& [kept_key, outlet] = *outlets_.try_emplace(std::move(key)).first;
+  outlet.key = &kept_key;
+  return outlet;
+}
+
+void Outlets::install(const Flow& flow, const Moment& now) {
+  Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path.back()});
+  outlet.grants[flow.holding.id] = timing_of(flow);
+  advance(outlet, now);
+}
+
+void Outlets::remove(const Flow& flow, const Moment& now) {
+  Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path.back()});
+  outlet.timing = slowest(outlet);
+  outlet.grants.erase(flow.holding.id);
+  advance(outlet, now);
+}
+
+void Outlets::begin(const protocol::BeginDuty& begin, const Moment& now) {
+  const Duty& duty = begin.duty;
+  const Cycles cycles(duty);
+  Outlet& outlet = outlet_of({begin.chain, duty.sink});
+  follow(outlet, {duty.generation, duty.period_us, duty.rate, cycles.phase_of(duty.from_us), duty.deadline_us},
+         cycles.containing(std::max(duty.from_us, now.plant - duty.deadline_us)));
+  outlet.duty = duty.generation;
+  outlet.until_us = kNever;
+  advance(outlet, now);
+}
+
+void Outlets::end(const protocol::EndDuty& end, const Moment& now) {
+  for (auto found = outlets_.lower_bound({end.chain, 0}); found != outlets_.end() && found->first.first == end.chain;) {
+    Outlet& outlet = (found++)->second;
+    if (outlet.duty != end.generation) continue;
+    outlet.duty = 0;
+    if (outlet.timing.generation <= end.generation) outlet.until_us = end.until_us;
+    advance(outlet, now);
+  }
+}
+
+// A newer generation goes on where the older one is, unless it has another period.
+void Outlets::follow(Outlet& outlet, const Timing& timing, std::int64_t first) {
+  const bool has_begun = outlet.next != kNever;
+  if (has_begun && timing.generation <= outlet.timing.generation) return;
+  if (!has_begun || !timing.has_cycles_of(outlet.timing)) {
+    if (has_begun)
+      first = std::max(first, Cycles(timing).containing(Cycles(outlet.timing).start_of(outlet.next) - 1) + 1);
+    outlet.next = first;
+    outlet.waiting.clear();
+  }
+  outlet.timing = timing;
+  outlet.until_us = kNever;
+}
+
+Fate Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
+  const Key key{flow.holding.spec->id, flow.path.back()};
+  const Micros deadline_us = deadline_of(flow, message.label);
+  if (message.is_alive() && now.plant > deadline_us) message.drop(Fate::jitter);
+  const Fate fate = message.label.frame.fate;
+  const auto found = outlets_.find(key);
+  if (found == outlets_.end()) return fate == Fate::on_time ? Fate::no_grant : fate;
+
+  Outlet& outlet = found->second;
+  const Timing timing = timing_of(flow);
+  const std::int64_t cycle = Cycles(flow).containing(message.label.frame.release_us);
+  if (message.is_alive()) follow(outlet, timing, cycle);
+  if (timing.has_cycles_of(outlet.timing) && cycle >= outlet.next) {
+    Heard& heard = outlet.waiting.try_emplace(cycle, Heard{message, deadline_us}).first->second;
+    if (fate > heard.message.label.frame.fate) heard = {std::move(message), deadline_us};
+  }
+  advance(outlet, now);
+  if (fate != Fate::on_time) return fate;
+  if (host_.ready(program_at(flow, flow.hops())) == 0) return Fate::absent;
+  const auto left = outlets_.find(key);
+  return left != outlets_.end() && left->second.is_behind ? Fate::overran : fate;
+}
+
+// The grant whose deadline comes last in a cycle.
+Outlets::Timing Outlets::slowest(const Outlet& outlet) {
+  Timing slowest = outlet.timing;
+  Micros latest_us = -kNever;
+  for (const auto& [id, grant] : outlet.grants) {
+    if (!grant.has_cycles_of(outlet.timing) || grant.phase_us + grant.deadline_us <= latest_us) continue;
+    latest_us = grant.phase_us + grant.deadline_us;
+    slowest.phase_us = grant.phase_us;
+    slowest.deadline_us = grant.deadline_us;
+  }
+  return slowest;
+}
+
+// Bad news is, if no other grant could do better.
+bool Outlets::is_final(const Outlet& outlet, const Message& message) {
+  return message.is_alive() || outlet.grants.size() == outlet.grants.count(message.label.frame.grant);
+}
+
+// Tells all that is decided, sets the timer, and erases an outlet that has nothing more to tell.
+void Outlets::advance(Outlet& outlet, const Moment& now) {
+  const Timing timing = slowest(outlet);
+  const Cycles cycles(timing);
+  Micros timer_us = kNever;
+  bool is_due = false;
+  if (outlet.next != kNever) {
+    outlet.next = std::max(outlet.next, cycles.containing(now.plant - timing.deadline_us - kMostCatchUp));
+    outlet.waiting.erase(outlet.waiting.begin(), outlet.waiting.lower_bound(outlet.next));
+  }
+  for (; outlet.next != kNever; ++outlet.next) {
+    const Micros release_us = cycles.start_of(outlet.next) + timing.phase_us;
+    const Micros deadline_us = release_us + timing.deadline_us;
+    is_due = outlet.until_us == kNever ? outlet.duty != 0 || !outlet.grants.empty()
+                                       : release_us + timing.period_us <= outlet.until_us;
+    const auto heard = outlet.waiting.find(outlet.next);
+    const bool has_news = heard != outlet.waiting.end();
+    if (now.plant <= deadline_us && !(has_news && is_final(outlet, heard->second.message))) {
+      timer_us = deadline_us + 1;
+      break;
+    }
+    if (has_news) {
+      tell(outlet, std::move(outlet.waiting.extract(heard).mapped()), now);
+    } else if (is_due) {
+      const Label nothing{.frame = {.fate = outlet.grants.empty() ? Fate::no_grant : Fate::lost},
+                          .taken_us = release_us};
+      tell(outlet, {{nothing}, deadline_us}, now);
+    }
+  }
+  const bool is_over = outlet.grants.empty() && outlet.duty == 0 && !is_due && outlet.waiting.empty();
+  if (is_over) timer_us = kNever;
+  if (timer_us != outlet.timer_us) {
+    timers_.erase({std::exchange(outlet.timer_us, timer_us), *outlet.key});
+    if (timer_us != kNever) timers_.emplace(timer_us, *outlet.key);
+  }
+  if (is_over) outlets_.erase(Key(*outlet.key));
+}
+
+void Outlets::tell(Outlet& outlet, Heard heard, const Moment& now) {
+  const auto& [chain, sink] = *outlet.key;
+  const dataplane::SimulatedNode* node = fabric_.node(sink);
+  if (node == nullptr || node->silent) return;
+  const Label& label = heard.message.label;
+  const attachment::Result result{
+      .instance = {chain, plant_time(label.taken_us), on_host(label.taken_us, now), Duration(outlet.timing.period_us)},
+      .deadline = on_host(heard.deadline_us, now),
+      .cause = cause_of(label.frame.fate),
+      .stage = is_fault_of_program(label.frame.fate) ? std::optional(label.culprit) : std::nullopt,
+      .payload = std::move(heard.message.payload)};
+  outlet.is_behind = !host_.deliver({attachment::Role::sink, node->spec.id, chain}, result);
+}
+
+void Outlets::poll(const Moment& now) {
+  while (next_poll() <= now.plant) advance(outlets_.at(timers_.begin()->second), now);
+}
+
+void Outlets::restart(const Moment& now) {
+  for (auto found = outlets_.begin(); found != outlets_.end();) {
+    Outlet& outlet = (found++)->second;
+    if (outlet.next != kNever) outlet.next = Cycles(outlet.timing).containing(now.plant) + 1;
+    outlet.waiting.clear();
+    advance(outlet, now);
+  }
+}
+
+}  // namespace hollowmere::carrier

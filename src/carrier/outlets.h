@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "carrier/host.h"
+#include "carrier/message.h"
+
+namespace hollowmere::carrier {
+
+// Tells each sink of every cycle of its chain, once and in order: the first copy of the result, or by the deadline why
+// there is none. It goes on while the chain has no grant.
+class Outlets {
+ public:
+  Outlets(Host& host, dataplane::Fabric& fabric) : host_(host), fabric_(fabric) {}
+
+  // For a flow that ends here.
+  void install(const Flow& flow, const Moment& now);
+  void remove(const Flow& flow, const Moment& now);
+  void begin(const protocol::BeginDuty& begin, const Moment& now);
+  void end(const protocol::EndDuty& end, const Moment& now);
+  // Returns what this copy counts as.
+  Fate arrive(const Flow& flow, Message message, const Moment& now);
+
+  void poll(const Moment& now);
+  // In plant time.
+  [[nodiscard]] Micros next_poll() const { return timers_.empty() ? kNever : timers_.begin()->first; }
+  // After a step of the clock.
+  void restart(const Moment& now);
+
+ private:
+  using Key = std::pair<std::string, NodeIndex>;  // the chain and its sink
+
+  // How a grant or a duty lies in time.
+  struct Timing {
+    Revision generation = 0;
+    std::int32_t period_us = 0;
+    Rate rate;
+    Micros phase_us = 0;
+    Micros deadline_us = 0;
+
+    [[nodiscard]] bool has_cycles_of(const Timing& other) const {
+      return period_us == other.period_us && rate == other.rate;
+    }
+  };
+
+  struct Heard {
+    Message message;
+    Micros deadline_us = 0;
+  };
+
+  struct Outlet {
+    const Key* key = nullptr;
+    absl::btree_map<GrantId, Timing> grants;
+    Timing timing;               // its cycles are those that are told; the rest is for when there is no grant
+    Revision duty = 0;           // in force
+    Micros until_us = kNever;    // no later cycle is due
+    std::int64_t next = kNever;  // the first cycle that has not been told, once it has begun
+    absl::btree_map<std::int64_t, Heard> waiting;
+    bool is_behind = false;  // the sink has not taken the last that it was told
+    Micros timer_us = kNever;
+  };
+
+  static Timing timing_of(const Flow& flow);
+  Outlet& outlet_of(Key key);
+  static void follow(Outlet& outlet, const Timing& timing, std::int64_t first);
+  static Timing slowest(const Outlet& outlet);
+  static bool is_final(const Outlet& outlet, const Message& message);
+  void advance(Outlet& outlet, const Moment& now);
+  void tell(Outlet& outlet, Heard heard, const Moment& now);
+
+  Host& host_;
+  dataplane::Fabric& fabric_;
+  std::map<Key, Outlet> outlets_;
+  absl::btree_set<std::pair<Micros, Key>> timers_;
+};
+
+}  // namespace hollowmere::carrier

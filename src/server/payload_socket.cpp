@@ -1,0 +1,124 @@
+#include "server/payload_socket.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "base/check.h"
+#include "carrier/message.h"
+#include "carrier/segments.h"
+#include "net/credentials.h"
+#include "net/datagram_sender.h"
+
+namespace hollowmere::server {
+namespace {
+
+constexpr std::size_t kBatch = 4;  // about 0.1 ms of work, after which a timer gets its turn
+constexpr std::size_t kMostRead = 65'536;
+
+static_assert(carrier::kMostParcelHead + carrier::kMostParcelPayload + net::kSealBytes <= carrier::kMostSealedBytes);
+
+struct alignas(cmsghdr) Control {
+  std::array<char, CMSG_SPACE(sizeof(int))> bytes;
+};
+
+// The length of the datagrams that the kernel has joined.
+std::size_t segment_bytes_of(const mmsghdr& message) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
+  if (control == nullptr) return message.msg_len;
+  int bytes = 0;
+  std::memcpy(&bytes, CMSG_DATA(control), sizeof bytes);
+  return bytes;
+}
+
+}  // namespace
+
+struct PayloadSocket::Open {
+  struct Neighbour {
+    net::Sealer::Peer* peer = nullptr;
+    std::string address;
+  };
+
+  Open(net::KeyPair& keys, const std::string& contact, int descriptor, const std::string& host)
+      : sealer(keys, contact, net::Purpose::payloads), sender(loop, descriptor, boost::asio::ip::make_address(host)) {}
+
+  net::Loop loop;  // never turned: it only owns the sender's sockets
+  net::Sealer sealer;
+  net::DatagramSender sender;
+  absl::flat_hash_map<std::string, Neighbour> neighbours;
+  std::uint64_t number = net::random_number();  // so that two neighbours' parcels do not mix
+  carrier::Reassembly reassembly;
+  std::array<char, carrier::kMostSealedBytes> sealed;
+  std::array<char, carrier::kMostSegments * carrier::kSegmentBytes> segments;
+  std::array<std::array<char, kMostRead>, kBatch> packets;
+};
+
+PayloadSocket::PayloadSocket(net::Loop& loop, const net::Address& listen) {
+  boost::asio::ip::udp::socket socket = net::bind_datagrams(loop, listen);
+  host_ = socket.local_endpoint().address().to_string();
+  port_ = socket.local_endpoint().port();
+  descriptor_ = Descriptor(socket.release());
+}
+
+PayloadSocket::~PayloadSocket() = default;
+
+void PayloadSocket::open(net::KeyPair& keys, const std::string& own_contact) {
+  open_ = std::make_unique<Open>(keys, own_contact, descriptor(), host_);
+  // Without it, each packet comes by itself.
+  const int on = 1;
+  setsockopt(descriptor(), SOL_UDP, UDP_GRO, &on, sizeof on);
+}
+
+void PayloadSocket::set_neighbours(const std::vector<std::string>& contacts) {
+  auto former = std::exchange(open_->neighbours, {});
+  for (const std::string& text : contacts) {
+    former.erase(text);
+    const std::optional<net::Contact> contact = net::parse_contact(text);
+    if (net::Sealer::Peer* peer = contact ? open_->sealer.meet(text) : nullptr)
+      open_->neighbours[text] = {peer, net::Address{contact->address.host, contact->payload_port}.text()};
+  }
+  for (const auto& [text, neighbour] : former) open_->sealer.forget(text);
+}
+
+void PayloadSocket::send(const std::string& to, std::string_view head, std::span<const std::byte> payload) {
+  Open& open = *open_;
+  const auto neighbour = open.neighbours.find(to);
+  if (neighbour == open.neighbours.end()) return void(++unsent_);
+  const std::array parts{head, std::string_view(reinterpret_cast<const char*>(payload.data()), payload.size())};
+  const auto sealed = std::span(open.sealed).first(open.sealer.seal(*neighbour->second.peer, parts, open.sealed));
+  const iovec segments{open.segments.data(), carrier::cut_into_segments(++open.number, sealed, open.segments)};
+  if (!open.sender.send(neighbour->second.address, {&segments, 1}, monotonic_now(), carrier::kSegmentBytes)) ++unsent_;
+}
+
+void PayloadSocket::read(absl::FunctionRef<void(std::string_view, std::string_view)> take) {
+  Open& open = *open_;
+  std::array<iovec, kBatch> parts{};
+  std::array<Control, kBatch> controls{};
+  std::array<mmsghdr, kBatch> messages{};
+  for (std::size_t i = 0; i < kBatch; ++i) {
+    parts[i] = {open.packets[i].data(), kMostRead};
+    messages[i].msg_hdr = {
+        .msg_iov = &parts[i], .msg_iovlen = 1, .msg_control = &controls[i], .msg_controllen = sizeof(Control)};
+  }
+  const int count = recvmmsg(descriptor(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
+  for (int i = 0; i < count; ++i) {
+    const std::size_t step = segment_bytes_of(messages[i]);
+    for (std::span rest = std::span(open.packets[i]).first(messages[i].msg_len); !rest.empty();) {
+      const std::span datagram = rest.first(std::min(rest.size(), step));
+      rest = rest.subspan(datagram.size());
+      const std::span parcel = open.reassembly.add(datagram);
+      if (parcel.empty()) continue;
+      if (const auto opened = open.sealer.open(parcel)) {
+        take(opened->from, {opened->bytes.data(), opened->bytes.size()});
+      } else {
+        ++unopened_;
+      }
+    }
+  }
+}
+
+}  // namespace hollowmere::server

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/descriptor.h"
+#include "net/address.h"
+#include "net/loop.h"
+#include "net/sealer.h"
+
+namespace hollowmere::server {
+
+// The UDP socket for real frames. Each parcel is sealed for its neighbour, and is one write to the kernel, which cuts
+// it into packets. Where the kernel has joined them again, it is one read too.
+class PayloadSocket {
+ public:
+  // Only binds, so that an agent without attached chains needs no more. Throws std::runtime_error.
+  PayloadSocket(net::Loop& loop, const net::Address& listen);
+  ~PayloadSocket();
+
+  [[nodiscard]] std::uint16_t port() const { return port_; }
+  [[nodiscard]] int descriptor() const { return descriptor_.get(); }
+
+  // This and all that follow are for one thread, which need not be the loop's.
+  void open(net::KeyPair& keys, const std::string& own_contact);
+  // By their contacts. Nobody else is heard.
+  void set_neighbours(const std::vector<std::string>& contacts);
+
+  void send(const std::string& to, std::string_view head, std::span<const std::byte> payload);
+  // Hands over a few of the parcels that are waiting.
+  void read(absl::FunctionRef<void(std::string_view from, std::string_view bytes)> take);
+
+  // Parcels that were damaged, repeated or from no neighbour, and those that the host would not send.
+  [[nodiscard]] std::uint64_t unopened() const { return unopened_; }
+  [[nodiscard]] std::uint64_t unsent() const { return unsent_; }
+
+ private:
+  struct Open;
+
+  Descriptor descriptor_;
+  std::string host_;
+  std::uint16_t port_ = 0;
+  std::unique_ptr<Open> open_;
+  std::uint64_t unopened_ = 0;
+  std::uint64_t unsent_ = 0;
+};
+
+}  // namespace hollowmere::server

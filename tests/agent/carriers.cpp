@@ -1,0 +1,123 @@
+#include "carriers.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "simulator/physics.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using attachment::Buffer;
+using attachment::Cause;
+
+// A source's frame follows from its instance, and fills its room.
+Buffer frame_of(Micros instance_us, std::size_t size) {
+  Buffer frame(size);
+  for (std::size_t i = 0; i < size; ++i)
+    frame.data()[i] = static_cast<std::byte>(simulator::mix(instance_us ^ i << 40));
+  return frame;
+}
+
+bool is_frame_of(Micros instance_us, const Buffer& bytes) {
+  return bytes.size() > 0 && std::ranges::equal(bytes.bytes(), frame_of(instance_us, bytes.size()).bytes());
+}
+
+}  // namespace
+
+class Carriers::Machine final : public carrier::Host {
+ public:
+  Machine(Carriers& all, std::string address) : all_(all), address_(std::move(address)) {}
+
+  void step(Rig::Process& process) {
+    const Micros now = all_.rig_.now();
+    for (; !parcels.empty() && parcels.begin()->first <= now; parcels.erase(parcels.begin()))
+      core.on_parcel(parcels.begin()->second.first, parcels.begin()->second.second, now);
+    do {
+      for (; !answers_.empty() && answers_.begin()->first <= now; answers_.erase(answers_.begin()))
+        core.on_programs({.done = {answers_.begin()->second}}, now);
+    } while (core.step(now));
+    const carrier::Report report = std::exchange(core.report(), {.counters = core.report().counters});
+    if (!report.outcomes.empty()) process.agent->on_carrier(report, now);
+    std::ranges::copy(report.delays, std::back_inserter(all_.reported.delays));
+    std::ranges::copy(report.run_times, std::back_inserter(all_.reported.run_times));
+  }
+
+  void send(const std::string& to, std::string_view head, std::span<const std::byte> payload) override {
+    all_.sent.push_back(
+        {address_, to, Decoder(head).get<carrier::ParcelHead>(), payload.size(), all_.rig_.plant_time()});
+    std::string parcel(head);
+    parcel.append(reinterpret_cast<const char*>(payload.data()), payload.size());
+    for (const Micros delay_us : all_.delays(all_.sent.back()))
+      all_.machine_of(all_.rig_.at(std::stoi(to)))
+          .parcels.emplace(all_.rig_.now() + delay_us, std::pair(address_, parcel));
+  }
+
+  [[nodiscard]] std::size_t ready(const attachment::Program& program) const override {
+    return program.role != attachment::Role::sink || all_.has_sink ? 1 : 0;
+  }
+
+  Buffer buffer_for(const attachment::Program& /*program*/, std::size_t size) override { return Buffer(size); }
+
+  // A stage passes on the start of its input, if all of that is right.
+  void call(const attachment::Program& program, attachment::Turn turn) override {
+    const Micros instance_us = micros(turn.instance.name);
+    all_.calls.push_back({program, instance_us, all_.rig_.plant_time()});
+    const Answer answer = all_.answer(all_.calls.back());
+    const Micros at = all_.rig_.now() + answer.after_us;
+    attachment::Done done{turn.tag, answer.cause, {}, Duration(answer.after_us)};
+    if (at > micros(turn.finish_by)) {
+      done = {turn.tag, Cause::overran};
+    } else if (turn.stage == 0) {
+      done.output = frame_of(instance_us, turn.output_bytes);
+    } else if (is_frame_of(instance_us, turn.input)) {
+      done.output = turn.input.first(std::min(turn.input.size(), turn.output_bytes));
+    }
+    answers_.emplace(std::min(at, micros(turn.finish_by)), std::move(done));
+  }
+
+  bool deliver(const attachment::Program& /*sink*/, const attachment::Result& result) override {
+    const Micros instance_us = micros(result.instance.name);
+    if (all_.has_sink) {
+      all_.heard.push_back({result.instance.chain, instance_us, result.cause, result.stage,
+                            is_frame_of(instance_us, result.payload), all_.rig_.plant_time()});
+    }
+    return all_.has_sink;
+  }
+
+ private:
+  Carriers& all_;
+  std::string address_;
+  std::multimap<Micros, attachment::Done> answers_;
+
+ public:
+  carrier::Carrier core{all_.settings_, *this};
+  std::multimap<Micros, std::pair<std::string, std::string>> parcels;  // with their senders
+};
+
+Carriers::Carriers(Rig& rig, carrier::Settings settings) : rig_(rig), settings_(settings) {
+  rig.after_poll = [this](Rig::Process& process, const Output& output) {
+    for (const carrier::Order& order : output.for_carrier) machine_of(process).core.obey(order, rig_.now());
+  };
+  rig.at_each_step = [this](Rig::Process& process) {
+    if (!is_stalled(process.nodes[0])) machine_of(process).step(process);
+  };
+}
+
+Carriers::~Carriers() = default;
+
+Carriers::Machine& Carriers::machine_of(const Rig::Process& process) {
+  std::unique_ptr<Machine>& machine = machines_[Rig::address_of(process)];
+  if (!machine) machine = std::make_unique<Machine>(*this, Rig::address_of(process));
+  return *machine;
+}
+
+void Carriers::restart(NodeIndex node) { machines_.erase(Rig::address_of(rig_.at(node))); }
+
+void Carriers::inject(NodeIndex node, const std::string& from, std::string_view parcel) {
+  carrier::Carrier& core = machine_of(rig_.at(node)).core;
+  core.on_parcel(from, parcel, rig_.now());
+  reported.counters = core.report().counters;
+}
+
+}  // namespace hollowmere::agent

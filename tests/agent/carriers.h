@@ -1,0 +1,72 @@
+#pragma once
+
+// Gives each of a rig's agents a real carrier core, with programs and a network that the test scripts.
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "carrier/carrier.h"
+#include "rig.h"
+
+namespace hollowmere::agent {
+
+class Carriers {
+ public:
+  // What a program does with a turn.
+  struct Answer {
+    Micros after_us = 0;
+    attachment::Cause cause = attachment::Cause::none;
+  };
+  struct Called {
+    attachment::Program program;
+    Micros instance_us = 0;
+    Micros at_us = 0;  // this and those below are plant time
+  };
+  struct Sent {
+    std::string from;
+    std::string to;
+    carrier::ParcelHead head;
+    std::size_t payload_bytes = 0;
+    Micros at_us = 0;
+  };
+  struct Heard {
+    std::string chain;
+    Micros instance_us = 0;
+    attachment::Cause cause = attachment::Cause::none;
+    std::optional<std::uint8_t> stage;
+    bool is_intact = false;
+    Micros at_us = 0;
+  };
+
+  explicit Carriers(Rig& rig, carrier::Settings settings = {});
+  ~Carriers();
+
+  // After Rig::restart.
+  void restart(NodeIndex node);
+  // As if `from` had sent it to the node's agent.
+  void inject(NodeIndex node, const std::string& from, std::string_view parcel);
+
+  std::function<Answer(const Called&)> answer = [](const Called&) { return Answer{}; };
+  // How long each copy of a parcel takes.
+  std::function<std::vector<Micros>(const Sent&)> delays = [](const Sent&) { return std::vector<Micros>{0}; };
+  std::function<bool(NodeIndex)> is_stalled = [](NodeIndex) { return false; };
+  bool has_sink = true;
+
+  std::vector<Called> calls;
+  std::vector<Sent> sent;
+  std::vector<Heard> heard;
+  carrier::Report reported;  // by all of them, with the counters of the last
+
+ private:
+  class Machine;
+  Machine& machine_of(const Rig::Process& process);
+
+  Rig& rig_;
+  carrier::Settings settings_;
+  std::map<std::string, std::unique_ptr<Machine>> machines_;
+};
+
+}  // namespace hollowmere::agent

@@ -1,0 +1,438 @@
+// Attached chains: real bytes through the agents' and the carriers' cores, in virtual time.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "base/codec.h"
+#include "carrier/segments.h"
+#include "carriers.h"
+#include "model/protection.h"
+#include "simulator/physics.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using namespace protocol;
+using attachment::Cause;
+using attachment::Role;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr Micros kMs = kMillisecond;
+constexpr Micros kSlot = 125;
+
+Way attached(Way way = {}) {
+  way.attached = true;
+  way.program = "p";
+  return way;
+}
+
+Install changed(Install install, const std::function<void(Grant&, Spec&)>& change) {
+  Grant grant = *install.holding.grant;
+  Spec spec = *install.holding.spec;
+  change(grant, spec);
+  install.holding.grant = std::make_shared<Grant>(grant);
+  install.holding.spec = std::make_shared<Spec>(spec);
+  return install;
+}
+
+// Over the second edge node, so many periods late.
+Install fallback_for(const Way& way, std::int32_t late) {
+  Install install = changed(attached({.edge = kEdge2}).install(0), [&](Grant& grant, Spec&) {
+    for (Hop& hop : std::span(grant.hops).subspan(1)) hop.runs.front().first += late * 80 + 4;
+    grant.covers = {node_part(kEdge1)};
+    grant.kept_at = 1;
+  });
+  install.holding = {way.id + 100, way.generation, way.install(0).holding.spec, install.holding.grant};
+  install.holding.twin = way.id;
+  return install;
+}
+
+struct Works {
+  explicit Works(bool one_process = false, carrier::Settings settings = {}, Jitter jitter = {})
+      : rig(one_process, 0, std::move(jitter)), carriers(rig, settings) {
+    rig.run(50 * kMs);
+  }
+
+  Micros start(Install install) {
+    install.at_us = rig.plant_time();
+    rig.send(install);
+    for (int left = 2'000; left > 0 && (rig.started.empty() || rig.started.back().grant != install.holding.id); --left)
+      rig.run(kMs);
+    CHECK(!rig.started.empty() && rig.started.back().grant == install.holding.id);
+    rig.send(Update{install.holding.id, Phase::active, rig.started.back().first_release_us});
+    return rig.started.back().first_release_us;
+  }
+  void admit(const Way& way, const Install& install) { rig.send(way.duty(start(install))); }
+  void admit(const Way& way) { admit(way, way.install(0)); }
+  void drain(GrantId grant, Micros deadline_us = kPeriod) {
+    rig.send(Update{grant, Phase::draining, 0, rig.plant_time()});
+    rig.run(deadline_us + kMs);
+    rig.send(Remove{grant, rig.plant_time()});
+  }
+
+  // Checks that the sink has heard of each cycle once and in order, and that every result is intact.
+  std::map<Cause, int> misses(const std::string& chain = "c") {
+    std::map<Cause, int> counts;
+    std::optional<Micros> last;
+    for (const Carriers::Heard& heard : carriers.heard) {
+      if (heard.chain != chain) continue;
+      const Micros cycle = heard.instance_us / kPeriod;
+      EXPECT_EQ(cycle, last.value_or(cycle - 1) + 1);
+      last = cycle;
+      EXPECT_EQ(heard.is_intact, heard.cause == Cause::none) << cycle;
+      if (heard.cause != Cause::none) ++counts[heard.cause];
+    }
+    EXPECT_GE(last.value_or(0), (rig.plant_time() - 120 * kMs) / kPeriod);
+    return counts;
+  }
+  [[nodiscard]] bool was_called_twice(Role role) const {
+    std::set<std::pair<std::string, Micros>> seen;
+    return std::ranges::any_of(carriers.calls, [&](const Carriers::Called& call) {
+      return call.program.role == role && !seen.emplace(call.program.node, call.instance_us / kPeriod).second;
+    });
+  }
+  std::uint64_t counted_misses(const std::string& chain = "c") {
+    const Delivery delivery = rig.delivery(chain);
+    EXPECT_GT(delivery.on_time, 0);
+    return delivery.cycles() - delivery.on_time;
+  }
+
+  Rig rig;
+  Carriers carriers;
+};
+
+class RealFrames : public testing::TestWithParam<bool>, protected Works {
+ protected:
+  RealFrames() : Works(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Processes, RealFrames, testing::Bool());
+
+TEST_P(RealFrames, EachProgramIsCalledInItsTimeAndEveryResultCounts) {
+  admit(attached());
+  rig.run(kSecond);
+  EXPECT_THAT(misses(), IsEmpty());
+  EXPECT_NEAR(rig.delivery().on_time, 99, 1);
+  EXPECT_EQ(counted_misses(), 0);
+  for (const auto& [program, instance_us, at_us] : std::span(carriers.calls).subspan(1))
+    ASSERT_NEAR(at_us - instance_us, program.role == Role::source ? -kPeriod : 16 * kSlot, 100);
+}
+
+TEST_P(RealFrames, AGrantStartsOnlyWhenAResultHasReachedASink) {
+  carriers.has_sink = false;
+  rig.send(attached().install(rig.plant_time()));
+  rig.run(kSecond);
+  EXPECT_THAT(rig.started, IsEmpty());
+  carriers.has_sink = true;
+  carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.role == Role::stage ? Cause::failed : Cause::none};
+  };
+  rig.run(kSecond);
+  EXPECT_THAT(rig.started, IsEmpty());
+  carriers.answer = [](const auto&) { return Carriers::Answer{}; };
+  rig.run(200 * kMs);
+  EXPECT_FALSE(rig.started.empty());
+}
+
+TEST_P(RealFrames, AProgramsFaultIsCountedAndToldAndHurtsNoOtherChain) {
+  admit(attached());
+  Way other = attached({.id = 2, .generation = 2, .chain = "d", .release_us = kSlot});
+  other.program = "q";
+  admit(other);
+  rig.run(50 * kMs);
+  for (const auto& [name, answer] : std::vector<std::pair<std::string, Carriers::Answer>>{{"p", {.after_us = kSecond}},
+                                                                                          {"p", {0, Cause::too_large}},
+                                                                                          {"p", {0, Cause::absent}},
+                                                                                          {"c", {0, Cause::failed}}}) {
+    carriers.answer = [name = name, answer = answer](const Carriers::Called& call) {
+      return call.program.name == name ? answer : Carriers::Answer{};
+    };
+    rig.run(10 * kPeriod);
+  }
+  carriers.answer = [](const auto&) { return Carriers::Answer{}; };
+  rig.run(500 * kMs);
+  EXPECT_THAT(misses(), ElementsAre(Pair(Cause::absent, 10), Pair(Cause::overran, 10), Pair(Cause::failed, 10),
+                                    Pair(Cause::too_large, 10)));
+  for (const Carriers::Heard& heard : carriers.heard) {
+    EXPECT_EQ(heard.stage, heard.cause == Cause::none ? std::nullopt : std::optional(heard.cause != Cause::failed));
+  }
+  const Delivery counted = rig.delivery();
+  EXPECT_THAT((std::array{counted.absent, counted.overran, counted.failed, counted.too_large}), testing::Each(10));
+  EXPECT_EQ(counted_misses(), 40);
+  EXPECT_THAT(misses("d"), IsEmpty());
+  EXPECT_EQ(counted_misses("d"), 0);
+}
+
+TEST_P(RealFrames, ASinkThatIsAwayCountsAsAbsent) {
+  admit(attached());
+  rig.run(100 * kMs);
+  carriers.has_sink = false;
+  rig.run(10 * kPeriod);
+  carriers.has_sink = true;
+  rig.run(500 * kMs);
+  EXPECT_EQ(rig.delivery().absent, 10);
+  EXPECT_EQ(counted_misses(), 10);
+}
+
+TEST_P(RealFrames, TheSinkHearsOfEveryPeriodThroughARepairAndOfNoneAfterTheEnd) {
+  admit(attached());
+  rig.run(100 * kMs);
+  rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
+  rig.run(20 * kPeriod);
+  rig.send(Remove{1, rig.plant_time()});
+  rig.run(30 * kPeriod);
+  start(attached({.id = 2, .edge = kEdge2, .release_us = 3 * kMs}).install(0));
+  rig.run(500 * kMs);
+  std::map<Cause, int> heard = misses();
+  EXPECT_NEAR(heard[Cause::lost], 20, 3);
+  EXPECT_NEAR(heard[Cause::no_grant], 30, 3);
+  EXPECT_NEAR(counted_misses(), heard[Cause::lost] + heard[Cause::no_grant], 1);
+  for (const Carriers::Heard& one : carriers.heard) EXPECT_LE(one.at_us - one.instance_us, kPeriod + 3 * kMs + 100);
+
+  rig.send(EndDuty{"c", 1, rig.plant_time()});
+  drain(2);
+  const std::size_t told = carriers.heard.size();
+  rig.run(kSecond);
+  EXPECT_EQ(carriers.heard.size(), told);
+}
+
+TEST(RealMoves, TheSinkSeesEachInstanceOnceWhateverThePhases) {
+  for (const std::int32_t from_us : {0, 4'000, 9'000}) {
+    for (const std::int32_t to_us : {0, 4'000, 9'000}) {
+      for (const Revision generation : {1, 2}) {
+        SCOPED_TRACE(testing::Message() << from_us << " " << to_us << " " << generation);
+        Works works;
+        works.admit(attached({.release_us = from_us}));
+        works.rig.run(53 * kMs);
+        const Way way = attached({.id = 2, .generation = generation, .edge = kEdge2, .release_us = to_us});
+        const Micros first_us = works.start(way.install(0));
+        if (generation == 2) {
+          works.rig.send(EndDuty{"c", 1, first_us});
+          works.rig.send(way.duty(first_us));
+        }
+        works.drain(1);
+        works.rig.run(400 * kMs);
+        EXPECT_THAT(works.misses(), IsEmpty());
+        EXPECT_EQ(works.counted_misses(), 0);
+        EXPECT_FALSE(works.was_called_twice(Role::source));
+      }
+    }
+  }
+}
+
+TEST(RealMoves, AfterAChangeOfPeriodTheSinkFollowsTheNewOne) {
+  Works works;
+  works.admit(attached());
+  const Way way = attached({.id = 2, .generation = 2, .edge = kEdge2, .release_us = 500, .period_us = 2 * kPeriod});
+  const Micros first_us = works.start(way.install(0));
+  works.rig.send(EndDuty{"c", 1, first_us});
+  works.rig.send(way.duty(first_us));
+  works.drain(1);
+  works.rig.run(kSecond);
+  const std::vector<Carriers::Heard>& heard = works.carriers.heard;
+  EXPECT_TRUE(std::ranges::all_of(heard, &Carriers::Heard::is_intact));
+  EXPECT_EQ(std::ranges::adjacent_find(heard, std::greater_equal(), &Carriers::Heard::instance_us), heard.end());
+  EXPECT_EQ(heard.back().instance_us - heard[heard.size() - 41].instance_us, 80 * kPeriod);
+}
+
+TEST_P(RealFrames, AStandbyLosesNothing) {
+  admit(attached());
+  start(attached({.id = 2, .edge = kEdge2}).install(0));
+  rig.run(100 * kMs);
+  rig.fault(kEdge1, {Fault::Kind::silence, {}, {"l1"}});
+  rig.run(500 * kMs);
+  EXPECT_THAT(misses(), IsEmpty());
+  EXPECT_EQ(counted_misses(), 0);
+  EXPECT_FALSE(was_called_twice(Role::source));
+}
+
+TEST(RealCopies, SlotsThatTwoGrantsShareCarryTheInstanceOnce) {
+  Works works;
+  works.admit(attached());
+  works.start(attached({.id = 2}).install(0));
+  works.carriers.sent.clear();
+  works.rig.run(10 * kPeriod);
+  std::size_t bytes = 0;
+  for (const Carriers::Sent& sent : works.carriers.sent) bytes += sent.payload_bytes;
+  EXPECT_EQ(bytes, 10 * (1000 + 64));
+  EXPECT_FALSE(works.was_called_twice(Role::stage));
+  works.drain(1);
+  works.rig.run(400 * kMs);
+  EXPECT_THAT(works.misses(), IsEmpty());
+}
+
+TEST(RealFallbacks, NoGapIsLongerThanStated) {
+  for (const bool one_process : {false, true}) {
+    for (std::int32_t late = 0; late < 5; ++late) {
+      for (int boots = 0; boots < 10; ++boots) {
+        SCOPED_TRACE(testing::Message() << one_process << " " << late << " " << boots);
+        Works works(one_process);
+        for (int boot = 0; boot < boots; ++boot) works.rig.restart(boot % 2 == 0 ? kEdge1 : kSw1);
+        works.rig.run(50 * kMs);
+        const Way way = attached({.deadline_us = 10 * kPeriod, .protection = Protection::edge});
+        const Install fallback = fallback_for(way, late);
+        works.admit(way);
+        works.start(fallback);
+        works.rig.run(50 * kMs + boots * 1'100);
+        EXPECT_TRUE(
+            std::ranges::none_of(works.carriers.calls, [](auto& call) { return call.program.node == "edge2"; }));
+        works.rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
+        works.rig.run(450 * kMs);
+        const int lost = works.misses()[Cause::lost];
+        EXPECT_EQ(works.counted_misses(), lost);
+        EXPECT_LE(lost * kPeriod,
+                  gap_us(works.rig.plant(), *way.install(0).holding.grant, *fallback.holding.grant, node_part(kEdge1)));
+      }
+    }
+  }
+}
+
+// The link into the edge node is late. The stage has a second chance 0.5 ms after its first.
+TEST(RealJitter, ALateMessageTakesTheNextChanceOrIsDroppedAndCounted) {
+  Works works;
+  works.admit(attached(), changed(attached().install(0), [](Grant& grant, Spec&) {
+                grant.hops[2].runs.push_back({20, 1, 1});
+              }));
+  for (const auto& [delay_us, slot] : {std::pair(900, 16), {1'200, 20}, {1'600, 0}}) {
+    works.rig.run(kPeriod - works.rig.plant_time() % kPeriod);
+    works.carriers.calls.clear();
+    works.carriers.delays = [delay_us = delay_us](const auto& sent) {
+      return std::vector<Micros>{sent.to == "2" ? delay_us : 0};
+    };
+    works.rig.run(10 * kPeriod);
+    std::vector<Micros> slots;
+    for (const auto& call : works.carriers.calls) {
+      if (call.program.role == Role::stage) slots.push_back((call.at_us - call.instance_us) / kSlot);
+    }
+    EXPECT_EQ(slots, std::vector<Micros>(slot == 0 ? 0 : 10, slot));
+    const auto delays = works.carriers.reported.delays;
+    const auto last =
+        std::find_if(delays.rbegin(), delays.rend(), [](auto& one) { return one.link == link_resource(1, false); });
+    EXPECT_EQ(last->jitter_us, delay_us - kSlot);
+  }
+  works.carriers.delays = [](const auto&) { return std::vector<Micros>{0}; };
+  works.rig.run(400 * kMs);
+  EXPECT_THAT(works.misses(), ElementsAre(Pair(Cause::late, 10)));
+  EXPECT_EQ(works.rig.delivery().jitter, 10);
+}
+
+TEST(RealJitter, AStalledHostSendsNothingOutOfItsTimeAndIsBlamedForIt) {
+  Works works;
+  works.admit(attached());
+  works.rig.run(100 * kMs);
+  works.carriers.is_stalled = [](NodeIndex node) { return node == kSw1; };
+  works.rig.run(10 * kPeriod);
+  works.carriers.is_stalled = [](NodeIndex) { return false; };
+  works.rig.run(500 * kMs);
+  works.misses();
+  EXPECT_NEAR(works.rig.delivery().host_lag, 10, 1);
+  EXPECT_EQ(works.counted_misses(), works.rig.delivery().host_lag);
+  for (const Carriers::Sent& sent : works.carriers.sent) {
+    EXPECT_TRUE(sent.payload_bytes == 0 || sent.at_us - sent.head.label.frame.release_us < 4 * kMs);
+  }
+}
+
+TEST(RealJitter, TheProfilesAreAddedOnlyOnRequest) {
+  const Jitter sometimes_too_long{.table = {{0, 0.25}, {5'000, 0}}};
+  for (const bool injects : {false, true}) {
+    Works works(false, {.injects_jitter = injects}, sometimes_too_long);
+    works.admit(attached());
+    works.rig.run(4 * kSecond);
+    EXPECT_NEAR(works.misses()[Cause::late], injects ? 100 : 0, injects ? 30 : 0);
+  }
+}
+
+// 4 MB take 2,797 slots of these links. The second link has two chances of half that, with a pause between.
+TEST(LargeMessages, LeaveInTheirOwnSlotsAndSurviveReorderingAndRepeats) {
+  constexpr std::int32_t kBytes = 4 << 20;
+  constexpr std::int32_t kLongPeriod = 2 * kSecond;
+  Works works;
+  const Way way = attached({.period_us = kLongPeriod, .bytes = kBytes, .deadline_us = kLongPeriod});
+  std::uint64_t draws = 0;
+  works.carriers.delays = [&](const auto&) { return std::vector<Micros>(2, simulator::mix(++draws) % 50 * kMs); };
+  works.rig.send(changed(way.install(works.rig.plant_time()), [](Grant& grant, Spec&) {
+    grant.hops[0].runs = {{0, 2'900, 1'500}};
+    grant.hops[1].runs = {{3'000, 1'450, 1'500}, {5'000, 1'450, 1'500}};
+    for (int hop = 2; hop < 5; ++hop) grant.hops[hop].runs.front().first += 4'000 + 1'500 * hop;
+  }));
+  works.rig.run(3 * kSecond);
+  ASSERT_EQ(works.carriers.heard.size(), 1);
+  EXPECT_TRUE(works.carriers.heard[0].is_intact);
+  for (const Carriers::Sent& sent : works.carriers.sent) {
+    if (sent.from != "1") continue;
+    const Micros slot = (sent.at_us - sent.head.label.frame.release_us) / kSlot;
+    ASSERT_TRUE((slot >= 3'000 && slot < 4'450) || (slot >= 5'000 && slot < 6'450)) << slot;
+    const Micros slots_before = slot < 5'000 ? slot - 3'000 : slot - 5'000 + 1'450;
+    EXPECT_LE(sent.head.offset, (slots_before + 1) * 1'500);
+  }
+}
+
+TEST(Parcels, OnlyTheNeighbourOnThePathIsBelievedAndOnlyWithinTheSpec) {
+  Works works;
+  works.admit(attached());
+  works.rig.run(100 * kMs);
+  const Micros release_us = (works.rig.plant_time() / kPeriod + 1) * kPeriod;
+  const auto parcel = [](Micros release, std::uint32_t size) {
+    return encode(carrier::ParcelHead{{{.grant = 1, .hop = 4, .release_us = release}, release}, size}) +
+           encode(std::string(size, 'x'));
+  };
+  works.carriers.inject(kSw2, "3", parcel(release_us, 64));
+  works.carriers.inject(kSw2, "2", parcel(release_us, 65));
+  works.carriers.inject(kSw2, "2", parcel(release_us + 1, 64));
+  works.carriers.inject(kSw2, "2", parcel(release_us + 100 * kPeriod, 64));
+  EXPECT_EQ(works.carriers.reported.counters.parcels_refused, 4);
+  works.rig.run(100 * kMs);
+  EXPECT_THAT(works.misses(), IsEmpty());
+}
+
+TEST(RealRestarts, AnAgentThatRestartsOrWhoseClockStepsCarriesOn) {
+  for (const NodeIndex node : {kSw1, kEdge1, kSw2}) {
+    Works works;
+    works.admit(attached());
+    works.rig.restart(node);
+    works.carriers.restart(node);
+    for (const Micros step_us : {Micros{0}, 60 * kSecond, -30 * kSecond}) {
+      works.rig.plant_offset += step_us;
+      works.rig.run(1'500 * kMs);
+      works.carriers.heard.clear();
+      works.rig.run(200 * kMs);
+      EXPECT_THAT(works.misses(), IsEmpty()) << node << " " << step_us;
+      EXPECT_EQ(works.carriers.heard.size(), 20);
+    }
+  }
+}
+
+TEST(Segments, InterleavedParcelsComeOutWholeAndUnfinishedOnesMakeRoom) {
+  const auto cut = [](std::uint64_t number, const std::string& parcel) {
+    std::string all(carrier::kMostSegments * carrier::kSegmentBytes, 0);
+    all.resize(carrier::cut_into_segments(number, parcel, all));
+    std::vector<std::string> segments;
+    for (std::size_t at = 0; at < all.size(); at += carrier::kSegmentBytes)
+      segments.push_back(all.substr(at, carrier::kSegmentBytes));
+    return segments;
+  };
+  carrier::Reassembly reassembly;
+  for (std::uint64_t number = 100; number < 1'000; ++number)
+    EXPECT_TRUE(reassembly.add(cut(number, std::string(3'000, 'x')).front()).empty());
+  std::vector<std::string> parcels;
+  std::vector<std::string> datagrams;
+  for (const std::size_t size :
+       {std::size_t{1}, carrier::kSegmentBodyBytes, carrier::kSegmentBodyBytes + 1, carrier::kMostSealedBytes}) {
+    std::string& parcel = parcels.emplace_back();
+    while (parcel.size() < size) parcel += static_cast<char>(simulator::mix(size + parcel.size()));
+    std::ranges::copy(cut(size + 1'000, parcel), std::back_inserter(datagrams));
+  }
+  std::ranges::sort(datagrams, {}, std::hash<std::string>());
+  std::vector<std::string> whole;
+  for (std::string& datagram : datagrams) {
+    if (const std::span<char> bytes = reassembly.add(datagram); !bytes.empty())
+      whole.emplace_back(bytes.begin(), bytes.end());
+  }
+  EXPECT_THAT(whole, testing::UnorderedElementsAreArray(parcels));
+}
+
+}  // namespace
+}  // namespace hollowmere::agent

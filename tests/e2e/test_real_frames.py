@@ -1,0 +1,129 @@
+"""Real bytes pass real programs and agents: whole, in order and once, whatever happens to the chain's grants.
+
+Lateness is only reported. It is the machine's.
+"""
+import collections
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import checked_program
+import harness
+
+PERIOD_US = 50_000
+EDGES = ["edge-1", "edge-2", "edge-3"]
+OF_A_BUSY_HOST = {"late", "overran"}
+
+
+def plant():
+    layout = harness.plant(cycle_us=PERIOD_US, slot_us=500, jitter={"host": {"table": [[40_000, 0]]}})
+    for part in layout["links"] + [node for node in layout["nodes"] if node["kind"] == "edge"]:
+        part["jitter"] = "host"
+    return layout
+
+
+def chain(on=None, **fields):
+    stage = {"program": "reverse", "wcet_us": 10_000, "out_bytes": checked_program.FRAME_BYTES // 2}
+    return {"id": "c", "source": "cam-1", "sink": "plc-1", "deadline_us": 600_000, "attached": True,
+            "bytes": checked_program.FRAME_BYTES, "stages": [{**stage, **({"on": on} if on else {})}], **fields}
+
+
+class RealFrames(harness.TestCase):
+    def setUp(self):
+        super().setUp()
+        self.cluster = self.start(plant(), agents=6)
+        self.log = self.folder / "sink.jsonl"
+        self.stages = {node: self.program("stage", node, "reverse") for node in EDGES}
+        self.program("source", "cam-1", "c")
+        self.program("sink", "plc-1", "c", stdout=self.enterContext(self.log.open("w")))
+
+    def program(self, *arguments, **options):
+        script = Path(checked_program.__file__)
+        child = subprocess.Popen([sys.executable, "-B", script, self.cluster.dir, *arguments], **options)
+        self.addCleanup(child.wait)
+        self.addCleanup(child.kill)
+        return child
+
+    def put(self, spec):
+        """It is refused until its programs have attached."""
+        harness.wait_for(lambda: self.cluster.request("PUT", "/v1/chains/c", spec).status == 200, "room for the chain")
+        return self.settled()
+
+    def settled(self, test=lambda status: True):
+        def status_if_settled():
+            status = self.cluster.status("c")
+            steady = all(grant["phase"] == "active" for grant in status["grants"] + status.get("fallbacks", []))
+            return status["state"] == "running" and steady and test(status) and status
+        return harness.wait_for(status_if_settled, "the chain to settle")
+
+    def heard(self):
+        return [json.loads(line) for line in self.log.read_text().split("\n")[:-1]]
+
+    def wait_for_results(self, count=5):
+        """Returns all that the sink has heard."""
+        before = len(self.heard())
+        harness.wait_for(lambda: sum(line["cause"] is None for line in self.heard()[before:]) >= count, "results")
+        return self.heard()
+
+    def check_sink(self):
+        """Returns how often it heard each cause."""
+        heard = self.wait_for_results()
+        cycles = [line["instance"] // PERIOD_US for line in heard]
+        self.assertEqual(cycles, list(range(cycles[0], cycles[0] + len(cycles))))
+        self.assertEqual([line for line in heard if not line["intact"] or line["skipped"]], [])
+        causes = collections.Counter(line["cause"] for line in heard if line["cause"])
+        latest_us = max(line["late_us"] for line in heard if line["cause"] is None)
+        print(f"{len(heard)} periods, missed {dict(causes)}; the latest result had {-latest_us} us to spare")
+        return causes
+
+    def check_counts(self):
+        """Each period since the chain ran is counted once, as what its sink heard. Returns the misses."""
+        self.cluster.call("DELETE", "/v1/chains/c")
+        harness.wait_for(lambda: not any(status["grants"] for status in self.cluster.get("/v1/ledger")["chains"]))
+        row = self.cluster.delivery()["c"]
+        harness.wait_for(lambda: len(self.heard()) >= row["cycles"], "the sink to catch up")
+        self.assertEqual(row["cycles"], row["on_time"] + sum(row["missed"].values()))
+        harness.wait_for(lambda: sum(line["cause"] is None for line in self.heard()) >= row["on_time"], "each result")
+        self.assertGreater(row["on_time"], 0)
+        return row["missed"]
+
+    def test_a_move_a_drain_and_a_standby_lose_nothing(self):
+        self.put(chain(on=["edge-1"]))
+        self.wait_for_results()
+        self.put(chain(on=["edge-2", "edge-3"]))
+        self.wait_for_results()
+        [drained] = harness.edge_nodes(self.settled())
+        self.cluster.cli("drain", drained)
+        self.settled(lambda status: drained not in harness.edge_nodes(status))
+        self.wait_for_results()
+        self.put(chain(standby=True))
+        first, _ = harness.edge_nodes(self.settled(lambda status: len(status["grants"]) == 2))
+        self.wait_for_results()
+        self.cluster.kill(self.cluster.agent(first))
+        self.wait_for_results(30)
+        self.assertLessEqual(self.check_sink().keys(), OF_A_BUSY_HOST)
+        missed = self.check_counts()
+        self.assertEqual((missed["lost"], missed["no_grant"]), (0, 0))
+
+    def test_a_fallback_takes_over_without_a_controller(self):
+        self.put(chain(protection="edge"))
+        [node] = harness.edge_nodes(self.settled(lambda status: not status.get("protection_missing")))
+        self.wait_for_results()
+        for process in [*self.cluster.manifest["controllers"], self.cluster.agent(node)]:
+            os.kill(process["pid"], signal.SIGSTOP)
+            self.addCleanup(os.kill, process["pid"], signal.SIGCONT)
+        # More than can have been past the node.
+        self.wait_for_results(30)
+        self.check_sink()
+
+    def test_the_sink_hears_why_while_a_dead_stage_is_replaced(self):
+        [node] = harness.edge_nodes(self.put(chain()))
+        self.wait_for_results()
+        self.stages[node].kill()
+        self.settled(lambda status: node not in harness.edge_nodes(status))
+        self.wait_for_results(20)
+        self.assertTrue(self.check_sink().keys() - OF_A_BUSY_HOST)
+        self.assertGreater(sum(self.check_counts().values()), 0)
