@@ -203,6 +203,15 @@ Grants try_plan(planner::Planner& planner, const Spec& spec, planner::PlanOption
   return grants != nullptr ? std::move(*grants) : Grants();
 }
 
+RefusalPtr place_or_explain(planner::Planner& planner, Applicant& applicant) {
+  if (!applicant.grants.empty()) return nullptr;
+  planner::Plan plan = planner.plan(*applicant.spec);
+  if (Refusal* refusal = std::get_if<Refusal>(&plan)) return std::make_shared<const Refusal>(std::move(*refusal));
+  applicant.grants = std::get<Grants>(std::move(plan));
+  for (const GrantPtr& grant : applicant.grants) planner.book(grant);
+  return nullptr;
+}
+
 void plan_together(planner::Planner& planner, std::span<Applicant> applicants, TogetherOptions options,
                    planning::Progress& progress) {
   if (applicants.empty()) return;

@@ -37,6 +37,9 @@ struct Applicant {
   Grants grants;  // tried first if they fit, and so they must be proven; afterwards its place, or none
 };
 
+// For one that has no grants: plans it once more. It then has a place, which is booked, or the reason is returned.
+RefusalPtr place_or_explain(planner::Planner& planner, Applicant& applicant);
+
 struct TogetherOptions {
   bool all_or_none = false;  // the search may stop once it knows that one has no place
   bool one_order = false;

@@ -1,4 +1,6 @@
-// Cordons, drains and what-ifs.
+// Cordons and drains.
+
+#include "api/maintenance.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
@@ -28,36 +30,6 @@ std::vector<PartIndex> without_repeats(std::vector<PartIndex> parts) {
   std::ranges::sort(parts);
   parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
   return parts;
-}
-
-std::vector<PartIndex> read_parts(const Fields& body, const Plant& plant) {
-  std::vector<PartIndex> parts;
-  if (const auto nodes = body.find("nodes")) {
-    for (const Field node : nodes->items()) parts.push_back(node_part(format::read_node(node, plant)));
-  }
-  if (const auto links = body.find("links")) {
-    for (const Field link : links->items()) parts.push_back(link_part(format::read_link(link, plant)));
-  }
-  if (const auto zones = body.find("zones")) {
-    for (const Field zone : zones->items(kMaxZones)) {
-      std::ranges::copy(named_zone(plant, zone.name(), zone.path()), std::back_inserter(parts));
-      parts = without_repeats(std::move(parts));
-    }
-  }
-  if (parts.empty()) throw InputError("name at least one of nodes, links or zones", "nodes");
-  return without_repeats(std::move(parts));
-}
-
-void add_ids(Object& out, std::string_view name, std::vector<ChainPtr> chains) {
-  std::ranges::sort(chains, {}, &Chain::id);
-  out.list(name, chains, std::mem_fn(&Chain::id));
-}
-
-void add_losses(Object& out, std::string_view name, std::vector<Forecast::Loss> losses, const Plant& plant) {
-  std::ranges::sort(losses, {}, [](const Forecast::Loss& loss) -> const std::string& { return loss.chain->id(); });
-  std::string& text = out.key(name);
-  format::write_list(text, losses,
-                     [&](const Forecast::Loss& loss) { write_chain_error(text, loss.chain->id(), *loss.why, &plant); });
 }
 
 bool is_changing_grants(const ChainPtr& chain) {
@@ -98,6 +70,38 @@ void answer_progress(Call& call, const ledger::Tables& tables, const std::vector
 
 }  // namespace
 
+std::vector<PartIndex> read_parts(const Fields& body, const Plant& plant) {
+  std::vector<PartIndex> parts;
+  if (const auto nodes = body.find("nodes")) {
+    for (const Field node : nodes->items()) parts.push_back(node_part(format::read_node(node, plant)));
+  }
+  if (const auto links = body.find("links")) {
+    for (const Field link : links->items()) parts.push_back(link_part(format::read_link(link, plant)));
+  }
+  if (const auto zones = body.find("zones")) {
+    for (const Field zone : zones->items(kMaxZones)) {
+      std::ranges::copy(named_zone(plant, zone.name(), zone.path()), std::back_inserter(parts));
+      parts = without_repeats(std::move(parts));
+    }
+  }
+  if (parts.empty()) throw InputError("name at least one of nodes, links or zones", "nodes");
+  return without_repeats(std::move(parts));
+}
+
+void add_ids(Object& out, std::string_view name, std::vector<ChainPtr> chains) {
+  std::ranges::sort(chains, {}, &Chain::id);
+  out.list(name, chains, std::mem_fn(&Chain::id));
+}
+
+void add_losses(Object& out, std::string_view name, std::vector<Forecast::Loss> losses, const Plant& plant) {
+  std::ranges::sort(losses, {}, [](const Forecast::Loss& loss) -> const std::string& { return loss.chain->id(); });
+  std::string& text = out.key(name);
+  format::write_list(text, losses, [&](const Forecast::Loss& loss) {
+    write_chain_error(text, loss.chain->id(), *loss.why, &plant);
+    if (loss.unavoidable) Object::reopen(text).add("unavoidable", true);
+  });
+}
+
 void get_maintenance(Call& call) {
   call.with_ledger([](Call& call, const ledger::View& view) {
     std::vector<PartIndex> parts;
@@ -124,21 +128,6 @@ void post_maintenance(Call& call) {
     call.ask(options.write(set, canonical), [parts = set.parts](Call& call, controller::Reply& /*reply*/) {
       call.with_ledger([parts](Call& call, const ledger::View& view) { answer_progress(call, *view, parts, true); });
     });
-  });
-}
-
-void post_what_if(Call& call) {
-  call.json();
-  call.with_ledger([](Call& call, const ledger::View& view) {
-    const Fields body(Field(call.json()), {"nodes", "links", "zones", "drain"});
-    const Forecast forecast =
-        repair::what_if(*view, read_parts(body, *view->plant), body.flag("drain"), call.progress.get());
-    call.answer(json([&](Object& out) {
-      out.add("revision", view->revision);
-      add_ids(out, "covered", forecast.covered);
-      add_ids(out, "replaced", forecast.replaced);
-      add_losses(out, "lost", forecast.lost, *view->plant);
-    }));
   });
 }
 

@@ -57,7 +57,11 @@ void explain_chain(Call& call);
 // maintenance.cpp
 void get_maintenance(Call& call);
 void post_maintenance(Call& call);
+// forecasts.cpp
 void post_what_if(Call& call);
+void post_sweep(Call& call);
+void post_capacity(Call& call);
+void post_other_plant(Call& call);
 // plant.cpp
 void get_plant(Call& call);
 void put_plant(Call& call);

@@ -1,5 +1,6 @@
 #include "base/error.h"
 #include "cli/changeover.h"
+#include "cli/other_plant.h"
 #include "cli/terminal.h"
 #include "controller/request.h"
 #include "format/document.h"
@@ -48,6 +49,7 @@ int apply(const Arguments& arguments) {
 }
 
 int plan(const Arguments& arguments) {
+  if (arguments.has("--plant")) return plan_on_plant(arguments);
   client::Client client(settings_of(arguments));
   const PlantPtr plant = client::fetch_plant(client);
   client::Changes changes = changes_of(arguments, *plant);
@@ -117,6 +119,7 @@ const Registration kPlan({
                      kAtomic,
                      kInterrupt,
                      kMakeRoom,
+                     other_plant_option(),
                      {"--save", "Write a plan that `apply -f` makes whole, or refuses as stale"}}),
     plan,
 });

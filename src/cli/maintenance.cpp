@@ -1,10 +1,9 @@
 #include <absl/container/flat_hash_set.h>
-#include <boost/json/value_from.hpp>
 
-#include "base/error.h"
+#include "cli/parts.h"
 #include "cli/remote.h"
 #include "cli/terminal.h"
-#include "format/text.h"
+#include "cli/what_if.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -13,27 +12,8 @@ namespace json = boost::json;
 using client::list_of;
 using client::text_of;
 
-constexpr std::size_t kMostShown = 20;
 // A chain may look stuck only because the room that it needs is held by a grant that is still draining.
 constexpr Micros kSecondLook = kSecond;
-
-// The nodes, links and zones of a request's body.
-json::object parts_of(const Arguments& arguments, client::Client& client) {
-  std::vector<std::string> nodes = arguments.list("--node");
-  std::vector<std::string> links = arguments.list("--link");
-  const PlantPtr plant = arguments.has("PART") ? client::fetch_plant(client) : nullptr;
-  for (const std::string& id : arguments.list("PART")) {
-    const bool is_node = plant->find_node(id).has_value();
-    const bool is_link = plant->find_link(id).has_value();
-    if (is_node && is_link) throw InputError(format::quote(id) + " is both a node and a link: use --node or --link");
-    if (!is_node && !is_link) throw InputError("the plant has no node or link " + format::quote(id));
-    (is_node ? nodes : links).push_back(id);
-  }
-  if (nodes.empty() && links.empty() && !arguments.has("--zone")) throw InputError("name nodes, links or a --zone");
-  return {{"nodes", json::value_from(nodes)},
-          {"links", json::value_from(links)},
-          {"zones", json::value_from(arguments.list("--zone"))}};
-}
 
 json::value post(client::Client& client, const char* path, json::object body, const char* field, json::value value) {
   body[field] = std::move(value);
@@ -49,39 +29,11 @@ void print_parts(const json::value& progress) {
   table.print();
 }
 
-void print_losses(const json::array& losses) {
-  for (std::size_t i = 0; i < std::min(losses.size(), kMostShown); ++i)
-    print_refusal(text_of(losses[i], "id"), losses[i]);
-  if (losses.size() > kMostShown) say("... and {} more, which -o json lists", losses.size() - kMostShown);
-}
-
 int set_mode(const Arguments& arguments, const char* action) {
   client::Client client(settings_of(arguments));
   const json::value progress = post(client, "/v1/maintenance", parts_of(arguments, client), "action", action);
   arguments.json() ? print_json(progress) : print_parts(progress);
   return kOk;
-}
-
-int forecast(const Arguments& arguments, bool drain) {
-  client::Client client(settings_of(arguments));
-  const json::value outlook = post(client, "/v1/what-if", parts_of(arguments, client), "drain", drain);
-  const json::array& lost = list_of(outlook, "lost");
-  if (arguments.json()) {
-    print_json(outlook);
-  } else {
-    Table table;
-    const auto add = [&](const json::array& ids, const char* fate) {
-      if (!ids.empty()) table.add({counted(ids.size(), "chain"), fate, some_of(ids, 5)});
-    };
-    add(list_of(outlook, "covered"), "would be carried by a standby");
-    add(list_of(outlook, "replaced"),
-        drain ? "would move with no lost cycle" : "would be re-placed after a short outage");
-    table.add({counted(lost.size(), "chain"), drain ? "would be stuck" : "would be revoked"});
-    table.print();
-    if (!lost.empty()) print_line("");
-    print_losses(lost);
-  }
-  return lost.empty() ? kOk : kFaultOrChanges;
 }
 
 // How the drain of these parts stands, apart from any other that is going on.
@@ -127,7 +79,7 @@ void print_drain(const json::value& progress) {
   if (!moving.empty()) say("{} still moving: {}.", counted(moving.size(), "chain"), some_of(moving));
   if (moving.empty() && stuck.empty()) say("Drained. No chain is left there, and none comes until `uncordon`.");
   if (stuck.empty()) return;
-  print_losses(stuck);
+  print_refusals(stuck);
   print_line("");
   say("Not drained: {} still running there, with nowhere else to go. Nothing was revoked.",
       counted(stuck.size(), "chain"));
@@ -146,14 +98,6 @@ int drain(const Arguments& arguments) {
   return !list_of(progress, "moving").empty() ? kFailed : !list_of(progress, "stuck").empty() ? kRefused : kOk;
 }
 
-std::vector<Option> naming_parts(std::vector<Option> more = {}) {
-  more.insert(more.begin(), {{"PART", "Ids of nodes and links", Option::list},
-                             {"--zone", "Every node of these zones", Option::list},
-                             {"--node", "Nodes, for an id that a link has too", Option::list},
-                             {"--link", "Links, for an id that a node has too", Option::list}});
-  return with_connection(more);
-}
-
 const Registration kCordon({"Plant", "cordon", "Make no new grants on nodes or links; their chains stay",
                             naming_parts(), [](const Arguments& arguments) { return set_mode(arguments, "cordon"); }});
 
@@ -169,10 +113,6 @@ const Registration kDrain({
                   {"--timeout", "How long to wait; the drain goes on afterwards", Option::optional, "10m"}}),
     drain,
 });
-
-const Registration kWhatIf({"Plant", "what-if",
-                            "Say which chains would be lost if nodes or links failed now; exit 1 if any",
-                            naming_parts(), [](const Arguments& arguments) { return forecast(arguments, false); }});
 
 }  // namespace
 }  // namespace hollowmere::cli

@@ -55,7 +55,7 @@ struct Client::Call {
 };
 
 bool Request::changes() const {
-  return method != "GET" && target != "/v1/what-if" && target.find("dry_run=true") == std::string::npos;
+  return method != "GET" && !target.starts_with("/v1/what-if") && target.find("dry_run=true") == std::string::npos;
 }
 
 Settings Settings::only(std::size_t endpoint) const {

@@ -213,7 +213,8 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
   }
   const Class rank = std::get<Class>(*due_.begin());
   const auto last_chances = std::ranges::distance(due_.begin(), due_.lower_bound({Class::first_try, INT32_MIN, 0, ""}));
-  Round::Options options{.explains = last_chances <= static_cast<std::ptrdiff_t>(kSmallRound)};
+  Round::Options options{.explains =
+                             explanations_left_ > 0 && last_chances <= static_cast<std::ptrdiff_t>(kSmallRound)};
   std::vector<Task> tasks = take_tasks(ledger, rank, options);
   round_ = {rank, now, counts_of(ledger.tables())};
   return std::make_shared<Round>(ledger.tables(), std::move(tasks), std::move(options));

@@ -3,14 +3,25 @@
 #include <absl/container/btree_set.h>
 #include <algorithm>
 
+#include "base/check.h"
 #include "model/timers.h"
 #include "planning/mirror.h"
 
 namespace hollowmere::repair {
 namespace {
 
-// What the controllers would miss, in ascending order: a node takes its links and the devices that it hosts with it,
-// and a node whose links to other agents are all silent is silent too.
+ledger::SetHealth verdict_on(const ledger::Tables& tables, const std::vector<PartIndex>& parts, Condition condition,
+                             Micros since_us) {
+  ledger::SetHealth set;
+  for (const PartIndex part : parts) {
+    if (condition == Condition::healthy || tables.health[part].condition < condition)
+      set.verdicts.push_back({part, condition, since_us});
+  }
+  return set;
+}
+
+}  // namespace
+
 std::vector<PartIndex> silenced_by(const Plant& plant, const std::vector<PartIndex>& broken) {
   absl::btree_set<PartIndex> silent;
   const auto is_cut_off = [&](NodeIndex node) {
@@ -41,18 +52,6 @@ std::vector<PartIndex> silenced_by(const Plant& plant, const std::vector<PartInd
   return {silent.begin(), silent.end()};
 }
 
-ledger::SetHealth verdict_on(const ledger::Tables& tables, const std::vector<PartIndex>& parts, Condition condition,
-                             Micros since_us) {
-  ledger::SetHealth set;
-  for (const PartIndex part : parts) {
-    if (condition == Condition::healthy || tables.health[part].condition < condition)
-      set.verdicts.push_back({part, condition, since_us});
-  }
-  return set;
-}
-
-}  // namespace
-
 ledger::Tables scratch_copy(const ledger::Tables& tables, bool with_displaced) {
   ledger::Tables copy = ledger::genesis(tables.plant, tables.epoch, true);
   copy.revision = tables.revision;
@@ -66,8 +65,11 @@ ledger::Tables scratch_copy(const ledger::Tables& tables, bool with_displaced) {
   return copy;
 }
 
-Rehearsal::Rehearsal(ledger::Tables tables, planning::Progress& progress)
-    : ledger_(std::move(tables)), planner_(planning::planner_for(ledger_.tables())), progress_(progress) {}
+Rehearsal::Rehearsal(ledger::Tables tables, planning::Progress& progress, std::size_t explanations)
+    : ledger_(std::move(tables)),
+      planner_(planning::planner_for(ledger_.tables())),
+      progress_(progress),
+      explanations_(explanations) {}
 
 ledger::Outcome Rehearsal::apply(const ledger::Command& command) {
   ledger::Outcome outcome = commit(command);
@@ -105,6 +107,30 @@ void Rehearsal::restore(const std::vector<PartIndex>& parts) {
   apply({verdict_on(ledger_.tables(), back, Condition::healthy, ledger_.tables().time_us)});
 }
 
+void Rehearsal::mark() {
+  CHECK(broken_.empty());
+  journal_ = {.start = ledger_.view()};
+}
+
+std::optional<Micros> Rehearsal::made_at(GrantId grant) const {
+  const auto& made = journal_.value().made_at;
+  const auto found = made.find(grant);
+  return found == made.end() ? std::nullopt : std::optional(found->second);
+}
+
+void Rehearsal::undo() {
+  follow_changes();
+  Journal journal = std::exchange(journal_, std::nullopt).value();
+  ledger_.rewind(*journal.start, journal.changes, silent_);
+  std::ranges::reverse(journal.changes);
+  for (ledger::Change& change : journal.changes) std::swap(change.before, change.after);
+  planning::follow(planner_, journal.changes);
+  for (const PartIndex part : silent_) planner_.set_open(part, ledger_.tables().health[part].takes_grants());
+  queue_ = Queue(explanations_);
+  broken_.clear();
+  silent_.clear();
+}
+
 ledger::Outcome Rehearsal::commit(const ledger::Command& command) {
   ledger::Outcome outcome = ledger_.apply(command);
   const std::vector<PartIndex> parts = ledger::parts_changed_by(command, ledger_.plant());
@@ -118,10 +144,12 @@ ledger::Outcome Rehearsal::commit(const ledger::Command& command) {
 void Rehearsal::follow_changes() {
   for (auto changes = ledger_.take_changes(); !changes.empty(); changes = ledger_.take_changes()) {
     planning::follow(planner_, changes);
+    if (journal_) journal_->changes.insert(journal_->changes.end(), changes.begin(), changes.end());
     for (const ledger::Change& change : changes) queue_.on_change(ledger_.tables(), *change.after);
     for (const ledger::Change& change : changes) {
       for (const Holding& holding : change.after->grants) {
         if (holding.phase != Phase::installing) continue;
+        if (journal_) journal_->made_at.try_emplace(holding.id, change.after->changed_us);
         const Grant& grant = *holding.grant;
         const Micros period_start_us = Cycles(grant).first_release(0, ledger_.tables().time_us);
         if (ledger_.tables().takes_grant(grant) || holding.repairs)

@@ -1,0 +1,30 @@
+#pragma once
+
+// How many more chains of a kind would be admitted.
+
+#include <cstddef>
+#include <span>
+
+#include "ledger/tables.h"
+#include "planning/job.h"
+
+namespace hollowmere::admission {
+
+struct CapacityOptions {
+  std::size_t limit = 0;
+  bool new_sources = false;  // each copy has its own new devices, plugged in as the originals are
+};
+
+struct Capacity {
+  std::size_t copies = 0;
+  // What stopped the next one, unless the limit did.
+  SpecPtr refused;
+  RefusalPtr why;
+  PlantPtr plant;  // that `why` refers to
+};
+
+// Plans one copy of the whole set after another, each beside all that came before. No chain is moved for them.
+Capacity capacity_for(const ledger::Tables& tables, std::span<const SpecPtr> set, CapacityOptions options,
+                      planning::Progress& progress);
+
+}  // namespace hollowmere::admission

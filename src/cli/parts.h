@@ -1,0 +1,18 @@
+#pragma once
+
+// What the commands that name nodes and links share.
+
+#include <boost/json/object.hpp>
+#include <vector>
+
+#include "cli/remote.h"
+
+namespace hollowmere::cli {
+
+// The command's own options, after those that name parts.
+std::vector<Option> naming_parts(std::vector<Option> more = {});
+
+// The nodes, links and zones of a request's body. They are those of the running plant, unless another is given.
+boost::json::object parts_of(const Arguments& arguments, client::Client& client, PlantPtr plant = nullptr);
+
+}  // namespace hollowmere::cli

@@ -1,0 +1,149 @@
+#include "cli/what_if.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <algorithm>
+#include <span>
+
+#include "base/error.h"
+#include "cli/other_plant.h"
+#include "cli/parts.h"
+#include "cli/terminal.h"
+
+namespace hollowmere::cli {
+namespace {
+
+namespace json = boost::json;
+using client::list_of;
+using client::number_of;
+using client::text_of;
+
+constexpr std::size_t kMostShown = 20;
+
+void note_the_rest(std::size_t all, std::size_t shown) {
+  if (all > shown) say("... and {} more, which -o json lists", all - shown);
+}
+
+std::string gap_text(double us) { return us == 0 ? "no lost cycle" : "a gap of about " + duration_text(us); }
+
+// One row for each fate and length of gap, the longest first. Gaps within a factor of two share a row.
+void add_survivors(Table& table, const json::value& outlook, const char* list, std::string_view fate) {
+  absl::flat_hash_map<std::string, double> gaps;
+  for (const json::value& gap : list_of(outlook, "gaps")) gaps[text_of(gap, "id")] = number_of(gap, "gap_us");
+  const auto gap_of = [&](const json::value& id) { return gaps[std::string(id.as_string())]; };
+  json::array ids = list_of(outlook, list);
+  std::stable_sort(ids.begin(), ids.end(), [&](const auto& a, const auto& b) { return gap_of(a) > gap_of(b); });
+  for (const auto* first = ids.cbegin(); first != ids.cend();) {
+    const double longest = gap_of(*first);
+    const auto* end = std::find_if(first, ids.cend(), [&](const json::value& id) { return 2 * gap_of(id) < longest; });
+    const json::array row(std::exchange(first, end), end);
+    table.add({counted(row.size(), "chain"), fmt::format("{}, with {}", fate, gap_text(longest)), some_of(row, 5)});
+  }
+}
+
+void print_forecast(const json::value& outlook, bool drain) {
+  const json::array& lost = list_of(outlook, "lost");
+  Table table;
+  add_survivors(table, outlook, "covered", "would be carried by a standby or a fallback");
+  add_survivors(table, outlook, "replaced", drain ? "would move" : "would be re-placed");
+  table.add({counted(lost.size(), "chain"), drain ? "would be stuck" : "would be revoked"});
+  table.print();
+  if (!lost.empty()) print_line("");
+  json::array unavoidable, others;
+  for (const json::value& loss : lost)
+    client::flag_of(loss, "unavoidable") ? unavoidable.push_back(loss.at("id")) : others.push_back(loss);
+  if (!unavoidable.empty()) say("{}: there is no way around, as the plant is wired", some_of(unavoidable));
+  print_refusals(others);
+}
+
+using Failures = std::vector<const json::value*>;
+
+void print_failures(const Failures& failures, std::string_view title, const char* list) {
+  if (failures.empty()) return;
+  say("{}:", title);
+  Table table({"PART", "REVOKED", "RE-PLACED", "LONGEST GAP", "CHAINS"});
+  for (const json::value* failure : std::span(failures).first(std::min(failures.size(), kMostShown))) {
+    const std::size_t replaced = list_of(*failure, "replaced").size();
+    table.add({part_name(*failure),
+               std::to_string(list_of(*failure, "lost").size() + list_of(*failure, "unavoidable").size()),
+               std::to_string(replaced), replaced == 0 ? "-" : duration_text(number_of(*failure, "gap_us")),
+               some_of(list_of(*failure, list), 4)});
+  }
+  table.print("  ");
+  note_the_rest(failures.size(), kMostShown);
+  print_line("");
+}
+
+void print_sweep(const json::value& sweep) {
+  Failures lacking_room, cutting_off, interrupting, at_ends;
+  for (const json::value& failure : list_of(sweep, "failures")) {
+    (client::flag_of(failure, "at_an_end")      ? at_ends
+     : !list_of(failure, "lost").empty()        ? lacking_room
+     : !list_of(failure, "unavoidable").empty() ? cutting_off
+                                                : interrupting)
+        .push_back(&failure);
+  }
+  print_failures(lacking_room, "These would cost chains that have another way, but no room or no time on it", "lost");
+  print_failures(interrupting, "These would stop chains until they are re-placed", "replaced");
+  print_failures(cutting_off, "Unavoidable as the plant is wired: some chains have no way around these", "unavoidable");
+  say("{} failed in turn:", counted(client::integer_of(sweep, "parts"), "part"));
+  Table table;
+  const auto add = [&](std::size_t parts, const char* effect) { table.add({std::to_string(parts), effect}); };
+  add(lacking_room.size(), "would cost chains for lack of room or time; `what-if PART` says what is short");
+  add(interrupting.size(), "would only cause a gap");
+  add(cutting_off.size(), "have no way around");
+  add(at_ends.size(), "are chains' own devices, or the only links of those");
+  add(client::integer_of(sweep, "parts") - list_of(sweep, "failures").size(),
+      "carry no chain that lacks a standby or a fallback for them");
+  table.print("  ");
+}
+
+int sweep(const Arguments& arguments) {
+  if (arguments.has("PART") || arguments.has("--zone") || arguments.has("--node") || arguments.has("--link"))
+    throw InputError("--all fails every part in turn, so name none");
+  const PlantPtr other = other_plant_of(arguments);
+  client::Client client(settings_of(arguments));
+  const json::value sweep = ask_about(client, other, "/v1/what-if/all", {});
+  arguments.json() ? print_json(sweep) : print_sweep(sweep);
+  const auto loses_some = [](const json::value& failure) { return !list_of(failure, "lost").empty(); };
+  return std::ranges::any_of(list_of(sweep, "failures"), loses_some) || leaves_some_out(sweep) ? kFaultOrChanges : kOk;
+}
+
+const Registration kWhatIf({
+    "Plant",
+    "what-if",
+    "Say what would become of the chains if nodes or links failed now; exit 1 if any would be lost",
+    naming_parts({{"--all", "Fail each node and link in turn; exit 1 only for losses that room would avoid",
+                   Option::flag},
+                  other_plant_option()}),
+    [](const Arguments& arguments) { return arguments.has("--all") ? sweep(arguments) : forecast(arguments, false); },
+});
+
+}  // namespace
+
+int forecast(const Arguments& arguments, bool drain) {
+  const PlantPtr other = drain ? nullptr : other_plant_of(arguments);
+  client::Client client(settings_of(arguments));
+  json::object body = parts_of(arguments, client, other);
+  body["drain"] = drain;
+  const json::value outlook = ask_about(client, other, "/v1/what-if", std::move(body));
+  arguments.json() ? print_json(outlook) : print_forecast(outlook, drain);
+  return list_of(outlook, "lost").empty() && !leaves_some_out(outlook) ? kOk : kFaultOrChanges;
+}
+
+void print_refusals(const json::array& refusals) {
+  std::vector<std::pair<const json::value*, json::array>> groups;
+  absl::flat_hash_map<std::string, std::size_t> by_message;
+  for (const json::value& refusal : refusals) {
+    const auto [found, is_new] = by_message.try_emplace(text_of(refusal, "message"), groups.size());
+    if (is_new) groups.emplace_back(&refusal, json::array());
+    groups[found->second].second.push_back(client::field_of(refusal, "id"));
+  }
+  std::size_t shown = 0;
+  for (const auto& [refusal, ids] : std::span(groups).first(std::min(groups.size(), kMostShown))) {
+    print_refusal(some_of(ids), *refusal);
+    shown += ids.size();
+  }
+  note_the_rest(refusals.size(), shown);
+}
+
+}  // namespace hollowmere::cli
