@@ -129,6 +129,12 @@ void add_slots(Object& out, const Plant& plant, PartIndex part, const std::vecto
   });
 }
 
+void add_description(Object& out, const Plant& plant, PartIndex part) {
+  const std::uint32_t index = index_of_part(part);
+  const std::string& text = is_link_part(part) ? plant.links()[index].description : plant.nodes()[index].description;
+  if (!text.empty()) out.add("description", text);
+}
+
 void answer_part(Call& call, const ledger::Tables& tables, std::optional<PartIndex> part, std::string_view kind) {
   if (!part) {
     return call.refuse(Reason::not_found, fmt::format("the plant has no {} {}", kind, format::quote(call.id)),
@@ -139,6 +145,7 @@ void answer_part(Call& call, const ledger::Tables& tables, std::optional<PartInd
   call.answer(json([&](Object& out) {
     out.add("revision", tables.revision).add("id", call.id).add("kind", kind_of(plant, *part));
     add_part(out, tables, *part);
+    add_description(out, plant, *part);
     if (!is_link_part(*part)) out.add("zone", plant.nodes()[index_of_part(*part)].zone);
     out.add("slot_us", plant.timing().slot_us);
     add_slots(out, plant, *part, chains);
@@ -184,6 +191,7 @@ void list_parts(Call& call) {
           const Plant& plant = *view->plant;
           Object out(text);
           add_part(out, *view, part);
+          add_description(out, plant, part);
           add_load(out.add("kind", kind_of(plant, part)), survey->loads[part]);
           if (!is_link_part(part)) return;
           const Link& link = plant.links()[index_of_part(part)];

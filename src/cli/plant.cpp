@@ -25,8 +25,9 @@ void show_zones(client::Client& client) {
       text_of(field_of(view, "plant"), "version"), counted(list_of(plant, "nodes").size(), "node"),
       counted(list_of(plant, "links").size(), "link"), duration_text(number_of(plant, "cycle_us")),
       duration_text(number_of(plant, "slot_us")));
+  if (!text_of(plant, "description").empty()) print_line(text_of(plant, "description"));
   print_line("");
-  Table table({"ZONE", "NODES", "LINKS", "CHAINS", "COMPUTE BOOKED", "FULLEST LINK", "UNHEALTHY", "CORDONED"});
+  Table table({"ZONE", "NODES", "LINKS", "CHAINS FROM IT", "COMPUTE BOOKED", "FULLEST LINK", "UNHEALTHY", "CORDONED"});
   for (const json::value& zone : list_of(zones, "zones")) {
     table.add({text_of(zone, "name").empty() ? "(none)" : text_of(zone, "name"), text_of(zone, "nodes"),
                text_of(zone, "links"), text_of(zone, "chains"), percent(zone, "lanes"), percent(zone, "fullest_link"),
@@ -36,8 +37,8 @@ void show_zones(client::Client& client) {
 }
 
 void show_parts(const json::value& zone) {
-  Table nodes({"NODE", "KIND", "CONDITION", "MODE", "BOOKED", "FULLEST SLOT"});
-  Table links({"LINK", "BETWEEN", "CONDITION", "MODE", "BOOKED", "FULLEST SLOT"});
+  Table nodes({"NODE", "KIND", "CONDITION", "MODE", "BOOKED", "FULLEST SLOT", "DESCRIPTION"});
+  Table links({"LINK", "BETWEEN", "CONDITION", "MODE", "BOOKED", "FULLEST SLOT", "DESCRIPTION"});
   for (const json::value& part : list_of(zone, "parts")) {
     const bool link = field_of(part, "link").is_string();
     const bool has_slots = link || text_of(part, "kind") == "edge";
@@ -45,7 +46,7 @@ void show_parts(const json::value& zone) {
         .add({text_of(part, link ? "link" : "node"),
               link ? text_of(part, "a") + " and " + text_of(part, "b") : text_of(part, "kind"),
               text_of(part, "condition"), text_of(part, "mode"), has_slots ? percent(part, "mean") : "-",
-              has_slots ? percent(part, "peak") : "-"});
+              has_slots ? percent(part, "peak") : "-", text_of(part, "description")});
   }
   nodes.print();
   print_line("");
@@ -65,7 +66,7 @@ void print_difference(const json::value& result, bool dry_run) {
       if (!ids.empty()) table.add({fmt::format("{} {}", counted(ids.size(), kind), change), some_of(ids)});
     }
   }
-  table.empty() ? say("Only the name, the timing or jitter profiles differ.") : table.print();
+  table.empty() ? say("Only the name, the description, the timing or jitter profiles differ.") : table.print();
   print_moved(list_of(result, "moved"), dry_run);
   dry_run ? say("This would change version {} of the plant, and break no grant.", text_of(result, "version"))
           : say("The plant is now at version {}.", text_of(result, "version"));

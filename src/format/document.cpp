@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -116,7 +117,8 @@ void save_text(const std::string& path, std::string_view text) {
 }
 
 void rethrow_at(std::string_view place, const InputError& error) {
-  const std::string message = fmt::format("{}: {}", place, error.what());
+  const std::string prefix = fmt::format("{}: ", place);
+  const std::string message = prefix + absl::StrReplaceAll(error.what(), {{"\n", "\n" + prefix}});
   if (dynamic_cast<const TooLarge*>(&error) != nullptr) throw TooLarge(message, error.field());
   throw InputError(message, error.field());
 }

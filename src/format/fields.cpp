@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "format/mistakes.h"
 #include "format/text.h"
 
 namespace hollowmere::format {
@@ -94,11 +95,16 @@ Items Field::items(std::size_t most) const {
 }
 
 Fields::Fields(const Field& object, std::initializer_list<std::string_view> known) : Fields(object) {
+  Mistakes mistakes;
   for (const auto& member : members_) {
     const std::string_view key = member.key();
     if (std::ranges::find(known, key) != known.end()) continue;
-    Field(member.value(), self_, key).fail(fmt::format("unknown field; known here: {}", fmt::join(known, ", ")));
+    Nearest nearest(key);
+    for (const std::string_view name : known) nearest.consider(name);
+    const std::string cause = fmt::format("unknown field{}; known here: {}", nearest.hint(), fmt::join(known, ", "));
+    mistakes.attempt([&] { Field(member.value(), self_, key).fail(cause); });
   }
+  mistakes.raise();
 }
 
 Field Fields::get(std::string_view key) const {

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "format/mistakes.h"
+
 namespace hollowmere::format {
 namespace {
 
@@ -17,9 +19,8 @@ std::string nearest_periods(const Timing& timing, std::int32_t us) {
   std::int32_t above = below + 1;
   while (below > 0 && timing.slots() % below != 0) --below;
   while (above <= timing.slots() && timing.slots() % above != 0) ++above;
-  if (below == 0 || above > timing.slots())
-    return fmt::format("the nearest valid period is {}", (below == 0 ? above : below) * timing.slot_us);
-  return fmt::format("the nearest valid periods are {} and {}", below * timing.slot_us, above * timing.slot_us);
+  const std::int64_t slot_us = timing.slot_us;
+  return nearest_valid("period", below * slot_us, above > timing.slots() ? 0 : above * slot_us);
 }
 
 std::int32_t read_valid_period(const Field& field, const Timing& timing, bool has_rate) {
@@ -66,7 +67,11 @@ void read_period(const Fields& fields, const Timing& timing, Spec& spec) {
                           : "needs rate_hz; give release_us instead");
   if (const auto phase = fields.find(spec.rate ? "trigger_us" : "release_us")) {
     spec.release_us = phase->integer<std::int32_t>(0, spec.period_us - 1);
-    if (*spec.release_us % timing.slot_us != 0) phase->must_be(whole_slots(timing));
+    if (const std::int32_t us = *spec.release_us; us % timing.slot_us != 0) {
+      const std::int32_t slot =
+          std::min((us + timing.slot_us / 2) / timing.slot_us, spec.period_us / timing.slot_us - 1);
+      phase->fail(fmt::format("must be {}, not {}; the nearest is {}", whole_slots(timing), us, slot * timing.slot_us));
+    }
   }
 }
 

@@ -2,10 +2,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/multiprecision/cpp_int.hpp>
+#include <filesystem>
 
+#include "format/mistakes.h"
 #include "format/read.h"
+#include "format/sheet.h"
 #include "format/text.h"
 
 namespace hollowmere::format {
@@ -34,24 +38,49 @@ Decimal decimal_of(double number) {
   return decimal;
 }
 
-Timing read_timing(const Fields& plant) {
+std::string nearest_divisors(std::int32_t of, std::int32_t near) {
+  std::int32_t below = 1;
+  std::int32_t above = 0;
+  for (std::int32_t low = 1; low <= of / low; ++low) {
+    if (of % low != 0) continue;
+    for (const std::int32_t divisor : {low, of / low}) {
+      if (divisor < near) below = std::max(below, divisor);
+      if (divisor > near && (above == 0 || divisor < above)) above = divisor;
+    }
+  }
+  return nearest_valid("length", below, above);
+}
+
+// What is wrong stays 0.
+Timing read_timing(const Fields& plant, Mistakes& mistakes) {
   Timing timing;
-  const Field cycle = plant.get("cycle_us");
-  const Field slot = plant.get("slot_us");
-  const Field hyperperiod = plant.find("hyperperiod_us").value_or(cycle);
-  timing.cycle_us = cycle.integer<std::int32_t>(1, kMaxTimeUs);
-  timing.slot_us = slot.integer<std::int32_t>(1, kMaxTimeUs);
-  timing.hyperperiod_us = hyperperiod.integer<std::int32_t>(1, kMaxTimeUs);
-  if (timing.cycle_us % timing.slot_us != 0) slot.must_be(fmt::format("a divisor of cycle_us ({})", timing.cycle_us));
-  if (timing.hyperperiod_us % timing.cycle_us != 0) {
-    hyperperiod.must_be(fmt::format("a multiple of cycle_us ({})", timing.cycle_us));
-  }
-  if (timing.slots() > kMaxSlots) {
-    hyperperiod.fail(
-        fmt::format("makes {} slots of {} us; the limit is {}", timing.slots(), timing.slot_us, kMaxSlots));
-  }
-  if (const auto error = plant.find("clock_error_us")) timing.clock_error_us = error->integer(0, kMaxTimeUs);
-  timing.jitter_independent = plant.flag("jitter_independent");
+  const auto read_time = [&](std::string_view key) { return plant.get(key).integer<std::int32_t>(1, kMaxTimeUs); };
+  mistakes.attempt([&] { timing.cycle_us = read_time("cycle_us"); });
+  mistakes.attempt([&] {
+    const std::int32_t us = read_time("slot_us");
+    if (timing.cycle_us % us != 0) {
+      plant.get("slot_us").fail(fmt::format("must be a divisor of cycle_us ({}), not {}; {}", timing.cycle_us, us,
+                                            nearest_divisors(timing.cycle_us, us)));
+    }
+    timing.slot_us = us;
+  });
+  mistakes.attempt([&] {
+    if (timing.cycle_us == 0) return;
+    const std::string_view key = plant.find("hyperperiod_us") ? "hyperperiod_us" : "cycle_us";
+    const std::int32_t us = timing.hyperperiod_us = read_time(key);
+    if (const std::int32_t below = us - us % timing.cycle_us; below != us) {
+      plant.get(key).fail(fmt::format("must be a multiple of cycle_us ({}), not {}; {}", timing.cycle_us, us,
+                                      nearest_valid("length", below, below + timing.cycle_us)));
+    }
+    if (timing.slot_us > 0 && timing.slots() > kMaxSlots) {
+      plant.get(key).fail(fmt::format("makes {} slots of {} us; the limit is {}, so slot_us must be at least {}",
+                                      timing.slots(), timing.slot_us, kMaxSlots, (us + kMaxSlots - 1) / kMaxSlots));
+    }
+  });
+  mistakes.attempt([&] {
+    if (const auto error = plant.find("clock_error_us")) timing.clock_error_us = error->integer(0, kMaxTimeUs);
+  });
+  mistakes.attempt([&] { timing.jitter_independent = plant.flag("jitter_independent"); });
   return timing;
 }
 
@@ -88,42 +117,95 @@ std::string description_of(const Fields& fields) {
   return std::string(description->text());
 }
 
+constexpr std::array<Column, 8> kNodeColumns{{{"id", Column::text, true},
+                                              {"kind", Column::word, true},
+                                              {"zone"},
+                                              {"lanes", Column::number},
+                                              {"labels", Column::list},
+                                              {"jitter"},
+                                              {"memory_mb", Column::number},
+                                              {"description"}}};
+constexpr std::array<Column, 8> kLinkColumns{{{"id", Column::text, true},
+                                              {"a", Column::text, true},
+                                              {"b", Column::text, true},
+                                              {"mbps", Column::number, true},
+                                              {"delay_us", Column::number},
+                                              {"jitter"},
+                                              {"reservable", Column::number},
+                                              {"description"}}};
+
 class LayoutReader {
  public:
+  // Only a plant that is itself a file, in this folder, may name sheets. A request must not make a controller read one.
+  explicit LayoutReader(std::optional<std::filesystem::path> folder = {}) : folder_(std::move(folder)) {}
+
   Layout read(const Field& field) && {
-    const Fields plant(field, {"name", "cycle_us", "slot_us", "hyperperiod_us", "clock_error_us", "jitter_independent",
-                               "jitter", "nodes", "links", "description"});
-    layout_.description = description_of(plant);
-    if (const auto name = plant.find("name")) layout_.name = name->name();
-    layout_.timing = read_timing(plant);
-    if (const auto profiles = plant.find("jitter")) {
-      for (const auto& profile : profiles->object()) {
-        profile_by_name_.emplace(profile.key(), layout_.profiles.size());
-        layout_.profiles.push_back(read_profile(profile.key(), Field(profile.value(), *profiles, profile.key())));
-      }
-    }
-    const Items nodes = plant.get("nodes").items(kMaxNodes);
-    const Items links = plant.get("links").items(kMaxLinks);
-    layout_.nodes.reserve(nodes.size());
-    layout_.links.reserve(links.size());
-    for (const Field node : nodes) layout_.nodes.push_back(read_node(node));
-    for (const Field link : links) layout_.links.push_back(read_link(link));
+    const Fields plant = mistakes_.fields_of(field, {"name", "cycle_us", "slot_us", "hyperperiod_us", "clock_error_us",
+                                                     "jitter_independent", "jitter", "nodes", "links", "description"});
+    mistakes_.attempt([&] { layout_.name = plant.find("name") ? plant.get("name").name() : ""; });
+    mistakes_.attempt([&] { layout_.description = description_of(plant); });
+    layout_.timing = read_timing(plant, mistakes_);
+    mistakes_.attempt([&] { read_profiles(plant); });
+    has_nodes_ = mistakes_.attempt(
+        [&] { read_parts(plant, nodes_, kMaxNodes, kNodeColumns, [&](const Field& node) { read_node(node); }); });
+    mistakes_.attempt(
+        [&] { read_parts(plant, links_, kMaxLinks, kLinkColumns, [&](const Field& link) { read_link(link); }); });
+    mistakes_.raise();
     return std::move(layout_);
   }
 
  private:
   using Indices = absl::flat_hash_map<std::string_view, std::uint32_t>;
+  struct Parts {
+    std::string_view key;
+    Sheet sheet;  // if they come from one
+    Indices by_id;
+    std::uint32_t next = 0;
+  };
 
-  static std::string_view new_id(const Field& id, Indices& taken, std::string_view list) {
-    const auto [entry, fresh] = taken.emplace(id.name(), taken.size());
-    if (!fresh) id.fail(fmt::format("{} is already the id of {}[{}]", quote(entry->first), list, entry->second));
-    return entry->first;
+  void read_profiles(const Fields& plant) {
+    const auto profiles = plant.find("jitter");
+    if (!profiles) return;
+    for (const auto& profile : profiles->object()) {
+      profile_by_name_.emplace(profile.key(), layout_.profiles.size());
+      mistakes_.attempt([&] {
+        layout_.profiles.push_back(read_profile(profile.key(), Field(profile.value(), *profiles, profile.key())));
+      });
+    }
+  }
+
+  void read_parts(const Fields& plant, Parts& parts, std::size_t most, std::span<const Column> columns,
+                  absl::FunctionRef<void(const Field&)> read) {
+    const Field list = plant.get(parts.key);
+    if (!folder_ || !list.value().is_string()) {
+      for (const Items items = list.items(most); parts.next < items.size(); ++parts.next)
+        mistakes_.attempt([&] { read(items[parts.next]); });
+      return;
+    }
+    const std::string path = *folder_ / list.name();
+    parts.sheet = load_sheet(path, columns, most, mistakes_);
+    for (; parts.next < parts.sheet.rows.size(); ++parts.next) {
+      try {
+        read(Field(parts.sheet.rows[parts.next]));
+      } catch (const InputError& error) {
+        mistakes_.attempt([&] { rethrow_at(fmt::format("{}: line {}", path, parts.sheet.lines[parts.next]), error); });
+      }
+    }
+  }
+
+  static std::string_view new_id(const Field& id, Parts& parts) {
+    const auto [entry, fresh] = parts.by_id.emplace(id.name(), parts.next);
+    if (fresh) return entry->first;
+    id.fail(fmt::format("{} is already the id of {}", quote(entry->first),
+                        parts.sheet.rows.empty() ? fmt::format("{}[{}]", parts.key, entry->second)
+                                                 : fmt::format("line {}", parts.sheet.lines[entry->second])));
   }
 
   static std::uint32_t look_up(const Field& name, const Indices& known, std::string_view kind) {
-    const auto found = known.find(name.text());
-    if (found == known.end()) name.fail(fmt::format("the plant has no {} {}", kind, quote(name.text())));
-    return found->second;
+    if (const auto found = known.find(name.text()); found != known.end()) return found->second;
+    Nearest nearest(name.text());
+    for (const auto& entry : known) nearest.consider(entry.first);
+    name.fail(fmt::format("the plant has no {} {}{}", kind, quote(name.text()), nearest.hint()));
   }
 
   [[nodiscard]] JitterIndex jitter_of(const Fields& part) const {
@@ -132,56 +214,88 @@ class LayoutReader {
     return static_cast<JitterIndex>(look_up(*name, profile_by_name_, "jitter profile"));
   }
 
-  Node read_node(const Field& field) {
-    const Fields fields(field, {"id", "kind", "zone", "lanes", "labels", "jitter", "memory_mb", "description"});
-    Node node{.description = description_of(fields)};
-    node.id = new_id(fields.get("id"), node_by_id_, "nodes");
-    node.kind = static_cast<NodeKind>(fields.get("kind").one_of({"device", "edge", "switch"}));
-    if (const auto zone = fields.find("zone"); zone && !zone->text().empty()) node.zone = zone->name();
-    if (const auto labels = fields.find("labels")) node.labels = read_labels(*labels);
-    if (node.kind == NodeKind::edge) {
-      node.lanes = fields.get("lanes").integer<std::int32_t>(1, kMaxLanes);
-    } else if (const auto lanes = fields.find("lanes")) {
-      lanes->fail(fmt::format("only an edge node has lanes, and {} is not one", quote(node.id)));
+  void read_node(const Field& field) {
+    Mistakes mistakes;
+    const Fields fields =
+        mistakes.fields_of(field, {"id", "kind", "zone", "lanes", "labels", "jitter", "memory_mb", "description"});
+    Node& node = layout_.nodes.emplace_back();
+    mistakes.attempt([&] { node.id = new_id(fields.get("id"), nodes_); });
+    const bool has_kind = mistakes.attempt([&] {
+      node.kind = static_cast<NodeKind>(fields.get("kind").one_of({"device", "edge", "switch"}));
+    });
+    const auto of_an_edge_node = [&](std::string_view key, std::string_view what) {
+      if (has_kind && node.kind != NodeKind::edge)
+        fields.get(key).fail(fmt::format("only an edge node {}, and this is not one", what));
+      return fields.get(key);
+    };
+    mistakes.attempt([&] {
+      if (const auto zone = fields.find("zone"); zone && !zone->text().empty()) node.zone = zone->name();
+    });
+    mistakes.attempt([&] {
+      if (const auto labels = fields.find("labels")) node.labels = read_labels(*labels);
+    });
+    if (node.kind == NodeKind::edge || fields.find("lanes"))
+      mistakes.attempt([&] { node.lanes = of_an_edge_node("lanes", "has lanes").integer<std::int32_t>(1, kMaxLanes); });
+    if (fields.find("memory_mb")) {
+      mistakes.attempt([&] {
+        node.memory_mb = of_an_edge_node("memory_mb", "loads programs").integer<std::int32_t>(0, kMaxMemoryMb);
+      });
     }
-    if (const auto memory = fields.find("memory_mb")) {
-      if (node.kind != NodeKind::edge)
-        memory->fail(fmt::format("only an edge node loads programs, and {} is not one", quote(node.id)));
-      node.memory_mb = memory->integer<std::int32_t>(0, kMaxMemoryMb);
-    }
-    node.jitter = jitter_of(fields);
-    if (node.kind == NodeKind::network_switch && node.jitter != kNoJitter) {
-      fields.get("jitter").fail(fmt::format("{} is a switch: declare its jitter on its links", quote(node.id)));
-    }
-    return node;
+    mistakes.attempt([&] {
+      node.jitter = jitter_of(fields);
+      if (node.kind == NodeKind::network_switch && node.jitter != kNoJitter)
+        fields.get("jitter").fail(fmt::format("{} is a switch: declare its jitter on its links", quote(node.id)));
+    });
+    mistakes.attempt([&] { node.description = description_of(fields); });
+    mistakes.raise_for("node", node.id);
   }
 
-  Link read_link(const Field& field) {
-    const Fields fields(field, {"id", "a", "b", "mbps", "delay_us", "jitter", "reservable", "description"});
-    Link link{.description = description_of(fields)};
-    link.id = new_id(fields.get("id"), link_by_id_, "links");
-    link.a = look_up(fields.get("a"), node_by_id_, "node");
-    link.b = look_up(fields.get("b"), node_by_id_, "node");
-    if (link.a == link.b)
-      fields.get("b").fail(fmt::format("the link joins {} to itself", quote(fields.get("b").text())));
-    const Field mbps = fields.get("mbps");
-    link.mbps = mbps.number(0, 1e9);
-    if (const auto reservable = fields.find("reservable")) link.reservable = reservable->number(0, 1);
-    if (const auto delay = fields.find("delay_us")) link.delay_us = delay->integer(0, kMaxTimeUs);
-    link.jitter = jitter_of(fields);
-    const std::int64_t bytes = slot_bytes(link.mbps, link.reservable, layout_.timing.slot_us);
-    if (bytes < 1 || bytes > kMaxSlotBytes) {
-      (link.reservable == 0 ? fields.get("reservable") : mbps)
-          .fail(fmt::format("gives {} reservable bytes in a slot; that must be from 1 to {}", bytes, kMaxSlotBytes));
-    }
-    link.slot_bytes = static_cast<std::int32_t>(bytes);
-    return link;
+  void read_ends(const Fields& fields, Link& link, Mistakes& mistakes) const {
+    const bool has_a = mistakes.attempt([&] { link.a = look_up(fields.get("a"), nodes_.by_id, "node"); });
+    mistakes.attempt([&] {
+      const Field b = fields.get("b");
+      link.b = look_up(b, nodes_.by_id, "node");
+      if (has_a && link.a == link.b) b.fail(fmt::format("the link joins {} to itself", quote(b.text())));
+    });
   }
 
+  void read_capacity(const Fields& fields, Link& link, Mistakes& mistakes) const {
+    const bool has_rate = mistakes.attempt([&] { link.mbps = fields.get("mbps").number(0, 1e9); });
+    mistakes.attempt([&] {
+      if (const auto reservable = fields.find("reservable")) link.reservable = reservable->number(0, 1);
+      if (!has_rate || layout_.timing.slot_us == 0) return;
+      const std::int64_t bytes = slot_bytes(link.mbps, link.reservable, layout_.timing.slot_us);
+      if (bytes < 1 || bytes > kMaxSlotBytes) {
+        fields.get(link.reservable == 0 ? "reservable" : "mbps")
+            .fail(fmt::format("gives {} reservable bytes in a slot; that must be from 1 to {}", bytes, kMaxSlotBytes));
+      }
+      link.slot_bytes = static_cast<std::int32_t>(bytes);
+    });
+  }
+
+  void read_link(const Field& field) {
+    Mistakes mistakes;
+    const Fields fields =
+        mistakes.fields_of(field, {"id", "a", "b", "mbps", "delay_us", "jitter", "reservable", "description"});
+    Link& link = layout_.links.emplace_back();
+    mistakes.attempt([&] { link.id = new_id(fields.get("id"), links_); });
+    if (has_nodes_) read_ends(fields, link, mistakes);
+    read_capacity(fields, link, mistakes);
+    mistakes.attempt([&] {
+      if (const auto delay = fields.find("delay_us")) link.delay_us = delay->integer(0, kMaxTimeUs);
+    });
+    mistakes.attempt([&] { link.jitter = jitter_of(fields); });
+    mistakes.attempt([&] { link.description = description_of(fields); });
+    mistakes.raise_for("link", link.id);
+  }
+
+  std::optional<std::filesystem::path> folder_;
   Layout layout_;
+  Mistakes mistakes_;
   Indices profile_by_name_;
-  Indices node_by_id_;
-  Indices link_by_id_;
+  Parts nodes_{"nodes"};
+  Parts links_{"links"};
+  bool has_nodes_ = false;  // without their list, every link would seem to lead nowhere
 };
 
 }  // namespace
@@ -210,9 +324,14 @@ Layout read_layout(const boost::json::value& value) { return read_layout(Field(v
 
 PlantPtr load_plant(const std::string& path) {
   return naming(path, [&] {
+    if (path.ends_with(".csv")) {
+      throw InputError(
+          "a plant needs its timing too, so name this file in a small YAML file, such as: {cycle_us: 10000, slot_us: "
+          "125, nodes: nodes.csv, links: links.csv}");
+    }
     boost::json::monotonic_resource storage;
-    return std::make_shared<const Plant>(
-        read_layout(parse_document(read_text(path, kMaxDocumentBytes), path, &storage)));
+    const boost::json::value document = parse_document(read_text(path, kMaxDocumentBytes), path, &storage);
+    return std::make_shared<const Plant>(LayoutReader(std::filesystem::path(path).parent_path()).read(Field(document)));
   });
 }
 

@@ -15,6 +15,8 @@ namespace hollowmere::format {
 namespace {
 
 constexpr std::size_t kMaxColumns = 1'000;
+constexpr std::size_t kMostTitles = 100;
+constexpr std::size_t kMostLinesOfARow = 100;
 constexpr std::string_view kSeparators = "\t;|,";  // a comma comes last, since it may be inside a number
 
 // What programs and spreadsheets write where a number is missing.
@@ -32,11 +34,12 @@ bool is_row(std::string_view line) {
   return line.find_first_not_of(" \t;|,\"\x1a") != std::string_view::npos;
 }
 
-// The first `letter` that is not between quotes.
+// The first `letter` that is not between quotes. The mark in 19" opens none.
 std::size_t find_unquoted(std::string_view line, char letter) {
+  constexpr std::string_view kBeforeAQuote = " \t;|,\"";
   bool quoted = false;
   for (std::size_t at = 0; at < line.size(); ++at) {
-    if (line[at] == '"') quoted = !quoted;
+    if (line[at] == '"') quoted = !quoted && (at == 0 || kBeforeAQuote.find(line[at - 1]) != std::string_view::npos);
     if (line[at] == letter && !quoted) return at;
   }
   return std::string_view::npos;
@@ -92,6 +95,12 @@ bool is_summary_label(std::string_view cell) {
 
 }  // namespace
 
+bool may_mark_thousands(std::string_view cell) {
+  const std::size_t mark = cell.find_first_of(".,");
+  return mark >= 1 && mark <= 3 && cell.front() != '0' && cell.size() == mark + 4 &&
+         std::ranges::count_if(cell, absl::ascii_isdigit) + 1 == std::ssize(cell);
+}
+
 double Precision::step_at(double number) const {
   const double by_decimals = std::pow(10.0, -decimals);
   return number > 0 ? std::max(by_decimals, std::pow(10.0, std::floor(std::log10(number)) + 1 - digits)) : by_decimals;
@@ -112,6 +121,38 @@ Table::Table(std::string_view text, DecimalMark mark) : mark_(mark), before_rows
 
   header_.resize(last.size());
   read_header(last);
+}
+
+Table::Table(std::string_view text, std::string_view heading) : before_rows_(text) {
+  const auto is_wanted = [&](std::string_view cell) { return absl::AsciiStrToLower(std::string(cell)) == heading; };
+  Row row;
+  for (Lines start = before_rows_; start.number() < kMostTitles; start = before_rows_) {
+    for (const char separator : kSeparators) {
+      separator_ = separator;
+      before_rows_ = start;
+      if (!next_record(before_rows_, row) || row.size() < 2 || std::ranges::none_of(row, is_wanted)) continue;
+      header_.assign(row.begin(), row.end());
+      return;
+    }
+    if (before_rows_.number() == start.number()) break;
+  }
+  throw InputError(fmt::format("has no header: a row near its top must name the columns, and one of them {}", heading));
+}
+
+bool Table::next_record(Lines& lines, Row& row) const {
+  while (auto record = lines.next()) {
+    const std::size_t first_line = lines.number();
+    // A mark after the end is found only if every quote has been closed.
+    while (find_unquoted(std::string(*record) + '\0', '\0') == std::string_view::npos) {
+      const auto more = lines.next();
+      if (!more || lines.number() > first_line + kMostLinesOfARow)
+        throw InputError(fmt::format("line {}: a quote is not closed", first_line));
+      record = std::string_view(record->data(), more->data() + more->size());
+    }
+    split(*record, separator_, row);
+    if (!std::ranges::all_of(row, [](std::string_view cell) { return cell.empty() || cell == "\x1a"; })) return true;
+  }
+  return false;
 }
 
 void Table::read_header(const Row& data) {
@@ -141,10 +182,9 @@ void Table::check_points(std::size_t column) const {
   bool settled = false;
   for_each_row([&](const Row& row) {
     const std::string_view cell = row[column];
-    const std::size_t point = cell.find('.');
-    if (point == std::string_view::npos) {
+    if (cell.find('.') == std::string_view::npos) {
       suspicious = true;
-    } else if (point >= 1 && point <= 3 && cell.front() != '0' && cell.size() == point + 4) {
+    } else if (may_mark_thousands(cell)) {
       doubtful = cell;
     } else {
       settled = true;

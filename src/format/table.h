@@ -21,16 +21,23 @@ struct Precision {
   [[nodiscard]] double step_at(double number) const;
 };
 
+// Such as 10.000 or 10,000, which is ten or ten thousand.
+bool may_mark_thousands(std::string_view cell);
+
 // Rows of cells between commas, semicolons, tabs, bars or spaces. Titles above the header, empty rows and lines that
 // start with # are passed over. Throws InputError.
 class Table {
  public:
   using Row = std::vector<std::string_view>;
 
+  // Of measurements, with or without a header.
   Table(std::string_view text, DecimalMark mark);
+  // Of records, under the first row that has this heading. A quoted cell may have several lines, and a row may start
+  // with #.
+  Table(std::string_view text, std::string_view heading);
 
   [[nodiscard]] std::size_t columns() const { return header_.size(); }
-  // In lower case; empty if there is no header.
+  // Of measurements: in lower case, and empty if there is no header.
   [[nodiscard]] const std::string& heading(std::size_t column) const { return header_[column]; }
   // The column with this heading, or with this number from 1.
   [[nodiscard]] std::size_t column_named(std::string_view name) const;
@@ -58,12 +65,20 @@ class Table {
     }
   }
 
+  // Calls `visit(row, lines)`. Rows may differ in length.
+  template <class Visit>
+  void for_each_record(Visit visit) const {
+    Row row;
+    for (Lines lines = before_rows_; next_record(lines, row);) visit(row, lines);
+  }
+
  private:
+  bool next_record(Lines& lines, Row& row) const;
   void read_header(const Row& data);
   bool next_row(Lines& lines, Row& row) const;
   void check_width(const Row& row) const;
 
-  DecimalMark mark_;
+  DecimalMark mark_ = DecimalMark::unstated;
   char separator_ = ',';
   std::vector<std::string> header_;
   Lines before_rows_;

@@ -1,0 +1,41 @@
+#include "cli/command.h"
+#include "cli/terminal.h"
+#include "client/changes.h"
+#include "format/mistakes.h"
+#include "format/read.h"
+#include "format/write.h"
+
+namespace hollowmere::cli {
+namespace {
+
+int validate(const Arguments& arguments) {
+  const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
+  client::Changes changes;
+  format::Mistakes mistakes;
+  for (const std::string& path : arguments.list("--file"))
+    mistakes.attempt([&] { client::load_changes(path, *plant, changes); });
+  mistakes.raise();
+  if (arguments.json()) {
+    std::string text;
+    format::write_layout(text, plant->layout());
+    print_bytes(text + '\n');
+    return kOk;
+  }
+  say("The plant is valid: {} and {}; {} of {} in the hyperperiod.", counted(plant->nodes().size(), "node"),
+      counted(plant->links().size(), "link"), counted(plant->timing().slots(), "slot"),
+      duration_text(plant->timing().slot_us));
+  if (arguments.has("--file"))
+    say("So is what -f gives: {}. `schedule` says what fits.", counted(changes.list.size(), "chain"));
+  return kOk;
+}
+
+const Registration kValidate({
+    "Offline",
+    "validate",
+    "List the mistakes in a plant and in chain files; -o json prints the plant as one JSON document",
+    {{"PLANT", "The plant's file", Option::required}, {"-f,--file", "Chain files, as for `apply`", Option::list}},
+    validate,
+});
+
+}  // namespace
+}  // namespace hollowmere::cli

@@ -1,0 +1,37 @@
+#pragma once
+
+// A spreadsheet's rows as the objects that a JSON file would have, so that one reader checks both.
+
+#include <boost/json/array.hpp>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "format/mistakes.h"
+
+namespace hollowmere::format {
+
+struct Column {
+  enum Kind : std::uint8_t {
+    text,
+    word,  // spreadsheets give it a capital letter
+    number,
+    list,
+  };
+  std::string_view name;
+  Kind kind = text;
+  bool required = false;
+};
+
+struct Sheet {
+  boost::json::array rows;         // without their empty cells
+  std::vector<std::size_t> lines;  // beside the rows
+};
+
+// The header is the row with a column "id". Columns that are not listed go into each row's "description".
+// Mistakes in cells are noted, and those that spoil the whole sheet are thrown. Both name the file.
+Sheet load_sheet(const std::string& path, std::span<const Column> columns, std::size_t most_rows, Mistakes& mistakes);
+
+}  // namespace hollowmere::format

@@ -1,0 +1,128 @@
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <gtest/gtest.h>
+
+#include "format/samples.h"
+
+namespace hollowmere::format {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::SizeIs;
+
+constexpr std::string_view kNodes = "id,kind,lanes,labels\nsw,switch,,\nedge,edge,2,\"gpu,l4\"\n007,device,,\n";
+constexpr std::string_view kLinks = "id,a,b,mbps,delay_us,reservable\nl1,sw,edge,2500,5,0.9\nl2,007,sw,12.5,,\n";
+
+class Sheets : public testing::Test {
+ protected:
+  Layout load(std::string_view nodes, std::string_view links) {
+    save_text(folder_ + "nodes.csv", nodes);
+    save_text(folder_ + "links.csv", links);
+    save_text(folder_ + "plant.yaml", "{cycle_us: 10000, slot_us: 125, nodes: nodes.csv, links: links.csv}");
+    return load_plant(folder_ + "plant.yaml")->layout();
+  }
+
+  std::vector<std::string> mistakes(std::string_view nodes, std::string_view links) {
+    const std::string all = complaint([&] { load(nodes, links); });
+    return absl::StrSplit(absl::StrReplaceAll(all, {{folder_ + "plant.yaml: ", ""}, {folder_, ""}}), '\n');
+  }
+
+ private:
+  Scratch scratch_;
+  std::string folder_ = scratch_ / "";
+};
+
+TEST_F(Sheets, GiveTheSamePlantAsJsonHoweverTheyWereSaved) {
+  const Layout wanted = read_layout(parse_json(R"({"cycle_us": 10000, "slot_us": 125,
+    "nodes": [{"id": "sw", "kind": "switch"}, {"id": "edge", "kind": "edge", "lanes": 2, "labels": ["gpu", "l4"]},
+              {"id": "007", "kind": "device"}],
+    "links": [{"id": "l1", "a": "sw", "b": "edge", "mbps": 2500, "delay_us": 5, "reservable": 0.9},
+              {"id": "l2", "a": "007", "b": "sw", "mbps": 12.5}]})"));
+  for (const auto& [nodes, links] : std::initializer_list<std::pair<std::string_view, std::string_view>>{
+           {kNodes, kLinks},
+           {"\xef\xbb\xbfID;Kind;Lanes;Labels\r\nsw;Switch;;\r\nedge;Edge;2,00;gpu, l4\r\n007;Device;;\r\n;;;\r\n",
+            "sep=;\r\nId;A;B;Mbps;Delay (µs);Reservable\r\nl1;sw;edge;2500;5;0,9\r\nl2;007;sw;12,5;;\r\n"},
+           {"Line 4, nodes\t\t\t\n\nlabels\tlanes\tkind\tid\n\t\tswitch\tsw\ngpu;l4\t2\tedge\tedge\n\t\tdevice\t007",
+            "\"id\",\"a\",\"b\",\"mbps\",\"delay_us\",\"reservable\",,\r\"l1\",\"sw\",\"edge\",\"2,5E+03\",\"5\",\"90 "
+            "%\",,\r"
+            "l2, 007 ,sw,\"12,5\"\r"}}) {
+    EXPECT_EQ(load(nodes, links), wanted) << nodes;
+  }
+}
+
+TEST_F(Sheets, KeepOtherColumnsInTheDescription) {
+  const Layout layout = load(
+      "Asset tag;id;kind;lanes;description;ip\r\n#100;sw;switch;;\"Left; says \"\"B\"\"\r\n\r\nRow 2\";10.1.0.1\r\n"
+      ";edge;edge;2;19\" rack;\r\n;007;device;;;\r\n",
+      kLinks);
+  EXPECT_EQ(layout.nodes.at(0).description, "Left; says \"B\"\n\nRow 2; Asset tag: #100; ip: 10.1.0.1");
+  EXPECT_EQ(layout.nodes.at(1).description, "19\" rack");
+  EXPECT_EQ(layout.nodes.at(2).description, "");
+  std::string text;
+  write_layout(text, layout);
+  EXPECT_EQ(read_layout(parse_json(text)), layout);
+}
+
+TEST_F(Sheets, HaveAllTheirMistakesListedByLineAndId) {
+  EXPECT_THAT(
+      mistakes("id;kind;lanes\nsw-1;hub;\nedge;edge;two\nedge;device;\n",
+               "id;a;b;mbps;delay_us\nl1;sw-1;egde;10.000;-1\nl2;sw-1;edge;1;5;9\n"),
+      ElementsAre(
+          R"(nodes.csv: line 2: kind: must be one of device, edge, switch, not the text "hub" (node "sw-1"))",
+          R"(nodes.csv: line 3: lanes: must be a whole number from 1 to 4096, not the text "two" (node "edge"))",
+          R"(nodes.csv: line 4: id: "edge" is already the id of line 3)",
+          R"(links.csv: line 2: mbps: "10.000" may be thousands or a fraction; write 10000 or 10.0000)",
+          "links.csv: line 3: has 6 cells, but the header has 5",
+          R"(links.csv: line 2: b: the plant has no node "egde"; the nearest is "edge" (link "l1"))",
+          HasSubstr("links.csv: line 2: delay_us: must be a whole number from 0")));
+}
+
+TEST_F(Sheets, ThatCannotBeReadSayWhyAndNothingElse) {
+  for (const auto& [nodes, cause] : std::initializer_list<std::pair<std::string_view, std::string>>{
+           {"", "has no header"},
+           {"name,kind\nsw,switch\n", "has no header"},
+           {"id,type\nsw,switch\n", "needs a column kind"},
+           {"id,kind,Kind\nsw,switch,switch\n", "has two columns kind"},
+           {"id,kind,Memory (GB)\nsw,switch,\n", R"x(the column "Memory (GB)" looks like memory_mb)x"},
+           {"id,kind,label\nsw,switch,\n", "looks like labels"},
+           {"id,kind\nsw,switch\n\"edge,edge\ncam,device\n", "line 3: a quote is not closed"},
+           {"id,kind\nK\xfchlbett,switch\n", "line 2: is not UTF-8"}}) {
+    EXPECT_THAT(mistakes(nodes, kLinks), ElementsAre(HasSubstr(cause)));
+  }
+}
+
+TEST_F(Sheets, FullOfMistakesAreGivenUpEarly) {
+  std::string nodes = "id,kind\n";
+  for (int row = 0; row < 1'000; ++row) nodes += "n" + std::to_string(row) + ",hub\n";
+  const std::vector<std::string> lines = mistakes(nodes, kLinks);
+  ASSERT_THAT(lines, SizeIs(51));
+  EXPECT_THAT(lines[49], HasSubstr(R"((node "n49"))"));
+  EXPECT_EQ(lines[50], "there are more mistakes than these 50");
+}
+
+TEST(PlantFile, ThatCameInARequestCannotNameAFile) {
+  EXPECT_THAT(complaint([] { read_layout(edited(kPlant, "/nodes", R"("nodes.csv")")); }),
+              testing::StartsWith("nodes: must be a list"));
+}
+
+TEST(PlantFile, HasAllItsMistakesListedWithTheNearestValidValues) {
+  const std::vector<std::string> lines =
+      absl::StrSplit(complaint([] {
+                       read_layout(parse_json(R"({"cycle_us": 10000, "slot_us": 300, "hyperperiod_us": 25000,
+      "jitter": {"wire": {"table": []}},
+      "nodes": [{"id": "sw", "kind": "switch", "zoen": "a"}, {"id": "gpu-1", "kind": "edge", "jitter": "Wire"}],
+      "links": [{"id": "l1", "a": "sw", "b": "gpu1", "mbps": 100, "jitter": "wire"}]})"));
+                     }),
+                     '\n');
+  EXPECT_THAT(lines, ElementsAre(HasSubstr("the nearest valid lengths are 250 and 400"),
+                                 HasSubstr("the nearest valid lengths are 20000 and 30000"),
+                                 "jitter.wire.table: needs at least one point",
+                                 HasSubstr(R"(nodes[0].zoen: unknown field; the nearest is "zone")"),
+                                 R"(nodes[1].lanes: is missing (node "gpu-1"))",
+                                 HasSubstr(R"("Wire"; the nearest is "wire" (node "gpu-1"))"),
+                                 HasSubstr(R"(no node "gpu1"; the nearest is "gpu-1" (link "l1"))")));
+}
+
+}  // namespace
+}  // namespace hollowmere::format
