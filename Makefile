@@ -1,10 +1,11 @@
 # Each target installs the Debian packages that it needs, then drives CMake.
 #
-#   make          build/bin/hollowmere
-#   make demo     the steelworks, through a changeover and crashes
-#   make test     every test; TESTS=REGEX picks some
-#   make lint     formatters and linters
-#   make package  a .deb and a tarball in build/package
+#   make            build/bin/hollowmere
+#   make demo       the steelworks, through a changeover and crashes
+#   make demo-real  real pictures through OpenCV to a Modbus register, through a drain and crashes
+#   make test       every test; TESTS=REGEX picks some
+#   make lint       formatters and linters
+#   make package    a .deb and a tarball in build/package
 #   make clean
 #
 # For a sanitized build: make test BUILD=build-asan SANITIZE=address,undefined
@@ -18,7 +19,7 @@ TESTS ?= .
 FRESH = $(shell grep -qsxF 'CMAKE_HOME_DIRECTORY:INTERNAL=$(CURDIR)' $(BUILD)/CMakeCache.txt || echo --fresh)
 COMPILE = cmake --build $(BUILD) --parallel $(JOBS) --target
 
-.PHONY: all configure demo test test-programs lint package clean
+.PHONY: all configure demo demo-real test test-programs lint package clean
 .NOTPARALLEL:
 
 all: configure
@@ -30,6 +31,12 @@ configure:
 
 demo: all
 	$(BUILD)/bin/hollowmere demo
+
+# Debian's own Python is the one that has its OpenCV.
+demo-real: all
+	@scripts/setup.sh demo-real
+	PATH="$(abspath $(BUILD))/bin:$$PATH" PYTHONPATH="$(CURDIR)/sdk" CPATH="$(CURDIR)/sdk" \
+	  /usr/bin/python3 -B examples/strip/demo.py $(BUILD)/strip.png
 
 test-programs: configure
 	@scripts/setup.sh test

@@ -21,11 +21,11 @@ each() {
 
 check() {
   case $1 in
-    format) each '*.cpp' '*.h' -- clang-format-16 --dry-run --Werror ;;
+    format) each '*.c' '*.cpp' '*.h' -- clang-format-16 --dry-run --Werror ;;
     python) each '*.py' -- flake8 --max-line-length 120 ;;
     types)
       # One at a time, since each script imports from its own folder.
-      MYPYPATH=tests/e2e:tests/faults:bench each '*.py' ':!tests' -- \
+      MYPYPATH=sdk:tests/e2e:tests/faults:bench each '*.py' ':!tests' -- \
         -n 1 mypy --strict --follow-imports silent --cache-dir "$build/mypy"
       ;;
     shell) each '*.sh' .ci/run packaging/debian ':!*/copyright' -- shellcheck ;;
