@@ -2,16 +2,17 @@
 
 import { get } from "./api.js";
 import { badge, byId, heading, html, limitOf, link, more, note, partLink, show, table } from "./dom.js";
-import { ago, count, duration, plural } from "./words.js";
+import { ago, clock, count, duration, plural } from "./words.js";
 
 // How many refusals, and chains of the last failover, the side column has.
 export const PREVIEWED = 4;
 const SHOWN_FAILOVERS = 3;
 const SHOWN_DECISIONS = 14;
 const SHOWN_ROWS = 100;
-const OUTCOMES = { displaced: "being re-placed", running: "running again", revoked: "revoked", retired: "retired" };
+const OUTCOMES = { displaced: "being re-placed", admitted: "changed", running: "running again", revoked: "revoked", retired: "retired" };
 
 const since = (us, plantUs) => (plantUs === null ? "" : ago(plantUs - us));
+const dated = ({ age_us: age, ...rest }) => ({ ...rest, when: `${clock(rest.at)}, ${ago(age)}` });
 const nodesOf = (ids) => (ids.length > 0 ? [...new Set(ids)].map((id, index) => [index > 0 && ", ", link("node", id)]) : "–");
 
 function gapOf({ state, gap_us: gap, measured }) {
@@ -46,42 +47,43 @@ const drawFailover = (failover, withChains) => html("div", { class: "failover", 
 export const failoverView = {
   async load(began) {
     const query = new URLSearchParams({ failover: began, limit: limitOf("outages", SHOWN_ROWS) });
-    const { failovers, plant_us: plantUs } = await get(`activity?${query}`);
-    return { failover: failovers?.[0], when: since(Number(began), plantUs) };
+    const { failovers } = await get(`activity?${query}`);
+    return { failover: failovers?.map(dated)[0] };
   },
-  draw: ({ failover, when }) => [
-    heading("Failover", failover ? when : "unknown"),
+  draw: ({ failover }) => [
+    heading("Failover", failover ? failover.when : "unknown"),
     failover ? [
       html("div", { class: "chips" }, drawCause(failover, Infinity), drawOutcomes(failover)),
       note("A gap is the cycles that the sink missed. One with ≈ has not been measured, and is estimated from the ledger."),
       drawOutages(failover.longest),
       more("outages", failover.chains - failover.longest.length),
-    ] : note("This controller no longer knows of it."),
+    ] : note("It is not among the last ones. The command history tells of older failovers."),
   ],
 };
 
-export const dateRefusals = (refusals = []) => refusals.map(({ age_us: age, ...refusal }) => ({ ...refusal, when: ago(age) }));
+export const dateRefusals = (refusals = []) => refusals.map(dated);
 
-export const drawRefusal = ({ id, reason, message, when }) => html("div", { class: "refusal" },
-  html("div", { class: "row" }, html("bdi", {}, id || "a changeover"), html("span", { class: "badge refused" }, reason),
+export const drawRefusal = ({ id, by, reason, message, when }) => html("div", { class: "refusal" },
+  html("div", { class: "row" }, html("bdi", {}, id || "a whole request"), html("span", { class: "badge refused" }, reason),
     html("time", {}, when)),
-  note(message));
+  note(message, " · asked by ", html("bdi", {}, by)));
 
 export const refusalsView = {
   async load() {
-    const { refusals, refusal_count: total, self } = await get(`activity?limit=${limitOf("refusals", SHOWN_ROWS)}`);
-    return { refusals: dateRefusals(refusals), total, self };
+    const { refusals, refusal_count: total } = await get(`activity?limit=${limitOf("refusals", SHOWN_ROWS)}`);
+    return { refusals: dateRefusals(refusals), total };
   },
-  draw: ({ refusals, total = 0, self }) => [
-    heading("Refusals", `by controller ${self}`),
-    note("Each controller knows only of the requests that it took. The others' pages have the rest."),
+  draw: ({ refusals, total = 0 }) => [
+    heading("Refusals", count(total)),
     refusals.map(drawRefusal),
     more("refusals", total - refusals.length),
   ],
 };
 
-const drawEvent = ({ id, state, revision, when, message }) => html("div", { class: "row", title: message ?? "", "data-key": revision },
-  html("span", { class: "revision" }, revision), link("chain", id), badge(state), html("time", {}, when));
+const drawEvent = ({ id, state, revision, when, message, changed }) =>
+  html("div", { class: "row", title: message ?? changed?.message ?? "", "data-key": revision },
+    html("span", { class: "revision" }, revision), link("chain", id), badge(state),
+    html("time", {}, changed && [html("bdi", {}, changed.by), ", "], when));
 
 // A touch leaves an element hovered, and a click leaves it focused. Neither means that somebody is still reading.
 const isBeingRead = (list) =>
@@ -89,16 +91,15 @@ const isBeingRead = (list) =>
 
 export function showActivity({ failovers, events, refusals, refusal_count: refused, plant_us: plantUs }) {
   if (!events) return;
-  const dated = failovers.slice(0, limitOf("failovers", SHOWN_FAILOVERS))
-    .map((one) => ({ ...one, when: since(one.began_us, plantUs) }));
-  show(byId("failovers"), [dated, failovers.length], () => [
-    dated.length > 0 ? dated.map((one, index) => drawFailover(one, index === 0)) : note("No chain has lost its path of late."),
-    more("failovers", failovers.length - dated.length),
+  const shown = failovers.slice(0, limitOf("failovers", SHOWN_FAILOVERS)).map(dated);
+  show(byId("failovers"), [shown, failovers.length], () => [
+    shown.length > 0 ? shown.map((one, index) => drawFailover(one, index === 0)) : note("No chain has lost its path of late."),
+    more("failovers", failovers.length - shown.length),
   ]);
 
   byId("refusals").hidden = refused === 0;
   show(byId("refusals"), [dateRefusals(refusals), refused], ([last]) => [
-    html("h2", {}, "Refusals", html("small", {}, "of requests to this controller")),
+    html("h2", {}, "Refusals", html("small", {}, "at every controller")),
     last.map(drawRefusal),
     refused > last.length && note(link("refusals", "all", `All ${count(refused)}`)),
   ]);

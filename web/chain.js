@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { address, badge, facts, heading, html, key, link, note, svg, table } from "./dom.js";
-import { count, duration, odds, plural, ticks } from "./words.js";
+import { clock, count, duration, odds, plural, ticks } from "./words.js";
 
 const WIDTH = 900;
 const LEFT = 235;
@@ -97,6 +97,8 @@ function measuredOf({ measured }) {
     (causes.length > 0 ? ` (${causes.join(", ")})` : "");
 }
 
+const appliedOf = ({ at, by, message }) => [`${clock(at)} by `, html("bdi", {}, by), message && [": ", html("bdi", {}, message)]];
+
 export const chainView = {
   load: (id) => get(`chains/${encodeURIComponent(id)}/explain`),
   draw: (chain) => [
@@ -109,6 +111,7 @@ export const chainView = {
       ["Period", duration(chain.period_us)],
       ["Misses, proven at most", chain.grants.length > 0 ? odds(chain.grants[0].miss_bound) : "–"],
       ["Misses, measured", measuredOf(chain)],
+      ...(chain.applied ? [["Applied", appliedOf(chain.applied)]] : []),
       ...(chain.exposed ? [["Exposed to", partsOf(chain.exposed)], ["Longest gap otherwise", duration(chain.gap_us)]] : []),
     ]),
     chain.grants.map((grant) => drawGrant(chain, grant, ROLES[grant.role])),

@@ -7,7 +7,7 @@ import { drawPartRow, worstFirst } from "./status.js";
 import { duration, plural } from "./words.js";
 
 const SHOWN = 100;
-const KEPT_REFUSALS = 1000;
+const SEARCHED_REFUSALS = 1000;
 
 async function loadChains(filter) {
   const { total, chains } = await get(`chains?${new URLSearchParams({ ...filter, limit: limitOf("chains", SHOWN) })}`);
@@ -39,7 +39,7 @@ const chips = (noun, items, draw) => section(noun, items.length, html("div", { c
 export const searchView = {
   async load(text) {
     const [found, { parts }, { zones }, { refusals }] = await Promise.all([loadChains({ contains: text }),
-      get(`parts?${new URLSearchParams({ contains: text })}`), get("zones"), get(`activity?limit=${KEPT_REFUSALS}`)]);
+      get(`parts?${new URLSearchParams({ contains: text })}`), get("zones"), get(`activity?limit=${SEARCHED_REFUSALS}`)]);
     const matches = (name) => name.toLowerCase().includes(text.toLowerCase());
     return {
       text,

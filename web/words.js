@@ -16,6 +16,13 @@ export function ago(us) {
   return seconds < 7200 ? `${Math.floor(seconds / 60)} min ago` : `${Math.floor(seconds / 3600)} h ago`;
 }
 
+// In the browser's zone, with the date unless it is today's.
+export function clock(at) {
+  const time = new Date(at);
+  const today = time.toDateString() === new Date().toDateString();
+  return time.toLocaleString("en-GB", { dateStyle: today ? undefined : "medium", timeStyle: "medium" });
+}
+
 // Rounds towards the worse odds, so that a bound stays a bound.
 export function odds(chance) {
   if (chance === 0) return "never";

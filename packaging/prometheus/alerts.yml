@@ -53,3 +53,14 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.subject }} {{ $labels.name }} is not healthy"}
+      - alert: HollowmereCertificateExpiring
+        expr: job:hollowmere_attention_for:max{subject="certificate", kind="expiring"}
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The certificate {{ $labels.name }} is about to expire"}
+      # Expired certificates may be why there is no leader, so every controller's word counts.
+      - alert: HollowmereCertificateExpired
+        expr: max by (job, name) (hollowmere_attention_for{subject="certificate", kind="expired"})
+        for: 0s
+        labels: {severity: critical}
+        annotations: {summary: "The certificate {{ $labels.name }} has expired, so a connection that breaks stays broken"}

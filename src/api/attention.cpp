@@ -1,5 +1,6 @@
 #include "api/attention.h"
 
+#include <absl/time/clock.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -26,6 +27,19 @@ void judge_controllers(std::vector<Problem>& problems, const controller::Cluster
     }
   }
   problems.insert(problems.end(), {unreachable, quarantined});
+}
+
+// An open connection outlives its certificate, so nothing else shows the danger until one breaks.
+void judge_certificates(std::vector<Problem>& problems, std::span<const net::Certificate> certificates) {
+  constexpr Micros kNotice = 30 * 86'400 * kSecond;
+  const Micros now_us = absl::ToUnixMicros(absl::Now());
+  Problem expired{"certificate", "expired", true, "expired"};
+  Problem expiring{"certificate", "expiring", false, "about to expire"};
+  for (const net::Certificate& one : certificates) {
+    const Micros notice_us = std::min(kNotice, (one.not_after_us - one.not_before_us) / 3);
+    if (one.not_after_us - now_us < notice_us) (one.not_after_us < now_us ? expired : expiring).add(one.name);
+  }
+  problems.insert(problems.end(), {expired, expiring});
 }
 
 void judge_chains(std::vector<Problem>& problems, const ledger::Tables& tables, const std::vector<Shortfall>& all) {
@@ -89,6 +103,7 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, std::shared_ptr<
 }
 
 void Problem::add(std::string_view name) {
+  if (std::binary_search(names.begin(), names.end(), name)) return;
   ++count;
   if (names.size() == kMostNames && name >= names.back()) return;
   names.emplace(std::lower_bound(names.begin(), names.end(), name), name);
@@ -103,9 +118,11 @@ std::string Problem::message() const {
                      fmt::join(std::span(names).first(std::min(kSpoken, names.size())), ", "));
 }
 
-std::vector<Problem> find_problems(const controller::Reply& reply, std::shared_ptr<const RecentMisses> misses) {
+std::vector<Problem> find_problems(const controller::Reply& reply, std::shared_ptr<const RecentMisses> misses,
+                                   std::span<const net::Certificate> certificates) {
   std::vector<Problem> problems;
   judge_controllers(problems, *reply.cluster);
+  judge_certificates(problems, certificates);
   if (reply.view) {
     judge_chains(problems, *reply.view, shortfalls(*reply.view, std::move(misses)));
     judge_parts(problems, *reply.view);

@@ -3,12 +3,14 @@
 // What needs attention. This is the one judgement of health: `status`, the live page and the metrics only repeat it.
 
 #include <functional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "api/misses.h"
 #include "controller/request.h"
+#include "net/credentials.h"
 
 namespace hollowmere::api {
 
@@ -27,7 +29,7 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, std::shared_ptr<
 struct Problem {
   static constexpr std::size_t kMostNames = 20;
 
-  std::string_view subject;  // cluster, controller, node, link or chain
+  std::string_view subject;  // cluster, controller, certificate, node, link or chain
   std::string_view kind;
   bool urgent = false;
   std::string_view words;
@@ -39,7 +41,8 @@ struct Problem {
 };
 
 // Every kind that this controller can judge, also with a count of 0. Urgent ones come first.
-std::vector<Problem> find_problems(const controller::Reply& reply, std::shared_ptr<const RecentMisses> misses);
+std::vector<Problem> find_problems(const controller::Reply& reply, std::shared_ptr<const RecentMisses> misses,
+                                   std::span<const net::Certificate> certificates = {});
 
 // The part is not healthy, and is not merely a link of a silent node.
 bool is_at_fault(const ledger::Tables& tables, PartIndex part);

@@ -112,7 +112,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
     }
     progress_us_ = monotonic_now();
     ++call_->progress->done;
-    count_decision(call_->context, id_of(steps_[step]), reply);
+    count_decision(call_->context, reply);
     reply_.results[step] = reply.refusal ? controller::Result{nullptr, reply.refusal} : std::move(reply.results.at(0));
     // A later step on this id might overtake one whose outcome is unknown, and the rest would only time out too.
     if (status == 503) reply_.refusal = reply.refusal;

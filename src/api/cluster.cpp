@@ -136,7 +136,7 @@ void add_cluster_summary(Object& out, const controller::Reply& reply, const Cont
       .add("plant_us", cluster.plant_us)
       .add("waiting", cluster.waiting);
   if (cluster.role.quarantined) out.add("waiting_for", context.service.status().waiting_for);
-  add_attention(out, find_problems(reply, context.counts.misses()));
+  add_attention(out, find_problems(reply, context.counts.misses(), context.settings.certificates()));
   if (reply.view) {
     add_ledger(out, *reply.view);
   } else {

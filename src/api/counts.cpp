@@ -23,13 +23,18 @@ void ask(const Context& context, controller::Request question, std::function<voi
   });
 }
 
-void measure_failovers(const Context& context) {
-  if (context.counts.misses()->empty()) return;
-  ask(context, controller::ReadCluster{}, [&context](const controller::Reply& reply) {
-    if (!reply.view || !reply.cluster->plant_us) return;
-    context.activity.measure(context.service, reply.view->revision, *context.counts.misses(),
-                             monotonic_now() - *reply.cluster->plant_us);
+// Puts the gaps that the sinks saw in the history. A follower does only what the leader could not, for lack of
+// readings.
+void measure_outages(const Context& context, const controller::Reply& reply) {
+  if (!reply.view || !reply.cluster->plant_us) return;
+  const Micros now_us = *reply.cluster->plant_us;
+  const bool leads = reply.cluster->role.leader == reply.cluster->self;
+  ledger::NoteGaps note = context.activity.with_outages(*reply.view, [&](const Outages& outages) {
+    return outages.measure(*context.counts.misses(), monotonic_now() - now_us,
+                           leads ? now_us : now_us - 2 * kMostWatchPause,
+                           [&](const std::string& id) { return context.counts.has_counted(id); });
   });
+  if (!note.gaps.empty()) context.service.call(controller::Write{{std::move(note)}}, [](const controller::Reply&) {});
 }
 
 }  // namespace
@@ -53,6 +58,11 @@ void CountsCache::note(std::vector<Delivery> deliveries) {
   misses_ = std::move(next);
 }
 
+bool CountsCache::has_counted(const std::string& id) const {
+  const auto found = std::ranges::lower_bound(watched_, id, {}, &Delivery::id);
+  return found != watched_.end() && found->id == id && found->on_time > 0;
+}
+
 std::shared_ptr<const RecentMisses> CountsCache::misses() {
   const std::lock_guard lock(mutex_);
   return misses_;
@@ -66,8 +76,10 @@ void watch_counts(const Context& context, std::size_t chains) {
       std::vector<Delivery> deliveries = delivery::add_up(reply.tallies);
       const std::size_t counted = deliveries.size();
       context.counts.note(std::move(deliveries));
-      measure_failovers(context);
-      watch_counts(context, counted);
+      ask(context, controller::ReadCluster{}, [&context, counted](const controller::Reply& cluster) {
+        measure_outages(context, cluster);
+        watch_counts(context, counted);
+      });
     });
   });
 }

@@ -22,12 +22,13 @@ class CountsCache {
   std::shared_ptr<const Counts> find();
   void keep(std::shared_ptr<const Counts> counts);
 
-  // Takes a reading for misses(). Only one thread at a time may.
+  // Takes a reading for misses(). Only one thread at a time may use these two.
   void note(std::vector<Delivery> deliveries);
+  [[nodiscard]] bool has_counted(const std::string& id) const;  // in the last reading
   [[nodiscard]] std::shared_ptr<const RecentMisses> misses();
 
  private:
-  std::vector<Delivery> watched_;  // the last reading, which only note() uses
+  std::vector<Delivery> watched_;  // the last reading
 
   std::mutex mutex_;
   std::shared_ptr<const Counts> counts_;

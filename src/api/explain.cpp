@@ -94,6 +94,7 @@ void add_chain(Object& out, const Plant& plant, const Chain& chain) {
       .add("max_miss", spec.max_miss)
       .add("slot_us", plant.timing().slot_us);
   if (spec.rate) add_rate(out, plant, spec);
+  if (chain.applied.wall_us != 0) format::write_stamp(out.key("applied"), chain.applied);
   if (chain.trouble) out.add("reason", name_of((*chain.trouble)->reason)).add("message", (*chain.trouble)->message);
   std::vector<Holding> grants = chain.grants;
   const auto fallbacks =

@@ -42,7 +42,7 @@ constexpr int kMostUnsentBytes = 32 << 10;
 struct Site {
   Handler& handler;
   Micros timeout = 0;
-  std::optional<asio::ssl::context> tls;
+  std::optional<net::Credentials> credentials;
   std::atomic<std::size_t> connections = 0;
 };
 
@@ -83,8 +83,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMostUnsentBytes, sizeof kMostUnsentBytes);
     allow(1);
     watch_deadline();
-    if (!site_->tls) return next_request();
-    tls_.emplace(socket_, *site_->tls);
+    if (site_->credentials) context_ = site_->credentials->api_tls();
+    if (!context_) return next_request();
+    tls_.emplace(socket_, *context_);
     tls_->async_handshake(asio::ssl::stream_base::server, [self = shared_from_this()](error_code error) {
       error ? self->close() : self->next_request();
     });
@@ -320,6 +321,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::shared_ptr<Site> site_;
   ExecutorPtr loop_;
   tcp::socket socket_;
+  net::Credentials::Tls context_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;
   asio::steady_timer timer_;
   Micros deadline_ = 0;
@@ -416,24 +418,10 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
   std::size_t most_connections_ = 0;
 };
 
-asio::ssl::context load_tls(const Settings& settings) {
-  asio::ssl::context tls(asio::ssl::context::tls_server);
-  SSL_CTX_set_min_proto_version(tls.native_handle(), TLS1_2_VERSION);
-  try {
-    tls.use_certificate_chain_file(settings.certificate_file);
-    tls.use_private_key_file(settings.key_file, asio::ssl::context::pem);
-  } catch (const boost::system::system_error& error) {
-    throw InputError(fmt::format("cannot use the certificate {} with the key {}: {}", settings.certificate_file,
-                                 settings.key_file, error.code().message()));
-  }
-  return tls;
-}
-
 }  // namespace
 
 Listener::Listener(const Settings& settings, std::vector<ExecutorPtr> loops, Handler& handler) {
-  const std::shared_ptr<Site> site(new Site{handler, settings.timeout});
-  if (!settings.certificate_file.empty() || !settings.key_file.empty()) site->tls = load_tls(settings);
+  const std::shared_ptr<Site> site(new Site{handler, settings.timeout, settings.credentials});
   try {
     const tcp::endpoint address(asio::ip::make_address(settings.host), settings.port);
     auto acceptor = std::make_shared<Acceptor>(thread_, address, site, std::move(loops));

@@ -179,7 +179,12 @@ void get_metrics(Call& call) {
     Exposition out;
     add_api(out, call.context.tally);
     add_controller(out, *reply.cluster, call.context.service.status());
-    add_attention(out, find_problems(reply, call.context.counts.misses()));
+    const std::vector<net::Certificate> certificates = call.context.settings.certificates();
+    add_attention(out, find_problems(reply, call.context.counts.misses(), certificates));
+    if (!certificates.empty()) {
+      out.gauge("certificate_expiry_timestamp_seconds", "When the first of the certificates in use expires.")
+          .sample(seconds(std::ranges::min(certificates, {}, &net::Certificate::not_after_us).not_after_us));
+    }
     if (reply.view) {
       add_chains(out, *reply.view);
       add_parts(out, *reply.view, *call.context.surveys.recent(*reply.view));

@@ -43,15 +43,17 @@ void RecentMisses::add(std::span<const Delivery> before, std::span<const Deliver
   last_read_us_ = now;
 }
 
-std::optional<std::uint64_t> RecentMisses::missed_around(const std::string& id, Micros from_us, Micros to_us) const {
+std::optional<RecentMisses::Missed> RecentMisses::missed_around(const std::string& id, Micros from_us,
+                                                                Micros to_us) const {
   if (from_us < std::max(first_read_us_, last_read_us_ - kWindow) || to_us > last_read_us_) return std::nullopt;
+  Missed missed;
   const auto trail = trails_.find(id);
-  if (trail == trails_.end()) return std::nullopt;
-  std::uint64_t missed = 0;
+  if (trail == trails_.end()) return missed;
   for (const Stretch& stretch : trail->second.stretches) {
-    if (stretch.read_us > from_us && stretch.since_us < to_us) missed += stretch.missed;
+    if (stretch.read_us > from_us && stretch.since_us < to_us)
+      missed = {missed.cycles + stretch.missed, std::min(missed.from_us, stretch.since_us), stretch.read_us};
   }
-  return missed > 0 ? std::optional(missed) : std::nullopt;
+  return missed;
 }
 
 bool RecentMisses::is_below_promise(const Chain& chain) const {

@@ -22,9 +22,14 @@ class RecentMisses {
   void add(std::span<const Delivery> before, std::span<const Delivery> after, Micros now);
 
   [[nodiscard]] bool is_below_promise(const Chain& chain) const;
-  [[nodiscard]] bool empty() const { return trails_.empty(); }
-  // In the readings that cover that time. Nothing unless they cover all of it, and the chain missed some.
-  [[nodiscard]] std::optional<std::uint64_t> missed_around(const std::string& id, Micros from_us, Micros to_us) const;
+
+  struct Missed {
+    std::uint64_t cycles = 0;
+    Micros from_us = kNever;  // they lie between these two
+    Micros to_us = -kNever;
+  };
+  // In the readings that cover that time. Nothing unless they cover all of it.
+  [[nodiscard]] std::optional<Missed> missed_around(const std::string& id, Micros from_us, Micros to_us) const;
 
  private:
   // Between two readings.

@@ -45,6 +45,12 @@ std::span<const Route> routes() {
       {"GET",    "/v1/parts",               list_parts,       read,   heavy, {"zone", "contains"}},
       {"GET",    "/v1/zones",               get_zones,        read,   heavy},
       {"GET",    "/v1/activity",            get_activity,     read,   heavy, {"limit", "failover"}},
+      {"GET",    "/v1/history",             get_history,      read,   huge,  {"since", "until", "chain", "limit"}},
+      {"GET",    "/v1/tokens",              list_tokens,      admin,  heavy},
+      {"PUT",    "/v1/tokens/{id}",         put_token,        admin,  light, {}, kSmall},
+      {"DELETE", "/v1/tokens/{id}",         delete_token,     admin,  light, {}, kSmall},
+      {"GET",    "/v1/certificates",        list_certificates, read,  heavy},
+      {"POST",   "/v1/certificates/revoked", post_revocation, admin,  light, {}, kSmall},
       {"GET",    "/v1/openapi.json",        get_openapi,      read,   light},
       {"GET",    "/metrics",                get_metrics,      read,   heavy},
       // The page's files hold no data, and a browser cannot send a token for them.

@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
+#include "net/credentials.h"
 #include "server/service.h"
 
 namespace hollowmere::api {
@@ -14,16 +16,19 @@ struct Settings {
   unsigned threads = 0;            // for connections, and half as many for large bodies and replies; 0 fits the cores
   std::string token;               // may do everything; not empty
   std::string read_token;          // may only read; empty if there is none
-  std::string certificate_file;    // PEM; with `key_file`, the server speaks TLS alone
-  std::string key_file;
-  Micros timeout = 30 * kSecond;  // for a client that stalls in the middle of a request or an answer
+  std::optional<net::Credentials> credentials;  // if they have a certificate, the server speaks TLS alone
+  Micros timeout = 30 * kSecond;                // for a client that stalls in the middle of a request or an answer
+
+  [[nodiscard]] std::vector<net::Certificate> certificates() const {
+    return credentials ? credentials->in_use() : std::vector<net::Certificate>();
+  }
 };
 
 // The HTTP API and the live page of one controller. It serves from its construction to its destruction.
 // The service outlives it, and may go on calling back afterwards: those replies are dropped.
 class Server {
  public:
-  // Calls service.on_events. Throws InputError if it cannot listen, or cannot use the certificate.
+  // Calls service.on_events. Throws InputError if it cannot listen.
   Server(server::Service& service, const Settings& settings);
   ~Server();
   Server(const Server&) = delete;

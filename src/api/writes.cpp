@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "api/activity.h"
 #include "base/error.h"
 #include "format/fields.h"
 #include "format/write.h"
@@ -32,21 +31,6 @@ std::optional<Revision> wanted_revision(const Call& call) {
   throw InputError(names_a_thing ? "If-None-Match: a change takes only *, and then no If-Match"
                                  : "If-None-Match: this call does not take it",
                    "If-None-Match");
-}
-
-std::vector<std::string> ids_of_steps(const controller::Write& write) {
-  std::vector<std::string> ids;
-  if (const auto* decision = std::get_if<ledger::Decide>(&write.command.action)) {
-    for (const ledger::Step& step : decision->steps) ids.emplace_back(id_of(step));
-  }
-  return ids;
-}
-
-// Empty if the refusal is of the whole changeover.
-std::string_view id_at_fault(const std::vector<std::string>& ids, const controller::Reply& reply) {
-  const auto fault = std::ranges::find_if(reply.results, [](const auto& result) { return result.refusal != nullptr; });
-  if (fault == reply.results.end() || reply.results.size() != ids.size()) return {};
-  return ids[fault - reply.results.begin()];
 }
 
 }  // namespace
@@ -87,22 +71,17 @@ void require_reachable(std::string_view id, const std::string& field) {
   throw InputError(fmt::format("{}: cannot be \"{}\", which browsers take out of a URL", field, id), field);
 }
 
-void count_decision(const Context& context, std::string_view id, const controller::Reply& reply) {
+void count_decision(const Context& context, const controller::Reply& reply) {
   ++(reply.refusal ? context.tally.refused[static_cast<std::size_t>(reply.refusal->reason)] : context.tally.accepted);
-  if (reply.refusal && status_of(reply.refusal->reason) == 409) {
-    context.activity.note_refusal(std::string(id), reply.refusal, reply.revision);
-  }
 }
 
 void decide(Call& call, controller::Write write, Call::OnReply then) {
   write.progress = call.progress;
   const bool counted = !write.dry_run;
   const bool timed = counted && !write.wait_running;
-  auto ids = counted && call.id.empty() ? ids_of_steps(write) : std::vector<std::string>();
-  call.ask_anyway(std::move(write), [=, ids = std::move(ids), then = std::move(then), start = monotonic_now()](
-                                        Call& call, auto& reply) {
+  call.ask_anyway(std::move(write), [=, then = std::move(then), start = monotonic_now()](Call& call, auto& reply) {
     Tally& tally = call.context.tally;
-    if (counted) count_decision(call.context, ids.empty() ? call.id : id_at_fault(ids, reply), reply);
+    if (counted) count_decision(call.context, reply);
     if (timed) {
       const Micros took = monotonic_now() - start;
       ++tally.decision_buckets[std::ranges::lower_bound(Tally::kDecisionBounds, took) - Tally::kDecisionBounds.begin()];

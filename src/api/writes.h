@@ -40,6 +40,6 @@ void require_reachable(std::string_view id, const std::string& field);
 
 // As Call::ask_anyway, and counts the decision.
 void decide(Call& call, controller::Write write, Call::OnReply then);
-void count_decision(const Context& context, std::string_view id, const controller::Reply& reply);
+void count_decision(const Context& context, const controller::Reply& reply);
 
 }  // namespace hollowmere::api

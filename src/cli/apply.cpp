@@ -107,7 +107,8 @@ const Registration kApply({
                      kInterrupt,
                      kMakeRoom,
                      {"--no-wait", "Return as soon as they are admitted", Option::flag},
-                     {"--timeout", "How long to wait for them to run", Option::optional, "5m"}}),
+                     {"--timeout", "How long to wait for them to run", Option::optional, "5m"},
+                     kMessage}),
     apply,
 });
 
@@ -129,6 +130,7 @@ const Registration kRetire({
     "retire",
     "End chains and free their budgets",
     with_connection({{"CHAIN", "Their ids", Option::list},
+                     kMessage,
                      {"-f,--file", "Or a file, as for `apply`: every chain that it names", Option::list},
                      kAtomic,
                      {"--ignore-not-found", "An unknown id is no error", Option::flag}}),

@@ -1,5 +1,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
+#include <algorithm>
+#include <array>
 #include <boost/json/value_from.hpp>
 #include <map>
 
@@ -43,6 +45,25 @@ Agents read_agents(const Arguments& arguments) {
   return agents;
 }
 
+int days_of(const Arguments& arguments) {
+  const auto days = static_cast<int>(arguments.integer("--days", 1, 30 * 365));
+  if (days > net::kMostDaysForSafari)
+    remark(fmt::format("Safari refuses the live page if --days is above {}.", net::kMostDaysForSafari));
+  return days;
+}
+
+// Works on the directories of an earlier run.
+std::vector<std::string> rework(const Arguments& arguments, const std::string& action) {
+  const std::string root = arguments.text("--dir");
+  if (!net::Issuer::exists(root))
+    throw InputError(fmt::format("{} needs the --dir of an earlier run, with its authority", action));
+  net::Issuer issuer(root, days_of(arguments));
+  const auto folders = action == "--renew"           ? issuer.renew()
+                       : action == "--add-authority" ? issuer.add_authority()
+                                                     : issuer.drop_old_authorities();
+  return {folders.begin(), folders.end()};
+}
+
 std::vector<std::string> issue_all(const Arguments& arguments) {
   const Agents agents = read_agents(arguments);
   const auto addresses = [&](const std::string& option) {
@@ -53,7 +74,7 @@ std::vector<std::string> issue_all(const Arguments& arguments) {
   for (const net::Address& alias : addresses("--also")) aliases.push_back(alias.host);
   if (controllers.empty() && agents.empty()) throw InputError("name the --controllers, an --agent, or say --loopback");
 
-  const net::Issuer issuer(arguments.text("--dir"), static_cast<int>(arguments.integer("--days", 1, 30 * 365)));
+  const net::Issuer issuer(arguments.text("--dir"), days_of(arguments));
   std::vector<std::string> written;
   for (std::size_t index = 0; index < controllers.size(); ++index) {
     std::vector<std::string> hosts = aliases;
@@ -65,35 +86,59 @@ std::vector<std::string> issue_all(const Arguments& arguments) {
   return written;
 }
 
+// An option that stands alone, and what to do after it.
+struct Mode {
+  const char* option;
+  const char* advice;
+};
+
+constexpr std::array kModes{
+    Mode{"--loopback", "Give this directory to every process as --credentials."},
+    Mode{"--renew", "Copy each directory over its process's. No restart is needed."},
+    Mode{"--add-authority", "Copy each ca.pem to its process, and to every client. Then go on with --renew."},
+    Mode{"--drop-old-authority",
+         "Once `certificate list` shows only the new issuer, copy each ca.pem to its process."}};
+
 int certs(const Arguments& arguments) {
-  const bool loopback = arguments.has("--loopback");
-  if (loopback) {
-    for (const char* option : {"--controllers", "--agent", "--plant", "--also"}) {
-      if (arguments.has(option)) throw InputError(fmt::format("--loopback makes no certificates, so drop {}", option));
+  const auto* const mode = std::ranges::find_if(kModes, [&](const Mode& one) { return arguments.has(one.option); });
+  std::vector<std::string> written;
+  if (mode == kModes.end()) {
+    written = issue_all(arguments);
+  } else {
+    for (const std::string option :
+         {"--controllers", "--agent", "--plant", "--also", "--renew", "--add-authority", "--drop-old-authority"}) {
+      if (option != mode->option && arguments.has(option))
+        throw InputError(fmt::format("{} does not go with {}", mode->option, option));
     }
-    net::make_loopback_credentials(arguments.text("--dir"));
+    const bool loopback = mode == kModes.begin();
+    if (loopback) net::make_loopback_credentials(arguments.text("--dir"));
+    written = loopback ? std::vector{arguments.text("--dir")} : rework(arguments, mode->option);
   }
-  const std::vector<std::string> written = loopback ? std::vector{arguments.text("--dir")} : issue_all(arguments);
   if (arguments.json()) {
     print_json({{"directories", boost::json::value_from(written)}});
     return kOk;
   }
   for (const std::string& directory : written) print_line(directory);
-  print_line(loopback ? "Give this directory to every process as --credentials."
-                      : "Give each process its own directory as --credentials. Keep 'authority' elsewhere.");
+  print_line(mode != kModes.end()
+                 ? mode->advice
+                 : "Give each process its own directory as --credentials. Keep 'authority' elsewhere.");
   return kOk;
 }
 
 const Registration kCerts({
     .group = "Real machines",
     .name = "certs",
-    .summary = "Make a cluster's certificates and tokens. Run it again on the same directory to add or renew some",
+    .summary = "Make a cluster's certificates and tokens. Run it again on the same directory to add or replace some",
     .options = {{"--dir", "Where to write a directory for each process", Option::required},
                 {"--controllers", "Every controller's host, with commas, in the order of their --index"},
                 {"--also", "Other hosts under which clients reach the controllers, with commas"},
                 {"--agent", "NAME=NODE,NODE: an agent and the only nodes that it may speak for", Option::list},
                 {"--plant", "Also make an agent for each other switch and edge node of this plant"},
-                {"--days", "How long the certificates last", Option::optional, "1825"},
+                {"--days", "How long the certificates last", Option::optional, "730"},
+                {"--renew", "Give every certificate in --dir a new key and a new lifetime", Option::flag},
+                {"--add-authority", "Make a new authority, which is trusted beside the old and signs from now on",
+                 Option::flag},
+                {"--drop-old-authority", "Trust only the newest authority", Option::flag},
                 {"--loopback", "Only a secret and tokens, for a cluster on one machine", Option::flag}},
     .run = certs,
 });

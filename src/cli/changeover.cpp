@@ -51,7 +51,8 @@ bool holds_an_old_grant(const json::value& result) {
   return std::ranges::any_of(client::list_of(result, "grants"), is_old_grant);
 }
 
-// Such as "deadline_us 20000 -> 30000, stages".
+}  // namespace
+
 std::string differences(const json::value& before, const json::value& after) {
   json::object fields = after.as_object();
   fields.insert(before.as_object().begin(), before.as_object().end());
@@ -66,8 +67,6 @@ std::string differences(const json::value& before, const json::value& after) {
   }
   return fmt::format("{}", fmt::join(changed, ", "));
 }
-
-}  // namespace
 
 Changeover::Changeover(client::Client& client, PlantPtr plant, client::Changes changes)
     : client_(client), plant_(std::move(plant)), atomic_(changes.atomic), make_room_(changes.make_room) {

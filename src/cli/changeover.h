@@ -10,6 +10,9 @@
 
 namespace hollowmere::cli {
 
+// Between two specs, such as "deadline_us 20000 -> 30000, stages".
+std::string differences(const boost::json::value& before, const boost::json::value& after);
+
 class Changeover {
  public:
   // Reads the present status of each chain that the changes name.

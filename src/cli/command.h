@@ -29,6 +29,8 @@ class Arguments {
  public:
   explicit Arguments(std::map<std::string, std::vector<std::string>> values) : values_(std::move(values)) {}
 
+  // The command has such an option.
+  [[nodiscard]] bool takes(const std::string& name) const { return values_.contains(name); }
   [[nodiscard]] bool has(const std::string& name) const { return !list(name).empty(); }
   [[nodiscard]] const std::vector<std::string>& list(const std::string& name) const { return values_.at(name); }
   [[nodiscard]] std::string text(const std::string& name) const { return has(name) ? list(name).front() : ""; }

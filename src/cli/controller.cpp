@@ -8,6 +8,7 @@
 #include "base/machine.h"
 #include "cli/command.h"
 #include "net/command_socket.h"
+#include "net/credentials_watcher.h"
 #include "net/own_address.h"
 #include "server/controller_host.h"
 
@@ -40,22 +41,19 @@ server::Membership read_membership(const Arguments& arguments) {
   return {static_cast<replica::Member>(self), addresses, credentials};
 }
 
+// The one that may do everything, and the one that may only read.
+std::pair<std::string, std::string> read_tokens(const fs::path& directory) {
+  std::pair tokens(net::read_secret(directory / net::kTokenFile), std::string());
+  if (fs::exists(directory / net::kReadTokenFile)) tokens.second = net::read_secret(directory / net::kReadTokenFile);
+  if (tokens.first == tokens.second) throw InputError("token and read-token must differ");
+  return tokens;
+}
+
 api::Settings read_api(const Arguments& arguments, const net::Credentials& credentials) {
   const net::Address address = net::parse_address(arguments.text("--api"), net::kApiPort);
   credentials.require_safe(address);
-  const fs::path directory = arguments.text("--credentials");
-  api::Settings settings{.host = net::address_to_bind(address.host),
-                         .port = address.port,
-                         .threads = 0,
-                         .token = net::read_secret(directory / net::kTokenFile)};
-  if (fs::exists(directory / net::kReadTokenFile)) {
-    settings.read_token = net::read_secret(directory / net::kReadTokenFile);
-  }
-  if (settings.token == settings.read_token) throw InputError("token and read-token must differ");
-  if (credentials.tls() != nullptr) {
-    settings.certificate_file = directory / net::kCertificateFile;
-    settings.key_file = directory / net::kKeyFile;
-  }
+  api::Settings settings{.host = net::address_to_bind(address.host), .port = address.port, .credentials = credentials};
+  std::tie(settings.token, settings.read_token) = read_tokens(arguments.text("--credentials"));
   return settings;
 }
 
@@ -84,13 +82,18 @@ void serve(const Arguments& arguments, const Setup& setup, net::Loop& loop, cons
       return "ok";
     });
   }
-  const api::Server api(host, setup.api);
+  api::Server api(host, setup.api);
+  const net::CredentialsWatcher watcher([&, tokens = std::pair(setup.api.token, setup.api.read_token)]() mutable {
+    const auto before = std::exchange(tokens, read_tokens(arguments.text("--credentials")));
+    api.set_tokens(tokens.first, tokens.second);
+    return setup.membership.credentials.reload() || tokens != before;
+  });
   log(Level::info, "started",
       {{"version", HOLLOWMERE_VERSION},
        {"index", setup.membership.self},
        {"listen", listener.address().text()},
        {"api", net::Address{setup.api.host, api.port()}.text()},
-       {"tls", !setup.api.key_file.empty()},
+       {"tls", setup.membership.credentials.tls() != nullptr},
        {"planners", setup.threads.planners}});
   host.start(on_fatal);
   while (!loop.stopped()) loop.turn();

@@ -112,7 +112,8 @@ const Registration kPlant({
                      {"-f,--file", "Make this file the plant, unless that would break a grant"},
                      {"--dry-run", "Only say what would change; exit 1 if something would", Option::flag},
                      {"--make-room", "First move the chains that it would break, with no lost cycle", Option::flag},
-                     {"--if-version", "Only if the plant is still at this version"}}),
+                     {"--if-version", "Only if the plant is still at this version"},
+                     kMessage}),
     plant,
 });
 

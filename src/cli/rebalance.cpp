@@ -24,7 +24,7 @@ const Registration kRebalance({
     "Chains",
     "rebalance",
     "Move running chains, with no lost cycle, to close holes and to use idle edge nodes",
-    with_connection({{"--dry-run", "Only say which would move; exit 1 if some would", Option::flag}}),
+    with_connection({{"--dry-run", "Only say which would move; exit 1 if some would", Option::flag}, kMessage}),
     rebalance,
 });
 

@@ -78,6 +78,7 @@ Target target_of(const Arguments& arguments) {
   read_credentials(arguments, target);
   target.settings.patience_us = arguments.duration("--request-timeout");
   target.settings.wait_for_controllers = false;
+  if (arguments.takes("--message")) target.settings.message = arguments.text("--message");
   target.settings.on_delay = [](const client::Response& failure) {
     remark(fmt::format("Still trying: {}", message_of(client::ApiError(failure))));
   };

@@ -13,6 +13,8 @@ namespace hollowmere::cli {
 
 // The command's own options, and those that say where the controllers are.
 std::vector<Option> with_connection(std::vector<Option> options);
+// For a command that changes something. settings_of() passes it on.
+inline const Option kMessage{"-m,--message", "Why, for the statuses and the history"};
 
 struct Target {
   client::Settings settings;

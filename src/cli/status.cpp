@@ -114,6 +114,9 @@ void print_advice(const json::value& view, const Target& target) {
   if (client::integer_of(field_of(view, "chains"), "revoked") > 0) {
     say("To ask for the revoked chains again: hollowmere get --state revoked -o json | hollowmere apply -f -");
   }
+  const auto is_certificate = [](const json::value& problem) { return text_of(problem, "subject") == "certificate"; };
+  if (std::ranges::any_of(list_of(view, "attention"), is_certificate))
+    say("To see the dates: hollowmere certificate list. To renew: hollowmere certs --dir DIR --renew");
   const auto is_drain = [](const json::value& problem) { return text_of(problem, "kind") == "on_draining_parts"; };
   if (std::ranges::any_of(list_of(view, "attention"), is_drain))
     say("To see why a drain is not over: hollowmere drain --dry-run PART");

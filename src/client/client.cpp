@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "client/calls.h"
 #include "net/credentials.h"
 
 namespace hollowmere::client {
@@ -76,8 +77,11 @@ Client::Client(Settings settings, std::shared_ptr<Loop> loop)
 }
 
 std::string Client::head(const Request& request) {
+  std::string target = request.target;
+  if (!settings_.message.empty() && request.changes())
+    target += (target.find('?') == std::string::npos ? "?message=" : "&message=") + escape(settings_.message);
   std::string text =
-      fmt::format("{} {} HTTP/1.1\r\nAuthorization: Bearer {}\r\n", request.method, request.target, settings_.token);
+      fmt::format("{} {} HTTP/1.1\r\nAuthorization: Bearer {}\r\n", request.method, target, settings_.token);
   text += "Prefer: processing\r\n";
   if (request.method == "GET") return text;
   require_header_text(request.key, "an idempotency key");

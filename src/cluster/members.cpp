@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kCertificateDays = 5 * 365;
+constexpr int kCertificateDays = net::kMostDaysForSafari;
 
 net::Issuer issuer(const Manifest& manifest) { return {manifest.credentials(), kCertificateDays}; }
 

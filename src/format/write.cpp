@@ -326,9 +326,11 @@ void write_event(std::string& out, const Event& event, const Plant& plant) {
   out += '}';
 }
 
+std::string_view author_of(const Stamp& stamp) { return stamp.author ? (*stamp.author)->name : kClusterAuthor; }
+
 void write_stamp(std::string& out, const Stamp& stamp) {
   write_time(out += R"({"at":)", stamp.wall_us);
-  put(out, R"(,"by":)", stamp.author ? std::string_view((*stamp.author)->name) : kClusterAuthor);
+  put(out, R"(,"by":)", author_of(stamp));
   if (stamp.author && !(*stamp.author)->message.empty()) put(out, R"(,"message":)", (*stamp.author)->message);
   out += '}';
 }

@@ -100,7 +100,9 @@ void Ledger::record_revision(const Chain* before, Chain& after) {
   if (const auto request = request_in(before, after)) {
     after.applied = stamp_.author || before == nullptr ? stamp_ : before->applied;
     if (before != nullptr && before->state == State::displaced && after.state != State::displaced)
-      record({.kind = HistoryEntry::overtaken, .name = after.id()});
+      record({.kind = HistoryEntry::overtaken,
+              .name = after.id(),
+              .spec = after.over() ? std::nullopt : std::optional(after.spec)});
     HistoryEntry entry{.kind = *request};
     if (request == HistoryEntry::retired) {
       entry.name = after.id();

@@ -6,7 +6,9 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 #include <algorithm>
+#include <ctime>
 #include <memory>
+#include <utility>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -24,7 +26,7 @@ struct Free {
   void operator()(auto* pointer) const { kFree(pointer); }
 };
 using Key = std::unique_ptr<EVP_PKEY, Free<EVP_PKEY_free>>;
-using Certificate = std::unique_ptr<X509, Free<X509_free>>;
+using X509Ptr = std::unique_ptr<X509, Free<X509_free>>;
 using Buffer = std::unique_ptr<BIO, Free<BIO_free>>;
 
 Buffer reader_of(const std::string& text) { return Buffer(BIO_new_mem_buf(text.data(), text.size())); }
@@ -62,6 +64,11 @@ class Draft {
     CHECK(extension && X509_add_ext(certificate_.get(), extension.get(), -1) == 1);
   }
 
+  void copy_extension(int kind, const X509& from) {
+    const int place = X509_get_ext_by_NID(&from, kind, -1);
+    if (place >= 0) CHECK(X509_add_ext(certificate_.get(), X509_get_ext(&from, place), -1) == 1);
+  }
+
   Issued sign_itself() { return sign(certificate_.get(), key_.get()); }
 
   Issued sign(X509* issuer, EVP_PKEY* issuer_key) {
@@ -76,7 +83,7 @@ class Draft {
 
  private:
   Key key_{EVP_EC_gen("P-256")};
-  Certificate certificate_{X509_new()};
+  X509Ptr certificate_{X509_new()};
 };
 
 std::string alternative_names(const Identity& identity, const std::vector<std::string>& hosts) {
@@ -92,6 +99,34 @@ std::string alternative_names(const Identity& identity, const std::vector<std::s
   return absl::StrJoin(names, ",");
 }
 
+X509Ptr read_certificate(const std::string& pem) {
+  X509Ptr certificate(PEM_read_bio_X509(reader_of(pem).get(), nullptr, nullptr, nullptr));
+  if (!certificate) throw InputError("it holds no certificate in PEM");
+  return certificate;
+}
+
+std::pair<X509Ptr, Key> signer_of(const Issued& authority) {
+  Key key(PEM_read_bio_PrivateKey(reader_of(authority.key).get(), nullptr, nullptr, nullptr));
+  const Buffer certificates = reader_of(authority.certificate);
+  while (X509Ptr one{PEM_read_bio_X509(certificates.get(), nullptr, nullptr, nullptr)}) {
+    if (key && EVP_PKEY_eq(X509_get0_pubkey(one.get()), key.get()) == 1) return {std::move(one), std::move(key)};
+  }
+  throw InputError("the authority's certificate and key are damaged, or are not a pair");
+}
+
+std::string common_name(const X509_NAME* name) {
+  const int place = X509_NAME_get_index_by_NID(name, NID_commonName, -1);
+  if (place < 0) return "unnamed";
+  const ASN1_STRING* text = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(name, place));
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(text)),
+          static_cast<std::size_t>(ASN1_STRING_length(text))};
+}
+
+Micros wall_time_of(const ASN1_TIME* time) {
+  std::tm parts{};
+  return ASN1_TIME_to_tm(time, &parts) == 1 ? timegm(&parts) * kSecond : 0;
+}
+
 }  // namespace
 
 Issued make_authority(int days) {
@@ -101,13 +136,14 @@ Issued make_authority(int days) {
   return draft.sign_itself();
 }
 
+std::string signing_certificate(const Issued& authority) {
+  const X509Ptr issuer = signer_of(authority).first;
+  return written_by([&](BIO* out) { return PEM_write_bio_X509(out, issuer.get()); });
+}
+
 Issued issue(const Issued& authority, const std::string& name, const Identity& identity,
              const std::vector<std::string>& hosts, int days) {
-  const Certificate issuer(PEM_read_bio_X509(reader_of(authority.certificate).get(), nullptr, nullptr, nullptr));
-  const Key issuer_key(PEM_read_bio_PrivateKey(reader_of(authority.key).get(), nullptr, nullptr, nullptr));
-  if (!issuer || !issuer_key || X509_check_private_key(issuer.get(), issuer_key.get()) != 1) {
-    throw InputError("the authority's certificate and key are damaged, or are not a pair");
-  }
+  const auto [issuer, issuer_key] = signer_of(authority);
   Draft draft(name, days);
   draft.extend(NID_basic_constraints, "critical,CA:FALSE");
   draft.extend(NID_key_usage, "critical,digitalSignature");
@@ -115,6 +151,30 @@ Issued issue(const Issued& authority, const std::string& name, const Identity& i
   draft.extend(NID_subject_alt_name, alternative_names(identity, hosts));
   return draft.sign(issuer.get(), issuer_key.get());
 }
+
+Issued reissue(const Issued& authority, const std::string& certificate, int days) {
+  const auto [issuer, issuer_key] = signer_of(authority);
+  const X509Ptr old = read_certificate(certificate);
+  Draft draft(common_name(X509_get_subject_name(old.get())), days);
+  for (const int kind : {NID_basic_constraints, NID_key_usage, NID_ext_key_usage, NID_subject_alt_name})
+    draft.copy_extension(kind, *old);
+  return draft.sign(issuer.get(), issuer_key.get());
+}
+
+Certificate describe(const X509& certificate) {
+  unsigned char* key = nullptr;
+  const int size = std::max(0, i2d_X509_PUBKEY(X509_get_X509_PUBKEY(&certificate), &key));
+  const Identity identity = identity_in(certificate);
+  Certificate described{
+      identity.nodes.empty() ? common_name(X509_get_subject_name(&certificate)) : "agent-" + identity.nodes.front(),
+      common_name(X509_get_issuer_name(&certificate)),
+      sha256_of({reinterpret_cast<const char*>(key), static_cast<std::size_t>(size)}),
+      wall_time_of(X509_get0_notBefore(&certificate)), wall_time_of(X509_get0_notAfter(&certificate))};
+  OPENSSL_free(key);
+  return described;
+}
+
+Certificate describe(const std::string& pem) { return describe(*read_certificate(pem)); }
 
 Identity identity_in(const X509& certificate) {
   const std::unique_ptr<GENERAL_NAMES, Free<GENERAL_NAMES_free>> names(

@@ -9,9 +9,14 @@
 #include <openssl/sha.h>
 #include <unistd.h>
 #include <algorithm>
+#include <atomic>
 #include <boost/asio/ssl/context.hpp>
 #include <cstring>
 #include <fstream>
+#include <list>
+#include <mutex>
+#include <set>
+#include <sstream>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -36,51 +41,178 @@ void require_private(const fs::path& file) {
   }
 }
 
-std::shared_ptr<ssl::context> load_tls(const fs::path& directory) {
-  auto context = std::make_shared<ssl::context>(ssl::context::tlsv13);
-  const auto load = [&](const char* name, auto use) {
-    try {
-      use((directory / name).string());
-    } catch (const boost::system::system_error& error) {
-      throw InputError(fmt::format("cannot use {}: {}", (directory / name).string(), error.code().message()));
-    }
-  };
+struct Files {
+  std::string authorities;
+  std::string certificate;
+  std::string key;
+  bool operator==(const Files&) const = default;
+};
+
+Files read_files(const fs::path& directory) {
   require_private(directory / kKeyFile);
-  load(kAuthorityFile, [&](const std::string& file) { context->load_verify_file(file); });
-  load(kCertificateFile, [&](const std::string& file) { context->use_certificate_chain_file(file); });
-  load(kKeyFile, [&](const std::string& file) { context->use_private_key_file(file, ssl::context::pem); });
-  context->set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
-  SSL_CTX* native = context->native_handle();
-  SSL_CTX_set_max_cert_list(native, kLargestCertificate);
-  SSL_CTX_set_num_tickets(native, 0);
-  // OpenSSL parses a certificate's extensions on first use, and shares them by atomics that ThreadSanitizer cannot see.
-  const auto* authorities = X509_STORE_get0_objects(SSL_CTX_get_cert_store(native));
-  for (int i = 0; i < sk_X509_OBJECT_num(authorities); ++i) {
-    if (X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(authorities, i)))
+  return {read_whole(directory / kAuthorityFile), read_whole(directory / kCertificateFile),
+          read_whole(directory / kKeyFile)};
+}
+
+// One set of files, ready for use.
+struct Loaded {
+  Loaded(const fs::path& directory, Files read) : files(std::move(read)) {
+    const auto load = [&](const char* name, auto use) {
+      try {
+        use();
+      } catch (const boost::system::system_error& error) {
+        throw InputError(fmt::format("cannot use {}: {}", (directory / name).string(), error.code().message()));
+      }
+    };
+    load(kAuthorityFile, [&] { cluster.add_certificate_authority(boost::asio::buffer(files.authorities)); });
+    for (ssl::context* context : {&cluster, &api}) {
+      load(kCertificateFile, [&] { context->use_certificate_chain(boost::asio::buffer(files.certificate)); });
+      load(kKeyFile, [&] { context->use_private_key(boost::asio::buffer(files.key), ssl::context::pem); });
+    }
+    SSL_CTX_set_min_proto_version(api.native_handle(), TLS1_2_VERSION);
+    cluster.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
+    SSL_CTX* native = cluster.native_handle();
+    SSL_CTX_set_max_cert_list(native, kLargestCertificate);
+    SSL_CTX_set_num_tickets(native, 0);
+    const auto* authorities = X509_STORE_get0_objects(SSL_CTX_get_cert_store(native));
+    for (int i = 0; i < sk_X509_OBJECT_num(authorities); ++i) {
+      X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(authorities, i));
+      if (authority == nullptr) continue;
+      // OpenSSL parses a certificate's extensions on first use, and shares them by atomics that ThreadSanitizer cannot
+      // see.
       X509_check_purpose(authority, -1, 0);
+      certificates.push_back(describe(*authority));
+    }
+    const X509* own = SSL_CTX_get0_certificate(native);
+    certificates.push_back(describe(*own));
+    identity = identity_in(*own);
+    if (X509_cmp_current_time(X509_get0_notAfter(own)) < 0) {
+      throw InputError((directory / kCertificateFile).string() +
+                       " has expired; renew it with 'hollowmere certs --renew'");
+    }
   }
-  if (X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(native))) < 0) {
-    throw InputError((directory / kCertificateFile).string() + " has expired; renew it with 'hollowmere certs'");
-  }
-  return context;
+
+  Files files;
+  ssl::context cluster{ssl::context::tlsv13};
+  ssl::context api{ssl::context::tls_server};
+  std::vector<Certificate> certificates;  // the authorities', and last its own
+  Identity identity;
+};
+
+// Why the others would turn this process away with that context, or null.
+const char* distrust_of(ssl::context& context) {
+  SSL_CTX* native = context.native_handle();
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(native, &chain);
+  const std::unique_ptr<X509_STORE_CTX, void (*)(X509_STORE_CTX*)> check(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  CHECK(X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(native), SSL_CTX_get0_certificate(native), chain) == 1);
+  return X509_verify_cert(check.get()) == 1 ? nullptr
+                                            : X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get()));
 }
 
 }  // namespace
 
+struct Credentials::Shared {
+  std::shared_ptr<Loaded> get() {
+    const std::lock_guard lock(mutex);
+    return loaded;
+  }
+
+  std::atomic<std::uint64_t> version = 1;
+  std::mutex mutex;
+  std::shared_ptr<Loaded> loaded;
+  std::set<std::string> revoked;
+  std::list<Certificate> far_ends;
+};
+
 bool Identity::speaks_for(std::string_view node) const { return every_node || std::ranges::binary_search(nodes, node); }
 
 Credentials::Credentials(const fs::path& directory)
-    : directory_(directory), secret_(read_secret(directory / kSecretFile)) {
+    : directory_(directory), secret_(read_secret(directory / kSecretFile)), shared_(std::make_shared<Shared>()) {
   // Half a set is a mistake in copying, and must not quietly turn TLS off.
-  if (fs::exists(directory / kCertificateFile) || fs::exists(directory / kKeyFile)) tls_ = load_tls(directory);
-  identity_ = std::make_shared<const Identity>(tls_ ? identity_in(*SSL_CTX_get0_certificate(tls_->native_handle()))
-                                                    : Identity{.controller = true, .every_node = true});
+  if (fs::exists(directory / kCertificateFile) || fs::exists(directory / kKeyFile))
+    shared_->loaded = std::make_shared<Loaded>(directory, read_files(directory));
+  identity_ = std::make_shared<const Identity>(shared_->loaded ? shared_->loaded->identity
+                                                               : Identity{.controller = true, .every_node = true});
+}
+
+Credentials::Tls Credentials::tls() const {
+  const auto loaded = shared_->get();
+  return loaded ? Tls(loaded, &loaded->cluster) : nullptr;
+}
+
+Credentials::Tls Credentials::api_tls() const {
+  const auto loaded = shared_->get();
+  return loaded ? Tls(loaded, &loaded->api) : nullptr;
 }
 
 void Credentials::require_safe(const Address& address) const {
-  if (tls_ || address.loopback()) return;
+  if (tls() || address.loopback()) return;
   throw InputError(fmt::format("{} is not on loopback, and {} holds no certificate; make one with 'hollowmere certs'",
                                address.text(), directory_.string()));
+}
+
+bool Credentials::reload() const {
+  const auto present = shared_->get();
+  if (!present) return false;
+  Files files = read_files(directory_);
+  if (files == present->files) return false;
+  const auto loaded = std::make_shared<Loaded>(directory_, std::move(files));
+  const std::string name = (directory_ / kCertificateFile).string();
+  if (const char* why = distrust_of(loaded->cluster))
+    throw InputError(fmt::format("{} does not vouch for {}: {}", kAuthorityFile, name, why));
+  if (loaded->identity.controller != identity_->controller ||
+      !std::ranges::includes(loaded->identity.nodes, identity_->nodes))
+    throw InputError(name + " is another process's, or names fewer nodes; that takes a restart");
+  const std::lock_guard lock(shared_->mutex);
+  if (loaded->files.key != present->files.key && shared_->revoked.contains(loaded->certificates.back().key_sha256))
+    throw InputError(name + " is revoked");
+  shared_->loaded = loaded;
+  ++shared_->version;
+  return true;
+}
+
+void Credentials::revoke(const std::vector<std::string>& keys) const {
+  const std::lock_guard lock(shared_->mutex);
+  const std::size_t known = shared_->revoked.size();
+  shared_->revoked.insert(keys.begin(), keys.end());
+  if (shared_->revoked.size() > known) ++shared_->version;
+}
+
+std::vector<std::string> Credentials::revoked() const {
+  const std::lock_guard lock(shared_->mutex);
+  return {shared_->revoked.begin(), shared_->revoked.end()};
+}
+
+std::uint64_t Credentials::version() const { return shared_->version; }
+
+std::shared_ptr<void> Credentials::note_use(Certificate certificate) const {
+  const std::lock_guard lock(shared_->mutex);
+  const auto place = shared_->far_ends.insert(shared_->far_ends.end(), std::move(certificate));
+  return {&*place, [shared = shared_, place](void*) {
+            const std::lock_guard lock(shared->mutex);
+            shared->far_ends.erase(place);
+          }};
+}
+
+std::vector<Certificate> Credentials::in_use() const {
+  std::unique_lock lock(shared_->mutex);
+  if (!shared_->loaded) return {};
+  std::vector<Certificate> all = shared_->loaded->certificates;
+  all.insert(all.end(), shared_->far_ends.begin(), shared_->far_ends.end());
+  lock.unlock();
+  const auto fields = [](const Certificate& one) { return std::tie(one.name, one.not_after_us, one.key_sha256); };
+  std::ranges::sort(all, {}, fields);
+  all.erase(std::ranges::unique(all, {}, fields).begin(), all.end());
+  return all;
+}
+
+std::string read_whole(const fs::path& file) {
+  std::ifstream in(file);
+  if (!in) throw InputError(fmt::format("cannot read {}: {}", file.string(), std::strerror(errno)));
+  std::ostringstream text;
+  if (!(text << in.rdbuf())) throw InputError(file.string() + " is empty, or is not a file");
+  return text.str();
 }
 
 std::string read_secret(const fs::path& file) {

@@ -20,7 +20,20 @@ class Issuer {
   [[nodiscard]] std::filesystem::path agent(const std::string& name, std::vector<std::string> nodes) const;
   [[nodiscard]] std::filesystem::path client() const;
 
+  // These work on every directory that is there, and return those that they changed.
+  [[nodiscard]] std::vector<std::filesystem::path> renew() const;
+  // The new one signs from now on, and the old ones stay trusted.
+  [[nodiscard]] std::vector<std::filesystem::path> add_authority();
+  // Throws InputError if a certificate still depends on one.
+  [[nodiscard]] std::vector<std::filesystem::path> drop_old_authorities();
+
+  // Whether an Issuer has written there.
+  [[nodiscard]] static bool exists(const std::filesystem::path& root);
+
  private:
+  [[nodiscard]] std::vector<std::filesystem::path> folders() const;
+  [[nodiscard]] std::vector<std::filesystem::path> spread_authorities() const;
+  void keep_replaced(const std::filesystem::path& folder) const;
   [[nodiscard]] std::filesystem::path fill(const std::string& name, std::initializer_list<const char*> shared,
                                            const Issued* own) const;
 

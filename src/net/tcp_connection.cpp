@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <netinet/tcp.h>
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
@@ -18,6 +19,14 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr std::size_t kLengthBytes = 4;
+// In a length, it marks a controller's list of revoked keys. So an agent, or a controller that has lost its ledger,
+// knows of them as soon as it has reached one controller that does.
+constexpr std::uint32_t kRevocations = 1U << 31;
+constexpr std::size_t kKeyDigits = 64;
+constexpr const char* kIsRevoked = "its certificate is revoked";
+constexpr Micros kReviewEvery = kSecond;
+// Connections that predate a reload end at random within this time, so that their handshakes come one by one.
+constexpr Micros kRenewWithin = 10 * kSecond;
 constexpr std::size_t kFirstBuffer = 4 << 10;  // thousands of quiet agents should cost little
 constexpr std::size_t kBusyBuffer = 256 << 10;
 constexpr std::size_t kKeptBuffer = 2 << 20;
@@ -96,7 +105,8 @@ void TcpConnection::tune() {
 }
 
 void TcpConnection::secure(Step next) {
-  if (credentials_.tls() == nullptr) {
+  context_ = credentials_.tls();
+  if (!context_) {
     // With the ports in the proof, a local user who takes over a stopped controller's port cannot relay it.
     error_code gone;
     const auto near = socket_.local_endpoint(gone).port();
@@ -105,9 +115,12 @@ void TcpConnection::secure(Step next) {
     identity_ = {.controller = true, .every_node = true};
     return next();
   }
-  tls_.emplace(socket_, *credentials_.tls());
+  tls_.emplace(socket_, *context_);
   const Completion identify = then([this, next = std::move(next)] {
-    identity_ = identity_in(*SSL_get0_peer_certificate(tls_->native_handle()));
+    const X509& shown = *SSL_get0_peer_certificate(tls_->native_handle());
+    identity_ = identity_in(shown);
+    certificate_ = describe(shown);
+    if (std::ranges::binary_search(credentials_.revoked(), certificate_.key_sha256)) return fail(kIsRevoked);
     if (dialer_ && !identity_.controller) return fail("its certificate is not a controller's");
     next();
   });
@@ -130,9 +143,48 @@ void TcpConnection::open() {
   state_ = State::open;
   timer_.cancel();
   input_.assign(kFirstBuffer, '\0');
+  if (tls_) {
+    use_ = credentials_.note_use(certificate_);
+    review_regularly();
+    if (state_ != State::open) return;
+  }
   if (!muted_ && handlers_.on_open) handlers_.on_open();
   write_queued();
   read_frames();
+}
+
+// Revocations and reloads.
+
+bool TcpConnection::review() {
+  const std::uint64_t version = credentials_.version();
+  if (!tls_ || std::exchange(reviewed_, version) == version) return true;
+  const std::vector<std::string> revoked = credentials_.revoked();
+  if (std::ranges::binary_search(revoked, certificate_.key_sha256)) {
+    fail(kIsRevoked);
+    return false;
+  }
+  if (ends_at_ == kNever && context_ != credentials_.tls())
+    ends_at_ = monotonic_now() + static_cast<Micros>(random_number() % kRenewWithin);
+  if (credentials_.identity().controller && std::exchange(revocations_told_, revoked.size()) != revoked.size())
+    queue(fmt::to_string(fmt::join(revoked, "")), kRevocations);
+  return true;
+}
+
+void TcpConnection::review_regularly() {
+  if (state_ != State::open || muted_ || !review()) return;
+  const Micros left = ends_at_ - monotonic_now();
+  if (left <= 0) return fail("it is made anew, since the certificates have changed");
+  timer_.expires_after(std::chrono::microseconds(std::min(left, kReviewEvery)));
+  timer_.async_wait([self = shared_from_this()](const error_code& error) {
+    if (!error) self->review_regularly();
+  });
+}
+
+void TcpConnection::take_revocations(std::string_view keys) {
+  if (!tls_ || !identity_.controller) return fail("only a controller's certificate may revoke others");
+  std::vector<std::string> list;
+  for (; keys.size() >= kKeyDigits; keys.remove_prefix(kKeyDigits)) list.emplace_back(keys.substr(0, kKeyDigits));
+  credentials_.revoke(list);
 }
 
 // Frames.
@@ -151,11 +203,16 @@ void TcpConnection::read_frames() {
 
 void TcpConnection::deliver() {
   std::string_view rest(input_.data(), filled_);
-  while (rest.size() >= kLengthBytes && state_ == State::open) {
-    const std::size_t length = boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(rest.data()));
+  while (rest.size() >= kLengthBytes && state_ == State::open && review()) {
+    const std::uint32_t head = boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(rest.data()));
+    const std::size_t length = head & ~kRevocations;
     if (length > limits_.frame_bytes) return fail(fmt::format("it sent a frame of {} bytes", length));
     if (rest.size() < kLengthBytes + length) break;
-    if (!muted_ && handlers_.on_frame) handlers_.on_frame(rest.substr(kLengthBytes, length));
+    if ((head & kRevocations) != 0) {
+      take_revocations(rest.substr(kLengthBytes, length));
+    } else if (!muted_ && handlers_.on_frame) {
+      handlers_.on_frame(rest.substr(kLengthBytes, length));
+    }
     rest.remove_prefix(kLengthBytes + length);
   }
   const bool was_full = filled_ == input_.size();
@@ -169,12 +226,14 @@ void TcpConnection::deliver() {
   }
 }
 
-void TcpConnection::send(std::string_view frame) {
+void TcpConnection::send(std::string_view frame) { queue(frame, 0); }
+
+void TcpConnection::queue(std::string_view frame, std::uint32_t flag) {
   if (state_ == State::closed || muted_) return;
   if (frame.size() > limits_.frame_bytes) return fail(fmt::format("a frame of {} bytes is too long", frame.size()));
   if (queued_.size() + writing_.size() + frame.size() > limits_.queue_bytes) return fail("it takes data too slowly");
   std::array<unsigned char, kLengthBytes> length{};
-  boost::endian::store_little_u32(length.data(), static_cast<std::uint32_t>(frame.size()));
+  boost::endian::store_little_u32(length.data(), static_cast<std::uint32_t>(frame.size()) | flag);
   queued_.append(reinterpret_cast<const char*>(length.data()), length.size()).append(frame);
   write_queued();
 }
@@ -218,6 +277,7 @@ void TcpConnection::close() {
 void TcpConnection::fail(const std::string& why) {
   if (state_ == State::closed) return;
   state_ = State::closed;
+  use_.reset();
   error_code ignored;
   socket_.close(ignored);
   if (const auto dial = dial_.lock()) dial->cancel();

@@ -39,6 +39,12 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void check_proof(Step next);
   void open();
 
+  // False if that has closed the connection.
+  bool review();
+  void review_regularly();
+  void take_revocations(std::string_view keys);
+  void queue(std::string_view frame, std::uint32_t flag);
+
   void read_frames();
   void deliver();
   void write_queued();
@@ -53,7 +59,13 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   Socket socket_;
   std::weak_ptr<Dial> dial_;
   Credentials credentials_;
+  Credentials::Tls context_;
   std::optional<boost::asio::ssl::stream<Socket&>> tls_;
+  Certificate certificate_;  // of the far end
+  std::shared_ptr<void> use_;
+  std::uint64_t reviewed_ = 0;  // the credentials' version
+  std::size_t revocations_told_ = 0;
+  Micros ends_at_ = kNever;
   boost::asio::steady_timer timer_;
   Limits limits_;
   Handlers handlers_;

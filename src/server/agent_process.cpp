@@ -16,6 +16,7 @@
 #include "format/fields.h"
 #include "net/command_socket.h"
 #include "net/connection.h"
+#include "net/credentials_watcher.h"
 #include "server/agent_socket.h"
 #include "server/carrier_thread.h"
 
@@ -206,6 +207,8 @@ void run_agent(const AgentOptions& options) {
   net::Credentials credentials(options.credentials);
   credentials.require_safe(options.listen);
   for (const net::Address& controller : options.controllers) credentials.require_safe(controller);
+  std::optional<net::CredentialsWatcher> watcher;
+  if (credentials.tls()) watcher.emplace([credentials] { return credentials.reload(); });
   ask_for_short_slices();
   allow_late_timers();
   AgentProcess(options, std::move(credentials)).run();

@@ -24,7 +24,8 @@ delivery::Checkpoint notes_in(const replica::Store& store) {
 
 ControllerHost::ControllerHost(const std::filesystem::path& directory, const Membership& membership,
                                const Threads& threads)
-    : planners_(threads.planners, [this] { thread_.post([] {}); }),
+    : credentials_(membership.credentials),
+      planners_(threads.planners, [this] { thread_.post([] {}); }),
       cuts_(membership.addresses.size()),
       replica_(directory, membership, cuts_),
       peers_(thread_.loop(), net::Channel::control, membership, cuts_,
@@ -173,6 +174,9 @@ void ControllerHost::publish(controller::Outbox& outbox) {
     outbox.garbage.push_back(std::exchange(plant_, outbox.plant));
   }
   if (const ledger::Ledger* ledger = core_.ledger(); ledger != nullptr && ledger->tables().access != access_) {
+    std::vector<std::string> revoked;
+    for (const ledger::RevokedKey& key : ledger->tables().access->revoked) revoked.push_back(key.sha256);
+    credentials_.revoke(revoked);
     const std::lock_guard lock(plant_mutex_);
     access_ = ledger->tables().access;
   }

@@ -57,6 +57,7 @@ class ControllerHost final : public Service {
   void take_snapshot(controller::Outbox::Compact compact);
   void hear(const Sessions::Arrival& arrival);
 
+  net::Credentials credentials_;
   LoopThread thread_;
   LoopThread sweeper_;
   Relay entry_reader_;     // decodes for the replica's thread

@@ -1,6 +1,5 @@
 #include <random>
 
-#include "api/activity.h"
 #include "api/attention.h"
 #include "api/misses.h"
 #include "api/survey.h"
@@ -40,39 +39,6 @@ TEST(Survey, KeptUpByDifferencesEqualsOneMadeAfresh) {
                                    [](Load a, Load b) { return a.mean == b.mean && a.peak == b.peak; }));
   }
   EXPECT_GT(kept.recent(tables)->loads[link_part(0)].mean, 0);
-}
-
-TEST(Activity, TellsEachFailoverApartHoweverSeldomItIsAsked) {
-  ScriptedService service;
-  service.forget_history(10);
-  Activity activity;
-  const auto failovers = [&](Revision revision) {
-    const std::string text = json([&](Object& out) { activity.report(out, service, revision, *service.plant(), {}); });
-    return Answer{.body = text}.json().at("failovers").as_array();
-  };
-  service.publish({make_status("a", 11, State::displaced, 1'000), make_status("b", 12, State::displaced, 2'000),
-                   make_status("a", 13, State::displaced, 3'000), make_status("a", 14, State::running, 31'000)});
-  boost::json::array seen = failovers(14);
-  ASSERT_EQ(seen.size(), 1U);
-  EXPECT_EQ(seen[0].at("chains"), 2);
-  EXPECT_EQ(seen[0].at("displaced"), 1);
-  EXPECT_EQ(seen[0].at("longest").at(1), (boost::json::value{{"id", "a"},
-                                                             {"state", "running"},
-                                                             {"from_us", 1'000},
-                                                             {"to_us", 31'000},
-                                                             {"gap_us", nullptr},
-                                                             {"measured", false},
-                                                             {"was_on", boost::json::array()},
-                                                             {"went_to", boost::json::array()}}));
-
-  service.publish({make_status("b", 15, State::revoked, kSecond), make_status("a", 16, State::displaced, 9 * kSecond)});
-  seen = failovers(16);
-  ASSERT_EQ(seen.size(), 2U);
-  EXPECT_EQ(seen[0].at("displaced"), 1);
-  EXPECT_EQ(seen[1].at("revoked"), 1);
-
-  service.forget_history(50);
-  EXPECT_EQ(failovers(50).size(), 1U) << "an outage whose end may have been missed is not shown as going on";
 }
 
 TEST(Attention, CountsTheChainsThatStillReleaseOnAGrantThatCutsFrames) {

@@ -288,7 +288,7 @@ class ApiTest(unittest.TestCase):
                 public = operation.get("security") == []
                 for wrong in ("", "Bearer ", "Bearer " + self.cluster.token[:-1], "Basic " + self.cluster.token):
                     self.send(method, target, expect=400 if public else 401, Authorization=wrong)
-                reads = (method == "GET" and path != "/v1/backup") or path.startswith("/v1/what-if")
+                reads = (method == "GET" and path not in ("/v1/backup", "/v1/tokens")) or path.startswith("/v1/what-if")
                 self.send(method, target, expect=400 if reads else 403, Authorization=reader)
 
     def test_health_backup_and_metrics(self):

@@ -102,7 +102,9 @@ class AlertTest(harness.TestCase):
                 ("chain", "revoked"): "ChainRevoked", ("chain", "displaced"): "ChainStopped",
                 ("chain", "unheard"): "ChainStopped", ("chain", "below_promise"): "ChainBelowPromise",
                 ("chain", "without_protection"): "ChainAtRisk", ("chain", "on_draining_parts"): "DrainStuck",
-                ("link", "failed"): "PartUnhealthy", ("controller", "unreachable"): "ControllerDown"}.items():
+                ("link", "failed"): "PartUnhealthy", ("controller", "unreachable"): "ControllerDown",
+                ("certificate", "expiring"): "CertificateExpiring"}.items():
             with self.subTest(problem):
                 self.check({problem: 900}, [alert])
+        self.check({("certificate", "expired"): 900}, ["CertificateExpired", "NoLeader"], leaderless_s=900)
         self.check({}, ["NoLeader"], leaderless_s=60)

@@ -25,7 +25,7 @@ class PageTest(harness.TestCase):
 
     def test_it_shows_the_plant_a_chain_and_a_failover_with_names_as_text(self):
         cluster, browser = self.begin()
-        cluster.put(chain(MARKUP + "!", on=[MARKUP]), wait="running")
+        cluster.put(chain(MARKUP + "!", on=[MARKUP]), wait="running", message=MARKUP)
         cluster.put(chain("tight", deadline_us=500), expect=409)
         browser.open(f"{cluster.urls[0]}/#token={cluster.read_token}")
         browser.wait_text("#verdict", "All is well")
@@ -44,6 +44,7 @@ class PageTest(harness.TestCase):
         hops = cluster.status(MARKUP + "!")["grants"][0]["hops"]
         self.assertEqual(browser.count("#detail rect.chance"), sum(len(hop["runs"]) for hop in hops))
         browser.wait_text("#detail .key", "compute 1 ms")
+        browser.wait_text("#detail dl", "by admin: " + MARKUP)
 
         cluster.call("POST", "/v1/maintenance", {"action": "cordon", "nodes": ["edge-3"]})
         cluster.put(chain("mobile", on=["edge-3", MARKUP]), wait="running")
@@ -109,10 +110,12 @@ class PageTest(harness.TestCase):
         browser.wait_text("#verdict", "does not answer: what you see is")
         self.assertEqual(browser.text("#controllers"), "")
 
-    def test_every_refusal_and_every_row_of_a_long_list_can_be_reached(self):
+    def test_every_controllers_refusals_and_every_row_of_a_long_list_can_be_reached(self):
         cluster, browser = self.begin()
         refused = [{"op": "put", "chain": chain(f"tight-{index}", deadline_us=500)} for index in range(105)]
-        cluster.call("POST", "/v1/changeovers", {"changes": refused})
+        for index in range(3):
+            wait_for(lambda: cluster.request("POST", "/v1/changeovers", {"changes": refused[index::3]}, index,
+                                             {"Idempotency-Key": str(index)}).status == 200, "the refusals")
         whole = [{"op": "put", "chain": spec} for spec in (chain("fine"), chain("culprit", deadline_us=500))]
         cluster.call("POST", "/v1/changeovers", {"changes": whole, "atomic": True}, expect=409)
         browser.open(f"{cluster.urls[0]}/#token={cluster.read_token}")
@@ -122,6 +125,7 @@ class PageTest(harness.TestCase):
         wait_for(lambda: browser.count("#detail .refusal") == 106, "all refusals")
         browser.type("#search input", "tight-104" + ENTER)
         browser.wait_text("#detail", "1 refusaltight-104")
+        self.assertRegex(browser.text("#detail .refusal"), r"^tight-104impossible.*\d\d:\d\d:\d\d, .*asked by admin$")
 
     def test_it_works_by_keyboard_and_touch_while_it_is_redrawn(self):
         cluster, browser = self.begin(traffic=1)

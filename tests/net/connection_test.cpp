@@ -102,6 +102,54 @@ TEST_F(Connections, CarryFramesOverTls) {
   expect_frames_in_order();
 }
 
+TEST_F(Connections, CarryNoFrameOfARevokedKey) {
+  const Credentials listening = controller();
+  const Credentials agent = with_certificate("agent", {.nodes = {"sw"}}, authority_);
+  const std::string key = agent.in_use().back().key_sha256;
+  join(listening, agent);
+  listening.revoke({key});
+  near_.connection->send("too late");
+  run_until([&] { return far_.closed && near_.closed; });
+  EXPECT_THAT(far_.closed, testing::Optional(HasSubstr("revoked")));
+  EXPECT_THAT(far_.frames, testing::IsEmpty());
+  near_ = far_ = {};
+  join(listening, agent);
+  expect_refusal();
+}
+
+TEST_F(Connections, TellAnAgentWhichControllersAreRevoked) {
+  const Credentials honest = controller();
+  const Credentials stolen = with_certificate("stolen", {.controller = true}, authority_);
+  const Credentials agent = with_certificate("agent", {.nodes = {"sw"}}, authority_);
+  agent.revoke({honest.in_use().front().key_sha256});
+  honest.revoke({stolen.in_use().back().key_sha256});
+  join(honest, agent);
+  expect_frames_in_order();
+  EXPECT_EQ(honest.revoked().size(), 1U) << "an agent revokes nothing";
+  near_ = far_ = {};
+  join(stolen, agent);
+  expect_refusal("revoked");
+}
+
+TEST_F(Connections, GoOnWithTheOldFilesUnlessTheNewOnesWouldDo) {
+  const Credentials agent = with_certificate("agent", {.nodes = {"sw"}}, authority_);
+  EXPECT_FALSE(agent.reload());
+  const auto refuses = [&](const char* why) {
+    EXPECT_THAT([&] { agent.reload(); }, testing::ThrowsMessage<InputError>(HasSubstr(why)));
+  };
+  with_certificate("agent", {.nodes = {"sw"}}, make_authority(1));
+  refuses("does not vouch");
+  with_certificate("agent", {.nodes = {"other"}}, authority_);
+  refuses("another process's");
+  write_private(scratch_ / "agent" / kKeyFile, authority_.key);
+  refuses("key.pem");
+  join(controller(), agent);
+  EXPECT_FALSE(far_.connection->identity().speaks_for("other"));
+  fs::remove_all(scratch_ / "agent");
+  with_certificate("agent", {.nodes = {"other", "sw"}}, authority_);
+  EXPECT_TRUE(agent.reload());
+}
+
 TEST_F(Connections, CloseRatherThanWaitForAStalledReader) {
   limits_.queue_bytes = 1 << 20;
   join(with_secret("a"), with_secret("b"));

@@ -1,0 +1,126 @@
+#include "api/outages.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace hollowmere::api {
+namespace {
+
+using ledger::HistoryEntry;
+
+constexpr Micros kCountedWithin = 500 * kMillisecond;  // of a cycle's deadline
+
+void note_cause(Outage& outage, const HistoryEntry& entry) {
+  if (entry.parts.empty()) return;
+  outage.cause = entry.parts.front();
+  outage.condition = entry.condition;
+  outage.mode = entry.mode;
+}
+
+void note_end(Outage& outage, HistoryEntry& entry) {
+  outage.to_us = entry.plant_us;
+  if (entry.kind == HistoryEntry::overtaken) {
+    outage.outcome = entry.spec ? State::admitted : State::retired;
+  } else if (entry.kind == HistoryEntry::revoked) {
+    outage.outcome = State::revoked;
+    outage.why = entry.why.value_or(nullptr);
+  } else {
+    outage.outcome = State::running;
+    outage.went_to = std::move(entry.went_to);
+    if (outage.displaced && entry.until_us >= outage.silent_us) outage.gap_us = entry.until_us - outage.silent_us;
+  }
+}
+
+}  // namespace
+
+void Outages::catch_up(const ledger::Tables& tables) {
+  if (tables.epoch < epoch_) return;
+  if (tables.epoch > epoch_) *this = {};
+  epoch_ = tables.epoch;
+  const auto& entries = tables.history.topics[ledger::History::outages];
+  if (entries.size() == 0) return;
+  // Positions differ from snapshot to snapshot; numbers do not.
+  const auto positions = std::views::iota(entries.begin_position(), entries.end_position());
+  const auto is_taken = [&](std::size_t position) { return entries.label(position).number <= taken_; };
+  const std::uint64_t oldest = entries.label(entries.begin_position()).number;
+  for (; !outages_.empty() && outages_.front().number < oldest; outages_.pop_front()) {
+    const auto last = last_of_.find(outages_.front().spec->id);
+    if (last->second == &outages_.front()) last_of_.erase(last);
+  }
+  for (auto next = std::ranges::partition_point(positions, is_taken); next != positions.end(); ++next) {
+    taken_ = entries.label(*next).number;
+    take(taken_, entries.item(*next));
+  }
+}
+
+void Outages::take(std::uint64_t number, HistoryEntry entry) {
+  if (entry.kind == HistoryEntry::measured) {
+    const auto outage = std::ranges::lower_bound(outages_, entry.revision, {}, &Outage::revision);
+    if (outage == outages_.end() || outage->revision != entry.revision || outage->measured) return;
+    outage->gap_us = entry.gap_us;
+    outage->measured = true;
+    return;
+  }
+  const auto found = last_of_.find(entry.subject());
+  Outage* outage = found == last_of_.end() ? nullptr : found->second;
+  const bool begins = entry.kind == HistoryEntry::displaced || entry.kind == HistoryEntry::moved;
+  if (begins || outage == nullptr || outage->outcome != State::displaced) {
+    if (!entry.spec || entry.kind == HistoryEntry::overtaken) return;
+    outage = &begin(number, entry, outage);
+  }
+  // What first seemed to be a link's silence may have turned out to be its node's.
+  if (!outage->cause || is_silent(entry.condition)) note_cause(*outage, entry);
+  if (entry.kind != HistoryEntry::displaced) note_end(*outage, entry);
+}
+
+Outage& Outages::begin(std::uint64_t number, const HistoryEntry& entry, Outage* last) {
+  Outage& outage = outages_.emplace_back(Outage{
+      .number = number,
+      .stamp = entry.stamp,
+      .revision = entry.revision,
+      .spec = *entry.spec,
+      .displaced = entry.kind == HistoryEntry::displaced || entry.kind == HistoryEntry::revoked,
+      .was_on = entry.was_on,
+      .silent_us = is_silent(entry.condition) ? entry.since_us : entry.plant_us,
+      .from_us = entry.plant_us,
+  });
+  if (last != nullptr && last->is_failure()) outage.previous_us = last->to_us;
+  if (last != nullptr && (outage.displaced || is_silent(entry.condition))) last->next_us = outage.silent_us;
+  last_of_[outage.spec->id] = &outage;
+  return outage;
+}
+
+ledger::NoteGaps Outages::measure(const RecentMisses& misses, Micros offset_us, Micros until_us,
+                                  absl::FunctionRef<bool(const std::string&)> is_counted) const {
+  ledger::NoteGaps note;
+  for (const Outage& outage : outages_) {
+    if (outage.measured || !outage.is_failure() || outage.outcome != State::running || outage.to_us > until_us)
+      continue;
+    const Spec& spec = *outage.spec;
+    const auto missed = misses.missed_around(spec.id, outage.silent_us + offset_us,
+                                             outage.to_us + spec.deadline_us + kCountedWithin + offset_us);
+    // Misses that may be another outage's say nothing of this one.
+    if (!missed || missed->from_us < outage.previous_us + offset_us || missed->to_us > outage.next_us + offset_us)
+      continue;
+    // A new grant cannot have started in no time, so the sink has yet to report.
+    if (missed->cycles == 0 && (outage.gap_us || !is_counted(spec.id))) continue;
+    note.gaps.push_back({spec.id, outage.revision, static_cast<Micros>(missed->cycles) * Cycles(spec).length_us()});
+  }
+  return note;
+}
+
+bool can_name(const Plant& plant, PartIndex part) {
+  return index_of_part(part) < (is_link_part(part) ? plant.links().size() : plant.nodes().size());
+}
+
+void add_course(Object& out, const Outage& outage, const Plant& plant) {
+  const auto known = std::views::filter([&](NodeIndex node) { return can_name(plant, node_part(node)); });
+  for (const auto& [name, nodes] : {std::pair("was_on", &outage.was_on), std::pair("went_to", &outage.went_to)}) {
+    std::string& text = out.key(name);
+    format::write_list(text, *nodes | known,
+                       [&](NodeIndex node) { format::write_string(text, plant.nodes()[node].id); });
+  }
+  out.add("gap_us", outage.gap_us).add("measured", outage.measured);
+}
+
+}  // namespace hollowmere::api

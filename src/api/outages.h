@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "api/json.h"
+#include "api/misses.h"
+#include "ledger/tables.h"
+
+namespace hollowmere::api {
+
+// One time that a chain left its path, joined from the history's entries on its beginning, its end and its gap.
+struct Outage {
+  std::uint64_t number = 0;  // of its first entry
+  Stamp stamp;
+  Revision revision = 0;
+  SpecPtr spec;
+  bool displaced = false;  // otherwise another grant or a fallback carried it
+  State outcome = State::displaced;
+  std::optional<PartIndex> cause;
+  Condition condition = Condition::healthy;  // of the cause
+  Mode mode = Mode::open;
+  RefusalPtr why;  // it was revoked
+  std::vector<NodeIndex> was_on;
+  std::vector<NodeIndex> went_to;
+  // In plant time.
+  Micros silent_us = 0;  // when the part that failed was last heard
+  Micros from_us = 0;
+  Micros to_us = kNever;
+  Micros previous_us = -kNever;  // when the chain's outage before this one ended
+  Micros next_us = kNever;       // when the one after it began
+  std::optional<Micros> gap_us;  // from the silence until the first release on a new grant, unless it is measured
+  bool measured = false;
+
+  // Otherwise it was a planned move.
+  [[nodiscard]] bool is_failure() const { return displaced || is_silent(condition); }
+};
+
+// The outages that the ledger's history still has, oldest first. Not thread-safe.
+class Outages {
+ public:
+  // A view older than the last changes nothing.
+  void catch_up(const ledger::Tables& tables);
+  [[nodiscard]] const std::deque<Outage>& all() const { return outages_; }
+
+  // The gaps that the sinks saw in outages which were over by `until_us`, and that the history lacks. Plant time is
+  // `offset_us` behind the misses' clock.
+  [[nodiscard]] ledger::NoteGaps measure(const RecentMisses& misses, Micros offset_us, Micros until_us,
+                                         absl::FunctionRef<bool(const std::string&)> is_counted) const;
+
+ private:
+  void take(std::uint64_t number, ledger::HistoryEntry entry);
+  Outage& begin(std::uint64_t number, const ledger::HistoryEntry& entry, Outage* last);
+
+  std::uint64_t epoch_ = 0;
+  std::uint64_t taken_ = 0;  // the number of the last entry
+  std::deque<Outage> outages_;
+  absl::flat_hash_map<std::string, Outage*> last_of_;
+};
+
+// "was_on", "went_to", "gap_us" and "measured".
+void add_course(Object& out, const Outage& outage, const Plant& plant);
+// A plant that is older than the entry may lack the part. One that is removed keeps its id.
+bool can_name(const Plant& plant, PartIndex part);
+
+}  // namespace hollowmere::api

@@ -1,0 +1,151 @@
+// `token` and `certificate`.
+
+#include <absl/strings/escaping.h>
+#include <algorithm>
+#include <boost/json/serialize.hpp>
+#include <filesystem>
+
+#include "api/gate.h"
+#include "base/error.h"
+#include "cli/remote.h"
+#include "cli/stamps.h"
+#include "cli/terminal.h"
+#include "format/document.h"
+#include "format/text.h"
+#include "net/certificates.h"
+
+namespace hollowmere::cli {
+namespace {
+
+namespace json = boost::json;
+using client::field_of;
+using client::list_of;
+using client::text_of;
+
+// The operand of an action that needs one.
+std::string operand(const Arguments& arguments, const char* name) {
+  if (!arguments.has(name)) throw InputError(fmt::format("{} needs a {}", arguments.text("ACTION"), name));
+  return arguments.text(name);
+}
+
+void change(client::Client& client, std::string method, std::string target, const json::object& body = {}) {
+  client::body_of(client.call({std::move(method), std::move(target), body.empty() ? "" : json::serialize(body)}));
+}
+
+void list_tokens(client::Client& client, bool as_json) {
+  const json::value reply = client::get(client, "/v1/tokens");
+  if (as_json) return print_json(reply);
+  Table table({"TOKEN", "ROLE", "CREATED", "BY"});
+  for (const json::value& token : list_of(reply, "tokens")) {
+    const json::value& created = field_of(token, "created");
+    table.add(
+        {text_of(token, "name"), text_of(token, "role"), local_time(field_of(created, "at")), author_text(created)});
+  }
+  list_of(reply, "tokens").empty() ? remark("No named tokens.") : table.print();
+}
+
+void create_token(client::Client& client, const Arguments& arguments) {
+  const std::string name = operand(arguments, "NAME");
+  const std::string secret = std::string(api::kTokenPrefix) + absl::BytesToHexString(net::random_bytes(24));
+  change(client, "PUT", "/v1/tokens/" + client::escape(name),
+         {{"role", arguments.text("--role")}, {"sha256", net::sha256_of(secret)}});
+  if (arguments.json()) return print_json({{"name", name}, {"role", arguments.text("--role")}, {"token", secret}});
+  print_line(secret);
+  remark("Only its hash is stored, so it cannot be shown again. Use it with --token-file or HOLLOWMERE_TOKEN.");
+}
+
+int token(const Arguments& arguments) {
+  const std::string action = arguments.text("ACTION");
+  if (action != "create" && action != "list" && action != "revoke")
+    throw InputError("the action is create, list or revoke, not " + format::quote(action));
+  client::Client client(settings_of(arguments));
+  if (action == "list") list_tokens(client, arguments.json());
+  if (action == "create") create_token(client, arguments);
+  if (action == "revoke") {
+    const std::string name = operand(arguments, "NAME");
+    change(client, "DELETE", "/v1/tokens/" + client::escape(name));
+    arguments.json() ? print_json({{"revoked", name}}) : say("Revoked the token {}.", name);
+  }
+  return kOk;
+}
+
+// As many digits of a key's hash as the list shows.
+constexpr std::size_t kShortHash = 16;
+
+void print_certificates(const json::value& reply) {
+  Table table({"CERTIFICATE", "KEY", "ISSUER", "EXPIRES"});
+  const auto key_of = [](const json::value& one) { return text_of(one, "key_sha256").substr(0, kShortHash); };
+  for (const json::value& one : list_of(reply, "certificates"))
+    table.add({text_of(one, "name"), key_of(one), text_of(one, "issuer"), local_time(field_of(one, "expires"))});
+  list_of(reply, "certificates").empty() ? remark("This cluster uses no certificates.") : table.print();
+  if (list_of(reply, "revoked").empty()) return;
+  Table revoked({"REVOKED", "KEY", "AT", "BY"});
+  for (const json::value& one : list_of(reply, "revoked")) {
+    const json::value& stamp = field_of(one, "revoked");
+    revoked.add({text_of(one, "name"), key_of(one), local_time(field_of(stamp, "at")), author_text(stamp)});
+  }
+  print_line("");
+  revoked.print();
+}
+
+// By its file, or by its name or key among those in use.
+net::Certificate find_certificate(client::Client& client, const std::string& given) {
+  if (std::filesystem::is_regular_file(given))
+    return format::naming(given, [&] { return net::describe(net::read_whole(given)); });
+  std::vector<net::Certificate> found;
+  const json::value reply = client::get(client, "/v1/certificates");
+  for (const json::value& one : list_of(reply, "certificates")) {
+    const std::string key = text_of(one, "key_sha256");
+    if (text_of(one, "name") == given || (given.size() >= kShortHash && key.starts_with(given)))
+      found.push_back({text_of(one, "name"), text_of(one, "issuer"), key});
+  }
+  if (found.size() == 1) return found.front();
+  if (!found.empty())
+    throw InputError(format::quote(given) + " is the name of several certificates; give the key of one");
+  throw InputError(format::quote(given) + " is no file, and no certificate that is in use; give its cert.pem");
+}
+
+int certificate(const Arguments& arguments) {
+  const std::string action = arguments.text("ACTION");
+  if (action != "list" && action != "revoke")
+    throw InputError("the action is list or revoke, not " + format::quote(action) + "; `certs` makes and renews them");
+  client::Client client(settings_of(arguments));
+  if (action == "list") {
+    const json::value reply = client::get(client, "/v1/certificates");
+    arguments.json() ? print_json(reply) : print_certificates(reply);
+    return kOk;
+  }
+  const net::Certificate found = find_certificate(client, operand(arguments, "CERTIFICATE"));
+  if (found.name == found.issuer) throw InputError("that is an authority; replace it with `certs --add-authority`");
+  const json::object body{{"name", found.name}, {"key_sha256", found.key_sha256}};
+  change(client, "POST", "/v1/certificates/revoked", body);
+  arguments.json() ? print_json(body)
+                   : say("Revoked {} (key {}). Its connections end within a second.", found.name,
+                         found.key_sha256.substr(0, kShortHash));
+  return kOk;
+}
+
+const Registration kToken({
+    "Controllers",
+    "token",
+    "Create, list or revoke named tokens. A change's author is the name of its token",
+    with_connection({{"ACTION", "create, list or revoke", Option::required},
+                     {"NAME", "Of the person or program that will use it"},
+                     {"--role", "read, write, or admin, which may also manage tokens and certificates",
+                      Option::optional, "write"},
+                     kMessage}),
+    token,
+});
+
+const Registration kCertificate({
+    "Controllers",
+    "certificate",
+    "List the certificates that are in use, or revoke one for good",
+    with_connection({{"ACTION", "list or revoke", Option::required},
+                     {"CERTIFICATE", "Its cert.pem, or its name or key from the list"},
+                     kMessage}),
+    certificate,
+});
+
+}  // namespace
+}  // namespace hollowmere::cli

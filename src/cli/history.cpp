@@ -1,0 +1,199 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/time/clock.h>
+#include <algorithm>
+#include <map>
+#include <span>
+
+#include "base/error.h"
+#include "cli/changeover.h"
+#include "cli/remote.h"
+#include "cli/stamps.h"
+#include "cli/terminal.h"
+#include "format/text.h"
+
+namespace hollowmere::cli {
+namespace {
+
+namespace json = boost::json;
+using client::field_of;
+using client::list_of;
+using client::text_of;
+
+// Of the entries of one changeover or one failure, unless --all is given.
+constexpr std::size_t kShownOfRun = 12;
+constexpr std::size_t kMostEntries = 1'000'000;
+
+// As the API takes it.
+std::string read_time(const Arguments& arguments, const std::string& name) {
+  const std::string text = arguments.text(name);
+  const absl::TimeZone zone = absl::LocalTimeZone();
+  const absl::Time now = absl::Now();
+  const auto query = [&](absl::Time time) {
+    return fmt::format("&{}={}", name.substr(2), absl::FormatTime("%E4Y-%m-%dT%H:%M:%E6SZ", time, absl::UTCTimeZone()));
+  };
+  absl::Duration age;
+  if (std::uint32_t days = 0; text.ends_with('d') && absl::SimpleAtoi(text.substr(0, text.size() - 1), &days))
+    return query(std::max(now - absl::Hours(24) * days, absl::UnixEpoch()));
+  if (absl::ParseDuration(text, &age) && age >= absl::ZeroDuration())
+    return query(std::max(now - age, absl::UnixEpoch()));
+  absl::Time time;
+  for (const char* form : {"%Y-%m-%dT%H:%M:%E*S%Ez", "%Y-%m-%dT%H:%M:%E*S", "%Y-%m-%dT%H:%M", "%Y-%m-%d"}) {
+    if (absl::ParseTime(form, absl::StrReplaceAll(text, {{" ", "T"}}), zone, &time, nullptr)) return query(time);
+  }
+  // A time of day is the last one that has been.
+  for (const int back : {0, 1}) {
+    const std::string day = absl::FormatCivilTime(absl::ToCivilDay(now, zone) - back);
+    for (const char* form : {"%Y-%m-%d %H:%M", "%Y-%m-%d %H:%M:%S"}) {
+      if (absl::ParseTime(form, fmt::format("{} {}", day, text), zone, &time, nullptr) && time <= now)
+        return query(time);
+    }
+  }
+  throw InputError(fmt::format("{} must be an age or a time, such as 12h, 7d, 22:00 or 2027-01-06T22:00, not {}", name,
+                               format::quote(text)));
+}
+
+// Nodes explain the links around them, so beside nodes those are only counted.
+std::string parts_text(const json::value& entry) {
+  const json::array& nodes = list_of(field_of(entry, "parts"), "nodes");
+  const json::array& links = list_of(field_of(entry, "parts"), "links");
+  const auto named = [](const char* noun, const json::array& ids) {
+    return fmt::format("{}{} {}", noun, ids.size() == 1 ? "" : "s", some_of(ids, 4));
+  };
+  if (nodes.empty()) return links.empty() ? "" : named("link", links);
+  return named("node", nodes) + (links.empty() ? "" : ", with " + counted(links.size(), "link"));
+}
+
+std::string error_text(const json::value& entry) {
+  const json::value& error = field_of(entry, "error");
+  return fmt::format("{}: {}", text_of(error, "reason"), text_of(error, "message"));
+}
+
+std::string course_of(const json::value& entry) {
+  const std::string state = text_of(entry, "state");
+  if (state == "revoked") return "revoked (" + error_text(entry) + ")";
+  if (state == "displaced") return "has no place yet";
+  if (state != "running") return state == "retired" ? "retired meanwhile" : "changed meanwhile";
+  const json::array& was_on = list_of(entry, "was_on");
+  const json::array& went_to = list_of(entry, "went_to");
+  std::string text = went_to.empty() ? "runs on" : (was_on == went_to ? "stayed on " : "to ") + some_of(went_to);
+  if (!was_on.empty() && was_on != went_to) text = fmt::format("from {} {}", some_of(was_on), text);
+  if (field_of(entry, "gap_us").is_null()) return text;
+  const double gap_us = client::number_of(entry, "gap_us");
+  if (gap_us == 0) return fmt::format("{}; no gap at {}", text, text_of(entry, "sink"));
+  return fmt::format("{}; gap of {}{} at {}", text, client::flag_of(entry, "measured") ? "" : "about ",
+                     duration_text(gap_us), text_of(entry, "sink"));
+}
+
+std::string outage_text(const json::value& entry) {
+  const std::string part = parts_text(entry);
+  if (part.empty()) return course_of(entry);
+  if (text_of(entry, "kind") != "moved") return fmt::format("lost {}; {}", part, course_of(entry));
+  const std::string condition = text_of(entry, "condition");
+  return fmt::format("{} is {}; {}", part, condition == "healthy" ? text_of(entry, "mode") : condition,
+                     course_of(entry));
+}
+
+std::string detail_of(const json::value& entry) {
+  const json::value& spec = field_of(entry, "spec");
+  if (field_of(entry, "state").is_string()) return outage_text(entry);
+  if (field_of(entry, "error").is_object()) return error_text(entry);
+  if (field_of(entry, "previous").is_object()) return differences(field_of(entry, "previous"), spec);
+  if (!spec.is_object()) return parts_text(entry) + text_of(entry, "name");
+  return fmt::format("{} to {} within {}", text_of(spec, "source"), text_of(spec, "sink"),
+                     duration_text(client::number_of(spec, "deadline_us")));
+}
+
+std::string event_of(const json::value& entry) {
+  const std::string kind = text_of(entry, "kind");
+  if (kind == "verdict") return text_of(entry, "condition");
+  if (kind == "maintenance") return text_of(entry, "mode") == "open" ? "uncordoned" : text_of(entry, "mode");
+  return absl::StrReplaceAll(kind, {{"_", " "}});
+}
+
+// The entries of one changeover, or of one failure.
+bool is_same_run(const json::value& first, const json::value& other) {
+  const auto same = [&](const char* field) { return field_of(first, field) == field_of(other, field); };
+  const auto sort_of = [](const json::value& entry) {
+    return std::tuple(field_of(entry, "chain").is_string(), field_of(entry, "state").is_string(),
+                      text_of(entry, "kind") == "refused");
+  };
+  return same("by") && same("message") && sort_of(first) == sort_of(other) && field_of(first, "chain").is_string() &&
+         (!field_of(first, "state").is_string() ||
+          text_of(first, "at").substr(0, 16) == text_of(other, "at").substr(0, 16));
+}
+
+// Such as "250 displaced, 3 of them revoked; the longest gap was 80 ms".
+std::string summary_of(std::span<const json::value> entries) {
+  std::map<std::string, std::size_t> counts;
+  double longest_us = 0;
+  for (const json::value& entry : entries) {
+    ++counts[text_of(entry, "state") == "revoked" ? "revoked" : text_of(entry, "kind")];
+    longest_us = std::max(longest_us, client::number_of(entry, "gap_us"));
+  }
+  std::vector<std::string> words;
+  words.reserve(counts.size());
+  for (const auto& [kind, count] : counts) words.push_back(fmt::format("{} {}", count, kind));
+  return fmt::format("{}{}", fmt::join(words, ", "),
+                     longest_us > 0 ? "; longest gap " + duration_text(longest_us) : "");
+}
+
+void print_story(const json::array& entries, bool folds) {
+  Table table({"TIME", "BY", "EVENT", "CHAIN", "DETAIL"});
+  bool folded = false;
+  for (std::span<const json::value> rest(entries.data(), entries.size()); !rest.empty();) {
+    const auto is_other = [&](const json::value& entry) { return !is_same_run(rest.front(), entry); };
+    const std::span run(rest.begin(), std::find_if(rest.begin() + 1, rest.end(), is_other));
+    const std::size_t shown = folds && run.size() > kShownOfRun + 1 ? kShownOfRun : run.size();
+    for (const json::value& entry : run.first(shown)) {
+      std::string detail = detail_of(entry);
+      if (field_of(entry, "message").is_string())
+        detail += fmt::format("{}\"{}\"", detail.empty() ? "" : "  ", text_of(entry, "message"));
+      table.add({local_time(field_of(entry, "at"), true), text_of(entry, "by"), event_of(entry),
+                 text_of(entry, "chain"), std::move(detail)});
+    }
+    if (shown < run.size()) {
+      table.add({local_time(field_of(run.back(), "at"), true), text_of(run.back(), "by"), "...",
+                 fmt::format("{} more", run.size() - shown), summary_of(run.subspan(shown))});
+      folded = true;
+    }
+    rest = rest.subspan(run.size());
+  }
+  table.print();
+  if (folded) remark("--all lists every entry, and `history CHAIN` all of one chain.");
+}
+
+int history(const Arguments& arguments) {
+  std::string target = fmt::format("/v1/history?limit={}", kMostEntries);
+  if (arguments.has("CHAIN")) target += "&chain=" + client::escape(arguments.text("CHAIN"));
+  for (const char* name : {"--since", "--until"}) {
+    if (arguments.has(name)) target += read_time(arguments, name);
+  }
+  client::Client client(settings_of(arguments));
+  const json::value story = client::get(client, target);
+  if (arguments.json()) {
+    print_json(story);
+    return kOk;
+  }
+  const json::array& entries = list_of(story, "entries");
+  entries.empty() ? remark("Nothing happened.")
+                  : print_story(entries, !arguments.has("--all") && !arguments.has("CHAIN"));
+  if (const json::value& after = field_of(story, "complete_after"); after.is_string())
+    remark(fmt::format("Some entries from before {} are no longer kept.", local_time(after, true)));
+  return kOk;
+}
+
+const Registration kHistory({
+    "Chains",
+    "history",
+    "Tell who changed what and why, what failed, where each chain went, and what was refused",
+    with_connection({{"CHAIN", "Only this chain's story"},
+                     {"--since",
+                      "An age or a local time, such as 12h, 7d, 22:00 or 2027-01-06T22:00 [default: all that is kept]"},
+                     {"--until", "The same, for the end"},
+                     {"--all", "List every chain of a large changeover or failure", Option::flag}}),
+    history,
+});
+
+}  // namespace
+}  // namespace hollowmere::cli

@@ -1,0 +1,62 @@
+#include "api/gate.h"
+
+#include <fmt/core.h>
+
+#include "rig.h"
+
+namespace hollowmere::api {
+namespace {
+
+class NamedTokens : public testing::Test {
+ protected:
+  void create(ledger::Role role) { service_.lag({.tokens = {{"alice", net::sha256_of("hm_alice"), role}}}); }
+
+  void send(std::string_view call, std::string_view token, const std::string& body = {}) {
+    client_.send(fmt::format("{} HTTP/1.1\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\r\n{}", call, token,
+                             body.size(), body));
+  }
+
+  int status_of(std::string_view call, std::string_view token) {
+    send(call, token);
+    return client_.read_answer().status;
+  }
+
+  ScriptedService service_;
+  Server server_{service_, test_settings()};
+  Client client_{server_};
+};
+
+TEST_F(NamedTokens, WorkAtAControllerThatHasNotYetHeardOfThem) {
+  create(ledger::Role::write);
+  send("PUT /v1/chains/a?message=caf%C3%A9", "hm_alice", spec_text("a"));
+  const ScriptedService::Write taken = service_.take_writes().at(0);
+  EXPECT_EQ(**taken.write.command.author, (Author{"alice", "café"}));
+  taken.admit();
+  EXPECT_EQ(client_.read_answer().status, 200);
+  EXPECT_EQ(status_of("GET /v1/tokens", "hm_alice"), 403);
+  EXPECT_EQ(status_of("GET /v1/ledger", "hm_bob"), 401);
+}
+
+TEST_F(NamedTokens, AreNotCalledWrongByAControllerThatCannotKnow) {
+  create(ledger::Role::read);
+  service_.lose_quorum();
+  EXPECT_EQ(status_of("GET /v1/ledger", "hm_alice"), 503);
+  EXPECT_EQ(status_of("GET /v1/ledger", "mistyped"), 401);
+}
+
+TEST_F(NamedTokens, EndTheirStreamsWhenTheyAreRevoked) {
+  create(ledger::Role::read);
+  send("GET /v1/events", "hm_alice");
+  ASSERT_EQ(client_.read_head().status, 200);
+  Client other(server_);
+  other.request("GET", "/v1/events");
+  ASSERT_EQ(other.read_head().status, 200);
+  service_.lag(ledger::Access{});
+  EXPECT_TRUE(eventually([&] { return client_.read_chunk().empty(); }));
+  EXPECT_EQ(status_of("GET /v1/events", "hm_alice"), 401);
+  service_.publish({make_status("later", 1)});
+  EXPECT_TRUE(eventually([&] { return other.read_chunk().find("later") != std::string::npos; }));
+}
+
+}  // namespace
+}  // namespace hollowmere::api

@@ -1,0 +1,117 @@
+#include "api/outages.h"
+
+#include "ledger/fixture.h"
+
+namespace hollowmere::api {
+namespace {
+
+using namespace hollowmere::testing;
+
+class Joined : public ledger::LedgerTest {
+ protected:
+  Joined() {
+    ledger = ledger::Ledger(ledger::genesis(small_plant(), 1, true));
+    at(0);
+    read(0, 0);
+  }
+
+  void at(Micros plant_us) { ledger.advance(plant_us, 1); }
+
+  void fail_over(NodeIndex from, NodeIndex to, Micros silent_us) {
+    at(silent_us + 20'000);
+    judge(from, Condition::suspect, silent_us);
+    repair("c", {.grants = {grant_on(to)}});
+    at(silent_us + 30'000);
+    start("c");
+    judge(from, Condition::failed, silent_us);
+  }
+
+  void read(Micros now, std::uint64_t missed) {
+    const std::vector<Delivery> reading{{.id = "c", .on_time = 1'000, .lost = missed}};
+    misses_.add(std::exchange(last_, reading), reading, now);
+  }
+
+  // As a controller that has just loaded a snapshot would see them, and as one that has been there all along.
+  std::deque<Outage> outages() {
+    Outages fresh;
+    fresh.catch_up(ledger::decode_tables(ledger::encode_tables(ledger.tables())));
+    kept_.catch_up(ledger.tables());
+    EXPECT_TRUE(std::ranges::equal(fresh.all(), kept_.all(), [](const Outage& a, const Outage& b) {
+      return std::tie(a.number, a.outcome, a.gap_us, a.went_to) == std::tie(b.number, b.outcome, b.gap_us, b.went_to);
+    }));
+    return fresh.all();
+  }
+
+  void measure(bool is_counted = true) {
+    kept_.catch_up(ledger.tables());
+    apply({kept_.measure(misses_, 0, kNever, [&](const std::string&) { return is_counted; })});
+  }
+
+ private:
+  Outages kept_;
+  RecentMisses misses_;
+  std::vector<Delivery> last_;
+};
+
+TEST_F(Joined, AnOutageHasAnEstimatedGapUntilTheSinksIsKnown) {
+  run("c", kEdgeA);
+  fail_over(kEdgeA, kEdgeB, kSecond);
+  measure();
+  Outage outage = outages().at(0);
+  EXPECT_EQ(outage.cause, link_part(link_to(kEdgeA)));
+  EXPECT_EQ(outage.was_on, std::vector{kEdgeA});
+  EXPECT_EQ(outage.went_to, std::vector{kEdgeB});
+  EXPECT_EQ(outage.gap_us, 30'500);
+  EXPECT_FALSE(outage.measured);
+
+  read(4 * kSecond, 7);
+  measure();
+  ASSERT_EQ(outages().size(), 1U);
+  outage = outages().at(0);
+  EXPECT_EQ(outage.gap_us, 7 * outage.spec->period_us);
+  EXPECT_TRUE(outage.measured);
+}
+
+TEST_F(Joined, TwoOutagesBetweenTheSameReadingsAreNotEachGivenAllTheMisses) {
+  run("c", kEdgeA);
+  fail_over(kEdgeA, kEdgeB, kSecond);
+  fail_over(kEdgeB, kEdgeC, 2 * kSecond);
+  read(4 * kSecond, 7);
+  measure();
+  ASSERT_EQ(outages().size(), 2U);
+  for (const Outage& outage : outages())
+    EXPECT_EQ(std::pair(outage.measured, *outage.gap_us), std::pair(false, 30'500L));
+}
+
+TEST_F(Joined, AStandbyLeavesNoGapButOnlyASinkThatCountsCanSaySo) {
+  Spec spec = chain_spec("c");
+  spec.standby = true;
+  apply(request(ledger::Put{.spec = share(spec), .grants = {grant_on(kEdgeA), grant_on(kEdgeB)}}));
+  start("c");
+  at(kSecond);
+  judge(kEdgeA, Condition::suspect, kSecond);
+  read(4 * kSecond, 0);
+  measure(false);
+  EXPECT_EQ(outages().at(0).gap_us, std::nullopt);
+  measure();
+  const Outage outage = outages().at(0);
+  EXPECT_TRUE(outage.is_failure() && !outage.displaced);
+  EXPECT_EQ(outage.went_to, std::vector{kEdgeB});
+  EXPECT_EQ(outage.gap_us, 0);
+}
+
+TEST_F(Joined, AnOutageEndsWithARevocationOrARetire) {
+  run("c", kEdgeA);
+  run("d", kEdgeB);
+  for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge(edge, Condition::failed);
+  EXPECT_EQ(outages().at(1).outcome, State::displaced);
+  repair("c", {.revocation = make_refusal(Reason::no_room, "full")});
+  apply(request(ledger::Retire{"d"}));
+  ASSERT_EQ(outages().size(), 2U);
+  EXPECT_EQ(outages()[0].outcome, State::revoked);
+  EXPECT_EQ(outages()[0].why->message, "full");
+  EXPECT_EQ(outages()[1].outcome, State::retired);
+}
+
+}  // namespace
+}  // namespace hollowmere::api

@@ -1,0 +1,87 @@
+"""Renewing, replacing and revoking certificates while the cluster runs."""
+import datetime
+import signal
+import socket
+import ssl
+
+from harness import run, wait_for
+from machines import Machines
+
+
+class Certificates(Machines):
+    def cli(self, *arguments, **options):
+        return run(*arguments, "--credentials", self.certs / "client", "--endpoints", self.hosts[0], **options)
+
+    def in_use(self, index, field):
+        """By name, apart from the authorities."""
+        return sorted((one["name"], one[field]) for one in self.call(index, "GET", "/v1/certificates")["certificates"]
+                      if one["name"] != one["issuer"])
+
+    def logged(self, name, words):
+        wait_for(lambda: words in (self.folder / f"{name}.log").read_text(), f"{words} in the log of {name}")
+
+    def test_a_warning_comes_in_time_and_the_authority_is_replaced_without_a_restart(self):
+        run("certs", "--dir", self.certs, "--renew", "--days", 5)
+        self.found()
+        everyone = ["agent-cell", "controller-0", "controller-1", "controller-2"]
+        wait_for(lambda: "4 certificates about to expire" in self.cli("status", expect=1).stdout, "the warning")
+        metrics = self.call(0, "GET", "/metrics").decode()
+        self.assertIn('attention_for{subject="certificate",kind="expiring",name="agent-cell"} 1', metrics)
+        expiry = float(metrics.split("\nhollowmere_certificate_expiry_timestamp_seconds ")[1].split()[0])
+        self.assertAlmostEqual(expiry, datetime.datetime.now().timestamp() + 5 * 86400, delta=3600)
+
+        ((_, old), *_) = self.in_use(0, "issuer")
+        run("certs", "--dir", self.certs, "--add-authority")
+        self.assertIn("first --renew", run("certs", "--dir", self.certs, "--drop-old-authority", expect=2).stderr)
+        self.controllers[0].send_signal(signal.SIGHUP)
+        for name in (0, 1, 2, "all"):
+            self.logged(name, "credentials_reloaded")
+        run("certs", "--dir", self.certs, "--renew")
+        for index in range(3):
+            wait_for(lambda: [name for name, issuer in self.in_use(index, "issuer") if issuer != old] == everyone
+                     == [name for name, _ in self.in_use(index, "issuer")], "only new certificates")
+        self.assertNotIn("certificate", self.cli("status", expect=None).stdout)
+        run("certs", "--dir", self.certs, "--drop-old-authority")
+        wait_for(lambda: old not in self.cli("certificate", "list").stdout, "the old authority to go")
+        self.assertEqual(self.admit("second", 1)["state"], "running")
+        self.assertEqual([child.poll() for child in self.controllers.values()], [None] * 3)
+
+        with ssl.create_default_context(cafile=self.certs / "client/ca.pem").wrap_socket(
+                socket.socket(), server_hostname=self.hosts[0]) as connection:
+            connection.connect((self.hosts[0], 7401))
+            shown = connection.getpeercert()
+        span_s = ssl.cert_time_to_seconds(shown["notAfter"]) - ssl.cert_time_to_seconds(shown["notBefore"])
+        self.assertLess(span_s, 825 * 86400, "Safari's limit")
+
+    def test_a_revoked_agent_or_controller_is_cut_off_until_it_has_a_new_certificate(self):
+        self.found()
+
+        def names(index):
+            return [name for name, _ in self.in_use(index, "issuer")]
+        wait_for(lambda: len(names(0)) == 4, "every connection")
+        self.cli("certificate", "revoke", "agent-cell", "-m", "stolen")
+        self.cli("certificate", "revoke", self.certs / "controller-2/cert.pem")
+        for index in (0, 1):
+            wait_for(lambda: names(index) == ["controller-0", "controller-1"], "the connections to end")
+        self.logged(0, "its certificate is revoked")
+        wait_for(lambda: self.request(2, "GET", "/v1/ledger")[0] == 503, "the controller to be left out")
+        self.assertRegex(self.cli("certificate", "list").stdout, r'agent-cell .*admin: "stolen"')
+        self.assertRegex(self.cli("history").stdout, r"certificate revoked +controller-2")
+        self.assertIn("no certificate that is in use", self.cli("certificate", "revoke", "agent-x", expect=2).stderr)
+
+        run("certs", "--dir", self.certs, "--renew")
+        self.assertEqual(self.admit("second", 2)["state"], "running")
+
+    def test_files_that_are_no_good_are_not_taken(self):
+        self.found()
+        own = self.certs / "controller-0"
+        (own / "cert.pem").write_text((self.certs / "controller-1/cert.pem").read_text())
+        self.logged(0, "credentials_not_reloaded")
+        self.assertEqual(self.admit("second")["state"], "running")
+        (self.certs / "client/token").write_text("a-new-token-of-some-length\n")
+        (own / "token").write_text("a-new-token-of-some-length\n")
+        self.assertEqual(self.held(0), ["first", "second"])
+        self.assertIn("earlier run", run("certs", "--dir", self.folder / "typo", "--renew", expect=2).stderr)
+        self.assertFalse((self.folder / "typo").exists())
+        self.assertIn("Safari", run("certs", "--dir", self.certs, "--renew", "--days", 1825).stderr)
+        self.assertEqual([path for path in self.certs.rglob("*") if path.stat().st_mode & 0o077], [])
