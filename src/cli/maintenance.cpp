@@ -99,9 +99,10 @@ int drain(const Arguments& arguments) {
 }
 
 const Registration kCordon({"Plant", "cordon", "Make no new grants on nodes or links; their chains stay",
-                            naming_parts(), [](const Arguments& arguments) { return set_mode(arguments, "cordon"); }});
+                            naming_parts({kMessage}),
+                            [](const Arguments& arguments) { return set_mode(arguments, "cordon"); }});
 
-const Registration kUncordon({"Plant", "uncordon", "Open nodes or links to new grants again", naming_parts(),
+const Registration kUncordon({"Plant", "uncordon", "Open nodes or links to new grants again", naming_parts({kMessage}),
                               [](const Arguments& arguments) { return set_mode(arguments, "uncordon"); }});
 
 const Registration kDrain({
@@ -109,6 +110,7 @@ const Registration kDrain({
     "drain",
     "Cordon nodes or links, and move their chains away with no lost cycle; it never revokes",
     naming_parts({{"--dry-run", "Only say which chains would be stuck", Option::flag},
+                  kMessage,
                   {"--no-wait", "Return as soon as it has begun", Option::flag},
                   {"--timeout", "How long to wait; the drain goes on afterwards", Option::optional, "10m"}}),
     drain,
