@@ -1,6 +1,7 @@
 #include "carrier/inbox.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/codec.h"
 
@@ -25,7 +26,7 @@ std::optional<Message> Inbox::add(const Flow& flow, const ParcelHead& head, std:
   const auto overlaps = [&](const auto& part) { return from < part.second && part.first < to; };
   if (entry.payload.size() != head.size || (!is_new && bytes.empty()) || std::ranges::any_of(entry.filled, overlaps))
     throw DecodeError("a parcel does not fit the others of its message");
-  std::ranges::copy(std::as_bytes(std::span(bytes)), entry.payload.bytes().subspan(from).begin());
+  if (!bytes.empty()) std::memcpy(entry.payload.data() + from, bytes.data(), bytes.size());
   if (!entry.filled.empty() && entry.filled.back().second == from) {
     entry.filled.back().second = to;
   } else {

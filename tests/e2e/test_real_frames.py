@@ -110,13 +110,15 @@ class RealFrames(harness.TestCase):
 
     def test_a_fallback_takes_over_without_a_controller(self):
         self.put(chain(protection="edge"))
-        [node] = harness.edge_nodes(self.settled(lambda status: not status.get("protection_missing")))
+        status = self.settled(lambda status: not status.get("protection_missing"))
+        [node] = harness.edge_nodes(status)
         self.wait_for_results()
         for process in [*self.cluster.manifest["controllers"], self.cluster.agent(node)]:
             os.kill(process["pid"], signal.SIGSTOP)
             self.addCleanup(os.kill, process["pid"], signal.SIGCONT)
         # More than can have been past the node.
         self.wait_for_results(30)
+        print(f"its status allows a gap of {status['gap_us'] // PERIOD_US} periods")
         self.check_sink()
 
     def test_the_sink_hears_why_while_a_dead_stage_is_replaced(self):
