@@ -103,12 +103,28 @@ std::uint32_t ChainStore::make_live(Tables& tables, const Name& name) {
 
 std::vector<ChainPtr> ChainStore::on_links(const Tables& tables, const std::vector<bool>& marked) const {
   std::vector<ChainPtr> found;
-  for (std::size_t position = 0; position < links_.size(); ++position) {
-    if (std::ranges::any_of(links_[position], [&](LinkIndex link) { return marked[link]; })) {
+  const auto look_at = [&](std::size_t position) {
+    if (std::ranges::any_of(links_[position], [&](LinkIndex link) { return marked[link]; }))
       found.push_back(tables.chains[position]);
-    }
+  };
+  if (by_link_.empty()) {
+    for (std::size_t position = 0; position < links_.size(); ++position) look_at(position);
+    return found;
   }
+  absl::flat_hash_set<std::uint32_t> positions;
+  for (LinkIndex link = 0; link < marked.size(); ++link) {
+    if (marked[link]) positions.insert(by_link_.at(link).begin(), by_link_.at(link).end());
+  }
+  std::ranges::for_each(positions, look_at);
   return found;
+}
+
+void ChainStore::index_by_link(const Plant& plant) {
+  if (!by_link_.empty()) return;
+  by_link_.resize(plant.links().size());
+  for (std::size_t position = 0; position < links_.size(); ++position) {
+    for (const LinkIndex link : links_[position]) by_link_[link].insert(position);
+  }
 }
 
 void ChainStore::note_links(const Plant& plant, std::size_t position, const Chain& chain) {
@@ -124,6 +140,8 @@ void ChainStore::note_links(const Plant& plant, std::size_t position, const Chai
   if (chain.duty && std::ranges::none_of(chain.grants, serves_duty)) {
     for (const Plant::Port& port : plant.ports(chain.duty->sink)) links.push_back(port.link);
   }
+  if (by_link_.empty()) return;
+  for (const LinkIndex link : links) by_link_.at(link).insert(position);
 }
 
 void ChainStore::forget_oldest(Tables& tables) {

@@ -25,6 +25,8 @@ class ChainStore {
   void store(Tables& tables, const ChainPtr& chain);
   // The chains with a grant on any marked link, in no order.
   [[nodiscard]] std::vector<ChainPtr> on_links(const Tables& tables, const std::vector<bool>& marked) const;
+  // Makes that quick from now on, at a cost to every change. It pays where failures are many and changes few.
+  void index_by_link(const Plant& plant);
 
  private:
   // A live chain's id is kept only in its status, so that the index is small enough to stay in the cache.
@@ -63,6 +65,8 @@ class ChainStore {
   std::vector<std::uint32_t> gaps_;
   // Beside tables.chains, one cache line each: a failure scans this instead of following every chain's pointers.
   std::vector<absl::InlinedVector<LinkIndex, 14>> links_;
+  // Empty, or for each link every position that it has ever been noted for.
+  std::vector<absl::flat_hash_set<std::uint32_t>> by_link_;
 };
 
 }  // namespace hollowmere::ledger

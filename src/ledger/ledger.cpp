@@ -71,6 +71,7 @@ void Ledger::rewind(const Tables& earlier, std::span<const Change> changes, std:
     store_.store(tables_, before);
   }
   resettled_.clear();
+  store_.index_by_link(plant());  // for the next rehearsal
 }
 
 // Some of the chains that are due, and says how many.

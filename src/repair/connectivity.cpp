@@ -1,5 +1,6 @@
 #include "repair/connectivity.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 #include <algorithm>
 
@@ -7,8 +8,41 @@
 
 namespace hollowmere::repair {
 
+Connectivity::Connectivity(ledger::View view, bool last_resort) : view_(std::move(view)), last_resort_(last_resort) {}
+
+// Walks the source's island outwards, until it has met the sink and a node for each stage. All such walks together
+// stop at a part of what the survey costs.
+bool Connectivity::has_way_nearby(const Spec& spec) const {
+  const Plant& plant = *view_->plant;
+  const std::size_t allowance = plant.nodes().size() / 8;
+  const auto leads_on = [&](const Plant::Port& port) {
+    return plant.nodes()[port.to].kind != NodeKind::device && is_open(port);
+  };
+  const auto first = std::ranges::find_if(plant.ports(spec.source), leads_on);
+  if (looked_at_ >= allowance || first == plant.ports(spec.source).end() || !is_open(node_part(spec.source)))
+    return false;
+  std::vector<const Stage*> homeless;
+  for (const Stage& stage : spec.stages) homeless.push_back(&stage);
+  bool has_sink = false;
+  std::vector<NodeIndex> reached{first->to};
+  absl::flat_hash_set<NodeIndex> seen{first->to};
+  for (std::size_t next = 0; next < reached.size() && looked_at_++ < allowance; ++next) {
+    const NodeIndex node = reached[next];
+    std::erase_if(homeless, [&](const Stage* stage) {
+      return plant.nodes()[node].kind == NodeKind::edge && analysis::has_labels(plant.nodes()[node], *stage) &&
+             analysis::allows(*stage, node);
+    });
+    for (const Plant::Port& port : plant.ports(node)) {
+      has_sink |= port.to == spec.sink && is_open(port);
+      if (leads_on(port) && seen.insert(port.to).second) reached.push_back(port.to);
+    }
+    if (has_sink && homeless.empty()) return true;
+  }
+  return false;
+}
+
 // An edge node joins the islands on its links too, since a stage may receive on one link and send on another.
-Connectivity::Connectivity(ledger::View view, bool last_resort) : view_(std::move(view)), last_resort_(last_resort) {
+void Connectivity::survey() const {
   const Plant& plant = *view_->plant;
   island_of_.assign(plant.nodes().size(), kNone);
   const auto is_new = [&](NodeIndex node) {
@@ -42,6 +76,8 @@ bool Connectivity::is_open(const Plant::Port& port) const {
 }
 
 std::optional<std::string> Connectivity::why_cut_off(const Spec& spec) const {
+  if (has_way_nearby(spec)) return std::nullopt;
+  std::call_once(surveyed_, [this] { survey(); });
   const Plant& plant = *view_->plant;
   const auto can_run_in = [&](std::uint32_t island, const Stage& stage) {
     const auto may_run = [&](NodeIndex node) {

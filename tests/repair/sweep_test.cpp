@@ -7,6 +7,7 @@
 
 #include "admission/plan_put.h"
 #include "analysis/survival.h"
+#include "repair/connectivity.h"
 #include "repair/rehearsal.h"
 #include "repair/what_if.h"
 #include "workload/generate.h"
@@ -79,6 +80,23 @@ TEST(Sweep, SaysOfEachPartWhatAFreshRehearsalDoes) {
     }
     EXPECT_GT(avoidable_losses, 0U);
   }
+}
+
+TEST(Connectivity, SaysTheSameFromNearbyAsFromTheWholePlant) {
+  const workload::Workload made = workload::generate({.topology = "ring", .chains = 300, .seconds = 0});
+  const auto tables = std::make_shared<ledger::Tables>(ledger::genesis(made.plant, 1, true));
+  for (PartIndex part = 0; part < made.plant->part_bound(); part += 23) tables->set_health(part, {Condition::failed});
+  // One that has been asked often has no allowance left for looking nearby.
+  const Connectivity surveyed(tables, false);
+  for (const Event& event : made.scenario) std::ignore = surveyed.why_cut_off(*event.chain);
+  std::size_t cut_off = 0;
+  for (const Event& event : made.scenario) {
+    const std::optional<std::string> why = Connectivity(tables, false).why_cut_off(*event.chain);
+    EXPECT_EQ(why, surveyed.why_cut_off(*event.chain));
+    cut_off += why ? 1 : 0;
+  }
+  EXPECT_GT(cut_off, 0U);
+  EXPECT_LT(cut_off, made.scenario.size());
 }
 
 TEST(Sweep, StopsWhenNobodyWantsItsResult) {
