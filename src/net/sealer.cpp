@@ -58,36 +58,38 @@ class Cipher {
     const Owned<EVP_KDF_CTX, EVP_KDF_CTX_free> hkdf(EVP_KDF_CTX_new(kind.get()));
     std::array<unsigned char, kKeyBytes + kNameBytes> derived{};
     CHECK(hkdf && EVP_KDF_derive(hkdf.get(), derived.data(), derived.size(), parameters.data()) == 1);
-    CHECK(EVP_CipherInit_ex2(context_.get(), EVP_aes_128_gcm(), derived.data(), nullptr, encrypts, nullptr) == 1);
+    CHECK(EVP_CipherInit_ex2(context_.get(), EVP_aes_128_ocb(), derived.data(), nullptr, encrypts, nullptr) == 1);
     name_ = boost::endian::load_little_u64(&derived[kKeyBytes]);
   }
 
   [[nodiscard]] std::uint64_t name() const { return name_; }
 
-  // The head's last 12 bytes are the nonce. They include the number, and the rest of the head chose the key.
-  void begin(std::span<char> packet) {
-    CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, bytes_of(packet.subspan(4)), -1, nullptr) == 1);
+  void seal(std::span<const std::string_view> parts, std::span<char> packet) {
+    std::array tag = tag_in(packet);
+    CHECK(run(parts, packet, nullptr) && EVP_CIPHER_CTX_get_params(context_.get(), tag.data()) == 1);
   }
-  void add(std::string_view in, std::span<char> out) {
-    int size = 0;
-    CHECK(EVP_CipherUpdate(context_.get(), bytes_of(out), &size, reinterpret_cast<const unsigned char*>(in.data()),
-                           static_cast<int>(in.size())) == 1);
-  }
-  void write_tag(std::span<char> tag) {
-    CHECK(finish() && EVP_CIPHER_CTX_get_params(context_.get(), as_parameters(tag).data()) == 1);
-  }
-  [[nodiscard]] bool has_tag(std::span<char> tag) {
-    CHECK(EVP_CIPHER_CTX_set_params(context_.get(), as_parameters(tag).data()) == 1);
-    return finish();
+  [[nodiscard]] bool open(std::span<char> packet) {
+    const std::string_view body(&packet[kSealHeadBytes], packet.size() - kSealBytes);
+    return run({&body, 1}, packet, tag_in(packet).data());
   }
 
  private:
-  static std::array<OSSL_PARAM, 2> as_parameters(std::span<char> tag) {
-    return {{OSSL_PARAM_octet_string(OSSL_CIPHER_PARAM_AEAD_TAG, tag.data(), kTagBytes), OSSL_PARAM_END}};
+  static std::array<OSSL_PARAM, 2> tag_in(std::span<char> packet) {
+    return {{OSSL_PARAM_octet_string(OSSL_CIPHER_PARAM_AEAD_TAG, packet.last(kTagBytes).data(), kTagBytes),
+             OSSL_PARAM_END}};
   }
-  bool finish() {
-    int size = 0;
-    return EVP_CipherFinal_ex(context_.get(), nullptr, &size) == 1;
+
+  // The head's last 12 bytes are the nonce. They include the number, and the rest of the head chose the key.
+  bool run(std::span<const std::string_view> parts, std::span<char> packet, const OSSL_PARAM* expected_tag) {
+    CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, bytes_of(packet.subspan(4)), -1, expected_tag) == 1);
+    unsigned char* out = bytes_of(packet.subspan(kSealHeadBytes));
+    int written = 0;
+    for (const std::string_view part : parts) {
+      CHECK(EVP_CipherUpdate(context_.get(), out, &written, reinterpret_cast<const unsigned char*>(part.data()),
+                             static_cast<int>(part.size())) == 1);
+      out += written;
+    }
+    return EVP_CipherFinal_ex(context_.get(), out, &written) == 1;
   }
 
   Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_{EVP_CIPHER_CTX_new()};
@@ -176,13 +178,7 @@ std::size_t Sealer::seal(Peer& to, std::span<const std::string_view> parts, std:
   ++sealed_;
   boost::endian::store_little_u64(bytes_of(packet), to.out.name());
   boost::endian::store_little_u64(bytes_of(packet.subspan(kNameBytes)), ++to.sent);
-  to.out.begin(packet);
-  std::span<char> rest = packet.subspan(kSealHeadBytes);
-  for (const std::string_view part : parts) {
-    to.out.add(part, rest);
-    rest = rest.subspan(part.size());
-  }
-  to.out.write_tag(rest);
+  to.out.seal(parts, packet.first(size));
   return size;
 }
 
@@ -192,13 +188,9 @@ std::optional<Sealer::Opened> Sealer::open(std::span<char> packet) {
   if (known == by_key_name_.end()) return std::nullopt;
   Peer& from = *known->second;
   const std::uint64_t number = boost::endian::load_little_u64(bytes_of(packet.subspan(kNameBytes)));
-  if (!from.taken.is_new(number)) return std::nullopt;
-  const std::span<char> bytes = packet.subspan(kSealHeadBytes, packet.size() - kSealBytes);
-  from.in.begin(packet);
-  from.in.add({bytes.data(), bytes.size()}, bytes);
-  if (!from.in.has_tag(packet.last(kTagBytes))) return std::nullopt;
+  if (!from.taken.is_new(number) || !from.in.open(packet)) return std::nullopt;
   from.taken.take(number);
-  return Opened{from.contact, bytes};
+  return Opened{from.contact, packet.subspan(kSealHeadBytes, packet.size() - kSealBytes)};
 }
 
 }  // namespace hollowmere::net

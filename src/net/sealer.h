@@ -1,6 +1,6 @@
 #pragma once
 
-// Datagrams between agents are encrypted and authenticated with AES-128-GCM. Each run of an agent makes an X25519 key
+// Datagrams between agents are encrypted and authenticated with AES-128-OCB. Each run of an agent makes an X25519 key
 // pair, and two neighbours derive their keys from one's private half and the other's Contact. So no third process has
 // those keys, and a restart of either end replaces them.
 //

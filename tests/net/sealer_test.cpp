@@ -59,15 +59,25 @@ TEST_F(Sealing, ADatagramMayBeSealedWhereItLies) {
   EXPECT_EQ(b.open(packet), "127.0.0.1:1 strip");
 }
 
+TEST_F(Sealing, PartsOfAnyLengthArriveAsOne) {
+  const std::string text = "The cipher works on blocks of sixteen bytes, and a part may end inside one.";
+  for (std::size_t length = 0; length <= text.size(); ++length) {
+    for (std::size_t head = 0; head <= length; ++head) {
+      ASSERT_EQ(b.open(a.seal(b.contact, text.substr(0, head), text.substr(head, length - head))),
+                "127.0.0.1:1 " + text.substr(0, length));
+    }
+  }
+}
+
 TEST_F(Sealing, ADamagedDatagramIsRefusedAndSpoilsNothing) {
-  const std::string packet = a.seal(b.contact, "strip");
+  const std::string packet = a.seal(b.contact, "more than one block of strip");
   for (std::size_t at = 0; at < packet.size(); ++at) {
     std::string damaged = packet;
     damaged[at] ^= 0x40;
     EXPECT_EQ(b.open(damaged), "refused") << at;
     EXPECT_EQ(b.open(packet.substr(0, at)), "refused") << at;
   }
-  EXPECT_EQ(b.open(packet), "127.0.0.1:1 strip");
+  EXPECT_EQ(b.open(packet), "127.0.0.1:1 more than one block of strip");
 }
 
 TEST_F(Sealing, AContactIsOfNoUseWithoutItsPrivateKey) {
