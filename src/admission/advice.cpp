@@ -70,6 +70,7 @@ void advise(planner::Planner& planner, const Holders& holders, Request& request,
     const ChainPtr& present = request.present[index];
     refusal.interrupt_helps = tries && steps.size() == 1 && !request.decide.changeover && !put->interrupt && present &&
                               !present->grants.empty() && fits_without_itself(planner, *put->spec, *present);
+    if (request.decide.at) refusal.message += "; a timed change must fit beside all that runs until then";
     if (refusal.make_room_helps) refusal.message += "; it would fit with make_room";
     if (refusal.interrupt_helps) refusal.message += "; it would fit with interrupt, at the cost of a gap";
     put->refusal = std::make_shared<const Refusal>(std::move(refusal));

@@ -147,13 +147,22 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
   };
   request.present.clear();
   request.mismatches.clear();
+  request.closed.clear();
   absl::flat_hash_set<std::string_view> retired;
   for (ledger::Step& step : decide.steps) {
     request.present.push_back(retired.contains(ledger::id_of(step)) ? nullptr : ledger.find(ledger::id_of(step)));
-    if (request.dry_run) request.mismatches.push_back(ledger.mismatch(step));
+    if (request.dry_run) {
+      const RefusalPtr mismatch = ledger.mismatch(step);
+      request.mismatches.push_back(mismatch ? mismatch : ledger.untimely(decide, request.mismatches.size()));
+    }
     ledger::Put* put = std::get_if<ledger::Put>(&step);
     if (put == nullptr && decide.changeover) retired.insert(ledger::id_of(step));
     if (put == nullptr) continue;
+    if (const ChainPtr& chain = request.present.back(); chain && tables.closed_parts > 0) {
+      for (const Holding& holding : chain->grants) {
+        if (!takes(holding.grant)) request.closed.insert(holding.id);
+      }
+    }
     put->refusal.reset();
     if (!std::exchange(put->keeps, {}).empty() || !std::ranges::all_of(put->grants, is_open)) put->grants.clear();
     if (!std::ranges::all_of(put->suggested.value, takes)) put->suggested.value.clear();
@@ -176,10 +185,13 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
     ledger::Put* put = std::get_if<ledger::Put>(&steps[index]);
     if (put == nullptr) continue;
     if (request.unchanged[index]) put->grants.clear();
-    if (request.unchanged[index] || attempt.edit(*put, request.present[index])) continue;
+    const ChainPtr& present = request.present[index];
+    if (request.unchanged[index] || (!request.decide.at && attempt.edit(*put, present))) continue;
     if (!std::exchange(put->keeps, {}).empty()) put->grants.clear();
     const Grants suggested = std::exchange(put->suggested.value, {});
     if (put->grants.empty()) put->grants = accept_suggested(*request.plant, *put->spec, suggested);
+    if (put->grants.empty() && present && (request.decide.at || present->timed))
+      put->grants = copy_own_grants(*request.plant, *put->spec, *present, request.closed);
     puts.push_back(put);
   }
   const bool placed = puts.size() == 1 ? attempt.place(*puts.front()) : attempt.place_together(puts);

@@ -2,6 +2,7 @@
 
 // The planning of one request, for the cluster and for `schedule` alike. It reads no clock and keeps no state.
 
+#include <absl/container/flat_hash_set.h>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -31,9 +32,10 @@ struct Request {
   std::vector<ChainPtr> present;   // for each step: its chain's status; null if unknown, or retired by an earlier step
   std::vector<bool> unchanged;     // as Ledger::unchanged
   std::vector<GrantPtr> reusable;  // as Ledger::reusable
-  std::vector<RefusalPtr> mismatches;  // as Ledger::mismatch; only in a dry run
-  ledger::NominationPtr nomination;    // one of those for its ids, or null
-  std::vector<GrantPtr> nominated;     // for its ids; the planner has them booked, as holds
+  std::vector<RefusalPtr> mismatches;   // as Ledger::mismatch and Ledger::untimely; only in a dry run
+  absl::flat_hash_set<GrantId> closed;  // those grants of `present` whose paths take no new ones
+  ledger::NominationPtr nomination;     // one of those for its ids, or null
+  std::vector<GrantPtr> nominated;      // for its ids; the planner has them booked, as holds
 
   [[nodiscard]] bool is_all_or_none() const { return !dry_run || decide.changeover; }
 };

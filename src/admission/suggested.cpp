@@ -53,4 +53,20 @@ std::vector<GrantPtr> accept_suggested(const Plant& plant, const Spec& spec, con
   return spec.protection == Protection::none ? grants : if_protected(plant, spec, grants);
 }
 
+std::vector<GrantPtr> copy_own_grants(const Plant& plant, const Spec& spec, const Chain& chain,
+                                      const absl::flat_hash_set<GrantId>& closed) {
+  for (const Revision generation : {chain.timed ? chain.next().generation : 0, chain.generation}) {
+    std::vector<GrantPtr> copies;
+    for (const Holding& holding : chain.grants) {
+      if (holding.generation != generation || holding.phase == Phase::draining || closed.contains(holding.id)) continue;
+      Grant copy = *holding.grant;
+      if (analysis::proof_fault(plant, spec, copy)) break;
+      bind_to_chain(copy, spec);
+      copies.push_back(std::make_shared<const Grant>(std::move(copy)));
+    }
+    if (std::vector<GrantPtr> grants = accept_suggested(plant, spec, copies); !grants.empty()) return grants;
+  }
+  return {};
+}
+
 }  // namespace hollowmere::admission

@@ -1,13 +1,19 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <vector>
 
-#include "model/grant.h"
+#include "model/chain.h"
 
 namespace hollowmere::admission {
 
 // The grants and fallbacks that a client sent with a spec, ready to be booked, if they are all that the spec asks for.
 // Otherwise none. Nothing that the client says of them is trusted.
 std::vector<GrantPtr> accept_suggested(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants);
+
+// A timed change has grants of its own even where the chain's would do. Copies of those share every slot, so they need
+// no room. Empty unless its upcoming or its present grants, without the closed ones, prove the spec.
+std::vector<GrantPtr> copy_own_grants(const Plant& plant, const Spec& spec, const Chain& chain,
+                                      const absl::flat_hash_set<GrantId>& closed);
 
 }  // namespace hollowmere::admission

@@ -15,7 +15,8 @@ void check(const protocol::Install& message) {
   const Grant& grant = *holding.grant;
   std::size_t stages = 0;
   bool good = grant.rate.is_valid_for(grant.period_us) && message.path.size() == grant.hops.size() + 1 &&
-              is_instant(message.at_us) && is_instant(holding.start_us) && holding.phase <= Phase::draining;
+              is_instant(message.at_us) && is_instant(holding.start_us) && is_instant(holding.from_us) &&
+              holding.phase <= Phase::draining;
   for (const Hop& hop : grant.hops) {
     stages += is_link_resource(hop.resource) ? 0 : 1;
     good &= std::ranges::all_of(hop.runs, [](const Run& run) { return run.count > 0 && run.amount > 0; });
@@ -32,7 +33,7 @@ Micros GrantTable::Entry::loaded_local(std::uint32_t place) const {
 }
 
 Micros GrantTable::Entry::release_from(Micros time) const {
-  return protocol::first_release(*holding.grant, std::max(time, at_us));
+  return protocol::first_release(*holding.grant, std::max({time, at_us, holding.from_us}));
 }
 
 void GrantTable::set_nodes(const protocol::Slice& slice) {
@@ -122,7 +123,8 @@ const GrantTable::Entry* GrantTable::update(const protocol::Update& update, cons
 void GrantTable::follow_phase(const Entry& entry, const Moment& now) {
   if (!is_source(entry)) return;
   const Holding& holding = entry.holding;
-  dataplane_.stop(holding.id, holding.phase == Phase::draining ? holding.stop_us : kNever);
+  const Micros until_us = holding.until_us != 0 ? holding.until_us : kNever;
+  dataplane_.stop(holding.id, holding.phase == Phase::draining ? std::min(holding.stop_us, until_us) : until_us);
   if (holding.phase != Phase::installing) {
     dataplane_.start(holding.id, entry.release_from(std::max(now.plant + 1, holding.start_us)));
   } else if (entry.rescue) {

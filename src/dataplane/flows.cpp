@@ -32,7 +32,8 @@ void Flow::restart(Micros now_plant) {
   kept.clear();
   for (Step& step : steps) step.served = {};
   defect = Flow{}.defect;
-  if (next_release_us != kNever) next_release_us = protocol::first_release(grant(), now_plant);
+  if (next_release_us != kNever)
+    next_release_us = protocol::first_release(grant(), std::max(now_plant, holding.from_us));
 }
 
 void Flows::install(const protocol::Install& message, Micros loaded_local, const Moment& now) {

@@ -143,7 +143,7 @@ void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime no
   // future.
   const Cycles cycles(*holding->spec);
   Micros& first_us = started.first_release_us;
-  const Micros latest_us = micros(now) + cycles.length_us();
+  const Micros latest_us = std::max(micros(now), holding->from_us) + cycles.length_us();
   if (first_us - latest_us > micros(timers::kOverdueAfter))
     first_us = cycles.first_release(cycles.phase_of(first_us), latest_us);
   log_.propose({ledger::Started{std::move(started.chain), started.grant, started.first_release_us}}, {});

@@ -128,7 +128,7 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
   for (const Holding& holding : after.grants) {
     const auto was = std::ranges::find(before->grants, holding.id, &Holding::id);
     if (was == before->grants.end()) continue;
-    if (was->spec != holding.spec) install(holding);
+    if (was->spec != holding.spec || was->until_us != holding.until_us) install(holding);
     if (was->phase == holding.phase) continue;
     const auto update = [&] { return protocol::Update{holding.id, holding.phase, holding.start_us, holding.stop_us}; };
     tell_hosts(std::array{holding.spec->source, holding.spec->sink}, update, hold, now);

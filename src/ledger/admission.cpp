@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ledger/ledger.h"
+#include "ledger/timed.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -17,11 +18,17 @@ bool has_unseen_grant(const Chain& chain, GrantId seen_below) {
   return std::ranges::any_of(chain.grants, [&](const Holding& holding) { return holding.id >= seen_below; });
 }
 
+// A timed change outlasts other puts, unless they do at once what it was going to do.
+void drop_if_overtaken(Chain& chain, const Spec& spec) {
+  if (chain.is_waiting() || (chain.timed && chain.next().spec && **chain.next().spec == spec)) drop_timed(chain);
+}
+
 }  // namespace
 
 std::vector<GrantId> present_grants(const Chain& chain) {
   std::vector<GrantId> ids;
   if (chain.state != State::admitted && chain.state != State::running) return ids;
+  if (chain.is_waiting()) return ids;
   for (const Holding& holding : chain.grants) {
     if (holding.generation == chain.generation && holding.phase != Phase::draining) ids.push_back(holding.id);
   }
@@ -31,11 +38,16 @@ std::vector<GrantId> present_grants(const Chain& chain) {
 RefusalPtr Ledger::mismatch(const Step& step) const {
   const std::optional<Revision> wanted = std::visit([](const auto& change) { return change.if_match; }, step);
   const bool retires = std::holds_alternative<Retire>(step);
-  if (!wanted && !retires) return nullptr;
+  const auto& spec = std::visit([](const auto& change) -> auto& { return change.if_spec; }, step);
+  if (!wanted && !spec && !retires) return nullptr;
   const ChainPtr chain = find(id_of(step));
   if (!chain && retires) return make_refusal(Reason::not_found, fmt::format("there is no chain {}", id_of(step)));
   const Revision revision = chain ? chain->revision : 0;
   const bool absent = !chain || chain->state == State::retired;
+  if (spec && (absent || *chain->spec != **spec)) {
+    return make_refusal(Reason::stale_revision, fmt::format("chain {} {}", id_of(step),
+                                                            absent ? "is gone" : "has another spec than was expected"));
+  }
   if (!wanted || *wanted == revision || (*wanted == 0 && absent)) return nullptr;
   return make_refusal(Reason::stale_revision,
                       fmt::format("chain {} is at revision {}, not {}", id_of(step), revision, *wanted));
@@ -48,7 +60,9 @@ std::vector<bool> Ledger::unchanged(const Decide& decide) const {
     const Put* put = std::get_if<Put>(&step);
     if (put == nullptr && decide.changeover) retired.insert(id_of(step));
     const ChainPtr chain = put != nullptr ? find(id_of(step)) : nullptr;
-    same.push_back(chain && !chain->over() && *chain->spec == *put->spec && !retired.contains(id_of(step)));
+    same.push_back(chain && !retired.contains(id_of(step)) &&
+                   (decide.at ? has_spec_then(*chain, *put->spec)
+                              : !chain->over() && !chain->is_waiting() && *chain->spec == *put->spec));
   }
   return same;
 }
@@ -62,6 +76,7 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector
   }
   for (std::uint32_t index = 0; index < decide.steps.size(); ++index) {
     if (RefusalPtr refusal = mismatch(decide.steps[index])) return Outcome{.refusal = refusal, .refused_step = index};
+    if (RefusalPtr refusal = untimely(decide, index)) return Outcome{.refusal = refusal, .refused_step = index};
   }
   for (std::uint32_t index = 0; index < decide.steps.size(); ++index) {
     const Put* put = std::get_if<Put>(&decide.steps[index]);
@@ -75,7 +90,7 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector
     if (put == nullptr || same[index]) continue;
     if (decide.plant_version != tables_.plant_version) return again;
     const ChainPtr chain = find(put->spec->id);
-    if (put->keeps.empty() ? put->grants.empty() : !can_keep(chain, *put)) return again;
+    if (put->keeps.empty() ? put->grants.empty() : decide.at || !can_keep(chain, *put)) return again;
     if (decide.basis && chain && has_unseen_grant(*chain, decide.seen_below)) return again;
     if (!std::ranges::all_of(put->grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); })) {
       return again;
@@ -86,12 +101,16 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector
 
 std::vector<GrantPtr> Ledger::reusable(const Decide& decide) const {
   std::vector<GrantPtr> grants;
+  if (decide.at) return grants;
   for (const Step& step : decide.steps) {
     const Put* put = std::get_if<Put>(&step);
     const ChainPtr chain = decide.changeover == (put == nullptr) ? find(id_of(step)) : nullptr;
     if (!chain || (put != nullptr && !put->keeps.empty())) continue;
     for (const Holding& holding : chain->grants) {
-      if (put == nullptr || put->interrupt || holding.phase == Phase::installing) grants.push_back(holding.grant);
+      const bool goes =
+          put == nullptr ||
+          (chain->is_upcoming(holding) ? chain->is_waiting() : put->interrupt || holding.phase == Phase::installing);
+      if (goes) grants.push_back(holding.grant);
     }
   }
   return grants;
@@ -114,6 +133,7 @@ std::optional<Ledger::Resources> Ledger::make_room(const Decide& decide, const s
 ChainPtr Ledger::edit(const Put& put) {
   const ChainPtr before = find(put.spec->id);
   Chain chain = *before;
+  drop_if_overtaken(chain, *put.spec);
   chain.spec = put.spec;
   chain.spec_revision = tables_.revision + 1;
   for (Holding& holding : chain.grants) {
@@ -127,9 +147,14 @@ ChainPtr Ledger::edit(const Put& put) {
 ChainPtr Ledger::admit(const Put& put, bool interrupts) {
   if (!put.keeps.empty()) return edit(put);
   const ChainPtr before = find(put.spec->id);
-  Chain chain{.spec = put.spec, .generation = tables_.revision + 1, .spec_revision = tables_.revision + 1};
-  if (before) chain.duty = before->duty;
-  if (before && !interrupts) chain.grants = before->grants;
+  Chain chain;
+  if (before) {
+    chain = {.generation = before->generation, .grants = before->grants, .duty = before->duty, .timed = before->timed};
+    drop_if_overtaken(chain, *put.spec);
+    if (interrupts) std::erase_if(chain.grants, [&](const Holding& holding) { return !chain.is_upcoming(holding); });
+  }
+  chain.spec = put.spec;
+  chain.generation = chain.spec_revision = tables_.revision + 1;
   add_grants(chain, put.grants);
   return publish(before, std::move(chain));
 }
@@ -149,15 +174,13 @@ Outcome Ledger::run(const Decide& decide) {
   if (!tables_.nominations.empty() && !spares_nominations(decide, grants, reusable(decide))) return {.again = true};
   const std::optional<Resources> contested = make_room(decide, grants);
   if (!contested) return {.again = true};
-  if (competes(grants)) {
-    for (const GrantPtr& grant : grants) occupancy_.release(*grant);
-    return {.again = true, .waits = true};
-  }
+  if (yields(grants)) return {.again = true, .waits = true};
   const auto in_the_way = [&](const Holding& holding) {
     return std::ranges::any_of(holding.grant->hops, [&](const Hop& hop) { return contested->contains(hop.resource); });
   };
 
   end_nominations_of(decide);
+  if (decide.at) return set_time(decide, same);
 
   // Those that free come first, so that no revision is overbooked.
   Outcome outcome{.statuses = std::vector<ChainPtr>(decide.steps.size())};
@@ -171,6 +194,7 @@ Outcome Ledger::run(const Decide& decide) {
     Chain chain = *before;
     chain.state = State::retired;
     chain.trouble.reset();
+    drop_timed(chain);
     if (!contested->empty()) std::erase_if(chain.grants, in_the_way);
     outcome.statuses[index] = publish(before, std::move(chain));
   }

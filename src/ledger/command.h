@@ -28,14 +28,16 @@ struct Put {
   std::vector<GrantId> keeps;
   // Grants that the client sent along, such as those of an export. Nobody has proven them.
   Unstored<std::vector<GrantPtr>> suggested;
+  std::optional<SpecPtr> if_spec;  // the spec that the chain must have, whatever has become of its grants
 
-  TAGS(spec = 1, if_match = 2, interrupt = 3, grants = 4, refusal = 5, keeps = 6);
+  TAGS(spec = 1, if_match = 2, interrupt = 3, grants = 4, refusal = 5, keeps = 6, if_spec = 7);
 };
 
 struct Retire {
   std::string id;
   std::optional<Revision> if_match;
-  TAGS(id = 1, if_match = 2);
+  std::optional<SpecPtr> if_spec;
+  TAGS(id = 1, if_match = 2, if_spec = 3);
 };
 
 using Step = std::variant<Put, Retire>;
@@ -63,7 +65,8 @@ struct Decide {
   // With steps, these make room for its puts: all are made or none, the puts are nominated, and nothing is decided yet.
   // Without steps, each is made if it still can be, and the outcome has the status of each one that was.
   std::vector<Move> moves;
-  TAGS(steps = 1, changeover = 2, if_ledger = 3, plant_version = 4, basis = 5, moves = 6, seen_below = 7);
+  std::optional<Instant> at;  // the steps are reserved now, and take effect then
+  TAGS(steps = 1, changeover = 2, if_ledger = 3, plant_version = 4, basis = 5, moves = 6, seen_below = 7, at = 18);
 };
 
 // Null if the planner has refused none of its puts.
@@ -81,7 +84,13 @@ struct Nomination {
 
 using NominationPtr = std::shared_ptr<const Nomination>;
 
-// A source is releasing on a grant.
+// Takes back all changes that are set for that time.
+struct Cancel {
+  Micros wall_us = 0;
+  TAGS(wall_us = 1);
+};
+
+// A source is releasing on a grant, or will as soon as the grant allows it.
 struct Started {
   std::string id;
   GrantId grant = 0;
@@ -124,8 +133,10 @@ struct Repair {
     std::vector<Victim> preempts;   // they give way if the new ones do not fit beside them
     // Instead of grants. For a chain that is revoked already, it is a fuller account of the reason.
     std::optional<RefusalPtr> revocation;
-    bool promotes = false;  // failing the grants, the fallback that carries the chain becomes its grant
-    TAGS(id = 1, spec_revision = 2, grants = 3, twin = 4, replaces = 5, preempts = 6, revocation = 7, promotes = 8);
+    bool promotes = false;    // failing the grants, the fallback that carries the chain becomes its grant
+    Revision generation = 0;  // Need::generation, as it was planned
+    TAGS(id = 1, spec_revision = 2, grants = 3, twin = 4, replaces = 5, preempts = 6, revocation = 7, promotes = 8,
+         generation = 18);
   };
   std::vector<Item> items;
   std::uint64_t plant_version = 0;
@@ -205,7 +216,7 @@ Claim make_claim(std::string_view key, std::string_view request);
 
 struct Command {
   std::variant<Decide, Started, SetHealth, SetMode, Repair, SetPlant, Register, Refuse, RaiseFeatures, CreateToken,
-               RevokeToken, RevokeKey, NoteGaps>
+               RevokeToken, RevokeKey, NoteGaps, Cancel>
       action;
   std::optional<Claim> claim;
   std::optional<AuthorPtr> author;  // if a client asked for it

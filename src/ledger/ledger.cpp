@@ -33,6 +33,7 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
     }
     if (const Micros expiry = first_expiry(*chain); expiry != kNever) expiries_.emplace(expiry, chain->id());
     contention_.update(tables_, *chain);
+    index_switch(nullptr, *chain);
   });
   nominated_ = NominationIndex(tables_.nominations);
   for (std::size_t at = tables_.decisions.begin_position(); at < tables_.decisions.end_position(); ++at) {
@@ -46,6 +47,7 @@ void Ledger::advance(Micros now, Micros wall_us) {
   tables_.time_us = std::max(tables_.time_us, now);
   if (nominated_.first_end() <= tables_.time_us)
     end_nominations([&](const Nomination& nomination) { return nomination.until_us <= tables_.time_us; });
+  switch_due();
   for (std::size_t fetched = 0; next_expiry() <= tables_.time_us; --fetched) {
     if (fetched == 0) fetched = prefetch_expiries();
     const ChainPtr before = find(expiries_.begin()->second);
@@ -68,6 +70,7 @@ void Ledger::rewind(const Tables& earlier, std::span<const Change> changes, std:
     expiries_.erase({first_expiry(*after), after->id()});
     if (const Micros expiry = first_expiry(*before); expiry != kNever) expiries_.emplace(expiry, before->id());
     contention_.update(tables_, *before);
+    index_switch(after.get(), *before);
     store_.store(tables_, before);
   }
   resettled_.clear();
@@ -235,6 +238,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
     expiries_.emplace(expiry, after.id());
     ++tables_.openings;
   }
+  index_switch(before.get(), after);
   CHECK(is_consistent(after));
   CHECK(!before || !before->over() || after.over() || after.generation > before->revision);
   after.revision = ++tables_.revision;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -59,8 +60,10 @@ class Ledger {
   [[nodiscard]] ChainPtr find(std::string_view id) const { return store_.find(tables_, id); }
   // The chains with a grant on any of these parts, or a duty at one, oldest revision first.
   [[nodiscard]] std::vector<ChainPtr> chains_on(const std::vector<PartIndex>& parts) const;
-  // Why a step can never take effect as things stand: its If-Match is stale, or it retires an unknown id.
+  // Why a step can never take effect as things stand: its condition is stale, or it retires an unknown id.
   [[nodiscard]] RefusalPtr mismatch(const Step& step) const;
+  // Why that step of a timed request cannot be set for its instant, if it cannot.
+  [[nodiscard]] RefusalPtr untimely(const Decide& decide, std::size_t index) const;
   // For each step: whether it is a put of the spec that its chain already has.
   [[nodiscard]] std::vector<bool> unchanged(const Decide& decide) const;
   // The grants whose room the request may take if it has to: those that a changeover retires, those of a move that may
@@ -72,14 +75,21 @@ class Ledger {
   [[nodiscard]] std::vector<NominationPtr> nominations_of(const Decide& decide) const { return nominated_.of(decide); }
   // When advance() next has a grant to free, or kNever.
   [[nodiscard]] Micros next_drained() const { return expiries_.empty() ? kNever : expiries_.begin()->first; }
-  // The same, or when it has a nomination to end.
-  [[nodiscard]] Micros next_expiry() const { return std::min(nominated_.first_end(), next_drained()); }
+  // The same, or when it has a nomination to end or a timed change to make.
+  [[nodiscard]] Micros next_expiry() const { return std::min({nominated_.first_end(), next_drained(), next_switch_}); }
 
  private:
   using Resources = absl::flat_hash_set<ResourceIndex>;
   using Key = std::pair<std::uint64_t, std::uint64_t>;
 
+  // The changes that are set for one time.
+  struct Switch {
+    Micros plant_us = 0;
+    absl::btree_set<std::string> ids;
+  };
+
   Outcome run(const Decide& decide);
+  Outcome run(const Cancel& request);
   Outcome run(const Started& started);
   Outcome run(const SetHealth& set);
   Outcome run(const SetMode& set);
@@ -101,6 +111,20 @@ class Ledger {
   ChainPtr edit(const Put& put);
   ChainPtr admit(const Put& put, bool interrupts);
   [[nodiscard]] bool competes(std::span<const GrantPtr> grants) const;
+  [[nodiscard]] bool yields(const std::vector<GrantPtr>& booked);
+  [[nodiscard]] Instant instant_of(const Decide& decide) const;
+  [[nodiscard]] static bool has_spec_then(const Chain& chain, const Spec& spec);
+  Outcome set_time(const Decide& decide, const std::vector<bool>& same);
+  ChainPtr put_at(const ChainPtr& before, Timed timed, const std::vector<GrantPtr>& grants);
+  ChainPtr retire_at(const ChainPtr& before, Timed timed);
+  ChainPtr cancel(const ChainPtr& before);
+  void add_upcoming(Chain& chain, const std::vector<GrantPtr>& grants);
+  void wait_after_revocation(const Chain& before);
+  [[nodiscard]] bool place_upcoming(const ChainPtr& before, const Repair::Item& item);
+  [[nodiscard]] bool readmit(const ChainPtr& before, const Repair::Item& item);
+  void switch_due();
+  void switch_over(const ChainPtr& before);
+  void index_switch(const Chain* before, const Chain& after);
   Outcome move_each(const Decide& decide);
   Outcome nominate(const Decide& decide, const std::vector<bool>& same);
   [[nodiscard]] bool book_move(const Move& move, const Decide& decide);
@@ -137,6 +161,8 @@ class Ledger {
   // Positions in tables_.decisions. Split up, so that no rehash holds up a decision for long.
   std::array<absl::flat_hash_map<Key, std::size_t>, 64> decided_;
   absl::btree_set<std::pair<Micros, std::string>> expiries_;  // each chain's next grant to finish draining
+  absl::btree_map<Micros, Switch> switches_;                  // by wall time
+  Micros next_switch_ = kNever;
   std::vector<Change> changes_;
   std::vector<ChainPtr> resettled_;
   Stamp stamp_;            // of the command that is being applied

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "ledger/roster.h"
+#include "ledger/timed.h"
 #include "model/protection.h"
 #include "model/timers.h"
 
@@ -29,15 +30,17 @@ bool lasts(const Tables& tables, const Displacement& failure) { return is_silent
 bool has_taken_over(const Chain& chain) { return chain.duty && chain.duty->generation == chain.generation; }
 
 // The duty passes to the new spec at its next release. The old source cannot have heard of that earlier, so it has
-// released everything before then, and no period is left without a frame.
+// released everything before then, and no period is left without a frame. After a timed change the old source has
+// stopped by itself, so the new spec is due from that instant, however late the ledger hears of it.
 void take_over(Chain& chain, const Holding& holding, Micros now) {
   const Spec& spec = *chain.spec;
   const Cycles cycles(spec);
+  const Micros from_us = chain.due_us != 0 ? chain.due_us : std::max(now, holding.start_us);
   chain.duty = {chain.generation,
                 spec.sink,
                 spec.period_us,
                 spec.deadline_us,
-                cycles.first_release(cycles.phase_of(holding.start_us), std::max(now, holding.start_us)),
+                cycles.first_release(cycles.phase_of(holding.start_us), from_us),
                 spec.rate};
 }
 
@@ -252,10 +255,7 @@ bool came_no_later(const Tables& tables, const Displacement& first, const Displa
   return is_common(link.a) || is_common(link.b);
 }
 
-}  // namespace
-
-std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
-  if (chain.over()) return std::nullopt;
+std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
   if (tables.closed_parts == 0 && chain.state != State::displaced && !chain.spec->standby &&
       !chain.protection_missing && !chain.grants.front().grant->cuts_frames) {
     return std::nullopt;
@@ -274,7 +274,8 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
     return Need{.kind = first.grade == Grade::degraded ? Need::escape : Need::retreat, .best = best};
   // Until a grant is down the alarm may be false, and other chains of the same failure may be unreported.
   const auto is_suspect = [&](const Holding& holding) {
-    return holding.phase != Phase::draining && rank(tables, chain, holding).own_grade == Grade::suspect;
+    return holding.phase != Phase::draining && !chain.is_upcoming(holding) &&
+           rank(tables, chain, holding).own_grade == Grade::suspect;
   };
   const bool lacks_standby = chain.spec->standby && (roster.kept < 2 || roster.grants[1].should_move());
   const bool lacks =
@@ -284,6 +285,71 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
             .missing.empty());
   if (!lacks || std::ranges::any_of(chain.grants, is_suspect)) return std::nullopt;
   return Need{.kind = lacks_standby ? Need::standby : Need::protection, .best = best};
+}
+
+bool stays(const Holding& holding) { return holding.phase != Phase::draining; }
+
+// The chain is without its upcoming grants.
+void settle_present(const Tables& tables, Chain& chain) {
+  // If the grants that it was moving to are lost, it stays.
+  if (std::ranges::any_of(chain.grants, &Holding::superseded)) {
+    const Roster roster(tables, chain);
+    if (roster.kept > 0 && roster.grants[0].holding->superseded) {
+      for (Holding& holding : chain.grants) holding.superseded = false;
+    }
+  }
+  std::vector<Holding> grants;
+  grants.reserve(chain.grants.size());
+  chain.degraded.reset();
+  chain.unheard = chain.protection_missing = false;
+  chain.source_missing = !chain.over() && tables.programs->lacks(*chain.spec, ProgramRole::source);
+  chain.sink_missing = !chain.over() && tables.programs->lacks(*chain.spec, ProgramRole::sink);
+  chain.exposed.clear();
+  chain.gap_us = 0;
+  if (chain.over()) {
+    chain.duty.reset();
+    chain.displacement.reset();
+    chain.standby_missing = false;
+  } else if (!chain.is_waiting()) {
+    const Roster roster(tables, chain);
+    if (!has_taken_over(chain) && roster.complete()) take_over(chain, *roster.grants[0].holding, tables.time_us);
+    chain.state = state_of(chain, roster);
+    if (chain.state == State::displaced) {
+      explain_displacement(tables, roster, chain);
+    } else {
+      chain.trouble.reset();
+      chain.displacement.reset();
+    }
+    note_health(tables, roster, chain);
+    note_exposure(tables, roster, chain);
+    chain.standby_missing = chain.spec->standby && (roster.kept < 2 || (has_taken_over(chain) && !roster.complete()));
+    keep_present_grants(chain, roster, tables.time_us, grants);
+    correct_causes(tables, roster, grants);
+  }
+  keep_leaving_grants(tables, chain, grants);
+  keep_fallbacks(tables, chain, grants);
+  if (!std::ranges::is_partitioned(grants, stays)) std::ranges::stable_partition(grants, stays);
+  const bool has_shed =
+      grants.size() < chain.grants.size() && std::ranges::any_of(chain.grants, &Grant::is_fallback, &Holding::grant);
+  chain.grants = std::move(grants);
+  // A fallback that it has let go may have held up a hand-over, or have counted as protection.
+  if (has_shed) settle_present(tables, chain);
+}
+
+}  // namespace
+
+std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
+  if (chain.over()) {
+    if (chain.state == State::retired || !chain.spec->readmit) return std::nullopt;
+    return Need{.kind = Need::readmission, .generation = chain.generation};
+  }
+  if (std::optional<Need> need = chain.is_waiting() ? std::nullopt : present_need(tables, chain)) return need;
+  if (!chain.hindrance) return std::nullopt;
+  return Need{.kind = Need::upcoming, .best = best_upcoming(chain), .generation = chain.next().generation};
+}
+
+const Spec& spec_for(const Chain& chain, const Need& need) {
+  return need.kind == Need::upcoming ? **chain.next().spec : *chain.spec;
 }
 
 std::string describe(const Plant& plant, const Spec& spec, const Displacement& failure) {
@@ -312,7 +378,13 @@ bool is_lost(const Tables& tables, const Chain& chain, const Holding& holding) {
          (!ranked.works() && holding.phase == Phase::installing && !ranked.awaits_verdict());
 }
 
+bool gives_up(const Tables& tables, const Chain& chain, const Need& need, const Holding& holding, bool last_resort) {
+  if (need.kind == Need::upcoming) return chain.is_upcoming(holding);
+  return !chain.is_upcoming(holding) && (last_resort || is_lost(tables, chain, holding));
+}
+
 bool is_forfeit(const Tables& tables, const Chain& chain, const Holding& holding) {
+  if (chain.is_upcoming(holding)) return false;
   const Grade grade = rank(tables, chain, holding).grade;
   // A chain whose stages are slow to start would be out for long if it gave up its own grant for a false alarm.
   return grade == Grade::failed ||
@@ -332,53 +404,29 @@ bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, c
 }
 
 void settle(const Tables& tables, Chain& chain) {
-  // If the grants that it was moving to are lost, it stays.
-  if (std::ranges::any_of(chain.grants, &Holding::superseded)) {
-    const Roster roster(tables, chain);
-    if (roster.kept > 0 && roster.grants[0].holding->superseded) {
-      for (Holding& holding : chain.grants) holding.superseded = false;
-    }
+  chain.hindrance = hindrance_of(tables, chain);
+  std::vector<Holding> upcoming;
+  if (chain.timed) {
+    const auto is_upcoming = [&](const Holding& holding) { return chain.is_upcoming(holding); };
+    std::ranges::copy_if(chain.grants, std::back_inserter(upcoming), is_upcoming);
+    std::erase_if(chain.grants, is_upcoming);
   }
-  std::vector<Holding> grants;
-  grants.reserve(chain.grants.size());
-  chain.degraded.reset();
-  chain.unheard = chain.protection_missing = false;
-  chain.source_missing = !chain.over() && tables.programs->lacks(*chain.spec, ProgramRole::source);
-  chain.sink_missing = !chain.over() && tables.programs->lacks(*chain.spec, ProgramRole::sink);
-  chain.exposed.clear();
-  chain.gap_us = 0;
-  if (chain.over()) {
-    chain.duty.reset();
-    chain.displacement.reset();
-    chain.standby_missing = false;
-  } else {
-    const Roster roster(tables, chain);
-    if (!has_taken_over(chain) && roster.complete()) take_over(chain, *roster.grants[0].holding, tables.time_us);
-    chain.state = state_of(chain, roster);
-    if (chain.state == State::displaced) {
-      explain_displacement(tables, roster, chain);
-    } else {
-      chain.trouble.reset();
-      chain.displacement.reset();
-    }
-    note_health(tables, roster, chain);
-    note_exposure(tables, roster, chain);
-    chain.standby_missing = chain.spec->standby && (roster.kept < 2 || (has_taken_over(chain) && !roster.complete()));
-    keep_present_grants(chain, roster, tables.time_us, grants);
-    correct_causes(tables, roster, grants);
+  settle_present(tables, chain);
+  for (Holding& holding : chain.grants) {
+    if (holding.phase != Phase::draining || chain.timed) holding.until_us = chain.timed ? chain.next().at.plant_us : 0;
   }
-  keep_leaving_grants(tables, chain, grants);
-  keep_fallbacks(tables, chain, grants);
-  const auto stays = [](const Holding& holding) { return holding.phase != Phase::draining; };
-  if (!std::ranges::is_partitioned(grants, stays)) std::ranges::stable_partition(grants, stays);
-  const bool has_shed =
-      grants.size() < chain.grants.size() && std::ranges::any_of(chain.grants, &Grant::is_fallback, &Holding::grant);
-  chain.grants = std::move(grants);
-  // A fallback that it has let go may have held up a hand-over, or have counted as protection.
-  if (has_shed) settle(tables, chain);
+  chain.grants.insert(std::ranges::partition_point(chain.grants, stays), upcoming.begin(), upcoming.end());
 }
 
 Micros end_of_duty(const Chain& before, const Chain& after) {
+  if (before.timed && before.next().at.plant_us <= after.changed_us) {
+    // The period of the last frame is due whole.
+    const Micros at_us = before.next().at.plant_us;
+    const auto last = std::ranges::find_if(before.grants, [&](const Holding& holding) {
+      return holding.generation == before.duty->generation && holding.phase == Phase::active;
+    });
+    return last == before.grants.end() ? at_us : Cycles(*before.duty).first_release(last->grant->release_us, at_us);
+  }
   if (after.duty) {
     const Micros from_us = after.duty->from_us;
     const Cycles cycles(*before.duty);
@@ -402,7 +450,7 @@ bool is_consistent(const Chain& chain) {
   const auto has_grant = [&](Phase phase) { return std::ranges::count(chain.grants, phase, &Holding::phase) > 0; };
   switch (chain.state) {
     case State::admitted:
-      return !chain.trouble && (has_grant(Phase::installing) || has_grant(Phase::active));
+      return (!chain.trouble || chain.is_waiting()) && (has_grant(Phase::installing) || has_grant(Phase::active));
     case State::running:
       return !chain.trouble && has_grant(Phase::active) && has_taken_over(chain);
     case State::displaced:
@@ -410,7 +458,7 @@ bool is_consistent(const Chain& chain) {
     case State::revoked:
       return chain.trouble && chain.grants.empty() && !chain.duty;
     case State::retired:
-      return !has_grant(Phase::installing) && !has_grant(Phase::active) && !chain.duty;
+      return !has_grant(Phase::installing) && !has_grant(Phase::active) && !chain.duty && !chain.timed;
   }
   return false;
 }
@@ -420,10 +468,10 @@ bool same_status(const Chain& a, const Chain& b) {
     return std::tie(holding.id, holding.phase, holding.repairs, holding.avoidable);
   };
   return a.state == b.state && a.standby_missing == b.standby_missing && a.trouble == b.trouble && a.duty == b.duty &&
-         a.displacement == b.displacement && a.degraded == b.degraded && a.unheard == b.unheard &&
-         a.exposed == b.exposed && a.gap_us == b.gap_us && a.protection_missing == b.protection_missing &&
-         a.source_missing == b.source_missing && a.sink_missing == b.sink_missing &&
-         std::ranges::equal(a.grants, b.grants, {}, look, look);
+         a.displacement == b.displacement && a.degraded == b.degraded && a.unheard == b.unheard && a.timed == b.timed &&
+         a.hindrance == b.hindrance && a.exposed == b.exposed && a.gap_us == b.gap_us &&
+         a.protection_missing == b.protection_missing && a.source_missing == b.source_missing &&
+         a.sink_missing == b.sink_missing && std::ranges::equal(a.grants, b.grants, {}, look, look);
 }
 
 }  // namespace hollowmere::ledger

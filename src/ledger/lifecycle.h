@@ -12,12 +12,14 @@ namespace hollowmere::ledger {
 // What a chain lacks, most pressing first.
 struct Need {
   enum Kind : std::uint8_t {
-    path,        // it has no grant on a path that works
-    carried,     // the same, but a fallback carries it
-    escape,      // it works, but over a degraded link
-    standby,     // it has one, and asks for two
-    protection,  // it would not survive all that it asks to
-    retreat,     // it works, but on a part that is being drained, or on a grant that cuts frames
+    path,         // it has no grant on a path that works
+    carried,      // the same, but a fallback carries it
+    escape,       // it works, but over a degraded link
+    standby,      // it has one, and asks for two
+    protection,   // it would not survive all that it asks to
+    retreat,      // it works, but on a part that is being drained, or on a grant that cuts frames
+    upcoming,     // the grants for its timed change have to leave a part
+    readmission,  // it is revoked, and has asked to come back
   };
 
   Kind kind = path;
@@ -25,6 +27,7 @@ struct Need {
   Condition verdict = Condition::healthy;
   const Holding* best = nullptr;      // into the chain; null if it has no grant left
   const Holding* fallback = nullptr;  // that carries it
+  Revision generation = 0;            // of the last two kinds, whose grants must not be taken for the present spec's
 
   // It will be placed or revoked within the two seconds, and comes before new requests until then.
   [[nodiscard]] bool is_waiting() const { return kind == path && is_silent(verdict); }
@@ -34,6 +37,8 @@ struct Need {
 };
 
 std::optional<Need> need_of(const Tables& tables, const Chain& chain);
+// The spec that its new grants are to prove.
+const Spec& spec_for(const Chain& chain, const Need& need);
 
 // Such as "link up-3".
 std::string describe(const Plant& plant, const Spec& spec, const Displacement& failure);
@@ -45,6 +50,8 @@ bool is_carrying(const Tables& tables, const Chain& chain, const Holding& fallba
 
 // Whether the grant is not worth keeping in case the alarm is false, so that its chain may exchange it for another.
 bool is_lost(const Tables& tables, const Chain& chain, const Holding& holding);
+// Whether the chain exchanges that grant for the ones that it needs.
+bool gives_up(const Tables& tables, const Chain& chain, const Need& need, const Holding& holding, bool last_resort);
 // Whether a lost grant is freed as soon as any chain is waiting for room.
 bool is_forfeit(const Tables& tables, const Chain& chain, const Holding& holding);
 

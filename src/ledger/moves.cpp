@@ -14,8 +14,8 @@ bool is_changing(const Chain& chain) {
 
 bool is_movable(const Tables& tables, const Chain& chain) {
   const auto is_open = [&](const Holding& holding) { return tables.takes_grant(*holding.grant); };
-  return chain.state == State::running && !is_changing(chain) && std::ranges::all_of(chain.grants, is_open) &&
-         !need_of(tables, chain);
+  return chain.state == State::running && !chain.timed && !is_changing(chain) &&
+         std::ranges::all_of(chain.grants, is_open) && !need_of(tables, chain);
 }
 
 // A new grant is installed as quickly as a repair. It then starts within a period or two, and overlaps the old one by
@@ -104,9 +104,7 @@ bool Ledger::book_move(const Move& move, const Decide& decide) {
   if (!std::ranges::all_of(move.grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); }))
     return false;
   if (!spares_nominations(decide, move.grants, {}) || !book_all(move.grants)) return false;
-  if (!competes(move.grants)) return true;
-  for (const GrantPtr& grant : move.grants) occupancy_.release(*grant);
-  return false;
+  return !yields(move.grants);
 }
 
 // The chain keeps its generation, as in a drain. So it stays `running`, also if the new path fails.

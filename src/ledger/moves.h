@@ -13,7 +13,7 @@ namespace hollowmere::ledger {
 
 // Whether one of its grants is starting or draining.
 bool is_changing(const Chain& chain);
-// Only a chain that runs, lacks nothing and is not changing is moved.
+// Only a chain that runs, lacks nothing, is not changing and has no timed change is moved.
 bool is_movable(const Tables& tables, const Chain& chain);
 // How long the chain's move can take if nothing fails.
 Micros longest_move(const Spec& spec);

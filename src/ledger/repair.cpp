@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
+#include "ledger/timed.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -28,6 +29,13 @@ Chain without_repair(const Plant& plant, Chain chain, GrantId grant, const Chain
 bool Ledger::competes(std::span<const GrantPtr> grants) const {
   return std::ranges::any_of(
       grants, [&](const GrantPtr& grant) { return contention_.is_contested(tables_, occupancy_, *grant); });
+}
+
+// Gives the grants back if they take room that a displaced chain is waiting for.
+bool Ledger::yields(const std::vector<GrantPtr>& booked) {
+  if (!competes(booked)) return false;
+  for (const GrantPtr& grant : booked) occupancy_.release(*grant);
+  return true;
 }
 
 bool Ledger::must_wait(const Decide& decide) const {
@@ -93,14 +101,31 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
   chain.state = State::revoked;
   chain.trouble = item.revocation;
   chain.grants.clear();
+  const bool has_upcoming = best_upcoming(*before) != nullptr;
+  if (has_upcoming) chain.timed.reset();
   publish(before, std::move(chain));
+  if (has_upcoming) wait_after_revocation(*before);
+}
+
+// False if it has to wait for displaced chains.
+bool Ledger::readmit(const ChainPtr& before, const Repair::Item& item) {
+  if (!book_all(item.grants)) return true;
+  if (yields(item.grants)) return false;
+  Chain chain = *before;
+  chain.state = State::admitted;
+  chain.generation = tables_.revision + 1;
+  chain.due_us = 0;
+  add_grants(chain, item.grants);
+  publish(before, std::move(chain));
+  return true;
 }
 
 // False if the chain has a path, and must wait for those that have none. An item that has lost a race does nothing.
 bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item& item) {
   const bool moves_whole = need.kind == Need::protection && item.twin == 0;
   const bool adds_twins = need.kind == Need::standby || (need.kind == Need::protection && !moves_whole);
-  if (item.grants.empty() || item.twin != (adds_twins ? need.best->id : 0)) return true;
+  if (item.grants.empty() || item.generation != need.generation || item.twin != (adds_twins ? need.best->id : 0))
+    return true;
   const auto is_closed = [&](PartIndex part) {
     const Health& health = tables_.health[part];
     return !health.takes_grants() && !(need.is_last_chance() && health.is_last_resort());
@@ -109,21 +134,21 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
         return any_part(plant(), *grant, is_closed) || !tables_.programs->can_run(*grant);
       }))
     return true;
+  if (need.kind == Need::upcoming) return place_upcoming(before, item);
+  if (need.kind == Need::readmission) return readmit(before, item);
 
   Chain chain = *before;
   std::vector<GrantPtr> replaced;
   std::erase_if(chain.grants, [&](const Holding& holding) {
     const bool goes = std::ranges::count(item.replaces, holding.id) > 0 &&
-                      (need.is_last_chance() || is_lost(tables_, *before, holding));
+                      gives_up(tables_, *before, need, holding, need.is_last_chance());
     if (goes) replaced.push_back(holding.grant);
     return goes;
   });
   if (!book_instead(item.grants, replaced) && !(need.is_last_chance() && preempt(*before, item, replaced))) return true;
-  if (need.kind != Need::path && competes(item.grants)) {
-    for (const GrantPtr& grant : item.grants) occupancy_.release(*grant);
-    return false;
-  }
-  for (Holding& holding : chain.grants) holding.superseded |= moves_whole && !holding.grant->is_fallback();
+  if (need.kind != Need::path && yields(item.grants)) return false;
+  for (Holding& holding : chain.grants)
+    holding.superseded |= moves_whole && !holding.grant->is_fallback() && !chain.is_upcoming(holding);
   add_grants(chain, item.grants, item.twin);
   // What stands in for a provisional grant, or beside it, is provisional too.
   for (Holding& added : std::span(chain.grants).last(item.grants.size()))

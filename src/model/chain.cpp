@@ -30,4 +30,10 @@ std::vector<GrantPtr> grants_of(const Chain& chain) {
   return grants;
 }
 
+bool is_ready_to_switch(const Chain& chain) {
+  return !chain.hindrance && std::ranges::none_of(chain.grants, [&](const Holding& holding) {
+    return chain.is_upcoming(holding) && holding.phase == Phase::installing;
+  });
+}
+
 }  // namespace hollowmere

@@ -52,8 +52,11 @@ struct Holding {
   std::optional<Displacement> repairs;  // if it was made for a displaced chain
   bool superseded = false;              // its chain is moving to grants that can be protected
   std::vector<PartIndex> avoidable;     // those of Grant::unavoidable that a change of the plant has given a way around
+  // For a timed change, in whatever phase: it releases nothing before the first, and nothing from the second on.
+  Micros from_us = 0;
+  Micros until_us = 0;  // 0 for no end
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9,
-       superseded = 10, avoidable = 11);
+       superseded = 10, avoidable = 11, from_us = 18, until_us = 19);
 };
 
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.
@@ -73,6 +76,22 @@ struct Duty {
 inline std::int64_t cycles_ended_by(const Duty& duty, Micros time) {
   return time <= duty.from_us ? 0 : Cycles(duty).between(duty.from_us, time);
 }
+
+// A time of day that a client has named, and the plant time that it was turned into. Only the latter decides.
+struct Instant {
+  Micros plant_us = 0;
+  Micros wall_us = 0;  // since 1970
+  TAGS(plant_us = 1, wall_us = 2);
+};
+
+// A put or a retire that takes effect at an instant (ledger/timed.h).
+struct Timed {
+  Instant at;
+  std::optional<SpecPtr> spec;  // nothing retires the chain
+  Revision generation = 0;      // of the upcoming grants, which are those for that spec
+  std::optional<AuthorPtr> author;
+  TAGS(at = 1, spec = 2, generation = 3, author = 4);
+};
 
 // A chain's status at one revision. Immutable once published, so any thread may read it.
 struct Chain {
@@ -100,16 +119,29 @@ struct Chain {
   Stamp changed;  // of this revision
   Stamp applied;  // of the last put or retire that changed it
 
+  std::optional<std::shared_ptr<const Timed>> timed;
+  std::optional<PartIndex> hindrance;  // a part that its upcoming grants have to leave
+  Micros due_us = 0;                   // if its spec came by a timed change: from when its cycles are due
+
+  [[nodiscard]] const Timed& next() const { return **timed; }
+  [[nodiscard]] bool is_upcoming(const Holding& holding) const {
+    return timed && next().spec && holding.generation == next().generation;
+  }
+  // Its only spec is that of its timed change. It stays `admitted` until then.
+  [[nodiscard]] bool is_waiting() const { return timed && next().spec && next().generation == generation; }
   [[nodiscard]] const std::string& id() const { return spec->id; }
   [[nodiscard]] bool over() const { return state == State::revoked || state == State::retired; }
 
   TAGS(spec = 1, state = 2, revision = 3, generation = 4, changed_us = 5, grants = 6, duty = 7, trouble = 8,
        standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13, exposed = 14,
-       gap_us = 15, protection_missing = 16, source_missing = 25, sink_missing = 26, changed = 30, applied = 31);
+       gap_us = 15, protection_missing = 16, timed = 18, hindrance = 19, due_us = 20, source_missing = 25,
+       sink_missing = 26, changed = 30, applied = 31);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;
 
 std::vector<GrantPtr> grants_of(const Chain& chain);
+// Every upcoming grant is installed and loaded, on a path that it can stay on.
+bool is_ready_to_switch(const Chain& chain);
 
 }  // namespace hollowmere

@@ -32,6 +32,8 @@ enum class Reason : std::uint8_t {
   timed_out,       // 503: the outcome is unknown
   path_suspect,    // why a chain is displaced
   path_failed,     // why a chain is displaced or revoked
+  already_timed,   // 409: the chain has a change that is set for another time
+  too_late,        // 409: a timed change cannot be prepared, or cancelled, in the time that is left
 };
 
 std::string_view name_of(Reason reason);

@@ -72,23 +72,28 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
     remove(chain.id());
   }
   if (!need) return;
-  constexpr std::array kClassOfKind{Class::first_try, Class::carried,    Class::escape,
-                                    Class::standby,   Class::protection, Class::retreat};
+  constexpr std::array kClassOfKind{Class::first_try,  Class::carried, Class::escape,   Class::standby,
+                                    Class::protection, Class::retreat, Class::upcoming, Class::retry};
   Class rank = kClassOfKind.at(need->kind);
   if (need->is_last_chance()) {
     rank = Class::last_chance;
   } else if (need->kind == Need::path && refused && need->verdict == Condition::down) {
     rank = Class::second_try;
   }
-  const Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain),
-                                               .need = {chain.spec_revision, need->kind, need->verdict},
-                                               .distant_cause = cause,
-                                               .refused = refused};
-  due_.insert(entry.urgency);
+  Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain),
+                                         .need = {chain.spec_revision, need->kind, need->verdict},
+                                         .distant_cause = cause,
+                                         .refused = refused};
+  if (need->kind != Need::readmission) return void(due_.insert(entry.urgency));
+  // It is tried together with those that were revoked before it, so that their priorities decide.
+  entry.stage = Entry::Stage::parked;
+  parked_[1].ids.insert(chain.id());
+  parked_[1].seen = UINT64_MAX;
 }
 
 void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts) {
   if (parts.empty()) return;
+  retries_start_over_ = true;
   std::vector<std::string> ids;
   const absl::flat_hash_set<PartIndex> changed(parts.begin(), parts.end());
   for (const auto& [id, entry] : entries_) {
@@ -124,7 +129,9 @@ void Queue::wake_parked(const ledger::Tables& tables, HostTime now) {
   for (std::size_t line = 0; line < parked_.size(); ++line) {
     Parked& parked = parked_[line];
     const bool is_next = due_.empty() || std::get<Class>(*due_.begin()) > kClassOfLine[line];
-    if (!is_next || now < parked.rest_until || parked.seen == counts_of(tables)[line]) continue;
+    const bool is_under_way = !due_.empty() && std::get<Class>(*due_.begin()) == Class::retry;
+    const bool starts_over = line == 1 && is_under_way && std::exchange(retries_start_over_, false);
+    if (!(starts_over || (is_next && now >= parked.rest_until)) || parked.seen == counts_of(tables)[line]) continue;
     for (const std::string& id : std::exchange(parked.ids, {})) {
       Entry& entry = entries_.at(id);
       entry.stage = Entry::Stage::due;
@@ -194,8 +201,8 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ro
       ++next;
       continue;
     }
-    const std::optional<Need> need = need_of(tables, *chain);
-    CHECK(need.has_value() == (rank != Class::explanation));
+    const std::optional<Need> need = rank == Class::explanation ? std::nullopt : need_of(tables, *chain);
+    CHECK(rank == Class::explanation ? chain->over() : need.has_value());
     tasks.push_back({chain, need.value_or(Need{})});
     entries_.at(chain->id()).stage = Entry::Stage::planning;
     next = due_.erase(next);
@@ -247,8 +254,9 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
     const bool refused = task.result == Result::no_room || task.result == Result::cut_off;
     const bool is_revoked =
         chain && chain->state == State::revoked && chain->spec_revision == task.chain->spec_revision;
-    const bool lacks_numbers =
-        task.chain->over() ? task.result == Result::untried : task.result == Result::no_room && !task.why;
+    const bool lacks_numbers = task.only_explains()
+                                   ? task.result == Result::untried
+                                   : !task.chain->over() && task.result == Result::no_room && !task.why;
     if (is_revoked && lacks_numbers && explanations_left_ > 0) {
       --explanations_left_;
       entry = {.urgency = urgency_of(Class::explanation, *chain)};
@@ -257,7 +265,8 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
     }
     if (task.result == Result::placed && chain != task.chain) {
       entry = {.urgency = entry.urgency};  // whatever it needs now is a new need
-    } else if (!task.chain->over() && !task.need.is_final() && (refused || (waits && task.result == Result::placed))) {
+    } else if (!task.only_explains() && !task.need.is_final() &&
+               (refused || (waits && task.result == Result::placed))) {
       park(task);
     } else {
       // It was not tried, or it lost a race.

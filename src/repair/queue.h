@@ -54,6 +54,7 @@ class Queue {
     standby,
     protection,
     retreat,
+    upcoming,
     retry,
     explanation,
   };
@@ -98,6 +99,7 @@ class Queue {
     Counts counts;
   };
   std::optional<Started> round_;
+  bool retries_start_over_ = false;  // a part has changed, so those that have had their turn come first again
   std::size_t explanations_left_;
   // How the last round went, which is the best guess at the next.
   bool mostly_refused_ = false;

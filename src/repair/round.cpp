@@ -6,6 +6,8 @@
 #include <functional>
 #include <numeric>
 
+#include "ledger/timed.h"
+
 namespace hollowmere::repair {
 namespace {
 
@@ -25,7 +27,7 @@ planner::Plan plan_path(planner::Planner& planner, const Chain& chain, const Nee
   }
   // One path for each displaced chain comes before a second for any.
   options.alone = need.kind <= Need::carried;
-  return planner.plan(*chain.spec, options);
+  return planner.plan(spec_for(chain, need), options);
 }
 
 // Sets `twin` if the grants are to stand beside the chain's best one.
@@ -45,7 +47,16 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
     if (need.kind == Need::standby || (grants != nullptr && !grants->empty())) return plan;
   }
   twin = 0;
-  return plan_path(planner, chain, need, explain);
+  planner::Plan plan = plan_path(planner, chain, need, explain);
+  const Spec& spec = spec_for(chain, need);
+  // A timed change that has lost its path takes one alone rather than none, and gets the rest once it runs.
+  if (need.kind == Need::upcoming && std::holds_alternative<Refusal>(plan) &&
+      (spec.standby || spec.protection != Protection::none) && !ledger::upcoming_works(tables, chain)) {
+    planner::PlanOptions options{.explain = explain};
+    options.alone = true;
+    return planner.plan(spec, options);
+  }
+  return plan;
 }
 
 RefusalPtr revocation_of(const Task& task) {
@@ -71,7 +82,7 @@ bool holds(const Chain& chain, GrantId grant) { return std::ranges::count(chain.
 RefusalPtr explain(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need) {
   Trial trial(planner);
   for (const Holding& holding : chain.grants) {
-    if (need.is_last_chance() || ledger::is_lost(tables, chain, holding)) trial.release(holding.grant);
+    if (gives_up(tables, chain, need, holding, need.is_last_chance())) trial.release(holding.grant);
   }
   GrantId twin = 0;
   planner::Plan plan = plan_for(tables, planner, chain, need, true, twin);
@@ -88,7 +99,7 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
   absl::flat_hash_map<std::size_t, std::size_t> numbers;
   for (std::size_t index = 0; index < tasks_.size(); ++index) {
     const Chain& chain = *tasks_[index].chain;
-    if (chain.over()) {
+    if (tasks_[index].only_explains()) {
       tasks_[index].result = Result::no_room;
       continue;
     }
@@ -125,7 +136,7 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   const std::size_t before = trial.mark();
   task.replaces.clear();
   for (const Holding& holding : task.chain->grants) {
-    if (means == Means::usual && !ledger::is_lost(tables, *task.chain, holding)) continue;
+    if (!gives_up(tables, *task.chain, task.need, holding, means == Means::last_resort)) continue;
     trial.release(holding.grant);
     task.replaces.push_back(holding.id);
   }
@@ -159,7 +170,7 @@ void Round::draft(planning::Workspace& workspace) {
     bool searches = false;
     for (const std::size_t index : groups_[group]) {
       Task& task = tasks_[index];
-      std::optional<std::string> why = connectivity_->why_cut_off(*task.chain->spec);
+      std::optional<std::string> why = connectivity_->why_cut_off(spec_for(*task.chain, task.need));
       searches |= !why;
       if (!why) continue;
       task.result = Result::cut_off;
@@ -220,7 +231,7 @@ std::vector<Task*> Round::merge_drafts(planning::Workspace& workspace, Trial& tr
   bool stopped = false;
   for (std::size_t index = 0; index < tasks_.size(); ++index) {
     Task& task = tasks_[index];
-    const bool stands = task.chain->over() || task.result == Result::cut_off ||
+    const bool stands = task.only_explains() || task.result == Result::cut_off ||
                         (task.result == Result::no_room && !upset[group_of_[index]]);
     if (stands && !stale_[index]) continue;
     // No chain is placed before an earlier one has been tried.
@@ -258,7 +269,8 @@ void Round::use_last_resort(planning::Workspace& workspace, Trial& trial, const 
 void Round::write_command(planning::Workspace& workspace) {
   for (Task& task : tasks_) {
     const Chain& chain = *task.chain;
-    ledger::Repair::Item item{.id = chain.id(), .spec_revision = chain.spec_revision};
+    ledger::Repair::Item item{
+        .id = chain.id(), .spec_revision = chain.spec_revision, .generation = task.need.generation};
     item.promotes = task.result != Result::untried && task.need.kind == Need::carried && task.need.is_final();
     if (task.result == Result::placed) {
       item.grants = task.grants;
@@ -267,7 +279,7 @@ void Round::write_command(planning::Workspace& workspace) {
       for (const Victim* victim : preempted_) {
         if (overlap(*task.grants.front(), *victim->grant)) item.preempts.push_back({victim->chain->id(), victim->id});
       }
-    } else if (task.result != Result::untried && (chain.over() || task.need.is_last_chance())) {
+    } else if (task.result != Result::untried && (task.only_explains() || task.need.is_last_chance())) {
       if (chain.over() && workspace.progress.abandoned) task.result = Result::untried;
       if (task.result == Result::no_room && options_.explains)
         task.why = explain(*workspace.view, workspace.planner, chain, task.need);

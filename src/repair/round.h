@@ -24,13 +24,15 @@ struct Task {
   };
 
   ChainPtr chain;
-  ledger::Need need;  // means nothing for a revoked chain, whose task is to explain why
+  ledger::Need need;  // means nothing if the task is to explain a revocation
 
   Result result = Result::untried;
   planning::Grants grants;
   GrantId twin = 0;
   std::vector<GrantId> replaces;
   RefusalPtr why;  // it has no place, if that is known
+
+  [[nodiscard]] bool only_explains() const { return chain->over() && need.kind != ledger::Need::readmission; }
 };
 
 // A provisional grant that gives way if a chain of the round would otherwise be revoked.

@@ -1,0 +1,237 @@
+#include "ledger/timed.h"
+
+#include <fmt/format.h>
+#include <algorithm>
+
+#include "base/check.h"
+#include "ledger/ledger.h"
+#include "ledger/roster.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+RefusalPtr too_late(std::string message) {
+  return std::make_shared<const Refusal>(
+      Refusal{.reason = Reason::too_late, .message = std::move(message), .field = "at"});
+}
+
+std::vector<GrantPtr> upcoming_grants(const Chain& chain) {
+  std::vector<GrantPtr> grants;
+  for (const Holding& holding : chain.grants) {
+    if (chain.is_upcoming(holding)) grants.push_back(holding.grant);
+  }
+  return grants;
+}
+
+void erase_upcoming(Chain& chain) {
+  std::erase_if(chain.grants, [&](const Holding& holding) { return chain.is_upcoming(holding); });
+}
+
+}  // namespace
+
+const Holding* best_upcoming(const Chain& chain) {
+  const auto found = std::ranges::find_if(chain.grants, [&](const Holding& one) { return chain.is_upcoming(one); });
+  return found == chain.grants.end() ? nullptr : &*found;
+}
+
+std::optional<PartIndex> hindrance_of(const Tables& tables, const Chain& chain) {
+  if (!chain.timed || tables.closed_parts == 0) return std::nullopt;
+  for (const Holding& holding : chain.grants) {
+    if (!chain.is_upcoming(holding)) continue;
+    // Nothing is out of service, so a suspect path can wait for its verdict.
+    const Ranked ranked = rank(tables, chain, holding);
+    if (ranked.own_grade > Grade::held && ranked.own_grade != Grade::suspect) return ranked.worst_part;
+  }
+  return std::nullopt;
+}
+
+bool upcoming_works(const Tables& tables, const Chain& chain) {
+  return std::ranges::any_of(chain.grants, [&](const Holding& holding) {
+    return chain.is_upcoming(holding) && !holding.grant->is_fallback() && rank(tables, chain, holding).works();
+  });
+}
+
+bool leaves_time(const Tables& tables, const Spec& spec, Micros at_us) {
+  return tables.time_us + kLeastNotice + startup_of(spec) <= at_us;
+}
+
+void drop_timed(Chain& chain) {
+  erase_upcoming(chain);
+  chain.timed.reset();
+}
+
+// A changeover that is sent again, or added to, keeps the instant that its wall time was first turned into.
+Instant Ledger::instant_of(const Decide& decide) const {
+  const auto found = switches_.find(decide.at->wall_us);
+  return {found != switches_.end() ? found->second.plant_us : decide.at->plant_us, decide.at->wall_us};
+}
+
+RefusalPtr Ledger::untimely(const Decide& decide, std::size_t index) const {
+  if (!decide.at) return nullptr;
+  const Step& step = decide.steps[index];
+  const ChainPtr chain = find(id_of(step));
+  if (chain && chain->timed && chain->next().at.wall_us != decide.at->wall_us) {
+    return make_refusal(
+        Reason::already_timed,
+        fmt::format("chain {} has a change that is set for another time; cancel that first", id_of(step)));
+  }
+  const Put* put = std::get_if<Put>(&step);
+  const Micros startup_us =
+      put != nullptr && !(chain && has_spec_then(*chain, *put->spec)) ? startup_of(*put->spec) : 0;
+  const Micros left_us = instant_of(decide).plant_us - tables_.time_us;
+  if (left_us >= kLeastNotice + startup_us) return nullptr;
+  return too_late(fmt::format("that time is {:.1f} s away, and chain {} needs {:.1f} s to get ready",
+                              static_cast<double>(left_us) / kSecond, id_of(step),
+                              static_cast<double>(kLeastNotice + startup_us) / kSecond));
+}
+
+bool Ledger::has_spec_then(const Chain& chain, const Spec& spec) {
+  if (!chain.timed) return !chain.over() && *chain.spec == spec;
+  return chain.next().spec && **chain.next().spec == spec;
+}
+
+// The grants are booked already.
+void Ledger::add_upcoming(Chain& chain, const std::vector<GrantPtr>& grants) {
+  add_grants(chain, grants);
+  for (Holding& added : std::span(chain.grants).last(grants.size())) {
+    added.generation = chain.next().generation;
+    added.spec = *chain.next().spec;
+    added.from_us = chain.next().at.plant_us;
+  }
+}
+
+// The grants are booked already. A chain that is over, or has yet to start, takes the spec at once and waits.
+ChainPtr Ledger::put_at(const ChainPtr& before, Timed timed, const std::vector<GrantPtr>& grants) {
+  Chain chain = before ? *before : Chain{};
+  timed.generation = tables_.revision + 1;
+  if (!before || before->over() || before->is_waiting()) {
+    chain.spec = *timed.spec;
+    chain.generation = chain.spec_revision = timed.generation;
+    chain.state = State::admitted;
+  }
+  drop_timed(chain);
+  chain.timed = std::make_shared<const Timed>(std::move(timed));
+  add_upcoming(chain, grants);
+  return publish(before, std::move(chain));
+}
+
+ChainPtr Ledger::retire_at(const ChainPtr& before, Timed timed) {
+  if (before->state == State::retired || (before->timed && !before->next().spec)) return before;
+  if (before->is_waiting()) return cancel(before);
+  Chain chain = *before;
+  drop_timed(chain);
+  chain.timed = std::make_shared<const Timed>(std::move(timed));
+  return publish(before, std::move(chain));
+}
+
+// Nothing is freed before the instant, so the new grants must fit beside all that is there.
+Outcome Ledger::set_time(const Decide& decide, const std::vector<bool>& same) {
+  const Timed timed{.at = instant_of(decide), .author = stamp_.author};
+  Outcome outcome;
+  for (std::size_t index = 0; index < decide.steps.size(); ++index) {
+    ChainPtr status = find(id_of(decide.steps[index]));
+    const Put* put = std::get_if<Put>(&decide.steps[index]);
+    if (put == nullptr) {
+      if (status) status = retire_at(status, timed);
+    } else if (!same[index]) {
+      Timed own = timed;
+      own.spec = put->spec;
+      status = put_at(status, std::move(own), put->grants);
+    }
+    outcome.statuses.push_back(std::move(status));
+  }
+  return outcome;
+}
+
+ChainPtr Ledger::cancel(const ChainPtr& before) {
+  Chain chain = *before;
+  if (chain.is_waiting()) {
+    chain.state = State::retired;
+    chain.trouble.reset();
+  }
+  drop_timed(chain);
+  return publish(before, std::move(chain));
+}
+
+Outcome Ledger::run(const Cancel& request) {
+  const auto found = switches_.find(request.wall_us);
+  if (found == switches_.end()) return {.refusal = make_refusal(Reason::not_found, "no change is set for that time")};
+  if (found->second.plant_us < tables_.time_us + kLeastNotice)
+    return {.refusal = too_late("it switches within a second, so some sources might not hear of this in time")};
+  for (const std::string& id : absl::btree_set<std::string>(found->second.ids)) cancel(find(id));
+  return {};
+}
+
+// A revoked chain holds nothing. So one whose next spec has a place is revoked, and then waits with just those grants.
+void Ledger::wait_after_revocation(const Chain& before) {
+  const std::vector<GrantPtr> grants = upcoming_grants(before);
+  CHECK(book_all(grants));
+  put_at(find(before.id()), before.next(), grants);
+}
+
+// False if it has to wait for displaced chains, or stays where it is.
+bool Ledger::place_upcoming(const ChainPtr& before, const Repair::Item& item) {
+  const Timed& next = before->next();
+  if (!leaves_time(tables_, **next.spec, next.at.plant_us) && upcoming_works(tables_, *before)) return false;
+  if (!book_instead(item.grants, upcoming_grants(*before))) return true;
+  if (yields(item.grants)) return false;
+  Chain chain = *before;
+  erase_upcoming(chain);
+  add_upcoming(chain, item.grants);
+  publish(before, std::move(chain));
+  return true;
+}
+
+// The sources have switched by now. This only brings the status and the sinks' duties into line.
+void Ledger::switch_over(const ChainPtr& before) {
+  const Timed& next = before->next();
+  Chain chain = *before;
+  for (Holding& holding : chain.grants) {
+    if (before->is_upcoming(holding) || holding.grant->is_fallback() || holding.phase == Phase::installing) continue;
+    holding.stop_us = std::min(next.at.plant_us, holding.phase == Phase::draining ? holding.stop_us : kNever);
+    holding.phase = Phase::draining;
+  }
+  chain.timed.reset();
+  chain.duty.reset();
+  chain.trouble.reset();
+  chain.displacement.reset();
+  chain.state = next.spec ? State::admitted : State::retired;
+  if (next.spec) {
+    if (!before->is_waiting()) chain.spec_revision = tables_.revision + 1;
+    chain.spec = *next.spec;
+    chain.generation = next.generation;
+    chain.due_us = next.at.plant_us;
+  }
+  const auto author = std::exchange(stamp_.author, next.author);
+  publish(before, std::move(chain));
+  stamp_.author = author;
+}
+
+void Ledger::switch_due() {
+  while (next_switch_ <= tables_.time_us) {
+    const auto due = std::ranges::min_element(switches_, {}, [](const auto& each) { return each.second.plant_us; });
+    for (const std::string& id : absl::btree_set<std::string>(due->second.ids)) switch_over(find(id));
+  }
+}
+
+void Ledger::index_switch(const Chain* before, const Chain& after) {
+  if (before != nullptr ? before->timed == after.timed : !after.timed) return;
+  const std::size_t count = switches_.size();
+  bool has_ended = false;
+  if (before != nullptr && before->timed) {
+    const auto found = switches_.find(before->next().at.wall_us);
+    found->second.ids.erase(before->id());
+    has_ended = found->second.ids.empty();
+    if (has_ended) switches_.erase(found);
+  }
+  if (after.timed) {
+    Switch& own = switches_[after.next().at.wall_us];
+    own.plant_us = after.next().at.plant_us;
+    own.ids.insert(after.id());
+  }
+  if (!has_ended && switches_.size() == count) return;
+  next_switch_ = kNever;
+  for (const auto& [wall_us, each] : switches_) next_switch_ = std::min(next_switch_, each.plant_us);
+}
+
+}  // namespace hollowmere::ledger

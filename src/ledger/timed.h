@@ -1,0 +1,30 @@
+#pragma once
+
+// Changes that are set for an instant. There are two rules:
+//
+// - A chain's present grants release nothing from that instant on, and its upcoming grants nothing before it. The
+//   sources know both in advance, so they switch without a controller.
+// - Upcoming grants take no part in the chain's state. They are replaced as a whole if their path turns bad, and
+//   become the chain's grants, as they are, when the ledger's time reaches the instant.
+
+#include <optional>
+
+#include "ledger/tables.h"
+
+namespace hollowmere::ledger {
+
+// The time that agents are given to hear of a timed change, or of its end.
+inline constexpr Micros kLeastNotice = kSecond;
+
+// The first upcoming grant, or null.
+const Holding* best_upcoming(const Chain& chain);
+// The part that one of its upcoming grants has to leave, if any.
+std::optional<PartIndex> hindrance_of(const Tables& tables, const Chain& chain);
+// Whether the upcoming grants could carry it now.
+bool upcoming_works(const Tables& tables, const Chain& chain);
+// Whether new upcoming grants for that spec would be ready by then.
+bool leaves_time(const Tables& tables, const Spec& spec, Micros at_us);
+// Takes away its timed change, with the grants.
+void drop_timed(Chain& chain);
+
+}  // namespace hollowmere::ledger
