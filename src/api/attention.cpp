@@ -85,7 +85,8 @@ bool cuts_frames(const Chain& chain) {
 
 std::vector<Shortfall> shortfalls(const ledger::Tables& tables, std::shared_ptr<const RecentMisses> misses) {
   return {
-      {"revoked", true, "revoked", [](const Chain& chain) { return chain.state == State::revoked; }},
+      {"revoked", true, "revoked",
+       [](const Chain& chain) { return chain.state == State::revoked || (chain.is_waiting() && chain.trouble); }},
       {"displaced", true, "displaced", [](const Chain& chain) { return chain.state == State::displaced; }},
       {"unheard", true, "unheard", [](const Chain& chain) { return chain.unheard; }},
       {"without_source", true, "without a program as the source",
@@ -93,6 +94,8 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, std::shared_ptr<
       {"without_sink", true, "without a program as the sink", [](const Chain& chain) { return chain.sink_missing; }},
       {"below_promise", true, "below 99.9% in the last 5 minutes",
        [misses = std::move(misses)](const Chain& chain) { return misses->is_below_promise(chain); }},
+      {"timed_change_at_risk", false, "whose timed change has lost its place",
+       [](const Chain& chain) { return chain.hindrance.has_value(); }},
       {"without_protection", false, "without protection", [](const Chain& chain) { return chain.protection_missing; }},
       {"without_standby", false, "without standby", [](const Chain& chain) { return chain.standby_missing; }},
       {"short_of_processes", false, "with too few processes of a program", is_short_of_processes(tables)},

@@ -6,6 +6,8 @@
 #include "api/batch.h"
 #include "api/json.h"
 #include "api/routes.h"
+#include "api/timed.h"
+#include "base/error.h"
 #include "format/read.h"
 #include "format/write.h"
 
@@ -22,6 +24,7 @@ struct Changeover {
   bool atomic = false;
   bool make_room = false;
   std::vector<ledger::Step> steps;
+  std::optional<Instant> at;
 };
 
 std::optional<Revision> read_if_match(const Fields& change) {
@@ -29,18 +32,25 @@ std::optional<Revision> read_if_match(const Fields& change) {
   return field ? std::optional(field->integer<Revision>(0, INT64_MAX)) : std::nullopt;
 }
 
+std::optional<SpecPtr> read_if_spec(const Fields& change, const Plant& plant, std::string_view id) {
+  const auto field = change.find("if_spec");
+  return field ? std::optional(std::make_shared<const Spec>(format::read_spec(*field, plant, id))) : std::nullopt;
+}
+
 ledger::Step read_step(const Field& field, const Plant& plant, bool atomic) {
   if (Fields(field).get("op").one_of({"put", "retire"}) == 1) {
-    const Fields retire(field, {"op", "id", "if_match"});
-    return ledger::Retire{std::string(retire.get("id").name()), read_if_match(retire)};
+    const Fields retire(field, {"op", "id", "if_match", "if_spec"});
+    const std::string_view id = retire.get("id").name();
+    return ledger::Retire{std::string(id), read_if_match(retire), read_if_spec(retire, plant, id)};
   }
-  const Fields put(field, {"op", "chain", "if_match", "interrupt", "grants", "fallbacks"});
+  const Fields put(field, {"op", "chain", "if_match", "if_spec", "interrupt", "grants", "fallbacks"});
   if (atomic && put.flag("interrupt")) {
     put.get("interrupt").fail("is not allowed in an atomic changeover; retire the chain and then put it instead");
   }
   auto spec = std::make_shared<const Spec>(format::read_spec(put.get("chain"), plant));
   require_reachable(spec->id, "chain.id");
   ledger::Put step{std::move(spec), read_if_match(put), put.flag("interrupt")};
+  step.if_spec = read_if_spec(put, plant, step.spec->id);
   step.suggested.value = format::read_grants(put, plant, step.spec);
   return step;
 }
@@ -62,8 +72,13 @@ void check_ids(const std::vector<ledger::Step>& steps, const format::Items& chan
 }
 
 Changeover read_changeover(const boost::json::value& value, const Plant& plant, bool dry_run) {
-  const Fields body(Field(value), {"changes", "atomic", "make_room"});
+  const Fields body(Field(value), {"changes", "atomic", "make_room", "at"});
   Changeover changeover{body.flag("atomic"), body.flag("make_room")};
+  if (const auto at = body.find("at")) {
+    if (body.find("atomic") && !changeover.atomic) at->fail("makes a changeover atomic");
+    changeover.atomic = true;
+    changeover.at = {.wall_us = parse_wall_time(at->text())};
+  }
   const format::Items changes =
       body.get("changes").items(changeover.atomic ? controller::kMaxAtomicSteps : kMaxChanges);
   changeover.steps.reserve(changes.size());
@@ -74,6 +89,7 @@ Changeover read_changeover(const boost::json::value& value, const Plant& plant, 
 
 std::string describe(const Changeover& changeover, const WriteOptions& options, const Plant& plant) {
   std::string text = (changeover.atomic ? "atomic\n" : "each\n") + api::describe(options.if_match) + "changes\n";
+  if (changeover.at) text += fmt::format("at {}\n", changeover.at->wall_us);
   for (const ledger::Step& step : changeover.steps) text += api::describe(step, &plant);
   return text;
 }
@@ -115,7 +131,10 @@ void answer_whole(Call& call, controller::Reply& reply, const std::vector<ledger
 }
 
 void decide_whole(Call& call, const WriteOptions& options, Changeover changeover, const Plant& plant) {
-  auto write = options.write(ledger::Decide{changeover.steps, changeover.atomic, options.if_match},
+  auto write = options.write(ledger::Decide{.steps = changeover.steps,
+                                            .changeover = changeover.atomic,
+                                            .if_ledger = options.if_match,
+                                            .at = changeover.at},
                              [&] { return describe(changeover, options, plant); });
   decide(call, std::move(write), [options, steps = std::move(changeover.steps)](Call& call, auto& reply) {
     answer_whole(call, reply, steps, options);
@@ -145,7 +164,16 @@ void post_changeover(Call& call) {
     Changeover changeover = read_changeover(call.json(), *plant, given.dry_run);
     WriteOptions options = given;
     options.make_room |= changeover.make_room;
+    if (changeover.at && options.wait_running)
+      throw InputError("wait: a timed changeover is answered once it is saved; its statuses say when it is ready",
+                       "wait");
     call.forget_body();
+    if (changeover.at) {
+      return with_instant(call, changeover.at->wall_us, [=](Call& call, const Instant& at) mutable {
+        changeover.at = at;
+        decide_whole(call, options, std::move(changeover), *plant);
+      });
+    }
     if (changeover.atomic || options.dry_run) return decide_whole(call, options, std::move(changeover), *plant);
     decide_apart(call, options, std::move(changeover), plant);
   });

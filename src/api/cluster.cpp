@@ -10,6 +10,7 @@
 #include "api/parts.h"
 #include "api/programs.h"
 #include "api/routes.h"
+#include "api/timed.h"
 
 namespace hollowmere::api {
 namespace {
@@ -139,6 +140,7 @@ void add_cluster_summary(Object& out, const controller::Reply& reply, const Cont
   add_attention(out, find_problems(reply, context.counts.misses(), context.settings.certificates()));
   if (reply.view) {
     add_ledger(out, *reply.view);
+    add_timed_changeovers(out, *reply.view, Problem::kMostNames);
   } else {
     for (const char* name : {"revision", "epoch", "plant", "chains"}) out.add(name, std::nullopt);
   }

@@ -11,6 +11,7 @@
 #include "api/parts.h"
 #include "api/routes.h"
 #include "base/error.h"
+#include "format/selector.h"
 #include "format/write.h"
 
 namespace hollowmere::api {
@@ -39,6 +40,7 @@ class Filter {
         states_(read_states(target)),
         prefix_(target.text("prefix").value_or("")),
         contained_(target.text("contains").value_or("")) {
+    if (const auto labels = target.text("labels")) selector_ = format::Selector(*labels, "labels");
     if (const auto id = target.text("source")) source_ = index_of_part(named_node(plant, *id, "source"));
     if (const auto id = target.text("sink")) sink_ = index_of_part(named_node(plant, *id, "sink"));
     if (const auto id = target.text("node")) places_.emplace_back(plant, std::vector{named_node(plant, *id, "node")});
@@ -49,7 +51,7 @@ class Filter {
   [[nodiscard]] bool passes(const Chain& chain) const {
     const Spec& spec = *chain.spec;
     return (states_.empty() || std::ranges::find(states_, chain.state) != states_.end()) &&
-           spec.id.starts_with(prefix_) && has_in_name(spec.id, contained_) &&
+           spec.id.starts_with(prefix_) && has_in_name(spec.id, contained_) && selector_.picks(spec.labels) &&
            source_.value_or(spec.source) == spec.source && sink_.value_or(spec.sink) == spec.sink &&
            std::ranges::all_of(places_, [&](const PartSet& place) {
              return place.has(node_part(spec.source)) || place.has(node_part(spec.sink)) ||
@@ -62,6 +64,7 @@ class Filter {
   std::vector<State> states_;
   std::string_view prefix_;
   std::string_view contained_;
+  format::Selector selector_;
   std::optional<NodeIndex> source_;
   std::optional<NodeIndex> sink_;
   std::vector<PartSet> places_;

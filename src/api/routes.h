@@ -43,6 +43,10 @@ void delete_chain(Call& call);
 void get_delivery(Call& call);
 // changeover.cpp
 void post_changeover(Call& call);
+
+// timed.cpp
+void list_changeovers(Call& call);
+void cancel_changeover(Call& call);
 void post_rebalance(Call& call);
 // lists.cpp
 void list_chains(Call& call);

@@ -51,11 +51,14 @@ WriteOptions::WriteOptions(const Call& call) : key(call.request.idempotency_key)
 std::string describe(std::optional<Revision> if_match) { return if_match ? fmt::format("if {}\n", *if_match) : ""; }
 
 std::string describe(const ledger::Step& step, const Plant* plant) {
+  std::string text;
+  if (const auto& spec = std::visit([](const auto& change) -> auto& { return change.if_spec; }, step))
+    format::write_spec(text += "if ", **spec, *plant);
   if (const auto* retire = std::get_if<ledger::Retire>(&step)) {
-    return fmt::format("{}retire {}\n", describe(retire->if_match), retire->id);
+    return text + fmt::format("{}retire {}\n", describe(retire->if_match), retire->id);
   }
   const auto& put = std::get<ledger::Put>(step);
-  std::string text = describe(put.if_match) + (put.interrupt ? "interrupt " : "put ");
+  text += describe(put.if_match) + (put.interrupt ? "interrupt " : "put ");
   format::write_spec(text, *put.spec, *plant);
   return text += '\n';
 }

@@ -1,7 +1,9 @@
 #include "base/error.h"
 #include "cli/changeover.h"
 #include "cli/other_plant.h"
+#include "cli/selection.h"
 #include "cli/terminal.h"
+#include "cli/timed.h"
 #include "controller/request.h"
 #include "format/document.h"
 
@@ -21,15 +23,17 @@ bool interrupts(const client::Changes& changes) {
                              [](const client::Change& change) { return change.spec && change.interrupt; });
 }
 
-client::Changes changes_of(const Arguments& arguments, const Plant& plant) {
+client::Changes changes_of(const Arguments& arguments, client::Client& client, const Plant& plant) {
   if (!arguments.has("--file")) throw InputError("name a file with -f, or give -f - for standard input");
+  if (arguments.has("--prune") && !arguments.has("--selector"))
+    throw InputError("--prune needs -l, which says what these files are in charge of");
   client::Changes changes = load_files(arguments, plant);
+  select_changes(arguments, client, plant, arguments.has("--prune"), changes);
+  if (arguments.has("--at")) changes.at = wall_time_of(arguments.text("--at"));
   changes.make_room = changes.make_room || arguments.has("--make-room");
   for (client::Change& change : changes.list) change.interrupt = change.interrupt || arguments.has("--interrupt");
-  if (changes.atomic && interrupts(changes)) {
-    throw InputError(
-        "a put in an atomic changeover cannot interrupt its chain; retire the chain and then put it instead");
-  }
+  if (!changes.at.empty() && interrupts(changes))
+    throw InputError("a timed changeover reserves beside the chains that run until then, so it cannot interrupt them");
   return changes;
 }
 
@@ -37,14 +41,24 @@ int apply(const Arguments& arguments) {
   const Micros timeout_us = arguments.duration("--timeout");
   client::Client client(settings_of(arguments));
   const PlantPtr plant = client::fetch_plant(client);
-  Changeover changeover(client, plant, changes_of(arguments, *plant));
+  Changeover changeover(client, plant, changes_of(arguments, client, *plant));
   changeover.require_fresh();
+  // It is written beforehand too, so that there is one even if this command is cut short.
+  const auto save_undo = [&] {
+    if (arguments.has("--undo")) format::save_text(arguments.text("--undo"), changeover.undo());
+  };
+  save_undo();
   changeover.apply();
   const bool waits = !arguments.has("--no-wait");
   if (waits) changeover.settle(timeout_us);
+  save_undo();
   changeover.print(arguments.json());
+  if (arguments.has("--undo"))
+    remark(fmt::format("`hollowmere apply -f {}` puts things back.", arguments.text("--undo")));
   const std::size_t late = waits ? changeover.not_running() : 0;
-  if (late > 0) complain(fmt::format("{} admitted, but not running; see `hollowmere get`", counted(late, "chain")));
+  if (late > 0)
+    complain(fmt::format("{} admitted, but not {}; see `hollowmere get`", counted(late, "chain"),
+                         changeover.is_timed() ? "ready" : "running"));
   return changeover.count(Effect::refused) > 0 ? kRefused : late > 0 ? kFailed : kOk;
 }
 
@@ -52,9 +66,9 @@ int plan(const Arguments& arguments) {
   if (arguments.has("--plant")) return plan_on_plant(arguments);
   client::Client client(settings_of(arguments));
   const PlantPtr plant = client::fetch_plant(client);
-  client::Changes changes = changes_of(arguments, *plant);
+  client::Changes changes = changes_of(arguments, client, *plant);
   const std::string saved = arguments.text("--save");
-  const bool can_be_atomic = changes.list.size() <= controller::kMaxAtomicSteps && !interrupts(changes);
+  const bool can_be_atomic = changes.list.size() <= controller::kMaxAtomicSteps;
   changes.atomic = changes.atomic || (!saved.empty() && can_be_atomic);
   Changeover changeover(client, plant, std::move(changes));
   changeover.require_fresh();
@@ -67,7 +81,7 @@ int plan(const Arguments& arguments) {
   if (!saved.empty()) {
     format::save_text(saved, changeover.pinned());
     remark(
-        fmt::format("`hollowmere apply -f {}` makes these changes, unless one of their chains changes first.", saved));
+        fmt::format("`hollowmere apply -f {}` makes these changes, unless one of their specs changes first.", saved));
   }
   const bool changes_some =
       changeover.count(Effect::added) + changeover.count(Effect::moved) + changeover.count(Effect::retired) > 0;
@@ -75,11 +89,20 @@ int plan(const Arguments& arguments) {
 }
 
 int retire(const Arguments& arguments) {
-  if (!arguments.has("CHAIN") && !arguments.has("--file")) throw InputError("name the chains, or their file with -f");
+  const bool selects = arguments.has("--selector");
+  if (!arguments.has("CHAIN") && !arguments.has("--file") && !selects)
+    throw InputError("name the chains, their file with -f, or their labels with -l");
+  if (arguments.has("CHAIN") && selects) throw InputError("-l picks the chains, so it cannot go with ids");
   client::Client client(settings_of(arguments));
   const PlantPtr plant = client::fetch_plant(client);
   client::Changes changes = load_files(arguments, *plant);
+  select_changes(arguments, client, *plant, false, changes);
+  changes.at = arguments.has("--at") ? wall_time_of(arguments.text("--at")) : "";
   for (client::Change& change : changes.list) change = {change.id};
+  if (selects && !arguments.has("--file")) {
+    for (const boost::json::value& status : fetch_selected(client, arguments))
+      pin(changes.list.emplace_back(client::Change{client::text_of(status, "id")}), status, *plant);
+  }
   for (const std::string& id : arguments.list("CHAIN")) changes.list.push_back({id});
   Changeover changeover(client, plant, std::move(changes));
   if (const boost::json::array unknown = changeover.unknown();
@@ -91,12 +114,17 @@ int retire(const Arguments& arguments) {
   return changeover.count(Effect::refused) > 0 ? kRefused : kOk;
 }
 
-const Option kFile{"-f,--file", "Specs, changes or a saved plan, in JSON, JSON lines or YAML; - is standard input",
-                   Option::list};
+const Option kFile{
+    "-f,--file",
+    "Specs, changes or a saved plan, in JSON, JSON lines or YAML; a directory of them; - is standard input",
+    Option::list};
 const Option kAtomic{"--atomic", "All or nothing", Option::flag};
-const Option kInterrupt{"--interrupt", "Let a move reuse its own budget, at the cost of a gap; not with --atomic",
+const Option kInterrupt{"--interrupt", "Let a move reuse its own budget if it has to, at the cost of a gap",
                         Option::flag};
 const Option kMakeRoom{"--make-room", "Move other chains, with no lost cycle, so that these fit", Option::flag};
+
+const Option kPrune{"--prune", "Retire the chains that -l picks and the files do not name", Option::flag};
+const Option kAt{"--at", "Reserve now, and switch all at once at this time: 06:00, '2031-05-04 06:00' or +10m"};
 
 const Registration kApply({
     "Chains",
@@ -106,6 +134,10 @@ const Registration kApply({
                      kAtomic,
                      kInterrupt,
                      kMakeRoom,
+                     kSelector,
+                     kPrune,
+                     kAt,
+                     {"--undo", "Write a file that `apply -f` takes to put things back"},
                      {"--no-wait", "Return as soon as they are admitted", Option::flag},
                      {"--timeout", "How long to wait for them to run", Option::optional, "5m"},
                      kMessage}),
@@ -121,6 +153,9 @@ const Registration kPlan({
                      kInterrupt,
                      kMakeRoom,
                      other_plant_option(),
+                     kSelector,
+                     kPrune,
+                     kAt,
                      {"--save", "Write a plan that `apply -f` makes whole, or refuses as stale"}}),
     plan,
 });
@@ -133,6 +168,8 @@ const Registration kRetire({
                      kMessage,
                      {"-f,--file", "Or a file, as for `apply`: every chain that it names", Option::list},
                      kAtomic,
+                     kSelector,
+                     {"--at", "Let them run until this time: 06:00, '2031-05-04 06:00' or +10m"},
                      {"--ignore-not-found", "An unknown id is no error", Option::flag}}),
     retire,
 });

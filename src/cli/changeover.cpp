@@ -4,7 +4,11 @@
 #include <absl/container/flat_hash_set.h>
 #include <array>
 
+#include "base/error.h"
+#include "cli/gap.h"
+#include "cli/selection.h"
 #include "cli/terminal.h"
+#include "cli/timed.h"
 #include "controller/request.h"
 
 namespace hollowmere::cli {
@@ -21,6 +25,7 @@ constexpr std::size_t kMostChanges = 100'000;
 constexpr std::size_t kMostBytes = 32 << 20;
 constexpr std::size_t kMostRows = 200;
 constexpr std::size_t kMostRefusals = 20;
+constexpr int kMostTrials = 3;
 
 struct Words {
   const char* done;
@@ -42,6 +47,17 @@ bool is_starting(const json::value& result) {
   return text_of(result, "state") == "admitted" || text_of(result, "state") == "displaced";
 }
 
+bool is_getting_ready(const json::value& result) {
+  const json::value& next = field_of(result, "next");
+  return next.is_null() ? is_starting(result) : !client::flag_of(next, "ready");
+}
+
+bool waits_for_its_time(const json::value& status) { return text_of(field_of(status, "next"), "change") == "add"; }
+
+bool is_in_force(const json::value& status) {
+  return text_of(status, "state") == "running" || (is_starting(status) && !waits_for_its_time(status));
+}
+
 bool lacked_room(const json::value& result) {
   const std::string reason = text_of(result, "reason");
   return field_of(result, "state").is_null() && (reason == "no_room" || reason == "search_gave_up");
@@ -49,6 +65,12 @@ bool lacked_room(const json::value& result) {
 
 bool holds_an_old_grant(const json::value& result) {
   return std::ranges::any_of(client::list_of(result, "grants"), is_old_grant);
+}
+
+// Right after a move that loses no cycle, the old grant is still there.
+bool has_no_old_grant_left(const json::value& before, const json::value& result) {
+  return text_of(result, "state") == "admitted" && !holds_an_old_grant(result) &&
+         field_of(result, "spec") != field_of(before, "spec");
 }
 
 }  // namespace
@@ -63,13 +85,18 @@ std::string differences(const json::value& before, const json::value& after) {
       return field_of(spec, name).is_null() ? "default" : text_of(spec, name);
     };
     if (field_of(before, name) == field_of(after, name)) continue;
-    changed.push_back(field.value().is_array() ? name : fmt::format("{} {} -> {}", name, shown(before), shown(after)));
+    changed.push_back(field.value().is_structured() ? name
+                                                    : fmt::format("{} {} -> {}", name, shown(before), shown(after)));
   }
   return fmt::format("{}", fmt::join(changed, ", "));
 }
 
 Changeover::Changeover(client::Client& client, PlantPtr plant, client::Changes changes)
-    : client_(client), plant_(std::move(plant)), atomic_(changes.atomic), make_room_(changes.make_room) {
+    : client_(client),
+      plant_(std::move(plant)),
+      atomic_(changes.atomic || !changes.at.empty()),
+      make_room_(changes.make_room),
+      at_(changes.at) {
   std::vector<std::string> ids(changes.list.size());
   std::ranges::transform(changes.list, ids.begin(), &client::Change::id);
   std::vector<json::value> statuses = client::fetch_statuses(client, ids);
@@ -79,7 +106,7 @@ Changeover::Changeover(client::Client& client, PlantPtr plant, client::Changes c
     const std::string state = text_of(statuses[i], "state");
     const bool puts = changes.list[i].spec != nullptr;
     // A revoked chain is over, but is listed until it is retired.
-    const bool listed = !state.empty() && state != "retired" && !(puts && state == "revoked");
+    const bool listed = !state.empty() && state != "retired" && (!puts || is_in_force(statuses[i]));
     Item& item = items_.emplace_back(Item{std::move(changes.list[i]), std::move(statuses[i])});
     item.earlier = std::exchange(latest[ids[i]], &item);
     item.was_live = item.earlier != nullptr ? item.earlier->change.spec != nullptr : listed;
@@ -92,7 +119,11 @@ void Changeover::require_fresh() const {
   for (const Item& item : items_) {
     const auto now = static_cast<Revision>(integer_of(item.before, "revision"));
     const bool as_good_as_new = item.change.if_match == 0 && text_of(item.before, "state") == "retired";
-    if (item.change.if_match.value_or(now) != now && !as_good_as_new) stale.emplace_back(item.change.id);
+    client::Change present;
+    if (item.change.if_spec) pin(present, item.before, *plant_);
+    const bool has_other_spec = item.change.if_spec && !(present.if_spec && *present.if_spec == *item.change.if_spec);
+    if ((item.change.if_match.value_or(now) != now && !as_good_as_new) || has_other_spec)
+      stale.emplace_back(item.change.id);
   }
   if (stale.empty()) return;
   const std::string message = fmt::format("the plan is stale: {} changed since. Nothing was applied; plan again",
@@ -117,40 +148,81 @@ std::vector<Changeover::Item*> Changeover::to_send() {
   return items;
 }
 
-std::string Changeover::body_for(std::span<Item* const> items, bool atomic) const {
-  std::vector<client::Change> changes(items.size());
-  std::ranges::transform(items, changes.begin(), [](const Item* item) { return item->change; });
-  return client::write_changeover(changes, atomic, *plant_, make_room_);
+// In an atomic changeover a chain is interrupted by a retire before its put.
+client::Changes Changeover::changes_for(std::span<Item* const> items, bool atomic, bool may_interrupt) const {
+  client::Changes changes{.atomic = atomic, .make_room = make_room_, .at = at_};
+  for (const Item* item : items) {
+    client::Change change = item->change;
+    change.interrupt &= may_interrupt && !atomic;
+    if (atomic && item->interrupts)
+      changes.list.push_back(
+          {change.id, nullptr, std::exchange(change.if_match, {}), std::exchange(change.if_spec, {})});
+    changes.list.push_back(std::move(change));
+  }
+  return changes;
 }
 
-void Changeover::send(std::span<Item* const> items, bool atomic) {
-  const json::value body = client::body_of(
-      client_.call({"POST", dry_run_ ? "/v1/changeovers?dry_run=true" : "/v1/changeovers", body_for(items, atomic)}));
+void Changeover::send(std::span<Item* const> items, bool atomic, bool may_interrupt) {
+  const json::value body =
+      client::body_of(client_.call({"POST", dry_run_ ? "/v1/changeovers?dry_run=true" : "/v1/changeovers",
+                                    client::write_changeover(changes_for(items, atomic, may_interrupt), *plant_)}));
   if (dry_run_) moved_.clear();
   for (const json::value& id : client::list_of(body, "moved")) moved_.emplace(id.as_string());
   revision_ = integer_of(body, "revision");
-  for (std::size_t i = 0; i < items.size(); ++i) {
-    items[i]->result = client::list_of(body, "results").at(i);
+  std::size_t place = 0;
+  for (Item* item : items) {
+    place += atomic && item->interrupts ? 1 : 0;
+    item->result = client::list_of(body, "results").at(place++);
+    if (!dry_run_ && !atomic)
+      item->interrupts = item->change.interrupt && has_no_old_grant_left(item->before, item->result);
   }
+}
+
+// As few as possible: first those that find no room beside their old grants, and all only if that is not enough.
+void Changeover::find_interruptions(bool atomic) {
+  std::vector<Item*> others;
+  for (Item& item : items_) {
+    item.interrupts = false;
+    if (item.change.interrupt && item.change.spec && item.was_live && item.earlier == nullptr) others.push_back(&item);
+  }
+  const bool was_dry_run = std::exchange(dry_run_, true);
+  for (int trial = 1; !others.empty(); ++trial) {
+    send(to_send(), atomic, false);
+    if (select(lacked_room).empty()) break;
+    std::erase_if(others, [&](const Item* item) { return effect_of(*item) == Effect::unchanged; });
+    const std::size_t found =
+        std::erase_if(others, [](Item* item) { return item->interrupts = lacked_room(item->result); });
+    if (!atomic) break;
+    if (found > 0 && trial < kMostTrials) continue;
+    for (Item* item : std::exchange(others, {})) item->interrupts = true;
+  }
+  dry_run_ = was_dry_run;
+  moved_.clear();
 }
 
 void Changeover::plan() {
   dry_run_ = true;
+  find_interruptions(atomic_);
   send(to_send(), atomic_);
   // `settle` would try again in the room that retirements free, and only an atomic dry run counts that room.
   const bool second_try = !atomic_ && count(Effect::retired) > 0 && !select(lacked_room).empty();
   if (!second_try || items_.size() > controller::kMaxAtomicSteps) return;
-  // An atomic changeover takes no `interrupt`.
-  for (Item& item : items_) item.change.interrupt = false;
+  find_interruptions(true);
   send(to_send(), true);
 }
 
-void Changeover::apply() { atomic_ ? send(to_send(), true) : send_in_parts(to_send()); }
+void Changeover::apply() {
+  if (!atomic_) return send_in_parts(to_send());
+  find_interruptions(true);
+  send(to_send(), true);
+}
 
 void Changeover::send_in_parts(std::span<Item* const> items) {
   for (std::size_t done = 0, count = 0; done < items.size(); done += count) {
     count = std::min(kMostChanges, items.size() - done);
-    while (count > 1 && body_for(items.subspan(done, count), false).size() > kMostBytes) count /= 2;
+    while (count > 1 &&
+           client::write_changeover(changes_for(items.subspan(done, count), false), *plant_).size() > kMostBytes)
+      count /= 2;
     try {
       send(items.subspan(done, count), false);
     } catch (const client::ApiError&) {
@@ -193,17 +265,42 @@ void Changeover::settle(Micros timeout_us) {
          await_none(holds_an_old_grant, "make room", end)) {
     send_in_parts(select(lacked_room));
   }
-  await_none(is_starting, "run", end);
+  is_timed() ? await_none(is_getting_ready, "get ready", end) : await_none(is_starting, "run", end);
 }
 
 std::string Changeover::pinned() const {
-  std::vector<client::Change> changes;
-  absl::flat_hash_set<std::string_view> seen;
-  for (const Item& item : items_) {
-    changes.push_back(item.change);
-    if (seen.insert(item.change.id).second) changes.back().if_match = integer_of(item.before, "revision");
+  std::vector<Item> copies = items_;
+  std::vector<Item*> items;
+  for (Item& item : copies) {
+    if (item.earlier == nullptr) pin(item.change, item.before, *plant_);
+    items.push_back(&item);
   }
-  return client::write_changeover(changes, atomic_, *plant_, make_room_);
+  return client::write_changeover(changes_for(items, atomic_), *plant_);
+}
+
+// The old grants go along, so that on a full plant each chain finds the very slots that it had.
+std::string Changeover::undo() const {
+  client::Changes changes;
+  for (const Item& item : items_) {
+    const Item* done = item.last ? &item : nullptr;
+    while (done != nullptr && effect_of(*done) == Effect::refused) done = done->earlier;
+    if (done == nullptr) continue;
+    const SpecPtr& spec = done->change.spec;
+    client::Change back{item.change.id};
+    try {
+      if (is_in_force(item.before)) back = client::change_to(item.before, *plant_);
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("chain {} could not be put back: {}", item.change.id, error.what()));
+    }
+    if (spec && back.spec ? *spec == *back.spec : spec == back.spec) continue;
+    back.if_spec = spec;
+    if (!spec) back.if_match = 0;
+    back.interrupt = spec && back.spec;
+    changes.list.push_back(std::move(back));
+  }
+  const std::size_t interruptions = std::ranges::count_if(changes.list, &client::Change::interrupt);
+  changes.atomic = changes.list.size() + interruptions <= controller::kMaxAtomicSteps;
+  return client::write_changeover(changes, *plant_);
 }
 
 const json::value& Changeover::status_before(const Item& item) {
@@ -213,23 +310,40 @@ const json::value& Changeover::status_before(const Item& item) {
   return item.before;
 }
 
-Effect Changeover::effect_of(const Item& item) {
+// For a timed changeover, the one that the chain is going to have.
+const json::value& Changeover::spec_in(const json::value& status) const {
+  return field_of(is_timed() && !field_of(status, "next").is_null() ? field_of(status, "next") : status, "spec");
+}
+
+Micros Changeover::gap_of(const Item& item) const {
+  const bool follows_retire = item.earlier != nullptr && effect_of(*item.earlier) == Effect::retired;
+  if (is_timed() || !item.change.spec || !(item.interrupts || follows_retire) || effect_of(item) == Effect::refused ||
+      text_of(item.before, "state") != "running") {
+    return 0;
+  }
+  return expected_gap(item.before, item.result, *plant_);
+}
+
+Effect Changeover::effect_of(const Item& item) const {
   if (item.result.is_null()) return Effect::absent;
   if (field_of(item.result, "state").is_null()) return Effect::refused;
   if (!item.change.spec) return Effect::retired;
   const json::value& before = status_before(item);
+  if (is_timed() && waits_for_its_time(before) && spec_in(item.result) == spec_in(before)) return Effect::unchanged;
   if (!item.was_live || before.is_null()) return Effect::added;
-  const bool same = integer_of(item.result, "revision") == integer_of(before, "revision") ||
-                    field_of(item.result, "spec") == field_of(before, "spec");
+  const bool same =
+      integer_of(item.result, "revision") == integer_of(before, "revision") || spec_in(item.result) == spec_in(before);
   return same ? Effect::unchanged : Effect::moved;
 }
 
-std::size_t Changeover::count(Effect effect) const { return std::ranges::count(items_, effect, effect_of); }
+std::size_t Changeover::count(Effect effect) const {
+  return std::ranges::count_if(items_, [&](const Item& item) { return effect_of(item) == effect; });
+}
 
 std::size_t Changeover::not_running() const {
-  return std::ranges::count_if(items_, [](const Item& item) {
+  return std::ranges::count_if(items_, [&](const Item& item) {
     return item.last && item.change.spec && effect_of(item) != Effect::refused &&
-           text_of(item.result, "state") != "running";
+           (is_timed() ? is_getting_ready(item.result) : text_of(item.result, "state") != "running");
   });
 }
 
@@ -237,8 +351,9 @@ std::string Changeover::summary() const {
   std::vector<std::string> counts;
   for (std::size_t i = 0; i < kWords.size(); ++i) {
     const auto effect = static_cast<Effect>(i);
-    const char* to = dry_run_ && effect <= Effect::retired ? "to " : "";
-    if (count(effect) > 0) counts.push_back(fmt::format("{} {}{}", count(effect), to, word_for(effect, dry_run_)));
+    const bool is_ahead = dry_run_ || is_timed();
+    const char* to = is_ahead && effect <= Effect::retired ? "to " : "";
+    if (count(effect) > 0) counts.push_back(fmt::format("{} {}{}", count(effect), to, word_for(effect, is_ahead)));
   }
   return counts.empty() ? "no changes" : fmt::format("{}", fmt::join(counts, ", "));
 }
@@ -253,10 +368,11 @@ void Changeover::print_table() const {
     const bool of_note = effect == Effect::refused || (!dry_run_ && item.change.spec && state == "revoked");
     if ((items_.size() > kMostRows && !of_note) || ++rows > kMostRows) continue;
     const std::string detail = effect == Effect::moved
-                                   ? differences(field_of(status_before(item), "spec"), field_of(item.result, "spec"))
+                                   ? differences(field_of(status_before(item), "spec"), spec_in(item.result))
                                    : text_of(item.result, "advice");
-    table.add({item.change.id, word_for(effect, dry_run_), state.empty() ? "-" : state,
-               edge_nodes_of(effect == Effect::refused ? item.before : item.result),
+    table.add({item.change.id, word_for(effect, dry_run_ || is_timed()), state.empty() ? "-" : state,
+               edge_nodes_of(effect == Effect::refused ? item.before : item.result,
+                             is_timed() && !dry_run_ && effect <= Effect::moved),
                of_note ? text_of(item.result, "reason") : detail});
   }
   if (rows > 0) table.print();
@@ -282,6 +398,20 @@ void Changeover::print_refusals() const {
   }
 }
 
+void Changeover::print_gaps() const {
+  json::array ids;
+  Micros longest = 0;
+  for (const Item& item : items_) {
+    const Micros gap = gap_of(item);
+    if (gap > 0) ids.emplace_back(item.change.id);
+    longest = std::max(longest, gap);
+  }
+  if (ids.empty()) return;
+  remark(fmt::format("Warning: this {} a gap of about {}{} in the results of {}: {}.",
+                     dry_run_ ? "would cost" : "costs", duration_text(static_cast<double>(longest)),
+                     ids.size() > 1 ? " at most" : "", counted(ids.size(), "chain"), some_of(ids)));
+}
+
 void Changeover::print(bool as_json) const {
   const json::array moved(moved_.begin(), moved_.end());
   if (as_json) {
@@ -290,15 +420,23 @@ void Changeover::print(bool as_json) const {
       json::object& result = results.emplace_back(item.result.is_null() ? json::object() : item.result).as_object();
       result["id"] = item.change.id;
       result["change"] = word_for(effect_of(item), false);
+      if (const Micros gap = gap_of(item); gap > 0) result["expected_gap_us"] = gap;
     }
-    return print_json(
-        {{"revision", revision_}, {"dry_run", dry_run_}, {"atomic", atomic_}, {"moved", moved}, {"results", results}});
+    return print_json({{"revision", revision_},
+                       {"dry_run", dry_run_},
+                       {"atomic", atomic_},
+                       {"at", is_timed() ? json::value(at_) : nullptr},
+                       {"moved", moved},
+                       {"results", results}});
   }
   print_table();
   print_refusals();
   print_line("");
   print_moved(moved, dry_run_);
-  dry_run_ ? say("Plan: {}. Nothing is reserved.", summary()) : say("Done: {}.", summary());
+  const std::string when = is_timed() ? " for " + local_time_text(at_) : "";
+  dry_run_ ? say("Plan{}: {}. Nothing is reserved.", when, summary())
+           : say("{}{}: {}.", is_timed() ? "Set" : "Done", when, summary());
+  print_gaps();
 }
 
 }  // namespace hollowmere::cli

@@ -20,24 +20,27 @@ class Changeover {
   Changeover(const Changeover&) = delete;
   Changeover& operator=(const Changeover&) = delete;
 
-  // Throws an ApiError like the controller's if some change's if_match is not its chain's revision.
+  // Throws an ApiError like the controller's if some change's condition does not hold.
   void require_fresh() const;
   // The ids that the ledger does not know.
   [[nodiscard]] boost::json::array unknown() const;
   // Reserves nothing.
   void plan();
   void apply();
-  // Returns once every admitted chain runs or is over, or the time is up. A put that found no room is tried again
-  // when the other changes have made theirs.
+  // Returns once every admitted chain runs, is ready for its time or is over, or the time is up. A put that found no
+  // room is tried again when the other changes have made theirs.
   void settle(Micros timeout_us);
 
-  // A changeover that is refused if any of its chains has changed since it was read.
+  // A changeover that is refused if the spec of any of its chains has changed since it was read.
   [[nodiscard]] std::string pinned() const;
+  // A changeover that takes back every change that has not been refused, unless a spec has changed again.
+  [[nodiscard]] std::string undo() const;
+  [[nodiscard]] bool is_timed() const { return !at_.empty(); }
 
   // What became of a change, or would.
   enum class Effect : std::uint8_t { added, moved, retired, unchanged, absent, refused };
   [[nodiscard]] std::size_t count(Effect effect) const;
-  // Admitted chains whose last status is not running.
+  // Admitted chains whose last status is not running, or not ready for its time.
   [[nodiscard]] std::size_t not_running() const;
   void print(bool as_json) const;
 
@@ -49,16 +52,21 @@ class Changeover {
     bool last = false;              // no later change names its chain
     const Item* earlier = nullptr;  // the last change before it that names its chain
     boost::json::value result;      // null if it was not sent
+    bool interrupts = false;        // it may, and has to
   };
 
   using Test = bool (*)(const boost::json::value& result);
 
   void send_in_parts(std::span<Item* const> items);
-  [[nodiscard]] std::string body_for(std::span<Item* const> items, bool atomic) const;
-  void send(std::span<Item* const> items, bool atomic);
+  [[nodiscard]] client::Changes changes_for(std::span<Item* const> items, bool atomic, bool may_interrupt = true) const;
+  void send(std::span<Item* const> items, bool atomic, bool may_interrupt = true);
+  void find_interruptions(bool atomic);
   [[nodiscard]] std::vector<Item*> to_send();
   [[nodiscard]] static const boost::json::value& status_before(const Item& item);
-  [[nodiscard]] static Effect effect_of(const Item& item);
+  [[nodiscard]] const boost::json::value& spec_in(const boost::json::value& status) const;
+  [[nodiscard]] Effect effect_of(const Item& item) const;
+  // For how long its chain is expected to give no result; 0 if it loses no cycle.
+  [[nodiscard]] Micros gap_of(const Item& item) const;
   // Of the last changes of their chains, those whose results pass.
   [[nodiscard]] std::vector<Item*> select(Test test);
   // Reads their statuses again until none passes. Returns false if `end` comes first.
@@ -66,11 +74,13 @@ class Changeover {
   [[nodiscard]] std::string summary() const;
   void print_table() const;
   void print_refusals() const;
+  void print_gaps() const;
 
   client::Client& client_;
   PlantPtr plant_;
   bool atomic_;
   bool make_room_;
+  std::string at_;
   bool dry_run_ = false;
   Revision revision_ = 0;
   std::vector<Item> items_;

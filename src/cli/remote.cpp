@@ -89,13 +89,15 @@ Target target_of(const Arguments& arguments) {
 }
 
 bool is_old_grant(const boost::json::value& grant) {
-  return text_of(grant, "phase") == "draining" || field_of(grant, "spec").is_object();
+  return text_of(grant, "phase") == "draining" ||
+         (field_of(grant, "spec").is_object() && !client::flag_of(grant, "upcoming"));
 }
 
-std::string edge_nodes_of(const boost::json::value& status) {
+std::string edge_nodes_of(const boost::json::value& status, bool upcoming) {
   std::vector<std::string> paths;
   for (const boost::json::value& grant : client::list_of(status, "grants")) {
-    if (is_old_grant(grant) || client::integer_of(grant, "instance") > 0) continue;
+    const bool is_wanted = upcoming ? client::flag_of(grant, "upcoming") : field_of(grant, "spec").is_null();
+    if (!is_wanted || is_old_grant(grant) || client::integer_of(grant, "instance") > 0) continue;
     std::vector<std::string> nodes;
     for (const boost::json::value& hop : client::list_of(grant, "hops")) {
       if (field_of(hop, "node").is_string()) nodes.push_back(text_of(hop, "node"));

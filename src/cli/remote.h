@@ -25,10 +25,10 @@ struct Target {
 Target target_of(const Arguments& arguments);
 inline client::Settings settings_of(const Arguments& arguments) { return target_of(arguments).settings; }
 
-// It drains, or was made for an earlier spec.
+// It drains, or was made for an earlier spec. One for a timed change is not old.
 bool is_old_grant(const boost::json::value& grant);
-// Such as "edge-1, edge-7": where a status's present grants compute.
-std::string edge_nodes_of(const boost::json::value& status);
+// Such as "edge-1, edge-7": where a status's present grants compute, or those for its timed change.
+std::string edge_nodes_of(const boost::json::value& status, bool upcoming = false);
 // Why a status needs attention, or nothing.
 std::string note_on(const boost::json::value& status);
 

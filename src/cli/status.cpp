@@ -4,6 +4,7 @@
 
 #include "cli/remote.h"
 #include "cli/terminal.h"
+#include "cli/timed.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -63,6 +64,8 @@ void print_plant(const json::value& view, const Target& target) {
   facts.add(
       {"Chains", fmt::format("{} running, {} admitted, {} displaced, {} revoked", text_of(chains, "running"),
                              text_of(chains, "admitted"), text_of(chains, "displaced"), text_of(chains, "revoked"))});
+  for (const json::value& changeover : list_of(view, "changeovers"))
+    facts.add({"Changeover", timed_summary(changeover)});
   const auto self = static_cast<std::size_t>(client::integer_of(view, "self"));
   if (target.local && self < target.local->controllers.size()) facts.add({"Live page", target.local->live_page(self)});
   facts.print();

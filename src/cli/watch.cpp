@@ -4,7 +4,9 @@
 
 #include "base/error.h"
 #include "cli/remote.h"
+#include "cli/selection.h"
 #include "cli/terminal.h"
+#include "cli/timed.h"
 #include "format/document.h"
 
 namespace hollowmere::cli {
@@ -18,6 +20,7 @@ class Watcher {
   explicit Watcher(const Arguments& arguments)
       : settings_(settings_of(arguments)),
         ids_(arguments.list("CHAIN").begin(), arguments.list("CHAIN").end()),
+        selector_(selector_of(arguments)),
         as_json_(arguments.json()),
         left_(arguments.has("--count") ? arguments.integer("--count", 1, INT64_MAX) : INT64_MAX) {}
 
@@ -26,6 +29,9 @@ class Watcher {
     Revision after = client::integer_of(client::get(client, "/v1/chains?limit=1"), "revision");
     if (arguments.has("--after")) after = arguments.integer("--after", 0, INT64_MAX);
     if (!as_json_) say("{:<10} {:<24} {:<10} {}", "REVISION", "CHAIN", "STATE", "DETAIL");
+    if (selector_) {
+      for (const json::value& status : fetch_selected(client, arguments)) picked_.insert(text_of(status, "id"));
+    }
     if (arguments.has("--list")) after = list();
     const auto on_gap = [this] {
       remark("The controllers do not have the revisions that come next, so here is every chain as it is now.");
@@ -49,11 +55,19 @@ class Watcher {
     return client::integer_of(ledger, "revision");
   }
 
+  // The change that takes a chain out of the selection is the last that is shown.
+  bool is_picked(const json::value& status) {
+    if (!selector_) return true;
+    if (!picks(*selector_, status)) return picked_.erase(text_of(status, "id")) > 0;
+    picked_.insert(text_of(status, "id"));
+    return true;
+  }
+
   void show(const json::value& status) {
-    if (left_ == 0 || (!ids_.empty() && !ids_.contains(text_of(status, "id")))) return;
+    if (left_ == 0 || (!ids_.empty() && !ids_.contains(text_of(status, "id"))) || !is_picked(status)) return;
     --left_;
     if (as_json_) return print_json(status);
-    std::string detail = note_on(status);
+    std::string detail = note_with_time(status);
     if (detail.empty() && edge_nodes_of(status) != "-") detail = "on " + edge_nodes_of(status);
     const auto draining = [](const json::value& grant) { return text_of(grant, "phase") == "draining"; };
     if (std::ranges::any_of(client::list_of(status, "grants"), draining)) {
@@ -65,6 +79,8 @@ class Watcher {
 
   client::Settings settings_;
   absl::flat_hash_set<std::string> ids_;
+  std::optional<format::Selector> selector_;
+  absl::flat_hash_set<std::string> picked_;
   bool as_json_;
   std::int64_t left_;
 };
@@ -80,6 +96,7 @@ const Registration kWatch({
     "watch",
     "Print every change of a chain's status as it happens, whichever controllers come and go",
     with_connection({{"CHAIN", "Only these ids", Option::list},
+                     kSelector,
                      {"--after", "Start after this revision [default: now]"},
                      {"--list", "Start with every chain's present status", Option::flag},
                      {"--count", "Stop after this many lines"}}),

@@ -114,7 +114,7 @@ Request request_for(const Event& event, const Plant& plant) {
 Request changeover_for(std::span<const Event> events, const Plant& plant) {
   std::vector<Change> changes;
   for (const Event& event : events) changes.push_back({event.id, event.chain});
-  return {"POST", "/v1/changeovers", write_changeover(changes, false, plant)};
+  return {"POST", "/v1/changeovers", write_changeover({std::move(changes)}, plant)};
 }
 
 std::vector<json::value> fetch_statuses(Client& client, std::span<const std::string> ids) {

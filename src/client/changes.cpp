@@ -1,8 +1,14 @@
 #include "client/changes.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <algorithm>
+#include <array>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <filesystem>
+#include <span>
 
 #include "base/error.h"
 #include "format/lines.h"
@@ -14,6 +20,8 @@ namespace {
 
 using format::Field;
 using format::Fields;
+
+constexpr std::array<std::string_view, 5> kEndings{".json", ".jsonl", ".ndjson", ".yaml", ".yml"};
 
 void set_spec(Change& change, const Field& field, const Plant& plant) {
   change.spec = std::make_shared<const Spec>(format::read_spec(field, plant));
@@ -33,10 +41,18 @@ void set_grants(Change& change, const Fields& fields, const Plant& plant) {
   }
 }
 
+Change put_of(const Fields& status, const Plant& plant) {
+  Change change;
+  set_spec(change, status.get("spec"), plant);
+  set_grants(change, status, plant);
+  return change;
+}
+
 Change read_operation(const Field& field, const Plant& plant) {
   const bool puts = Fields(field).get("op").one_of({"put", "retire"}) == 0;
-  const Fields fields = puts ? Fields(field, {"op", "chain", "if_match", "interrupt", "grants", "fallbacks", "at_ms"})
-                             : Fields(field, {"op", "id", "if_match", "at_ms"});
+  const Fields fields =
+      puts ? Fields(field, {"op", "chain", "if_match", "if_spec", "interrupt", "grants", "fallbacks", "at_ms"})
+           : Fields(field, {"op", "id", "if_match", "if_spec", "at_ms"});
   if (const auto at = fields.find("at_ms"); at && at->number(0, 1e12) > 0)
     at->fail("is for `replay`, which keeps time");
   Change change{.interrupt = fields.flag("interrupt")};
@@ -47,6 +63,8 @@ Change read_operation(const Field& field, const Plant& plant) {
   } else {
     change.id = fields.get("id").name();
   }
+  if (const auto spec = fields.find("if_spec"))
+    change.if_spec = std::make_shared<const Spec>(format::read_spec(*spec, plant, change.id));
   return change;
 }
 
@@ -57,7 +75,11 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
   }
   const Fields members(field);
   if (members.find("changes")) {
-    const Fields changeover(field, {"changes", "atomic", "make_room"});
+    const Fields changeover(field, {"changes", "atomic", "make_room", "at"});
+    if (const auto at = changeover.find("at")) {
+      if (!changes.at.empty() && changes.at != at->text()) at->fail("differs from that of an earlier file");
+      changes.at = at->text();
+    }
     changes.make_room = changes.make_room || changeover.flag("make_room");
     changes.atomic = changes.atomic || changeover.flag("atomic");
     for (const Field item : changeover.get("changes").items()) changes.list.push_back(read_operation(item, plant));
@@ -65,10 +87,9 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
     for (const Field item : chains->items()) read_any(item, plant, changes);
   } else if (members.find("op")) {
     changes.list.push_back(read_operation(field, plant));
-  } else if (const auto spec = members.find("spec")) {
+  } else if (members.find("spec")) {
     if (members.get("state").text() == "retired") return;
-    set_spec(changes.list.emplace_back(), *spec, plant);
-    set_grants(changes.list.back(), members, plant);
+    changes.list.push_back(put_of(members, plant));
   } else {
     set_spec(changes.list.emplace_back(), field, plant);
   }
@@ -83,9 +104,7 @@ bool is_json_lines(std::string_view text, std::string_view path) {
   return boost::json::parse(*first, incomplete).is_object();
 }
 
-}  // namespace
-
-void load_changes(const std::string& path, const Plant& plant, Changes& changes) {
+void load_file(const std::string& path, const Plant& plant, Changes& changes) {
   format::naming(path, [&] {
     const std::string text = format::read_text(path, format::kMaxDocumentBytes);
     if (!is_json_lines(text, path)) {
@@ -100,9 +119,54 @@ void load_changes(const std::string& path, const Plant& plant, Changes& changes)
   });
 }
 
-std::string write_changeover(std::span<const Change> changes, bool atomic, const Plant& plant, bool make_room) {
-  std::string text = fmt::format(R"({{"atomic":{},{}"changes":)", atomic, make_room ? R"("make_room":true,)" : "");
-  format::write_list(text, changes, [&](const Change& change) {
+// A folder that cannot be read is an error, since its chains would otherwise be pruned.
+std::vector<std::string> files_under(const std::string& directory) try {
+  std::vector<std::string> paths;
+  constexpr auto kFollow = std::filesystem::directory_options::follow_directory_symlink;
+  for (std::filesystem::recursive_directory_iterator entry(directory, kFollow), end; entry != end; ++entry) {
+    const std::string name = absl::AsciiStrToLower(entry->path().filename().string());
+    const auto has_ending = [&](std::string_view ending) { return name.ends_with(ending); };
+    if (name.starts_with('.')) {
+      entry.disable_recursion_pending();
+    } else if (!entry->is_directory() && std::ranges::any_of(kEndings, has_ending)) {
+      paths.push_back(entry->path().string());
+    }
+  }
+  if (paths.empty())
+    throw InputError(fmt::format("{}: has no file that ends in {}", directory, fmt::join(kEndings, ", ")));
+  std::ranges::sort(paths);
+  return paths;
+} catch (const std::filesystem::filesystem_error& error) {
+  throw InputError(
+      fmt::format("{}: {}", error.path1().empty() ? directory : error.path1().string(), error.code().message()));
+}
+
+}  // namespace
+
+void load_changes(const std::string& path, const Plant& plant, Changes& changes) {
+  std::error_code unreadable;  // which reading it as a file will report
+  if (path == "-" || !std::filesystem::is_directory(path, unreadable)) return load_file(path, plant, changes);
+  absl::flat_hash_map<std::string, std::string> file_of;
+  for (const std::string& file : files_under(path)) {
+    const std::size_t first = changes.list.size();
+    load_file(file, plant, changes);
+    for (const Change& change : std::span(changes.list).subspan(first)) {
+      if (const std::string& earlier = file_of.try_emplace(change.id, file).first->second; earlier != file)
+        throw InputError(fmt::format("{}: chain {} is also in {}", file, format::quote(change.id), earlier));
+    }
+  }
+}
+
+Change change_to(const boost::json::value& status, const Plant& plant) { return put_of(Fields(Field(status)), plant); }
+
+std::string write_changeover(const Changes& changes, const Plant& plant) {
+  std::string text =
+      fmt::format(R"({{"atomic":{},{})", changes.atomic, changes.make_room ? R"("make_room":true,)" : "");
+  if (!changes.at.empty()) {
+    format::write_string(text += R"("at":)", changes.at);
+    text += ',';
+  }
+  format::write_list(text += R"("changes":)", changes.list, [&](const Change& change) {
     if (change.spec) {
       text += "\n{\"op\":\"put\",\"chain\":";
       format::write_spec(text, *change.spec, plant);
@@ -113,6 +177,7 @@ std::string write_changeover(std::span<const Change> changes, bool atomic, const
       format::write_string(text, change.id);
     }
     if (change.if_match) text += fmt::format(R"(,"if_match":{})", *change.if_match);
+    if (change.if_spec) format::write_spec(text += R"(,"if_spec":)", *change.if_spec, plant);
     text += '}';
   });
   return text + "}\n";

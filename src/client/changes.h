@@ -4,7 +4,6 @@
 
 #include <boost/json/value.hpp>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -16,6 +15,7 @@ struct Change {
   std::string id;
   SpecPtr spec;  // null retires it
   std::optional<Revision> if_match;
+  SpecPtr if_spec;
   bool interrupt = false;
   std::string grants;  // the JSON members "grants" and "fallbacks" that it had where the file was made; may be empty
 };
@@ -24,13 +24,19 @@ struct Changes {
   std::vector<Change> list;
   bool atomic = false;
   bool make_room = false;
+  std::string at;  // in RFC 3339; empty for now
 };
 
 // Adds the changes of a file, or of standard input for "-", in JSON, JSON lines or YAML. It holds a spec, a status or a
-// change; a list of them; a changeover; or a ledger. Throws InputError, naming the file and the place.
+// change; a list of them; a changeover; or a ledger. A directory stands for all such files in and below it, by name.
+// Throws InputError, naming the file and the place.
 void load_changes(const std::string& path, const Plant& plant, Changes& changes);
 
+// The put that gives a chain the spec and the grants of its status again. Throws InputError if the plant has changed so
+// that no put could.
+Change change_to(const boost::json::value& status, const Plant& plant);
+
 // The body of POST /v1/changeovers, with a line for each change.
-std::string write_changeover(std::span<const Change> changes, bool atomic, const Plant& plant, bool make_room = false);
+std::string write_changeover(const Changes& changes, const Plant& plant);
 
 }  // namespace hollowmere::client

@@ -3,6 +3,7 @@
 
 #include "format/read.h"
 #include "format/read_period.h"
+#include "format/selector.h"
 #include "format/text.h"
 
 namespace hollowmere::format {
@@ -92,9 +93,9 @@ LinkIndex read_link(const Field& field, const Plant& plant) {
 }
 
 Spec read_spec(const Field& field, const Plant& plant, std::string_view id, bool admitted) {
-  const Fields fields(field,
-                      {"id", "source", "sink", "deadline_us", "bytes", "stages", "period_us", "release_us", "rate_hz",
-                       "trigger_us", "max_miss", "priority", "standby", "protection", "survival_us", "attached"});
+  const Fields fields(field, {"id", "source", "sink", "deadline_us", "bytes", "stages", "period_us", "release_us",
+                              "rate_hz", "trigger_us", "max_miss", "priority", "standby", "protection", "survival_us",
+                              "attached", "labels", "readmit"});
   Spec spec;
   spec.id = read_id(field, fields, id);
   spec.source = read_node_of_kind(fields.get("source"), plant, NodeKind::device, "a device");
@@ -120,6 +121,10 @@ Spec read_spec(const Field& field, const Plant& plant, std::string_view id, bool
   if (const auto standby = find_written(fields, "standby", spec.written, Written::standby)) {
     spec.standby = standby->boolean();
   }
+  if (const auto labels = find_written(fields, "labels", spec.written, Written::labels))
+    spec.labels = read_chain_labels(*labels);
+  if (const auto readmit = find_written(fields, "readmit", spec.written, Written::readmit))
+    spec.readmit = readmit->boolean();
   if (const auto protection = find_written(fields, "protection", spec.written, Written::protection))
     spec.protection = static_cast<Protection>(protection->one_of({"none", "edge", "full"}));
   if (const auto survival = fields.find("survival_us")) {

@@ -148,7 +148,7 @@ bool is_standby(const Chain& chain, const Holding& second) {
   return chain.spec->standby && (!chain.standby_missing || second.twin == first.id || first.twin == second.id);
 }
 
-bool has_earlier_spec(const Chain& chain, const Holding& holding) {
+bool has_other_spec(const Chain& chain, const Holding& holding) {
   return holding.generation != chain.generation || (holding.phase == Phase::draining && *holding.spec != *chain.spec);
 }
 
@@ -161,7 +161,8 @@ void close_grant(std::string& out, const Chain& chain, const Holding& holding, b
     put(out, R"(,"grant":)", holding.twin);
     put(out, R"(,"kept_at":)", holding.grant->kept_at);
   }
-  if (has_earlier_spec(chain, holding)) {
+  if (chain.is_upcoming(holding)) out += R"(,"upcoming":true)";
+  if (has_other_spec(chain, holding)) {
     out += R"(,"spec":)";
     write_spec(out, *holding.spec, plant);
   }
@@ -173,7 +174,7 @@ void write_holdings(std::string& out, const Chain& chain, const Plant& plant, bo
   int serving = 0;
   const auto is_wanted = [&](const Holding& holding) { return holding.grant->is_fallback() == fallbacks; };
   write_list(out, chain.grants | std::views::filter(is_wanted), [&](const Holding& holding) {
-    const bool serves = !fallbacks && holding.phase != Phase::draining && !has_earlier_spec(chain, holding);
+    const bool serves = !fallbacks && holding.phase != Phase::draining && !has_other_spec(chain, holding);
     const bool standby = serves && ++serving == 2 && is_standby(chain, holding);
     if (!holding.grant->rate) {
       open_grant(out, *holding.grant, plant);
@@ -187,6 +188,20 @@ void write_holdings(std::string& out, const Chain& chain, const Plant& plant, bo
       close_grant(out, chain, holding, standby, plant);
     }
   });
+}
+
+void put_next(std::string& out, const Chain& chain, const Plant& plant) {
+  const Timed& next = chain.next();
+  put(out, R"(,"next":{"change":)", std::string_view(chain.is_waiting() ? "add" : next.spec ? "move" : "retire"));
+  write_time(out += R"(,"at":)", next.at.wall_us);
+  put(out, R"(,"at_us":)", next.at.plant_us);
+  put(out, R"(,"ready":)", is_ready_to_switch(chain));
+  if (const auto& part = chain.hindrance) {
+    put(out, is_link_part(*part) ? R"(,"hindrance":{"link":)" : R"(,"hindrance":{"node":)", plant.part_id(*part));
+    out += '}';
+  }
+  if (next.spec) write_spec(out += R"(,"spec":)", **next.spec, plant);
+  out += '}';
 }
 
 void put_rate(std::string& out, const Spec& spec, const Plant& plant) {
@@ -305,6 +320,15 @@ void write_spec(std::string& out, const Spec& spec, const Plant& plant) {
     put(out, R"(,"protection":)", kLevels.at(static_cast<std::size_t>(spec.protection)));
   }
   if (spec.survival_us) put(out, R"(,"survival_us":)", *spec.survival_us);
+  if (spec.readmit || written.has(Written::readmit)) put(out, R"(,"readmit":)", spec.readmit);
+  if (!spec.labels.empty() || written.has(Written::labels)) {
+    out += R"(,"labels":{)";
+    for (const ChainLabel& label : spec.labels) {
+      put(out, &label == spec.labels.data() ? "" : ",", label.key);
+      put(out, ":", label.value);
+    }
+    out += '}';
+  }
   if (spec.attached || written.has(Written::attached)) put(out, R"(,"attached":)", spec.attached);
   out += '}';
 }
@@ -351,11 +375,12 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant) {
     out += R"(,"fallbacks":)";
     write_holdings(out, chain, plant, true);
   }
-  if (is_protected && (chain.state == State::admitted || chain.state == State::running)) {
+  if (is_protected && !chain.is_waiting() && (chain.state == State::admitted || chain.state == State::running)) {
     put_parts(out, R"(,"exposed":)", chain.exposed, plant);
     put(out, R"(,"gap_us":)", chain.gap_us);
   }
   if (chain.spec->rate && !chain.over()) put_rate(out, *chain.spec, plant);
+  if (chain.timed) put_next(out, chain, plant);
   if (chain.protection_missing) out += R"(,"protection_missing":true)";
   if (chain.trouble) {
     put(out, R"(,"reason":)", name_of((*chain.trouble)->reason));

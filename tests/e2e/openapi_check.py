@@ -31,7 +31,7 @@ class Description:
 
     def find(self, method: str, target: str) -> tuple[str, str] | None:
         return next(((known, path) for known, path in self.operations if known == method
-                     and re.fullmatch(path.replace("{id}", "[^/]+"), target.split("?")[0])), None)
+                     and re.fullmatch(re.sub(r"{\w+}", "[^/]+", path), target.split("?")[0])), None)
 
     def faults(self, schema: dict[str, Any], value: Any, place: str = "$", strict: bool = True) -> list[str]:
         schema = self.resolve(schema)

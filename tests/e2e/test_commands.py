@@ -77,10 +77,12 @@ class ChangeoverTest(harness.TestCase):
         self.apply(swap, "--atomic")
         self.assertEqual(self.ids(), ["b", "c"])
 
-    def test_interrupt_is_refused_with_atomic_and_kept_in_a_saved_plan(self):
+    def test_interrupt_goes_with_atomic_and_is_kept_in_a_saved_plan(self):
         self.apply([chain("a", FULL_LANE), chain("b", FULL_LANE)])
         move = chain("a", FULL_LANE, bytes=1)
-        self.assertIn("cannot interrupt", self.apply(move, "--atomic", "--interrupt", expect=2).stderr)
+        self.assertIn("cannot interrupt", self.apply(move, "--at", "+1h", "--interrupt", expect=2).stderr)
+        larger = chain("a", FULL_LANE, bytes=9000)
+        self.assertEqual(changes(self.apply_json(larger, "--atomic", "--interrupt")), ["moved"])
         self.apply([{"op": "retire", "id": "b"}, chain("c", FULL_LANE)], "--interrupt", command="plan", expect=1)
         saved = self.folder / "plan.json"
         self.apply(move, "--interrupt", "--save", saved, command="plan", expect=1)
@@ -271,7 +273,7 @@ class HelpTest(harness.TestCase):
 
     def test_bash_completes_commands_options_and_values(self):
         self.assertEqual(self.complete("pla"), ["plan", "plant"])
-        self.assertEqual(self.complete("apply", "--at"), ["--atomic"])
+        self.assertEqual(self.complete("apply", "--ato"), ["--atomic"])
         self.assertEqual(self.complete("get", "c1", "-o", ""), ["text", "json"])
         self.assertEqual(self.complete("apply", "-f", ""), [])
 

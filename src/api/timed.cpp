@@ -1,0 +1,94 @@
+// GET /v1/changeovers and DELETE /v1/changeovers/{at}.
+
+#include "api/timed.h"
+
+#include <absl/time/clock.h>
+#include <fmt/format.h>
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "api/parts.h"
+#include "api/routes.h"
+#include "api/writes.h"
+#include "base/error.h"
+
+namespace hollowmere::api {
+namespace {
+
+// Plant time drifts from the wall clock, and a mistyped year should not hold room for ever.
+constexpr Micros kLongestNotice = Micros{31} * 24 * 3'600 * kSecond;
+
+constexpr std::array<std::string_view, 4> kLists{"add", "move", "retire", "not_ready"};
+
+struct Changeover {
+  Micros plant_us = 0;
+  std::array<std::vector<std::string_view>, kLists.size()> ids;
+};
+
+}  // namespace
+
+Micros parse_wall_time(std::string_view text) {
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, std::string(text), &time, nullptr) || time <= absl::UnixEpoch() ||
+      time == absl::InfiniteFuture()) {
+    throw InputError("at: must be a time with its zone, such as 2031-05-04T06:00:00+02:00, not " + format::quote(text),
+                     "at");
+  }
+  if (time - absl::Now() > absl::Microseconds(kLongestNotice))
+    throw InputError(fmt::format("at: {} is more than 31 days away", format::quote(text)), "at");
+  return absl::ToUnixMillis(time) * kMillisecond;
+}
+
+// The read comes first, since a controller knows plant time only once it has caught up.
+void with_instant(Call& call, Micros wall_us, std::function<void(Call&, const Instant&)> then) {
+  call.ask(controller::ReadRevision{}, [wall_us, then = std::move(then)](Call& call, controller::Reply& /*reply*/) {
+    call.ask(controller::ReadCluster{.with_view = false}, [wall_us, then](Call& call, controller::Reply& reply) {
+      if (!reply.cluster->plant_us || !reply.plant)
+        return call.refuse(Reason::no_quorum, "this controller does not know plant time yet");
+      const Micros plant_us = *reply.cluster->plant_us + wall_us - absl::ToUnixMicros(absl::Now());
+      const Micros hyperperiod_us = reply.plant->timing().hyperperiod_us;
+      then(call, {ceil_div(plant_us, hyperperiod_us) * hyperperiod_us, wall_us});
+    });
+  });
+}
+
+void add_timed_changeovers(Object& out, const ledger::Tables& tables, std::size_t most_ids) {
+  std::map<Micros, Changeover> by_time;
+  for_each_chain(tables, [&](const Chain& chain) {
+    if (!chain.timed) return;
+    Changeover& changeover = by_time[chain.next().at.wall_us];
+    changeover.plant_us = chain.next().at.plant_us;
+    changeover.ids[chain.is_waiting() ? 0 : chain.next().spec ? 1 : 2].push_back(chain.id());
+    if (!is_ready_to_switch(chain)) changeover.ids[3].push_back(chain.id());
+  });
+  out.objects("changeovers", by_time, [&](Object& one, const auto& entry) {
+    format::write_time(one.key("at"), entry.first);
+    one.add("at_us", entry.second.plant_us);
+    for (std::size_t kind = 0; kind < kLists.size(); ++kind) {
+      std::vector<std::string_view> ids = entry.second.ids[kind];
+      one.add(fmt::format("{}_count", kLists[kind]), ids.size());
+      std::ranges::sort(ids);
+      ids.resize(std::min(ids.size(), most_ids));
+      one.list(kLists[kind], ids);
+    }
+  });
+}
+
+void list_changeovers(Call& call) {
+  call.with_ledger([](Call& call, const ledger::View& view) {
+    call.answer(json([&](Object& out) { add_timed_changeovers(out.add("revision", view->revision), *view); }));
+  });
+}
+
+void cancel_changeover(Call& call) {
+  const WriteOptions options(call);
+  if (options.if_match) throw InputError("If-Match: this call does not take it", "If-Match");
+  const Micros wall_us = parse_wall_time(call.id);
+  call.ask(options.write(ledger::Cancel{wall_us}, [&] { return fmt::format("cancel {}\n", wall_us); }),
+           [](Call& call, controller::Reply& reply) {
+             call.answer(json([&](Object& out) { out.add("revision", reply.revision); }));
+           });
+}
+
+}  // namespace hollowmere::api

@@ -1,0 +1,39 @@
+#include "cli/gap.h"
+
+#include <algorithm>
+
+#include "format/read.h"
+
+namespace hollowmere::cli {
+namespace {
+
+// From the decision until the source has had the answer to its probe, on a quiet cluster.
+constexpr Micros kInstall = 10 * kMillisecond;
+
+bool has_loaded(const Chain& chain, const ProgramUse& use) {
+  return std::ranges::any_of(chain.grants, [&](const Holding& holding) {
+    return std::ranges::any_of(holding.grant->programs, [&](const ProgramUse& old) {
+      return old.node == use.node && old.program == use.program;
+    });
+  });
+}
+
+}  // namespace
+
+// The frames that are on their way are dropped. The nodes then load side by side, and the source waits for its phase.
+Micros expected_gap(const boost::json::value& before, const boost::json::value& after, const Plant& plant) {
+  const Chain old = format::read_status(before, plant);
+  const Chain next = format::read_status(after, plant);
+  const Spec& spec = *next.spec;
+  Micros loading = 0;
+  for (const Holding& holding : next.grants) {
+    for (const ProgramUse& use : holding.grant->programs) {
+      for (std::size_t stage = 0; stage < spec.stages.size() && !has_loaded(old, use); ++stage) {
+        if (program_key(spec, stage) == use.program) loading = std::max<Micros>(loading, spec.stages[stage].startup_us);
+      }
+    }
+  }
+  return old.spec->deadline_us + kInstall + loading + Cycles(spec).length_us();
+}
+
+}  // namespace hollowmere::cli

@@ -1,0 +1,104 @@
+#include "format/selector.h"
+
+#include <fmt/format.h>
+#include <algorithm>
+
+#include "base/error.h"
+#include "format/text.h"
+
+namespace hollowmere::format {
+namespace {
+
+constexpr std::string_view kReserved = " =!,()";
+
+// A value may be empty. Whatever passes can be written in a selector.
+const char* label_fault(std::string_view text, bool is_value) {
+  if (is_value && text.empty()) return nullptr;
+  if (text.find_first_of(kReserved) != std::string_view::npos) return "has a space or one of = ! , ( )";
+  return name_fault(text);
+}
+
+std::string_view trimmed(std::string_view text) {
+  while (text.starts_with(' ')) text.remove_prefix(1);
+  while (text.ends_with(' ')) text.remove_suffix(1);
+  return text;
+}
+
+// Takes the word off the front, if it is there.
+bool take(std::string_view& text, std::string_view word) {
+  if (!text.starts_with(word)) return false;
+  text = trimmed(text.substr(word.size()));
+  return true;
+}
+
+// At the commas outside parentheses.
+std::vector<std::string_view> split_list(std::string_view text) {
+  std::vector<std::string_view> items;
+  bool inside = false;
+  for (std::size_t at = 0, start = 0; at <= text.size(); ++at) {
+    if (at == text.size() || (text[at] == ',' && !inside)) {
+      items.push_back(trimmed(text.substr(start, at - start)));
+      start = at + 1;
+    } else if (text[at] == '(' || text[at] == ')') {
+      inside = text[at] == '(';
+    }
+  }
+  return items;
+}
+
+}  // namespace
+
+std::vector<ChainLabel> read_chain_labels(const Field& field) {
+  if (field.object().size() > kMaxLabels)
+    field.fail(fmt::format("has {} labels; the limit is {}", field.object().size(), kMaxLabels));
+  std::vector<ChainLabel> labels;
+  for (const auto& [key, given] : field.object()) {
+    const Field value(given, field, key);
+    if (const char* fault = label_fault(key, false)) field.fail(fmt::format("the key {} {}", quote(key), fault));
+    if (const char* fault = label_fault(value.text(), true))
+      value.fail(fmt::format("{} {}", quote(value.text()), fault));
+    labels.push_back({key, std::string(value.text())});
+  }
+  std::ranges::sort(labels, {}, &ChainLabel::key);
+  return labels;
+}
+
+bool Selector::read_term(std::string_view text, Term& term) {
+  const bool is_absent = take(text, "!");
+  term.key = text.substr(0, text.find_first_of(kReserved));
+  take(text, term.key);
+  term.negated = is_absent;
+  if (label_fault(term.key, false) != nullptr) return false;
+  if (text.empty() || is_absent) return text.empty();
+  term.negated = text.starts_with("!=") || text.starts_with("notin");
+  if (take(text, "!=") || take(text, "==") || take(text, "=")) {
+    term.values.emplace_back(text);
+  } else if ((take(text, "notin") || take(text, "in")) && text.ends_with(')') && take(text, "(")) {
+    for (const std::string_view value : split_list(text.substr(0, text.size() - 1))) term.values.emplace_back(value);
+  }
+  return !term.values.empty() &&
+         std::ranges::all_of(term.values, [](const std::string& value) { return label_fault(value, true) == nullptr; });
+}
+
+Selector::Selector(std::string_view text, const std::string& field) {
+  const std::vector<std::string_view> terms = split_list(text);
+  if (terms.size() > kMaxLabels)
+    throw InputError(fmt::format("{}: has {} terms; the limit is {}", field, terms.size(), kMaxLabels), field);
+  for (const std::string_view term : terms) {
+    if (read_term(term, terms_.emplace_back())) continue;
+    throw InputError(
+        fmt::format("{}: {} is no term such as line=4, line!=4, line in (3,4), line or !line", field, quote(term)),
+        field);
+  }
+}
+
+bool Selector::picks(std::span<const ChainLabel> labels) const {
+  return std::ranges::all_of(terms_, [&](const Term& term) {
+    const auto label = std::ranges::find(labels, term.key, &ChainLabel::key);
+    const bool has =
+        label != labels.end() && (term.values.empty() || std::ranges::count(term.values, label->value) > 0);
+    return has != term.negated;
+  });
+}
+
+}  // namespace hollowmere::format
