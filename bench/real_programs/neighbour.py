@@ -1,7 +1,8 @@
 """One line's ten chains beside a neighbour that floods and spins: once attached, and once over plain UDP.
 
 The neighbour's source sends frames through the first cell as fast as it can, and its stage spins. More spinners load
-the processors. The same programs run at the same priority both times. Over UDP a process stands for each switch.
+the processors. All of these have an ordinary priority. Over UDP a process stands for each switch; those, and the
+chains' own programs, have the same priority as the programs of the attached chains.
 """
 from __future__ import annotations
 

@@ -15,6 +15,12 @@ from hall import Json
 
 ROOT = Path(__file__).parents[2]
 BINARY = os.path.abspath(os.environ.get("HOLLOWMERE", ROOT / "build/bin/hollowmere"))
+# As docs/programs.md advises, the probes get a real-time priority below the agents', where this user may have one.
+REAL_TIME = subprocess.run(["chrt", "-f", "20", "true"], capture_output=True).returncode == 0
+
+
+def at_priority(priority: int) -> list[str]:
+    return ["chrt", "--reset-on-fork", "-f", str(priority)] if REAL_TIME else []
 
 
 def now_us() -> int:
@@ -103,9 +109,11 @@ class Rig:
         return json.loads(done.stdout or "null")
 
     def start(self, job: str, *arguments: object, log: str | None = None, **options: Any) -> subprocess.Popen[bytes]:
+        priority = [] if job in ("flood", "spin") else at_priority(10)
+        command = [*priority, self.probe, job, hall.FRAME_BYTES, *arguments]
+        environment = {"PATH": os.environ["PATH"], "HOLLOWMERE_DIR": str(self.folder)}
         with open(self.folder / "heard" / log if log else os.devnull, "wb") as out:
-            self.children.append(subprocess.Popen([str(self.probe), job, str(hall.FRAME_BYTES), *map(str, arguments)],
-                                                  stdout=out, env={"HOLLOWMERE_DIR": str(self.folder)}, **options))
+            self.children.append(subprocess.Popen(list(map(str, command)), stdout=out, env=environment, **options))
         return self.children[-1]
 
     def start_stages(self, edges: list[str]) -> None:

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -22,7 +23,7 @@ import hall
 import neighbour
 import trials
 from hall import Json
-from rig import BINARY, ROOT, Rig, Window, remark, spread
+from rig import BINARY, REAL_TIME, ROOT, Rig, Window, at_priority, remark, spread
 
 PARTS = ("handover", "chains", "faults", "neighbour")
 
@@ -31,14 +32,16 @@ def hand_over(rig: Rig, rounds: int) -> bool:
     stages = {"C": [str(rig.probe), "echo", "0", "edge", "echo"],
               "Python": [sys.executable, "-B", str(Path(__file__).with_name("echo.py"))]}
     held = True
-    for language, command in stages.items():
-        for size in (60_000, 4_000_000):
-            with Window() as window:
-                times = json.loads(subprocess.check_output(
-                    [str(Path(BINARY).with_name("real_programs_handover")), str(size), str(rounds), *command],
-                    env={**os.environ, "PYTHONPATH": str(ROOT / "sdk")}))
-            print(f"Hand-over, {language}, {size} bytes: {spread(times)} ({window.host})", flush=True)
-            held &= statistics.median(times) <= 150
+    agent = [*at_priority(20), str(Path(BINARY).with_name("real_programs_handover"))]
+    # The target is judged with no pinning. On one core nothing has to wake a second, which leaves the software's share.
+    one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
+    for pinning, language, size in itertools.product(([], one_core), stages, (60_000, 4_000_000)):
+        with Window() as window:
+            times = json.loads(subprocess.check_output([*pinning, *agent, str(size), str(rounds), *stages[language]],
+                                                       env={**os.environ, "PYTHONPATH": str(ROOT / "sdk")}))
+        print(f"Hand-over, {language}, {size} bytes{', both on one core' if pinning else ''}: {spread(times)} "
+              f"({window.host})", flush=True)
+        held &= bool(pinning) or statistics.median(times) <= 150
     return held
 
 
@@ -86,7 +89,7 @@ def measure(options: argparse.Namespace, folder: Path) -> dict[str, bool]:
         return kept
 
     if "handover" in options.parts:
-        attempt("hand-over", lambda: hand_over(Rig(folder / "handover", []), 500 if options.short else 3_000))
+        attempt("hand-over", lambda: hand_over(Rig(folder / "handover", []), 500 if options.short else 2_000))
     if set(options.parts) == {"handover"}:
         return held
     works = folder / "works"
@@ -119,6 +122,7 @@ def main() -> int:
     options.seconds = options.seconds or (30 if options.short else 600)
     options.edge_nodes = options.edge_nodes or (16 if options.short else 400)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    print(f"Real-time priorities are {'used' if REAL_TIME else 'not allowed to this user'}.", flush=True)
     with tempfile.TemporaryDirectory(prefix="hollowmere-bench-") as folder:
         held = measure(options, (options.keep or Path(folder)).absolute())
     print("; ".join(f"{name} {'HELD' if kept else 'MISSED'}" for name, kept in held.items()))
