@@ -132,6 +132,8 @@ static int run_udp(const char* job, char** rest) {
 
 int main(int argc, char** argv) {
   if (argc < 4 || (frame_words = atoi(argv[2]) / 8) > 8000) return 2;
+  static char unwritten[16 << 20]; /* so that a sink never waits for the disk */
+  setvbuf(stdout, unwritten, _IOFBF, sizeof unwritten);
   signal(SIGTERM, stop);
   return !strcmp(argv[3], "udp") ? run_udp(argv[1], argv + 4) : run_attached(argv[1], argv[3], argv[4]);
 }

@@ -35,13 +35,14 @@ def hand_over(rig: Rig, rounds: int) -> bool:
     agent = [*at_priority(20), str(Path(BINARY).with_name("real_programs_handover"))]
     # The target is judged with no pinning. On one core nothing has to wake a second, which leaves the software's share.
     one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
-    for pinning, language, size in itertools.product(([], one_core), stages, (60_000, 4_000_000)):
+    for pinned, language, size in itertools.product((False, True), stages, (60_000, 4_000_000)):
+        pinning = one_core if pinned else []
         with Window() as window:
             times = json.loads(subprocess.check_output([*pinning, *agent, str(size), str(rounds), *stages[language]],
                                                        env={**os.environ, "PYTHONPATH": str(ROOT / "sdk")}))
-        print(f"Hand-over, {language}, {size} bytes{', both on one core' if pinning else ''}: {spread(times)} "
+        print(f"Hand-over, {language}, {size} bytes{', both on one core' if pinned else ''}: {spread(times)} "
               f"({window.host})", flush=True)
-        held &= bool(pinning) or statistics.median(times) <= 150
+        held &= pinned or statistics.median(times) <= 150
     return held
 
 
