@@ -26,7 +26,7 @@ class Calls {
   Calls(Host& host, Report& report) : host_(host), report_(report) {}
 
   // The message will be among `take_answered`, with the program's output or its fault. Its hop does not change.
-  void call_source(const Flow& flow, Message message, const Moment& now);
+  void call_source(const Flow& flow, Message message, Micros finish_us, const Moment& now);
   void call_stage(const Flow& flow, Message message, const Window& window, const Moment& now);
 
   void on_done(attachment::Done done, const Moment& now);

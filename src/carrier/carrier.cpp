@@ -1,7 +1,6 @@
 #include "carrier/carrier.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/codec.h"
@@ -132,7 +131,7 @@ void Carrier::sweep() {
 
 void Carrier::schedule(Micros at_us, Task task) { tasks_.emplace(std::max(at_us, now_.plant), std::move(task)); }
 
-// A source gets its turn a period ahead, and its frame waits for the release.
+// A source gets its turn a period ahead. Its frame waits for the release, and may be as late as the first hop allows.
 void Carrier::schedule_source(Flow& flow, Micros release_us) {
   flow.next_release_us = std::max(release_us, protocol::first_release(flow.grant(), now_.plant - kMostCatchUp));
   schedule(Cycles(flow).after(flow.next_release_us, -1), CallSource{flow.holding.id, flow.next_release_us});
@@ -145,7 +144,8 @@ void Carrier::run(CallSource task) {
   if (task.release_us >= std::min(flow->stop_us, flow->until_us)) return;
   schedule_source(*flow, Cycles(*flow).after(task.release_us, 1));
   const Frame frame{.grant = task.grant, .release_us = task.release_us};
-  if (flow_of(frame) != nullptr) calls_.call_source(*flow, {{frame}}, now_);
+  if (flow_of(frame) == nullptr) return;
+  calls_.call_source(*flow, {{frame}}, std::max(task.release_us, last_chance(*flow, frame, 0, slot_us())), now_);
 }
 
 void Carrier::on_programs(attachment::Events events, Micros now) {
@@ -274,36 +274,10 @@ void Carrier::enter_hop(Flow& flow, Message message) {
   }
   if (flow.is_fallback) arbiter_.claim(flow, *held);
   Depart task{.message = std::move(message), .held = *held};
-  task.pieces = pieces_of(flow, task);
+  task.pieces = pieces_of(flow, *held, task.message.payload.size(), slot_us());
+  task.until_us = last_chance(flow, held->frame, held->frame.hop + 1, slot_us());
   const Micros at_us = task.pieces.front().at_us;
   schedule(at_us, std::move(task));
-}
-
-// Each series of frames leaves at the start of its slot, and a long one in parts. A stage is one piece.
-absl::InlinedVector<Carrier::Piece, 2> Carrier::pieces_of(const Flow& flow, const Depart& task) const {
-  const Flow::Step& step = flow.steps[task.held.frame.hop];
-  const FrameSlots slots(flow, task.held.frame, slot_us());
-  const auto start_of = [&](std::int64_t slot) { return slots.in_plant_time(slot) * slot_us() - step.node->skew_us; };
-  if (!step.is_link) return {{start_of(task.held.done - step.work)}};
-
-  constexpr std::int64_t kMostOnWire = wire_bytes(kMostParcelPayload);
-  const std::size_t size = task.message.payload.size();
-  absl::InlinedVector<Piece, 2> pieces;
-  std::int64_t on_wire = 0;
-  const auto on_burst = [&](std::int64_t slot, std::int64_t bytes, std::int64_t amount) {
-    for (std::int64_t first = 0; first < bytes && (pieces.empty() || pieces.back().end < size); first += kMostOnWire) {
-      on_wire += std::min(bytes - first, kMostOnWire);
-      const std::size_t end =
-          on_wire >= step.work ? size : std::min<std::size_t>(size, on_wire / kFullFrame * kFramePayload);
-      if (end > (pieces.empty() ? 0 : pieces.back().end) || end == size)
-        pieces.push_back({start_of(slot + first / amount), end});
-    }
-  };
-  simulator::send(step.runs, task.held.ready, step.work, framing_of(flow, step), on_burst);
-  CHECK(!pieces.empty());
-  // Within the process nothing is copied, so only the last one matters.
-  if (step.port->twin != nullptr) return {pieces.back()};
-  return pieces;
 }
 
 void Carrier::run(Depart task) {
@@ -327,15 +301,19 @@ void Carrier::run(Depart task) {
       return schedule(at_us, std::move(task));
     }
   }
+  if (now_.plant > task.until_us) {
+    task.message.drop(Fate::host_lag);
+    return pass_news(*flow, std::move(task.message));
+  }
   if (step.is_link) return send_piece(*flow, std::move(task));
-  const Calls::Window window{task.pieces.front().at_us, task.held.due_us, last_chance(*flow, frame)};
+  const Calls::Window window{task.pieces.front().at_us, task.held.due_us, task.until_us};
   calls_.call_stage(*flow, std::move(task.message), window, now_);
 }
 
 // Capacity is spent only now, when it is known that the slots are still the grant's.
 Fate Carrier::claim_slots(Flow& flow, Depart& task) {
   const Flow::Held& held = task.held;
-  if (now_.plant > last_chance(flow, held.frame)) return Fate::host_lag;
+  if (now_.plant > task.until_us) return Fate::host_lag;
   if (held.due_us > flow.until_us) return Fate::no_grant;
   const FrameSlots slots(flow, held.frame, slot_us());
   if (flow.is_fallback && !arbiter_.admits(flow, held, slots)) return Fate::no_grant;
@@ -409,21 +387,6 @@ void Carrier::transmit(const Port& port, const ParcelHead& head, std::span<const
   encoder.put(bytes.size());
   CHECK(head_.size() <= kMostParcelHead);
   host_.send(port.channel->address(), head_, bytes);
-}
-
-// After this plant time, what comes out of the frame's hop is too late for the next one.
-Micros Carrier::last_chance(const Flow& flow, Frame frame) const {
-  const Micros deadline_us = frame.release_us + flow.deadline_us;
-  if (++frame.hop == flow.hops() || flow.grant().hops[frame.hop].runs.empty()) return deadline_us;
-  const Flow::Step& next = flow.steps[frame.hop];
-  const Run& last = flow.grant().hops[frame.hop].runs.back();
-  const std::int64_t end = std::int64_t{last.first} + last.count;
-  // What another agent's hop needs is not known here, so all of its slots count.
-  const auto has_chance = [&](std::int64_t ready) { return next.node == nullptr || done_from(flow, next, ready); };
-  const auto slots =
-      std::views::iota(std::int32_t{0}, static_cast<std::int32_t>(std::clamp<std::int64_t>(end, 0, INT32_MAX)));
-  const std::int64_t ready = std::ranges::partition_point(slots, has_chance) - slots.begin() - 1;
-  return std::min(deadline_us, FrameSlots(flow, frame, slot_us()).in_plant_time(ready) * slot_us());
 }
 
 bool Carrier::is_lost_on(const Port& port) {

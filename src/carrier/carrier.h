@@ -9,19 +9,19 @@
 // A message takes the first chance that begins after it is really there. A timer that fires late makes it late for
 // the next hop, which is the jitter that the plant's profiles must cover.
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <cstdint>
 #include <deque>
+#include <map>
+#include <string>
 #include <string_view>
 #include <variant>
-#include <vector>
 
 #include "carrier/calls.h"
 #include "carrier/inbox.h"
 #include "carrier/orders.h"
 #include "carrier/outlets.h"
+#include "carrier/slot_times.h"
 #include "dataplane/reserve_arbiter.h"
 
 namespace hollowmere::carrier {
@@ -58,15 +58,12 @@ class Carrier {
   struct Arrive {
     Message message;
   };
-  struct Piece {
-    Micros at_us = 0;
-    std::size_t end = 0;  // in the payload
-  };
   // A message that waits for its slots, or is in the middle of them.
   struct Depart {
     Message message;
     Flow::Held held;
-    absl::InlinedVector<Piece, 2> pieces;
+    Pieces pieces;
+    Micros until_us = 0;   // after which it is of no use to the next hop
     std::size_t sent = 0;  // pieces
     ParcelHead head;
   };
@@ -109,13 +106,11 @@ class Carrier {
   void keep(const Flow& twin, const Message& message);
   bool send_on(Flow& fallback, Kept& kept);
   void enter_hop(Flow& flow, Message message);
-  [[nodiscard]] absl::InlinedVector<Piece, 2> pieces_of(const Flow& flow, const Depart& task) const;
   Fate claim_slots(Flow& flow, Depart& task);
   void share_crossing(const Flow& flow, Depart& task, bool has_own_slots);
   void send_piece(Flow& flow, Depart task);
   void pass_news(Flow& flow, Message message);
   void transmit(const dataplane::Port& port, const ParcelHead& head, std::span<const std::byte> bytes);
-  [[nodiscard]] Micros last_chance(const Flow& flow, protocol::Frame frame) const;
   bool is_lost_on(const dataplane::Port& port);
   Micros injected(JitterIndex profile);
   void sweep();

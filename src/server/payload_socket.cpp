@@ -17,7 +17,10 @@
 namespace hollowmere::server {
 namespace {
 
-constexpr std::size_t kBatch = 4;  // about 0.1 ms of work, after which a timer gets its turn
+constexpr std::size_t kBatch = 4;
+// Either is about 0.1 ms of work, after which a timer gets its turn.
+constexpr std::size_t kMostBatches = 12;
+constexpr std::size_t kEnoughBytes = 100'000;
 constexpr std::size_t kMostRead = 65'536;
 
 static_assert(carrier::kMostParcelHead + carrier::kMostParcelPayload + net::kSealBytes <= carrier::kMostSealedBytes);
@@ -94,7 +97,14 @@ void PayloadSocket::send(const std::string& to, std::string_view head, std::span
   if (!open.sender.send(neighbour->second.address, {&segments, 1}, monotonic_now(), carrier::kSegmentBytes)) ++unsent_;
 }
 
-void PayloadSocket::read(absl::FunctionRef<void(std::string_view, std::string_view)> take) {
+void PayloadSocket::read(Take take) {
+  std::size_t bytes = 0;
+  for (std::size_t batch = 0; batch < kMostBatches && bytes < kEnoughBytes; ++batch) {
+    if (!read_batch(take, bytes)) return;
+  }
+}
+
+bool PayloadSocket::read_batch(Take take, std::size_t& bytes) {
   Open& open = *open_;
   std::array<iovec, kBatch> parts{};
   std::array<Control, kBatch> controls{};
@@ -106,6 +116,7 @@ void PayloadSocket::read(absl::FunctionRef<void(std::string_view, std::string_vi
   }
   const int count = recvmmsg(descriptor(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
   for (int i = 0; i < count; ++i) {
+    bytes += messages[i].msg_len;
     const std::size_t step = segment_bytes_of(messages[i]);
     for (std::span rest = std::span(open.packets[i]).first(messages[i].msg_len); !rest.empty();) {
       const std::span datagram = rest.first(std::min(rest.size(), step));
@@ -119,6 +130,7 @@ void PayloadSocket::read(absl::FunctionRef<void(std::string_view, std::string_vi
       }
     }
   }
+  return count == static_cast<int>(kBatch);
 }
 
 }  // namespace hollowmere::server

@@ -32,7 +32,8 @@ class PayloadSocket {
 
   void send(const std::string& to, std::string_view head, std::span<const std::byte> payload);
   // Hands over a few of the parcels that are waiting.
-  void read(absl::FunctionRef<void(std::string_view from, std::string_view bytes)> take);
+  using Take = absl::FunctionRef<void(std::string_view from, std::string_view bytes)>;
+  void read(Take take);
 
   // Parcels that were damaged, repeated or from no neighbour, and those that the host would not send.
   [[nodiscard]] std::uint64_t unopened() const { return unopened_; }
@@ -40,6 +41,9 @@ class PayloadSocket {
 
  private:
   struct Open;
+
+  // Adds to `bytes`, and returns whether more may be waiting.
+  bool read_batch(Take take, std::size_t& bytes);
 
   Descriptor descriptor_;
   std::string host_;

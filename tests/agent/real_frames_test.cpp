@@ -319,6 +319,20 @@ TEST(RealJitter, ALateMessageTakesTheNextChanceOrIsDroppedAndCounted) {
   EXPECT_EQ(works.rig.delivery().jitter, 10);
 }
 
+TEST(RealJitter, ASourceMayBeAsLateAsTheFirstHopsLastChance) {
+  for (const Micros late_us : {400, 700}) {
+    Works works;
+    works.admit(attached(), changed(attached().install(0), [](Grant& grant, Spec&) {
+                  grant.hops[0].runs.push_back({4, 1, 1'500});
+                }));
+    works.carriers.answer = [&](const Carriers::Called& call) {
+      return Carriers::Answer{call.program.role == Role::source ? call.instance_us + late_us - call.at_us : 0};
+    };
+    works.rig.run(50 * kPeriod);
+    EXPECT_NEAR(works.misses()[Cause::overran], late_us < 500 ? 0 : 48, late_us < 500 ? 0 : 2);
+  }
+}
+
 TEST(RealJitter, AStalledHostSendsNothingOutOfItsTimeAndIsBlamedForIt) {
   Works works;
   works.admit(attached());

@@ -1,0 +1,51 @@
+#include "carrier/slot_times.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/check.h"
+#include "dataplane/budget.h"
+
+namespace hollowmere::carrier {
+
+Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_bytes, Micros slot_us) {
+  const Flow::Step& step = flow.steps[held.frame.hop];
+  const dataplane::FrameSlots slots(flow, held.frame, slot_us);
+  const auto start_of = [&](std::int64_t slot) { return slots.in_plant_time(slot) * slot_us - step.node->skew_us; };
+  if (!step.is_link) return {{start_of(held.done - step.work)}};
+
+  constexpr std::int64_t kMostOnWire = wire_bytes(kMostParcelPayload);
+  Pieces pieces;
+  std::int64_t on_wire = 0;
+  const auto add = [&](std::int64_t slot, std::int64_t bytes) {
+    on_wire += bytes;
+    const std::size_t in_whole_frames = on_wire / kFullFrame * kFramePayload;
+    const std::size_t end = on_wire >= step.work ? payload_bytes : std::min(payload_bytes, in_whole_frames);
+    if (pieces.empty() || end > pieces.back().end) pieces.push_back({start_of(slot), end});
+  };
+  simulator::send(step.runs, held.ready, step.work, framing_of(flow, step),
+                  [&](std::int64_t slot, std::int64_t bytes, std::int64_t amount) {
+                    for (std::int64_t first = 0; first < bytes; first += kMostOnWire)
+                      add(slot + first / amount, std::min(bytes - first, kMostOnWire));
+                  });
+  CHECK(!pieces.empty());
+  // Within the process nothing is copied, so only the last one matters.
+  if (step.port->twin != nullptr) return {pieces.back()};
+  return pieces;
+}
+
+Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us) {
+  const Micros deadline_us = frame.release_us + flow.deadline_us;
+  if (place == flow.hops() || flow.grant().hops[place].runs.empty()) return deadline_us;
+  const Flow::Step& step = flow.steps[place];
+  const Run& last = flow.grant().hops[place].runs.back();
+  const auto end =
+      static_cast<std::int32_t>(std::clamp<std::int64_t>(std::int64_t{last.first} + last.count, 0, INT32_MAX));
+  // What another agent's hop needs is not known here, so all of its slots count.
+  const auto has_chance = [&](std::int64_t ready) { return step.node == nullptr || done_from(flow, step, ready); };
+  const auto slots = std::views::iota(std::int32_t{0}, end);
+  const std::int64_t ready = std::ranges::partition_point(slots, has_chance) - slots.begin() - 1;
+  return std::min(deadline_us, dataplane::FrameSlots(flow, frame, slot_us).in_plant_time(ready) * slot_us);
+}
+
+}  // namespace hollowmere::carrier
