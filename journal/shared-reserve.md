@@ -98,3 +98,11 @@ its claim was renewed only by its own next frame, so its slots counted twice. No
 grants change. After that, 3,000 new runs held 5,274 gaps against `gap_us`, and two live campaigns of 120 s had no violation.
 
 The race that I guessed at is still possible in principle, since a claim begins only with a first frame. I have not seen it.
+
+## The way back
+
+In 2 of 2,500 simulated failures, a chain stayed without protection on a plant that was empty again. Both had tight deadlines, and had
+been admitted in the planner's second round of first grants. With their own stand-in grant booked, prices and free phases were a
+little different, and the same rounds found nothing. More rounds would only have made it rarer, since the search is a heuristic.
+But the chain had a witness that there was room: the grants that it was admitted with. The ledger now keeps those while a chain
+lacks protection, and a repair that finds nothing else proves and books them again. It costs nothing while all is well.

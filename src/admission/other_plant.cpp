@@ -4,8 +4,8 @@
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
 
-#include "admission/suggested.h"
 #include "admission/together.h"
+#include "analysis/suggested.h"
 #include "base/check.h"
 #include "base/error.h"
 #include "format/read.h"
@@ -31,7 +31,7 @@ Applicant translate(const Chain& chain, const Plant& from, const Plant& to) {
   if (!same_slots) return applicant;
   try {
     const format::Fields fields{format::Field(status)};
-    applicant.grants = accept_suggested(to, *applicant.spec, format::read_grants(fields, to, applicant.spec));
+    applicant.grants = analysis::accept_suggested(to, *applicant.spec, format::read_grants(fields, to, applicant.spec));
   } catch (const InputError&) {
     applicant.grants.clear();  // a part of its path is gone
   }

@@ -6,8 +6,8 @@
 #include <random>
 
 #include "admission/edit.h"
-#include "admission/suggested.h"
 #include "admission/together.h"
+#include "analysis/suggested.h"
 #include "model/protection.h"
 
 namespace hollowmere::admission {
@@ -189,9 +189,9 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
     if (request.unchanged[index] || (!request.decide.at && attempt.edit(*put, present))) continue;
     if (!std::exchange(put->keeps, {}).empty()) put->grants.clear();
     const Grants suggested = std::exchange(put->suggested.value, {});
-    if (put->grants.empty()) put->grants = accept_suggested(*request.plant, *put->spec, suggested);
+    if (put->grants.empty()) put->grants = analysis::accept_suggested(*request.plant, *put->spec, suggested);
     if (put->grants.empty() && present && (request.decide.at || present->timed))
-      put->grants = copy_own_grants(*request.plant, *put->spec, *present, request.closed);
+      put->grants = analysis::copy_own_grants(*request.plant, *put->spec, *present, request.closed);
     puts.push_back(put);
   }
   const bool placed = puts.size() == 1 ? attempt.place(*puts.front()) : attempt.place_together(puts);

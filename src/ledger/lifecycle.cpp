@@ -289,6 +289,14 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
 
 bool stays(const Holding& holding) { return holding.phase != Phase::draining; }
 
+std::vector<GrantPtr> staying_grants(const Chain& chain) {
+  std::vector<GrantPtr> grants;
+  for (const Holding& holding : chain.grants) {
+    if (stays(holding)) grants.push_back(holding.grant);
+  }
+  return grants;
+}
+
 // The chain is without its upcoming grants.
 void settle_present(const Tables& tables, Chain& chain) {
   // If the grants that it was moving to are lost, it stays.
@@ -301,7 +309,8 @@ void settle_present(const Tables& tables, Chain& chain) {
   std::vector<Holding> grants;
   grants.reserve(chain.grants.size());
   chain.degraded.reset();
-  chain.unheard = chain.protection_missing = false;
+  const bool was_protected = !std::exchange(chain.protection_missing, false);
+  chain.unheard = false;
   chain.source_missing = !chain.over() && tables.programs->lacks(*chain.spec, ProgramRole::source);
   chain.sink_missing = !chain.over() && tables.programs->lacks(*chain.spec, ProgramRole::sink);
   chain.exposed.clear();
@@ -322,10 +331,12 @@ void settle_present(const Tables& tables, Chain& chain) {
     }
     note_health(tables, roster, chain);
     note_exposure(tables, roster, chain);
+    if (was_protected && chain.protection_missing) chain.former_grants = staying_grants(chain);
     chain.standby_missing = chain.spec->standby && (roster.kept < 2 || (has_taken_over(chain) && !roster.complete()));
     keep_present_grants(chain, roster, tables.time_us, grants);
     correct_causes(tables, roster, grants);
   }
+  if (!chain.protection_missing) chain.former_grants.clear();
   keep_leaving_grants(tables, chain, grants);
   keep_fallbacks(tables, chain, grants);
   if (!std::ranges::is_partitioned(grants, stays)) std::ranges::stable_partition(grants, stays);

@@ -112,6 +112,8 @@ struct Chain {
   std::vector<PartIndex> exposed;   // whose loss would stop it now
   Micros gap_us = 0;                // the longest that the loss of any other part can cause
   bool protection_missing = false;  // it has less than it asks for
+  // Meanwhile, the grants and fallbacks with which it last had all of it. No search is sure to find them again.
+  std::vector<GrantPtr> former_grants;
   // Of an attached chain. Without either program no result flows, so it is admitted and not running.
   bool source_missing = false;
   bool sink_missing = false;
@@ -135,7 +137,7 @@ struct Chain {
   TAGS(spec = 1, state = 2, revision = 3, generation = 4, changed_us = 5, grants = 6, duty = 7, trouble = 8,
        standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13, exposed = 14,
        gap_us = 15, protection_missing = 16, timed = 18, hindrance = 19, due_us = 20, source_missing = 25,
-       sink_missing = 26, changed = 30, applied = 31);
+       sink_missing = 26, changed = 30, applied = 31, former_grants = 40);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;

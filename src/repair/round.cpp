@@ -6,6 +6,7 @@
 #include <functional>
 #include <numeric>
 
+#include "analysis/suggested.h"
 #include "ledger/timed.h"
 
 namespace hollowmere::repair {
@@ -30,6 +31,20 @@ planner::Plan plan_path(planner::Planner& planner, const Chain& chain, const Nee
   return planner.plan(spec_for(chain, need), options);
 }
 
+// The grants that last protected the chain, if all their room is free again.
+planning::Grants way_back(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain) {
+  const auto is_closed = [&](PartIndex part) {
+    return !tables.plant->has_part(part) || !tables.health[part].takes_grants();
+  };
+  for (const GrantPtr& grant : chain.former_grants) {
+    if (any_part(*tables.plant, *grant, is_closed) || !tables.programs->can_run(*grant)) return {};
+  }
+  planning::Grants grants = analysis::copy_former_grants(*tables.plant, chain);
+  Trial trial(planner);
+  if (!std::ranges::all_of(grants, [&](const GrantPtr& grant) { return trial.book(grant); })) return {};
+  return grants;
+}
+
 // Sets `twin` if the grants are to stand beside the chain's best one.
 planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
                        bool explain, GrantId& twin) {
@@ -48,6 +63,9 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   }
   twin = 0;
   planner::Plan plan = plan_path(planner, chain, need, explain);
+  if (need.kind == Need::protection && std::holds_alternative<Refusal>(plan)) {
+    if (auto former = way_back(tables, planner, chain); !former.empty()) return former;
+  }
   const Spec& spec = spec_for(chain, need);
   // A timed change that has lost its path takes one alone rather than none, and gets the rest once it runs.
   if (need.kind == Need::upcoming && std::holds_alternative<Refusal>(plan) &&

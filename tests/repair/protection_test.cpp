@@ -1,5 +1,6 @@
 #include "admission/plan_put.h"
 #include "admission/plant_change.h"
+#include "analysis/suggested.h"
 #include "fixture.h"
 #include "repair/what_if.h"
 
@@ -72,6 +73,21 @@ TEST_F(Protected, OnAFullPlantTheFallbackBecomesTheGrantAndProtectionReturnsWith
     EXPECT_EQ(fallbacks(id), (Grants{{kEdgeA, Phase::active}}));
     EXPECT_FALSE(lacks(id));
   }
+}
+
+TEST_F(Protected, AChainRemembersTheGrantsThatLastProtectedItUntilItIsProtectedAgain) {
+  const std::vector<GrantPtr> whole = grants_of(*ledger.find("a"));
+  judge_and_mend(kEdgeA, Condition::failed);
+  start("a");
+  leader.pass(kSecond);
+  leader.mend();
+  EXPECT_EQ(ledger.find("a")->former_grants, whole);
+  EXPECT_EQ(analysis::copy_former_grants(ledger.plant(), *ledger.find("a")).size(), whole.size());
+
+  judge_and_mend(kEdgeA, Condition::healthy);
+  start("a");
+  EXPECT_FALSE(lacks("a"));
+  EXPECT_TRUE(ledger.find("a")->former_grants.empty());
 }
 
 TEST_F(Protected, AMoveMayTakeTheRoomOfItsOwnFallbackThatHasNotStarted) {

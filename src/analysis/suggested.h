@@ -5,7 +5,7 @@
 
 #include "model/chain.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::analysis {
 
 // The grants and fallbacks that a client sent with a spec, ready to be booked, if they are all that the spec asks for.
 // Otherwise none. Nothing that the client says of them is trusted.
@@ -16,4 +16,7 @@ std::vector<GrantPtr> accept_suggested(const Plant& plant, const Spec& spec, con
 std::vector<GrantPtr> copy_own_grants(const Plant& plant, const Spec& spec, const Chain& chain,
                                       const absl::flat_hash_set<GrantId>& closed);
 
-}  // namespace hollowmere::admission
+// Empty unless they would still protect the chain.
+std::vector<GrantPtr> copy_former_grants(const Plant& plant, const Chain& chain);
+
+}  // namespace hollowmere::analysis

@@ -1,4 +1,4 @@
-#include "admission/suggested.h"
+#include "analysis/suggested.h"
 
 #include <algorithm>
 #include <iterator>
@@ -7,7 +7,7 @@
 #include "analysis/survival.h"
 #include "model/protection.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::analysis {
 namespace {
 
 bool shares_an_edge_node(const Grant& grant, const Grant& twin) {
@@ -30,8 +30,7 @@ std::vector<GrantPtr> if_protected(const Plant& plant, const Spec& spec, const s
   std::vector<const Grant*> all;
   std::ranges::transform(grants, std::back_inserter(all), &GrantPtr::get);
   const std::vector<PartIndex> missing = exposure_of(plant, spec, all).missing;
-  if (std::ranges::any_of(missing, [&](PartIndex part) { return analysis::has_way_around(plant, spec, part); }))
-    return {};
+  if (std::ranges::any_of(missing, [&](PartIndex part) { return has_way_around(plant, spec, part); })) return {};
   std::vector<GrantPtr> marked;
   for (const GrantPtr& grant : grants) {
     Grant copy = *grant;
@@ -41,13 +40,20 @@ std::vector<GrantPtr> if_protected(const Plant& plant, const Spec& spec, const s
   return marked;
 }
 
+// Null unless the grant proves the spec.
+GrantPtr copy_for(const Plant& plant, const Spec& spec, Grant grant) {
+  if (proof_fault(plant, spec, grant)) return nullptr;
+  bind_to_chain(grant, spec);
+  return std::make_shared<const Grant>(std::move(grant));
+}
+
 }  // namespace
 
 std::vector<GrantPtr> accept_suggested(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants) {
   const std::size_t least = spec.standby ? 2 : 1;
   if (grants.size() < least || grants[least - 1]->is_fallback()) return {};
   for (const GrantPtr& grant : grants) {
-    if (grant->cuts_frames || analysis::proof_fault(plant, spec, *grant)) return {};
+    if (grant->cuts_frames || proof_fault(plant, spec, *grant)) return {};
     if (grant != grants.front() && !goes_with(plant, spec, *grant, *grants.front())) return {};
   }
   return spec.protection == Protection::none ? grants : if_protected(plant, spec, grants);
@@ -59,14 +65,22 @@ std::vector<GrantPtr> copy_own_grants(const Plant& plant, const Spec& spec, cons
     std::vector<GrantPtr> copies;
     for (const Holding& holding : chain.grants) {
       if (holding.generation != generation || holding.phase == Phase::draining || closed.contains(holding.id)) continue;
-      Grant copy = *holding.grant;
-      if (analysis::proof_fault(plant, spec, copy)) break;
-      bind_to_chain(copy, spec);
-      copies.push_back(std::make_shared<const Grant>(std::move(copy)));
+      GrantPtr copy = copy_for(plant, spec, *holding.grant);
+      if (!copy) break;
+      copies.push_back(std::move(copy));
     }
     if (std::vector<GrantPtr> grants = accept_suggested(plant, spec, copies); !grants.empty()) return grants;
   }
   return {};
 }
 
-}  // namespace hollowmere::admission
+std::vector<GrantPtr> copy_former_grants(const Plant& plant, const Chain& chain) {
+  std::vector<GrantPtr> copies;
+  for (const GrantPtr& grant : chain.former_grants) {
+    copies.push_back(copy_for(plant, *chain.spec, *grant));
+    if (!copies.back()) return {};
+  }
+  return accept_suggested(plant, *chain.spec, copies);
+}
+
+}  // namespace hollowmere::analysis
