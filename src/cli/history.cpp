@@ -138,13 +138,16 @@ std::string summary_of(std::span<const json::value> entries) {
                      longest_us > 0 ? "; longest gap " + duration_text(longest_us) : "");
 }
 
-void print_story(const json::array& entries, bool folds) {
+void print_story(json::array entries, bool folds) {
   Table table({"TIME", "BY", "EVENT", "CHAIN", "DETAIL"});
   bool folded = false;
-  for (std::span<const json::value> rest(entries.data(), entries.size()); !rest.empty();) {
+  for (std::span<json::value> rest(entries.data(), entries.size()); !rest.empty();) {
     const auto is_other = [&](const json::value& entry) { return !is_same_run(rest.front(), entry); };
     const std::span run(rest.begin(), std::find_if(rest.begin() + 1, rest.end(), is_other));
     const std::size_t shown = folds && run.size() > kShownOfRun + 1 ? kShownOfRun : run.size();
+    const std::string ended = local_time(field_of(run.back(), "at"), true);
+    if (shown < run.size())
+      std::ranges::stable_partition(run, [](const json::value& entry) { return text_of(entry, "state") == "revoked"; });
     for (const json::value& entry : run.first(shown)) {
       std::string detail = detail_of(entry);
       if (field_of(entry, "message").is_string())
@@ -153,8 +156,8 @@ void print_story(const json::array& entries, bool folds) {
                  text_of(entry, "chain"), std::move(detail)});
     }
     if (shown < run.size()) {
-      table.add({local_time(field_of(run.back(), "at"), true), text_of(run.back(), "by"), "...",
-                 fmt::format("{} more", run.size() - shown), summary_of(run.subspan(shown))});
+      table.add({ended, text_of(run.back(), "by"), "...", fmt::format("{} more", run.size() - shown),
+                 summary_of(run.subspan(shown))});
       folded = true;
     }
     rest = rest.subspan(run.size());
@@ -170,14 +173,14 @@ int history(const Arguments& arguments) {
     if (arguments.has(name)) target += read_time(arguments, name);
   }
   client::Client client(settings_of(arguments));
-  const json::value story = client::get(client, target);
+  json::value story = client::get(client, target);
   if (arguments.json()) {
     print_json(story);
     return kOk;
   }
-  const json::array& entries = list_of(story, "entries");
+  json::array& entries = story.at("entries").as_array();
   entries.empty() ? remark("Nothing happened.")
-                  : print_story(entries, !arguments.has("--all") && !arguments.has("CHAIN"));
+                  : print_story(std::move(entries), !arguments.has("--all") && !arguments.has("CHAIN"));
   if (const json::value& after = field_of(story, "complete_after"); after.is_string())
     remark(fmt::format("Some entries from before {} are no longer kept.", local_time(after, true)));
   return kOk;

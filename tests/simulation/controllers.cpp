@@ -123,7 +123,9 @@ void Controllers::hang_up(const Session& session) {
 
 void Controllers::turn(Member member) {
   Group::Host& host = group[member];
-  controller::Outbox outbox = shells_[member].core->poll(host.process.now());
+  // Wall clocks lie years apart and run backwards, which must change nothing but the stamps.
+  const Micros wall_us = 100'000'000 * kSecond * (member + 1) - host.process.now();
+  controller::Outbox outbox = shells_[member].core->poll(host.process.now(), wall_us);
   if (outbox.submit) host.replica->submit(outbox.submit->term, std::move(outbox.submit->entry));
   host.replica->applier_ran(host.process.now());
   if (outbox.hurry) host.replica->hurry(host.process.now());
