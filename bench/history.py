@@ -43,7 +43,8 @@ def main() -> None:
             Path(folder), options.workload / "plant.json", agents=16, traffic=options.traffic) as cluster:
         chain = live_a_night(cluster, options.workload)
         print(f"{len(cluster.cli_json('history')['entries'])} entries; median and worst of {REPEATS}, in ms")
-        for arguments in ([], ["--all"], ["-o", "json"], [chain], ["--since", "1s"]):
+        calls: list[list[str]] = [[], ["--all"], ["-o", "json"], [chain], ["--since", "1s"]]
+        for arguments in calls:
             times = []
             for _ in range(REPEATS):
                 start = time.perf_counter()

@@ -1,7 +1,7 @@
 // One chain: where its deadline goes, and the chances that each hop has.
 
 import { get } from "./api.js";
-import { address, badge, facts, heading, html, key, link, note, svg, table } from "./dom.js";
+import { address, badge, facts, heading, html, key, link, note, partLink, svg, table } from "./dom.js";
 import { clock, count, duration, odds, plural, ticks } from "./words.js";
 
 const WIDTH = 900;
@@ -97,6 +97,13 @@ function measuredOf({ measured }) {
     (causes.length > 0 ? ` (${causes.join(", ")})` : "");
 }
 
+const drawLabel = ([name, value], index) => [index > 0 && ", ", link("search", `${name}=${value}`)];
+
+const nextOf = ({ change, at, ready, hindrance }) => [
+  `${{ add: "starts", move: "moves", retire: "retires" }[change]} at ${clock(at)}, ${ready ? "ready" : "not ready"}`,
+  hindrance && [", hindered by ", partLink(hindrance)],
+];
+
 const appliedOf = ({ at, by, message }) => [`${clock(at)} by `, html("bdi", {}, by), message && [": ", html("bdi", {}, message)]];
 
 export const chainView = {
@@ -111,10 +118,12 @@ export const chainView = {
       ["Period", duration(chain.period_us)],
       ["Misses, proven at most", chain.grants.length > 0 ? odds(chain.grants[0].miss_bound) : "–"],
       ["Misses, measured", measuredOf(chain)],
+      ...(chain.labels ? [["Labels", Object.entries(chain.labels).map(drawLabel)]] : []),
+      ...(chain.next ? [["Next", nextOf(chain.next)]] : []),
       ...(chain.applied ? [["Applied", appliedOf(chain.applied)]] : []),
       ...(chain.exposed ? [["Exposed to", partsOf(chain.exposed)], ["Longest gap otherwise", duration(chain.gap_us)]] : []),
     ]),
-    chain.grants.map((grant) => drawGrant(chain, grant, ROLES[grant.role])),
+    chain.grants.map((grant) => drawGrant(chain, grant, [ROLES[grant.role], grant.upcoming && " for the next change"])),
     chain.fallbacks?.map((fallback) => drawGrant(chain, fallback, ["Fallback for ", partsOf(fallback.covers)])),
     chain.grants.length === 0 && note("It holds no grant."),
   ],

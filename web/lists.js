@@ -36,9 +36,15 @@ export const partsView = {
 const section = (noun, total, body) => total > 0 && html("div", { "data-key": noun }, html("h3", {}, plural(total, noun)), body);
 const chips = (noun, items, draw) => section(noun, items.length, html("div", { class: "chips" }, some(noun, items, SHOWN, draw)));
 
+// A name may have "=" in it too.
+async function searchChains(text) {
+  const labelled = text.includes("=") && (await loadChains({ labels: text }).catch(() => null));
+  return labelled?.total > 0 ? labelled : loadChains({ contains: text });
+}
+
 export const searchView = {
   async load(text) {
-    const [found, { parts }, { zones }, { refusals }] = await Promise.all([loadChains({ contains: text }),
+    const [found, { parts }, { zones }, { refusals }] = await Promise.all([searchChains(text),
       get(`parts?${new URLSearchParams({ contains: text })}`), get("zones"), get(`activity?limit=${SEARCHED_REFUSALS}`)]);
     const matches = (name) => name.toLowerCase().includes(text.toLowerCase());
     return {
@@ -50,7 +56,7 @@ export const searchView = {
     };
   },
   draw: ({ text, found, parts, zones, refusals }) => [
-    heading("Names that contain", text),
+    heading("Search for", text),
     found.total + parts.length + zones.length + refusals.length === 0 && note("No chain, node, link, zone or refusal."),
     chips("zone", zones, (name) => link("zone", name)),
     chips("node", parts.filter((part) => "node" in part), partLink),

@@ -1,7 +1,7 @@
 // The header, the row of figures, and what needs attention.
 
 import { address, badge, byId, html, link, note, partLink, show } from "./dom.js";
-import { count, plural } from "./words.js";
+import { clock, count, plural } from "./words.js";
 
 const RATE_WINDOW_MS = 5000;
 const SHOWN_PARTS = 5;
@@ -48,6 +48,16 @@ const drawFigure = ([name, value, level, href]) =>
   html(href ? "a" : "div", { class: `card figure ${value > 0 ? (level ?? "") : ""}`, ...(href && { href }) },
     html("b", {}, count(value)), name);
 
+function drawChangeover(changeover) {
+  const counts = ["add", "move", "retire"].filter((kind) => changeover[`${kind}_count`] > 0)
+    .map((kind) => `${count(changeover[`${kind}_count`])} to ${kind}`);
+  const late = changeover.not_ready_count;
+  return html("div", { "data-key": changeover.at },
+    html("div", { class: "row" }, html("span", {}, counts.join(", ")), html("time", {}, clock(changeover.at))),
+    late > 0 ? note(`${count(late)} not ready: `, changeover.not_ready.map((id, index) => [index > 0 && ", ", link("chain", id)]))
+      : note("All are ready."));
+}
+
 export function showStatus(cluster) {
   showVerdict(verdictOn(cluster));
   const controllers = cluster.controllers.map(({ index, health }) =>
@@ -56,6 +66,8 @@ export function showStatus(cluster) {
   byId("problems").hidden = cluster.attention.length === 0;
   show(byId("problems"), cluster.attention, (all) => [html("h2", {}, "Needs attention"), html("ul", {}, all.map(drawProblem))]);
   if (cluster.plant === null) return;
+  byId("changeovers").hidden = cluster.changeovers.length === 0;
+  show(byId("changeovers"), cluster.changeovers, (all) => [html("h2", {}, "Timed changeovers"), all.map(drawChangeover)]);
   const { name, nodes, links } = cluster.plant;
   show(byId("plant-name"), `${name} · ${plural(nodes, "node")} · ${plural(links, "link")}`, (text) => text);
   const figures = [

@@ -70,6 +70,7 @@ void add_ledger(Object& out, const ledger::Tables& tables) {
   Object(out.key("plant"))
       .add("name", plant.layout().name)
       .add("version", tables.plant_version)
+      .add("cycle_us", plant.timing().cycle_us)
       .add("nodes", std::ranges::count(plant.nodes(), false, &Node::removed))
       .add("links", std::ranges::count(plant.links(), false, &Link::removed));
   std::size_t protected_chains = 0;

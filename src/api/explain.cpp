@@ -94,6 +94,11 @@ void add_chain(Object& out, const Plant& plant, const Chain& chain) {
       .add("max_miss", spec.max_miss)
       .add("slot_us", plant.timing().slot_us);
   if (spec.rate) add_rate(out, plant, spec);
+  if (chain.timed) format::write_next(out.key("next"), chain, plant);
+  if (!spec.labels.empty()) {
+    Object labels(out.key("labels"));
+    for (const ChainLabel& label : spec.labels) labels.add(label.key, label.value);
+  }
   if (chain.applied.wall_us != 0) format::write_stamp(out.key("applied"), chain.applied);
   if (chain.trouble) out.add("reason", name_of((*chain.trouble)->reason)).add("message", (*chain.trouble)->message);
   std::vector<Holding> grants = chain.grants;
@@ -101,6 +106,7 @@ void add_chain(Object& out, const Plant& plant, const Chain& chain) {
       std::ranges::stable_partition(grants, [](const Holding& one) { return !one.grant->is_fallback(); });
   out.objects("grants", std::span(grants.begin(), fallbacks.begin()), [&](Object& entry, const Holding& holding) {
     add_grant(entry, plant, holding);
+    if (chain.is_upcoming(holding)) entry.add("upcoming", true);
     const bool is_second = holding.twin != 0 && holding.twin == grants.front().id;
     entry.add("role", !is_second ? "first" : holding.spec->standby ? "standby" : "second_copy");
   });

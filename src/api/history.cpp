@@ -77,6 +77,12 @@ std::string_view kind_of(const HistoryEntry& entry) {
       return "changed";
     case HistoryEntry::retired:
       return "retired";
+    case HistoryEntry::timed:
+      return "timed";
+    case HistoryEntry::cancelled:
+      return "cancelled";
+    case HistoryEntry::readmitted:
+      return "readmitted";
     case HistoryEntry::refused:
       return "refused";
     case HistoryEntry::verdict:
@@ -103,6 +109,7 @@ void write_entry(std::string& text, const HistoryEntry& entry, const Plant& plan
   if (!entry.subject().empty()) out.add(entry.kind <= HistoryEntry::refused ? "chain" : "name", entry.subject());
   if (entry.spec) format::write_spec(out.key("spec"), **entry.spec, plant);
   if (entry.previous) format::write_spec(out.key("previous"), **entry.previous, plant);
+  if (entry.due_us != 0) format::write_time(out.key("due"), entry.due_us);
   if (entry.why) write_error(out.key("error"), **entry.why, &plant);
   if (!entry.parts.empty()) format::write_parts(out.key("parts"), entry.parts, plant);
   if (entry.kind == HistoryEntry::verdict) out.add("condition", name_of(entry.condition));

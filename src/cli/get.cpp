@@ -1,6 +1,7 @@
 #include "base/error.h"
 #include "cli/remote.h"
 #include "cli/selection.h"
+#include "cli/stamps.h"
 #include "cli/terminal.h"
 #include "cli/timed.h"
 
@@ -29,21 +30,37 @@ std::string labels_of(const json::value& spec) {
   return labels.empty() ? "-" : fmt::format("{}", fmt::join(labels, ","));
 }
 
-void print_chains(const Arguments& arguments, const json::array& chains) {
+std::string period_of(const json::value& spec, double cycle_us) {
+  if (!field_of(spec, "rate_hz").is_null()) return fmt::format("{:g} Hz", client::number_of(spec, "rate_hz"));
+  const double period_us = field_of(spec, "period_us").is_null() ? cycle_us : client::number_of(spec, "period_us");
+  return period_us > 0 ? duration_text(period_us) : "the cycle";
+}
+
+void print_chains(const Arguments& arguments, client::Client& client, const json::array& chains) {
+  constexpr std::size_t kListedMessage = 24;
+  if (chains.empty()) return remark("No chains.");
+  // A controller that is catching up does not know it.
+  const double cycle_us = client::number_of(field_of(client::get(client, "/v1/cluster"), "plant"), "cycle_us");
   const auto row = [&](std::vector<std::string> cells, std::string labels, std::string note) {
     if (arguments.has("--show-labels")) cells.push_back(std::move(labels));
     cells.push_back(std::move(note));
     return cells;
   };
-  Table table(row({"CHAIN", "STATE", "REVISION", "SOURCE", "SINK", "DEADLINE", "EDGE NODES"}, "LABELS", "NOTE"));
+  Table table(row(
+      {"CHAIN", "STATE", "REVISION", "SOURCE", "SINK", "PERIOD", "DEADLINE", "PRIORITY", "EDGE NODES", "APPLIED", "BY"},
+      "LABELS", "NOTE"));
   for (const json::value& status : chains) {
     const json::value& spec = field_of(status, "spec");
+    const json::value& applied = field_of(status, "applied");
     table.add(
         row({text_of(status, "id"), text_of(status, "state"), text_of(status, "revision"), text_of(spec, "source"),
-             text_of(spec, "sink"), duration_text(client::number_of(spec, "deadline_us")), edge_nodes_of(status)},
+             text_of(spec, "sink"), period_of(spec, cycle_us), duration_text(client::number_of(spec, "deadline_us")),
+             field_of(spec, "priority").is_null() ? std::to_string(Spec().priority) : text_of(spec, "priority"),
+             edge_nodes_of(status), local_time(field_of(applied, "at")),
+             author_text(applied, arguments.has("CHAIN") ? SIZE_MAX : kListedMessage)},
             labels_of(spec), note_with_time(status)));
   }
-  chains.empty() ? remark("No chains.") : table.print();
+  table.print();
 }
 
 int get_named(const Arguments& arguments, client::Client& client) {
@@ -55,7 +72,7 @@ int get_named(const Arguments& arguments, client::Client& client) {
     statuses[i].is_null() ? missing.emplace_back(ids[i]) : found.emplace_back(statuses[i]);
   }
   if (arguments.json() && !found.empty()) print_json(ids.size() == 1 ? found[0] : json::object{{"chains", found}});
-  if (!arguments.json() && !found.empty()) print_chains(arguments, found);
+  if (!arguments.json() && !found.empty()) print_chains(arguments, client, found);
   if (missing.empty()) return kOk;
   throw InputError(fmt::format("no such chain: {}. `get` alone lists the chains, and `plant` the nodes and links",
                                harmless(some_of(missing))));
@@ -73,7 +90,7 @@ int get(const Arguments& arguments) {
   }
   if (arguments.has("CHAIN")) return get_named(arguments, client);
   const json::value list = client::get(client, "/v1/chains" + query);
-  arguments.json() ? print_json(list) : print_chains(arguments, client::list_of(list, "chains"));
+  arguments.json() ? print_json(list) : print_chains(arguments, client, client::list_of(list, "chains"));
   return kOk;
 }
 

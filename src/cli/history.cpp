@@ -1,16 +1,14 @@
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
-#include <absl/time/clock.h>
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <span>
 
-#include "base/error.h"
 #include "cli/changeover.h"
 #include "cli/remote.h"
 #include "cli/stamps.h"
 #include "cli/terminal.h"
-#include "format/text.h"
+#include "cli/timed.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -24,34 +22,7 @@ using client::text_of;
 constexpr std::size_t kShownOfRun = 12;
 constexpr std::size_t kMostEntries = 1'000'000;
 
-// As the API takes it.
-std::string read_time(const Arguments& arguments, const std::string& name) {
-  const std::string text = arguments.text(name);
-  const absl::TimeZone zone = absl::LocalTimeZone();
-  const absl::Time now = absl::Now();
-  const auto query = [&](absl::Time time) {
-    return fmt::format("&{}={}", name.substr(2), absl::FormatTime("%E4Y-%m-%dT%H:%M:%E6SZ", time, absl::UTCTimeZone()));
-  };
-  absl::Duration age;
-  if (std::uint32_t days = 0; text.ends_with('d') && absl::SimpleAtoi(text.substr(0, text.size() - 1), &days))
-    return query(std::max(now - absl::Hours(24) * days, absl::UnixEpoch()));
-  if (absl::ParseDuration(text, &age) && age >= absl::ZeroDuration())
-    return query(std::max(now - age, absl::UnixEpoch()));
-  absl::Time time;
-  for (const char* form : {"%Y-%m-%dT%H:%M:%E*S%Ez", "%Y-%m-%dT%H:%M:%E*S", "%Y-%m-%dT%H:%M", "%Y-%m-%d"}) {
-    if (absl::ParseTime(form, absl::StrReplaceAll(text, {{" ", "T"}}), zone, &time, nullptr)) return query(time);
-  }
-  // A time of day is the last one that has been.
-  for (const int back : {0, 1}) {
-    const std::string day = absl::FormatCivilTime(absl::ToCivilDay(now, zone) - back);
-    for (const char* form : {"%Y-%m-%d %H:%M", "%Y-%m-%d %H:%M:%S"}) {
-      if (absl::ParseTime(form, fmt::format("{} {}", day, text), zone, &time, nullptr) && time <= now)
-        return query(time);
-    }
-  }
-  throw InputError(fmt::format("{} must be an age or a time, such as 12h, 7d, 22:00 or 2027-01-06T22:00, not {}", name,
-                               format::quote(text)));
-}
+std::string gap_text(double us) { return duration_text(us < 10 * kMillisecond ? us : std::round(us / 1e3) * 1e3); }
 
 // Nodes explain the links around them, so beside nodes those are only counted.
 std::string parts_text(const json::value& entry) {
@@ -82,7 +53,7 @@ std::string course_of(const json::value& entry) {
   const double gap_us = client::number_of(entry, "gap_us");
   if (gap_us == 0) return fmt::format("{}; no gap at {}", text, text_of(entry, "sink"));
   return fmt::format("{}; gap of {}{} at {}", text, client::flag_of(entry, "measured") ? "" : "about ",
-                     duration_text(gap_us), text_of(entry, "sink"));
+                     gap_text(gap_us), text_of(entry, "sink"));
 }
 
 std::string outage_text(const json::value& entry) {
@@ -98,6 +69,9 @@ std::string detail_of(const json::value& entry) {
   const json::value& spec = field_of(entry, "spec");
   if (field_of(entry, "state").is_string()) return outage_text(entry);
   if (field_of(entry, "error").is_object()) return error_text(entry);
+  if (field_of(entry, "due").is_string())
+    return fmt::format("{} at {}", spec.is_object() ? "a put" : "its retirement",
+                       local_time_text(text_of(entry, "due")));
   if (field_of(entry, "previous").is_object()) return differences(field_of(entry, "previous"), spec);
   if (!spec.is_object()) return parts_text(entry) + text_of(entry, "name");
   return fmt::format("{} to {} within {}", text_of(spec, "source"), text_of(spec, "sink"),
@@ -134,8 +108,7 @@ std::string summary_of(std::span<const json::value> entries) {
   std::vector<std::string> words;
   words.reserve(counts.size());
   for (const auto& [kind, count] : counts) words.push_back(fmt::format("{} {}", count, kind));
-  return fmt::format("{}{}", fmt::join(words, ", "),
-                     longest_us > 0 ? "; longest gap " + duration_text(longest_us) : "");
+  return fmt::format("{}{}", fmt::join(words, ", "), longest_us > 0 ? "; longest gap " + gap_text(longest_us) : "");
 }
 
 void print_story(json::array entries, bool folds) {
@@ -170,7 +143,8 @@ int history(const Arguments& arguments) {
   std::string target = fmt::format("/v1/history?limit={}", kMostEntries);
   if (arguments.has("CHAIN")) target += "&chain=" + client::escape(arguments.text("CHAIN"));
   for (const char* name : {"--since", "--until"}) {
-    if (arguments.has(name)) target += read_time(arguments, name);
+    if (arguments.has(name))
+      target += fmt::format("&{}={}", name + 2, client::escape(wall_time_of(arguments.text(name), Tense::past)));
   }
   client::Client client(settings_of(arguments));
   json::value story = client::get(client, target);

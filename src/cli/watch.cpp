@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "cli/remote.h"
 #include "cli/selection.h"
+#include "cli/stamps.h"
 #include "cli/terminal.h"
 #include "cli/timed.h"
 #include "format/document.h"
@@ -14,6 +15,8 @@ namespace {
 
 namespace json = boost::json;
 using client::text_of;
+
+constexpr const char* kRow = "{:<10} {:<24} {:<10} {:<24} {:<10} {}";
 
 class Watcher {
  public:
@@ -28,7 +31,7 @@ class Watcher {
     client::Client client(settings_);
     Revision after = client::integer_of(client::get(client, "/v1/chains?limit=1"), "revision");
     if (arguments.has("--after")) after = arguments.integer("--after", 0, INT64_MAX);
-    if (!as_json_) say("{:<10} {:<24} {:<10} {}", "REVISION", "CHAIN", "STATE", "DETAIL");
+    if (!as_json_) say(kRow, "REVISION", "CHAIN", "STATE", "TIME", "BY", "DETAIL");
     if (selector_) {
       for (const json::value& status : fetch_selected(client, arguments)) picked_.insert(text_of(status, "id"));
     }
@@ -73,8 +76,9 @@ class Watcher {
     if (std::ranges::any_of(client::list_of(status, "grants"), draining)) {
       detail += detail.empty() ? "its last frames are on their way" : "; an old grant drains";
     }
-    say("{:<10} {:<24} {:<10} {}", text_of(status, "revision"), text_of(status, "id"), text_of(status, "state"),
-        detail);
+    const json::value& changed = client::field_of(status, "changed");
+    say(kRow, text_of(status, "revision"), text_of(status, "id"), text_of(status, "state"),
+        local_time(client::field_of(changed, "at"), true), author_text(changed), detail);
   }
 
   client::Settings settings_;

@@ -190,20 +190,6 @@ void write_holdings(std::string& out, const Chain& chain, const Plant& plant, bo
   });
 }
 
-void put_next(std::string& out, const Chain& chain, const Plant& plant) {
-  const Timed& next = chain.next();
-  put(out, R"(,"next":{"change":)", std::string_view(chain.is_waiting() ? "add" : next.spec ? "move" : "retire"));
-  write_time(out += R"(,"at":)", next.at.wall_us);
-  put(out, R"(,"at_us":)", next.at.plant_us);
-  put(out, R"(,"ready":)", is_ready_to_switch(chain));
-  if (const auto& part = chain.hindrance) {
-    put(out, is_link_part(*part) ? R"(,"hindrance":{"link":)" : R"(,"hindrance":{"node":)", plant.part_id(*part));
-    out += '}';
-  }
-  if (next.spec) write_spec(out += R"(,"spec":)", **next.spec, plant);
-  out += '}';
-}
-
 void put_rate(std::string& out, const Spec& spec, const Plant& plant) {
   put(out, R"(,"booked_hz":)", spec.rate.booked_hertz());
   put(out, R"(,"wait_us":)", spec.rate.wait_us(spec.deadline_us));
@@ -359,6 +345,20 @@ void write_stamp(std::string& out, const Stamp& stamp) {
   out += '}';
 }
 
+void write_next(std::string& out, const Chain& chain, const Plant& plant) {
+  const Timed& next = chain.next();
+  put(out, R"({"change":)", std::string_view(chain.is_waiting() ? "add" : next.spec ? "move" : "retire"));
+  write_time(out += R"(,"at":)", next.at.wall_us);
+  put(out, R"(,"at_us":)", next.at.plant_us);
+  put(out, R"(,"ready":)", is_ready_to_switch(chain));
+  if (const auto& part = chain.hindrance) {
+    put(out, is_link_part(*part) ? R"(,"hindrance":{"link":)" : R"(,"hindrance":{"node":)", plant.part_id(*part));
+    out += '}';
+  }
+  if (next.spec) write_spec(out += R"(,"spec":)", **next.spec, plant);
+  out += '}';
+}
+
 void write_status(std::string& out, const Chain& chain, const Plant& plant) {
   prefetch_names(chain, plant);
   put(out, R"({"id":)", chain.id());
@@ -380,7 +380,7 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant) {
     put(out, R"(,"gap_us":)", chain.gap_us);
   }
   if (chain.spec->rate && !chain.over()) put_rate(out, *chain.spec, plant);
-  if (chain.timed) put_next(out, chain, plant);
+  if (chain.timed) write_next(out += R"(,"next":)", chain, plant);
   if (chain.protection_missing) out += R"(,"protection_missing":true)";
   if (chain.trouble) {
     put(out, R"(,"reason":)", name_of((*chain.trouble)->reason));

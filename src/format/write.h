@@ -19,6 +19,7 @@ void write_spec(std::string& out, const Spec& spec, const Plant& plant);
 void write_event(std::string& out, const Event& event, const Plant& plant);
 std::string_view author_of(const Stamp& stamp);
 void write_stamp(std::string& out, const Stamp& stamp);
+void write_next(std::string& out, const Chain& chain, const Plant& plant);  // its timed change
 void write_status(std::string& out, const Chain& chain, const Plant& plant);
 void write_ledger(std::string& out, Revision revision, std::span<const ChainPtr> chains, const Plant& plant);
 // Adds "revision" if one is given.

@@ -19,8 +19,9 @@ History::Topic topic_of(HistoryEntry::Kind kind) {
 
 // The best grant on which it releases, or else the one that is about to start. Null if it has none.
 const Holding* carrier_of(const Chain& chain) {
-  const auto found = std::ranges::find_if(
-      chain.grants, [](const Holding& one) { return one.phase == Phase::active && !one.grant->is_fallback(); });
+  const auto found = std::ranges::find_if(chain.grants, [&](const Holding& one) {
+    return one.phase == Phase::active && !one.grant->is_fallback() && !chain.is_upcoming(one);
+  });
   return found != chain.grants.end() ? &*found : chain.grants.empty() ? nullptr : chain.grants.data();
 }
 
@@ -43,10 +44,19 @@ std::optional<PartIndex> worst_part_on(const Tables& tables, const Grant& grant)
   return tables.health[worst].takes_grants() ? std::nullopt : std::optional(worst);
 }
 
-std::optional<HistoryEntry::Kind> request_in(const Chain* before, const Chain& after) {
+std::optional<HistoryEntry::Kind> request_in(const Chain* before, const Chain& after, Micros now_us) {
+  if (after.timed && (before == nullptr || before->timed != after.timed)) return HistoryEntry::timed;
   if (before == nullptr) return HistoryEntry::added;
-  if (before->spec_revision != after.spec_revision) return before->over() ? HistoryEntry::added : HistoryEntry::changed;
-  if (after.state == State::retired && before->state != State::retired) return HistoryEntry::retired;
+  const bool was_waiting = before->is_waiting() && !after.timed;
+  if (before->spec_revision != after.spec_revision)
+    return before->over() || was_waiting ? HistoryEntry::added : HistoryEntry::changed;
+  const bool is_called_off = before->timed && !after.timed && before->next().at.plant_us > now_us;
+  if (after.state == State::retired && before->state != State::retired)
+    return was_waiting && is_called_off ? HistoryEntry::cancelled : HistoryEntry::retired;
+  if (after.state == State::revoked && before->state != State::revoked) return std::nullopt;
+  if (is_called_off) return HistoryEntry::cancelled;
+  if (was_waiting) return HistoryEntry::added;
+  if (before->state == State::revoked && !after.over()) return HistoryEntry::readmitted;
   return std::nullopt;
 }
 
@@ -57,7 +67,7 @@ std::optional<HistoryEntry::Kind> upset_in(const Chain& before, const Chain& aft
   }
   if (after.state == State::displaced) return HistoryEntry::displaced;
   if (after.state == State::revoked) return HistoryEntry::revoked;
-  if (before.state == State::displaced || before.state == State::revoked) return HistoryEntry::recovered;
+  if (before.state == State::displaced) return HistoryEntry::recovered;
   return std::nullopt;
 }
 
@@ -97,19 +107,23 @@ void Ledger::record(HistoryEntry entry) {
 
 void Ledger::record_revision(const Chain* before, Chain& after) {
   after.changed = stamp_;
-  if (const auto request = request_in(before, after)) {
-    after.applied = stamp_.author || before == nullptr ? stamp_ : before->applied;
+  if (const auto request = request_in(before, after, tables_.time_us)) {
+    const bool is_new = before == nullptr || (stamp_.author && request != HistoryEntry::cancelled);
+    after.applied = is_new ? stamp_ : before->applied;
     if (before != nullptr && before->state == State::displaced && after.state != State::displaced)
       record({.kind = HistoryEntry::overtaken,
               .name = after.id(),
               .spec = after.over() ? std::nullopt : std::optional(after.spec)});
     HistoryEntry entry{.kind = *request};
-    if (request == HistoryEntry::retired) {
-      entry.name = after.id();
-    } else {
+    if (request == HistoryEntry::timed || request == HistoryEntry::cancelled) {
+      const Timed& next = (request == HistoryEntry::timed ? after : *before).next();
+      entry.due_us = next.at.wall_us;
+      entry.spec = next.spec;
+    } else if (request != HistoryEntry::retired) {
       entry.spec = after.spec;
       if (request == HistoryEntry::changed) entry.previous = before->spec;
     }
+    if (!entry.spec) entry.name = after.id();
     return record(std::move(entry));
   }
   const auto upset = stamp_.wall_us != 0 ? upset_in(*before, after) : std::nullopt;
@@ -130,9 +144,10 @@ void Ledger::record_revision(const Chain* before, Chain& after) {
     entry.condition = tables_.health[entry.parts.front()].condition;
     entry.mode = tables_.health[entry.parts.front()].mode;
   }
-  if (upset == HistoryEntry::recovered || upset == HistoryEntry::moved) {
-    entry.went_to = edge_nodes_of(carrier_of(after));
-    entry.until_us = carrier_of(after)->start_us;
+  const Holding* carrier = upset != HistoryEntry::displaced ? carrier_of(after) : nullptr;
+  if (carrier != nullptr) {
+    entry.went_to = edge_nodes_of(carrier);
+    entry.until_us = carrier->start_us;
   }
   record(std::move(entry));
 }

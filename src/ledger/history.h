@@ -21,6 +21,9 @@ struct HistoryEntry {
     added,
     changed,
     retired,
+    timed,      // a put or a retire is set for a time
+    cancelled,  // and then called off
+    readmitted,
     refused,
     displaced,
     recovered,  // it is no longer displaced
@@ -52,18 +55,19 @@ struct HistoryEntry {
   Micros since_us = 0;             // the plant time at which that part fell silent
   Micros until_us = 0;             // the plant time of the first release on the grant that carries it now
   Micros gap_us = 0;
+  Micros due_us = 0;  // the wall time of a timed change
 
   [[nodiscard]] const std::string& subject() const { return spec ? (*spec)->id : name; }
 
   TAGS(kind = 1, condition = 2, mode = 3, stamp = 4, plant_us = 5, revision = 6, name = 7, spec = 8, previous = 9,
-       why = 10, parts = 11, was_on = 12, went_to = 13, since_us = 14, until_us = 15, gap_us = 16);
+       why = 10, parts = 11, was_on = 12, went_to = 13, since_us = 14, until_us = 15, gap_us = 16, due_us = 17);
 };
 
 // Each topic forgets its own oldest entries, so a flood of requests pushes out no failure.
 struct History {
   enum Topic : std::uint8_t { requests, refusals, outages, verdicts, upkeep };
   static constexpr std::size_t kTopics = 5;
-  static constexpr std::array<std::size_t, kTopics> kKept{50'000, 10'000, 100'000, 10'000, 10'000};
+  static constexpr std::array<std::size_t, kTopics> kKept{100'000, 10'000, 100'000, 10'000, 10'000};
 
   // What a reader can see without decoding the entry.
   struct Label {

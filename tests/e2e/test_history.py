@@ -45,17 +45,19 @@ class HistoryTest(harness.TestCase):
         # A busy machine may add false alarms, between which the sink's misses cannot be shared out.
         wait_for(lambda: (outages := [one for one in self.story(cluster, 0, "?chain=mobile") if "was_on" in one])
                  and any(has_moved(one) and (one["measured"] or len(outages) > 1) for one in outages), "the gap")
-        cluster.cli("cordon", left, *alice)
+        cluster.cli("cordon", left, "-m", "fan", *alice)
         text = cluster.cli("history", "--since", "1h").stdout
         for line in (r'alice +added +mobile +cam-1 to plc-1 within 20 ms +"café & "wider" coil\?"',
                      r'alice +changed +mobile +priority default -> 7 +"urgent"', r"alice +refused +tight +impossible: ",
                      rf"cluster +displaced +mobile +lost .*; from {left} to edge-\d; gap of .*s at plc-1",
                      r"cluster +displaced +pinned +lost .*; revoked \(", rf"cluster +failed +node {left}",
-                     rf'alice +cordoned +node {left}', r"admin +token created +alice"):
+                     rf'alice +cordoned +node {left} +"fan"', r"admin +token created +alice"):
             self.assertRegex(text, r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d{3} +" + line)
         self.assertEqual({one["chain"] for one in cluster.cli_json("history", "tight")["entries"]}, {"tight"})
         self.assertEqual(cluster.cli_json("history", "--until", "1d")["entries"], [])
-        self.assertIn("must be an age or a time", cluster.cli("history", "--since", "yesterday", expect=2).stderr)
+        self.assertIn("is no time such as", cluster.cli("history", "--since", "yesterday", expect=2).stderr)
+        self.assertRegex(cluster.cli("get", "mobile").stdout, r'alice: "urgent"')
+        self.assertRegex(cluster.cli("watch", "--after", 0, "--count", 1).stdout, r'\d\d:\d\d:\d\d.*alice: "café')
 
         def settled(entries):
             """Without the outages, whose gaps may yet be measured, or what has come since."""
@@ -85,6 +87,31 @@ class HistoryTest(harness.TestCase):
         self.assertEqual(text.count(r'"two\nlines\u001b[2J"'), 12)
         self.assertEqual(cluster.cli("history", "--all").stdout.count(" added "), 30)
         self.assertEqual(cluster.get("/v1/history?limit=5")["omitted"], 25)
+
+    def test_timed_changes_and_readmissions_are_told(self):
+        cluster = self.start(controllers=1, traffic=0)
+        cluster.put(chain("goes", on=["edge-1"]), wait="running")
+        cluster.put(chain("back", on=["edge-2"], readmit=True), wait="running")
+        changes = self.write("changes.json", [chain("comes", on=["edge-1"]), {"op": "retire", "id": "goes"}])
+        cluster.cli("apply", "-f", changes, "--at", "+1h", "-m", "too late")
+        cluster.cli("cancel", "-m", "sooner")
+        wait_for(lambda: cluster.cli("apply", "-f", changes, "--at", "+3s", "-m", "now", "--no-wait",
+                                     expect=None).returncode == 0, "a timed changeover")
+        agent = cluster.agent("edge-2")
+        cluster.kill(agent)
+        cluster.wait_state("back", "revoked")
+        cluster.restart(agent)
+        for name, state in (("back", "running"), ("comes", "running"), ("goes", "retired")):
+            cluster.wait_state(name, state)
+
+        def told(name):
+            return [(one["kind"], one["by"], one.get("message")) for one in self.story(cluster, 0, "?chain=" + name)
+                    if "was_on" not in one and one["kind"] != "refused"]
+        timed = [("timed", "admin", "too late"), ("cancelled", "admin", "sooner"), ("timed", "admin", "now")]
+        self.assertEqual(told("comes"), [*timed, ("added", "admin", "now")])
+        self.assertEqual(told("goes"), [("added", "admin", None), *timed, ("retired", "admin", "now")])
+        self.assertEqual(told("back")[:2], [("added", "admin", None), ("readmitted", "cluster", None)])
+        self.assertRegex(cluster.cli("history", "goes").stdout, r"cancelled +goes +its retirement at ")
 
     def test_a_token_is_replaced_without_a_failed_call_on_any_controller(self):
         cluster = self.start(agents=1, traffic=0)

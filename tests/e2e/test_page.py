@@ -87,6 +87,17 @@ class PageTest(harness.TestCase):
         browser.wait_text("#detail", "It lacks the protection")
         self.assertEqual(browser.errors(), [])
 
+    def test_it_finds_a_chain_by_its_label_and_shows_its_timed_change(self):
+        cluster, browser = self.begin()
+        cluster.put(chain("weld-1", labels={"line": "4"}), wait="running")
+        cluster.cli("apply", "-f", self.write("next.json", chain("weld-1", 2000, labels={"line": "4"})), "--at", "+1h")
+        browser.open(f"{cluster.urls[0]}/#token={cluster.read_token}")
+        browser.wait_text("#changeovers", "1 to move")
+        browser.type("#search input", "line=4" + ENTER)
+        browser.click("#detail td a")
+        for words in ("Labelsline=4", "Nextmoves at ", "Grant for the next change"):
+            browser.wait_text("#detail", words)
+
     def test_it_asks_for_a_token_finds_things_and_says_when_it_is_out_of_date(self):
         cluster, browser = self.begin()
         cluster.put(chain("weld-1"))
