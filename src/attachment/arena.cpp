@@ -1,6 +1,7 @@
 #include "attachment/arena.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <algorithm>
 #include <bit>
@@ -38,9 +39,22 @@ std::shared_ptr<Arena> Arena::make() {
 }
 
 // Freeing all that a program may have touched takes tens of milliseconds, which other chains' frames cannot wait for.
+struct Arena::Sweeper {
+  Sweeper() {
+    // It would inherit the real-time priority of the thread that carries frames.
+    boost::asio::post(thread, [ordinary = sched_param{}] { sched_setscheduler(0, SCHED_OTHER, &ordinary); });
+  }
+
+  boost::asio::thread_pool thread{1};
+};
+
+Arena::Arena(Descriptor file, std::byte* memory) : file_(std::move(file)), memory_(memory) {
+  static const auto kSweeper = std::make_shared<Sweeper>();
+  sweeper_ = kSweeper;
+}
+
 Arena::~Arena() {
-  static boost::asio::thread_pool sweeper(1);
-  boost::asio::post(sweeper, [file = std::move(file_), memory = memory_] { munmap(memory, kBytes); });
+  boost::asio::post(sweeper_->thread, [file = std::move(file_), memory = memory_] { munmap(memory, kBytes); });
 }
 
 bool Arena::seal() const { return fcntl(file_.get(), F_ADD_SEALS, F_SEAL_FUTURE_WRITE) == 0; }

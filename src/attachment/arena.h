@@ -32,8 +32,11 @@ class Arena : public std::enable_shared_from_this<Arena> {
   [[nodiscard]] std::optional<std::size_t> offset_of(const Buffer& buffer) const;
 
  private:
-  Arena(Descriptor file, std::byte* memory) : file_(std::move(file)), memory_(memory) {}
+  struct Sweeper;
 
+  Arena(Descriptor file, std::byte* memory);
+
+  std::shared_ptr<Sweeper> sweeper_;
   Descriptor file_;
   std::byte* memory_;
   std::mutex mutex_;  // a buffer's last copy may go on any of the agent's threads
