@@ -136,6 +136,7 @@ class Evaluation {
   }
 
   [[nodiscard]] bool share_heartbeat(NodeIndex a, NodeIndex b) const {
+    if (!evidence_.of(a).exists()) return !evidence_.of(b).exists() && plant_.home(a) == plant_.home(b);
     return evidence_.of(a).boot == evidence_.of(b).boot && evidence_.of(a).sent_us == evidence_.of(b).sent_us;
   }
 
@@ -156,7 +157,9 @@ class Evaluation {
         const Testimony& own = evidence_.of(node);
         const LinkReport* report = own.report_on(port.link);
         const bool outlived_it = report != nullptr && report->state == LinkState::silent;
-        together |= !outlived_it && std::chrono::abs(own.sent() - link.since) < timers::kOverdueAfter;
+        // Of one that this controller has yet to hear, it must assume so.
+        together |= own.exists() ? !outlived_it && std::chrono::abs(own.sent() - link.since) < timers::kOverdueAfter
+                                 : !is_informed();
       }
     }
     return together ? best : Condition::healthy;
@@ -167,7 +170,7 @@ class Evaluation {
     for (const LinkIndex link : judged_links_) {
       if (!is_silent(links_[link].condition)) continue;
       for (const NodeIndex end : {plant_.links()[link].a, plant_.links()[link].b}) {
-        if (seen[end] || !evidence_.of(end).exists()) continue;
+        if (seen[end]) continue;
         const std::vector<NodeIndex> agent = agent_of(end, seen);
         const Condition condition = missed(agent);
         for (const NodeIndex node : agent) missed_[node] = condition;

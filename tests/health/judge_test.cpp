@@ -130,6 +130,18 @@ TEST_F(Verdicts, ADeadSwitchAndItsDevicesAreSuspectWithItsLinks) {
   for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::failed);
 }
 
+TEST_F(Verdicts, ALeaderThatHasNeverHeardADeadSwitchDoubtsItWithItsLinks) {
+  dead[sw(0)] = now;
+  evidence = {};
+  evidence.listening_since = now;
+  pass(40ms);
+  EXPECT_EQ(node(sw(0)), Condition::healthy);
+  pass(10ms);
+  for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::suspect);
+  pass(900ms);
+  for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::failed);
+}
+
 TEST_F(Verdicts, ASwitchThatHasLostAllItsCablesStillServesItsOwnDevices) {
   cut = {{ring_link(0), now}, {ring_link(5), now}, {edge_link(0), now}};
   for (int look = 0; look < 200; ++look) {
