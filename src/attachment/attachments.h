@@ -48,7 +48,7 @@ struct Turn {
   std::uint64_t tag = 0;  // the caller's own
   Instance instance;
   std::uint8_t stage = 0;  // 0 for the source, 1 for the first stage
-  HostTime finish_by;      // for a source, the release
+  HostTime finish_by;      // for a source, the release or later
   Buffer input;
   std::size_t output_bytes = 0;  // the most that it may write
 };

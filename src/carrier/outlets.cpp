@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulator/physics.h"
+
 namespace hollowmere::carrier {
 namespace {
 
@@ -9,6 +11,9 @@ using attachment::Cause;
 
 // After a longer stall the sink is not told of each cycle that it has missed.
 constexpr Micros kMostCatchUp = 2 * kSecond;
+
+// The chance that a result comes after the sink was told of its absence, if the last link keeps to its profile.
+constexpr double kNegligible = 1e-9;
 
 Cause cause_of(Fate fate) {
   switch (fate) {
@@ -37,8 +42,19 @@ bool is_fault_of_program(Fate fate) { return fate >= Fate::absent && fate <= Fat
 
 }  // namespace
 
-Outlets::Timing Outlets::timing_of(const Flow& flow) {
-  return {flow.holding.generation, flow.period_us, flow.rate, flow.release_us, flow.deadline_us};
+// A deadline may lie many periods after the last slot. To wait for it would leave the sink without a word for so long.
+Outlets::Timing Outlets::timing_of(const Flow& flow) const {
+  Timing timing{flow.holding.generation, flow.period_us,   flow.rate,
+                flow.release_us,         flow.deadline_us, flow.deadline_us};
+  const dataplane::Port* entry = flow.steps.back().entry;
+  if (entry == nullptr || flow.grant().hops.back().runs.empty()) return timing;
+  const Run& last = flow.grant().hops.back().runs.back();
+  const Micros sent_us = (Micros{last.first} + last.count) * fabric_.timing().slot_us - flow.release_us;
+  const Micros crossing_us = Micros{entry->link.delay_us} + fabric_.timing().clock_error_us +
+                             simulator::draw_jitter(fabric_.jitter(entry->link.jitter), kNegligible);
+  const Micros wait_us = flow.rate ? flow.rate.wait_us(flow.deadline_us) : 0;
+  timing.patience_us = std::min<Micros>(flow.deadline_us, sent_us + wait_us + crossing_us + flow.period_us / 2);
+  return timing;
 }
 
 Outlets::Outlet& Outlets::outlet_of(Key key) {
@@ -64,8 +80,10 @@ void Outlets::begin(const protocol::BeginDuty& begin, const Moment& now) {
   const Duty& duty = begin.duty;
   const Cycles cycles(duty);
   Outlet& outlet = outlet_of({begin.chain, duty.sink});
-  follow(outlet, {duty.generation, duty.period_us, duty.rate, cycles.phase_of(duty.from_us), duty.deadline_us},
-         cycles.containing(std::max(duty.from_us, now.plant - duty.deadline_us)));
+  follow(
+      outlet,
+      {duty.generation, duty.period_us, duty.rate, cycles.phase_of(duty.from_us), duty.deadline_us, duty.deadline_us},
+      cycles.containing(std::max(duty.from_us, now.plant - duty.deadline_us)));
   outlet.duty = duty.generation;
   outlet.until_us = kNever;
   advance(outlet, now);
@@ -89,6 +107,7 @@ void Outlets::follow(Outlet& outlet, const Timing& timing, std::int64_t first) {
     if (has_begun)
       first = std::max(first, Cycles(timing).containing(Cycles(outlet.timing).start_of(outlet.next) - 1) + 1);
     outlet.next = first;
+    outlet.given_up.clear();
     outlet.waiting.clear();
   }
   outlet.timing = timing;
@@ -107,6 +126,7 @@ Fate Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   const Timing timing = timing_of(flow);
   const std::int64_t cycle = Cycles(flow).containing(message.label.frame.release_us);
   if (message.is_alive()) follow(outlet, timing, cycle);
+  if (message.is_alive() && timing.has_cycles_of(outlet.timing) && outlet.given_up.contains(cycle)) return Fate::jitter;
   if (timing.has_cycles_of(outlet.timing) && cycle >= outlet.next) {
     Heard& heard = outlet.waiting.try_emplace(cycle, Heard{message, deadline_us}).first->second;
     if (fate > heard.message.label.frame.fate) heard = {std::move(message), deadline_us};
@@ -118,15 +138,16 @@ Fate Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   return left != outlets_.end() && left->second.is_behind ? Fate::overran : fate;
 }
 
-// The grant whose deadline comes last in a cycle.
+// The grant that may bring a cycle's result last.
 Outlets::Timing Outlets::slowest(const Outlet& outlet) {
   Timing slowest = outlet.timing;
   Micros latest_us = -kNever;
   for (const auto& [id, grant] : outlet.grants) {
-    if (!grant.has_cycles_of(outlet.timing) || grant.phase_us + grant.deadline_us <= latest_us) continue;
-    latest_us = grant.phase_us + grant.deadline_us;
+    if (!grant.has_cycles_of(outlet.timing) || grant.phase_us + grant.patience_us <= latest_us) continue;
+    latest_us = grant.phase_us + grant.patience_us;
     slowest.phase_us = grant.phase_us;
     slowest.deadline_us = grant.deadline_us;
+    slowest.patience_us = grant.patience_us;
   }
   return slowest;
 }
@@ -145,6 +166,8 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
   if (outlet.next != kNever) {
     outlet.next = std::max(outlet.next, cycles.containing(now.plant - timing.deadline_us - kMostCatchUp));
     outlet.waiting.erase(outlet.waiting.begin(), outlet.waiting.lower_bound(outlet.next));
+    outlet.given_up.erase(outlet.given_up.begin(),
+                          outlet.given_up.lower_bound(cycles.containing(now.plant - timing.deadline_us) - 1));
   }
   for (; outlet.next != kNever; ++outlet.next) {
     const Micros release_us = cycles.start_of(outlet.next) + timing.phase_us;
@@ -153,10 +176,11 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
                                        : release_us + timing.period_us <= outlet.until_us;
     const auto heard = outlet.waiting.find(outlet.next);
     const bool has_news = heard != outlet.waiting.end();
-    if (now.plant <= deadline_us && !(has_news && is_final(outlet, heard->second.message))) {
-      timer_us = deadline_us + 1;
+    if (now.plant <= release_us + timing.patience_us && !(has_news && is_final(outlet, heard->second.message))) {
+      timer_us = release_us + timing.patience_us + 1;
       break;
     }
+    if (!has_news || !heard->second.message.is_alive()) outlet.given_up.insert(outlet.next);
     if (has_news) {
       tell(outlet, std::move(outlet.waiting.extract(heard).mapped()), now);
     } else if (is_due) {
@@ -197,6 +221,7 @@ void Outlets::restart(const Moment& now) {
     Outlet& outlet = (found++)->second;
     if (outlet.next != kNever) outlet.next = Cycles(outlet.timing).containing(now.plant) + 1;
     outlet.waiting.clear();
+    outlet.given_up.clear();
     advance(outlet, now);
   }
 }

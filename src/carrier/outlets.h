@@ -11,8 +11,8 @@
 
 namespace hollowmere::carrier {
 
-// Tells each sink of every cycle of its chain, once and in order: the first copy of the result, or by the deadline why
-// there is none. It goes on while the chain has no grant.
+// Tells each sink of every cycle of its chain, once and in order: the first copy of the result, or why there is none
+// as soon as no grant can still bring one. It goes on while the chain has no grant.
 class Outlets {
  public:
   Outlets(Host& host, dataplane::Fabric& fabric) : host_(host), fabric_(fabric) {}
@@ -41,6 +41,7 @@ class Outlets {
     Rate rate;
     Micros phase_us = 0;
     Micros deadline_us = 0;
+    Micros patience_us = 0;  // from the release, and no longer than the deadline
 
     [[nodiscard]] bool has_cycles_of(const Timing& other) const {
       return period_us == other.period_us && rate == other.rate;
@@ -60,11 +61,12 @@ class Outlets {
     Micros until_us = kNever;    // no later cycle is due
     std::int64_t next = kNever;  // the first cycle that has not been told, once it has begun
     absl::btree_map<std::int64_t, Heard> waiting;
-    bool is_behind = false;  // the sink has not taken the last that it was told
+    absl::btree_set<std::int64_t> given_up;  // told as missing, while their deadlines have not passed
+    bool is_behind = false;                  // the sink has not taken the last that it was told
     Micros timer_us = kNever;
   };
 
-  static Timing timing_of(const Flow& flow);
+  [[nodiscard]] Timing timing_of(const Flow& flow) const;
   Outlet& outlet_of(Key key);
   static void follow(Outlet& outlet, const Timing& timing, std::int64_t first);
   static Timing slowest(const Outlet& outlet);

@@ -199,6 +199,28 @@ TEST_P(RealFrames, TheSinkHearsOfEveryPeriodThroughARepairAndOfNoneAfterTheEnd) 
   EXPECT_EQ(carriers.heard.size(), told);
 }
 
+// The last link is between two agents here.
+TEST(RealSinks, ALongDeadlineLeavesNoSilenceAndWhatIsToldAsMissingCountsSo) {
+  Works works;
+  Way way = attached({.deadline_us = 50 * kPeriod});
+  Install install = changed(way.install(0), [](Grant& grant, Spec& spec) {
+    grant.hops.pop_back();
+    spec.sink = kSw2;
+  });
+  install.path.pop_back();
+  BeginDuty duty = way.duty(works.start(install));
+  duty.duty.sink = kSw2;
+  works.rig.send(duty);
+  works.carriers.delays = [](const auto& sent) { return std::vector<Micros>{sent.to == "4" ? 5 * kPeriod : 0}; };
+  works.rig.run(20 * kPeriod);
+  works.carriers.delays = [](const auto&) { return std::vector<Micros>{0}; };
+  works.rig.run(kSecond);
+  EXPECT_THAT(works.misses(), ElementsAre(Pair(Cause::lost, 20)));
+  EXPECT_NEAR(works.counted_misses(), 20, 1);
+  const std::vector<Carriers::Heard>& heard = works.carriers.heard;
+  for (std::size_t i = 1; i < heard.size(); ++i) EXPECT_LT(heard[i].at_us - heard[i - 1].at_us, 2 * kPeriod);
+}
+
 TEST(RealMoves, TheSinkSeesEachInstanceOnceWhateverThePhases) {
   for (const std::int32_t from_us : {0, 4'000, 9'000}) {
     for (const std::int32_t to_us : {0, 4'000, 9'000}) {
