@@ -43,13 +43,17 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Chain {{ $labels.name }} has less than it asked for: {{ $labels.kind }}"}
+      - alert: HollowmereWorseThanDeclared
+        expr: job:hollowmere_attention_for:max{kind=~"broken_profile|over_wcet"}
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.subject }} {{ $labels.name }} is slower than the proofs assume"}
       - alert: HollowmereDrainStuck
         expr: job:hollowmere_attention_for:max{subject="chain", kind="on_draining_parts"}
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Chain {{ $labels.name }} cannot leave a draining part"}
       - alert: HollowmerePartUnhealthy
-        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject=~"node|link"})
+        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject=~"node|link", kind!="broken_profile"})
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.subject }} {{ $labels.name }} is not healthy"}

@@ -1,5 +1,6 @@
 #include "admission/starts.h"
 
+#include <fmt/core.h>
 #include <algorithm>
 
 namespace hollowmere::admission {
@@ -8,6 +9,17 @@ namespace {
 constexpr Micros kWaitForRunning = 30 * kSecond;
 
 bool is_starting(const Chain& chain) { return chain.state == State::admitted || chain.state == State::displaced; }
+
+RefusalPtr why_not_running(const Answer& answer) {
+  std::string why = "its status says why";
+  for (const Result& result : answer.results) {
+    const Chain* chain = result.status.get();
+    if (chain != nullptr && (chain->source_missing || chain->sink_missing))
+      why =
+          fmt::format("no program is attached as the {} of {}", chain->source_missing ? "source" : "sink", chain->id());
+  }
+  return make_refusal(Reason::timed_out, "it is admitted, but not running yet; " + why);
+}
 
 }  // namespace
 
@@ -60,8 +72,7 @@ void Starts::recheck() {
 void Starts::expire() {
   std::erase_if(held_, [&](const auto& held) {
     if (context_.now() <= held.second.until) return false;
-    context_.answer(held.first,
-                    {make_refusal(Reason::timed_out, "it is admitted, but not running yet; its status says why")});
+    context_.answer(held.first, {why_not_running(held.second.answer)});
     return true;
   });
 }

@@ -10,6 +10,7 @@
 #include "agent/path_probe.h"
 #include "agent/program_watch.h"
 #include "agent/protection.h"
+#include "agent/stopwatch.h"
 #include "base/codec.h"
 #include "carrier/mixed_dataplane.h"
 #include "model/timers.h"
@@ -86,6 +87,11 @@ class Agent::Parts final : private dataplane::Listener {
     for (const auto& [program, processes] : report.presence)
       on_program(static_cast<ProgramRole>(program.role), program.node, program.name,
                  static_cast<std::int32_t>(processes));
+    for (const carrier::LinkDelay& delay : report.delays) stopwatch_.add({delay.link}, delay.jitter_us, now_.local);
+    for (const carrier::RunTime& run : report.run_times) {
+      stopwatch_.add({node_resource(run.node)}, run.jitter_us, now_.local);
+      stopwatch_.add({node_resource(run.node), run.chain, run.stage, run.program}, run.us, now_.local);
+    }
   }
 
   Output poll() {
@@ -111,6 +117,7 @@ class Agent::Parts final : private dataplane::Listener {
       session.report(reports(), host_time(now_.local),
                      clock_.known() ? std::optional(plant_time(now_.plant)) : std::nullopt);
     }
+    if (auto timings = stopwatch_.take_report(now_.local)) session.send_to_all(std::move(*timings));
     session.poll(host_time(now_.local), output_);
     tell_time(false);
     output_.for_carrier = dataplane.take_orders();
@@ -239,6 +246,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   ProgramWatch programs_;
+  Stopwatch stopwatch_;
   PlantClock clock_;
   Moment now_;
   Micros set_back_us_ = 0;  // the local clock less the host's

@@ -109,6 +109,12 @@ void Session::send(const protocol::ToController& message) {
   if (current()) tell(*own_, message);
 }
 
+void Session::send_to_all(const protocol::ToController& message) {
+  for (const std::uint32_t controller : preference_) {
+    if (lines_[controller].open && lines_[controller].said) tell(controller, message);
+  }
+}
+
 void Session::report(protocol::LinkReports links, HostTime now, std::optional<PlantTime> plant_now) {
   if (now >= next_beat_) {
     next_beat_ = now + timers::kHeartbeatEvery - (now - next_beat_) % timers::kHeartbeatEvery;

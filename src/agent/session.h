@@ -34,6 +34,7 @@ class Session {
 
   // Only to the controller that gave it its table.
   void send(const protocol::ToController& message);
+  void send_to_all(const protocol::ToController& message);
   [[nodiscard]] bool heartbeat_due(HostTime now) const { return now >= std::min(next_beat_, next_news_); }
   // Sends a heartbeat. Call it when one is due, and when a link's state has changed.
   void report(protocol::LinkReports links, HostTime now, std::optional<PlantTime> plant_now);

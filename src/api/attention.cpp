@@ -9,6 +9,7 @@
 
 #include "api/parts.h"
 #include "api/programs.h"
+#include "api/timings.h"
 
 namespace hollowmere::api {
 namespace {
@@ -64,6 +65,24 @@ void judge_parts(std::vector<Problem>& problems, const ledger::Tables& tables) {
     }
     problems.insert(problems.end(), {nodes, links});
   }
+}
+
+void judge_timings(std::vector<Problem>& problems, const controller::Reply& reply) {
+  Problem stages{"stage", "over_wcet", false, "slower than wcet_us and the node's profile allow"};
+  Problem nodes{"node", "broken_profile", false, "with more jitter than declared"};
+  Problem links{"link", nodes.kind, false, nodes.words};
+  std::optional<PartIndex> last;  // a link's two directions are neighbours
+  for (const Comparison& one : compare_timings(reply)) {
+    if (!one.breach) continue;
+    const PartIndex part = part_of(one.subject().resource);
+    const std::string& id = reply.view->plant->part_id(part);
+    if (one.is_stage()) {
+      stages.add(fmt::format("{} of {} on {}", one.subject().program, one.subject().chain, id));
+    } else if (std::exchange(last, part) != part) {
+      (is_link_part(part) ? links : nodes).add(id);
+    }
+  }
+  problems.insert(problems.end(), {stages, nodes, links});
 }
 
 std::function<bool(const Chain&)> is_on_draining_part(const ledger::Tables& tables) {
@@ -129,6 +148,7 @@ std::vector<Problem> find_problems(const controller::Reply& reply, std::shared_p
   if (reply.view) {
     judge_chains(problems, *reply.view, shortfalls(*reply.view, std::move(misses)));
     judge_parts(problems, *reply.view);
+    judge_timings(problems, reply);
   }
   std::ranges::stable_partition(problems, &Problem::urgent);
   return problems;

@@ -29,7 +29,7 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, std::shared_ptr<
 struct Problem {
   static constexpr std::size_t kMostNames = 20;
 
-  std::string_view subject;  // cluster, controller, certificate, node, link or chain
+  std::string_view subject;  // cluster, controller, certificate, node, link, chain or stage
   std::string_view kind;
   bool urgent = false;
   std::string_view words;

@@ -7,6 +7,7 @@
 #include "api/counts.h"
 #include "api/parts.h"
 #include "api/routes.h"
+#include "api/timings.h"
 #include "api/writes.h"
 #include "format/write.h"
 #include "model/protection.h"
@@ -28,7 +29,16 @@ void add_hop(Object& out, const Plant& plant, const Hop& hop, const analysis::Br
   });
 }
 
-void add_grant(Object& out, const Plant& plant, const Holding& holding) {
+using Timings = std::vector<Comparison>;
+
+void add_timing(Object& out, std::string_view key, const Timings& timings, const protocol::Timed& subject) {
+  const Comparison* found = find_comparison(timings, subject);
+  if (found == nullptr || found->measured->recent.bins.empty()) return;
+  Object timing(out.key(key));
+  add_comparison(timing, *found);
+}
+
+void add_grant(Object& out, const Plant& plant, const Holding& holding, const Timings& timings) {
   const Grant& grant = *holding.grant;
   const analysis::Breakdown breakdown = analysis::explain(plant, *holding.spec, grant);
   out.add("phase", name_of(holding.phase))
@@ -39,13 +49,20 @@ void add_grant(Object& out, const Plant& plant, const Holding& holding) {
       .add("source_jitter_us", breakdown.source_jitter_us)
       .add("slack_us", breakdown.slack_us);
   std::size_t index = 0;
-  out.objects("hops", grant.hops,
-              [&](Object& entry, const Hop& hop) { add_hop(entry, plant, hop, breakdown.steps[index++]); });
+  std::uint8_t stage = 0;
+  out.objects("hops", grant.hops, [&](Object& entry, const Hop& hop) {
+    add_hop(entry, plant, hop, breakdown.steps[index++]);
+    add_timing(entry, "jitter", timings, {hop.resource});
+    if (is_link_resource(hop.resource)) return;
+    add_timing(entry, "run_time", timings,
+               {hop.resource, holding.spec->id, stage, holding.spec->stages[stage].program});
+    ++stage;
+  });
 }
 
-void add_fallback(Object& out, const Plant& plant, const Chain& chain, const Holding& holding) {
+void add_fallback(Object& out, const Plant& plant, const Chain& chain, const Holding& holding, const Timings& timings) {
   const Grant& fallback = *holding.grant;
-  add_grant(out, plant, holding);
+  add_grant(out, plant, holding, timings);
   format::write_parts(out.key("covers"), fallback.covers, plant);
   out.add("kept_on", plant.nodes()[plant.from(fallback.hops.at(fallback.kept_at).resource)].id);
   const auto twin = std::ranges::find(chain.grants, holding.twin, &Holding::id);
@@ -82,7 +99,7 @@ void add_rate(Object& out, const Plant& plant, const Spec& spec) {
   if (const std::string waste = analysis::waste_of_rate(plant.timing(), spec); !waste.empty()) out.add("advice", waste);
 }
 
-void add_chain(Object& out, const Plant& plant, const Chain& chain) {
+void add_chain(Object& out, const Plant& plant, const Chain& chain, const Timings& timings) {
   const Spec& spec = *chain.spec;
   out.add("id", spec.id)
       .add("state", name_of(chain.state))
@@ -93,6 +110,7 @@ void add_chain(Object& out, const Plant& plant, const Chain& chain) {
       .add("period_us", Cycles(spec).length_us())
       .add("max_miss", spec.max_miss)
       .add("slot_us", plant.timing().slot_us);
+  if (spec.attached) out.add("source_missing", chain.source_missing).add("sink_missing", chain.sink_missing);
   if (spec.rate) add_rate(out, plant, spec);
   if (chain.timed) format::write_next(out.key("next"), chain, plant);
   if (!spec.labels.empty()) {
@@ -105,28 +123,35 @@ void add_chain(Object& out, const Plant& plant, const Chain& chain) {
   const auto fallbacks =
       std::ranges::stable_partition(grants, [](const Holding& one) { return !one.grant->is_fallback(); });
   out.objects("grants", std::span(grants.begin(), fallbacks.begin()), [&](Object& entry, const Holding& holding) {
-    add_grant(entry, plant, holding);
+    add_grant(entry, plant, holding, timings);
     if (chain.is_upcoming(holding)) entry.add("upcoming", true);
     const bool is_second = holding.twin != 0 && holding.twin == grants.front().id;
     entry.add("role", !is_second ? "first" : holding.spec->standby ? "standby" : "second_copy");
   });
   if (spec.protection == Protection::none) return;
   out.objects("fallbacks", fallbacks,
-              [&](Object& entry, const Holding& holding) { add_fallback(entry, plant, chain, holding); });
+              [&](Object& entry, const Holding& holding) { add_fallback(entry, plant, chain, holding, timings); });
   format::write_parts(out.key("exposed"), chain.exposed, plant);
   out.add("gap_us", chain.gap_us).add("protection_missing", chain.protection_missing);
+}
+
+void answer(Call& call, const controller::Reply& read, const controller::Reply& cluster) {
+  with_recent_counts(
+      call, [chain = read.results.at(0).status, plant = read.plant, cluster](Call& call, const Counts& counts) {
+        call.answer(json([&](Object& out) {
+          add_chain(out, *plant, *chain, compare_timings(cluster));
+          add_measured(out, counts.deliveries, chain->id());
+        }));
+      });
 }
 
 }  // namespace
 
 void explain_chain(Call& call) {
   call.ask(controller::ReadChain{chain_id(call)}, [](Call& call, controller::Reply& read) {
-    with_recent_counts(call, [chain = read.results.at(0).status, plant = read.plant](Call& call, const Counts& counts) {
-      call.answer(json([&](Object& out) {
-        add_chain(out, *plant, *chain);
-        add_measured(out, counts.deliveries, chain->id());
-      }));
-    });
+    if (!read.results.at(0).status->spec->attached) return answer(call, read, {});
+    call.ask(controller::ReadCluster{},
+             [read](Call& call, controller::Reply& cluster) { answer(call, read, cluster); });
   });
 }
 

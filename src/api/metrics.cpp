@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "api/attention.h"
 #include "api/cluster.h"
@@ -11,6 +12,7 @@
 #include "api/parts.h"
 #include "api/routes.h"
 #include "api/survey.h"
+#include "api/timings.h"
 
 namespace hollowmere::api {
 namespace {
@@ -161,6 +163,57 @@ void add_parts(Exposition& out, const ledger::Tables& tables, const Survey& surv
       .sample(seconds(tables.plant->timing().clock_error_us));
 }
 
+// A plant may have any number of profiles and programs, so only the first of each get series.
+void add_timings(Exposition& out, const std::vector<Comparison>& all) {
+  constexpr std::size_t kMostGroups = 50;
+  constexpr std::array kTails{std::pair("0.5", 0.5), std::pair("0.99", 1e-2), std::pair("0.999", 1e-3),
+                              std::pair("1", 0.0)};
+  struct Group {
+    analysis::Histogram measured;
+    const Jitter* profile = nullptr;
+    Micros wcet_us = kNever;
+  };
+  std::map<std::string, Group> profiles;
+  std::map<std::string, Group> programs;
+  for (const Comparison& one : all) {
+    if (one.measured->recent.bins.empty()) continue;
+    const char* kind = is_link_resource(one.subject().resource) ? "link" : "node";
+    auto& groups = one.is_stage() ? programs : profiles;
+    Group& group = groups[one.is_stage() ? label("program", one.subject().program)
+                                         : label("kind", kind) + "," + label("profile", one.profile->name)];
+    group.measured.add(one.measured->recent);
+    group.profile = one.profile;
+    group.wcet_us = std::min(group.wcet_us, one.wcet_us);
+    if (groups.size() > kMostGroups) groups.erase(std::prev(groups.end()));
+  }
+  const auto add_tails = [&](const std::map<std::string, Group>& groups, auto time_of) {
+    for (const auto& [labels, group] : groups) {
+      for (const auto& [rank, tail] : kTails) {
+        const std::optional<Micros> us = time_of(group, tail);
+        if (us) out.sample(seconds(*us), labels + "," + label("rank", rank));
+      }
+    }
+  };
+  const auto measured = [](const Group& group, double tail) { return group.measured.passed_by(tail); };
+  out.gauge("jitter_seconds", "What that share of attached chains' frames stayed within in the last minutes.");
+  add_tails(profiles, measured);
+  out.gauge("declared_jitter_seconds", "The same, as the profile declares it.");
+  add_tails(profiles, [](const Group& group, double tail) { return analysis::passed_by(*group.profile, tail); });
+  out.gauge("run_time_seconds", "What that share of a program's turns stayed within in the last minutes.");
+  add_tails(programs, measured);
+  out.gauge("wcet_seconds", "The least wcet_us that a stage declares for the program.");
+  for (const auto& [labels, group] : programs) out.sample(seconds(group.wcet_us), labels);
+}
+
+void add_processes(Exposition& out, const AttachedPrograms& programs) {
+  out.gauge("program_processes", "Users' processes that are attached and ready.");
+  for (const ProgramRole role : {ProgramRole::source, ProgramRole::stage, ProgramRole::sink}) {
+    std::int64_t processes = 0;
+    for (const AttachedProgram& program : programs.all) processes += program.role == role ? program.processes : 0;
+    out.sample(processes, label("role", name_of(role)));
+  }
+}
+
 void add_delivery(Exposition& out, const Counts& reply) {
   Delivery all;
   for (const Delivery& chain : reply.deliveries) all.add(chain);
@@ -187,6 +240,8 @@ void get_metrics(Call& call) {
     }
     if (reply.view) {
       add_chains(out, *reply.view);
+      add_processes(out, *reply.view->programs);
+      add_timings(out, compare_timings(reply));
       add_parts(out, *reply.view, *call.context.surveys.recent(*reply.view));
     }
     if (!is_serving(*reply.cluster)) return call.answer(std::move(out).response());

@@ -31,6 +31,7 @@ std::span<const Route> routes() {
       {"GET",    "/v1/ledger",              get_ledger,       read,   heavy},
       {"GET",    "/v1/events",              get_events,       read,   light, {"after"}},
       {"GET",    "/v1/delivery",            get_delivery,     read,   heavy},
+      {"GET",    "/v1/timings",             get_timings,      read,   heavy},
       {"GET",    "/v1/cluster",             get_cluster,      read,   heavy},
       {"GET",    "/v1/chains/{id}/explain", explain_chain,    read,   heavy},
       {"GET",    "/v1/maintenance",         get_maintenance,  read,   search, {"node", "link"}, 0, true},

@@ -41,6 +41,7 @@ void get_chain(Call& call);
 void put_chain(Call& call);
 void delete_chain(Call& call);
 void get_delivery(Call& call);
+void get_timings(Call& call);
 // changeover.cpp
 void post_changeover(Call& call);
 

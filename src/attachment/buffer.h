@@ -4,10 +4,12 @@
 #include <memory>
 #include <span>
 
+#include "format/limits.h"
+
 namespace hollowmere::attachment {
 
 // The most that an attached chain may send from its source or from a stage.
-inline constexpr std::size_t kLargestFrame = std::size_t{32} << 20;
+inline constexpr std::size_t kLargestFrame = format::kMaxAttachedBytes;
 
 class Arena;
 

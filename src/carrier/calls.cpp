@@ -58,6 +58,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, std::size
                                                                  : -kNever;
   calls_[++tags_] = {.key = key,
                      .chain = spec.id,
+                     .program = program.name,
                      .taken_us = message.label.taken_us,
                      .due_us = window.due_us,
                      .handed_us = now.plant,
@@ -98,7 +99,7 @@ void Calls::answer(const Call& call, protocol::Frame frame) {
 
 void Calls::note_run_time(const Call& call, Duration run_time) {
   if (call.key.stage == 0) return;
-  report_.run_times.push_back({call.chain, static_cast<std::uint8_t>(call.key.stage - 1), call.key.node,
+  report_.run_times.push_back({call.chain, static_cast<std::uint8_t>(call.key.stage - 1), call.program, call.key.node,
                                micros(run_time), std::max<Micros>(0, call.handed_us + micros(run_time) - call.due_us)});
 }
 

@@ -56,6 +56,7 @@ class Calls {
   struct Call {
     Key key;
     std::string chain;
+    std::string program;
     Micros taken_us = 0;
     Micros due_us = 0;
     Micros handed_us = 0;

@@ -59,6 +59,7 @@ struct LinkDelay {
 struct RunTime {
   std::string chain;
   std::uint8_t stage = 0;  // from 0
+  std::string program;
   NodeIndex node = 0;
   Micros us = 0;
   // What the node's profile is meant to bound: how long after its slots the result was there.

@@ -24,6 +24,46 @@ std::string parts_text(const json::value& parts) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
+std::string hop_name(const json::value& hop) {
+  return field_of(hop, "link").is_string()
+             ? fmt::format("{} -> {} ({})", text_of(hop, "from"), text_of(hop, "to"), text_of(hop, "link"))
+             : "on " + text_of(hop, "node");
+}
+
+std::string declared_text(const json::value& timing) {
+  if (field_of(timing, "wcet_us").is_number()) return "wcet_us " + text_of(timing, "wcet_us");
+  if (field_of(timing, "profile").is_null()) return "no jitter";
+  const auto time = [&](const char* key) { return field_of(timing, key).is_null() ? "any" : text_of(timing, key); };
+  return fmt::format("{}: p99 {}, p99.9 {}", text_of(timing, "profile"), time("declared_p99_us"),
+                     time("declared_p999_us"));
+}
+
+void print_timings(const json::value& grant) {
+  Table table({"MEASURED us", "SAMPLES", "MEDIAN", "P99", "P99.9", "LONGEST", "DECLARED"});
+  std::vector<std::string> breaches;
+  bool is_empty = true;
+  const auto add = [&](const std::string& name, const json::value& timing) {
+    if (timing.is_null()) return;
+    is_empty = false;
+    table.add({name, text_of(timing, "samples"), text_of(timing, "median_us"), text_of(timing, "p99_us"),
+               text_of(timing, "p999_us"), text_of(timing, "longest_us"), declared_text(timing)});
+    const json::value& broken = field_of(timing, "broken");
+    if (broken.is_null()) return;
+    breaches.push_back(fmt::format("{}: {} of {} samples were above {} us, and {:.3g} are allowed", name,
+                                   text_of(broken, "samples"), text_of(timing, "samples"), text_of(broken, "above_us"),
+                                   number_of(broken, "allowed") * number_of(timing, "samples")));
+  };
+  for (const json::value& hop : client::list_of(grant, "hops")) {
+    const json::value& run_time = field_of(hop, "run_time");
+    add(fmt::format("run time of {} {}", text_of(run_time, "program"), hop_name(hop)), run_time);
+    add("jitter " + hop_name(hop), field_of(hop, "jitter"));
+  }
+  if (is_empty) return;
+  print_line("");
+  table.print("  ");
+  for (const std::string& breach : breaches) say("  Worse than declared, so the proof does not hold: {}.", breach);
+}
+
 // Every column is in microseconds, and the last runs up to the deadline.
 void print_grant(const json::value& grant, const std::string& title, const std::string& source) {
   print_line("");
@@ -39,9 +79,7 @@ void print_grant(const json::value& grant, const std::string& title, const std::
     const std::int64_t service = integer_of(hop, "service_us");
     const std::array times{integer_of(hop, "wait_us"), link ? service : 0, link ? 0 : service,
                            integer_of(hop, "delay_us"), integer_of(hop, "jitter_us")};
-    std::vector<std::string> row{
-        link ? fmt::format("{} -> {} ({})", text_of(hop, "from"), text_of(hop, "to"), text_of(hop, "link"))
-             : "on " + text_of(hop, "node")};
+    std::vector<std::string> row{hop_name(hop)};
     for (std::size_t i = 0; i < times.size(); ++i) {
       row.push_back(times[i] == 0 ? "-" : std::to_string(times[i]));
       totals[i] += times[i];
@@ -57,6 +95,7 @@ void print_grant(const json::value& grant, const std::string& title, const std::
   table.add({"slack", "", "", "", "", "", "", text_of(grant, "slack_us")});
   table.add({"deadline", "", "", "", "", "", "", text_of(grant, "deadline_us")});
   table.print("  ");
+  print_timings(grant);
 }
 
 void print_protection(const json::value& chain) {
@@ -105,6 +144,10 @@ int explain(const Arguments& arguments) {
       text_of(chain, "state"), text_of(chain, "revision"), text_of(chain, "source"), text_of(chain, "sink"),
       duration_text(number_of(chain, "period_us")), duration_text(number_of(chain, "deadline_us")),
       number_of(chain, "max_miss"));
+  for (const char* end : {"source", "sink"}) {
+    if (client::flag_of(chain, fmt::format("{}_missing", end)))
+      say("No program is attached as its {} on {}.", end, text_of(chain, end));
+  }
   if (field_of(chain, "advice").is_string()) say("{}.", text_of(chain, "advice"));
   if (field_of(chain, "reason").is_string()) {
     const json::value status = client::get(client, path);

@@ -1,12 +1,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "cli/command.h"
+#include "cli/remote.h"
 #include "cli/terminal.h"
 #include "format/delays.h"
 #include "format/document.h"
 #include "format/fields.h"
+#include "format/text.h"
 #include "format/write.h"
 
 namespace hollowmere::cli {
@@ -25,7 +28,7 @@ struct Finding {
   [[nodiscard]] std::int64_t provable_hops() const { return static_cast<std::int64_t>(kMaxMiss / unseen()); }
 };
 
-Finding examine(const Arguments& arguments) {
+format::Delays read_file(const Arguments& arguments) {
   format::DelayHints hints{.unit = arguments.text("--unit"),
                            .column = arguments.text("--column"),
                            .count_column = arguments.text("--count-column"),
@@ -34,15 +37,56 @@ Finding examine(const Arguments& arguments) {
   if (arguments.has("--decimal-comma")) hints.mark = format::DecimalMark::comma;
   if (arguments.has("--samples")) hints.samples = arguments.integer("--samples", 1, analysis::kMaxSamples);
   if (arguments.has("--interval")) hints.interval_us = arguments.integer("--interval", 1, 3'600 * kSecond);
+  const std::string path = arguments.text("FILE");
+  return format::naming(path, [&] { return format::parse_delays(format::read_text(path), hints); });
+}
+
+// A series for each direction of a link, or each edge node, that attached chains have used.
+format::Delays ask_cluster(const Arguments& arguments) {
+  const std::string kind = arguments.text("--measured");
+  if (kind != "links" && kind != "nodes") throw InputError("--measured takes links or nodes");
+  const char* id_field = kind == "links" ? "link" : "node";
+  const std::string only = arguments.text("--only");
+  client::Client client(settings_of(arguments));
+  const boost::json::value timings = client::get(client, "/v1/timings");
+  std::vector<std::map<Micros, std::int64_t>> all;
+  std::size_t parts = 0;
+  for (const boost::json::value& one : client::list_of(timings, "jitter")) {
+    const std::string id = client::text_of(one, id_field);
+    const boost::json::array& bins = client::list_of(one, arguments.has("--recent") ? "bins" : "all_bins");
+    if (id.empty() || bins.empty() || (!only.empty() && only != id && only != client::text_of(one, "profile")))
+      continue;
+    if (parts++ == 0 || !arguments.has("--pool")) all.emplace_back();
+    for (const boost::json::value& bin : bins) all.back()[bin.at(0).as_int64()] += bin.at(1).as_int64();
+  }
+  if (parts == 0) {
+    throw InputError(
+        fmt::format("no {} {}been measured; only the frames of attached chains are", id_field,
+                    only.empty() ? "has " : fmt::format("with the id or the profile {} has ", format::quote(only))));
+  }
+  format::Delays delays{.reading = fmt::format("the jitter of {}{}",
+                                               counted(parts, kind == "links" ? "link direction" : "node"),
+                                               all.size() < parts ? ", pooled" : "")};
+  for (const auto& bins : all) {
+    analysis::Series& series = delays.series.emplace_back();
+    for (const auto& [us, count] : bins) series.bins.push_back({us, count});
+  }
+  return delays;
+}
+
+Finding examine(const Arguments& arguments) {
+  if (arguments.has("FILE") == arguments.has("--measured")) throw InputError("give either a FILE or --measured");
+  for (const char* option : {"--only", "--pool", "--recent"}) {
+    if (arguments.has(option) && arguments.has("FILE"))
+      throw InputError(fmt::format("{} goes with --measured", option));
+  }
   Finding finding{.profile = {.name = arguments.text("--name")},
                   .confidence = arguments.number("--confidence", 0.5, 0.999999),
                   .samples = analysis::kMaxSamples,
                   .hops = arguments.integer("--hops", 1, 1'000)};
   if (const char* fault = format::name_fault(finding.profile.name)) throw InputError(fmt::format("--name {}", fault));
 
-  const std::string path = arguments.text("FILE");
-  const format::Delays delays =
-      format::naming(path, [&] { return format::parse_delays(format::read_text(path), hints); });
+  const format::Delays delays = arguments.has("FILE") ? read_file(arguments) : ask_cluster(arguments);
   finding.profile.table = analysis::bound_tail(delays.series, finding.confidence);
   finding.reading = delays.reading;
   for (const analysis::Series& series : delays.series) finding.samples = std::min(finding.samples, series.samples());
@@ -90,19 +134,23 @@ const Registration kProfile({
     "Offline",
     "profile",
     "Turn measured delays into a jitter profile that bounds them",
-    {{"FILE", "Samples or a histogram (CSV), cyclictest's output (-h, -v or --json), or - for standard input",
-      Option::required},
-     {"--name", "The profile's name in the plant", Option::optional, "measured"},
-     {"--confidence", "The chance that the whole table is a true bound", Option::optional, "0.95"},
-     {"--hops", "How many hops of one chain will have this profile", Option::optional, "1"},
-     {"--unit", "ns, us, ms or s [default: the heading's, or us for whole numbers]"},
-     {"--column", "The delays' column: its heading, or its number from 1"},
-     {"--histogram", "The two columns are the bins' lower edges and their counts", Option::flag},
-     {"--count-column", "A histogram's column of counts"},
-     {"--samples", "How many samples a histogram of shares stands for"},
-     {"--interval", "cyclictest's -i in microseconds, where its output does not give it"},
-     {"--decimal-point", "1.234 is a fraction, and not a thousand and more", Option::flag},
-     {"--decimal-comma", "Numbers are written as 1,5", Option::flag}},
+    with_connection(
+        {{"FILE", "Samples or a histogram (CSV), cyclictest's output (-h, -v or --json), or - for standard input"},
+         {"--measured", "Instead of a file, what a running cluster has measured on its links or nodes"},
+         {"--only", "With --measured: only this link or node, or those with this profile"},
+         {"--pool", "With --measured: they are alike, so take all their samples as one series", Option::flag},
+         {"--recent", "With --measured: the last 5 to 10 minutes, and not all since the agents started", Option::flag},
+         {"--name", "The profile's name in the plant", Option::optional, "measured"},
+         {"--confidence", "The chance that the whole table is a true bound", Option::optional, "0.95"},
+         {"--hops", "How many hops of one chain will have this profile", Option::optional, "1"},
+         {"--unit", "ns, us, ms or s [default: the heading's, or us for whole numbers]"},
+         {"--column", "The delays' column: its heading, or its number from 1"},
+         {"--histogram", "The two columns are the bins' lower edges and their counts", Option::flag},
+         {"--count-column", "A histogram's column of counts"},
+         {"--samples", "How many samples a histogram of shares stands for"},
+         {"--interval", "cyclictest's -i in microseconds, where its output does not give it"},
+         {"--decimal-point", "1.234 is a fraction, and not a thousand and more", Option::flag},
+         {"--decimal-comma", "Numbers are written as 1,5", Option::flag}}),
     profile,
 });
 

@@ -92,6 +92,7 @@ class Controller::Parts final : private admission::Context {
     if (const auto* read = std::get_if<ReadCluster>(&request)) {
       auto cluster = std::make_shared<Cluster>(describe());
       if (read->with_view) cluster->agents = monitor.agents(situation());
+      if (read->with_view && standing.ledger) cluster->timings = feed.timings(standing.tables());
       cluster->waiting = waiting;
       const bool caught_up = standing.ledger && !standing.role.quarantined;
       reply(id,

@@ -15,6 +15,7 @@
 #include "delivery/record.h"
 #include "health/status.h"
 #include "ledger/tables.h"
+#include "protocol/timings.h"
 #include "replica/replica.h"
 
 namespace hollowmere::controller {
@@ -55,6 +56,7 @@ struct Cluster {
   std::vector<health::AgentStatus> agents;  // those that some controller hears
   std::size_t waiting = 0;                  // requests in progress here
   Counters counters;
+  std::vector<protocol::TimingsPtr> timings;  // of the agents that are connected here; only with the view
 };
 
 struct Reply {

@@ -40,7 +40,8 @@ void Feed::on_frame(SessionId id, std::string_view bytes) try {
                           },
                           [&](protocol::Tallies& tallies) {
                             listeners_.tallies(found->second.hello.boot, found->second.named, std::move(tallies));
-                          }};
+                          },
+                          [&](protocol::Timings& timings) { keep(found->second, std::move(timings)); }};
     std::visit(take, message);
   }
 } catch (const DecodeError&) {
@@ -73,6 +74,24 @@ void Feed::hear(Session& session, protocol::Heartbeat heartbeat) {
   }
   const protocol::Ack ack = listeners_.heartbeat(session.hello.boot, heartbeat);
   if (heartbeat.wants_ack) tell(session, ack);
+}
+
+void Feed::keep(Session& session, protocol::Timings timings) const {
+  std::erase_if(timings.all, [&](const protocol::Measurement& one) {
+    const ResourceIndex resource = one.subject.resource;
+    return !plant_ || !plant_->has_part(part_of(resource)) ||
+           !std::ranges::binary_search(session.hosted, plant_->to(resource)) || !one.recent.is_valid() ||
+           !one.total.is_valid();
+  });
+  session.timings = std::make_shared<const protocol::Timings>(std::move(timings));
+}
+
+std::vector<protocol::TimingsPtr> Feed::timings(const ledger::Tables& tables) const {
+  std::vector<protocol::TimingsPtr> all;
+  for (const auto& [id, session] : sessions_) {
+    if (session.timings && session.is_registered(tables)) all.push_back(session.timings);
+  }
+  return all;
 }
 
 void Feed::subscribe(Session& session, const protocol::Subscribe& subscription) {

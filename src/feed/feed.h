@@ -43,6 +43,8 @@ class Feed {
   // When there is something to do that no event will announce.
   [[nodiscard]] HostTime next_work() const { return joining_.empty() ? host_time(kNever) : next_join_; }
 
+  // The latest from each agent that has measured anything, and has not been replaced by another.
+  [[nodiscard]] std::vector<protocol::TimingsPtr> timings(const ledger::Tables& tables) const;
   [[nodiscard]] std::size_t subscribers() const { return subscribers_; }
 
  private:
@@ -55,6 +57,7 @@ class Feed {
     bool confirmed = false;  // this ledger has all that was committed before the subscription, and its address
     bool fed = false;        // it has its table, and gets every change
     bool slice_is_old = false;
+    protocol::TimingsPtr timings;
 
     [[nodiscard]] bool is_registered(const ledger::Tables& tables) const;
   };
@@ -66,6 +69,7 @@ class Feed {
   void greet(SessionId id, protocol::Hello hello);
   void look_up_nodes(Session& session) const;
   void hear(Session& session, protocol::Heartbeat heartbeat);
+  void keep(Session& session, protocol::Timings timings) const;
   void subscribe(Session& session, const protocol::Subscribe& subscription);
   // Null if it has closed or subscribed afresh.
   Session* find_subscriber(SessionId id, std::uint64_t number);

@@ -30,6 +30,7 @@ inline constexpr std::int32_t kMaxMemoryMb = 1'000'000'000;
 // Twenty such times, or two such amounts with their framing, still add up within 32 bits.
 inline constexpr std::int32_t kMaxTimeUs = 100'000'000;
 inline constexpr std::int32_t kMaxBytes = 1'000'000'000;
+inline constexpr std::int32_t kMaxAttachedBytes = 32 << 20;
 inline constexpr std::int32_t kMaxSlotBytes = (1 << 30) - 1;
 inline constexpr std::int32_t kMaxStartupUs = 1'000'000'000;
 

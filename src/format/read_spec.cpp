@@ -40,12 +40,19 @@ std::vector<LabelledTime> read_times_by_label(const Field& field) {
   return times;
 }
 
+std::int32_t read_bytes(const Field& field, bool attached) {
+  const auto bytes = field.integer<std::int32_t>(0, kMaxBytes);
+  if (attached && bytes > kMaxAttachedBytes)
+    field.fail(fmt::format("is {}; an attached chain's limit is {}", bytes, kMaxAttachedBytes));
+  return bytes;
+}
+
 Stage read_stage(const Field& field, const Plant& plant, bool admitted, bool attached) {
   const Fields fields(field,
                       {"wcet_us", "out_bytes", "needs", "on", "startup_us", "wcet_us_on", "program", "memory_mb"});
   Stage stage;
   stage.wcet_us = fields.get("wcet_us").integer<std::int32_t>(1, kMaxTimeUs);
-  stage.out_bytes = fields.get("out_bytes").integer<std::int32_t>(0, kMaxBytes);
+  stage.out_bytes = read_bytes(fields.get("out_bytes"), attached);
   if (const auto startup = find_written(fields, "startup_us", stage.written, Written::startup)) {
     stage.startup_us = startup->integer<std::int32_t>(0, kMaxStartupUs);
   }
@@ -101,10 +108,10 @@ Spec read_spec(const Field& field, const Plant& plant, std::string_view id, bool
   spec.source = read_node_of_kind(fields.get("source"), plant, NodeKind::device, "a device");
   spec.sink = read_node_of_kind(fields.get("sink"), plant, NodeKind::device, "a device");
   spec.deadline_us = fields.get("deadline_us").integer<std::int32_t>(1, kMaxTimeUs);
-  spec.bytes = fields.get("bytes").integer<std::int32_t>(0, kMaxBytes);
   read_period(fields, plant.timing(), spec);
   if (const auto attached = find_written(fields, "attached", spec.written, Written::attached))
     spec.attached = attached->boolean();
+  spec.bytes = read_bytes(fields.get("bytes"), spec.attached);
   if (const auto stages = find_written(fields, "stages", spec.written, Written::stages)) {
     const Items items = stages->items();
     if (items.size() > kMaxStages)

@@ -15,6 +15,7 @@
 #include "model/delivery.h"
 #include "protocol/clock.h"
 #include "protocol/link_report.h"
+#include "protocol/timings.h"
 
 namespace hollowmere::protocol {
 
@@ -68,7 +69,7 @@ struct Tallies {
   TAGS(query = 1, chains = 2, from_us = 3, at_us = 4, traffic = 5);
 };
 
-using ToController = std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies>;
+using ToController = std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies, Timings>;
 
 // The Hello is wrong, for example because it names a node that the plant lacks.
 struct Rejected {

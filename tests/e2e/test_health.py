@@ -102,6 +102,7 @@ class AlertTest(harness.TestCase):
                 ("chain", "revoked"): "ChainRevoked", ("chain", "displaced"): "ChainStopped",
                 ("chain", "unheard"): "ChainStopped", ("chain", "below_promise"): "ChainBelowPromise",
                 ("chain", "without_protection"): "ChainAtRisk", ("chain", "on_draining_parts"): "DrainStuck",
+                ("chain", "without_source"): "ChainStopped", ("link", "broken_profile"): "WorseThanDeclared",
                 ("link", "failed"): "PartUnhealthy", ("controller", "unreachable"): "ControllerDown",
                 ("certificate", "expiring"): "CertificateExpiring"}.items():
             with self.subTest(problem):

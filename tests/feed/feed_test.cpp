@@ -92,6 +92,19 @@ TEST_F(Feeds, AnAgentWhoseRegistrationIsOvertakenIsSentAwayToMakeAnother) {
   EXPECT_THAT(output().close, ElementsAre(1));
 }
 
+TEST_F(Feeds, OnlySoundMeasurementsOfTheAgentsOwnHopsAreKept) {
+  analysis::Histogram sound;
+  sound.add(50);
+  const ResourceIndex arriving = link_resource(link_to(kEdgeA), false);
+  const ResourceIndex leaving = link_resource(link_to(kEdgeA), true);
+  say(Timings{{{{arriving}, sound}, {{leaving}, sound}, {{3'000}, sound}, {{arriving}, {{{9, -1}}}}}});
+  EXPECT_THAT(feed.timings(ledger.tables()), ElementsAre());
+  say(Subscribe{1});
+  const TimingsPtr kept = feed.timings(ledger.tables()).at(0);
+  ASSERT_EQ(kept->all.size(), 1U);
+  EXPECT_EQ(kept->all[0].recent, sound);
+}
+
 TEST_F(Feeds, ASourceWhoseClockIsAheadCannotPutAStartIntoTheFuture) {
   say(Subscribe{1});
   admit("a", kEdgeA);

@@ -91,12 +91,25 @@ TEST(ChainSpec, EachMistakeNamesItsFieldAndCause) {
            {"/priority", "10", "priority: must be a whole number from 0 to 9"},
            {"/stages", "[1,2,3,4,5,6,7,8,9]", "stages: has 9 stages; the limit is 8"},
            {"/stages/0/wcet", "1", "stages[0].wcet: unknown field"},
+           {"/attached", "true", R"(stages[0]: needs a "program", since its chain is attached)"},
            {"/stages/0/on", "[]", "stages[0].on: is empty"},
            {"/stages/0/on", "null", "stages[0].on: must be a list"},
            {"/stages/0/on", R"(["plc"])", R"(stages[0].on[0]: "plc" is not an edge node)"}}) {
     EXPECT_THAT(complaint([&] { read_spec(edited(kSpec, mistake.pointer, mistake.replacement), sample_plant()); }),
                 StartsWith(std::string(mistake.message)));
   }
+}
+
+TEST(ChainSpec, AnAttachedChainsFramesMustFitInSharedMemory) {
+  boost::json::value spec = edited(kSpec, "/stages/0/program", R"("find")");
+  spec.as_object()["attached"] = true;
+  for (const char* pointer : {"/bytes", "/stages/0/out_bytes"}) {
+    spec.at_pointer(pointer) = kMaxAttachedBytes + 1;
+    EXPECT_THAT(complaint([&] { read_spec(spec, sample_plant()); }),
+                HasSubstr("an attached chain's limit is 33554432"));
+    spec.at_pointer(pointer) = kMaxAttachedBytes;
+  }
+  EXPECT_TRUE(read_spec(spec, sample_plant()).attached);
 }
 
 TEST(ChainSpec, TakesItsIdFromThePathAndMayNotDifferFromIt) {

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <optional>
+
+#include "protocol/timings.h"
+
+namespace hollowmere::agent {
+
+// Gathers the real delays and run times into histograms. `now` is the agent's own clock.
+class Stopwatch {
+ public:
+  void add(const protocol::Timed& subject, Micros us, Micros now);
+  // Nothing unless a report is due.
+  [[nodiscard]] std::optional<protocol::Timings> take_report(Micros now);
+
+ private:
+  struct Record {
+    analysis::Histogram newer;
+    analysis::Histogram older;
+    analysis::Histogram total;
+    Micros block = 0;
+    std::int64_t in_block = 0;
+  };
+
+  void forget_old(Micros now);
+
+  absl::btree_map<protocol::Timed, Record> records_;
+  Micros next_report_ = kNever;
+  Micros newer_since_ = 0;
+};
+
+}  // namespace hollowmere::agent

@@ -1,0 +1,40 @@
+#pragma once
+
+// What an agent has measured of attached chains' frames. It decides nothing, so it stays out of the log.
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "analysis/histogram.h"
+#include "base/tags.h"
+
+namespace hollowmere::protocol {
+
+// The jitter of a link's direction that arrives at the agent, or of an edge node. Or the run times of a stage there.
+struct Timed {
+  ResourceIndex resource = 0;
+  std::string chain;  // empty for jitter
+  std::uint8_t stage = 0;
+  std::string program;
+  auto operator<=>(const Timed&) const = default;
+  TAGS(resource = 1, chain = 2, stage = 3, program = 4);
+};
+
+struct Measurement {
+  Timed subject;
+  analysis::Histogram recent;  // of the last 5 to 10 minutes
+  analysis::Histogram total;   // since the agent started; empty for a stage
+  TAGS(subject = 1, recent = 2, total = 3);
+};
+
+// Sent to every controller every few seconds, once there is any. Each replaces the last.
+struct Timings {
+  std::vector<Measurement> all;
+  TAGS(all = 1);
+};
+
+using TimingsPtr = std::shared_ptr<const Timings>;
+
+}  // namespace hollowmere::protocol
