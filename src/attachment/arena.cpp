@@ -38,7 +38,7 @@ std::shared_ptr<Arena> Arena::make() {
   return std::shared_ptr<Arena>(new Arena(std::move(file), static_cast<std::byte*>(memory)));
 }
 
-// Freeing all that a program may have touched takes tens of milliseconds, which other chains' frames cannot wait for.
+// Freeing all that a program may have touched takes up to 0.2 s, which other chains' frames cannot wait for.
 struct Arena::Sweeper {
   Sweeper() {
     // It would inherit the real-time priority of the thread that carries frames.

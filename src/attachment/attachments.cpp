@@ -21,7 +21,7 @@ namespace {
 constexpr std::size_t kMostProcesses = 1024;
 // Beyond this many connections that have not said who they are, the oldest is closed.
 constexpr std::size_t kMostStrangers = 128;
-// Attaching costs tens of microseconds, so a program that does it in a loop gets a small share of the thread.
+// Attaching makes and maps two files. A program that does it in a loop must get only a small share of the thread.
 constexpr Duration kBetweenAccepts{kMillisecond};
 constexpr Duration kBetweenWarnings{kSecond};
 constexpr HostTime kNoTime = host_time(kNever);
