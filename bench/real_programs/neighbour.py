@@ -2,7 +2,8 @@
 
 The neighbour's source sends frames through the first cell as fast as it can, and its stage spins. More spinners load
 the processors. All of these have an ordinary priority. Over UDP a process stands for each switch; those, and the
-chains' own programs, have the same priority as the programs of the attached chains.
+chains' own programs, have the same priority as the programs of the attached chains. The attached neighbour
+floods its own socket, which is a device's way into the plant. Nobody floods the agents' UDP ports.
 """
 from __future__ import annotations
 
@@ -13,6 +14,7 @@ import hall
 from rig import Rig, Window, report
 
 LINE = hall.MAIN[0]
+FLOODERS = 4  # one alone sends no faster than a switch's process forwards
 
 
 def start_udp(rig: Rig, job: str, *arguments: object, log: str | None = None) -> int:
@@ -40,7 +42,8 @@ def attached(rig: Rig, seconds: float, spinners: int) -> tuple[bool, int]:
     bully["stages"][0]["program"] = "spin"
     for edge in LINE.edges:
         rig.start("spin", edge, "spin")
-    rig.start("flood", bully["source"], "neighbour")
+    for _ in range(FLOODERS):
+        rig.start("flood", bully["source"], "neighbour")
     time.sleep(1)
     rig.cli("apply", "-f", "-", "--no-wait", given=bully)
     window = beside_spinners(rig, seconds, spinners)
@@ -63,7 +66,8 @@ def plain_udp(rig: Rig, seconds: float, spinners: int, deadline_us: int) -> None
     with Window() as calm:
         time.sleep(min(seconds, 5))
     spinning = [start_udp(rig, "spin") for _ in LINE.edges]
-    start_udp(rig, "flood", 0, cells[0], switch, spinning[0])
+    for _ in range(FLOODERS):
+        start_udp(rig, "flood", 0, cells[0], switch, spinning[0])
     window = beside_spinners(rig, seconds, spinners)
     time.sleep(0.5)
     rig.end(rig.children)
