@@ -27,7 +27,7 @@ Applicant translate(const Chain& chain, const Plant& from, const Plant& to) {
   // A period must not follow the other plant's default, but a rate's pattern must follow its slots.
   if (!chain.spec->rate) spec.as_object()["period_us"] = chain.spec->period_us;
   if (chain.spec->rate && !same_slots) spec.as_object().erase("period_us");
-  Applicant applicant{std::make_shared<const Spec>(format::read_spec(format::Field(spec), to, {}, true))};
+  Applicant applicant{std::make_shared<const Spec>(format::read_spec(format::Field(spec), to, chain.id(), true))};
   if (!same_slots) return applicant;
   try {
     const format::Fields fields{format::Field(status)};

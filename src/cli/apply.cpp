@@ -13,8 +13,8 @@ namespace {
 using Effect = Changeover::Effect;
 
 client::Changes load_files(const Arguments& arguments, const Plant& plant) {
-  client::Changes changes{.atomic = arguments.has("--atomic")};
-  for (const std::string& path : arguments.list("--file")) client::load_changes(path, plant, changes);
+  client::Changes changes = client::load_changes(arguments.list("--file"), plant);
+  changes.atomic = changes.atomic || arguments.has("--atomic");
   return changes;
 }
 

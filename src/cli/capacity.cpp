@@ -22,8 +22,7 @@ json::array specs_of(const Arguments& arguments, client::Client& client, const P
   }
   if (!arguments.has("--file")) return specs;
   const PlantPtr plant = other ? other : client::fetch_plant(client);
-  client::Changes changes;
-  for (const std::string& path : arguments.list("--file")) client::load_changes(path, *plant, changes);
+  const client::Changes changes = client::load_changes(arguments.list("--file"), *plant);
   for (const client::Change& change : changes.list) {
     if (!change.spec) throw InputError(fmt::format("the file retires {}; give only chains", format::quote(change.id)));
     specs.push_back(json_of(*change.spec, *plant));

@@ -7,6 +7,7 @@
 #include "admission/advice.h"
 #include "admission/make_room.h"
 #include "base/check.h"
+#include "format/read.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -30,8 +31,35 @@ std::vector<PartIndex> parts_of(const Event& event) {
 Offline::Offline(const PlantPtr& plant, Options options)
     : options_(options), rehearsal_(ledger::genesis(plant, 1, true), progress_) {}
 
+void Offline::apply(const client::Changes& changes) {
+  std::vector<Event> events;
+  for (const client::Change& change : changes.list) {
+    Event& event = events.emplace_back();
+    event.op = change.spec ? Event::Op::put : Event::Op::retire;
+    event.id = change.id;
+    event.chain = change.spec;
+    applying_[change.spec] = &change;
+  }
+  const bool makes_room = std::exchange(options_.make_room, options_.make_room || changes.make_room);
+  play(events, options_.strategy == lab::Strategy::ladders);
+  options_.make_room = makes_room;
+  applying_.clear();
+}
+
+ledger::Put Offline::put_of(const Event& event) const {
+  ledger::Put put{.spec = event.chain};
+  const auto found = applying_.find(event.chain);
+  if (found == applying_.end()) return put;
+  const client::Change& change = *found->second;
+  put.interrupt = change.interrupt;
+  if (change.grants.empty()) return put;
+  const boost::json::value members = format::parse_reply("{" + change.grants.substr(1) + "}");
+  put.suggested.value = format::read_grants(format::Fields(format::Field(members)), *tables().plant, change.spec);
+  return put;
+}
+
 // The puts of one moment are gathered until an event comes that must not overtake them. Retires of other chains may.
-void Offline::play(std::span<const Event> scenario) {
+void Offline::play(std::span<const Event> scenario, bool together) {
   std::vector<Event> puts;
   absl::flat_hash_set<std::string_view> ids;
   const auto flush = [&] {
@@ -42,7 +70,7 @@ void Offline::play(std::span<const Event> scenario) {
   for (const Event& event : scenario) {
     const bool of_a_chain = event.op == Event::Op::put || event.op == Event::Op::retire;
     if (!puts.empty() && (!of_a_chain || event.at_ms != puts.front().at_ms || ids.contains(event.id))) flush();
-    if (options_.together && event.op == Event::Op::put) {
+    if (together && event.op == Event::Op::put) {
       puts.push_back(event);
       ids.insert(event.id);
     } else {
@@ -55,7 +83,7 @@ void Offline::play(std::span<const Event> scenario) {
 void Offline::play(const Event& event) {
   switch (event.op) {
     case Event::Op::put:
-      return put({.spec = event.chain});
+      return put(put_of(event));
     case Event::Op::retire:
       tally_.retired += rehearsal_.apply({ledger::Decide{.steps = {ledger::Retire{event.id}}}}).refusal ? 0 : 1;
       return;
@@ -74,7 +102,7 @@ void Offline::play(const Event& event) {
 // As the cluster does with a changeover that is not atomic: a draft of the whole, and then each put by itself.
 void Offline::put_together(std::span<const Event> events) {
   admission::Request draft{.dry_run = true, .explain = false};
-  for (const Event& event : events) draft.decide.steps.emplace_back(ledger::Put{.spec = event.chain});
+  for (const Event& event : events) draft.decide.steps.emplace_back(put_of(event));
   admission::read_ledger(rehearsal_.ledger(), draft);
   const auto begun = Clock::now();
   admission::plan_request(rehearsal_.planner(), draft, progress_);

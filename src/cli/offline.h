@@ -1,11 +1,13 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "admission/plan_request.h"
+#include "client/changes.h"
 #include "model/scenario.h"
 #include "repair/rehearsal.h"
 #include "strategies/strategies.h"
@@ -41,13 +43,17 @@ class Offline {
 
   Offline(const PlantPtr& plant, Options options);
 
-  void play(std::span<const Event> scenario);
+  void play(std::span<const Event> scenario) { play(scenario, options_.together); }
+  // As `apply` does without --atomic. The changes' conditions are for a cluster, and are not looked at.
+  void apply(const client::Changes& changes);
 
   [[nodiscard]] const Tally& tally() const { return tally_; }
   [[nodiscard]] const ledger::Tables& tables() const { return rehearsal_.ledger().tables(); }
 
  private:
+  void play(std::span<const Event> scenario, bool together);
   void play(const Event& event);
+  [[nodiscard]] ledger::Put put_of(const Event& event) const;
   void put_together(std::span<const Event> events);
   void put(ledger::Put put, float planning_us = 0);
   ledger::Outcome decide(admission::Request& request, float& planning_us);
@@ -59,6 +65,7 @@ class Offline {
   planning::Progress progress_;
   repair::Rehearsal rehearsal_;
   Tally tally_;
+  absl::flat_hash_map<SpecPtr, const client::Change*> applying_;
 };
 
 }  // namespace hollowmere::cli

@@ -17,8 +17,7 @@ using client::list_of;
 
 // The last change of each chain stands.
 json::object further_changes(const Arguments& arguments, const Plant& plant) {
-  client::Changes changes;
-  for (const std::string& path : arguments.list("--file")) client::load_changes(path, plant, changes);
+  const client::Changes changes = client::load_changes(arguments.list("--file"), plant);
   std::map<std::string_view, const client::Change*> last;
   for (const client::Change& change : changes.list) last[change.id] = &change;
   json::array chains, retire;
@@ -78,7 +77,7 @@ json::value json_of(const Spec& spec, const Plant& plant) {
 }
 
 int plan_on_plant(const Arguments& arguments) {
-  for (const char* option : {"--atomic", "--interrupt", "--make-room", "--save"}) {
+  for (const char* option : {"--atomic", "--interrupt", "--make-room", "--save", "--selector", "--prune", "--at"}) {
     if (arguments.has(option)) throw InputError(fmt::format("{} is for the running plant, not for --plant", option));
   }
   const PlantPtr other = other_plant_of(arguments);

@@ -4,14 +4,18 @@
 #include <algorithm>
 #include <boost/json/value_from.hpp>
 #include <cmath>
+#include <filesystem>
 #include <map>
 #include <numeric>
+#include <variant>
 
 #include "base/percentile.h"
 #include "cli/command.h"
 #include "cli/offline.h"
 #include "cli/terminal.h"
 #include "format/document.h"
+#include "format/lines.h"
+#include "format/mistakes.h"
 #include "format/read.h"
 #include "format/text.h"
 #include "format/write.h"
@@ -94,14 +98,42 @@ void print_for_a_person(const Offline::Tally& tally, const Summary& summary) {
   if (tally.refused.size() > kShown) say("... and {} more, which -o json lists", tally.refused.size() - kShown);
 }
 
+// Only a scenario tells the time. Standard input can be read once, so this goes by the text.
+bool is_scenario(std::string_view text) {
+  return text.find(R"("at_ms")") != std::string_view::npos || text.find("at_ms:") != std::string_view::npos ||
+         format::trimmed(text).empty();
+}
+
+using Input = std::variant<std::vector<Event>, client::Changes>;
+
+Input load_input(const std::string& path, const Plant& plant) {
+  std::error_code unreadable;  // which reading it as a file will report
+  if (std::filesystem::is_directory(path, unreadable)) return client::load_changes({&path, 1}, plant);
+  return format::naming(path, [&]() -> Input {
+    const std::string text = format::read_text(path);
+    if (is_scenario(text)) return format::parse_scenario(text, plant, path);
+    client::Changes changes;
+    client::parse_changes(text, path, plant, changes);
+    return changes;
+  });
+}
+
 int schedule(const Arguments& arguments) {
   const lab::Strategy strategy = strategy_named(arguments.text("--strategy"));
   if (strategy != lab::Strategy::ladders && (arguments.has("--together") || arguments.has("--make-room")))
     throw InputError("--strategy compares single plans, so it takes neither --together nor --make-room");
   const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
-  const std::vector<Event> scenario = format::load_scenario(arguments.text("SCENARIO"), *plant);
+  if (!arguments.has("FILE")) throw InputError("name a scenario or chain files after the plant");
+  std::vector<Input> inputs;
+  format::Mistakes mistakes;
+  for (const std::string& path : arguments.list("FILE"))
+    mistakes.attempt([&] { inputs.push_back(load_input(path, *plant)); });
+  mistakes.raise();
   Offline offline(plant, {strategy, arguments.has("--together"), arguments.has("--make-room")});
-  offline.play(scenario);
+  for (const Input& input : inputs) {
+    const auto* scenario = std::get_if<std::vector<Event>>(&input);
+    scenario != nullptr ? offline.play(*scenario) : offline.apply(std::get<client::Changes>(input));
+  }
 
   const std::vector<ChainPtr> chains = offline.tables().sorted_chains();
   if (arguments.has("--ledger")) {
@@ -118,9 +150,9 @@ int schedule(const Arguments& arguments) {
 const Registration kSchedule({
     "Offline",
     "schedule",
-    "Plan a scenario in one process, with no cluster and no clock",
+    "Plan a scenario or chain files in one process, with no cluster and no clock",
     {{"PLANT", "The plant's file", Option::required},
-     {"SCENARIO", "The events, one on each line", Option::required},
+     {"FILE", "Scenarios, chain files as for `apply`, or the output of `get -o json`; one after another", Option::list},
      {"--ledger", "Write the last ledger to this file"},
      {"--together", "Plan the puts of one at_ms as one changeover", Option::flag},
      {"--make-room", "Move other chains so that a put fits", Option::flag},

@@ -1,7 +1,6 @@
 #include "cli/command.h"
 #include "cli/terminal.h"
 #include "client/changes.h"
-#include "format/mistakes.h"
 #include "format/read.h"
 #include "format/write.h"
 
@@ -10,11 +9,7 @@ namespace {
 
 int validate(const Arguments& arguments) {
   const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
-  client::Changes changes;
-  format::Mistakes mistakes;
-  for (const std::string& path : arguments.list("--file"))
-    mistakes.attempt([&] { client::load_changes(path, *plant, changes); });
-  mistakes.raise();
+  const client::Changes changes = client::load_changes(arguments.list("--file"), *plant);
   if (arguments.json()) {
     std::string text;
     format::write_layout(text, plant->layout());

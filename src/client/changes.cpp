@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "format/lines.h"
+#include "format/mistakes.h"
 #include "format/read.h"
 #include "format/write.h"
 
@@ -68,11 +69,17 @@ Change read_operation(const Field& field, const Plant& plant) {
   return change;
 }
 
+// Reads every item before it throws.
+template <class Read>
+void read_each(const Field& list, Read read) {
+  format::Mistakes mistakes;
+  for (const Field item : list.items()) mistakes.attempt([&] { read(item); });
+  mistakes.raise();
+}
+
 void read_any(const Field& field, const Plant& plant, Changes& changes) {
-  if (field.value().is_array()) {
-    for (const Field item : field.items()) read_any(item, plant, changes);
-    return;
-  }
+  const auto read_item = [&](const Field& item) { read_any(item, plant, changes); };
+  if (field.value().is_array()) return read_each(field, read_item);
   const Fields members(field);
   if (members.find("changes")) {
     const Fields changeover(field, {"changes", "atomic", "make_room", "at"});
@@ -82,9 +89,10 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
     }
     changes.make_room = changes.make_room || changeover.flag("make_room");
     changes.atomic = changes.atomic || changeover.flag("atomic");
-    for (const Field item : changeover.get("changes").items()) changes.list.push_back(read_operation(item, plant));
+    read_each(changeover.get("changes"),
+              [&](const Field& item) { changes.list.push_back(read_operation(item, plant)); });
   } else if (const auto chains = members.find("chains")) {
-    for (const Field item : chains->items()) read_any(item, plant, changes);
+    read_each(*chains, read_item);
   } else if (members.find("op")) {
     changes.list.push_back(read_operation(field, plant));
   } else if (members.find("spec")) {
@@ -105,18 +113,7 @@ bool is_json_lines(std::string_view text, std::string_view path) {
 }
 
 void load_file(const std::string& path, const Plant& plant, Changes& changes) {
-  format::naming(path, [&] {
-    const std::string text = format::read_text(path, format::kMaxDocumentBytes);
-    if (!is_json_lines(text, path)) {
-      const boost::json::value document = format::parse_document(text, path);
-      return read_any(Field(document), plant, changes);
-    }
-    format::Lines lines(text);
-    while (const auto line = lines.next()) {
-      const boost::json::value value = format::parse_json(*line, {}, lines.number());
-      lines.blame([&] { read_any(Field(value), plant, changes); });
-    }
-  });
+  format::naming(path, [&] { parse_changes(format::read_text(path), path, plant, changes); });
 }
 
 // A folder that cannot be read is an error, since its chains would otherwise be pruned.
@@ -143,18 +140,49 @@ std::vector<std::string> files_under(const std::string& directory) try {
 
 }  // namespace
 
+void parse_changes(std::string_view text, std::string_view path, const Plant& plant, Changes& changes) {
+  format::Mistakes mistakes;
+  const auto read = [&](const boost::json::value& value) { read_any(Field(value), plant, changes); };
+  if (is_json_lines(text, path)) {
+    for (format::Lines lines(text); const auto line = lines.next();) {
+      mistakes.attempt([&] {
+        const boost::json::value value = format::parse_json(*line, {}, lines.number());
+        lines.blame([&] { read(value); });
+      });
+    }
+  } else if (text.starts_with(R"({"revision":)")) {
+    // A site's ledger is too large for one tree.
+    read(format::parse_json_items(text, "chains", [&](const auto& item) { mistakes.attempt([&] { read(item); }); }));
+  } else {
+    if (text.size() > format::kMaxDocumentBytes)
+      throw TooLarge(fmt::format("is larger than the limit of {} MiB", format::kMaxDocumentBytes >> 20));
+    read(format::parse_document(text, path));
+  }
+  mistakes.raise();
+}
+
 void load_changes(const std::string& path, const Plant& plant, Changes& changes) {
   std::error_code unreadable;  // which reading it as a file will report
   if (path == "-" || !std::filesystem::is_directory(path, unreadable)) return load_file(path, plant, changes);
   absl::flat_hash_map<std::string, std::string> file_of;
+  format::Mistakes mistakes;
   for (const std::string& file : files_under(path)) {
     const std::size_t first = changes.list.size();
-    load_file(file, plant, changes);
+    if (!mistakes.attempt([&] { load_file(file, plant, changes); })) continue;
     for (const Change& change : std::span(changes.list).subspan(first)) {
       if (const std::string& earlier = file_of.try_emplace(change.id, file).first->second; earlier != file)
-        throw InputError(fmt::format("{}: chain {} is also in {}", file, format::quote(change.id), earlier));
+        mistakes.add(InputError(fmt::format("{}: chain {} is also in {}", file, format::quote(change.id), earlier)));
     }
   }
+  mistakes.raise();
+}
+
+Changes load_changes(std::span<const std::string> paths, const Plant& plant) {
+  Changes changes;
+  format::Mistakes mistakes;
+  for (const std::string& path : paths) mistakes.attempt([&] { load_changes(path, plant, changes); });
+  mistakes.raise();
+  return changes;
 }
 
 Change change_to(const boost::json::value& status, const Plant& plant) { return put_of(Fields(Field(status)), plant); }

@@ -4,7 +4,9 @@
 
 #include <boost/json/value.hpp>
 #include <optional>
+#include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "model/chain.h"
@@ -31,6 +33,10 @@ struct Changes {
 // change; a list of them; a changeover; or a ledger. A directory stands for all such files in and below it, by name.
 // Throws InputError, naming the file and the place.
 void load_changes(const std::string& path, const Plant& plant, Changes& changes);
+// Of several, whose mistakes are all reported at once.
+Changes load_changes(std::span<const std::string> paths, const Plant& plant);
+// For a file that has been read already. Errors do not name it.
+void parse_changes(std::string_view text, std::string_view path, const Plant& plant, Changes& changes);
 
 // The put that gives a chain the spec and the grants of its status again. Throws InputError if the plant has changed so
 // that no put could.

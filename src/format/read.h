@@ -24,7 +24,7 @@ Chain read_status(const boost::json::value& value, const Plant& plant);
 // The same for a part of a larger document, so that an error gives the whole path.
 Layout read_layout(const Field& field);
 // A spec that was `admitted` earlier may allow nodes that have been removed since, or are now of another kind.
-Spec read_spec(const Field& field, const Plant& plant, std::string_view id = {}, bool admitted = false);
+Spec read_spec(const Field& object, const Plant& plant, std::string_view id = {}, bool admitted = false);
 Chain read_status(const Field& field, const Plant& plant);
 // Of a status's grants that are neither old nor draining: the first, its standby or second copy, and the fallbacks.
 // They are not proven.
@@ -34,8 +34,8 @@ NodeIndex read_node(const Field& field, const Plant& plant);
 LinkIndex read_link(const Field& field, const Plant& plant);
 std::vector<std::string> read_labels(const Field& field);
 
-// One event a line. Errors name the line.
-std::vector<Event> parse_scenario(std::string_view text, const Plant& plant);
+// One event a line, or one list of them. Errors name the line, but not the file, whose name only tells its format.
+std::vector<Event> parse_scenario(std::string_view text, const Plant& plant, std::string_view path = {});
 // Given `unreadable`, a status that does not fit the plant is noted there and left out, instead of ending the read.
 // A chain that is over and holds nothing is always left out if it does not fit: its nodes may have been removed since.
 std::vector<ChainPtr> parse_ledger(std::string_view text, const Plant& plant,

@@ -84,8 +84,14 @@ Event read_event(const Field& field, const Plant& plant) {
   return event;
 }
 
-std::vector<Event> parse_scenario(std::string_view text, const Plant& plant) {
+std::vector<Event> parse_scenario(std::string_view text, const Plant& plant, std::string_view path) {
   std::vector<Event> events;
+  if (is_list(text, path)) {
+    boost::json::monotonic_resource storage;
+    const boost::json::value list = parse_document(text, path, &storage);
+    for (const Field event : Field(list).items()) append_event(events, event, plant);
+    return events;
+  }
   std::array<unsigned char, 4096> room;
   Lines lines(text);
   while (const auto line = lines.next()) {
@@ -99,15 +105,7 @@ std::vector<Event> parse_scenario(std::string_view text, const Plant& plant) {
 }
 
 std::vector<Event> load_scenario(const std::string& path, const Plant& plant) {
-  return naming(path, [&] {
-    const std::string text = read_text(path);
-    if (!is_list(text, path)) return parse_scenario(text, plant);
-    boost::json::monotonic_resource storage;
-    const boost::json::value list = parse_document(text, path, &storage);
-    std::vector<Event> events;
-    for (const Field event : Field(list).items()) append_event(events, event, plant);
-    return events;
-  });
+  return naming(path, [&] { return parse_scenario(read_text(path), plant, path); });
 }
 
 }  // namespace hollowmere::format

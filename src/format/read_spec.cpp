@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <algorithm>
+#include <span>
 
+#include "format/mistakes.h"
 #include "format/read.h"
 #include "format/read_period.h"
 #include "format/selector.h"
@@ -9,17 +11,16 @@
 namespace hollowmere::format {
 namespace {
 
-// Finds an optional field, and notes that the client wrote it.
-std::optional<Field> find_written(const Fields& fields, std::string_view key, Written& written, Written::Field bit) {
-  std::optional<Field> found = fields.find(key);
-  if (found) written.fields |= bit;
-  return found;
-}
-
-NodeIndex read_node_of_kind(const Field& field, const Plant& plant, NodeKind kind, std::string_view kind_name) {
-  const NodeIndex node = read_node(field, plant);
-  if (plant.nodes()[node].kind != kind) field.fail(fmt::format("{} is not {}", quote(field.text()), kind_name));
-  return node;
+// A status that does not fit the plant is no slip of the pen, and there may be thousands, so it gets no hint.
+NodeIndex read_node_of_kind(const Field& field, const Plant& plant, NodeKind kind, bool admitted) {
+  const std::optional<NodeIndex> node = plant.find_node(field.text());
+  if (node && plant.nodes()[*node].kind == kind) return *node;
+  if (node) field.fail(quote(field.text()) + (kind == NodeKind::edge ? " is not an edge node" : " is not a device"));
+  Nearest nearest(field.text());
+  for (const Node& each : admitted ? std::span<const Node>() : plant.nodes()) {
+    if (each.kind == kind && !each.removed) nearest.consider(each.id);
+  }
+  field.fail("the plant has no node " + quote(field.text()) + nearest.hint());
 }
 
 bool is_edge_node(const Plant& plant, std::string_view id) {
@@ -47,32 +48,65 @@ std::int32_t read_bytes(const Field& field, bool attached) {
   return bytes;
 }
 
-Stage read_stage(const Field& field, const Plant& plant, bool admitted, bool attached) {
-  const Fields fields(field,
-                      {"wcet_us", "out_bytes", "needs", "on", "startup_us", "wcet_us_on", "program", "memory_mb"});
+// Reads an object field by field, and goes on after each mistake.
+class Reader {
+ public:
+  Reader(const Field& object, std::initializer_list<std::string_view> known, Written& written, Mistakes& mistakes)
+      : fields_(mistakes.fields_of(object, known)), written_(written), mistakes_(mistakes) {}
+
+  [[nodiscard]] const Fields& fields() const { return fields_; }
+
+  // Each says whether all went well.
+  template <class Read>
+  bool required(std::string_view key, Read read) const {
+    return mistakes_.attempt([&] { read(fields_.get(key)); });
+  }
+  template <class Read>
+  bool optional(std::string_view key, Read read) const {
+    return optional(key, Written::Field{}, read);
+  }
+  // Also notes that the client wrote it.
+  template <class Read>
+  bool optional(std::string_view key, Written::Field bit, Read read) const {
+    const std::optional<Field> found = fields_.find(key);
+    if (found) written_.fields |= bit;
+    return !found || mistakes_.attempt([&] { read(*found); });
+  }
+
+ private:
+  Fields fields_;
+  Written& written_;
+  Mistakes& mistakes_;
+};
+
+std::vector<NodeIndex> read_allowed_nodes(const Field& field, const Plant& plant, bool admitted, Mistakes& mistakes) {
+  std::vector<NodeIndex> nodes;
+  const Items items = field.items(kMaxNodes);
+  if (items.empty()) field.fail("is empty, which allows no node; leave it out to allow any");
+  for (const Field node : items) {
+    if (admitted && !is_edge_node(plant, node.text())) continue;
+    mistakes.attempt([&] { nodes.push_back(read_node_of_kind(node, plant, NodeKind::edge, admitted)); });
+  }
+  if (admitted && nodes.empty()) field.fail("names no edge node of the plant");
+  return nodes;
+}
+
+Stage read_stage(const Field& object, const Plant& plant, bool admitted, bool attached, Mistakes& mistakes) {
   Stage stage;
-  stage.wcet_us = fields.get("wcet_us").integer<std::int32_t>(1, kMaxTimeUs);
-  stage.out_bytes = read_bytes(fields.get("out_bytes"), attached);
-  if (const auto startup = find_written(fields, "startup_us", stage.written, Written::startup)) {
-    stage.startup_us = startup->integer<std::int32_t>(0, kMaxStartupUs);
-  }
-  if (const auto times = find_written(fields, "wcet_us_on", stage.written, Written::wcet_us_on))
-    stage.wcet_us_on = read_times_by_label(*times);
-  if (const auto program = fields.find("program")) stage.program = program->name();
-  if (attached && stage.program.empty()) field.fail(R"(needs a "program", since its chain is attached)");
-  if (const auto memory = find_written(fields, "memory_mb", stage.written, Written::memory))
-    stage.memory_mb = memory->integer<std::int32_t>(0, kMaxMemoryMb);
-  if (const auto needs = find_written(fields, "needs", stage.written, Written::needs))
-    stage.needs = read_labels(*needs);
-  if (const auto on = fields.find("on")) {
-    for (const Field node : on->items(kMaxNodes)) {
-      if (admitted && !is_edge_node(plant, node.text())) continue;
-      stage.on.push_back(read_node_of_kind(node, plant, NodeKind::edge, "an edge node"));
-    }
-    if (stage.on.empty())
-      on->fail(admitted ? "names no edge node of the plant"
-                        : "is empty, which allows no node; leave it out to allow any");
-  }
+  const Reader read(object, {"wcet_us", "out_bytes", "needs", "on", "startup_us", "wcet_us_on", "program", "memory_mb"},
+                    stage.written, mistakes);
+  read.required("wcet_us", [&](const Field& field) { stage.wcet_us = field.integer<std::int32_t>(1, kMaxTimeUs); });
+  read.required("out_bytes", [&](const Field& field) { stage.out_bytes = read_bytes(field, attached); });
+  read.optional("startup_us", Written::startup,
+                [&](const Field& field) { stage.startup_us = field.integer<std::int32_t>(0, kMaxStartupUs); });
+  read.optional("wcet_us_on", Written::wcet_us_on,
+                [&](const Field& field) { stage.wcet_us_on = read_times_by_label(field); });
+  read.optional("program", [&](const Field& field) { stage.program = field.name(); });
+  read.optional("memory_mb", Written::memory,
+                [&](const Field& field) { stage.memory_mb = field.integer<std::int32_t>(0, kMaxMemoryMb); });
+  read.optional("needs", Written::needs, [&](const Field& field) { stage.needs = read_labels(field); });
+  read.optional("on", [&](const Field& field) { stage.on = read_allowed_nodes(field, plant, admitted, mistakes); });
+  if (attached && !read.fields().find("program")) object.fail(R"(needs a "program", since its chain is attached)");
   return stage;
 }
 
@@ -99,46 +133,46 @@ LinkIndex read_link(const Field& field, const Plant& plant) {
   return *link;
 }
 
-Spec read_spec(const Field& field, const Plant& plant, std::string_view id, bool admitted) {
-  const Fields fields(field, {"id", "source", "sink", "deadline_us", "bytes", "stages", "period_us", "release_us",
-                              "rate_hz", "trigger_us", "max_miss", "priority", "standby", "protection", "survival_us",
-                              "attached", "labels", "readmit"});
+Spec read_spec(const Field& object, const Plant& plant, std::string_view id, bool admitted) {
   Spec spec;
-  spec.id = read_id(field, fields, id);
-  spec.source = read_node_of_kind(fields.get("source"), plant, NodeKind::device, "a device");
-  spec.sink = read_node_of_kind(fields.get("sink"), plant, NodeKind::device, "a device");
-  spec.deadline_us = fields.get("deadline_us").integer<std::int32_t>(1, kMaxTimeUs);
-  read_period(fields, plant.timing(), spec);
-  if (const auto attached = find_written(fields, "attached", spec.written, Written::attached))
-    spec.attached = attached->boolean();
-  spec.bytes = read_bytes(fields.get("bytes"), spec.attached);
-  if (const auto stages = find_written(fields, "stages", spec.written, Written::stages)) {
-    const Items items = stages->items();
-    if (items.size() > kMaxStages)
-      stages->fail(fmt::format("has {} stages; the limit is {}", items.size(), kMaxStages));
+  Mistakes mistakes;
+  const Reader read(
+      object,
+      {"id", "source", "sink", "deadline_us", "bytes", "stages", "period_us", "release_us", "rate_hz", "trigger_us",
+       "max_miss", "priority", "standby", "protection", "survival_us", "attached", "labels", "readmit"},
+      spec.written, mistakes);
+  const auto device = [&](const Field& field) { return read_node_of_kind(field, plant, NodeKind::device, admitted); };
+  mistakes.attempt([&] { spec.id = read_id(object, read.fields(), id); });
+  read.required("source", [&](const Field& field) { spec.source = device(field); });
+  read.required("sink", [&](const Field& field) { spec.sink = device(field); });
+  read.required("deadline_us",
+                [&](const Field& field) { spec.deadline_us = field.integer<std::int32_t>(1, kMaxTimeUs); });
+  mistakes.attempt([&] { read_period(read.fields(), plant.timing(), spec); });
+  read.optional("attached", Written::attached, [&](const Field& field) { spec.attached = field.boolean(); });
+  read.required("bytes", [&](const Field& field) { spec.bytes = read_bytes(field, spec.attached); });
+  read.optional("stages", Written::stages, [&](const Field& field) {
+    const Items items = field.items();
+    if (items.size() > kMaxStages) field.fail(fmt::format("has {} stages; the limit is {}", items.size(), kMaxStages));
     spec.stages.reserve(items.size());
-    for (const Field stage : items) spec.stages.push_back(read_stage(stage, plant, admitted, spec.attached));
-  }
-  if (const auto max_miss = find_written(fields, "max_miss", spec.written, Written::max_miss)) {
-    spec.max_miss = max_miss->number(0, kMaxMiss);
-  }
-  if (const auto priority = find_written(fields, "priority", spec.written, Written::priority)) {
-    spec.priority = priority->integer<std::uint8_t>(0, 9);
-  }
-  if (const auto standby = find_written(fields, "standby", spec.written, Written::standby)) {
-    spec.standby = standby->boolean();
-  }
-  if (const auto labels = find_written(fields, "labels", spec.written, Written::labels))
-    spec.labels = read_chain_labels(*labels);
-  if (const auto readmit = find_written(fields, "readmit", spec.written, Written::readmit))
-    spec.readmit = readmit->boolean();
-  if (const auto protection = find_written(fields, "protection", spec.written, Written::protection))
-    spec.protection = static_cast<Protection>(protection->one_of({"none", "edge", "full"}));
-  if (const auto survival = fields.find("survival_us")) {
-    spec.survival_us = survival->integer<std::int32_t>(0, kMaxTimeUs);
-    if (spec.protection == Protection::none)
-      survival->fail(R"(needs a protection of "edge" or "full", which says what is to be survived)");
-  }
+    for (const Field stage : items)
+      mistakes.attempt([&] { spec.stages.push_back(read_stage(stage, plant, admitted, spec.attached, mistakes)); });
+  });
+  read.optional("max_miss", Written::max_miss, [&](const Field& field) { spec.max_miss = field.number(0, kMaxMiss); });
+  read.optional("priority", Written::priority,
+                [&](const Field& field) { spec.priority = field.integer<std::uint8_t>(0, 9); });
+  read.optional("standby", Written::standby, [&](const Field& field) { spec.standby = field.boolean(); });
+  read.optional("labels", Written::labels, [&](const Field& field) { spec.labels = read_chain_labels(field); });
+  read.optional("readmit", Written::readmit, [&](const Field& field) { spec.readmit = field.boolean(); });
+  const bool knows_protection = read.optional("protection", Written::protection, [&](const Field& field) {
+    spec.protection = static_cast<Protection>(field.one_of({"none", "edge", "full"}));
+  });
+  read.optional("survival_us", [&](const Field& field) {
+    spec.survival_us = field.integer<std::int32_t>(0, kMaxTimeUs);
+    if (knows_protection && spec.protection == Protection::none)
+      field.fail(R"(needs a protection of "edge" or "full", which says what is to be survived)");
+  });
+  // Whoever gave the id knows which chain it is.
+  mistakes.raise_for("chain", id.empty() ? std::string_view(spec.id) : "");
   return spec;
 }
 

@@ -6,6 +6,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
+import harness
 from harness import run, run_json
 
 FAMILIES = Path(__file__).resolve().parents[2] / "bench/planner/families.py"
@@ -61,6 +62,35 @@ class Schedule(unittest.TestCase):
         run_json("generate", self.dir, "--edge-nodes", 40, "--chains", 50, "--seconds", 0)
         self.assertEqual(self.schedule("--strategy", "p99-guards")["admitted"], 50)
         self.assertFalse(run_json("verify", self.plant, self.ledger, expect=1)["ok"])
+
+    def test_an_export_gets_its_grants_back_and_chain_files_come_on_top(self):
+        run_json("generate", self.dir, "--edge-nodes", 8, "--chains", 120, "--seconds", 0)
+        first = self.schedule()
+        self.assertGreater(first["refused"], 0)
+        export = self.ledger.read_text()
+        held = json.loads(export)["chains"]
+        again = run_json("schedule", self.plant, "-", "--ledger", self.ledger, stdin=export)
+        self.assertEqual((again["chains"], again["refused"]), (first["chains"], 0))
+        self.assertEqual([chain["grants"][0]["hops"] for chain in json.loads(self.ledger.read_text())["chains"]],
+                         [chain["grants"][0]["hops"] for chain in held])
+        swap = self.dir / "swap.yaml"
+        swap.write_text(f"- {json.dumps({**held[0]['spec'], 'id': 'new'})}\n- {{op: retire, id: {held[0]['id']}}}\n")
+        both = run_json("schedule", self.plant, self.ledger, swap)
+        self.assertEqual((both["chains"], both["retired"], both["refused"]), (first["chains"], 1, 0))
+
+    def test_all_mistakes_of_all_chain_files_are_listed_by_id(self):
+        self.plant.write_text(json.dumps(harness.plant()))
+        chain = harness.chain
+        one, two = self.dir / "one.json", self.dir / "two.jsonl"
+        one.write_text(json.dumps([chain("a", source="cam1", period_us=3000), chain("b"), chain("c", on=["egde-2"])]))
+        two.write_text(json.dumps(chain("d", release_us=200)) + "\n" + json.dumps(chain("e", priorty=1)) + "\n")
+        wanted = (r'one.json: \[0\].source: .*the nearest is "cam-1" \(chain "a"\)',
+                  r'one.json: \[0\].period_us: .*periods are 2500 and 5000.* \(chain "a"\)',
+                  r'one.json: \[2\].stages\[0\].on\[0\]: .*the nearest is "edge-2" \(chain "c"\)',
+                  r'two.jsonl: line 1: release_us: .*the nearest is 250 \(chain "d"\)',
+                  r'two.jsonl: line 2: priorty: .*the nearest is "priority".* \(chain "e"\)')
+        for command in (["schedule", self.plant], ["validate", self.plant, "-f"]):
+            self.assertRegex(run(*command, one, two, expect=2).stderr, r"\A.*" + r"\n.*".join(wanted) + r"\n\Z")
 
     def test_a_bad_line_is_named_and_no_ledger_is_written(self):
         run_json("generate", self.dir, "--edge-nodes", 40, "--chains", 2, "--seconds", 0)
