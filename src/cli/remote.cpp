@@ -132,8 +132,10 @@ std::vector<std::string> refusal_details(const boost::json::value& refusal) {
     const std::int64_t available = client::integer_of(refusal, "available");
     const std::string from = text_of(resource, "from");
     const std::string place = part_name(resource) + (from.empty() ? "" : " from " + from);
-    lines.push_back(fmt::format("short: {}, by {} {} (needs {}, has {})", place, needed - available,
-                                text_of(refusal, "unit"), needed, available));
+    // People write microseconds, not slots, and the message has those.
+    lines.push_back(text_of(refusal, "unit") == "slots" ? fmt::format("short: {}, of unbroken time on one lane", place)
+                                                        : fmt::format("short: {}, by {} bytes (needs {}, has {})",
+                                                                      place, needed - available, needed, available));
   }
   if (!field_of(refusal, "best_deadline_us").is_null()) {
     lines.push_back(fmt::format("best on offer: deadline_us {}", text_of(refusal, "best_deadline_us")));

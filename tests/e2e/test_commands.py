@@ -63,7 +63,7 @@ class ChangeoverTest(harness.TestCase):
     def test_a_refusal_says_what_is_short_and_what_is_on_offer(self):
         self.apply([chain("a", 8000), chain("b", 8000)])
         shown = self.apply([chain("big", 5000), chain("quick", deadline_us=500), chain("small")], expect=3).stdout
-        self.assertRegex(shown, r"short: node edge-\d, by 24 slots \(needs 40, has 16\)")
+        self.assertRegex(shown, r"has 2000 of the 5000 us in a row.*\n  short: node edge-\d, of unbroken time")
         offer = int(shown.split("best on offer: deadline_us ")[-1].split()[0])
         self.assertEqual(self.ids(), ["a", "b", "small"])
         self.apply(chain("quick", deadline_us=offer), command="plan", expect=1)
