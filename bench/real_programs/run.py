@@ -100,7 +100,7 @@ def measure(options: argparse.Namespace, folder: Path) -> dict[str, bool]:
     with cluster(folder / "cluster", plant, hall.LINES) as rig:
         results = rig.cli("apply", "-f", works / "scenario.jsonl", allow=(0, 3))["results"]
         print(f"Beside {sum(each.get('state') == 'running' for each in results)} simulated chains, all with frames")
-        profiles = trials.fit_profiles(rig, 4 if options.short else 15)
+        profiles = trials.fit_profiles(rig, 4 if options.short else 30)
         if "chains" in options.parts:
             attempt("chains", lambda: trials.long_run(rig, options.seconds))
         if "faults" in options.parts:

@@ -46,7 +46,7 @@ def prepare(folder: Path, hosts: list[str]) -> None:
 
 def lead(rig: Rig, seconds: float) -> bool:
     rig.await_stages([edge for line in hall.LINES for edge in line.edges])
-    trials.fit_profiles(rig, min(15, seconds))
+    trials.fit_profiles(rig, min(30, seconds))
     return all([trials.long_run(rig, seconds), trials.drain(rig),
                 trials.stopped_node(rig, lambda: time.sleep(STOP_AFTER_S + trials.STOPPED_S + 2))])
 
