@@ -134,7 +134,8 @@ class Carried {
       const Micros now = source_.core.next_step();
       while (source_.core.step(now)) source_.core.on_programs(std::exchange(source_.answers, {}), now);
       if (!std::exchange(source_.has_sent, false)) continue;
-      sink_.socket.read([&](std::string_view from, std::string_view bytes) { sink_.core.on_parcel(from, bytes, now); });
+      sink_.socket.read(
+          [&](std::string_view from, std::string_view bytes, Micros) { sink_.core.on_parcel(from, bytes, now); });
       while (sink_.core.step(now)) {
       }
       sink_.core.report() = {};

@@ -166,7 +166,7 @@ void Carrier::take_answers() {
     // A source's frame may take its place before the release, since no slot begins earlier. That saves a timer.
     const bool goes_at_once = injected_us == 0 && message.is_alive();
     const Micros at_us = goes_at_once ? now_.plant : std::max(now_.plant, frame.release_us) + injected_us;
-    schedule(at_us, Arrive{std::move(message)});
+    schedule(at_us, Arrive{std::move(message), at_us});
   }
 }
 
@@ -175,16 +175,16 @@ Flow* Carrier::flow_of(const Frame& frame) {
   return flow == nullptr || frame.hop > flow->hops() || is_stopped(flow->steps[frame.hop]) ? nullptr : flow;
 }
 
-void Carrier::on_parcel(std::string_view from, std::string_view bytes, Micros now) {
+void Carrier::on_parcel(std::string_view from, std::string_view bytes, Micros now, Micros waited_us) {
   set_time(now);
   try {
-    receive(from, bytes);
+    receive(from, bytes, now_.plant - waited_us);
   } catch (const DecodeError&) {
     ++report_.counters.parcels_refused;
   }
 }
 
-void Carrier::receive(std::string_view from, std::string_view bytes) {
+void Carrier::receive(std::string_view from, std::string_view bytes, Micros came_us) {
   Decoder decoder(bytes);
   const auto head = decoder.get<ParcelHead>();
   const auto payload = decoder.get<std::string_view>();
@@ -209,33 +209,32 @@ void Carrier::receive(std::string_view from, std::string_view bytes) {
   } else if (head.same_as != 0 || head.offset + payload.size() == head.size) {
     message = Message{head.label};
   }
-  if (message && !is_lost_on(*entry)) cross(*flow, std::move(*message), head.injected_us + entry->delay_us);
+  if (message && !is_lost_on(*entry)) cross(*flow, std::move(*message), came_us + head.injected_us + entry->delay_us);
 }
 
 // The message is whole at the far end of a link. If it came after its deadline, it has no payload.
-void Carrier::cross(const Flow& flow, Message message, Micros injected_us) {
+void Carrier::cross(const Flow& flow, Message message, Micros at_us) {
   const Frame& frame = message.label.frame;
   if (message.is_alive()) {
     const Micros planned_us = frame.release_us + frame.age_us + flow.steps[frame.hop].entry->link.delay_us;
-    report_.delays.push_back(
-        {flow.grant().hops[frame.hop - 1].resource, std::max<Micros>(0, now_.plant + injected_us - planned_us)});
+    report_.delays.push_back({flow.grant().hops[frame.hop - 1].resource, std::max<Micros>(0, at_us - planned_us)});
     if (now_.plant > deadline_of(flow, message.label)) message.drop(Fate::jitter);
   }
-  schedule(now_.plant + injected_us, Arrive{std::move(message)});
+  schedule(at_us, Arrive{std::move(message), at_us});
 }
 
 void Carrier::run(Arrive task) {
-  if (Flow* flow = flow_of(task.message.label.frame)) arrive(*flow, std::move(task.message));
+  if (Flow* flow = flow_of(task.message.label.frame)) arrive(*flow, std::move(task.message), task.at_us);
 }
 
-void Carrier::arrive(Flow& flow, Message message) {
+void Carrier::arrive(Flow& flow, Message message, Micros at_us) {
   const Frame frame = message.label.frame;
   if (frame.hop == flow.hops()) {
     const Fate fate = outlets_.arrive(flow, std::move(message), now_);
     return report_.outcomes.push_back({frame.grant, flow.holding.generation, frame.release_us, fate});
   }
   if (flow.steps[frame.hop].keeps && message.is_alive()) keep(flow, message);
-  enter_hop(flow, std::move(message));
+  enter_hop(flow, std::move(message), at_us);
 }
 
 void Carrier::keep(const Flow& twin, const Message& message) {
@@ -259,13 +258,14 @@ bool Carrier::send_on(Flow& fallback, Kept& kept) {
   if (needed_at_us > defect.until_us) return false;
   frame.urgency = fallback.urgency;
   ++report_.counters.messages_switched;
-  enter_hop(fallback, std::move(kept.message));
+  enter_hop(fallback, std::move(kept.message), now_.plant);
   return true;
 }
 
-void Carrier::enter_hop(Flow& flow, Message message) {
+void Carrier::enter_hop(Flow& flow, Message message, Micros arrived_us) {
   const Frame& frame = message.label.frame;
-  const auto held = message.is_alive() ? place_in_budget(flow, frame, now_.plant, slot_us()) : std::nullopt;
+  // If this host is late with a message that came in time, the lateness counts on the next hop.
+  const auto held = message.is_alive() ? place_in_budget(flow, frame, arrived_us, slot_us()) : std::nullopt;
   if (!held) {
     if (message.is_alive()) message.drop(Fate::jitter);
     // A lost frame still clears the way for the next, or each hop in turn could cost another cycle.
@@ -356,7 +356,8 @@ void Carrier::send_piece(Flow& flow, Depart task) {
       head.injected_us += std::max<Micros>(0, task.held.due_us - now_.plant) + port.link.delay_us;
     head.injected_us = std::min(head.injected_us, kMostInjected);
   }
-  if (port.twin != nullptr) return cross(flow, {head.label, std::move(task.message.payload)}, head.injected_us);
+  if (port.twin != nullptr)
+    return cross(flow, {head.label, std::move(task.message.payload)}, now_.plant + head.injected_us);
   if (head.same_as != 0) return transmit(port, head, {});
 
   const std::size_t end = task.pieces[task.sent++].end;
@@ -375,7 +376,7 @@ void Carrier::pass_news(Flow& flow, Message message) {
   const Flow::Step& step = flow.steps[message.label.frame.hop++];
   if (step.is_link && is_lost_on(*step.port)) return;
   if (step.is_link && step.port->twin == nullptr) return transmit(*step.port, {message.label}, {});
-  schedule(now_.plant, Arrive{std::move(message)});
+  schedule(now_.plant, Arrive{std::move(message), now_.plant});
 }
 
 // The payload follows the head as a string would, after its length.

@@ -39,8 +39,9 @@ class Carrier {
 
   // The control side has checked it.
   void obey(const Order& order, Micros now);
-  // `from` is a neighbour that has proven who it is, named as in the Slice.
-  void on_parcel(std::string_view from, std::string_view bytes, Micros now);
+  // `from` is a neighbour that has proven who it is, named as in the Slice. `waited_us` is how long before `now` it
+  // came.
+  void on_parcel(std::string_view from, std::string_view bytes, Micros now, Micros waited_us = 0);
   void on_programs(attachment::Events events, Micros now);
 
   // Does one thing whose time has come, so that the caller can read the clock again. False if there is none.
@@ -57,6 +58,7 @@ class Carrier {
   };
   struct Arrive {
     Message message;
+    Micros at_us = 0;
   };
   // A message that waits for its slots, or is in the middle of them.
   struct Depart {
@@ -99,13 +101,13 @@ class Carrier {
 
   // Null unless the message's place is here, and works.
   Flow* flow_of(const protocol::Frame& frame);
-  void receive(std::string_view from, std::string_view bytes);
+  void receive(std::string_view from, std::string_view bytes, Micros came_us);
   void take_answers();
-  void cross(const Flow& flow, Message message, Micros injected_us);
-  void arrive(Flow& flow, Message message);
+  void cross(const Flow& flow, Message message, Micros at_us);
+  void arrive(Flow& flow, Message message, Micros at_us);
   void keep(const Flow& twin, const Message& message);
   bool send_on(Flow& fallback, Kept& kept);
-  void enter_hop(Flow& flow, Message message);
+  void enter_hop(Flow& flow, Message message, Micros arrived_us);
   Fate claim_slots(Flow& flow, Depart& task);
   void share_crossing(const Flow& flow, Depart& task, bool has_own_slots);
   void send_piece(Flow& flow, Depart task);

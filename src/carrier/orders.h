@@ -50,7 +50,7 @@ struct Outcome {
 };
 
 // What a link's profile is meant to bound: how long after its slots and its `delay_us` a message was whole at the far
-// end. It includes the lateness of both hosts.
+// end. It includes the lateness of the sender's host.
 struct LinkDelay {
   ResourceIndex link = 0;  // the direction that arrives here
   Micros jitter_us = 0;

@@ -72,8 +72,8 @@ class Runner final : private carrier::Host {
         has_mail_ = true;
       }
       if (ready.parcels) {
-        socket_.read([this](std::string_view from, std::string_view bytes) {
-          carrier_.on_parcel(from, bytes, monotonic_now());
+        socket_.read([this](std::string_view from, std::string_view bytes, Micros waited_us) {
+          carrier_.on_parcel(from, bytes, monotonic_now(), waited_us);
         });
       }
       const Micros now = monotonic_now();

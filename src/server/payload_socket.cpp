@@ -26,16 +26,33 @@ constexpr std::size_t kMostRead = 65'536;
 static_assert(carrier::kMostParcelHead + carrier::kMostParcelPayload + net::kSealBytes <= carrier::kMostSealedBytes);
 
 struct alignas(cmsghdr) Control {
-  std::array<char, CMSG_SPACE(sizeof(int))> bytes;
+  std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> bytes;
 };
 
-// The length of the datagrams that the kernel has joined.
-std::size_t segment_bytes_of(const mmsghdr& message) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
-  if (control == nullptr) return message.msg_len;
-  int bytes = 0;
-  std::memcpy(&bytes, CMSG_DATA(control), sizeof bytes);
-  return bytes;
+// What the kernel says of one read.
+struct Remarks {
+  std::size_t segment_bytes = 0;  // of the datagrams that it has joined
+  Micros waited_us = 0;
+};
+
+Remarks remarks_on(mmsghdr& message) {
+  Remarks remarks{message.msg_len};
+  for (cmsghdr* one = CMSG_FIRSTHDR(&message.msg_hdr); one != nullptr; one = CMSG_NXTHDR(&message.msg_hdr, one)) {
+    if (one->cmsg_level == SOL_UDP) {
+      int bytes = 0;
+      std::memcpy(&bytes, CMSG_DATA(one), sizeof bytes);
+      remarks.segment_bytes = bytes;
+    } else {
+      timespec came{};
+      timespec now{};
+      std::memcpy(&came, CMSG_DATA(one), sizeof came);
+      clock_gettime(CLOCK_REALTIME, &now);
+      // The stamp is by the wall clock, which may have stepped. That can only excuse a host's lateness, or fail to.
+      const Micros waited_us = (now.tv_sec - came.tv_sec) * kSecond + (now.tv_nsec - came.tv_nsec) / 1'000;
+      remarks.waited_us = std::clamp<Micros>(waited_us, 0, kSecond);
+    }
+  }
+  return remarks;
 }
 
 }  // namespace
@@ -71,8 +88,9 @@ PayloadSocket::~PayloadSocket() = default;
 
 void PayloadSocket::open(net::KeyPair& keys, const std::string& own_contact) {
   open_ = std::make_unique<Open>(keys, own_contact, descriptor(), host_);
-  // Without it, each packet comes by itself.
   const int on = 1;
+  CHECK(setsockopt(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on) == 0);
+  // Without it, each packet comes by itself.
   setsockopt(descriptor(), SOL_UDP, UDP_GRO, &on, sizeof on);
 }
 
@@ -117,14 +135,14 @@ bool PayloadSocket::read_batch(Take take, std::size_t& bytes) {
   const int count = recvmmsg(descriptor(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
   for (int i = 0; i < count; ++i) {
     bytes += messages[i].msg_len;
-    const std::size_t step = segment_bytes_of(messages[i]);
+    const auto [step, waited_us] = remarks_on(messages[i]);
     for (std::span rest = std::span(open.packets[i]).first(messages[i].msg_len); !rest.empty();) {
       const std::span datagram = rest.first(std::min(rest.size(), step));
       rest = rest.subspan(datagram.size());
       const std::span parcel = open.reassembly.add(datagram);
       if (parcel.empty()) continue;
       if (const auto opened = open.sealer.open(parcel)) {
-        take(opened->from, {opened->bytes.data(), opened->bytes.size()});
+        take(opened->from, {opened->bytes.data(), opened->bytes.size()}, waited_us);
       } else {
         ++unopened_;
       }

@@ -32,7 +32,7 @@ class PayloadSocket {
 
   void send(const std::string& to, std::string_view head, std::span<const std::byte> payload);
   // Hands over a few of the parcels that are waiting.
-  using Take = absl::FunctionRef<void(std::string_view from, std::string_view bytes)>;
+  using Take = absl::FunctionRef<void(std::string_view from, std::string_view bytes, Micros waited_us)>;
   void read(Take take);
 
   // Parcels that were damaged, repeated or from no neighbour, and those that the host would not send.

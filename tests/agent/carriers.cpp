@@ -32,7 +32,7 @@ class Carriers::Machine final : public carrier::Host {
   void step(Rig::Process& process) {
     const Micros now = all_.rig_.now();
     for (; !parcels.empty() && parcels.begin()->first <= now; parcels.erase(parcels.begin()))
-      core.on_parcel(parcels.begin()->second.first, parcels.begin()->second.second, now);
+      core.on_parcel(parcels.begin()->second.first, parcels.begin()->second.second, now, now - parcels.begin()->first);
     do {
       for (; !answers_.empty() && answers_.begin()->first <= now; answers_.erase(answers_.begin()))
         core.on_programs({.done = {answers_.begin()->second}}, now);

@@ -371,6 +371,21 @@ TEST(RealJitter, AStalledHostSendsNothingOutOfItsTimeAndIsBlamedForIt) {
   }
 }
 
+// The message comes at 1 ms, the stage's slot is at 2 ms, and the next link's at 3 ms.
+TEST(RealJitter, AHostThatSleepsThroughASlotHasUntilTheNextHopsLastChance) {
+  for (const Micros wakes_us : {2'600, 3'200}) {
+    Works works;
+    works.admit(attached());
+    works.carriers.is_stalled = [&](NodeIndex node) {
+      return node == kEdge1 && works.rig.plant_time() % kPeriod < wakes_us;
+    };
+    works.rig.run(kSecond);
+    EXPECT_EQ(works.misses().empty(), wakes_us < 3'000);
+    EXPECT_EQ(works.rig.delivery().host_lag > 60, wakes_us > 3'000);
+    EXPECT_EQ(works.rig.delivery().jitter, 0);
+  }
+}
+
 TEST(RealJitter, TheProfilesAreAddedOnlyOnRequest) {
   const Jitter sometimes_too_long{.table = {{0, 0.25}, {5'000, 0}}};
   for (const bool injects : {false, true}) {
