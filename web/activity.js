@@ -16,6 +16,7 @@ const dated = ({ age_us: age, ...rest }) => ({ ...rest, when: `${clock(rest.at)}
 const nodesOf = (ids) => (ids.length > 0 ? [...new Set(ids)].map((id, index) => [index > 0 && ", ", link("node", id)]) : "–");
 
 function gapOf({ state, gap_us: gap, measured }) {
+  if (gap === 0) return "none";
   if (gap !== null) return `${measured ? "" : "≈ "}${duration(gap)}`;
   return state === "running" ? "kept its path" : "–";
 }
@@ -42,7 +43,7 @@ const drawFailover = (failover, withChains) => html("div", { class: "failover", 
   html("div", { class: "chips" }, drawOutcomes(failover)),
   withChains && previewOutages(failover.longest),
   note(link("failover", String(failover.began_us), `Table of ${plural(failover.chains, "chain")}`),
-    failover.longest_gap_us !== null && ` · longest gap ${duration(failover.longest_gap_us)}`));
+    failover.longest_gap_us > 0 && ` · longest gap ${duration(failover.longest_gap_us)}`));
 
 export const failoverView = {
   async load(began) {

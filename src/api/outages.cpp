@@ -1,7 +1,10 @@
 #include "api/outages.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <algorithm>
 #include <ranges>
+
+#include "model/timers.h"
 
 namespace hollowmere::api {
 namespace {
@@ -38,18 +41,42 @@ void Outages::catch_up(const ledger::Tables& tables) {
   if (tables.epoch > epoch_) *this = {};
   epoch_ = tables.epoch;
   const auto& entries = tables.history.topics[ledger::History::outages];
+  const auto& verdicts = tables.history.topics[ledger::History::verdicts];
   if (entries.size() == 0) return;
-  // Positions differ from snapshot to snapshot; numbers do not.
-  const auto positions = std::views::iota(entries.begin_position(), entries.end_position());
-  const auto is_taken = [&](std::size_t position) { return entries.label(position).number <= taken_; };
   const std::uint64_t oldest = entries.label(entries.begin_position()).number;
   for (; !outages_.empty() && outages_.front().number < oldest; outages_.pop_front()) {
     const auto last = last_of_.find(outages_.front().spec->id);
     if (last->second == &outages_.front()) last_of_.erase(last);
   }
-  for (auto next = std::ranges::partition_point(positions, is_taken); next != positions.end(); ++next) {
-    taken_ = entries.label(*next).number;
-    take(taken_, entries.item(*next));
+  // Positions differ from snapshot to snapshot; numbers do not.
+  const auto first_new = [&](const auto& topic) {
+    return *std::ranges::partition_point(std::views::iota(topic.begin_position(), topic.end_position()),
+                                         [&](std::size_t position) { return topic.label(position).number <= taken_; });
+  };
+  std::size_t verdict = first_new(verdicts);
+  const auto take_verdicts_before = [&](std::uint64_t number) {
+    for (; verdict < verdicts.end_position() && verdicts.label(verdict).number < number; ++verdict)
+      blame_nodes(verdicts.item(verdict), *tables.plant);
+  };
+  for (std::size_t position = first_new(entries); position < entries.end_position(); ++position) {
+    take_verdicts_before(entries.label(position).number);
+    take(entries.label(position).number, entries.item(position));
+  }
+  take_verdicts_before(UINT64_MAX);
+  taken_ = std::max(taken_, tables.history.count);
+}
+
+// A node's death is first seen as the silence of one of its links.
+void Outages::blame_nodes(const HistoryEntry& verdict, const Plant& plant) {
+  if (verdict.condition != Condition::failed) return;
+  const absl::flat_hash_set<PartIndex> failed(verdict.parts.begin(), verdict.parts.end());
+  for (Outage& outage : std::views::reverse(outages_)) {
+    if (outage.from_us < verdict.plant_us - micros(timers::kPromise)) return;
+    if (!outage.cause || !is_link_part(*outage.cause) || !is_silent(outage.condition)) continue;
+    const Link& link = plant.links()[index_of_part(*outage.cause)];
+    for (const PartIndex end : {node_part(link.a), node_part(link.b)}) {
+      if (failed.contains(end)) outage.cause = end;
+    }
   }
 }
 
@@ -68,8 +95,8 @@ void Outages::take(std::uint64_t number, HistoryEntry entry) {
     if (!entry.spec || entry.kind == HistoryEntry::overtaken) return;
     outage = &begin(number, entry, outage);
   }
-  // What first seemed to be a link's silence may have turned out to be its node's.
-  if (!outage->cause || is_silent(entry.condition)) note_cause(*outage, entry);
+  // A false alarm may have hidden the real failure.
+  if (!outage->cause || (is_silent(entry.condition) && is_link_part(*outage->cause))) note_cause(*outage, entry);
   if (entry.kind != HistoryEntry::displaced) note_end(*outage, entry);
 }
 

@@ -54,6 +54,7 @@ class Outages {
 
  private:
   void take(std::uint64_t number, ledger::HistoryEntry entry);
+  void blame_nodes(const ledger::HistoryEntry& verdict, const Plant& plant);
   Outage& begin(std::uint64_t number, const ledger::HistoryEntry& entry, Outage* last);
 
   std::uint64_t epoch_ = 0;

@@ -77,8 +77,9 @@ class Watcher {
       detail += detail.empty() ? "its last frames are on their way" : "; an old grant drains";
     }
     const json::value& changed = client::field_of(status, "changed");
+    if (const std::string why = text_of(changed, "message"); !why.empty()) detail += fmt::format("  \"{}\"", why);
     say(kRow, text_of(status, "revision"), text_of(status, "id"), text_of(status, "state"),
-        local_time(client::field_of(changed, "at"), true), author_text(changed), detail);
+        local_time(client::field_of(changed, "at"), true), changed.is_object() ? text_of(changed, "by") : "-", detail);
   }
 
   client::Settings settings_;

@@ -37,7 +37,8 @@ class Joined : public ledger::LedgerTest {
     fresh.catch_up(ledger::decode_tables(ledger::encode_tables(ledger.tables())));
     kept_.catch_up(ledger.tables());
     EXPECT_TRUE(std::ranges::equal(fresh.all(), kept_.all(), [](const Outage& a, const Outage& b) {
-      return std::tie(a.number, a.outcome, a.gap_us, a.went_to) == std::tie(b.number, b.outcome, b.gap_us, b.went_to);
+      return std::tie(a.number, a.cause, a.outcome, a.gap_us, a.went_to) ==
+             std::tie(b.number, b.cause, b.outcome, b.gap_us, b.went_to);
     }));
     return fresh.all();
   }
@@ -70,6 +71,14 @@ TEST_F(Joined, AnOutageHasAnEstimatedGapUntilTheSinksIsKnown) {
   outage = outages().at(0);
   EXPECT_EQ(outage.gap_us, 7 * outage.spec->period_us);
   EXPECT_TRUE(outage.measured);
+}
+
+TEST_F(Joined, ASilentLinkIsBlamedOnItsNodeOnceThatHasFailed) {
+  run("c", kEdgeA);
+  fail_over(kEdgeA, kEdgeB, kSecond);
+  EXPECT_EQ(outages().at(0).cause, link_part(link_to(kEdgeA)));
+  apply({ledger::SetHealth{{{node_part(kEdgeA), Condition::failed, kSecond}}}});
+  EXPECT_EQ(outages().at(0).cause, node_part(kEdgeA));
 }
 
 TEST_F(Joined, TwoOutagesBetweenTheSameReadingsAreNotEachGivenAllTheMisses) {

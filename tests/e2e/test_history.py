@@ -57,7 +57,7 @@ class HistoryTest(harness.TestCase):
         self.assertEqual(cluster.cli_json("history", "--until", "1d")["entries"], [])
         self.assertIn("is no time such as", cluster.cli("history", "--since", "yesterday", expect=2).stderr)
         self.assertRegex(cluster.cli("get", "mobile").stdout, r'alice: "urgent"')
-        self.assertRegex(cluster.cli("watch", "--after", 0, "--count", 1).stdout, r'\d\d:\d\d:\d\d.*alice: "café')
+        self.assertRegex(cluster.cli("watch", "--after", 0, "--count", 1).stdout, r'\d\d:\d\d:\d\d.* alice .*"café')
 
         def settled(entries):
             """Without the outages, whose gaps may yet be measured, or what has come since."""
