@@ -27,13 +27,12 @@ class HistoryTest(harness.TestCase):
         alice = ("--token-file", self.token(cluster, "alice"))
         why = 'café & "wider" coil?'
         cluster.cli("apply", "-f", self.write("a.json", chain("mobile")), "-m", why, *alice)
-        (left,) = edge_nodes(cluster.status("mobile"))
+        left = edge_nodes(cluster.status("mobile"))[0]
         cluster.put(chain("pinned", on=[left]), wait="running")
         cluster.cli("apply", "-f", self.write("b.json", chain("mobile", priority=7)), "--message", "urgent", *alice)
         cluster.cli("apply", "-f", self.write("c.json", chain("tight", deadline_us=500)), *alice, expect=3)
         # Controllers take their first reading after 2 s, and a gap lies between two.
         wait_for(lambda: cluster.delivery().get("mobile", {}).get("cycles", 0) > 400, "a first reading")
-        (left,) = edge_nodes(cluster.status("pinned"))
         cluster.kill(cluster.agent(left))
         revoked = cluster.wait_state("pinned", "revoked")
         self.assertEqual((revoked["changed"]["by"], revoked["applied"]["by"]), ("cluster", "admin"))
@@ -45,11 +44,12 @@ class HistoryTest(harness.TestCase):
         # A busy machine may add false alarms, between which the sink's misses cannot be shared out.
         wait_for(lambda: (outages := [one for one in self.story(cluster, 0, "?chain=mobile") if "was_on" in one])
                  and any(has_moved(one) and (one["measured"] or len(outages) > 1) for one in outages), "the gap")
+        wait_for(lambda: cluster.get(f"/v1/nodes/{left}")["condition"] == "failed", "the verdict")
         cluster.cli("cordon", left, "-m", "fan", *alice)
         text = cluster.cli("history", "--since", "1h").stdout
         for line in (r'alice +added +mobile +cam-1 to plc-1 within 20 ms +"café & "wider" coil\?"',
                      r'alice +changed +mobile +priority default -> 7 +"urgent"', r"alice +refused +tight +impossible: ",
-                     rf"cluster +displaced +mobile +lost .*; from {left} to edge-\d; gap of .*s at plc-1",
+                     rf"cluster +displaced +mobile +lost node {left}; from {left} to edge-\d; gap of .*s at plc-1",
                      r"cluster +displaced +pinned +lost .*; revoked \(", rf"cluster +failed +node {left}",
                      rf'alice +cordoned +node {left} +"fan"', r"admin +token created +alice"):
             self.assertRegex(text, r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d{3} +" + line)
@@ -66,7 +66,7 @@ class HistoryTest(harness.TestCase):
         told = settled(self.story(cluster, 0))
         cluster.kill(cluster.controller(1))
         cluster.restart(cluster.controller(1), wipe=True)
-        wait_for(lambda: cluster.cli_json("status", expect=None)["endpoints"][1]["role"] == "follower", "its return")
+        wait_for(lambda: cluster.cli_json("status", expect=None)["endpoints"][1]["role"] != "no answer", "its return")
         for index in (1, 2):
             self.assertEqual(settled(self.story(cluster, index)), told)
         cluster.cli("backup", self.folder / "backup")
