@@ -103,6 +103,8 @@ def main() -> int:
     parser.add_argument("dir", type=Path)
     parser.add_argument("hosts", nargs="+")
     parser.add_argument("--seconds", type=float, default=300)
+    parser.add_argument("--bytes", type=int, choices=range(16, 64_001, 8), metavar="BYTES", default=hall.FRAME_BYTES,
+                        help="in a frame, a multiple of 8 [60000, which takes 2.3 Gbit/s]")
     parser.add_argument("--keep", type=Path, help="a new folder, in which the logs stay")
     options = parser.parse_args()
     if (len(options.hosts) > 1) != (options.command == "prepare"):
@@ -110,6 +112,7 @@ def main() -> int:
     if options.command == "prepare":
         prepare(options.dir, options.hosts)
         return 0
+    hall.FRAME_BYTES = options.bytes
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="hollowmere-bench-") as folder:
         held = run(options.dir, options.hosts[0], options.seconds, (options.keep or Path(folder)).absolute())

@@ -58,7 +58,7 @@ def long_run(rig: Rig, seconds: float) -> bool:
     with Window() as window:
         time.sleep(seconds)
     rig.retire(specs + tight)
-    held = report(f"{len(specs)} chains of 60 kB at 100 Hz ({window.host})",
+    held = report(f"{len(specs)} chains of {hall.FRAME_BYTES} bytes at 100 Hz ({window.host})",
                   [rig.heard(spec["id"], window) for spec in specs], deadline_us)
     deadlines = [deadline_us] if held else []
     for spec, bound_us in zip(tight, (None, *hall.BOUNDS_US)):
