@@ -119,7 +119,7 @@ std::string timed_summary(const json::value& changeover) {
 
 std::string note_with_time(const json::value& status) {
   const json::value& next = field_of(status, "next");
-  const std::string note = note_on(status);
+  std::string note = note_on(status);
   if (next.is_null()) return note;
   const std::string change = text_of(next, "change");
   const json::value& hindrance = field_of(next, "hindrance");

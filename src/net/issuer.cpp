@@ -96,7 +96,7 @@ std::vector<fs::path> Issuer::drop_old_authorities() {
 }
 
 std::vector<fs::path> Issuer::spread_authorities() const {
-  const std::vector<fs::path> all = folders();
+  std::vector<fs::path> all = folders();
   for (const fs::path& folder : all) write_private(folder / kAuthorityFile, authority_.certificate);
   return all;
 }

@@ -10,7 +10,8 @@ from machines import Machines
 
 class Certificates(Machines):
     def cli(self, *arguments, **options):
-        return run(*arguments, "--credentials", self.certs / "client", "--endpoints", self.hosts[0], **options)
+        endpoint = f"https://{self.hosts[0]}:7401"
+        return run(*arguments, "--credentials", self.certs / "client", "--endpoints", endpoint, **options)
 
     def in_use(self, index, field):
         """By name, apart from the authorities."""

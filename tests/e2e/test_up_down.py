@@ -150,7 +150,7 @@ class DownTest(harness.TestCase):
         cluster = self.start(controllers=1, agents=1)
         cluster.put(chain("c1"))
         copy = self.folder / "copy"
-        shutil.copytree(cluster.dir, copy, ignore=shutil.ignore_patterns("faults"))
+        shutil.copytree(cluster.dir, copy, ignore=shutil.ignore_patterns("faults", "programs"))
         self.addCleanup(run, "down", "--dir", copy)
         run("down", "--dir", copy)
         self.assertTrue(all(map(alive, pids(cluster.manifest))))
