@@ -158,6 +158,7 @@ int explain(const Arguments& arguments) {
     print_grant(grant,
                 role == "standby"       ? "Standby"
                 : role == "second_copy" ? "Second copy"
+                : role == "upcoming"    ? "Grant for its timed change"
                                         : "Grant",
                 text_of(chain, "source"));
   }

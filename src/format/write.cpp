@@ -375,7 +375,7 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant) {
     out += R"(,"fallbacks":)";
     write_holdings(out, chain, plant, true);
   }
-  if (is_protected && !chain.is_waiting() && (chain.state == State::admitted || chain.state == State::running)) {
+  if (is_protected && (chain.state == State::admitted || chain.state == State::running)) {
     put_parts(out, R"(,"exposed":)", chain.exposed, plant);
     put(out, R"(,"gap_us":)", chain.gap_us);
   }

@@ -149,7 +149,11 @@ ChainPtr Ledger::admit(const Put& put, bool interrupts) {
   const ChainPtr before = find(put.spec->id);
   Chain chain;
   if (before) {
-    chain = {.generation = before->generation, .grants = before->grants, .duty = before->duty, .timed = before->timed};
+    chain = {.generation = before->generation,
+             .grants = before->grants,
+             .duty = before->duty,
+             .timed = before->timed,
+             .hindrance = before->hindrance};
     drop_if_overtaken(chain, *put.spec);
     if (interrupts) std::erase_if(chain.grants, [&](const Holding& holding) { return !chain.is_upcoming(holding); });
   }

@@ -119,7 +119,7 @@ class Ledger {
   ChainPtr retire_at(const ChainPtr& before, Timed timed);
   ChainPtr cancel(const ChainPtr& before);
   void add_upcoming(Chain& chain, const std::vector<GrantPtr>& grants);
-  void wait_after_revocation(const Chain& before);
+  void publish_revoked(const ChainPtr& before, Chain revoked);
   [[nodiscard]] bool place_upcoming(const ChainPtr& before, const Repair::Item& item);
   [[nodiscard]] bool readmit(const ChainPtr& before, const Repair::Item& item);
   void switch_due();

@@ -350,11 +350,10 @@ void settle_present(const Tables& tables, Chain& chain) {
 }  // namespace
 
 std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
-  if (chain.over()) {
-    if (chain.state == State::retired || !chain.spec->readmit) return std::nullopt;
+  if (chain.state == State::revoked && chain.spec->readmit)
     return Need{.kind = Need::readmission, .generation = chain.generation};
-  }
-  if (std::optional<Need> need = chain.is_waiting() ? std::nullopt : present_need(tables, chain)) return need;
+  if (std::optional<Need> need = chain.over() || chain.is_waiting() ? std::nullopt : present_need(tables, chain))
+    return need;
   if (!chain.hindrance) return std::nullopt;
   return Need{.kind = Need::upcoming, .best = best_upcoming(chain), .generation = chain.next().generation};
 }
@@ -427,6 +426,7 @@ void settle(const Tables& tables, Chain& chain) {
     if (holding.phase != Phase::draining || chain.timed) holding.until_us = chain.timed ? chain.next().at.plant_us : 0;
   }
   chain.grants.insert(std::ranges::partition_point(chain.grants, stays), upcoming.begin(), upcoming.end());
+  if (chain.is_waiting()) note_exposure(tables, Roster(tables, chain), chain);
 }
 
 Micros end_of_duty(const Chain& before, const Chain& after) {

@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
-#include "ledger/timed.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -101,10 +100,7 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
   chain.state = State::revoked;
   chain.trouble = item.revocation;
   chain.grants.clear();
-  const bool has_upcoming = best_upcoming(*before) != nullptr;
-  if (has_upcoming) chain.timed.reset();
-  publish(before, std::move(chain));
-  if (has_upcoming) wait_after_revocation(*before);
+  publish_revoked(before, std::move(chain));
 }
 
 // False if it has to wait for displaced chains.

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "ledger/ledger.h"
 #include "ledger/roster.h"
+#include "model/protection.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -35,14 +36,20 @@ const Holding* best_upcoming(const Chain& chain) {
 }
 
 std::optional<PartIndex> hindrance_of(const Tables& tables, const Chain& chain) {
-  if (!chain.timed || tables.closed_parts == 0) return std::nullopt;
+  if (!chain.timed || !chain.next().spec) return std::nullopt;
+  std::vector<const Grant*> grants;
   for (const Holding& holding : chain.grants) {
     if (!chain.is_upcoming(holding)) continue;
+    grants.push_back(holding.grant.get());
     // Nothing is out of service, so a suspect path can wait for its verdict.
     const Ranked ranked = rank(tables, chain, holding);
     if (ranked.own_grade > Grade::held && ranked.own_grade != Grade::suspect) return ranked.worst_part;
   }
-  return std::nullopt;
+  const Spec& spec = **chain.next().spec;
+  if (grants.size() < (spec.standby ? 2 : 1)) return chain.hindrance;
+  if (spec.protection == Protection::none) return std::nullopt;
+  const std::vector<PartIndex> missing = exposure_of(*tables.plant, spec, grants).missing;
+  return missing.empty() ? std::nullopt : std::optional(missing.front());
 }
 
 bool upcoming_works(const Tables& tables, const Chain& chain) {
@@ -162,11 +169,22 @@ Outcome Ledger::run(const Cancel& request) {
   return {};
 }
 
-// A revoked chain holds nothing. So one whose next spec has a place is revoked, and then waits with just those grants.
-void Ledger::wait_after_revocation(const Chain& before) {
-  const std::vector<GrantPtr> grants = upcoming_grants(before);
+// A revoked chain holds nothing. If its next spec has a sound place, it then gets that back, and waits for its time.
+void Ledger::publish_revoked(const ChainPtr& before, Chain revoked) {
+  const std::vector<GrantPtr> grants = upcoming_grants(*before);
+  for (const GrantPtr& grant : grants) {
+    any_part(plant(), *grant, [&](PartIndex part) {
+      if (!revoked.hindrance && !tables_.health[part].takes_grants()) revoked.hindrance = part;
+      return false;
+    });
+  }
+  const bool is_sound = std::ranges::all_of(grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); });
+  if (!grants.empty() && !revoked.hindrance)
+    revoked.hindrance = (*revoked.trouble)->part.value_or(node_part(revoked.spec->source));
+  const ChainPtr published = publish(before, std::move(revoked));
+  if (grants.empty() || !is_sound) return;
   CHECK(book_all(grants));
-  put_at(find(before.id()), before.next(), grants);
+  put_at(published, published->next(), grants);
 }
 
 // False if it has to wait for displaced chains, or stays where it is.
@@ -175,6 +193,7 @@ bool Ledger::place_upcoming(const ChainPtr& before, const Repair::Item& item) {
   if (!leaves_time(tables_, **next.spec, next.at.plant_us) && upcoming_works(tables_, *before)) return false;
   if (!book_instead(item.grants, upcoming_grants(*before))) return true;
   if (yields(item.grants)) return false;
+  if (before->over()) return put_at(before, next, item.grants) != nullptr;
   Chain chain = *before;
   erase_upcoming(chain);
   add_upcoming(chain, item.grants);
@@ -200,7 +219,15 @@ void Ledger::switch_over(const ChainPtr& before) {
     if (!before->is_waiting()) chain.spec_revision = tables_.revision + 1;
     chain.spec = *next.spec;
     chain.generation = next.generation;
-    chain.due_us = next.at.plant_us;
+    chain.due_us = best_upcoming(*before) != nullptr ? next.at.plant_us : 0;
+  }
+  if (next.spec && best_upcoming(*before) == nullptr) {
+    // It has a last try, now that the old specs make room.
+    chain.generation = chain.spec_revision;
+    chain.state = State::displaced;
+    chain.trouble = std::make_shared<const Refusal>(Refusal{.reason = Reason::path_failed,
+                                                            .message = "the path that was reserved for it is lost",
+                                                            .part = before->hindrance});
   }
   const auto author = std::exchange(stamp_.author, next.author);
   publish(before, std::move(chain));

@@ -18,7 +18,8 @@ inline constexpr Micros kLeastNotice = kSecond;
 
 // The first upcoming grant, or null.
 const Holding* best_upcoming(const Chain& chain);
-// The part that one of its upcoming grants has to leave, if any.
+// A part that its upcoming grants have to leave, or that they would not survive though the spec asks for it. If they
+// are gone, the part that they were lost to.
 std::optional<PartIndex> hindrance_of(const Tables& tables, const Chain& chain);
 // Whether the upcoming grants could carry it now.
 bool upcoming_works(const Tables& tables, const Chain& chain);

@@ -122,7 +122,7 @@ struct Chain {
   Stamp applied;  // of the last put or retire that changed it
 
   std::optional<std::shared_ptr<const Timed>> timed;
-  std::optional<PartIndex> hindrance;  // a part that its upcoming grants have to leave
+  std::optional<PartIndex> hindrance;  // a part that its timed change has yet to find a way around
   Micros due_us = 0;                   // if its spec came by a timed change: from when its cycles are due
 
   [[nodiscard]] const Timed& next() const { return **timed; }

@@ -67,7 +67,7 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
     if (auto former = way_back(tables, planner, chain); !former.empty()) return former;
   }
   const Spec& spec = spec_for(chain, need);
-  // A timed change that has lost its path takes one alone rather than none, and gets the rest once it runs.
+  // A timed change that has lost its path takes one alone rather than none, and goes on looking for the rest.
   if (need.kind == Need::upcoming && std::holds_alternative<Refusal>(plan) &&
       (spec.standby || spec.protection != Protection::none) && !ledger::upcoming_works(tables, chain)) {
     planner::PlanOptions options{.explain = explain};

@@ -32,7 +32,7 @@ struct Task {
   std::vector<GrantId> replaces;
   RefusalPtr why;  // it has no place, if that is known
 
-  [[nodiscard]] bool only_explains() const { return chain->over() && need.kind != ledger::Need::readmission; }
+  [[nodiscard]] bool only_explains() const { return chain->over() && need.kind < ledger::Need::upcoming; }
 };
 
 // A provisional grant that gives way if a chain of the round would otherwise be revoked.

@@ -20,7 +20,7 @@ Micros switch_over_gap(const Plant& plant, const Chain& chain, const std::vector
   std::optional<Micros> least;
   for (const Holding& holding : chain.grants) {
     const Grant& grant = *holding.grant;
-    if (holding.phase == Phase::draining || any_part(plant, grant, is_silent)) continue;
+    if (holding.phase == Phase::draining || chain.is_upcoming(holding) || any_part(plant, grant, is_silent)) continue;
     if (!grant.is_fallback()) return 0;
     const auto twin = std::ranges::find(chain.grants, holding.twin, &Holding::id);
     if (twin == chain.grants.end() || std::ranges::none_of(grant.covers, is_silent)) continue;
@@ -110,7 +110,7 @@ Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& pa
   for (const auto& [at_alarm, at_end, placed_us] : fates) {
     const ChainPtr chain = ledger.find(at_alarm->id());
     const Spec& spec = *chain->spec;
-    if (at_end->state == State::revoked) {
+    if (at_end->state == State::revoked || (at_end->is_waiting() && !chain->is_waiting())) {
       forecast.lost.push_back({chain, *at_end->trouble});
     } else if (at_alarm->state == State::displaced) {
       forecast.replaced.push_back(chain);
