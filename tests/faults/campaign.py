@@ -27,11 +27,12 @@ from silences import silent_stages
 from single_failures import single_stages
 
 
-def record_run(folder, seed, seconds, controllers=3, tls=False, stages=mixed_stages):
-    """Wall clocks jump all the time, except under TLS: a certificate is rightly refused before its first day."""
+def record_run(folder, seed, seconds, controllers=3, tls=False, stages=mixed_stages, timed_changes=False):
+    """Wall clocks jump all the time, except under TLS or with timed changes, which rightly depend on them."""
     plant = ring.plant() if stages is single_stages else arena.plant()
-    with LocalCluster(folder, plant, controllers, tls, restless_clocks=not tls) as cluster:
-        with Record(folder / "record.jsonl") as record, Recorder(cluster.access, record, seed, ballast=seed % 2):
+    with LocalCluster(folder, plant, controllers, tls, restless_clocks=not (tls or timed_changes)) as cluster:
+        with (Record(folder / "record.jsonl") as record,
+              Recorder(cluster.access, record, seed, ballast=seed % 2, timed_changes=timed_changes)):
             inject(stages(cluster, record, seed), record, seconds)
     return History(load(folder / "record.jsonl"))
 
@@ -39,7 +40,8 @@ def record_run(folder, seed, seconds, controllers=3, tls=False, stages=mixed_sta
 def _run_and_check(options, seed):
     folder = options.dir / f"seed-{seed}"
     shutil.rmtree(folder, ignore_errors=True)
-    history = record_run(folder, seed, options.seconds, options.controllers, options.tls, options.stages)
+    history = record_run(folder, seed, options.seconds, options.controllers, options.tls, options.stages,
+                         options.changeovers)
     found = check.violations(history, options.timed)
     print(f"seed {seed}: {len(history.entries['fault'])} faults, {check.describe(found)}", flush=True)
     if not found and not options.keep:
@@ -59,6 +61,7 @@ def main():
                         help="in place of the usual faults, those of silences.py; best with five controllers")
     parser.add_argument("--protection", dest="stages", action="store_const", const=single_stages,
                         help="in place of the usual plant and faults, those of ring.py and single_failures.py")
+    parser.add_argument("--changeovers", action="store_true", help="also set changes for a time, and ask for readmit")
     parser.add_argument("--timed", action="store_true", help="as in check.py")
     parser.add_argument("--keep", action="store_true", help="keep the folders of good runs too")
     options = parser.parse_args()

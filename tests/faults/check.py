@@ -11,8 +11,9 @@ import check_calls
 import check_ledger
 import check_protection
 import check_service
+import check_timed
 import fault_times
-from history import History, fallbacks, mark, parts_of
+from history import History, fallbacks, is_live, is_switch, mark, parts_of
 from record import load
 
 SHOWN_FOR_EACH_PROMISE = 5
@@ -20,6 +21,7 @@ SHOWN_FOR_EACH_PROMISE = 5
 
 def violations(history, timed):
     checks = check_ledger.CHECKS + check_calls.CHECKS + check_service.CHECKS + check_protection.CHECKS
+    checks += check_timed.CHECKS + (check_timed.TIMED_CHECKS if timed else [])
     checks += check_service.TIMED_CHECKS + check_protection.TIMED_CHECKS if timed else []
     return [found for check in checks for found in check(history)]
 
@@ -55,6 +57,10 @@ def coverage(history):
         counts["revisions with fallbacks"] += bool(fallbacks(status))
         counts["revisions with protection missing"] += status.get("protection_missing", False)
         counts["revisions with a frame rate"] += "rate_hz" in status["spec"]
+    for before, status in history.transitions():
+        counts["timed changes made"] += is_switch(before, status)
+        counts["chains back by themselves"] += bool(before) and is_live(status) > is_live(before) and (
+            before["spec"] == status["spec"])
     counts["edits"] = sum(1 for _ in check_ledger.edits(history))
     counts["chains moved on request"] = sum(len(operation.answer["reply"].get("moved", []))
                                             for operation in history.operations if operation.answer)

@@ -7,7 +7,7 @@ such point leaves the most room for those that follow, so if that fails, every c
 import heapq
 from collections import defaultdict
 
-from history import Violation, is_live, mark, same_status
+from history import Violation, is_live, mark, same_status, time_of
 
 EXPECTED_CODES = (None, 0, 200, 404, 409, 412, 429, 503)
 
@@ -25,10 +25,17 @@ def answers_are_well_formed(history):
 
 def _contains(whole, part):
     if isinstance(part, dict):
-        return all(_contains(whole.get(name), value) for name, value in part.items())
+        return isinstance(whole, dict) and all(_contains(whole.get(name), value) for name, value in part.items())
     if isinstance(part, list):
         return isinstance(whole, list) and len(whole) == len(part) and all(map(_contains, whole, part))
     return whole == part
+
+
+def _is_its_own(change, status):
+    if change.operation.at and (change.spec or status["state"] != "retired"):
+        following = status.get("next", {})
+        return time_of(status) == change.operation.at and _contains(following.get("spec"), change.spec)
+    return _contains(status["spec"], change.spec) if change.spec else status["state"] == "retired"
 
 
 def answers_stand(history):
@@ -38,11 +45,10 @@ def answers_stand(history):
         if change.accepted and change.refused or len({error["reason"] for error in change.refused}) > 1:
             yield Violation("the first decision stands", f"{change} got different decisions for one key")
         for status in change.accepted:
-            is_its_own = _contains(status["spec"], change.spec) if change.spec else status["state"] == "retired"
             if not history.is_told(status):
                 yield Violation("admitted is saved", f"{change} was answered with a revision {status['revision']} "
                                 "that the ledger does not have")
-            elif status["id"] != change.id or not is_its_own:
+            elif status["id"] != change.id or not _is_its_own(change, status):
                 yield Violation("admitted is saved", f"{change} was answered with a status that it did not ask for")
 
 
@@ -109,7 +115,7 @@ class Timeline:
         first, last = put_revisions[0], put_revisions[-1]
         ids = {change.id for change in operation.changes}
         for change in operation.changes:
-            if not change.spec and is_live(history.status_at(change.id, first)):
+            if not change.spec and not operation.at and is_live(history.status_at(change.id, first)):
                 self.violations.append(Violation("atomic", f"{change} had not freed its chain by revision {first}"))
         retires = [revision for change in operation.changes if (revision := self._retired_only_by(change, first))]
         if any(history.events.get(revision, {}).get("id") not in ids
@@ -122,7 +128,7 @@ class Timeline:
         """The chain's last retirement before a revision, unless another request could have made it."""
         history = self.history
         revision = max((one for one in history.retired_at.get(change.id, []) if one < before), default=None)
-        if change.spec or not revision:
+        if change.spec or change.operation.at or not revision:
             return None
         rivals = [other for other in self.retires[change.id] if other.operation.start < history.told_at[revision]
                   and (not other.accepted or other.accepted[0]["revision"] >= revision)]

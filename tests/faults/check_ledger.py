@@ -3,7 +3,7 @@ from bisect import bisect_right
 from math import ceil, floor
 
 from books import Books, limits_of
-from history import Violation, covered, fallbacks, is_live, new_paths, same_status, spec_of
+from history import Violation, covered, fallbacks, is_live, is_switch, new_paths, same_status, spec_of
 from topology import Paths, may_run
 
 STATES = ("admitted", "running", "displaced", "revoked", "retired")
@@ -181,7 +181,7 @@ def edits(history):
     """The status before and after each edit of a chain that was running, with nothing on its way or missing."""
     for before, status in history.transitions():
         if (before and before["state"] == "running" and is_live(status) and before["spec"] != status["spec"]
-                and _is_an_edit(before["spec"], status["spec"])
+                and _is_an_edit(before["spec"], status["spec"]) and not is_switch(before, status)
                 and all(grant.get("phase", "active") == "active" for grant in before["grants"] + fallbacks(before))
                 and not (before.get("protection_missing") or before.get("standby_missing"))):
             yield before, status

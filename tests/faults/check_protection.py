@@ -2,7 +2,8 @@
 from itertools import pairwise
 from math import inf
 
-from history import Violation, begun, fallbacks, is_live, lost_cycles, mark, new_grants, parts_of, period_us
+from history import (Violation, begun, fallbacks, in_force, is_live, lost_cycles, mark, new_grants, parts_of, period_us,
+                     spec_of)
 from topology import Paths
 
 # For so long after a fault has ended, the controllers may still be acting on it.
@@ -24,10 +25,11 @@ def statuses_say_what_is_exposed(history):
     paths = Paths(history.plant)
     for status in filter(_is_protected, history.events.values()):
         where, exposed = f"{status['id']} at revision {status['revision']}", set(parts_of(status.get("exposed", {})))
+        grants, its_fallbacks = in_force(status["grants"]), in_force(fallbacks(status))
         if status.get("protection_missing"):
-            vital = paths.vital(status["grants"] + fallbacks(status), fallbacks(status))
+            vital = paths.vital(grants + its_fallbacks, its_fallbacks)
         else:
-            vital = paths.vital(_ready(status["grants"]) or status["grants"], _ready(fallbacks(status)))
+            vital = paths.vital(_ready(grants) or grants, _ready(its_fallbacks))
         if vital - exposed:
             yield Violation("protected", f"{where} needs {sorted(vital - exposed)}, and does not list that as exposed")
         elif not status.get("protection_missing"):
@@ -40,13 +42,15 @@ def statuses_say_what_is_exposed(history):
 def chains_are_admitted_with_their_protection(history):
     """A put that keeps its grants, and so takes no room, may go on lacking what it lacked."""
     paths = Paths(history.plant)
-    for revision, *_ in history.put_at.values():
+    for put, (revision, *_) in history.put_at.items():
         status = history.events[revision]
+        spec = status["spec"] if mark(status["spec"]) == put else status["next"]["spec"]
         if is_live(status) and new_grants(history.status_at(status["id"], revision - 1), status):
-            grants, its_fallbacks = ([one for one in some if "spec" not in one and one.get("phase") != "draining"]
-                                     for some in (status["grants"], fallbacks(status)))
+            grants, its_fallbacks = (
+                [one for one in some if spec_of(status, one) == spec and one.get("phase") != "draining"]
+                for some in (status["grants"], fallbacks(status)))
             vital = paths.vital(grants, its_fallbacks) if grants else []
-            if lacking := [part for part in sorted(vital) if paths.must_survive(status["spec"], part)]:
+            if lacking := [part for part in sorted(vital) if paths.must_survive(spec, part)]:
                 yield Violation("protected", f"revision {revision} admits {status['id']}, exposed to {lacking}")
 
 
@@ -65,7 +69,7 @@ def _protected_against(history, fault):
     for chain_id in history.chains:
         status = history.status_at(chain_id, revision)
         if status and _is_protected(status) and part not in parts_of(status.get("exposed", {})):
-            if any(paths.touches(grant, [part]) for grant in status["grants"]):
+            if any(paths.touches(grant, [part]) for grant in in_force(status["grants"])):
                 yield status
 
 

@@ -4,8 +4,8 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 from math import inf
 
-from history import (Violation, begun, fallbacks, is_live, lost_cycles, mark, new_grants, new_paths, parts_of,
-                     period_us, spec_of)
+from history import (Violation, begun, fallbacks, in_force, is_live, lost_cycles, mark, new_grants, new_paths,
+                     parts_of, period_us, spec_of)
 from topology import Paths
 
 REPAIR_S = 2
@@ -146,7 +146,7 @@ def no_status_counts_on_a_failed_part(history):
     paths = Paths(history.plant)
     for fault in _lasting_faults(history):
         for status in _running_long_after(history, fault):
-            grants, its_fallbacks = ([one for one in some if not paths.touches(one, parts_of(fault))]
+            grants, its_fallbacks = ([one for one in in_force(some) if not paths.touches(one, parts_of(fault))]
                                      for some in (status["grants"], fallbacks(status)))
             if "exposed" in status and (working := grants or its_fallbacks):
                 if hidden := paths.vital(working, its_fallbacks) - set(parts_of(status["exposed"])):

@@ -3,6 +3,7 @@ import itertools
 import json
 import random
 import time
+from datetime import datetime, timedelta, timezone
 
 import arena
 from record import now
@@ -147,6 +148,30 @@ class Keeper(Client):
         seen = self.request("GET", self.path(name))
         if seen.code == 404 or seen.code == 200 and (seen.body["state"] == "revoked" or self.rng.random() < 0.03):
             self.request("PUT", self.path(name), self.spec(name, self.SHAPES[name]), keyed=True, attempts=3)
+
+
+class Foreman(Client):
+    """Sets changes a few seconds ahead for chains on the nodes that fail, and cancels some. Half ask to come back."""
+
+    pause = 0.3
+    at = None
+
+    def shape(self):
+        places = self.rng.choice([{"needs": ["spare"]}, {"on": [self.rng.choice(arena.SPARES)]}])
+        return {**arena.local_chain(**places), "readmit": self.rng.random() < 0.5}
+
+    def step(self):
+        names, draw = [f"shift-{n}" for n in self.rng.sample(range(12), self.rng.randint(1, 3))], self.rng.random()
+        if draw < 0.1 and self.at:
+            self.request("DELETE", f"/v1/changeovers/{self.at}", keyed=True, attempts=3)
+        elif draw < 0.3:
+            self.request("PUT", self.path(names[0]), self.spec(names[0], self.shape()), keyed=True, attempts=3)
+        else:
+            at = datetime.now(timezone.utc) + timedelta(seconds=self.rng.uniform(1, 6))
+            self.at = at.isoformat(timespec="milliseconds").replace("+00:00", "Z")
+            changes = [{"op": "put", "chain": self.spec(name, self.shape())} if self.rng.random() < 0.8
+                       else {"op": "retire", "id": self.run.prefix + name} for name in names]
+            self.request("POST", "/v1/changeovers", {"at": self.at, "changes": changes}, keyed=True, attempts=3)
 
 
 class Warden(Client):

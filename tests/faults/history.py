@@ -2,13 +2,14 @@
 from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
+from datetime import datetime
 from itertools import accumulate
 from typing import Optional
 from urllib.parse import parse_qs, unquote, urlsplit
 
 OVER = ("revoked", "retired")
 STATUS_FIELDS = ("id", "state", "revision", "spec", "grants", "reason", "message", "fallbacks", "exposed", "gap_us",
-                 "protection_missing", "standby_missing", "degraded", "unheard")
+                 "protection_missing", "standby_missing", "degraded", "unheard", "next")
 
 
 @dataclass(frozen=True)
@@ -32,6 +33,30 @@ def mark(spec):
 
 def spec_of(status, grant):
     return grant.get("spec", status["spec"])
+
+
+def time_of(status):
+    """The time that its next change is set for, in seconds since 1970, or None."""
+    return datetime.fromisoformat(status["next"]["at"]).timestamp() if status and "next" in status else None
+
+
+def is_waiting(status):
+    """It has no spec in force until its time."""
+    return status.get("next", {}).get("change") == "add"
+
+
+def is_switch(before, status):
+    """Whether the status is what the timed change of the one before asked for."""
+    if not before or "next" not in before or "next" in status:
+        return False
+    if "spec" not in before["next"]:
+        return status["state"] == "retired"
+    return is_live(status) and status["spec"] == before["next"]["spec"]
+
+
+def in_force(grants):
+    """Without those of a timed change, which carry nothing yet."""
+    return [grant for grant in grants if not grant.get("upcoming")]
 
 
 def period_us(plant, spec):
@@ -103,14 +128,17 @@ class Operation:
         self.query = parse_qs(url.query)
         self.dry_run = "dry_run" in self.query
         self.id = unquote(url.path.split("/")[3]) if url.path.startswith("/v1/chains/") else None
-        self.atomic = self.path == "/v1/changeovers" and self.body["atomic"]
+        self.is_changeover = (self.method, self.path) == ("POST", "/v1/changeovers")
+        at = self.body.get("at") if self.is_changeover else unquote(url.path.partition("/v1/changeovers/")[2])
+        self.at = datetime.fromisoformat(at).timestamp() if at else None  # that it is set for, or cancels
+        self.atomic = self.is_changeover and bool(self.at or self.body["atomic"])
         self.answers = [attempt for attempt in attempts if is_decision(attempt["code"])]
         self.answer = self.answers[0] if self.answers else None
         self.was_in_doubt = any(attempt["code"] is None or attempt["code"] >= 500 for attempt in attempts)
         self.changes = self._changes()
 
     def _changes(self):
-        if self.path == "/v1/changeovers":
+        if self.is_changeover:
             changes = [Change(self, item.get("id") or item["chain"]["id"], item.get("chain"))
                        for item in self.body["changes"]]
         elif self.id and self.method != "GET":
@@ -131,6 +159,19 @@ class Operation:
 
     def __str__(self):
         return f"op {self.number} ({self.method} {self.path})"
+
+
+def _specs_put(before, status):
+    """Those that only a put can have brought. One that was set for a time, or asked to come back, needs no second."""
+    was_set, is_set = ((one or {}).get("next", {}).get("spec") for one in (before, status))
+    if is_set and is_set != was_set:
+        yield is_set
+    if is_waiting(status) or is_switch(before, status):
+        return
+    may_come_back = before and before["state"] == "revoked" and before["spec"].get("readmit")
+    if not before or mark(before["spec"]) != mark(status["spec"]) or (
+            is_live(status) > is_live(before) and not may_come_back):
+        yield status["spec"]
 
 
 class History:
@@ -163,14 +204,21 @@ class History:
         self.operations = sorted(map(Operation, attempts.values()), key=lambda operation: operation.start)
         self.changes = [change for operation in self.operations for change in operation.changes]
 
-        self.put_at = defaultdict(list)  # a spec's mark -> the revisions at which it came into force
-        self.retired_at = defaultdict(list)  # id -> the revisions at which it became retired
+        self.put_at = defaultdict(list)  # a spec's mark -> the revisions at which it came into force, or was set to
+        self.retired_at = defaultdict(list)  # id -> the revisions at which it became retired, other than at a set time
         for before, status in self.transitions():
-            if status["state"] == "retired":
-                if before is None or before["state"] != "retired":
+            if status["state"] == "retired" and (before is None or before["state"] != "retired"):
+                if not (is_switch(before, status) or before and is_waiting(before) and self.may_cancel(before, status)):
                     self.retired_at[status["id"]].append(status["revision"])
-            if before is None or mark(before["spec"]) != mark(status["spec"]) or is_live(status) > is_live(before):
-                self.put_at[mark(status["spec"])].append(status["revision"])
+            for spec in _specs_put(before, status):
+                self.put_at[mark(spec)].append(status["revision"])
+
+    def may_cancel(self, before, status):
+        """Whether a request to cancel the timed change of one status can have led to the next."""
+        return any(operation.method == "DELETE" and operation.at == time_of(before)
+                   and operation.start < self.told_at[status["revision"]]
+                   and (operation.answer["code"] == 200 if operation.answer else operation.was_in_doubt)
+                   for operation in self.operations)
 
     def accepted(self, path):
         return [operation for operation in self.operations if operation.path == path and operation.method != "GET"

@@ -18,7 +18,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import arena
 import ring
-from clients import PATIENCE_S, Ballast, Client, Keeper, Maintainer, Meter, Mover, Prober, Pusher, Racer, Warden
+from clients import (PATIENCE_S, Ballast, Client, Foreman, Keeper, Maintainer, Meter, Mover, Prober, Pusher, Racer,
+                     Warden)
 from endpoint import Access, wait_for
 from record import Record, now
 
@@ -33,12 +34,13 @@ STEADY["guarded"] = {**arena.local_chain(on=[arena.SAFE[0], arena.SPARES[0]]), "
 class Recorder:
     """Records from the start of a `with` block to its end."""
 
-    def __init__(self, access, record, seed=0, racers=8, ballast=False):
+    def __init__(self, access, record, seed=0, racers=8, ballast=False, timed_changes=False):
         self.access = access
         self.record = record
         self.prefix = secrets.token_hex(2) + "-"
         self._admin = Client(self, seed)
         self._seed, self._racers, self._ballast = seed, racers, ballast
+        self._timed_changes = timed_changes
         self._clients_stop = threading.Event()
         self._watchers_stop = threading.Event()
         self._streams = itertools.count()
@@ -53,6 +55,7 @@ class Recorder:
         clients, steady, others = self._on_the_ring() if plant["name"] == "ring" else self._in_the_arena()
         clients += [Prober(self, self._seed, index) for index in range(len(self.access.urls))]
         clients += [Ballast(self, self._seed)] * self._ballast
+        clients += [Foreman(self, self._seed)] * self._timed_changes
         self._threads = ThreadPoolExecutor(len(clients) + len(self.access.urls))
         self.record.add("begin", plant=plant, controllers=len(self.access.urls), ledger=ledger.body,
                         steady=[self.prefix + name for name in steady])
@@ -163,6 +166,8 @@ class Recorder:
 
 
 def _at_rest(status):
+    if "next" in status:
+        return False
     if status["state"] == "running":
         copies = 1 + status["spec"].get("standby", False) + (status["spec"].get("protection") == "full")
         return (len({grant["id"] for grant in status["grants"]}) <= copies

@@ -1,7 +1,7 @@
 """Which parts a grant depends on, and which of them a chain could do without."""
 from collections import defaultdict
 
-from history import covered, fallbacks, is_live
+from history import covered, fallbacks, in_force, is_live, is_waiting
 
 
 def may_run(stage, node):
@@ -26,12 +26,15 @@ class Paths:
 
     def is_cut(self, status, parts):
         """Every grant needs one of these parts, and no fallback leads around them."""
-        return all(self.touches(grant, parts) for grant in status["grants"]) and all(
-            self.touches(fallback, parts) or covered(fallback).isdisjoint(parts) for fallback in fallbacks(status))
+        if is_waiting(status):
+            return False
+        return all(self.touches(grant, parts) for grant in in_force(status["grants"])) and all(
+            self.touches(one, parts) or covered(one).isdisjoint(parts) for one in in_force(fallbacks(status)))
 
     def is_stranded(self, status, parts):
-        """Neither over, nor running clear of these parts."""
-        return is_live(status) and (status["state"] != "running" or self.is_cut(status, parts))
+        """Neither over, nor waiting for its time, nor running clear of these parts."""
+        has_no_way = status["state"] != "running" or self.is_cut(status, parts)
+        return is_live(status) and not is_waiting(status) and has_no_way
 
     def vital(self, grants, its_fallbacks):
         """The parts that every grant needs and no fallback covers."""

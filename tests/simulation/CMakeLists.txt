@@ -53,6 +53,13 @@ add_test(NAME simulation.protection
          COMMAND simulation --protection --runs ${scenes} --reach "gaps held against gap_us"
                  "failures with no controller" "stalls that looked like failures"
                  "chains protected again when there was room")
+add_test(NAME simulation.changeovers
+         COMMAND simulation --changeovers --runs ${scenes} --reach "frames held against their set times"
+                 "switches with no controller" "timed changes that outlived a failure" "timed changes cancelled"
+                 "chains admitted again by themselves" "revoked chains that had no room to come back")
+add_test(NAME simulation.timed_storms
+         COMMAND simulation --timed-storms --runs ${scenes} --reach "timed changes made" "refusals: too_late"
+                 "refusals: already_timed" "chains admitted again by themselves")
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1)
 add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice)
 

@@ -231,6 +231,11 @@ void Breakdowns::note(const ledger::Change& change) {
   dues_.note(change);
   for (const Holding& holding : after.grants) holdings_.try_emplace(holding.id, holding);
   if (change.before && cuts_a_drain_short(change)) excuse(after.id());
+  // Its status has said so. The old spec stops all the same.
+  if (change.before && change.before->timed && change.before->next().at.plant_us <= after.changed_us &&
+      !is_ready_to_switch(*change.before)) {
+    excuse(after.id());
+  }
   if (world_.tracing()) {
     std::string grants;
     for (const Holding& holding : after.grants) {
@@ -239,6 +244,7 @@ void Breakdowns::note(const ledger::Change& change) {
       any_part(*plant_, *holding.grant, [&](PartIndex part) { return grants += " " + plant_->part_id(part), false; });
       grants += "]";
     }
+    if (after.timed) grants += fmt::format(" until {}", after.next().at.plant_us);
     world_.trace("  revision {} at {}: {} {}{}", after.revision, after.changed_us, after.id(), name_of(after.state),
                  grants);
   }
@@ -283,7 +289,7 @@ bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) 
   const ChainPtr chain = record_.status_at(before.id(), record_.revision());
   if (chain->generation != before.generation || chain->over()) return true;
   return chain->state == State::running && std::ranges::any_of(chain->grants, [&](const Holding& holding) {
-           return holding.phase == Phase::active && !crosses(holding, breakdown.parts);
+           return holding.phase == Phase::active && !chain->is_upcoming(holding) && !crosses(holding, breakdown.parts);
          });
 }
 

@@ -126,6 +126,13 @@ void Clients::check_step(const Write& write, std::size_t step, const Chain& stat
   record_.require_true(status, "a reply");
   const auto& decide = std::get<ledger::Decide>(write.command.action);
   const auto* put = std::get_if<ledger::Put>(&decide.steps[step]);
+  if (decide.at) {
+    const bool is_set =
+        status.timed && status.next().at.wall_us == decide.at->wall_us &&
+        (put != nullptr ? status.next().spec && **status.next().spec == *put->spec : !status.next().spec);
+    return world_.require(is_set || (put == nullptr && status.state == State::retired),
+                          "a change of {} was not set for its time", status.id());
+  }
   if (put == nullptr)
     return world_.require(status.state == State::retired, "a retire of {} did not end it", status.id());
   world_.require(record_.was_admitted(serial_of(*put->spec)), "{} was acknowledged, and is not in the history",

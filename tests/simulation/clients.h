@@ -20,6 +20,9 @@ class Clients {
   void admit_steady_chains(int count = 8, const std::function<void(Spec&)>& adapt = nullptr);
   void rage(Micros mean_gap);
   void change_plant();
+  void use_timed_changes() { timed_ = true; }
+  // A time of day of its own, at the start of a hyperperiod that is at least so far ahead.
+  Instant instant_in(Micros delay);
   // Asks any controller, and does not wait for the answer.
   void send(ledger::Command command) { attempt(begin(controller::Write{std::move(command)})); }
   // No new request is made. Those with a key go on until they have an answer.
@@ -47,6 +50,7 @@ class Clients {
   std::optional<Revision> some_condition(const std::string& id);
   ledger::Put put(const std::string& id);
   ledger::Command changeover();
+  ledger::Command timed_change();
   ledger::Command maintenance();
   ledger::Command rebalance();
   std::optional<ledger::Command> plant_change();
@@ -66,6 +70,8 @@ class Clients {
   std::deque<Call> calls_;
   std::vector<std::string> ids_;
   std::uint32_t serials_ = 0;
+  std::vector<Instant> instants_;
+  bool timed_ = false;
   bool stopped_ = false;
 };
 

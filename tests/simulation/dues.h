@@ -24,7 +24,9 @@ class Dues {
   struct Due {
     std::int64_t least = 0;
     std::int64_t most = 0;
+    std::int64_t backdated = 0;  // of those, due by a timed change before the sink was told of its duty
     std::set<NodeIndex> sinks;
+    bool switched_unready = false;
     bool over = false;
   };
 

@@ -25,7 +25,7 @@ struct Flag {
 };
 
 // By Kind.
-constexpr std::array<Flag, 8> kFlags{{
+constexpr std::array<Flag, 10> kFlags{{
     {"--storms", "Requests and faults of every kind at once; the default"},
     {"--drills", "One breakdown, with other faults timed around it"},
     {"--rolling", "One breakdown, while controllers fall silent one after another"},
@@ -34,6 +34,8 @@ constexpr std::array<Flag, 8> kFlags{{
     {"--regions", "Most of the plant falls silent, at once or region by region"},
     {"--clocks", "The clock of an agent or a follower steps, around restarts of controllers"},
     {"--protection", "One part fails in a plant that is full of protected chains"},
+    {"--changeovers", "Changes are set for a time, or revoked chains come back, around a failure"},
+    {"--timed-storms", "A storm whose clients also set and cancel timed changes, and ask for readmission"},
 }};
 
 struct Plan {

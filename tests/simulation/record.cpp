@@ -111,12 +111,49 @@ void Record::take_changes(const ledger::Command* cause) {
   boundaries_.insert(revision());
 }
 
+// True if a timed change accounts for the revision. Its spec counts as admitted from when it is set.
+bool Record::check_timed(const ledger::Change& change, const ledger::Command* cause) {
+  const Chain& after = *change.after;
+  const Timed* was = change.before && change.before->timed ? &change.before->next() : nullptr;
+  const Timed* is = after.timed ? &after.next() : nullptr;
+  world_.require(is == nullptr || after.changed_us < is->at.plant_us, "{} has missed its time", after.id());
+  if (was == is) return false;
+  if (was != nullptr && after.is_waiting() && change.before->state == State::revoked && was->spec == is->spec) {
+    world_.count("timed changes that outlived a revocation");
+    return true;
+  }
+  const auto* decide = cause != nullptr ? std::get_if<ledger::Decide>(&cause->action) : nullptr;
+  if (is != nullptr) {
+    world_.require(decide != nullptr && decide->at, "{} has a timed change unasked", after.id());
+    world_.require(!is->spec || admitted_.insert(serial_of(**is->spec)).second, "a request for {} took effect twice",
+                   after.id());
+    world_.require(after.is_waiting() || (after.spec == change.before->spec && after.state == change.before->state),
+                   "{} has changed before its time", after.id());
+    return true;
+  }
+  if (cause == nullptr) {
+    world_.require(after.changed_us >= was->at.plant_us &&
+                       (was->spec ? after.spec == *was->spec && !after.over() : after.state == State::retired),
+                   "{} has not switched as it was set to", after.id());
+    world_.count("timed changes made");
+    return true;
+  }
+  const bool is_cancelled = std::holds_alternative<ledger::Cancel>(cause->action);
+  world_.require(is_cancelled || decide != nullptr, "{} has lost its timed change unasked", after.id());
+  return is_cancelled && change.before->is_waiting();
+}
+
 void Record::check_transition(const ledger::Change& change, const ledger::Command* cause) {
   const Chain& after = *change.after;
   const ChainPtr& before = change.before;
   world_.require(before == status_at(after.id(), after.revision), "{} does not go on from its last status", after.id());
   const bool is_new = !before || before->spec_revision != after.spec_revision;
-  if (is_new) {
+  const bool comes_back = !is_new && before->state == State::revoked && after.state == State::admitted;
+  if (check_timed(change, cause)) {
+    world_.count("revisions of timed changes");
+  } else if (comes_back && after.spec->readmit) {
+    world_.count("chains admitted again by themselves");
+  } else if (is_new) {
     world_.require(admitted_.insert(serial_of(*after.spec)).second, "a request for {} took effect twice", after.id());
     const bool edited = after.generation != after.spec_revision;
     world_.require(!edited || !before->over(), "{} came back with no new grant", after.id());

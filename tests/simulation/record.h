@@ -47,6 +47,7 @@ class Record {
   void note(const ChainPtr& status);
   void take_changes(const ledger::Command* cause);
   void check_transition(const ledger::Change& change, const ledger::Command* cause);
+  [[nodiscard]] bool check_timed(const ledger::Change& change, const ledger::Command* cause);
   void load_programs(const Chain& chain, std::int64_t sign);
   void book(const Chain& chain, std::int64_t sign);
   void require_room(std::size_t cell, Revision revision) const;

@@ -30,6 +30,11 @@ ledger::Put Clients::put(const std::string& id) {
   ledger::Put put{known ? edited_spec(world_, *known->spec, serial)
                         : std::make_shared<const Spec>(random_spec(world_, cells(), id, serial)),
                   some_condition(id), world_.percent(5)};
+  if (timed_ && world_.percent(50)) {
+    Spec spec = *put.spec;
+    spec.readmit = true;
+    put.spec = std::make_shared<const Spec>(std::move(spec));
+  }
   if (put.interrupt) breakdowns_.excuse(id);
   return put;
 }
@@ -47,6 +52,22 @@ ledger::Command Clients::changeover() {
   }
   if (world_.percent(15)) decide.if_ledger = record_.revision();
   return {std::move(decide)};
+}
+
+Instant Clients::instant_in(Micros delay) {
+  const Micros hyperperiod_us = record_.tables().plant->timing().hyperperiod_us;
+  const Micros plant_us = ceil_div(world_.now() + delay, hyperperiod_us) * hyperperiod_us;
+  return instants_.emplace_back(Instant{plant_us, std::ssize(instants_) + 1});
+}
+
+ledger::Command Clients::timed_change() {
+  if (!instants_.empty() && world_.percent(15)) return {ledger::Cancel{world_.any_of(instants_).wall_us}};
+  ledger::Command command = changeover();
+  auto& decide = std::get<ledger::Decide>(command.action);
+  if (world_.percent(50)) decide.steps.resize(1);
+  decide.at = instants_.empty() || world_.percent(30) ? instant_in(world_.between(500 * kMillisecond, 3 * kSecond))
+                                                      : instants_.back();
+  return command;
 }
 
 ledger::Command Clients::maintenance() {
@@ -79,6 +100,8 @@ ledger::Command Clients::rebalance() {
 }
 
 controller::Request Clients::random_request() {
+  if (timed_ && world_.percent(30))
+    return controller::Write{.command = timed_change(), .make_room = world_.percent(20)};
   const std::uint32_t draw = world_.below(100);
   if (draw < 20) return controller::ReadChain{some_id()};
   if (draw < 23) return controller::ReadLedger{};

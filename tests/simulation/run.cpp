@@ -25,7 +25,8 @@ class Run {
   }
 
   // Some runs spare the plant or the controllers, since more can be promised then.
-  void storm() {
+  void storm(bool timed) {
+    if (timed) clients_.use_timed_changes();
     clients_.admit_steady_chains();
     clients_.rage(world_.spread(60 * kMillisecond, 240 * kMillisecond));
     if (world_.percent(90)) havoc_.rage(world_.spread(100 * kMillisecond, 1600 * kMillisecond));
@@ -41,6 +42,7 @@ class Run {
     if (kind == Kind::regions) return play_regions(scene);
     if (kind == Kind::clocks) return play_clock_step(scene);
     if (kind == Kind::protection) return play_protection(scene);
+    if (kind == Kind::changeovers) return play_changeovers(scene);
     clients_.admit_steady_chains(world_.percent(30) ? kChainsToFill : 8);
     if (world_.percent(30)) clients_.rage(world_.spread(60 * kMillisecond, 240 * kMillisecond));
     kind == Kind::rolling ? drill_.run_rolling() : drill_.run([this] { breakdowns_.strike_for_good(); });
@@ -119,7 +121,7 @@ class Run {
     for (const ChainPtr& chain : tables.sorted_chains()) {
       const bool changing =
           std::ranges::any_of(chain->grants, [](const Holding& holding) { return holding.phase != Phase::active; });
-      if (changing || (!chain->over() && chain->state != State::running))
+      if (changing || chain->timed || (!chain->over() && chain->state != State::running))
         return fmt::format("{} has not settled", chain->id());
     }
     return agents_.mismatch(tables);
@@ -150,7 +152,7 @@ class Run {
 Layout plant_for(World& world, Kind kind) {
   if (kind == Kind::contest) return Contest::plant(world);
   // A node with one link has one witness, whose word must get through.
-  const unsigned second_links = kind != Kind::storm && world.percent(50) ? 10 : 70;
+  const unsigned second_links = kind != Kind::storm && kind != Kind::timed_storm && world.percent(50) ? 10 : 70;
   const bool ring = world.percent(70);
   return small_plant(world, {kind == Kind::regions ? 6U : 3U, ring, second_links});
 }
@@ -158,10 +160,10 @@ Layout plant_for(World& world, Kind kind) {
 }  // namespace
 
 void run_cluster(World& world, std::uint32_t members, Kind kind) {
-  const bool drill = kind != Kind::storm;
+  const bool drill = kind != Kind::storm && kind != Kind::timed_storm;
   Run run(world, members, plant_for(world, kind));
   run.start();
-  drill ? run.drill(kind) : run.storm();
+  drill ? run.drill(kind) : run.storm(kind == Kind::timed_storm);
   run.heal();
   run.make_progress();
   run.check_whole_history();

@@ -1,0 +1,153 @@
+// Timed changes and readmission, with the leader's repairs at work.
+
+#include "ledger/timed.h"
+
+#include "fixture.h"
+
+namespace hollowmere::repair {
+namespace {
+
+constexpr Instant kSix{10 * kSecond, 6};
+
+class TimedTest : public RepairTest {
+ protected:
+  static Spec spec_of(const std::string& id, std::vector<NodeIndex> on, std::uint8_t priority = 5,
+                      bool readmit = false) {
+    Spec spec = chain_spec(id);
+    spec.stages[0].on = std::move(on);
+    spec.priority = priority;
+    spec.readmit = readmit;
+    return spec;
+  }
+
+  Outcome put(const Spec& spec, NodeIndex edge, std::optional<Instant> at = {}) {
+    planner::Planner planner = planning::planner_for(ledger.tables());
+    for (const NodeIndex other : {kEdgeA, kEdgeB, kEdgeC}) planner.set_open(node_part(other), other == edge);
+    const Put step{.spec = share(spec), .grants = std::get<planning::Grants>(planner.plan(spec))};
+    const Outcome outcome = leader.apply({Decide{.steps = {step}, .plant_version = 1, .at = at}});
+    if (!outcome.refusal) start(spec.id);
+    return outcome;
+  }
+
+  void fail(NodeIndex edge) { judge_and_mend(edge, Condition::failed, ledger.tables().time_us); }
+  void pass_six() { leader.pass(kSix.plant_us - ledger.tables().time_us); }
+  ChainPtr chain() { return ledger.find("c"); }
+};
+
+TEST_F(TimedTest, OldGrantsEndWhereTheNewOnesBegin) {
+  put(spec_of("c", {kEdgeA}), kEdgeA);
+  put(spec_of("c", {kEdgeB}), kEdgeB, kSix);
+  EXPECT_EQ(*chain()->spec, spec_of("c", {kEdgeA}));
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(chain()->grants.at(0).until_us, kSix.plant_us);
+  EXPECT_EQ(chain()->grants.at(1).from_us, kSix.plant_us);
+
+  // A controller that loads a snapshot long afterwards dates the switch alike.
+  Ledger late(decode_tables(encode_tables(ledger.tables())));
+  EXPECT_EQ(late.next_expiry(), kSix.plant_us);
+  late.advance(2 * kSix.plant_us);
+  pass_six();
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::active}, {kEdgeA, Phase::draining}}));
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(late.find("c")->duty, chain()->duty);
+}
+
+TEST_F(TimedTest, ALaterRequestForTheSameTimeGetsTheSameInstant) {
+  put(spec_of("c", {}), kEdgeA, kSix);
+  put(spec_of("d", {}), kEdgeB, Instant{kSix.plant_us + 10'000, kSix.wall_us});
+  EXPECT_EQ(ledger.find("d")->next().at.plant_us, kSix.plant_us);
+}
+
+TEST_F(TimedTest, TheLastSecondIsTooLate) {
+  put(spec_of("c", {}), kEdgeA, kSix);
+  leader.pass(kSix.plant_us - kLeastNotice + 1);
+  EXPECT_EQ(leader.apply({Cancel{kSix.wall_us}}).refusal.value()->reason, Reason::too_late);
+  EXPECT_EQ(put(spec_of("d", {}), kEdgeB, kSix).refusal.value()->reason, Reason::too_late);
+}
+
+TEST_F(TimedTest, TheOldSpecIsRepairedAndStillStopsOnTime) {
+  put(spec_of("c", {kEdgeA, kEdgeC}), kEdgeA);
+  put(spec_of("c", {kEdgeB}), kEdgeB, kSix);
+  fail(kEdgeA);
+  start("c");
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::active}, {kEdgeB, Phase::active}}));
+  EXPECT_EQ(chain()->grants.front().until_us, kSix.plant_us);
+}
+
+TEST_F(TimedTest, ADrainMovesWhatIsReserved) {
+  put(spec_of("c", {kEdgeA, kEdgeB}), kEdgeA, kSix);
+  leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
+  leader.mend();
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+  EXPECT_EQ(chain()->grants.front().from_us, kSix.plant_us);
+}
+
+TEST_F(TimedTest, AReservationOutlivesTheRevocationOfTheOldSpec) {
+  put(spec_of("c", {kEdgeA}), kEdgeA);
+  put(spec_of("c", {kEdgeB}), kEdgeB, kSix);
+  fail(kEdgeA);
+  EXPECT_TRUE(chain()->is_waiting() && chain()->trouble);
+  start("c");
+  pass_six();
+  EXPECT_EQ(state("c"), State::running);
+}
+
+TEST_F(TimedTest, AReservationOnTheDeadNodeIsMadeAgainWhenThatReturns) {
+  put(spec_of("c", {kEdgeA}), kEdgeA);
+  put(spec_of("c", {kEdgeA}, 9), kEdgeA, kSix);
+  fail(kEdgeA);
+  EXPECT_EQ(state("c"), State::revoked);
+  EXPECT_FALSE(is_ready_to_switch(*chain()));
+  judge_and_mend(kEdgeA, Condition::healthy);
+  start("c");
+  EXPECT_TRUE(chain()->is_waiting() && is_ready_to_switch(*chain()));
+}
+
+TEST_F(TimedTest, WithNoPlaceLeftItIsRevokedAtItsTime) {
+  put(spec_of("c", {kEdgeA}), kEdgeA);
+  put(spec_of("c", {kEdgeB}), kEdgeB, kSix);
+  fail(kEdgeB);
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(chain()->hindrance, link_part(link_to(kEdgeB)));
+  pass_six();
+  leader.mend();
+  EXPECT_EQ(state("c"), State::revoked);
+}
+
+class ReadmissionTest : public TimedTest {
+ protected:
+  // Both are revoked, and the other nodes are full.
+  void SetUp() override {
+    put(spec_of("low", {}, 1, true), kEdgeA);
+    put(spec_of("high", {}, 8, true), kEdgeB);
+    put(spec_of("c", {}, 0), kEdgeC);
+    fail(kEdgeA);
+    fail(kEdgeB);
+    ASSERT_EQ(state("high"), State::revoked);
+  }
+};
+
+TEST_F(ReadmissionTest, TheHighestPriorityGetsTheRoomAndNothingIsSearchedMeanwhile) {
+  const std::size_t jobs = leader.jobs;
+  leader.pass(kSecond);
+  leader.mend();
+  EXPECT_EQ(leader.jobs, jobs);
+  judge_and_mend(kEdgeA, Condition::healthy);
+  EXPECT_EQ(state("high"), State::admitted);
+  EXPECT_EQ(state("low"), State::revoked);
+  retire("c");
+  leader.mend();
+  EXPECT_EQ(grants("low"), (Grants{{kEdgeC, Phase::installing}}));
+}
+
+TEST_F(ReadmissionTest, ADisplacedChainComesFirstEvenIfTheOtherWasPlannedEarlier) {
+  judge(kEdgeA, Condition::healthy);
+  ASSERT_TRUE(leader.plan());
+  judge(kEdgeC, Condition::suspect);
+  leader.mend();
+  EXPECT_EQ(state("high"), State::revoked);
+  EXPECT_EQ(grants("c").front().first, kEdgeA);
+}
+
+}  // namespace
+}  // namespace hollowmere::repair
