@@ -3,19 +3,63 @@
     machines.py prepare PLANT DIR --controllers H,H,H --hosts H,H,... --agents 1000    once; then copy DIR everywhere
     machines.py controller DIR HOST --data FOLDER --logs FOLDER [--init]               on each controller's machine
     machines.py agents DIR HOST --logs FOLDER                                          on each of the other machines
+    machines.py pause DIR HOST --logs FOLDER --start TIME --faults FAULT...            everywhere, for machines_watch.py
+
+A FAULT is SECONDS:HOST,HOST,... and a host may be `leader`. The seconds count from TIME, as `date +%s` gives it.
 
 Clients take DIR/certs/client as their credentials. The binary is $HOLLOWMERE, or build/bin/hollowmere.
 """
 import argparse
+import http.client
 import json
 import os
 import shutil
+import signal
+import ssl
 import subprocess
+import time
+from collections import Counter
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
 BINARY = os.environ.get("HOLLOWMERE", "build/bin/hollowmere")
 FIRST_AGENT_PORT = 7500
+API_PORT = 7401
+PAUSE_S = 2.5  # past the verdict "failed" and the two seconds
+
+
+class Site:
+    """What `prepare` wrote."""
+
+    def __init__(self, folder: Path):
+        self.folder = folder
+        layout = json.loads((folder / "layout.json").read_text())
+        self.controllers: list[str] = layout["controllers"].split(",")
+        self.agents: list[dict[str, Any]] = layout["agents"]
+        self.client = folder / "certs/client"
+        self.token = (self.client / "token").read_text().strip()
+
+    def connect(self, controller: int, timeout: float = 30) -> http.client.HTTPConnection:
+        return http.client.HTTPSConnection(self.controllers[controller], API_PORT, timeout=timeout,
+                                           context=ssl.create_default_context(cafile=self.client / "ca.pem"))
+
+    def read(self, path: str, controller: int = 0) -> bytes:
+        connection = self.connect(controller)
+        connection.request("GET", path, headers={"Authorization": f"Bearer {self.token}"})
+        return connection.getresponse().read()
+
+    def get(self, path: str, controller: int = 0) -> Any:
+        return json.loads(self.read(path, controller))
+
+
+def fault(text: str) -> tuple[float, list[str]]:
+    seconds, hosts = text.split(":")
+    return float(seconds), hosts.split(",")
+
+
+def sleep_until(wall_time: float) -> None:
+    time.sleep(max(0.0, wall_time - time.time()))
 
 
 def share_out(plant: dict[str, Any], count: int) -> list[list[str]]:
@@ -38,13 +82,23 @@ def share_out(plant: dict[str, Any], count: int) -> list[list[str]]:
     return groups
 
 
+def place(plant: dict[str, Any], groups: list[list[str]], hosts: list[str]) -> list[str]:
+    """A host for each agent, in runs with about as much work each. A wake-up costs as much as two neighbours."""
+    agent_of = {node: index for index, nodes in enumerate(groups) for node in nodes}
+    pairs = {(agent_of[link[near]], agent_of[link[far]]) for link in plant["links"] for near, far in ("ab", "ba")
+             if link["a"] in agent_of and link["b"] in agent_of}
+    neighbours = Counter(near for near, far in pairs if near != far)
+    done = list(accumulate((2 + neighbours[index] for index in range(len(groups))), initial=0))
+    return [hosts[before * len(hosts) // done[-1]] for before in done[:-1]] if len(hosts) < len(groups) else hosts
+
+
 def prepare(options: argparse.Namespace) -> None:
     options.dir.mkdir(parents=True)
     shutil.copy(options.plant, options.dir / "plant.json")
-    groups = share_out(json.loads(options.plant.read_text(encoding="utf-8")), options.agents)
-    hosts = options.hosts.split(",")
-    agents = [{"name": f"g{index}", "host": hosts[index * len(hosts) // len(groups)], "nodes": nodes}
-              for index, nodes in enumerate(groups)]
+    plant = json.loads(options.plant.read_text(encoding="utf-8"))
+    groups = share_out(plant, options.agents)
+    hosts = place(plant, groups, options.hosts.split(","))
+    agents = [{"name": f"g{index}", "host": hosts[index], "nodes": nodes} for index, nodes in enumerate(groups)]
     (options.dir / "layout.json").write_text(json.dumps({"controllers": options.controllers, "agents": agents}))
     subprocess.run([BINARY, "certs", "--dir", options.dir / "certs", "--controllers", options.controllers, "--agent",
                     *(f"g{index}={','.join(nodes)}" for index, nodes in enumerate(groups))], check=True)
@@ -55,8 +109,9 @@ def launch(options: argparse.Namespace, name: str, *arguments: str) -> None:
     for secret in credentials.iterdir():
         secret.chmod(0o600)  # a copy may have lost this
     with open(options.logs / f"{name}.log", "ab") as log:
-        subprocess.Popen([BINARY, *arguments, "--credentials", credentials], stdin=subprocess.DEVNULL, stdout=log,
-                         stderr=log)
+        process = subprocess.Popen([BINARY, *arguments, "--credentials", credentials], stdin=subprocess.DEVNULL,
+                                   stdout=log, stderr=log)
+    (options.logs / f"{name}.pid").write_text(str(process.pid))
 
 
 def controller(options: argparse.Namespace) -> None:
@@ -76,10 +131,25 @@ def agents(options: argparse.Namespace) -> None:
                "--listen", f"{options.host}:{port}", "--traffic", options.traffic, "--nodes", *agent["nodes"])
 
 
+def pause(options: argparse.Namespace) -> None:
+    """Stops all that was launched here, at the same moment as on the fault's other hosts. No socket closes."""
+    site = Site(options.dir)
+    own = site.controllers.index(options.host) if options.host in site.controllers else None
+    pids = [int(file.read_text()) for file in options.logs.glob("*.pid")]
+    for seconds, hosts in options.faults:
+        sleep_until(options.start + seconds - 0.5)
+        if options.host in hosts or ("leader" in hosts and own is not None
+                                     and site.get("/v1/cluster", own)["leader"] == own):
+            for delay, action in ((0, signal.SIGSTOP), (PAUSE_S, signal.SIGCONT)):
+                sleep_until(options.start + seconds + delay)
+                for pid in pids:
+                    os.kill(pid, action)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(required=True)
-    sub = {run: commands.add_parser(run.__name__) for run in (prepare, controller, agents)}
+    sub = {run: commands.add_parser(run.__name__) for run in (prepare, controller, agents, pause)}
     sub[prepare].add_argument("plant", type=Path)
     for run, command in sub.items():
         command.set_defaults(run=run)
@@ -87,12 +157,14 @@ def main() -> None:
     sub[prepare].add_argument("--controllers", required=True)
     sub[prepare].add_argument("--hosts", required=True)
     sub[prepare].add_argument("--agents", type=int, required=True)
-    for run in (controller, agents):
+    for run in (controller, agents, pause):
         sub[run].add_argument("host")
         sub[run].add_argument("--logs", type=Path, required=True)
     sub[controller].add_argument("--data", required=True)
     sub[controller].add_argument("--init", action="store_true", help="create the cluster here first")
     sub[agents].add_argument("--traffic", default="1.0")
+    sub[pause].add_argument("--start", type=float, required=True)
+    sub[pause].add_argument("--faults", type=fault, nargs="*", required=True)
     options = parser.parse_args()
     options.run(options)
 

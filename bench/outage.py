@@ -29,8 +29,9 @@ import threading
 import time
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from http.client import HTTPConnection
 from pathlib import Path
-from typing import Any, Iterable, Iterator
+from typing import Any, Callable, Iterable, Iterator
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests/e2e"))
 from harness import BINARY, Cluster, Json  # noqa: E402
@@ -109,20 +110,20 @@ def injected(cluster: Cluster, fault: Fault, kill: bool, leader: int) -> Iterato
 class Watcher:
     """Notes when any controller first tells of each revision. Nothing is parsed until the end."""
 
-    def __init__(self, cluster: Cluster):
-        self.start = cluster.get("/v1/ledger")
+    def __init__(self, ledger: Json, token: str, connect: Callable[[int], HTTPConnection], controllers: int):
+        self.start = ledger
         self.lines: list[tuple[float, bytes]] = []
         self.stopped = False
-        for index in range(len(cluster.urls)):
-            threading.Thread(target=self.follow, args=(cluster, index), daemon=True).start()
+        for index in range(controllers):
+            threading.Thread(target=self.follow, args=(token, connect, index), daemon=True).start()
 
-    def follow(self, cluster: Cluster, index: int) -> None:
+    def follow(self, token: str, connect: Callable[[int], HTTPConnection], index: int) -> None:
         last = json.dumps({"revision": self.start["revision"]}).encode()
         while not self.stopped:
             with contextlib.suppress(Exception):
-                connection = cluster.connect(index)
+                connection = connect(index)
                 connection.request("GET", f"/v1/events?after={json.loads(last)['revision']}",
-                                   headers={"Authorization": f"Bearer {cluster.token}"})
+                                   headers={"Authorization": f"Bearer {token}"})
                 response = connection.getresponse()
                 while response.status == 200 and (line := response.readline()).endswith(b"\n"):
                     self.lines.append((time.monotonic(), last := line))
@@ -254,7 +255,7 @@ def false_alarms(cluster: Cluster) -> int:
 
 
 def measure(cluster: Cluster, faults: list[Fault], options: argparse.Namespace) -> None:
-    watcher = Watcher(cluster)
+    watcher = Watcher(cluster.get("/v1/ledger"), cluster.token, cluster.connect, len(cluster.urls))
     earlier_alarms = false_alarms(cluster)
     began, used = time.monotonic(), cpu_seconds(cluster.manifest["agents"])
     time.sleep(1)
