@@ -183,6 +183,7 @@ Output Core::flush(Micros now) {
   advance(now);
   if (consensus_) {
     run_timers();
+    commit_with_leader();
     hand_out();
     send_round();
     supply_snapshot();
@@ -219,6 +220,9 @@ void Core::send_round() {
   } else if (deferred_.size() > kMaxDeferred) {
     deferred_.resize(kMaxDeferred);
   }
+  const bool tell_stored =
+      leads() && options_.members == 3 && consensus_->stored() > std::max(consensus_->commit(), leader_stored_);
+  if (tell_stored) leader_stored_ = consensus_->stored();
   for (Member member = 0; member < options_.members; ++member) {
     if (member == options_.self) continue;
     Peer& peer = peers_[member];
@@ -226,6 +230,7 @@ void Core::send_round() {
     if (due) peer.heartbeat_at = clock_ + options_.heartbeat;
     bodies_.clear();
     if (leads() && alive(peer)) peer.progress->pump(log_, read_back_, consensus_->commit(), due, bodies_);
+    if (tell_stored && alive(peer)) bodies_.emplace_back(AppendAck{leader_stored_});
     if (due && std::ranges::all_of(bodies_, is_bulk)) bodies_.emplace_back(Heartbeat{});
     for (const Body& body : bodies_) send(member, alive(peer) ? peer.boot : 0, body);
   }

@@ -100,6 +100,7 @@ class Core {
   void on(const Header& header, const AppendAck& ack);
   void on(const Header& header, const Append& append);
   void on(const Header& header, const Chunk& chunk);
+  void commit_with_leader();
   void hand_out();
   void adopt(const Snapshot& snapshot);
   void install(const Snapshot& snapshot);
@@ -141,6 +142,7 @@ class Core {
   Reassembly reassembly_;
   Index confirmed_ = 0;  // what the leader was last told
   bool confirm_again_ = false;
+  Index leader_stored_ = 0;  // in this term, as the leader last told its followers
 
   std::vector<Deferred> deferred_;  // held until the term and vote are durable
   std::vector<Body> bodies_;

@@ -25,7 +25,7 @@ void Core::enter_term() {
   deferred_.clear();
   reassembly_ = {};
   barrier_ = 0;
-  confirmed_ = 0;
+  confirmed_ = leader_stored_ = 0;
   for (Peer& peer : peers_) peer.progress.reset();
   ++leaderless_terms_;
   wait_for_election();

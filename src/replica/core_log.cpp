@@ -38,6 +38,7 @@ void Core::attend(const Header& header) {
 }
 
 void Core::on(const Header& header, const AppendAck& ack) {
+  if (leader_ == header.from && !header.recovery.quarantined) leader_stored_ = std::max(leader_stored_, ack.index);
   if (!leads() || ack.index > log_.last()) return;
   Peer& peer = peers_[header.from];
   peer.progress->on(ack);
@@ -83,6 +84,17 @@ void Core::on(const Header& header, const Chunk& chunk) {
                       .previous_term = transfer.previous_term,
                       .entries = {{transfer.index, transfer.term, std::move(whole)}}});
   }
+}
+
+// Of three members, a follower and its leader are a majority. So the follower need not wait for the leader to count
+// them. It counts as the leader would: only an entry of this term, and only if its own confirmation would count.
+void Core::commit_with_leader() {
+  if (options_.members != 3 || !leader_ || leads() || quarantined_ || !vote_is_durable()) return;
+  const Index both = std::min(leader_stored_, consensus_->matched());
+  const Term term = consensus_->term();
+  if (both <= consensus_->commit() || log_.term_at(both) != term) return;
+  const Append news{.previous_index = both, .previous_term = term, .commit = both};
+  CHECK(consensus_->append(*leader_, news).result == Consensus::Fit::fits);
 }
 
 void Core::hand_out() {

@@ -67,7 +67,7 @@ struct Append {
   TAGS(round = 1, previous_index = 2, previous_term = 3, commit = 4, barrier = 5, heartbeat = 6, entries = 7);
 };
 
-// The sender's disk holds the leader's log up to here.
+// The sender's disk holds the leader's log up to here. The leader of three members says so too.
 struct AppendAck {
   Index index = 0;
   TAGS(index = 1);

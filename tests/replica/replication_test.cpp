@@ -22,12 +22,20 @@ struct Running {
 };
 
 TEST(Replication, EveryMemberAppliesAnEntryAfterOneSyncAndThreeHops) {
-  for (const std::uint32_t members : {3, 5}) {
-    Running run({.members = members});
-    const Micros start = run.world.now();
-    ASSERT_TRUE(run.tally.commit("entry") && run.tally.settle());
-    EXPECT_LE(run.world.now() - start, run.group[0].sync_time + 3 * run.group.weather().delay + 200);
-  }
+  Running run({.members = 5});
+  const Micros start = run.world.now();
+  ASSERT_TRUE(run.tally.commit("entry") && run.tally.settle());
+  EXPECT_LE(run.world.now() - start, run.group[0].sync_time + 3 * run.group.weather().delay + 200);
+}
+
+TEST(Replication, OfThreeAFollowerAppliesAnEntryAfterOneSyncAndOneHop) {
+  Running run({.members = 3});
+  run.group.weather().delay = 5 * kMillisecond;
+  const Micros start = run.world.now();
+  const replica::Index before = run.group[1].applied;
+  run.tally.submit(0, "entry");
+  ASSERT_TRUE(run.world.run_until(kSecond, [&] { return run.group[1].applied > before; }));
+  EXPECT_LE(run.world.now() - start, run.group[0].sync_time + run.group.weather().delay + 200);
 }
 
 TEST(Replication, AProposalForAnotherTermIsDropped) {
