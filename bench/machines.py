@@ -1,6 +1,7 @@
 """Spreads a plant's agents over many machines, for measuring a cluster at scale.
 
     machines.py prepare PLANT DIR --controllers H,H,H --hosts H,H,... --agents 1000    once; then copy DIR everywhere
+    machines.py split SCENARIO DIR --clients 4                                         for `hollowmere replay --start`
     machines.py controller DIR HOST --data FOLDER --logs FOLDER [--init]               on each controller's machine
     machines.py agents DIR HOST --logs FOLDER                                          on each of the other machines
     machines.py pause DIR HOST --logs FOLDER --start TIME --faults FAULT...            everywhere, for machines_watch.py
@@ -18,7 +19,8 @@ import signal
 import ssl
 import subprocess
 import time
-from collections import Counter
+import zlib
+from collections import Counter, defaultdict
 from itertools import accumulate
 from pathlib import Path
 from typing import Any
@@ -104,6 +106,17 @@ def prepare(options: argparse.Namespace) -> None:
                     *(f"g{index}={','.join(nodes)}" for index, nodes in enumerate(groups))], check=True)
 
 
+def split(options: argparse.Namespace) -> None:
+    """Writes DIR/load.jsonl, and DIR/client-N.jsonl with the later events of a share of the chains."""
+    lines = defaultdict(list)
+    for line in options.scenario.read_text(encoding="utf-8").splitlines(keepends=True):
+        event = json.loads(line)
+        client = zlib.crc32(event.get("chain", event)["id"].encode()) % options.clients
+        lines[f"client-{client}" if event["at_ms"] else "load"].append(line)
+    for name, own in lines.items():
+        (options.dir / f"{name}.jsonl").write_text("".join(own), encoding="utf-8")
+
+
 def launch(options: argparse.Namespace, name: str, *arguments: str) -> None:
     credentials = options.dir / "certs" / name
     for secret in credentials.iterdir():
@@ -149,8 +162,10 @@ def pause(options: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(required=True)
-    sub = {run: commands.add_parser(run.__name__) for run in (prepare, controller, agents, pause)}
+    sub = {run: commands.add_parser(run.__name__) for run in (prepare, split, controller, agents, pause)}
     sub[prepare].add_argument("plant", type=Path)
+    sub[split].add_argument("scenario", type=Path)
+    sub[split].add_argument("--clients", type=int, default=1)
     for run, command in sub.items():
         command.set_defaults(run=run)
         command.add_argument("dir", type=Path)

@@ -1,5 +1,7 @@
 #include "replay/replay.h"
 
+#include <absl/time/clock.h>
+
 #include "cli/remote.h"
 #include "cli/terminal.h"
 #include "commands/figures.h"
@@ -17,7 +19,9 @@ int replay(const Arguments& arguments) {
   // From here on the scenario itself may take every controller away for a while.
   target.settings.wait_for_controllers = true;
   net::raise_open_file_limit();
-  const lab::Recording recording = lab::replay(target.settings, target.local, plant, events, remark);
+  const Micros start_us = arguments.integer("--start", 0, std::int64_t{1} << 32) * kSecond;
+  const Micros not_before = monotonic_now() + start_us - absl::ToUnixMicros(absl::Now());
+  const lab::Recording recording = lab::replay(target.settings, target.local, plant, events, remark, {}, not_before);
   const boost::json::value report = lab::report(recording);
   arguments.json() ? print_json(report) : print_report(report);
   return std::ranges::any_of(recording.outcomes, &lab::Recording::Outcome::unknown) ? kOutcomeUnknown : kOk;
@@ -27,7 +31,9 @@ const Registration kReplay({
     "On this machine",
     "replay",
     "Play a scenario through the API at its own pace, and report waits, outages and delivery",
-    with_connection({{"SCENARIO", "One event a line, or - for standard input", Option::required}}),
+    with_connection({{"SCENARIO", "One event a line, or - for standard input", Option::required},
+                     {"--start", "Start its clock no earlier than this time, as `date +%s` gives it", Option::optional,
+                      "0"}}),
     replay,
 });
 

@@ -46,9 +46,10 @@ struct Recording {
 };
 
 // Faults need `local`. Throws InputError, before anything is sent, for a scenario that cannot be played.
+// Its clock starts no earlier than `not_before`.
 Recording replay(const client::Settings& settings, const std::optional<cluster::Manifest>& local, const PlantPtr& plant,
                  std::span<const Event> events, const cluster::Progress& progress,
-                 const EventRecorder::Observer& observer = {});
+                 const EventRecorder::Observer& observer = {}, Micros not_before = 0);
 
 // The figures of a recording. docs/commands.md describes the fields.
 boost::json::object report(const Recording& recording);
