@@ -79,7 +79,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   void on_program(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes) {
     programs_.set(role, node, name, processes, now_.local);
-    has_news_ = true;
+    session.note_news();
   }
 
   void on_carrier(const carrier::Report& report) {
@@ -112,8 +112,8 @@ class Agent::Parts final : private dataplane::Listener {
       dataplane.poll(now_, tick, output_.datagrams);
       if (tick || now_.local >= monitor.next_look()) monitor.judge(now_);
     }
-    has_news_ |= monitor.take_news();
-    if (std::exchange(has_news_, false) || session.heartbeat_due(host_time(now_.local))) {
+    if (monitor.take_news()) session.note_news();
+    if (session.heartbeat_due(host_time(now_.local))) {
       session.report(reports(), host_time(now_.local),
                      clock_.known() ? std::optional(plant_time(now_.plant)) : std::nullopt);
     }
@@ -212,7 +212,7 @@ class Agent::Parts final : private dataplane::Listener {
     dataplane.set_duties(table, now_);
     ++tables_;
     if (!std::exchange(has_table_, true)) counting_from_ = now_.plant;
-    has_news_ = true;
+    session.note_news();
     table_local_ = now_.local;
     stale_until_ = -kNever;
     output_.remarks.push_back(fmt::format("Following controller {} from revision {}, with {} grants.", speaker_,
@@ -257,7 +257,6 @@ class Agent::Parts final : private dataplane::Listener {
 
   bool has_slice_ = false;
   bool has_table_ = false;
-  bool has_news_ = false;  // for the next heartbeat, which then does not wait for its beat
   Micros table_local_ = 0;
   Micros counting_from_ = 0;
   std::vector<Delivery> told_;

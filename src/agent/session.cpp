@@ -120,17 +120,21 @@ void Session::report(protocol::LinkReports links, HostTime now, std::optional<Pl
     next_beat_ = now + timers::kHeartbeatEvery - (now - next_beat_) % timers::kHeartbeatEvery;
     for (Line& line : lines_) line.missed += line.said ? 1 : 0;
   }
+  const bool is_news = now >= next_news_;
   next_news_ = plant_now ? now + until_next_verdict(links, *plant_now) : host_time(kNever);
   protocol::ToController message = protocol::Heartbeat{
       micros(now), plant_now ? std::optional(micros(*plant_now)) : std::nullopt, std::move(links), own_};
-  // Each answer wakes this process, so it asks only where the answer could matter: its own controller, any that it
-  // would rather have, and now and then the rest, to know that the connection still works.
-  bool could_matter = true;
+  // It asks only where the answer could matter: its own controller, any that it is about to prefer, and now and then
+  // the rest, to know their offers and that the connection still works.
+  const bool settled = own_offer(kPrompt) == Offer::follower;
+  bool preferred = true;
   for (const std::uint32_t controller : preference_) {
     const Line& line = lines_[controller];
-    std::get<protocol::Heartbeat>(message).wants_ack = could_matter || !line.said || line.missed >= kGivenUp / 2;
-    if (line.open) tell(controller, message);
-    if (controller == own_ && own_offer(kPrompt) == Offer::follower) could_matter = false;
+    const bool asks =
+        !settled || !line.said || line.missed >= kGivenUp / 2 || (preferred && line.said == Offer::follower);
+    std::get<protocol::Heartbeat>(message).wants_ack = asks;
+    if (line.open && (asks || is_news)) tell(controller, message);
+    preferred &= controller != own_;
   }
 }
 

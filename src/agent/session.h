@@ -10,7 +10,8 @@
 
 namespace hollowmere::agent {
 
-// Keeps a connection to every controller, sends heartbeats to all, and subscribes to the one with the best offer.
+// Keeps a connection to every controller, and subscribes to the one with the best offer. That one relays its
+// heartbeats, so the others get only news from it, and all heartbeats while it looks for another.
 //
 // A controller's silence is counted in heartbeats sent, so a stall of this process is not held against it.
 class Session {
@@ -36,7 +37,9 @@ class Session {
   void send(const protocol::ToController& message);
   void send_to_all(const protocol::ToController& message);
   [[nodiscard]] bool heartbeat_due(HostTime now) const { return now >= std::min(next_beat_, next_news_); }
-  // Sends a heartbeat. Call it when one is due, and when a link's state has changed.
+  // Something has changed, so the next heartbeat is due at once and goes to all.
+  void note_news() { next_news_ = kLongAgo; }
+  // Sends a heartbeat. Call it when one is due.
   void report(protocol::LinkReports links, HostTime now, std::optional<PlantTime> plant_now);
   // Call it at least at each tick, and at `next_poll`.
   void poll(HostTime now, Output& output);

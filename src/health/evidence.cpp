@@ -76,17 +76,18 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
                      *heartbeat.plant_us,
                      heartbeat.controller,
                      {own.begin(), own.end()},
-                     {{attached.begin(), attached.end()}}},
+                     {{attached.begin(), attached.end()}},
+                     heartbeat.local_us},
                     false, now);
   }
   return changed;
 }
 
-bool Evidence::hear_relayed(const Plant& plant, Testimony testimony, PlantTime now) {
+bool Evidence::hear_answer(const Plant& plant, Testimony testimony, PlantTime now) {
   return take(plant, std::move(testimony), true, now);
 }
 
-bool Evidence::take(const Plant& plant, Testimony testimony, bool relayed, PlantTime now) {
+bool Evidence::take(const Plant& plant, Testimony testimony, bool asked_for, PlantTime now) {
   if (!plant.has_part(node_part(testimony.node)) || !is_instant(testimony.sent_us)) return false;
   std::erase_if(testimony.reports,
                 [&](const LinkReport& report) { return !is_own_word(plant, testimony.node, report); });
@@ -100,20 +101,20 @@ bool Evidence::take(const Plant& plant, Testimony testimony, bool relayed, Plant
 
   if (nodes_.size() <= testimony.node) nodes_.resize(plant.nodes().size());
   Entry& entry = nodes_[testimony.node];
-  const bool same_connection = !relayed && !entry.relayed && entry.testimony.boot == testimony.boot;
-  if (!same_connection && testimony.sent_us < entry.testimony.sent_us) return false;
-  const bool changed = !say_the_same(entry.testimony, testimony);
-  entry = {std::move(testimony), relayed};
+  const Testimony& last = entry.testimony;
+  // An agent's plant time can step back, and its own clock cannot.
+  const bool same_clock = last.boot == testimony.boot && last.local_us != testimony.local_us;
+  if (same_clock ? testimony.local_us < last.local_us : testimony.sent_us < last.sent_us) return false;
+  const bool changed = !say_the_same(last, testimony);
+  entry = {std::move(testimony), asked_for};
   return changed;
 }
 
 std::vector<Inquiry> Evidence::inquiries(const Plant& plant, PlantTime now) const {
-  // Early enough for the answer to come before the node is overdue.
-  constexpr Duration kAskAfter = timers::kOverdueAfter - timers::kHeartbeatEvery * 3 / 2;
   std::vector<Inquiry> inquiries;
   for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
-    const bool direct = node < nodes_.size() && !nodes_[node].relayed && now - of(node).sent() < kAskAfter;
-    if (!direct && plant.has_part(node_part(node))) inquiries.push_back({node, of(node).sent_us});
+    const bool heard = node < nodes_.size() && !nodes_[node].asked_for && now - of(node).sent() < timers::kOverdueAfter;
+    if (!heard && plant.has_part(node_part(node))) inquiries.push_back({node, of(node).sent_us});
   }
   return inquiries;
 }

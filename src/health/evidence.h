@@ -18,7 +18,8 @@ struct Testimony {
   std::optional<std::uint32_t> controller;  // that its agent subscribes to
   std::vector<protocol::LinkReport> reports;
   AttachedPrograms programs;
-  TAGS(node = 1, boot = 2, sent_us = 3, controller = 4, reports = 5, programs = 6);
+  Micros local_us = 0;  // orders those of one boot, which come by several ways
+  TAGS(node = 1, boot = 2, sent_us = 3, controller = 4, reports = 5, programs = 6, local_us = 7);
 
   [[nodiscard]] bool exists() const { return sent_us != -kNever; }
   [[nodiscard]] PlantTime sent() const { return plant_time(sent_us); }
@@ -41,9 +42,9 @@ class Evidence {
  public:
   // These two return whether a link's or a program's verdict may have changed. What does not fit the plant is left out.
   bool hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now);
-  bool hear_relayed(const Plant& plant, Testimony testimony, PlantTime now);
+  bool hear_answer(const Plant& plant, Testimony testimony, PlantTime now);
 
-  // Empty while every agent reaches this controller.
+  // Empty while every agent's heartbeats reach this controller.
   [[nodiscard]] std::vector<Inquiry> inquiries(const Plant& plant, PlantTime now) const;
   [[nodiscard]] std::vector<Testimony> answer(const std::vector<Inquiry>& inquiries) const;
 
@@ -58,10 +59,10 @@ class Evidence {
  private:
   struct Entry {
     Testimony testimony;
-    bool relayed = false;
+    bool asked_for = false;
   };
 
-  bool take(const Plant& plant, Testimony testimony, bool relayed, PlantTime now);
+  bool take(const Plant& plant, Testimony testimony, bool asked_for, PlantTime now);
 
   std::vector<Entry> nodes_;
   Testimony nothing_;

@@ -14,6 +14,9 @@ namespace {
 
 using protocol::Offer;
 
+// Heartbeats that come closer together than this are relayed in one message. News does not go that way.
+constexpr Duration kRelayEvery = timers::kHeartbeatEvery / 5;
+
 std::size_t count_agents(const ledger::Tables& tables) {
   absl::flat_hash_set<std::string_view> addresses;
   tables.addresses.for_each([&](const std::string& address) {
@@ -29,11 +32,26 @@ protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, con
   clock_.take_vote(boot, has_clock ? std::optional(plant_time(*heartbeat.plant_us)) : std::nullopt, at.now);
   if (!clock_.is_sure() || at.tables == nullptr) return {};
   const PlantTime now = *clock_.read(at.now);
-  if (evidence_.hear(*at.tables->plant, boot, heartbeat, now)) note_news(at, heartbeat.links.reports);
+  hear(at, boot, heartbeat);
+  if (heartbeat.controller == self_) relay_.items.push_back({boot, heartbeat});
   // Out of touch with the leader, it would not notice a step of its own clock.
   const Offer service = offer(at);
   return service == Offer::none ? protocol::Ack{}
                                 : protocol::Ack{service, protocol::Clock{heartbeat.local_us, micros(now)}};
+}
+
+void Monitor::hear(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
+  if (clock_.is_sure() && evidence_.hear(*at.tables->plant, boot, heartbeat, *clock_.read(at.now)))
+    note_news(at, heartbeat.links.reports);
+}
+
+void Monitor::relay(HostTime now) {
+  if (relay_.items.empty() || now < next_relay_) return;
+  next_relay_ = now + kRelayEvery;
+  for (replica::Member member = 0; member < peers_.size(); ++member) {
+    if (member != self_) out_.to_peers.emplace_back(member, relay_);
+  }
+  relay_.items.clear();
 }
 
 void Monitor::note_news(const Situation& at, const std::vector<protocol::LinkReport>& reports) {
@@ -59,6 +77,10 @@ Offer Monitor::offer(const Situation& at) {
 
 void Monitor::on_peer(const Situation& at, replica::Member from, PeerMessage message) {
   if (Pong* answer = std::get_if<Pong>(&message)) return take(at, from, std::move(*answer));
+  if (const Relay* relayed = std::get_if<Relay>(&message)) {
+    for (const auto& [boot, heartbeat] : relayed->items) hear(at, boot, heartbeat);
+    return;
+  }
   const Ping& ping = std::get<Ping>(message);
   peers_[from] = {ping.sender, at.now, ping.local_us};
   pong(at, from, evidence_.answer(ping.inquiries));
@@ -85,7 +107,7 @@ void Monitor::take(const Situation& at, replica::Member from, Pong pong) {
   if (!clock_.is_sure()) return;
   for (Testimony& testimony : pong.testimonies) {
     const NodeIndex node = testimony.node;
-    if (evidence_.hear_relayed(*at.tables->plant, std::move(testimony), *clock_.read(at.now)))
+    if (evidence_.hear_answer(*at.tables->plant, std::move(testimony), *clock_.read(at.now)))
       note_news(at, evidence_.of(node).reports);
   }
 }
@@ -100,6 +122,7 @@ void Monitor::work(const Situation& at) {
   for (VerdictRecord& record : std::exchange(committed_, {}))
     out_.verdicts.emplace_back(std::move(record)).commit = at.now - ruled_at_;
   keep_time(at);
+  relay(at.now);
   const std::optional<PlantTime> now = clock_.read(at.now);
   if (now) {
     const Duration gap = *now - std::exchange(last_work_, now).value_or(plant_time(-kNever));

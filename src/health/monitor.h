@@ -66,6 +66,8 @@ class Monitor {
   [[nodiscard]] protocol::Offer offer(const Situation& at);
   void pong(const Situation& at, replica::Member to, std::vector<Testimony> testimonies);
   void take(const Situation& at, replica::Member from, Pong pong);
+  void hear(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat);
+  void relay(HostTime now);
   void note_news(const Situation& at, const std::vector<protocol::LinkReport>& reports);
   void keep_time(const Situation& at);
   void rule(const Situation& at, PlantTime now);
@@ -76,6 +78,8 @@ class Monitor {
   Evidence evidence_;
   std::vector<Peer> peers_;
   std::deque<Mark> marks_;  // oldest first
+  Relay relay_;
+  HostTime next_relay_ = kLongAgo;
   Output out_;
   std::vector<VerdictRecord> committed_;  // since the last `work`
   HostTime ruled_at_;

@@ -27,6 +27,17 @@ struct Pong {
   TAGS(clock = 1, source = 2, leader_applied = 3, testimonies = 4);
 };
 
-using PeerMessage = std::variant<Ping, Pong>;
+// The heartbeats of the sender's subscribers. One message for many costs far less than a packet from each agent.
+struct Relay {
+  struct Item {
+    std::uint64_t boot = 0;
+    protocol::Heartbeat heartbeat;
+    TAGS(boot = 1, heartbeat = 2);
+  };
+  std::vector<Item> items;
+  TAGS(items = 1);
+};
+
+using PeerMessage = std::variant<Ping, Pong, Relay>;
 
 }  // namespace hollowmere::health

@@ -1,7 +1,7 @@
 #pragma once
 
-// What agents and controllers say to each other. An agent keeps one ordered connection to each controller, sends its
-// heartbeats on all of them, and subscribes to its table on one. A frame holds any number of messages, encoded one
+// What agents and controllers say to each other. An agent keeps one ordered connection to each controller, tells its
+// news on all of them, and subscribes to its table on one. A frame holds any number of messages, encoded one
 // after another. All instants are plant time unless their name says otherwise.
 
 #include <cstdint>

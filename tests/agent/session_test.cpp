@@ -85,15 +85,26 @@ class Sessions : public testing::Test {
   bool welcomes = true;
 };
 
-TEST_F(Sessions, EveryControllerGetsEveryHeartbeatButOnlyItsOwnAnswersEach) {
+TEST_F(Sessions, ItsOwnControllerGetsEveryHeartbeatAndTheOthersOneASecond) {
   for (Controller& controller : controllers) controller = {.connected = true};
   run(10s);
   EXPECT_TRUE(session.current());
   for (std::uint32_t index = 0; index < controllers.size(); ++index) {
-    EXPECT_EQ(controllers[index].heartbeats.size(), 100);
+    EXPECT_EQ(controllers[index].heartbeats.size(), index == own() ? 100 : 10);
     EXPECT_EQ(controllers[index].acks, index == own() ? 100 : 10);
     EXPECT_EQ(controllers[index].hellos, 0);
   }
+}
+
+TEST_F(Sessions, AllGetNewsAtOnceAndEveryHeartbeatWhileItsOwnIsSilent) {
+  session.note_news();
+  run(1ms);
+  for (const Controller& controller : controllers) EXPECT_EQ(controller.heartbeats.back(), now - 1ms);
+  all_offer(std::nullopt);
+  run(200ms);
+  for (Controller& controller : controllers) controller.heartbeats.clear();
+  run(500ms);
+  for (const Controller& controller : controllers) EXPECT_GE(controller.heartbeats.size(), 5);
 }
 
 TEST_F(Sessions, ASilenceIsToldAtOnceWhenItIsOldEnoughForAVerdict) {

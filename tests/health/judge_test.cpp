@@ -291,7 +291,7 @@ TEST_F(Verdicts, AControllerThatHearsNoAgentGetsTheirWordFromAnotherAndOtherwise
   dead[edge(0)] = now;
   pass(900ms);
   Evidence other;
-  for (Testimony& testimony : evidence.answer(other.inquiries(plant, now))) other.hear_relayed(plant, testimony, now);
+  for (Testimony& testimony : evidence.answer(other.inquiries(plant, now))) other.hear_answer(plant, testimony, now);
   EXPECT_TRUE(evidence.answer(other.inquiries(plant, now)).empty());
   EXPECT_EQ(other.inquiries(plant, now).size(), plant.nodes().size());
 

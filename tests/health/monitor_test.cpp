@@ -37,6 +37,8 @@ class Offers : public ::testing::Test, ledger::CommandLog {
   protocol::Ack ask(replica::Member member) { return monitors.at(member).on_heartbeat(at(member), 1, {}); }
 
   ledger::Tables tables = ledger::genesis(testing::small_plant(), 1);
+  NodeIndex edge =
+      std::ranges::find(tables.plant->nodes(), NodeKind::edge, &Node::kind) - tables.plant->nodes().begin();
   std::array<PlantClock, 2> clocks;
   std::array<Monitor, 2> monitors{Monitor(0, 3, *this, clocks[0]), Monitor(1, 3, *this, clocks[1])};
   std::array<replica::Index, 2> applied{};
@@ -72,6 +74,21 @@ TEST_F(Offers, AFollowerWhoseClockHasSteppedTellsNoTimeUntilTheLeaderHasCorrecte
   EXPECT_FALSE(ask(1).clock);
   pass(10ms);
   EXPECT_EQ(ask(1).clock.value().plant_us, ask(0).clock.value().plant_us);
+}
+
+TEST_F(Offers, AFollowerRelaysItsSubscribersHeartbeatsAndALateOneUndoesNoNews) {
+  const auto beat = [&](Micros local_us, std::uint32_t controller) {
+    return protocol::Heartbeat{local_us, ask(0).clock.value().plant_us, {.nodes = {edge}}, controller};
+  };
+  monitors[1].on_heartbeat(at(1), 7, beat(1, 1));
+  EXPECT_TRUE(monitors[0].agents(at(0)).empty());
+  pass(20ms);
+  ASSERT_EQ(monitors[0].agents(at(0)).size(), 1);
+
+  monitors[0].on_heartbeat(at(0), 7, beat(3, 2));
+  monitors[1].on_heartbeat(at(1), 7, beat(2, 1));
+  pass(30ms);
+  EXPECT_EQ(monitors[0].agents(at(0)).front().controller, 2);
 }
 
 }  // namespace
