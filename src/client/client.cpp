@@ -128,22 +128,23 @@ void Client::warm_up() {
 }
 
 bool Client::needs_extra_handshake(const Peer& peer) {
-  return peer.endpoint.tls && peer.idle.empty() && peer.calls.size() >= kPromptHandshakes;
+  return peer.endpoint.tls && peer.idle.empty() && peer.busy() >= kPromptHandshakes;
 }
 
 Client::Peer* Client::choose(Micros now) {
   Peer* best = nullptr;
-  const auto doubted_until = [now](const Peer& peer) {
+  // A slow controller keeps its calls longer, and so gets fewer.
+  const auto rank = [now](const Peer& peer) {
     const bool overdue = peer.probed_at && now - *peer.probed_at > kTick;
-    return std::max({now, peer.shunned_until, overdue ? now + 1 : now});
+    return std::pair(std::max({now, peer.shunned_until, overdue ? now + 1 : now}), peer.busy());
   };
   // Waiting for a busy controller is better than trying one that has just failed.
   const bool any_in_favour = std::ranges::any_of(peers_, [now](const Peer& peer) { return peer.shunned_until <= now; });
   for (std::size_t i = 1; i <= peers_.size(); ++i) {
     Peer& peer = peers_[(next_peer_ + i) % peers_.size()];
     if (any_in_favour && peer.shunned_until > now) continue;
-    if (peer.calls.size() >= kMaxConnections || (needs_extra_handshake(peer) && now < next_handshake_)) continue;
-    if (best == nullptr || doubted_until(peer) < doubted_until(*best)) best = &peer;
+    if (peer.busy() >= kMaxConnections || (needs_extra_handshake(peer) && now < next_handshake_)) continue;
+    if (best == nullptr || rank(peer) < rank(*best)) best = &peer;
   }
   if (best != nullptr) next_peer_ = best - peers_.data();
   return best;
@@ -158,12 +159,17 @@ void Client::dispatch() {
   }
 }
 
+ConnectionPtr Client::take_connection(Peer& peer) {
+  if (peer.idle.empty()) return loop_->connection(peer.endpoint);
+  ConnectionPtr connection = std::move(peer.idle.back());
+  peer.idle.pop_back();
+  return connection;
+}
+
 void Client::attempt(Peer& peer, const CallPtr& call) {
   if (peer.calls.empty()) peer.quiet_since = monotonic_now();
   if (needs_extra_handshake(peer)) next_handshake_ = monotonic_now() + kTick;
-  if (peer.idle.empty()) peer.idle.push_back(loop_->connection(peer.endpoint));
-  call->connection = std::move(peer.idle.back());
-  peer.idle.pop_back();
+  call->connection = take_connection(peer);
   call->place = peer.calls.insert(peer.calls.end(), call);
   // The peer's list owns the call, and a connection calls no handler once it is abandoned.
   Call* const raw = call.get();
@@ -198,12 +204,7 @@ void Client::take_lines(Peer& peer, const Call& call, std::string& body) {
 void Client::answered(Peer& peer, const CallPtr& call, Response response) {
   const Micros now = monotonic_now();
   peer.calls.erase(call->place);
-  if (response.status == 0) {
-    peer.idle.clear();  // they are most likely dead too
-    call->connection.reset();
-  } else {
-    peer.idle.push_back(std::move(call->connection));
-  }
+  if (call->connection) peer.take_back(std::exchange(call->connection, nullptr), response);
   if (response.status == 0 || response.status == 503) {
     peer.shunned_until = now + kShunFor;
   } else {
@@ -215,9 +216,25 @@ void Client::answered(Peer& peer, const CallPtr& call, Response response) {
   dispatch();
 }
 
+void Client::Peer::take_back(ConnectionPtr connection, const Response& response) {
+  // After one has failed, the others are most likely dead too.
+  response.status == 0 ? idle.clear() : idle.push_back(std::move(connection));
+}
+
+// The controller may only be slow. Handshakes to replace hundreds of connections would then keep it so, and each is
+// given a while to bring its answer, which nobody reads.
 void Client::abandon(Peer& peer, const CallPtr& call, const std::string& why) {
-  const bool sent = call->connection->connected();
-  call->connection->abandon();
+  const ConnectionPtr connection = std::exchange(call->connection, nullptr);
+  const bool sent = connection->connected();
+  if (call->on_line || !sent) {
+    connection->abandon();
+  } else {
+    const auto place = peer.unwanted.emplace(peer.unwanted.end(), connection, monotonic_now());
+    connection->redirect([&peer, place](const Response& response) {
+      peer.take_back(place->first, response);
+      peer.unwanted.erase(place);
+    });
+  }
   answered(peer, call, {0, fmt::format("{}: {}", peer.endpoint.url(), why), sent});
 }
 
@@ -251,6 +268,8 @@ void Client::tick() {
   for (Peer& peer : peers_) {
     if (peers_.size() > 1 && (any_quiet || peer.probed_at)) probe(peer, now);
     leave_if_silent(peer, now);
+    for (; !peer.unwanted.empty() && now - peer.unwanted.front().second > kProbeTimeout; peer.unwanted.pop_front())
+      peer.unwanted.front().first->abandon();
   }
   dispatch();
   ticking_ = open_calls_ > 0;
@@ -259,10 +278,8 @@ void Client::tick() {
 
 void Client::probe(Peer& peer, Micros now) {
   if (now < peer.probe_due) return;
-  if (peer.probe) peer.probe->abandon();
-  const bool warm = !peer.idle.empty();
-  peer.probe = warm ? std::move(peer.idle.back()) : loop_->connection(peer.endpoint);
-  if (warm) peer.idle.pop_back();
+  if (std::exchange(peer.probing, true)) std::exchange(peer.probe, nullptr)->abandon();
+  if (!peer.probe) peer.probe = take_connection(peer);
   peer.probe_due = now + kProbeTimeout;
   if (!peer.probed_at) peer.probed_at = now;
   auto request = fmt::format("GET /healthz?ready=true HTTP/1.1\r\nHost: {}\r\n\r\n", peer.endpoint.address.text());
@@ -270,8 +287,8 @@ void Client::probe(Peer& peer, Micros now) {
       std::make_shared<const std::string>(std::move(request)), nullptr,
       [&peer](const Response& reply) {
         peer.probe_due = monotonic_now() + kProbeAfter;
-        if (reply.status != 0) peer.idle.push_back(peer.probe);
-        peer.probe.reset();
+        peer.probing = false;
+        if (reply.status == 0) peer.probe.reset();
         if (reply.status != 200) return;
         peer.quiet_since = peer.ready_at = monotonic_now();
         peer.probed_at.reset();

@@ -39,9 +39,9 @@ struct Request {
   [[nodiscard]] bool changes() const;
 };
 
-// Requests take turns at the controllers. One that meets a closed socket, a 429 or a 503 is sent again, with the same
-// Idempotency-Key. Slow work is told from a silent controller by asking /healthz on the side, not by a short timeout.
-// Not thread-safe: give each thread its own.
+// A request goes to the controller that has the fewest. One that meets a closed socket, a 429 or a 503 is sent again,
+// with the same Idempotency-Key. Slow work is told from a silent controller by asking /healthz on the side, not by a
+// short timeout. Not thread-safe: give each thread its own.
 class Client {
  public:
   using Done = std::function<void(Response)>;
@@ -76,9 +76,14 @@ class Client {
     Micros quiet_since = 0;    // its last sign of work, or when it was given a call while it had none
     Micros ready_at = 0;       // its last sign of work
     Micros shunned_until = 0;  // after a failure it gets calls only if no other can take them
-    ConnectionPtr probe;
+    std::list<std::pair<ConnectionPtr, Micros>> unwanted;  // whose calls have gone elsewhere, and when
+    ConnectionPtr probe;  // kept apart, or in a backlog each probe would wait for a handshake
+    bool probing = false;
     std::optional<Micros> probed_at;  // the first probe since it was last ready
     Micros probe_due = 0;
+
+    [[nodiscard]] std::size_t busy() const { return calls.size() + unwanted.size(); }
+    void take_back(ConnectionPtr connection, const Response& response);
   };
 
   [[nodiscard]] std::string head(const Request& request);
@@ -86,6 +91,7 @@ class Client {
   [[nodiscard]] Peer* choose(Micros now);
   void begin(const CallPtr& call, bool first);
   void dispatch();
+  [[nodiscard]] ConnectionPtr take_connection(Peer& peer);
   void attempt(Peer& peer, const CallPtr& call);
   void take_progress(Call& call, std::string_view progress) const;
   static void take_lines(Peer& peer, const Call& call, std::string& body);

@@ -46,6 +46,11 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
     socket_.is_open() ? write() : dial();
   }
 
+  void redirect(std::function<void(Response)> done) override {
+    done_ = std::move(done);
+    on_progress_ = nullptr;
+  }
+
   void abandon() override {
     abandoned_ = true;
     if (const auto dial = dial_.lock()) dial->cancel();

@@ -40,6 +40,8 @@ class Connection {
   // If `on_part` is set, it sees the body of a 200 as it grows, and erases what it has used.
   virtual void exchange(std::shared_ptr<const std::string> request, OnPart on_part, std::function<void(Response)> done,
                         OnProgress on_progress) = 0;
+  // The exchange under way ends in `done` instead, and reports no more progress.
+  virtual void redirect(std::function<void(Response)> done) = 0;
   // Ends it for good. No handler is called afterwards.
   virtual void abandon() = 0;
   // False until TCP has connected. Nothing of the exchange has been sent then.
