@@ -19,6 +19,7 @@ using protocol::Offer;
 // In heartbeats sent since a controller's last answer. With one, that answer is only on its way.
 constexpr int kPrompt = 1;
 constexpr int kTolerated = timers::kMissedHeartbeats - 1;
+constexpr int kDirect = timers::kDirectEvery / timers::kHeartbeatEvery;
 constexpr int kGivenUp = timers::kConnectionTimeout / timers::kHeartbeatEvery;
 
 std::uint64_t lot_of(const Settings& settings, std::uint64_t draw) {
@@ -130,8 +131,7 @@ void Session::report(protocol::LinkReports links, HostTime now, std::optional<Pl
   bool preferred = true;
   for (const std::uint32_t controller : preference_) {
     const Line& line = lines_[controller];
-    const bool asks =
-        !settled || !line.said || line.missed >= kGivenUp / 2 || (preferred && line.said == Offer::follower);
+    const bool asks = !settled || !line.said || line.missed >= kDirect || (preferred && line.said == Offer::follower);
     std::get<protocol::Heartbeat>(message).wants_ack = asks;
     if (line.open && (asks || is_news)) tell(controller, message);
     preferred &= controller != own_;

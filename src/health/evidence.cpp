@@ -11,24 +11,24 @@ namespace {
 using protocol::LinkReport;
 using protocol::LinkState;
 
-bool is_own_word(const Plant& plant, NodeIndex node, const LinkReport& report) {
-  if (!plant.has_part(link_part(report.link)) || report.witness != node) return false;
+bool is_own_word(const Plant& plant, const LinkReport& report) {
+  if (!plant.has_part(link_part(report.link))) return false;
   const Link& link = plant.links()[report.link];
-  return (link.a == node || link.b == node) && report.state > LinkState::up && report.state <= LinkState::silent &&
-         is_instant(report.since_us);
+  return (link.a == report.witness || link.b == report.witness) && report.state > LinkState::up &&
+         report.state <= LinkState::silent && is_instant(report.since_us);
 }
 
 // Sorted, and without what the node cannot have.
-AttachedPrograms own_programs(const Plant& plant, const Testimony& testimony) {
+AttachedPrograms own_programs(const Plant& plant, NodeIndex node, const AttachedPrograms& told) {
   constexpr std::size_t kMostOnANode = 4'096;
   constexpr std::size_t kLongestName = 256;
   AttachedPrograms own;
-  const NodeKind kind = plant.nodes()[testimony.node].kind;
-  for (AttachedProgram program : testimony.programs.all) {
+  const NodeKind kind = plant.nodes()[node].kind;
+  for (AttachedProgram program : told.on(node)) {
     const bool is_end = program.role == ProgramRole::source || program.role == ProgramRole::sink;
     const bool fits = kind == NodeKind::edge ? program.role == ProgramRole::stage : kind == NodeKind::device && is_end;
-    if (!fits || program.node != testimony.node || program.processes < 0 || !is_instant(program.since_us) ||
-        program.name.size() > kLongestName || own.all.size() == kMostOnANode) {
+    if (!fits || program.processes < 0 || !is_instant(program.since_us) || program.name.size() > kLongestName ||
+        own.all.size() == kMostOnANode) {
       continue;
     }
     program.condition = Condition::healthy;
@@ -61,70 +61,45 @@ Condition condition_after(Duration silence) {
 }
 
 bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now) {
-  if (!heartbeat.plant_us) return false;
-  std::vector<LinkReport> reports = heartbeat.links.reports;
+  if (!heartbeat.plant_us || !is_instant(*heartbeat.plant_us)) return false;
+  // A clock that is ahead buys no longer lease, and the ages of its silences stay what they are.
+  const Micros sent_us = std::min(*heartbeat.plant_us, micros(now));
+  const Micros ahead_us = *heartbeat.plant_us - sent_us;
+  std::vector<LinkReport> reports;
+  for (LinkReport report : heartbeat.links.reports) {
+    if (!is_own_word(plant, report)) continue;
+    report.since_us -= ahead_us;
+    reports.push_back(report);
+  }
   std::ranges::stable_sort(reports, {}, &LinkReport::witness);
   AttachedPrograms programs{heartbeat.links.programs};
   std::ranges::stable_sort(programs.all, {}, &AttachedProgram::node);
+
+  if (nodes_.size() < plant.nodes().size()) nodes_.resize(plant.nodes().size());
   bool changed = false;
   for (const NodeIndex node : heartbeat.links.nodes) {
-    const auto own = std::ranges::equal_range(reports, node, {}, &LinkReport::witness);
-    const std::span<const AttachedProgram> attached = programs.on(node);
-    changed |= take(plant,
-                    {node,
-                     boot,
-                     *heartbeat.plant_us,
-                     heartbeat.controller,
-                     {own.begin(), own.end()},
-                     {{attached.begin(), attached.end()}},
-                     heartbeat.local_us},
-                    false, now);
+    if (node >= plant.nodes().size()) continue;
+    Testimony& last = nodes_[node];
+    // An agent's plant time can step back, and its own clock cannot.
+    const bool same_clock = last.boot == boot && last.local_us != heartbeat.local_us;
+    if (same_clock ? heartbeat.local_us < last.local_us : sent_us < last.sent_us) continue;
+    // Nearly always there is nothing to say, and a site has 300,000 such words a second.
+    if (!reports.empty() || !programs.all.empty() || !last.reports.empty() || !last.programs.all.empty()) {
+      const auto own = std::ranges::equal_range(reports, node, {}, &LinkReport::witness);
+      Testimony word{
+          .sent_us = sent_us, .reports = {own.begin(), own.end()}, .programs = own_programs(plant, node, programs)};
+      for (AttachedProgram& program : word.programs.all)
+        program.since_us = std::min(program.since_us - ahead_us, sent_us);
+      changed |= !say_the_same(last, word);
+      last = std::move(word);
+    }
+    last.node = node;
+    last.boot = boot;
+    last.local_us = heartbeat.local_us;
+    last.sent_us = sent_us;
+    last.controller = heartbeat.controller;
   }
   return changed;
-}
-
-bool Evidence::hear_answer(const Plant& plant, Testimony testimony, PlantTime now) {
-  return take(plant, std::move(testimony), true, now);
-}
-
-bool Evidence::take(const Plant& plant, Testimony testimony, bool asked_for, PlantTime now) {
-  if (!plant.has_part(node_part(testimony.node)) || !is_instant(testimony.sent_us)) return false;
-  std::erase_if(testimony.reports,
-                [&](const LinkReport& report) { return !is_own_word(plant, testimony.node, report); });
-  // A clock that is ahead buys no longer lease, and the ages of its silences stay what they are.
-  const Micros ahead_us = std::max<Micros>(0, testimony.sent_us - micros(now));
-  testimony.sent_us -= ahead_us;
-  for (LinkReport& report : testimony.reports) report.since_us -= ahead_us;
-  testimony.programs = own_programs(plant, testimony);
-  for (AttachedProgram& program : testimony.programs.all)
-    program.since_us = std::min(program.since_us - ahead_us, testimony.sent_us);
-
-  if (nodes_.size() <= testimony.node) nodes_.resize(plant.nodes().size());
-  Entry& entry = nodes_[testimony.node];
-  const Testimony& last = entry.testimony;
-  // An agent's plant time can step back, and its own clock cannot.
-  const bool same_clock = last.boot == testimony.boot && last.local_us != testimony.local_us;
-  if (same_clock ? testimony.local_us < last.local_us : testimony.sent_us < last.sent_us) return false;
-  const bool changed = !say_the_same(last, testimony);
-  entry = {std::move(testimony), asked_for};
-  return changed;
-}
-
-std::vector<Inquiry> Evidence::inquiries(const Plant& plant, PlantTime now) const {
-  std::vector<Inquiry> inquiries;
-  for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
-    const bool heard = node < nodes_.size() && !nodes_[node].asked_for && now - of(node).sent() < timers::kOverdueAfter;
-    if (!heard && plant.has_part(node_part(node))) inquiries.push_back({node, of(node).sent_us});
-  }
-  return inquiries;
-}
-
-std::vector<Testimony> Evidence::answer(const std::vector<Inquiry>& inquiries) const {
-  std::vector<Testimony> newer;
-  for (const auto& [node, known_us] : inquiries) {
-    if (of(node).sent_us > known_us) newer.push_back(of(node));
-  }
-  return newer;
 }
 
 }  // namespace hollowmere::health

@@ -19,7 +19,6 @@ struct Testimony {
   std::vector<protocol::LinkReport> reports;
   AttachedPrograms programs;
   Micros local_us = 0;  // orders those of one boot, which come by several ways
-  TAGS(node = 1, boot = 2, sent_us = 3, controller = 4, reports = 5, programs = 6, local_us = 7);
 
   [[nodiscard]] bool exists() const { return sent_us != -kNever; }
   [[nodiscard]] PlantTime sent() const { return plant_time(sent_us); }
@@ -27,44 +26,23 @@ struct Testimony {
   [[nodiscard]] const protocol::LinkReport* report_on(LinkIndex link) const;
 };
 
-// A node that a controller does not hear itself, and asks the others about.
-struct Inquiry {
-  NodeIndex node = 0;
-  Micros known_us = 0;  // the Testimony that it has
-  TAGS(node = 1, known_us = 2);
-};
-
 // Suspect, down or failed.
 Condition condition_after(Duration silence);
 
-// All that one controller has heard from the agents.
+// All that one controller has heard from the agents, directly or through another.
 class Evidence {
  public:
-  // These two return whether a link's or a program's verdict may have changed. What does not fit the plant is left out.
+  // Returns whether a link's or a program's verdict may have changed. What does not fit the plant is left out.
   bool hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now);
-  bool hear_answer(const Plant& plant, Testimony testimony, PlantTime now);
-
-  // Empty while every agent's heartbeats reach this controller.
-  [[nodiscard]] std::vector<Inquiry> inquiries(const Plant& plant, PlantTime now) const;
-  [[nodiscard]] std::vector<Testimony> answer(const std::vector<Inquiry>& inquiries) const;
 
   // An empty one for a node that has never been heard.
-  [[nodiscard]] const Testimony& of(NodeIndex node) const {
-    return node < nodes_.size() ? nodes_[node].testimony : nothing_;
-  }
+  [[nodiscard]] const Testimony& of(NodeIndex node) const { return node < nodes_.size() ? nodes_[node] : nothing_; }
 
   // This controller has started, or been stalled, at this time. It may have missed what was said before.
   PlantTime listening_since;
 
  private:
-  struct Entry {
-    Testimony testimony;
-    bool asked_for = false;
-  };
-
-  bool take(const Plant& plant, Testimony testimony, bool asked_for, PlantTime now);
-
-  std::vector<Entry> nodes_;
+  std::vector<Testimony> nodes_;
   Testimony nothing_;
 };
 

@@ -76,24 +76,23 @@ Offer Monitor::offer(const Situation& at) {
 }
 
 void Monitor::on_peer(const Situation& at, replica::Member from, PeerMessage message) {
-  if (Pong* answer = std::get_if<Pong>(&message)) return take(at, from, std::move(*answer));
+  if (const Pong* answer = std::get_if<Pong>(&message)) return take(at, from, *answer);
   if (const Relay* relayed = std::get_if<Relay>(&message)) {
     for (const auto& [boot, heartbeat] : relayed->items) hear(at, boot, heartbeat);
     return;
   }
   const Ping& ping = std::get<Ping>(message);
   peers_[from] = {ping.sender, at.now, ping.local_us};
-  pong(at, from, evidence_.answer(ping.inquiries));
+  pong(at, from);
 }
 
-void Monitor::pong(const Situation& at, replica::Member to, std::vector<Testimony> testimonies) {
+void Monitor::pong(const Situation& at, replica::Member to) {
   out_.to_peers.emplace_back(to, Pong{{peers_[to].echo_us, micros(clock_.read(at.now).value_or(PlantTime()))},
                                       clock_.source(),
-                                      leads(at) ? std::optional(at.applied) : std::nullopt,
-                                      std::move(testimonies)});
+                                      leads(at) ? std::optional(at.applied) : std::nullopt});
 }
 
-void Monitor::take(const Situation& at, replica::Member from, Pong pong) {
+void Monitor::take(const Situation& at, replica::Member from, const Pong& pong) {
   if (!pong.clock.is_valid() || pong.source == TimeSource::none || pong.source > TimeSource::controller) return;
   const HostTime asked = host_time(pong.clock.echo_local_us.value_or(0));
   // It was meant for an earlier process, whose clock may have been another.
@@ -103,12 +102,6 @@ void Monitor::take(const Situation& at, replica::Member from, Pong pong) {
   if (from_leader) {
     if (marks_.size() > timers::kMissedHeartbeats) marks_.pop_front();
     marks_.push_back({asked, *pong.leader_applied});
-  }
-  if (!clock_.is_sure()) return;
-  for (Testimony& testimony : pong.testimonies) {
-    const NodeIndex node = testimony.node;
-    if (evidence_.hear_answer(*at.tables->plant, std::move(testimony), *clock_.read(at.now)))
-      note_news(at, evidence_.of(node).reports);
   }
 }
 
@@ -137,12 +130,10 @@ void Monitor::work(const Situation& at) {
   const bool ping = at.now >= next_ping_;
   if (ping) next_ping_ = at.now + timers::kHeartbeatEvery - (at.now - next_ping_) % timers::kHeartbeatEvery;
   first_ping_ = std::min(first_ping_, at.now);
-  std::vector<Inquiry> inquiries;
-  if (ping && clock_.is_sure()) inquiries = evidence_.inquiries(*at.tables->plant, *now);
   for (replica::Member member = 0; member < peers_.size(); ++member) {
     if (member == self_) continue;
-    if (ping) out_.to_peers.emplace_back(member, Ping{micros(at.now), own_status(at), inquiries});
-    if (is_news && peers_[member].heard != kLongAgo) pong(at, member, {});
+    if (ping) out_.to_peers.emplace_back(member, Ping{micros(at.now), own_status(at)});
+    if (is_news && peers_[member].heard != kLongAgo) pong(at, member);
   }
   if (leads(at) && now && !ruling_ && (is_news || at.now >= next_ruling_)) rule(at, *now);
 }

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "health/evidence.h"
 #include "health/peer_messages.h"
 #include "health/verdict_log.h"
 #include "ledger/command_log.h"
@@ -64,8 +65,8 @@ class Monitor {
   [[nodiscard]] bool leads(const Situation& at) const { return at.caught_up && at.role.leader == self_; }
   [[nodiscard]] static MemberStatus own_status(const Situation& at);
   [[nodiscard]] protocol::Offer offer(const Situation& at);
-  void pong(const Situation& at, replica::Member to, std::vector<Testimony> testimonies);
-  void take(const Situation& at, replica::Member from, Pong pong);
+  void pong(const Situation& at, replica::Member to);
+  void take(const Situation& at, replica::Member from, const Pong& pong);
   void hear(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat);
   void relay(HostTime now);
   void note_news(const Situation& at, const std::vector<protocol::LinkReport>& reports);

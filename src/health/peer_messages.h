@@ -6,25 +6,23 @@
 #include <variant>
 #include <vector>
 
-#include "health/evidence.h"
 #include "health/plant_clock.h"
 #include "health/status.h"
+#include "protocol/management.h"
 
 namespace hollowmere::health {
 
 struct Ping {
   Micros local_us = 0;
   MemberStatus sender;
-  std::vector<Inquiry> inquiries;
-  TAGS(local_us = 1, sender = 2, inquiries = 3);
+  TAGS(local_us = 1, sender = 2);
 };
 
 struct Pong {
   protocol::Clock clock;  // echoes the Ping
   TimeSource source = TimeSource::none;
   std::optional<replica::Index> leader_applied;  // only from a leader
-  std::vector<Testimony> testimonies;
-  TAGS(clock = 1, source = 2, leader_applied = 3, testimonies = 4);
+  TAGS(clock = 1, source = 2, leader_applied = 3);
 };
 
 // The heartbeats of the sender's subscribers. One message for many costs far less than a packet from each agent.

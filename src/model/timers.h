@@ -49,7 +49,7 @@ inline constexpr Duration kNoticePerHop = 1ms;
 
 static_assert(kSwitchMargin > kTickSlack, "a host that keeps up causes no switch");
 
-// --- Heartbeats: from each agent to every controller, and between controllers.
+// --- Heartbeats: from each agent to its controller, which relays them to the others, and between controllers.
 
 inline constexpr Duration kHeartbeatEvery = 100ms;
 // A peer that has said nothing for so many heartbeats is overdue. An agent then leaves its controller, a follower
@@ -59,8 +59,9 @@ inline constexpr Duration kOverdueAfter = kMissedHeartbeats * kHeartbeatEvery;
 // An agent's word stands for this long, and then its nodes are unreachable. Those that nobody can witness fail at the
 // same age as a link.
 inline constexpr Duration kLease = kFailAfter;
+// The other controllers get one from the agent itself so often that its lease never rests on the relay.
+inline constexpr Duration kDirectEvery = kLease - 2 * kHeartbeatEvery;
 
-static_assert(kLease >= 2 * kOverdueAfter, "a controller that misses an agent asks the others before the lease ends");
 static_assert(kLease > kMostPatience + kHeartbeatEvery, "one end's report stands until the other end has noticed too");
 
 // --- An agent's connections. Each of the last two is stretched by up to as much again, so that agents form no crowd.

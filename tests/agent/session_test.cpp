@@ -85,13 +85,13 @@ class Sessions : public testing::Test {
   bool welcomes = true;
 };
 
-TEST_F(Sessions, ItsOwnControllerGetsEveryHeartbeatAndTheOthersOneASecond) {
+TEST_F(Sessions, ItsOwnControllerGetsEveryHeartbeatAndTheOthersOneInEachLease) {
   for (Controller& controller : controllers) controller = {.connected = true};
-  run(10s);
+  run(7s);
   EXPECT_TRUE(session.current());
   for (std::uint32_t index = 0; index < controllers.size(); ++index) {
-    EXPECT_EQ(controllers[index].heartbeats.size(), index == own() ? 100 : 10);
-    EXPECT_EQ(controllers[index].acks, index == own() ? 100 : 10);
+    EXPECT_EQ(controllers[index].heartbeats.size(), index == own() ? 70 : 10);
+    EXPECT_EQ(controllers[index].acks, index == own() ? 70 : 10);
     EXPECT_EQ(controllers[index].hellos, 0);
   }
 }

@@ -286,20 +286,14 @@ TEST_F(Verdicts, AHeartbeatThatIsReadLateIsNoSignOfLifeAndOneFromTheFutureBuysNo
   for (const NodeIndex index : {edge(0), edge(1)}) EXPECT_EQ(node(index), Condition::unreachable);
 }
 
-TEST_F(Verdicts, AControllerThatHearsNoAgentGetsTheirWordFromAnotherAndOtherwiseAsksNothing) {
-  EXPECT_TRUE(evidence.inquiries(plant, now).empty());
+TEST_F(Verdicts, AVerdictIsLoggedWithItsWitnesses) {
   dead[edge(0)] = now;
   pass(900ms);
-  Evidence other;
-  for (Testimony& testimony : evidence.answer(other.inquiries(plant, now))) other.hear_answer(plant, testimony, now);
-  EXPECT_TRUE(evidence.answer(other.inquiries(plant, now)).empty());
-  EXPECT_EQ(other.inquiries(plant, now).size(), plant.nodes().size());
-
   SharedVector<Health> unspoilt;
   unspoilt.grow(plant.part_bound());
-  const auto verdicts = judge(plant, other, unspoilt, now).verdicts;
+  const auto verdicts = judge(plant, evidence, unspoilt, now).verdicts;
   ASSERT_EQ(verdicts.size(), 2);
-  const boost::json::object line = describe(record_of(verdicts.front(), plant, other, now));
+  const boost::json::object line = describe(record_of(verdicts.front(), plant, evidence, now));
   EXPECT_EQ(line.at("condition"), "failed");
   EXPECT_EQ(line.at("witnesses").at(0).at("silent_us"), micros(timers::kFailAfter));
 }
