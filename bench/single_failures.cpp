@@ -32,12 +32,13 @@ int fail_each_part(const ledger::Ledger& ledger, int thread_count) {
       covered += forecast.covered.size();
       replaced += forecast.replaced.size();
       revoked += forecast.lost.size();
-      for (const auto& [chain, why] : forecast.lost) {
+      for (const auto& loss : forecast.lost) {
+        const ChainPtr& chain = loss.chain;
         if (chain->spec->protection == Protection::none ||
             std::ranges::binary_search(ledger.find(chain->id())->exposed, part))
           continue;
         ++broken_promises;
-        fmt::print("{} revokes {}: {}\n", plant.part_id(part), chain->id(), why->message);
+        fmt::print("{} revokes {}: {}\n", plant.part_id(part), chain->id(), loss.why->message);
       }
     }
   };
