@@ -29,6 +29,8 @@ bool lasts(const Tables& tables, const Displacement& failure) { return is_silent
 
 bool has_taken_over(const Chain& chain) { return chain.duty && chain.duty->generation == chain.generation; }
 
+bool is_in_service(const Chain& chain) { return has_taken_over(chain) && !is_idle(chain); }
+
 // The duty passes to the new spec at its next release. The old source cannot have heard of that earlier, so it has
 // released everything before then, and no period is left without a frame. After a timed change the old source has
 // stopped by itself, so the new spec is due from that instant, however late the ledger hears of it.
@@ -51,10 +53,12 @@ Holding drained_from(Holding holding, Micros stop_us) {
 }
 
 // The better grant may lead over the same dead node, by a link that has yet to be reported. So a fallback goes on
-// carrying until the chain would survive its parts without it.
+// carrying until the chain would survive its parts without it. A program's death is reported whole, and its node
+// may well serve the better grant's other stages.
 bool is_still_needed(const Chain& chain, const Ranked& ranked) {
-  return ranked.fallback != nullptr && std::ranges::find_first_of(ranked.fallback->grant->covers, chain.exposed) !=
-                                           ranked.fallback->grant->covers.end();
+  return ranked.fallback != nullptr && !ranked.worst_program &&
+         std::ranges::find_first_of(ranked.fallback->grant->covers, chain.exposed) !=
+             ranked.fallback->grant->covers.end();
 }
 
 void keep_present_grants(const Chain& chain, const Roster& roster, Micros now, std::vector<Holding>& grants) {
@@ -158,7 +162,7 @@ void note_exposure(const Tables& tables, const Roster& roster, Chain& chain) {
   if (!is_protected(chain)) return;
   // While a running chain waits for a better grant to start, what counts is those that carry it.
   const auto carrier = std::ranges::find_if(roster.grants, &Ranked::delivers);
-  const bool is_moving = has_taken_over(chain) && carrier != roster.grants.end() && carrier != roster.grants.begin();
+  const bool is_moving = is_in_service(chain) && carrier != roster.grants.end() && carrier != roster.grants.begin();
   const std::span<const Ranked> grants = is_moving ? std::span(carrier, roster.grants.end()) : roster.kept_grants();
   if (!roster.works() || grants[0].fallback != nullptr) {
     // Whatever carries it now has nothing behind it.
@@ -166,9 +170,9 @@ void note_exposure(const Tables& tables, const Roster& roster, Chain& chain) {
     if (roster.works()) chain.exposed = parts_on(*tables.plant, *grants[0].fallback->grant);
     return;
   }
-  // Until a chain first runs, its status says what it is going to have.
+  // Until a chain runs, its status says what it is going to have.
   const auto counts = [&](const Ranked& ranked) {
-    return ranked.works() && (ranked.active() || !has_taken_over(chain));
+    return ranked.works() && (ranked.active() || !is_in_service(chain));
   };
   Exposure exposure = exposure_of(tables, chain, family_of(tables, chain, grants, counts));
   chain.exposed = std::move(exposure.exposed);
@@ -197,7 +201,7 @@ void explain_displacement(const Tables& tables, const Roster& roster, Chain& cha
 
 State state_of(const Chain& chain, const Roster& roster) {
   if (!roster.works()) return State::displaced;
-  if (!has_taken_over(chain) || is_idle(chain)) return State::admitted;
+  if (!is_in_service(chain)) return State::admitted;
   if (roster.delivers()) return State::running;
   // An attached chain may have been given this grant while it was idle.
   return chain.spec->attached && chain.state == State::admitted ? State::admitted : State::displaced;
@@ -332,7 +336,7 @@ void settle_present(const Tables& tables, Chain& chain) {
     note_health(tables, roster, chain);
     note_exposure(tables, roster, chain);
     if (was_protected && chain.protection_missing) chain.former_grants = staying_grants(chain);
-    chain.standby_missing = chain.spec->standby && (roster.kept < 2 || (has_taken_over(chain) && !roster.complete()));
+    chain.standby_missing = chain.spec->standby && (roster.kept < 2 || (is_in_service(chain) && !roster.complete()));
     keep_present_grants(chain, roster, tables.time_us, grants);
     correct_causes(tables, roster, grants);
   }

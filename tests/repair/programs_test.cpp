@@ -1,8 +1,12 @@
 // Attached chains go only where their programs are, and leave when those go.
 
 #include <gmock/gmock.h>
+#include <array>
+#include <functional>
 #include <memory>
+#include <random>
 #include <set>
+#include <tuple>
 
 #include "fixture.h"
 #include "repair/what_if.h"
@@ -220,6 +224,103 @@ TEST_F(Programs, AWhatIfAndASnapshotKnowWhereTheyAre) {
   EXPECT_EQ(loaded.programs->all, ledger.tables().programs->all);
   EXPECT_THAT(what_if(loaded, {node_part(kEdgeA)}, false).lost, IsEmpty());
 }
+
+auto gist_of(const Chain& chain) {
+  return std::tuple(chain.state, chain.grants.size(), chain.exposed, chain.protection_missing, chain.standby_missing);
+}
+
+// Programs, ends and nodes come and go at random, while chains of every kind are put, moved and retired.
+class ProgramChurn : public Programs, public ::testing::WithParamInterface<int> {
+ protected:
+  int below(int limit) { return static_cast<int>(random_() % limit); }
+  NodeIndex any_edge() { return kEdgeA + below(3); }
+  std::string any_program() { return below(2) == 0 ? "find" : "sort"; }
+
+  void put(const std::string& id) {
+    Spec spec = attached(id, any_program());
+    spec.stages[0].wcet_us = 1'000 * (1 + below(3));
+    if (below(2) == 0) spec.stages.push_back({.wcet_us = 1'000, .out_bytes = 64, .program = any_program()});
+    spec.priority = below(3);
+    spec.standby = below(4) == 0;
+    spec.protection = static_cast<Protection>(below(2));
+    if (std::holds_alternative<planning::Grants>(plan(spec))) leader.apply({decide(spec)});
+  }
+
+  // Each program that has gone is one step nearer to failed.
+  void age() {
+    SetHealth set;
+    for (AttachedProgram program : ledger.tables().programs->all) {
+      if (program.processes > 0) continue;
+      program.condition = program.condition == Condition::suspect ? Condition::down : Condition::failed;
+      set.programs.push_back(program);
+    }
+    leader.apply({set});
+  }
+
+  void set(NodeIndex node, ProgramRole role, const std::string& name, std::int32_t processes) {
+    if (processes == 0 && ledger.tables().programs->processes(node, role, key_of_name(name)) == 0) return;
+    const Condition condition = processes > 0 ? Condition::healthy : Condition::suspect;
+    leader.apply({SetHealth{.programs = {{node, role, name, processes, ledger.tables().time_us, condition}}}});
+  }
+
+  // As the agents would: only a grant that a result can pass.
+  void start_all() {
+    for (const ChainPtr& chain : ledger.tables().sorted_chains()) {
+      for (const Holding& holding : chain->grants) {
+        if (!chain->source_missing && !chain->sink_missing && ledger.tables().programs->can_run(*holding.grant))
+          leader.apply({Started{chain->id(), holding.id, ledger.tables().time_us}});
+      }
+    }
+  }
+
+  void step() {
+    const std::string id(1, static_cast<char>('a' + below(5)));
+    const std::array<std::function<void()>, 10> steps{
+        [&] { put(id); },
+        [&] { set(any_edge(), ProgramRole::stage, any_program(), below(4)); },
+        [&] { set(kCamera, ProgramRole::source, id, std::min(below(4), 1)); },
+        [&] { set(kPlc, ProgramRole::sink, id, std::min(below(8), 1)); },
+        [&] {
+          leader.apply({SetMode{{node_part(any_edge())}, below(4) == 0 ? Mode::draining : Mode::open}});
+        },
+        [&] { judge(any_edge(), below(5) == 0 ? Condition::failed : Condition::healthy, ledger.tables().time_us); },
+        [&] { age(); },
+        [&] { start_all(); },
+        [&] { leader.mend(); },
+        [&] { leader.pass(below(200) * kMillisecond); }};
+    steps.at(below(steps.size()))();
+  }
+
+ private:
+  std::mt19937 random_{static_cast<unsigned>(GetParam())};
+};
+
+TEST_P(ProgramChurn, EveryChainEndsUpWhereItsProgramsAreOrIsRevoked) {
+  for (int round = 0; round < 20; ++round) {
+    for (int count = 0; count < 40; ++count) {
+      step();
+      for (const ChainPtr& chain : ledger.tables().sorted_chains()) {
+        Chain again = *chain;
+        settle(ledger.tables(), again);
+        ASSERT_EQ(gist_of(*chain), gist_of(again)) << chain->id();
+      }
+    }
+    for (int calm = 0; calm < 4; ++calm) {
+      age();
+      leader.mend();
+      start_all();
+      leader.pass(kSecond);
+    }
+    for (const ChainPtr& chain : ledger.tables().sorted_chains()) {
+      if (chain->over()) continue;
+      SCOPED_TRACE(chain->id() + " in round " + std::to_string(round));
+      ASSERT_EQ(chain->state, chain->source_missing || chain->sink_missing ? State::admitted : State::running);
+      for (const Holding& holding : chain->grants) ASSERT_TRUE(ledger.tables().programs->can_run(*holding.grant));
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ProgramChurn, ::testing::Range(50, 70));
 
 TEST_F(RepairTest, WithoutAgentsEveryProgramCountsAsReady) {
   Spec spec = chain_spec("a");
