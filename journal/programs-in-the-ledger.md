@@ -25,6 +25,14 @@ would be revoked by each restart of that program, or of its agent. So a program 
 and fails after 0.9 s, as a node does. One that is back by then has lost only its own downtime. The agent says when the program went, so an
 election does not start the two seconds again.
 
+**The agents must agree.** At first only the ledger took a fallback to be carrying once a program had gone. The agents
+switch on a link's silence, and the links were fine, so the status said `running` while nothing arrived. Now the program's own
+agent sends the same notice upstream as a neighbour would for a dead node, for that program's grants only.
+
+**One rule did not carry over.** A fallback goes on carrying until the chain would survive its node without it, since a dead
+node's links are reported one by one. After a program's death, another stage may rightly stay on that node, and the old grants
+were then held for ever. A random test of programs that come and go found that in 6 of 200 seeds.
+
 ## Sources and sinks
 
 No repair can help a chain without them, and its place must not be lost while a camera is being changed. So it keeps its

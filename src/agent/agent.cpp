@@ -78,6 +78,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void on_program(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes) {
+    next_defect_ = now_.local;
     programs_.set(role, node, name, processes, now_.local);
     session.note_news();
   }
@@ -107,6 +108,7 @@ class Agent::Parts final : private dataplane::Listener {
         monitor.take_defects(now_, [this](ResourceIndex link, const protocol::Defect& defect) {
           protection.on_defect(link, defect, now_);
         });
+        if (dataplane.protects_real_frames()) protection.check_programs(programs_, now_);
         next_defect_ = dataplane.protects_real_frames() ? monitor.next_defect(now_) : kNever;
       }
       dataplane.poll(now_, tick, output_.datagrams);

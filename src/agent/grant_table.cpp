@@ -93,12 +93,12 @@ void GrantTable::index(const Entry& entry, bool is_present) {
   if (entry.holding.grant->is_fallback()) return list(fallbacks_, entry.holding.twin);
   if (entry.holding.spec->protection == Protection::none) return;
   for (const Hop& hop : entry.hops()) {
-    if (is_link_resource(hop.resource)) list(protected_, hop.resource);
+    if (is_link_resource(hop.resource) || entry.holding.spec->attached) list(protected_, hop.resource);
   }
 }
 
-std::span<const GrantTable::Entry* const> GrantTable::protected_on(ResourceIndex link) const {
-  const auto found = protected_.find(link);
+std::span<const GrantTable::Entry* const> GrantTable::protected_on(ResourceIndex resource) const {
+  const auto found = protected_.find(resource);
   return found == protected_.end() ? std::span<const Entry* const>() : found->second;
 }
 

@@ -49,8 +49,9 @@ class GrantTable {
   [[nodiscard]] const Entry* find(GrantId grant) const;
   [[nodiscard]] bool is_source(const Entry& entry) const { return nodes_.contains(entry.path.front()); }
   [[nodiscard]] bool has_node(NodeIndex node) const { return nodes_.contains(node); }
-  // The grants of protected chains that cross the link in that direction, without their fallbacks.
-  [[nodiscard]] std::span<const Entry* const> protected_on(ResourceIndex link) const;
+  // The grants of protected chains that cross the link in that direction, without their fallbacks. For an edge
+  // node, those of attached chains.
+  [[nodiscard]] std::span<const Entry* const> protected_on(ResourceIndex resource) const;
   [[nodiscard]] std::span<const Entry* const> fallbacks_of(GrantId twin) const;
   // Ascending.
   [[nodiscard]] std::vector<GrantId> ids() const;

@@ -6,7 +6,18 @@ namespace hollowmere::agent {
 
 void ProgramWatch::set_nodes(const protocol::Slice& slice) {
   nodes_.clear();
-  for (const auto& hosted : slice.nodes) nodes_.emplace(hosted.node.id, hosted.index);
+  ids_.clear();
+  edge_nodes_.clear();
+  for (const auto& hosted : slice.nodes) {
+    nodes_.emplace(hosted.node.id, hosted.index);
+    ids_.emplace(hosted.index, hosted.node.id);
+    if (hosted.node.kind == NodeKind::edge) edge_nodes_.push_back(hosted.index);
+  }
+}
+
+bool ProgramWatch::is_ready(NodeIndex node, const std::string& program) const {
+  const auto found = programs_.find({ids_.at(node), ProgramRole::stage, program});
+  return found != programs_.end() && found->second.processes > 0;
 }
 
 void ProgramWatch::set(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes,

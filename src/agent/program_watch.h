@@ -18,6 +18,9 @@ class ProgramWatch {
   void set_nodes(const protocol::Slice& slice);
   void set(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes, Micros local_us);
 
+  [[nodiscard]] const std::vector<NodeIndex>& edge_nodes() const { return edge_nodes_; }
+  [[nodiscard]] bool is_ready(NodeIndex node, const std::string& program) const;
+
   // One that has gone is told of for as long as a new leader might need to know when it went.
   [[nodiscard]] std::vector<AttachedProgram> reports(const dataplane::Moment& now);
 
@@ -28,6 +31,8 @@ class ProgramWatch {
   };
 
   absl::flat_hash_map<std::string, NodeIndex> nodes_;
+  absl::flat_hash_map<NodeIndex, std::string> ids_;
+  std::vector<NodeIndex> edge_nodes_;
   absl::btree_map<std::tuple<std::string, ProgramRole, std::string>, State> programs_;  // by node, role and name
 };
 

@@ -1,6 +1,8 @@
 #include "agent/protection.h"
 
 #include <algorithm>
+#include <string>
+#include <utility>
 
 #include "protocol/grants.h"
 
@@ -14,6 +16,30 @@ void ProtectionSwitch::on_defect(ResourceIndex link, const protocol::Defect& def
     const auto hop =
         static_cast<std::uint32_t>(std::ranges::find(entry->hops(), link, &Hop::resource) - entry->hops().begin());
     pass(*entry, {entry->holding.id, hop, hop, defect}, now);
+  }
+}
+
+void ProtectionSwitch::check_programs(const ProgramWatch& programs, const Moment& now) {
+  const auto before = std::exchange(stopped_, {});
+  for (const NodeIndex node : programs.edge_nodes()) {
+    for (const GrantTable::Entry* entry : grants_.protected_on(node_resource(node))) {
+      auto stage = entry->holding.spec->stages.begin();
+      std::uint32_t link = 0;  // the last one so far
+      for (std::uint32_t hop = 0; hop < entry->hops().size(); ++hop) {
+        if (is_link_resource(entry->hops()[hop].resource)) {
+          link = hop;
+          continue;
+        }
+        const std::string& program = (stage++)->program;
+        if (entry->path[hop] != node) continue;
+        const auto known = before.find({entry->holding.id, hop});
+        const Micros since_us = known != before.end() ? known->second : now.plant;
+        const bool is_ready = programs.is_ready(node, program);
+        if (!is_ready) stopped_.emplace(std::pair(entry->holding.id, hop), since_us);
+        if (!is_ready || known != before.end())
+          pass(*entry, {entry->holding.id, link, link + 1, {since_us, now.plant, true, is_ready}}, now);
+      }
+    }
   }
 }
 

@@ -1,13 +1,17 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <utility>
+
 #include "agent/grant_table.h"
+#include "agent/program_watch.h"
 
 namespace hollowmere::agent {
 
 // Turns protected chains to their fallbacks, with no controller.
 //
 // A node that misses a neighbour sends a notice upstream along each protected grant that leads there. A node that
-// keeps frames for that case sends them on. It has no state: switching ends when the notices do.
+// keeps frames for that case sends them on. Switching ends when the notices do.
 class ProtectionSwitch {
  public:
   ProtectionSwitch(const GrantTable& grants, dataplane::Dataplane& dataplane)
@@ -15,6 +19,9 @@ class ProtectionSwitch {
 
   // `link` is the direction that leaves the node which has missed it.
   void on_defect(ResourceIndex link, const protocol::Defect& defect, const dataplane::Moment& now);
+  // To a grant whose program is not ready on a node here, that node is as silent as a dead one. Call it at each tick,
+  // and when a program comes or goes.
+  void check_programs(const ProgramWatch& programs, const dataplane::Moment& now);
   void receive(const protocol::DefectNotice& notice, const dataplane::Moment& now);
 
  private:
@@ -24,6 +31,7 @@ class ProtectionSwitch {
 
   const GrantTable& grants_;
   dataplane::Dataplane& dataplane_;
+  absl::btree_map<std::pair<GrantId, std::uint32_t>, Micros> stopped_;  // since when, by grant and the stage's place
 };
 
 }  // namespace hollowmere::agent

@@ -97,7 +97,12 @@ class Carriers::Machine final : public carrier::Host {
 
 Carriers::Carriers(Rig& rig, carrier::Settings settings) : rig_(rig), settings_(settings) {
   rig.after_poll = [this](Rig::Process& process, const Output& output) {
-    for (const carrier::Order& order : output.for_carrier) machine_of(process).core.obey(order, rig_.now());
+    for (const carrier::Order& order : output.for_carrier) {
+      machine_of(process).core.obey(order, rig_.now());
+      if (!std::holds_alternative<protocol::Slice>(order)) continue;
+      for (const char* node : {"edge1", "edge2"})
+        process.agent->on_program(ProgramRole::stage, node, "p", 1, rig_.now());
+    }
   };
   rig.at_each_step = [this](Rig::Process& process) {
     if (!is_stalled(process.nodes[0])) machine_of(process).step(process);

@@ -312,6 +312,36 @@ TEST(RealFallbacks, NoGapIsLongerThanStated) {
   }
 }
 
+TEST(RealFallbacks, OneCarriesForAsLongAsItsTwinsProgramIsGone) {
+  for (const bool one_process : {false, true}) {
+    for (const std::int32_t late : {0, 4}) {
+      SCOPED_TRACE(testing::Message() << one_process << " " << late);
+      Works works(one_process);
+      const Way way = attached({.deadline_us = 10 * kPeriod, .protection = Protection::edge});
+      works.admit(way);
+      works.start(fallback_for(way, late));
+      const auto spare_calls = [&] {
+        return std::ranges::count(works.carriers.calls, "edge2", [](auto& call) { return call.program.node; });
+      };
+      for (const std::int32_t processes : {1, 0, 1}) {
+        works.carriers.answer = [=](const Carriers::Called& call) {
+          return Carriers::Answer{.cause =
+                                      call.program.node == "edge1" && processes == 0 ? Cause::absent : Cause::none};
+        };
+        works.rig.at(kEdge1).agent->on_program(ProgramRole::stage, "edge1", "p", processes, works.rig.now());
+        works.rig.run(100 * kMs);
+        const auto before = spare_calls();
+        works.rig.run(200 * kMs);
+        EXPECT_EQ(spare_calls() - before, processes == 0 ? 20 : 0);
+      }
+      // Only a frame that had passed the keeping node, and whose turn on the fallback had too.
+      const int absent = works.misses()[Cause::absent];
+      EXPECT_LE(absent, late == 0 ? 1 : 0);
+      EXPECT_EQ(works.counted_misses(), absent);
+    }
+  }
+}
+
 // The link into the edge node is late. The stage has a second chance 0.5 ms after its first.
 TEST(RealJitter, ALateMessageTakesTheNextChanceOrIsDroppedAndCounted) {
   Works works;

@@ -127,6 +127,17 @@ class RealFrames(harness.TestCase):
         print(f"its status allows a gap of {status['gap_us'] // PERIOD_US} periods")
         self.check_sink()
 
+    def test_a_fallback_takes_over_from_a_dead_stage_without_a_controller(self):
+        self.put(chain(protection="edge"))
+        node = harness.edge_nodes(self.settled(lambda status: not status.get("protection_missing")))[0]
+        self.wait_for_results()
+        for process in self.cluster.manifest["controllers"]:
+            os.kill(process["pid"], signal.SIGSTOP)
+            self.addCleanup(os.kill, process["pid"], signal.SIGCONT)
+        self.stages[node].kill()
+        self.wait_for_results(MORE_THAN_ON_THEIR_WAY)
+        self.check_sink()
+
     def test_the_sink_hears_why_while_a_dead_stage_is_replaced(self):
         node = harness.edge_nodes(self.put(chain()))[0]
         self.wait_for_results()
