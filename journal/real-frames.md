@@ -1,0 +1,97 @@
+# Real frames in slots
+
+## The problem
+
+Simulated frames carry a virtual time and move at 10 ms ticks, so a slow host makes none of them late. A real frame is late when the
+host is. It needs timers, a thread that the control side cannot hold up, and a sink that is told something in every period. Up to
+1,000 agents share a machine, and most of them will never see an attached chain.
+
+## The shape
+
+| Choice | Why, and what else was weighed |
+|---|---|
+| A second core, `Carrier`, with its own `Fabric` and `Flows`, fed by orders | Sharing the tables would need a lock on every frame. The rules of a budget (`dataplane/budget.h`) and the reserve's arbiter are the same code for both. |
+| Counting stays on the control thread | The carrier only sends up outcomes. Duties, steps of the clock and taking counts back then exist once. |
+| The thread starts at the first connection or attached grant | Until then an agent has one more socket, and no more threads. In a cluster of 66 agents, the 22 without attached chains had one thread each. |
+| The carrier only ever tries the mailbox's lock | It runs at a real-time priority, and the holder does not. |
+| A port of its own, named in the agent's contact | I first meant to share the control port with `SO_REUSEPORT` and a steering program. That ties the two formats together, and there is a race between binding and steering. |
+| A message leaves at the start of its slots | The model has it arrive at their end. Sending then would put the real bytes into the next owner's slots. Short messages get their own length as free allowance. |
+| A late timer still sends, until the next hop's last chance | A bare real-time thread here woke over 250 µs late in 0.6 to 1% of cases, and a slot is 125 µs. Refusing to send outside the slot would lose that share at each of seven hops. The lateness is measured at the next hop, so it ends up in the link's profile. |
+| `running` needs a result | The probe's answer has one more bit. The source starts at the first answer, and reports at the first that says that results flow. The ledger needed no change. |
+
+## When a message has arrived
+
+At first it was the moment at which the thread read it. A host that slept through the wait for a slot then dropped a message that had
+come in time, though the same sleep a moment later would only have made the timer late. Now it is the kernel's stamp.
+
+40 chains of 60 kB at 100 Hz with 2.5 ms allowed on each hop, 120,000 periods a run, on a machine whose 32 cores were 83 to 99% busy
+with other work:
+
+| Arrival is | Missed, first pair (side by side) | Second pair (the load differed) |
+|---|---|---|
+| When it is read | 0.27% | 0.48% |
+| The kernel's stamp | 0.12% | 0.09% |
+
+A bare thread at the same priority was over 2.5 ms late in 0.01 to 0.05% of its wake-ups, and an instance needs about seven timers.
+So what is left is the machine's. Waking is also two fifths of the thread's processor time, and ciphers a tenth.
+
+## Bytes
+
+A parcel is up to 41 frames, sealed once and then cut into datagrams, as IPsec does with fragments. `openssl speed -aead` gives
+1.9 GB/s for 1,420 bytes and 7.2 GB/s for 60,000, so sealing each datagram would cost 62 µs for both ends of a 60 kB message, against 17.
+The price is that a forged datagram can spoil a parcel whose number it knows. Whoever can read that number can usually drop the packet too.
+
+`payload_bench`, in Gbit/s for each core with both ends counted, at 60 kB:
+
+| | |
+|---|---|
+| Bare `sendmmsg` and `recvmmsg` | 2.3 to 2.7 |
+| Bare, with GSO and GRO | 50 to 63 |
+| Agents, first version | 5.1 |
+| With `memcpy` for a `std::ranges::copy` of bytes, which GCC 12 had left as a loop | 8.4 |
+| With OCB for GCM (`pair-keys.md`) | 14 to 16 |
+
+So agents are six times as fast as batched UDP, and nearly four times slower than loopback with offloads. That case never makes a packet,
+and is two copies in 8 µs. The cipher alone takes 14 µs, so no work on the rest gets within a factor of two.
+
+With loopback's MTU at 1,500 and `gso_max_segs 1`, 4 MB messages passed as single packets, and the kernel counted no fragment.
+On links declared as 10 Gbit/s that test took 50 s, not 10, and at 1 Gbit/s it missed 1 of 86. One core makes packets at about 2.5 Gbit/s.
+
+Grants of one chain may share slots, and the proof lets the instance pass once. So the second copy sends only the name of the first.
+
+## The sink's order
+
+Results are ordered by cycle, not by release, since a move may change the phase. The source is called once for each cycle, and the
+frame keeps the name under which it was taken.
+
+- **Wrong at first:** bad news was final if the chain had one grant. After a drain, the old grant's last frame could report `no_grant`
+  when only the new one was left, and the sink lost a result that was on its way. A test over pairs of phases found it.
+- **Wrong at first:** a missing result was told at its deadline. With a deadline of 30 periods, one lost frame held all later results
+  for 1.2 s, which is just what a PLC cannot bear. Now it is told half a period after the last arrival that the grants and the last link's
+  profile allow. A result that comes later counts as a miss, so the counts say what the sink saw.
+- Handing every result over at its deadline would give a perfect beat, but each would then be late by a timer's lateness.
+
+## Fallbacks
+
+A simulated switch is made after the event: the notice carries the time at which it would have come. A real one cannot be. An agent
+with a protected, attached grant therefore looks at a link when its keep-alive is overdue, sends notices at once, and wakes for each
+datagram. A defect is taken to last two ticks beyond its latest notice, or each frame would learn of its need after its turn.
+
+Stopping the edge node's agent eight times for each row, at 100 Hz:
+
+| Protection and deadline | Cycles lost | `gap_us` allows |
+|---|---|---|
+| `edge`, 20 ms | 1 to 4 | 5 |
+| `full`, 40 ms | 0 to 3 | 2 to 4, and none was exceeded |
+| `edge`, 100 ms | 0, and once 1 | 0 |
+
+That one was `late`, as 6 others of the run's 2,252 periods were outside any stop. `gap_us` allows a tick for each agent before the failed
+part, which real frames do not need, so it is loose for them.
+
+## Not done
+
+- Real and simulated fallbacks do not arbitrate with each other, and real ones do not see simulated grants' slots. It takes two failures
+  at once to matter, and a simulated frame occupies no wire.
+- The packets' own headers are not booked. That would change the bytes of a message in the planner, the proof and the simulator.
+- No missing packet is sent again, since no slot is booked for it.
+- Whoever can reach the payload port can keep the real-time thread busy with rubbish.
