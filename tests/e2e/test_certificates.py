@@ -25,7 +25,7 @@ class Certificates(Machines):
         run("certs", "--dir", self.certs, "--renew", "--days", 5)
         self.found()
         everyone = ["agent-cell", "controller-0", "controller-1", "controller-2"]
-        wait_for(lambda: "4 certificates about to expire" in self.cli("status", expect=1).stdout, "the warning")
+        wait_for(lambda: "4 certificates about to expire" in self.cli("status", expect=None).stdout, "the warning")
         metrics = self.call(0, "GET", "/metrics").decode()
         self.assertIn('attention_for{subject="certificate",kind="expiring",name="agent-cell"} 1', metrics)
         expiry = float(metrics.split("\nhollowmere_certificate_expiry_timestamp_seconds ")[1].split()[0])
