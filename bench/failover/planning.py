@@ -10,6 +10,7 @@ import csv
 import json
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import trial
@@ -24,25 +25,42 @@ def cpu_seconds(cluster: harness.Cluster) -> float:
     return sum(int(fields[11]) + int(fields[12]) for fields in stats) / 100
 
 
+def probe_while(cluster: harness.Cluster, probe: Json, goes_on: Callable[[], bool]) -> list[float]:
+    """Puts the chain as a dry run over and over, at each controller in turn, and gives the waits."""
+    waits: list[float] = []
+    while not waits or goes_on():
+        asked = time.monotonic()
+        cluster.request("PUT", "/v1/chains/probe?dry_run=true", probe, len(waits) % len(cluster.urls))
+        waits.append(time.monotonic() - asked)
+        time.sleep(0.01)
+    return waits
+
+
+def p99_ms(waits: list[float]) -> str:
+    return f"{1000 * sorted(waits)[len(waits) * 99 // 100]:.0f} ms"
+
+
 def measure(name: str, arguments: list[str | Path], cluster: harness.Cluster | None = None, probe: Json | None = None
             ) -> None:
-    """The probe is a chain that is put as a dry run, over and over, while the command runs."""
-    seconds, waits, cpu = [], [0.0], cpu_seconds(cluster) if cluster else 0
+    """With a probe, each run is followed by as long a time with only the probe."""
+    seconds, cpu = [], 0.0
+    beside: list[float] = []
+    alone: list[float] = []
     for _ in range(RUNS):
-        began = time.monotonic()
+        began, cpu = time.monotonic(), cpu - (cpu_seconds(cluster) if cluster else 0)
         with subprocess.Popen([harness.BINARY, *arguments, *(["--dir", cluster.dir] if cluster else [])],
                               stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as command:
-            while cluster and probe and command.poll() is None:
-                asked = time.monotonic()
-                cluster.request("PUT", "/v1/chains/probe?dry_run=true", probe, len(waits) % len(cluster.urls))
-                waits.append(time.monotonic() - asked)
-                time.sleep(0.01)
+            if cluster and probe:
+                beside += probe_while(cluster, probe, lambda: command.poll() is None)
         seconds.append(time.monotonic() - began)
+        cpu += cpu_seconds(cluster) if cluster else 0
         if command.returncode not in (0, 1, 3):
             raise SystemExit(f"{name} exited with {command.returncode}")
-    used = f"; controllers' CPU {(cpu_seconds(cluster) - cpu) / RUNS:.2f} s" if cluster else ""
-    others = f"; other puts p99 {1000 * sorted(waits)[len(waits) * 99 // 100]:.0f} ms" if probe else ""
-    print(f"{name:32} {'; '.join(f'{each:.2f}' for each in seconds)} s{used}{others}", flush=True)
+        if cluster and probe:
+            alone += probe_while(cluster, probe, lambda: time.monotonic() < began + 2 * seconds[-1])
+    used = f"; controllers' CPU {cpu / RUNS:.2f} s" if cluster else ""
+    others = f"; other puts' p99 {p99_ms(beside)}, and {p99_ms(alone)} without it" if probe else ""
+    print(f"{name:34} {'; '.join(f'{each:.2f}' for each in seconds)} s{used}{others}", flush=True)
 
 
 def as_sheets(plant: Json, folder: Path) -> Path:
