@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "api/activity.h"
 #include "api/counts.h"
@@ -56,6 +57,33 @@ std::string message_in(const Target& target) {
   return std::string(message);
 }
 
+// A server that stops waits for its running tasks, so it first tells the long ones to give up.
+class LongJobs {
+ public:
+  planning::ProgressPtr add() {
+    auto progress = std::make_shared<planning::Progress>();
+    const std::lock_guard lock(mutex_);
+    // Only when it is full, so that a call's share of this stays constant.
+    if (jobs_.size() == jobs_.capacity()) {
+      std::erase_if(jobs_, [](const auto& job) { return job.expired(); });
+      jobs_.reserve(2 * jobs_.size());
+    }
+    jobs_.emplace_back(progress);
+    return progress;
+  }
+
+  void abandon_all() {
+    const std::lock_guard lock(mutex_);
+    for (const auto& job : jobs_) {
+      if (const planning::ProgressPtr progress = job.lock()) progress->abandoned = true;
+    }
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::weak_ptr<planning::Progress>> jobs_;
+};
+
 // Replies come by the hundred, and wait for each other on a loop long before it is full.
 unsigned thread_count(const Settings& settings) {
   return settings.threads > 0 ? settings.threads : std::clamp<unsigned>(usable_cores() / 4, 1, 8);
@@ -85,6 +113,9 @@ class Server::Parts : public http::Handler {
 
   ~Parts() override {
     listener_.reset();
+    // An abandoned job's result means nothing, so the loops must be past sending it.
+    for (const ExecutorPtr& loop : loops_) loop->halt();
+    long_jobs_.abandon_all();
     std::vector<ExecutorPtr> all = feed_.executors();
     all.insert(all.end(), loops_.begin(), loops_.end());
     all.insert(all.end(), {pool_, huge_lane_, search_lane_});
@@ -189,7 +220,7 @@ class Server::Parts : public http::Handler {
     if (std::ranges::count(call->tickets, nullptr) > 0) {
       return turn_away({Reason::busy, "too many large requests are in progress; try again"});
     }
-    if (route.reports_progress) call->progress = std::make_shared<planning::Progress>();
+    if (route.reports_progress) call->progress = long_jobs_.add();
     return http::Welcome{route.body_limit,
                          [this, &route, call](std::string body) {
                            call->body = std::move(body);
@@ -214,6 +245,7 @@ class Server::Parts : public http::Handler {
   Budget heavy_bytes_{kHeavyBytes};
   Budget huge_calls_{kHugeCalls};
   Budget searches_{kHugeCalls};
+  LongJobs long_jobs_;
   Budget new_tokens_{kNewTokenChecks};
   const std::vector<ExecutorPtr> loops_;
   const ExecutorPtr pool_;

@@ -93,7 +93,7 @@ void print_sweep(const json::value& sweep) {
   add(cutting_off.size(), "have no way around");
   add(at_ends.size(), "are chains' own devices, or the only links of those");
   add(client::integer_of(sweep, "parts") - list_of(sweep, "failures").size(),
-      "carry no chain that lacks a standby or a fallback for them");
+      "would stop no chain, or only until its fallback takes over");
   table.print("  ");
 }
 

@@ -22,6 +22,7 @@ bool Connectivity::has_way_nearby(const Spec& spec) const {
   if (looked_at_ >= allowance || first == plant.ports(spec.source).end() || !is_open(node_part(spec.source)))
     return false;
   std::vector<const Stage*> homeless;
+  homeless.reserve(spec.stages.size());
   for (const Stage& stage : spec.stages) homeless.push_back(&stage);
   bool has_sink = false;
   std::vector<NodeIndex> reached{first->to};
