@@ -57,3 +57,11 @@ file names the sheets, and the one loader reads them. A row becomes the object t
 
 Ignoring unknown columns would be unsafe: with a column "Delay (ms)" passed over, deadlines are proven on links with no delay. Refusing
 them would refuse every real sheet. So they go into the description, unless they resemble a field that has no column.
+
+## What trying it on the site showed
+
+`down` during a sweep took 10 s and ended in a kill: the server waited for its running tasks, and only a closed socket abandoned one. It now
+abandons them itself, after its loops have halted, so that no half-made result is sent. That took 0.9 s.
+
+With the machine's load near 90, the site's sweep took 28 to 70 s and another client's p99 was 599 ms. That run had no baseline, so the
+script now takes one. At a load near 30 it took 9 to 10 s, and the p99 was 58 ms against 41 without the sweep.

@@ -43,7 +43,7 @@ Sweep::Sweep(const ledger::Tables& tables, planning::Progress& progress) : table
   std::vector<std::size_t> riders(plant.part_bound());
   std::vector<std::vector<ChainPtr>> by_end(plant.nodes().size());
   tables.chains.for_each([&](const ChainPtr& chain) {
-    if (!chain || chain->over()) return;
+    if (!chain || chain->over() || chain->is_waiting()) return;
     by_end[chain->spec->source].push_back(chain);
     if (chain->spec->sink != chain->spec->source) by_end[chain->spec->sink].push_back(chain);
     for (const Holding& holding : chain->grants)

@@ -34,10 +34,11 @@ Micros switch_over_gap(const Plant& plant, const Chain& chain, const std::vector
 }
 
 // The stages load side by side, and only where their program is not there already.
-Micros loading_time(const LoadedPrograms& loaded, const Spec& spec, const Grant& grant) {
+Micros loading_time(const LoadedPrograms& loaded, const Holding& holding) {
+  const Spec& spec = *holding.spec;
   Micros longest = 0;
   std::size_t stage = 0;
-  for (const Hop& hop : grant.hops) {
+  for (const Hop& hop : holding.grant->hops) {
     if (is_link_resource(hop.resource)) continue;
     if (!loaded.find(index_of_resource(hop.resource), program_key(spec, stage)))
       longest = std::max<Micros>(longest, spec.stages[stage].startup_us);
@@ -115,9 +116,9 @@ Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& pa
     } else if (at_alarm->state == State::displaced) {
       forecast.replaced.push_back(chain);
       if (at_end->grants.empty()) continue;  // it was waiting for the verdict on another part
-      const Grant& grant = *at_end->grants.front().grant;
-      const Micros us = placed_us - since_us + kUsualRepair + loading_time(ledger.occupancy().programs(), spec, grant);
-      forecast.gaps.push_back({chain, in_whole_periods(grant, us)});
+      const Holding& best = at_end->grants.front();
+      const Micros us = placed_us - since_us + kUsualRepair + loading_time(ledger.occupancy().programs(), best);
+      forecast.gaps.push_back({chain, in_whole_periods(*best.grant, us)});
     } else if (spec.standby || spec.protection != Protection::none) {
       forecast.covered.push_back(chain);
       forecast.gaps.push_back({chain, switch_over_gap(ledger.plant(), *chain, silent)});

@@ -44,6 +44,28 @@ class Planning(harness.TestCase):
         self.cluster.wait_state(sweep[node]["lost"][0], "revoked")
         wait_for(lambda: node not in edge_nodes(self.cluster.wait_state(sweep[node]["replaced"][0], "running")))
 
+    def test_the_sweep_agrees_with_each_what_if_on_an_unsettled_plant(self):
+        self.apply([chain(f"c{i}", 2000, readmit=i % 2 == 0, protection="edge" if i == 1 else "none") for i in range(5)]
+                   + [chain("pinned", 500, on=["edge-3"], readmit=True)])
+        self.cluster.replay([{"at_ms": 1, "op": "fail", "how": "pause", "nodes": ["edge-3"]}])
+        self.cluster.wait_state("pinned", "revoked")
+        later = [chain("c0", stages=[{"wcet_us": 500, "out_bytes": 1}] * 2), chain("soon", 500),
+                 {"op": "retire", "id": "c2"}]
+        self.cluster.cli("apply", "-f", self.write("later.json", later), "--at", "+1h")
+        self.cluster.cli("cordon", "cell:sw-2")
+
+        def answers_at_one_revision():
+            sweep = self.cluster.call("POST", "/v1/what-if/all", {})
+            each = {part["id"]: self.cluster.call("POST", "/v1/what-if", {kind: [part["id"]]})
+                    for kind in ("nodes", "links") for part in self.layout[kind]}
+            return {one["revision"] for one in each.values()} == {sweep["revision"]} and (by_part(sweep), each)
+
+        sweep, each = wait_for(answers_at_one_revision)
+        self.assertEqual({part: (one["replaced"], sorted(one["lost"] + one["unavoidable"]))
+                          for part, one in sweep.items()},
+                         {part: (one["replaced"], [loss["id"] for loss in one["lost"]])
+                          for part, one in each.items() if one["replaced"] or one["lost"]})
+
     def test_a_gap_counts_loading_only_where_the_program_is_missing(self):
         stage = {"wcet_us": 1000, "out_bytes": 1, "startup_us": 300_000, "on": ["edge-1", "edge-2"]}
         self.apply([chain("model", stages=[stage]), chain("twice", standby=True)])
