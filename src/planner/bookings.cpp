@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <numeric>
 #include <utility>
 
@@ -38,6 +39,18 @@ bool has_ladder(const Grant& grant) {
            const auto [less, more] = std::minmax({total_of(one), total_of(next)});
            return more - less >= std::min(less, 2 * kFullFrame);
          }) != grant.hops.end();
+}
+
+// Whether a grant adds the same beside these grants of its chain as it would alone. `copies` of it are among them.
+bool is_independent(const Grant& grant, std::span<const GrantPtr> chain, std::size_t copies) {
+  const bool captive = has_ladder(grant);
+  std::size_t sharers = 0;
+  for (const GrantPtr& other : chain) {
+    if (other->is_fallback()) continue;
+    if (has_ladder(*other) != captive) return false;
+    sharers += can_share(grant, *other) ? 1 : 0;
+  }
+  return sharers == copies;
 }
 
 // The compiler turns each block of slots into vector instructions, and the loader picks the widest form that the
@@ -94,22 +107,24 @@ Bookings::Bookings(const PlantPtr& plant, const Topology& topology)
   }
 }
 
-// What one grant adds depends on its chain's others, so they are metered together.
+// What one grant adds can depend on its chain's others. Then they are metered together.
 bool Bookings::book(const GrantPtr& grant) {
   const bool is_metered = !grant->is_fallback();
-  if (is_metered) meter(occupancy_.booked_for(grant->chain), -1);
+  const bool together = is_metered && !is_independent(*grant, booked_for(grant->chain), 0);
+  if (together) meter(booked_for(grant->chain), -1);
   const bool fits = occupancy_.book(grant) && occupancy_.has_processes(*grant, *attached_);
-  if (is_metered) meter(grant->chain == kNoChain ? std::span(&grant, 1) : occupancy_.booked_for(grant->chain), 1);
+  if (is_metered) meter(together ? booked_for(grant->chain) : std::span(&grant, 1), 1);
   count(*grant, 1);
   return fits;
 }
 
 void Bookings::release(const Grant& grant) {
   const bool is_metered = !grant.is_fallback();
-  if (is_metered) meter(occupancy_.booked_for(grant.chain), -1);
-  if (grant.chain == kNoChain) meter(grant.hops, grant.period_us, -1, has_ladder(grant));
+  const bool together = is_metered && grant.chain != kNoChain && !is_independent(grant, booked_for(grant.chain), 1);
+  if (together) meter(booked_for(grant.chain), -1);
+  if (is_metered && !together) meter(grant.hops, grant.period_us, -1, has_ladder(grant));
   occupancy_.release(grant);
-  if (is_metered) meter(occupancy_.booked_for(grant.chain), 1);
+  if (together) meter(booked_for(grant.chain), 1);
   count(grant, -1);
 }
 
@@ -339,10 +354,20 @@ void Bookings::survey_district(std::uint32_t district) {
   std::vector<std::int32_t>& lengths = survey.lengths;
   lengths.clear();
   for (const NodeIndex edge : topology_.members_of(district)) {
-    for (const Gap& gap : vacancy(edge).gaps) lengths.push_back(gap.length);
+    const std::uint32_t number = topology_.number_of(node_resource(edge));
+    if (surveys_->nodes[number].version != versions_[number]) prefetch(node_resource(edge));
+  }
+  // Most gaps are short, and many are equally long, so those are sorted as a set of bits.
+  std::uint64_t is_short_length = 0;
+  for (const NodeIndex edge : topology_.members_of(district)) {
+    for (const Gap& gap : vacancy(edge).gaps) {
+      if (gap.length < 64) is_short_length |= std::uint64_t{1} << gap.length;
+      if (gap.length >= 64 && std::ranges::find(lengths, gap.length) == lengths.end()) lengths.push_back(gap.length);
+    }
   }
   std::ranges::sort(lengths, std::greater());
-  lengths.erase(std::unique(lengths.begin(), lengths.end()), lengths.end());
+  for (; is_short_length != 0; is_short_length -= std::bit_floor(is_short_length))
+    lengths.push_back(static_cast<std::int32_t>(std::bit_width(is_short_length)) - 1);
 }
 
 bool Bookings::has_frames(ResourceIndex resource, std::uint32_t number, std::int64_t bytes) {
