@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "ledger/authors.h"
 #include "ledger/features.h"
 #include "ledger/lifecycle.h"
 #include "ledger/prefetch.h"
@@ -31,7 +32,7 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
     for (const Holding& holding : chain->grants) {
       if (!occupancy_.book(holding.grant)) throw DecodeError("the stored ledger is overbooked");
     }
-    if (const Micros expiry = first_expiry(*chain); expiry != kNever) expiries_.emplace(expiry, chain->id());
+    replace_expiry(nullptr, *chain);
     contention_.update(tables_, *chain);
     index_switch(nullptr, *chain);
   });
@@ -50,7 +51,7 @@ void Ledger::advance(Micros now, Micros wall_us) {
   switch_due();
   for (std::size_t fetched = 0; next_expiry() <= tables_.time_us; --fetched) {
     if (fetched == 0) fetched = prefetch_expiries();
-    const ChainPtr before = find(expiries_.begin()->second);
+    const ChainPtr before = find(expiries_.begin()->second->id());
     publish(before, *before);
   }
 }
@@ -67,8 +68,7 @@ void Ledger::rewind(const Tables& earlier, std::span<const Change> changes, std:
     CHECK(before != nullptr);
     for_each_only_in(after, before, [&](const Holding& holding) { occupancy_.release(*holding.grant); });
     for_each_only_in(before, after, [&](const Holding& holding) { occupancy_.book(holding.grant); });
-    expiries_.erase({first_expiry(*after), after->id()});
-    if (const Micros expiry = first_expiry(*before); expiry != kNever) expiries_.emplace(expiry, before->id());
+    replace_expiry(after.get(), *before);
     contention_.update(tables_, *before);
     index_switch(after.get(), *before);
     store_.store(tables_, before);
@@ -77,17 +77,28 @@ void Ledger::rewind(const Tables& earlier, std::span<const Change> changes, std:
   store_.index_by_link(plant());  // for the next rehearsal
 }
 
+void Ledger::replace_expiry(const Chain* before, const Chain& after) {
+  if (const Micros due = before != nullptr ? first_expiry(*before) : kNever; due != kNever)
+    expiries_.erase({due, before->revision});
+  if (const Micros due = first_expiry(after); due != kNever)
+    CHECK(expiries_.try_emplace({due, after.revision}, &after).second);
+}
+
 // Some of the chains that are due, and says how many.
 std::size_t Ledger::prefetch_expiries() const {
-  Wave wave;
-  for (const auto& [expiry, id] : expiries_) {
-    if (expiry > tables_.time_us || wave.ids.size() == kWave) break;
-    wave.ids.push_back(id);
+  Wave::List<const Chain*> chains;
+  for (const auto& [due, chain] : expiries_) {
+    if (due.first > tables_.time_us || chains.size() == kWave) break;
+    chains.push_back(chain);
   }
-  for (const Chain* chain : store_.prefetch(tables_, wave.ids)) {
+  prefetch_chains(chains);
+  Wave wave;
+  for (const Chain* chain : chains) {
+    wave.ids.push_back(chain->id());
     for (const Holding& holding : chain->grants) wave.grants.push_back(holding.grant.get());
   }
   prefetch_hops(wave.grants);
+  prefetch(wave.ids);
   occupancy_.prefetch(wave.grants);
   return wave.ids.size();
 }
@@ -125,7 +136,7 @@ Outcome Ledger::apply(const Command& command) {
     }
   }
   if (command.author) {
-    if (!last_author_ || *last_author_ != **command.author) last_author_ = *command.author;
+    if (!last_author_ || *last_author_ != **command.author) last_author_ = to_share(*command.author);
     stamp_.author = last_author_;
   }
   Outcome outcome = std::visit([this](const auto& action) { return this->run(action); }, command.action);
@@ -232,13 +243,8 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
       count_opening(holding.grant.get());
       occupancy_.release(*holding.grant);
     }
-    if (const Micros expiry = first_expiry(*before); expiry != kNever) expiries_.erase({expiry, before->id()});
   }
-  if (const Micros expiry = first_expiry(after); expiry != kNever) {
-    expiries_.emplace(expiry, after.id());
-    ++tables_.openings;
-  }
-  index_switch(before.get(), after);
+  if (first_expiry(after) != kNever) ++tables_.openings;
   CHECK(is_consistent(after));
   CHECK(!before || !before->over() || after.over() || after.generation > before->revision);
   after.revision = ++tables_.revision;
@@ -249,6 +255,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
     if (tables_.ended.size() > remembered_) tables_.ended.pop_front();
   }
   ChainPtr published = std::make_shared<const Chain>(std::move(after));
+  replace_expiry(before.get(), *published);
   store_.store(tables_, published);
   changes_.push_back({before, published});
   return published;

@@ -74,7 +74,7 @@ class Ledger {
   // The nominations that name one of the request's ids.
   [[nodiscard]] std::vector<NominationPtr> nominations_of(const Decide& decide) const { return nominated_.of(decide); }
   // When advance() next has a grant to free, or kNever.
-  [[nodiscard]] Micros next_drained() const { return expiries_.empty() ? kNever : expiries_.begin()->first; }
+  [[nodiscard]] Micros next_drained() const { return expiries_.empty() ? kNever : expiries_.begin()->first.first; }
   // The same, or when it has a nomination to end or a timed change to make.
   [[nodiscard]] Micros next_expiry() const { return std::min({nominated_.first_end(), next_drained(), next_switch_}); }
 
@@ -147,6 +147,7 @@ class Ledger {
   void record_revision(const Chain* before, Chain& after);
   void record_refusal(const Command& command, const Outcome& outcome);
   void record_verdicts(const SetHealth& set);
+  void replace_expiry(const Chain* before, const Chain& after);
   [[nodiscard]] std::size_t prefetch_expiries() const;
   void remember(const Claim& claim, const Outcome& outcome);
   auto& shard(const Claim& claim) { return decided_[claim.key_low % decided_.size()]; }
@@ -160,8 +161,9 @@ class Ledger {
   NominationIndex nominated_;
   // Positions in tables_.decisions. Split up, so that no rehash holds up a decision for long.
   std::array<absl::flat_hash_map<Key, std::size_t>, 64> decided_;
-  absl::btree_set<std::pair<Micros, std::string>> expiries_;  // each chain's next grant to finish draining
-  absl::btree_map<Micros, Switch> switches_;                  // by wall time
+  // Present statuses, by when their next grant has drained and then by revision.
+  absl::btree_map<std::pair<Micros, Revision>, const Chain*> expiries_;
+  absl::btree_map<Micros, Switch> switches_;  // by wall time
   Micros next_switch_ = kNever;
   std::vector<Change> changes_;
   std::vector<ChainPtr> resettled_;

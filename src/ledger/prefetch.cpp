@@ -50,4 +50,15 @@ void prefetch_chains(std::span<const Chain* const> chains) {
   }
 }
 
+void prefetch_to_read(std::span<const Chain* const> chains) {
+  for (const Chain* chain : chains) prefetch(chain);
+  for (const Chain* chain : chains) prefetch(chain->grants.data(), chain->grants.size());
+  Wave::List<const Grant*> grants;
+  for (const Chain* chain : chains) {
+    prefetch(chain->spec.get());
+    for (const Holding& holding : chain->grants) prefetch(grants.emplace_back(holding.grant.get()));
+  }
+  for (const Grant* grant : grants) prefetch(grant->hops.data(), grant->hops.size());
+}
+
 }  // namespace hollowmere::ledger

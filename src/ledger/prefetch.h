@@ -23,5 +23,7 @@ Wave wave_of(std::span<const Command> commands);
 
 // Each as far as copying it needs.
 void prefetch_chains(std::span<const Chain* const> chains);
+// With their grants' hops, for a thread that leaves the reference counts to their owner.
+void prefetch_to_read(std::span<const Chain* const> chains);
 
 }  // namespace hollowmere::ledger
