@@ -5,7 +5,9 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "base/prefetch.h"
 #include "feed/welcome.h"
+#include "ledger/prefetch.h"
 #include "model/timers.h"
 #include "protocol/agent_view.h"
 
@@ -133,7 +135,13 @@ void Feed::admit(Session& session, const ledger::Tables& tables) {
 }
 
 void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
-  for (Start& start : std::exchange(starts_, {})) propose_start(ledger, std::move(start), plant_now);
+  in_waves(starts_, [&](std::span<Start> wave) {
+    ledger::Wave::List<std::string_view> ids;
+    for (const Start& start : wave) ids.push_back(start.started.chain);
+    ledger.prefetch(ids);
+    for (Start& start : wave) propose_start(ledger, std::move(start), plant_now);
+  });
+  starts_.clear();
   for (const auto& [id, number] : std::exchange(admitting_, {})) {
     if (Session* session = find_subscriber(id, number)) admit(*session, ledger.tables());
   }
@@ -202,12 +210,11 @@ void Feed::join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
   for (const SessionId id : joined) {
     Session& session = sessions_.at(id);
     const bool has_counted = std::exchange(session.subscription->had_table, true) && has_devices(session);
-    joiners.push_back({session.hosted, has_counted ? counts_.informed_until(session.hello.boot) : kNever});
+    joiners.push_back({id, session.hosted, has_counted ? counts_.informed_until(session.hello.boot) : kNever});
     tell(session, protocol::Welcome{session.subscription->number, {std::nullopt, micros(plant_now)}});
+    tell(session, protocol::slice_for(ledger.tables(), session.hosted));
   }
-  std::vector<std::string> tables = welcome(ledger, joiners, counts_);
-  for (std::size_t index = 0; index < joined.size(); ++index)
-    orders_.emplace_back(order::Tell{joined[index], std::move(tables[index])});
+  if (!joiners.empty()) orders_.emplace_back(std::make_shared<const Welcome>(ledger, std::move(joiners), counts_));
 }
 
 void Feed::on_change(ledger::Change change) {

@@ -15,6 +15,20 @@
 
 namespace hollowmere::feed {
 
+namespace {
+
+void prefetch_statuses(std::span<const Order> orders) {
+  ledger::Wave::List<const Chain*> chains;
+  for (const Order& order : orders) {
+    const auto* change = std::get_if<ledger::Change>(&order);
+    if (change != nullptr && change->before) chains.push_back(change->before.get());
+    if (change != nullptr) chains.push_back(change->after.get());
+  }
+  ledger::prefetch_to_read(chains);
+}
+
+}  // namespace
+
 void Outlet::take(std::span<const Order> orders, HostTime now) {
   const Overloaded obey{[&](const ledger::Change& change) { on_change(change, now); },
                         [&](const order::Tell& tell) {
@@ -23,12 +37,13 @@ void Outlet::take(std::span<const Order> orders, HostTime now) {
                         [&](const order::Attach& order) { attach(order); },
                         [&](const order::Detach& order) { detach(order.session); },
                         [&](const order::Close& order) { close(order.session); },
+                        [&](const std::shared_ptr<const Welcome>& order) { welcome(*order); },
                         [&](const PlantPtr& plant) {
                           plant_ = plant;
                           owners_.assign(plant->nodes().size(), nullptr);
                         }};
   in_waves(orders, [&](std::span<const Order> wave) {
-    prefetch(wave);
+    prefetch_statuses(wave);
     for (const Order& order : wave) std::visit(obey, order);
   });
 }
@@ -60,22 +75,9 @@ void Outlet::close(SessionId id) {
   sessions_.erase(id);
 }
 
-// Another thread has written the statuses, and will come back to them, so these only read.
-void Outlet::prefetch(std::span<const Order> orders) const {
-  ledger::Wave::List<const Chain*> chains;
-  for (const Order& order : orders) {
-    const auto* change = std::get_if<ledger::Change>(&order);
-    if (change == nullptr) continue;
-    if (change->before) hollowmere::prefetch(chains.emplace_back(change->before.get()));
-    hollowmere::prefetch(chains.emplace_back(change->after.get()));
-  }
-  for (const Chain* chain : chains) hollowmere::prefetch(chain->grants.data(), chain->grants.size());
-  ledger::Wave::List<const Grant*> grants;
-  for (const Chain* chain : chains) {
-    hollowmere::prefetch(chain->spec.get());
-    for (const Holding& holding : chain->grants) hollowmere::prefetch(grants.emplace_back(holding.grant.get()));
-  }
-  for (const Grant* grant : grants) hollowmere::prefetch(grant->hops.data(), grant->hops.size());
+void Outlet::welcome(const Welcome& welcome) {
+  for (const auto& [id, table] : welcome.tables([&](SessionId id) { return find(id) != nullptr; }))
+    outgoing(*find(id)) += table;
 }
 
 // The message waits for at most `hold`, or with none until the next one, and goes sooner if a later one does.

@@ -12,12 +12,10 @@
 
 #include "base/clocks.h"
 #include "feed/flood_gauge.h"
+#include "feed/welcome.h"
 #include "ledger/ledger.h"
 
 namespace hollowmere::feed {
-
-// The shell numbers the agents' connections, and never uses a number twice.
-using SessionId = std::uint64_t;
 
 // What the feed tells its outlets.
 namespace order {
@@ -40,7 +38,8 @@ struct Close {
 }  // namespace order
 
 // A plant comes only while no session is attached.
-using Order = std::variant<ledger::Change, order::Tell, order::Attach, order::Detach, order::Close, PlantPtr>;
+using Order = std::variant<ledger::Change, order::Tell, order::Attach, order::Detach, order::Close, PlantPtr,
+                           std::shared_ptr<const Welcome>>;
 using Orders = std::vector<Order>;
 
 // Turns the ledger's changes into each subscriber's messages, and decides when they leave. It reads no ledger and gives
@@ -76,7 +75,7 @@ class Outlet {
   void attach(const order::Attach& attach);
   void detach(SessionId id);
   void close(SessionId id);
-  void prefetch(std::span<const Order> orders) const;
+  void welcome(const Welcome& welcome);
   void on_change(const ledger::Change& change, HostTime now);
   template <class Make>
   void tell_hosts(std::span<const NodeIndex> nodes, Make make, std::optional<Duration> hold, HostTime now);

@@ -1,15 +1,16 @@
 #include "feed/welcome.h"
 
 #include "base/codec.h"
+#include "base/prefetch.h"
+#include "ledger/prefetch.h"
 #include "protocol/agent_view.h"
 
 namespace hollowmere::feed {
 namespace {
 
 struct Draft {
-  Joiner joiner;
+  const Joiner* joiner = nullptr;
   protocol::Table table;
-  std::vector<const ledger::EndedDuty*> missed;
 };
 
 // Null for the nodes of other agents.
@@ -30,50 +31,70 @@ void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& draft
   if (sink != nullptr) sink->table.duties.push_back({chain.id(), *chain.duty, chain.spec->attached});
 }
 
-std::string finish(Draft draft, const ledger::Tables& tables) {
+std::string finish(Draft draft) {
   std::string bytes;
   const auto tell = [&](const protocol::ToAgent& message) { Encoder(bytes).put(message); };
   const auto end_of = [](const ledger::EndedDuty& ended) {
     return protocol::EndDuty{ended.chain, ended.duty.generation, ended.until_us};
   };
-  for (const ledger::EndedDuty* ended : draft.missed) draft.table.ended.push_back(end_of(*ended));
-  tell(protocol::slice_for(tables, draft.joiner.hosted));
+  for (const ledger::EndedDuty& ended : draft.joiner->missed) draft.table.ended.push_back(end_of(ended));
   tell(std::move(draft.table));
   // A duty may also have begun while the agent was out of touch.
-  for (const ledger::EndedDuty* ended : draft.missed) {
-    tell(protocol::BeginDuty{ended->chain, ended->duty});
-    tell(end_of(*ended));
+  for (const ledger::EndedDuty& ended : draft.joiner->missed) {
+    tell(protocol::BeginDuty{ended.chain, ended.duty});
+    tell(end_of(ended));
   }
   return bytes;
 }
 
 }  // namespace
 
-std::vector<std::string> welcome(const ledger::Ledger& ledger, std::span<const Joiner> joiners,
-                                 const delivery::Store& counts) {
-  const ledger::Tables& tables = ledger.tables();
-  std::vector<Draft> drafts;
-  drafts.reserve(joiners.size());
-  DraftsByNode by_node(ledger.plant().nodes().size());
+Welcome::Welcome(const ledger::Ledger& ledger, std::vector<Joiner> all, const delivery::Store& counts)
+    : plant(ledger.tables().plant),
+      epoch(ledger.tables().epoch),
+      revision(ledger.tables().revision),
+      time_us(ledger.tables().time_us),
+      joiners(std::move(all)) {
+  std::vector<Joiner*> by_node(plant->nodes().size());
   std::vector<PartIndex> parts;
   Micros earliest_us = kNever;
-  for (const Joiner& joiner : joiners) {
-    drafts.push_back({joiner, {tables.epoch, tables.revision, tables.time_us}});
+  for (Joiner& joiner : joiners) {
     earliest_us = std::min(earliest_us, joiner.informed_until);
     for (const NodeIndex node : joiner.hosted) {
-      by_node[node] = &drafts.back();
+      by_node[node] = &joiner;
       parts.push_back(node_part(node));
     }
   }
-  for (const ChainPtr& chain : ledger.chains_on(parts)) add_chain(ledger.plant(), *chain, by_node);
-  tables.for_each_ended(earliest_us, [&](const ledger::EndedDuty& ended) {
-    Draft* sink = by_node.at(ended.duty.sink);
-    if (sink != nullptr && ended.logged_us >= sink->joiner.informed_until && counts.is_counted(ended.chain))
-      sink->missed.push_back(&ended);
+  chains = ledger.chains_on(parts);
+  ledger.tables().for_each_ended(earliest_us, [&](const ledger::EndedDuty& ended) {
+    Joiner* sink = by_node.at(ended.duty.sink);
+    if (sink != nullptr && ended.logged_us >= sink->informed_until && counts.is_counted(ended.chain))
+      sink->missed.push_back(ended);
   });
-  std::vector<std::string> messages;
+}
+
+std::vector<std::pair<SessionId, std::string>> Welcome::tables(absl::FunctionRef<bool(SessionId)> wanted) const {
+  std::vector<Draft> drafts;
+  drafts.reserve(joiners.size());
+  DraftsByNode by_node(plant->nodes().size());
+  for (const Joiner& joiner : joiners) {
+    if (!wanted(joiner.session)) continue;
+    drafts.push_back({&joiner, {epoch, revision, time_us}});
+    for (const NodeIndex node : joiner.hosted) by_node[node] = &drafts.back();
+  }
+  if (drafts.empty()) return {};
+  in_waves(chains, [&](std::span<const ChainPtr> wave) {
+    ledger::Wave::List<const Chain*> statuses;
+    for (const ChainPtr& chain : wave) statuses.push_back(chain.get());
+    ledger::prefetch_to_read(statuses);
+    for (const Chain* chain : statuses) add_chain(*plant, *chain, by_node);
+  });
+  std::vector<std::pair<SessionId, std::string>> messages;
   messages.reserve(drafts.size());
-  for (Draft& draft : drafts) messages.push_back(finish(std::move(draft), tables));
+  for (Draft& draft : drafts) {
+    const SessionId session = draft.joiner->session;
+    messages.emplace_back(session, finish(std::move(draft)));
+  }
   return messages;
 }
 

@@ -2,7 +2,8 @@
 
 // What agents are told when they join. Those that come together share one scan of the ledger.
 
-#include <span>
+#include <absl/functional/function_ref.h>
+
 #include <string>
 #include <vector>
 
@@ -11,13 +12,29 @@
 
 namespace hollowmere::feed {
 
+// The shell numbers the agents' connections, and never uses a number twice.
+using SessionId = std::uint64_t;
+
 struct Joiner {
-  std::span<const NodeIndex> hosted;  // no two have a node in common
-  Micros informed_until = kNever;     // it may have missed the duties that ended from then on
+  SessionId session = 0;
+  std::vector<NodeIndex> hosted;   // no two have a node in common
+  Micros informed_until = kNever;  // it may have missed the duties that ended from then on
+  std::vector<ledger::EndedDuty> missed;
 };
 
-// For each, encoded: its Slice, its Table, and the duties that it may have missed.
-std::vector<std::string> welcome(const ledger::Ledger& ledger, std::span<const Joiner> joiners,
-                                 const delivery::Store& counts);
+// All that their tables need of the ledger. Making the tables takes longer than finding this, and any thread can do it.
+struct Welcome {
+  Welcome(const ledger::Ledger& ledger, std::vector<Joiner> all, const delivery::Store& counts);
+
+  // For each session that is wanted, encoded: its Table, and the duties that it may have missed.
+  [[nodiscard]] std::vector<std::pair<SessionId, std::string>> tables(absl::FunctionRef<bool(SessionId)> wanted) const;
+
+  PlantPtr plant;
+  std::uint64_t epoch;
+  Revision revision;
+  Micros time_us;
+  std::vector<Joiner> joiners;
+  std::vector<ChainPtr> chains;  // on any of their nodes
+};
 
 }  // namespace hollowmere::feed
