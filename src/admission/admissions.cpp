@@ -256,7 +256,14 @@ void Admissions::finish(Iterator entry, Answer answer) {
   if (entry->second.job) entry->second.job->abandoned = true;
   plant_changes_.forget(entry->first);
   context_.answer(entry->first, std::move(answer));
-  pending_.erase(entry);
+  answered_.push_back(pending_.extract(entry));
+}
+
+std::shared_ptr<const void> Admissions::take_garbage() {
+  constexpr std::size_t kWorthWaking = 32;
+  const auto is_long = [](const auto& node) { return node.mapped().is_long(); };
+  if (answered_.size() < kWorthWaking && std::ranges::none_of(answered_, is_long)) return nullptr;
+  return std::make_shared<const decltype(answered_)>(std::exchange(answered_, {}));
 }
 
 void Admissions::on_applied(const ledger::Command& command, const ledger::Outcome& outcome) {
@@ -279,6 +286,7 @@ void Admissions::on_new_ledger() {
 }
 
 void Admissions::tend() {
+  answered_.clear();
   if (context_.serving()) nominated_.follow(context_.ledger().tables());
   std::erase_if(deferred_, [&](const auto& deferred) {
     const auto entry = pending_.find(deferred.first);

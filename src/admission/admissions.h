@@ -44,6 +44,9 @@ class Admissions {
   // Some tens of times a second: wakes deferred requests, refuses overdue ones, and passes progress on.
   void tend();
 
+  // What is left of the answered requests, if that is enough to be worth freeing on another thread.
+  [[nodiscard]] std::shared_ptr<const void> take_garbage();
+
   [[nodiscard]] std::size_t size() const { return pending_.size() + starts_.size(); }
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
@@ -92,6 +95,7 @@ class Admissions {
   std::uint32_t members_;
 
   std::map<RequestId, Pending> pending_;
+  std::vector<decltype(pending_)::node_type> answered_;
   std::deque<RequestId> ready_;
   std::deque<RequestId> ready_in_bulk_;
   std::vector<std::pair<RequestId, Deferral>> deferred_;

@@ -114,6 +114,7 @@ class Controller::Parts final : private admission::Context {
       if (standing.serving()) feed.work(*standing.ledger, host_time(standing.now), plant_time(standing.plant_now()));
       repairs.work(*standing.ledger, host_time(standing.now), standing.leading());
       admissions.work();
+      if (auto garbage = admissions.take_garbage()) out_.garbage.push_back(std::move(garbage));
       if (standing.serving()) reads.work();
       out_.notes = deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now());
       free_drained();

@@ -224,7 +224,9 @@ void Pool::rest_idle_threads() {
     const Thread& thread = threads_[worker];
     if (thread.backlog > 0) continue;
     // Once following the ledger has cost as much as loading it afresh would, an idle planner is not worth keeping.
-    const bool is_dear = thread.loaded && thread.followed > grants_ + ledger_->plant().resource_bound();
+    // In a flood it soon will have.
+    const bool is_dear = thread.loaded && ((flood && thread.used < began) ||
+                                           thread.followed > grants_ + ledger_->plant().resource_bound());
     if (thread.lane == Lane::background && (is_dear || now_ - thread.used > kKeepIdleFor)) unload(worker);
     const WorkerIndex first = first_of(Lane::repair);
     if (worker == first || worker >= first + width(Lane::repair)) continue;

@@ -6,6 +6,8 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/log.h"
+#include "base/prefetch.h"
+#include "ledger/prefetch.h"
 #include "server/backup.h"
 
 namespace hollowmere::server {
@@ -13,7 +15,10 @@ namespace {
 
 // Less than this is not worth waking another thread for.
 constexpr std::size_t kFewBytes = 4 << 10;
-constexpr std::size_t kFewReplies = 4;
+constexpr std::size_t kFewResults = 8;
+// So long the log is applied before the results go out. Longer, and the requests move in one convoy, for which each
+// thread waits in turn.
+constexpr Micros kSlice = 300;
 
 delivery::Checkpoint notes_in(const replica::Store& store) {
   const std::optional<std::string> bytes = store.read_notes();
@@ -76,7 +81,7 @@ void ControllerHost::read(std::vector<replica::Notice> notices) {
     entry_reader_.run(!bytes, [this, bytes, notice = std::move(notice)] {
       auto decoded = bytes ? std::optional(controller::decode_entry(*bytes, boot_)) : std::nullopt;
       thread_.post([this, notice, decoded = std::move(decoded)]() mutable {
-        core_.on_notice(notice, monotonic_now(), std::move(decoded));
+        unapplied_.push_back({notice, std::move(decoded)});
       });
     });
   }
@@ -129,7 +134,8 @@ std::string ControllerHost::backup(const ledger::Tables& tables) const {
 }
 
 Micros ControllerHost::round() {
-  for (planning::Finished& finished : planners_.take_finished()) core_.on_planned(std::move(finished), monotonic_now());
+  apply_some();
+  take_plans();
   take_calls(monotonic_now());
   controller::Outbox outbox = core_.poll(monotonic_now(), absl::ToUnixMicros(absl::Now()));
   if (outbox.submit) replica_.submit(outbox.submit->term, std::move(outbox.submit->entry));
@@ -138,11 +144,35 @@ Micros ControllerHost::round() {
   for (const auto& [peer, bytes] : outbox.to_peers) peers_.send(peer, bytes);
   if (outbox.notes) replica_.save_notes([notes = std::move(outbox.notes)] { return encode(*notes); });
   if (outbox.compact) take_snapshot(*std::exchange(outbox.compact, {}));
-  planners_.give(std::move(outbox.tasks));
   publish(outbox);
-  sessions_.send(std::move(outbox.to_agents));
-  sweep(outbox);
-  return std::min(core_.next_poll(), peers_.redial(monotonic_now()));
+  hand_over(std::move(outbox));
+  const Micros now = monotonic_now();
+  return std::min(unapplied_.empty() ? core_.next_poll() : now, peers_.redial(now));
+}
+
+// With a backlog, the log gets at least as much time as all else has taken.
+void ControllerHost::apply_some() {
+  Micros now = monotonic_now();
+  for (const Micros until = now + std::max(kSlice, now - paused_at_); !unapplied_.empty() && now < until;) {
+    core_.on_notice(unapplied_.front().notice, now, std::move(unapplied_.front().decoded));
+    unapplied_.pop_front();
+    now = monotonic_now();
+  }
+  paused_at_ = unapplied_.empty() ? kNever : now;
+}
+
+void ControllerHost::take_plans() {
+  std::vector<planning::Finished> all = planners_.take_finished();
+  in_waves(all, [&](std::span<planning::Finished> wave) {
+    for (const planning::Finished& finished : wave) prefetch(finished.booked.data());
+    ledger::Wave::List<const Grant*> grants;
+    for (const planning::Finished& finished : wave) {
+      if (!finished.booked.empty()) grants.push_back(finished.booked.front().get());
+    }
+    prefetch_hops(grants);
+    const Micros now = monotonic_now();
+    for (planning::Finished& finished : wave) core_.on_planned(std::move(finished), now);
+  });
 }
 
 void ControllerHost::sweep(controller::Outbox& outbox) {
@@ -161,13 +191,22 @@ void ControllerHost::take_calls(Micros now) {
     const std::lock_guard lock(calls_mutex_);
     calls.swap(calls_);
   }
-  for (Call& call : calls) {
-    waiting_.emplace(next_request_, std::move(call.done));
-    core_.on_request(next_request_++, std::move(call.request), now);
-  }
+  in_waves(calls, [&](std::span<Call> wave) {
+    prefetch(wave.data(), wave.size());
+    ledger::Wave::List<const ledger::Decide*> decides;
+    for (const Call& call : wave) {
+      const auto* write = std::get_if<controller::Write>(&call.request);
+      const auto* decide = write != nullptr ? std::get_if<ledger::Decide>(&write->command.action) : nullptr;
+      if (decide != nullptr) decides.push_back(decide);
+    }
+    if (core_.ledger() != nullptr) core_.ledger()->prefetch(ledger::wave_of(decides).ids);
+    for (Call& call : wave) {
+      waiting_.emplace(next_request_, std::move(call.done));
+      core_.on_request(next_request_++, std::move(call.request), now);
+    }
+  });
 }
 
-// A client that has its reply must find that revision in the history.
 void ControllerHost::publish(controller::Outbox& outbox) {
   if (outbox.plant) {
     const std::lock_guard lock(plant_mutex_);
@@ -180,8 +219,10 @@ void ControllerHost::publish(controller::Outbox& outbox) {
     const std::lock_guard lock(plant_mutex_);
     access_ = ledger->tables().access;
   }
-  const bool news = outbox.history_restart || !outbox.events.empty();
-  if (!news && outbox.replies.empty()) return;
+}
+
+// One wake-up of the courier stands for a dozen of other threads.
+void ControllerHost::hand_over(controller::Outbox outbox) {
   std::vector<Done> waiters;
   waiters.reserve(outbox.replies.size());
   for (const auto& [request, reply] : outbox.replies) {
@@ -189,16 +230,23 @@ void ControllerHost::publish(controller::Outbox& outbox) {
     CHECK(waiter);
     waiters.push_back(std::move(waiter.mapped()));
   }
-  const bool is_small = waiters.size() <= kFewReplies;
-  courier_.run(is_small, [this, news, restart = outbox.history_restart, events = std::move(outbox.events),
-                          replies = std::move(outbox.replies), waiters = std::move(waiters)]() mutable {
-    History::Garbage garbage;
-    if (restart) history_.restart(*restart, garbage);
-    if (news) history_.append(std::move(events), garbage);
-    for (std::size_t index = 0; index < waiters.size(); ++index) waiters[index](std::move(replies[index].second));
-    if (news) wake_watchers_();
-    if (!garbage.empty()) sweeper_.post([garbage = std::move(garbage)] {});
+  std::size_t results = waiters.size() + outbox.events.size();
+  for (const std::vector<planning::Task>& tasks : outbox.tasks) results += tasks.size();
+  courier_.run(results <= kFewResults, [this, outbox = std::move(outbox), waiters = std::move(waiters)]() mutable {
+    deliver(outbox, waiters);
   });
+}
+
+// A client that has its reply must find that revision in the history.
+void ControllerHost::deliver(controller::Outbox& outbox, const std::vector<Done>& waiters) {
+  planners_.give(std::move(outbox.tasks));
+  const bool news = outbox.history_restart || !outbox.events.empty();
+  if (outbox.history_restart) history_.restart(*outbox.history_restart, outbox.garbage);
+  if (news) history_.append(std::move(outbox.events), outbox.garbage);
+  for (std::size_t index = 0; index < waiters.size(); ++index) waiters[index](std::move(outbox.replies[index].second));
+  if (news) wake_watchers_();
+  sessions_.send(std::move(outbox.to_agents));
+  sweep(outbox);
 }
 
 // A view keeps old statuses alive, so no second one waits for a slow disk.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <deque>
 #include <filesystem>
 #include <mutex>
 
@@ -47,12 +48,20 @@ class ControllerHost final : public Service {
     controller::Request request;
     Done done;
   };
+  struct Notice {
+    replica::Notice notice;
+    std::optional<controller::LogEntry> decoded;
+  };
 
   void read(std::vector<replica::Notice> notices);
   void read(replica::Member from, std::string_view bytes);
   Micros round();
+  void apply_some();
+  void take_plans();
   void take_calls(Micros now);
   void publish(controller::Outbox& outbox);
+  void hand_over(controller::Outbox outbox);
+  void deliver(controller::Outbox& outbox, const std::vector<Done>& waiters);
   void sweep(controller::Outbox& outbox);
   void take_snapshot(controller::Outbox::Compact compact);
   void hear(const Sessions::Arrival& arrival);
@@ -62,7 +71,7 @@ class ControllerHost final : public Service {
   LoopThread sweeper_;
   Relay entry_reader_;     // decodes for the replica's thread
   Relay proposal_reader_;  // and for the controller's
-  Relay courier_;          // passes on events and replies
+  Relay courier_;          // takes each round's results to the other threads
   PlannerThreads planners_;
   Cuts cuts_;
   ReplicaHost replica_;
@@ -77,6 +86,8 @@ class ControllerHost final : public Service {
 
   // For the controller's thread alone.
   controller::Controller core_;
+  std::deque<Notice> unapplied_;
+  Micros paused_at_ = kNever;  // when applying last left some for later
   replica::Source::weak_type saving_;
   controller::RequestId next_request_ = 1;
   absl::flat_hash_map<controller::RequestId, Done> waiting_;
