@@ -123,9 +123,10 @@ class Bench:
 
 
 @contextmanager
-def bench(part: str, workload: Workload, *options: Any) -> Iterator[Bench]:
+def bench(part: str, workload: Workload | None, *options: Any) -> Iterator[Bench]:
     with tempfile.TemporaryDirectory() as folder:
-        arguments = ["bench", "--part", part, "--dir", folder, "-o", "json", *workload.options(), *options]
+        arguments = ["bench", "--part", part, "--dir", folder, "-o", "json", *(workload.options() if workload else []),
+                     *options]
         with subprocess.Popen([harness.BINARY, *map(str, arguments)], stdout=subprocess.PIPE,
                               stderr=subprocess.DEVNULL, text=True) as process:
             try:
