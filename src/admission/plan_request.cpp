@@ -106,6 +106,12 @@ class Attempt {
   Grants booked_;
 };
 
+// Then it needs a new grant, though its slots may do.
+bool loads_anew(const Spec& before, const Spec& spec) {
+  const auto load = [](const Stage& stage) { return std::tie(stage.program, stage.memory_mb); };
+  return before.stages.size() == spec.stages.size() && !std::ranges::equal(before.stages, spec.stages, {}, load, load);
+}
+
 void note_exposure(const Plant& plant, Chain& chain) {
   std::vector<const Grant*> grants;
   grants.reserve(chain.grants.size());
@@ -190,7 +196,8 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
     if (!std::exchange(put->keeps, {}).empty()) put->grants.clear();
     const Grants suggested = std::exchange(put->suggested.value, {});
     if (put->grants.empty()) put->grants = analysis::accept_suggested(*request.plant, *put->spec, suggested);
-    if (put->grants.empty() && present && (request.decide.at || present->timed))
+    if (put->grants.empty() && present &&
+        (request.decide.at || present->timed || loads_anew(*present->spec, *put->spec)))
       put->grants = analysis::copy_own_grants(*request.plant, *put->spec, *present, request.closed);
     puts.push_back(put);
   }

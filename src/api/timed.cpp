@@ -43,10 +43,12 @@ Micros parse_wall_time(std::string_view text) {
 // The read comes first, since a controller knows plant time only once it has caught up.
 void with_instant(Call& call, Micros wall_us, std::function<void(Call&, const Instant&)> then) {
   call.ask(controller::ReadRevision{}, [wall_us, then = std::move(then)](Call& call, controller::Reply& /*reply*/) {
-    call.ask(controller::ReadCluster{.with_view = false}, [wall_us, then](Call& call, controller::Reply& reply) {
+    // The wall clock is read first, so the delay between the two readings never makes a switch early.
+    const Micros ahead_us = wall_us - absl::ToUnixMicros(absl::Now());
+    call.ask(controller::ReadCluster{.with_view = false}, [=](Call& call, controller::Reply& reply) {
       if (!reply.cluster->plant_us || !reply.plant)
         return call.refuse(Reason::no_quorum, "this controller does not know plant time yet");
-      const Micros plant_us = *reply.cluster->plant_us + wall_us - absl::ToUnixMicros(absl::Now());
+      const Micros plant_us = *reply.cluster->plant_us + ahead_us;
       const Micros hyperperiod_us = reply.plant->timing().hyperperiod_us;
       then(call, {ceil_div(plant_us, hyperperiod_us) * hyperperiod_us, wall_us});
     });

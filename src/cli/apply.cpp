@@ -1,3 +1,5 @@
+#include <filesystem>
+
 #include "base/error.h"
 #include "cli/changeover.h"
 #include "cli/other_plant.h"
@@ -43,18 +45,26 @@ int apply(const Arguments& arguments) {
   const PlantPtr plant = client::fetch_plant(client);
   Changeover changeover(client, plant, changes_of(arguments, client, *plant));
   changeover.require_fresh();
-  // It is written beforehand too, so that there is one even if this command is cut short.
-  const auto save_undo = [&] {
-    if (arguments.has("--undo")) format::save_text(arguments.text("--undo"), changeover.undo());
-  };
-  save_undo();
-  changeover.apply();
+  // A draft is there in case this command is cut short. The file itself is replaced only if something has changed, so
+  // that a second run does not spoil it.
+  const std::string undo = arguments.text("--undo");
+  const std::string draft = undo + ".draft";
+  if (!undo.empty()) format::save_text(draft, changeover.undo());
+  try {
+    changeover.apply();
+  } catch (const client::ApiError& error) {
+    if (!undo.empty() && changeover.is_atomic() && !error.outcome_unknown()) std::filesystem::remove(draft);
+    throw;
+  }
   const bool waits = !arguments.has("--no-wait");
   if (waits) changeover.settle(timeout_us);
-  save_undo();
   changeover.print(arguments.json());
-  if (arguments.has("--undo"))
-    remark(fmt::format("`hollowmere apply -f {}` puts things back.", arguments.text("--undo")));
+  if (!undo.empty() && changeover.changes_some()) {
+    format::save_text(undo, changeover.undo());
+    remark(fmt::format("`hollowmere apply -f {}` puts things back{}.", undo,
+                       changeover.is_timed() ? " after the switch, and `hollowmere cancel` before it" : ""));
+  }
+  if (!undo.empty()) std::filesystem::remove(draft);
   const std::size_t late = waits ? changeover.not_running() : 0;
   if (late > 0)
     complain(fmt::format("{} admitted, but not {}; see `hollowmere get`", counted(late, "chain"),
@@ -83,9 +93,7 @@ int plan(const Arguments& arguments) {
     remark(
         fmt::format("`hollowmere apply -f {}` makes these changes, unless one of their specs changes first.", saved));
   }
-  const bool changes_some =
-      changeover.count(Effect::added) + changeover.count(Effect::moved) + changeover.count(Effect::retired) > 0;
-  return changes_some ? kFaultOrChanges : kOk;
+  return changeover.changes_some() ? kFaultOrChanges : kOk;
 }
 
 int retire(const Arguments& arguments) {
@@ -100,7 +108,8 @@ int retire(const Arguments& arguments) {
   changes.at = arguments.has("--at") ? wall_time_of(arguments.text("--at")) : "";
   for (client::Change& change : changes.list) change = {change.id};
   if (selects && !arguments.has("--file")) {
-    for (const boost::json::value& status : fetch_selected(client, arguments))
+    changes.statuses = fetch_selected(client, arguments);
+    for (const boost::json::value& status : changes.statuses)
       pin(changes.list.emplace_back(client::Change{client::text_of(status, "id")}), status, *plant);
   }
   for (const std::string& id : arguments.list("CHAIN")) changes.list.push_back({id});

@@ -67,6 +67,25 @@ bool holds_an_old_grant(const json::value& result) {
   return std::ranges::any_of(client::list_of(result, "grants"), is_old_grant);
 }
 
+// A call for each id takes several times as long as one for a list.
+std::vector<json::value> statuses_of(client::Client& client, const std::vector<std::string>& ids, json::array known) {
+  absl::flat_hash_map<std::string, json::value*> by_id;
+  for (json::value& status : known) by_id.emplace(text_of(status, "id"), &status);
+  std::vector<json::value> statuses;
+  std::vector<std::string> others;
+  for (const std::string& id : ids) {
+    const auto found = by_id.extract(id);
+    statuses.push_back(found ? std::move(*found.mapped()) : json::value());
+    if (!found) others.push_back(id);
+  }
+  std::vector<json::value> fetched = client::fetch_statuses(client, others);
+  auto next = fetched.begin();
+  for (json::value& status : statuses) {
+    if (status.is_null()) status = std::move(*next++);
+  }
+  return statuses;
+}
+
 // Right after a move that loses no cycle, the old grant is still there.
 bool has_no_old_grant_left(const json::value& before, const json::value& result) {
   return text_of(result, "state") == "admitted" && !holds_an_old_grant(result) &&
@@ -99,7 +118,7 @@ Changeover::Changeover(client::Client& client, PlantPtr plant, client::Changes c
       at_(changes.at) {
   std::vector<std::string> ids(changes.list.size());
   std::ranges::transform(changes.list, ids.begin(), &client::Change::id);
-  std::vector<json::value> statuses = client::fetch_statuses(client, ids);
+  std::vector<json::value> statuses = statuses_of(client, ids, std::move(changes.statuses));
   absl::flat_hash_map<std::string_view, Item*> latest;
   items_.reserve(ids.size());
   for (std::size_t i = 0; i < ids.size(); ++i) {
@@ -340,6 +359,10 @@ std::size_t Changeover::count(Effect effect) const {
   return std::ranges::count_if(items_, [&](const Item& item) { return effect_of(item) == effect; });
 }
 
+bool Changeover::changes_some() const {
+  return count(Effect::added) + count(Effect::moved) + count(Effect::retired) > 0;
+}
+
 std::size_t Changeover::not_running() const {
   return std::ranges::count_if(items_, [&](const Item& item) {
     return item.last && item.change.spec && effect_of(item) != Effect::refused &&
@@ -407,9 +430,9 @@ void Changeover::print_gaps() const {
     longest = std::max(longest, gap);
   }
   if (ids.empty()) return;
-  remark(fmt::format("Warning: this {} a gap of about {}{} in the results of {}: {}.",
-                     dry_run_ ? "would cost" : "costs", duration_text(static_cast<double>(longest)),
-                     ids.size() > 1 ? " at most" : "", counted(ids.size(), "chain"), some_of(ids)));
+  remark(fmt::format("Warning: this {} a gap of {}about {} in the results of {}: {}.",
+                     dry_run_ ? "would cost" : "costs", ids.size() > 1 ? "up to " : "",
+                     duration_text(static_cast<double>(longest)), counted(ids.size(), "chain"), some_of(ids)));
 }
 
 void Changeover::print(bool as_json) const {
@@ -437,6 +460,11 @@ void Changeover::print(bool as_json) const {
   dry_run_ ? say("Plan{}: {}. Nothing is reserved.", when, summary())
            : say("{}{}: {}.", is_timed() ? "Set" : "Done", when, summary());
   print_gaps();
+  const std::size_t pending =
+      std::ranges::count_if(items_, [](const Item& item) { return field_of(item.result, "next").is_object(); });
+  if (pending > 0 && !is_timed())
+    remark(fmt::format("A change that is set for a time still stands for {}; see `hollowmere get`.",
+                       counted(pending, "chain")));
 }
 
 }  // namespace hollowmere::cli

@@ -35,11 +35,13 @@ class Changeover {
   [[nodiscard]] std::string pinned() const;
   // A changeover that takes back every change that has not been refused, unless a spec has changed again.
   [[nodiscard]] std::string undo() const;
+  [[nodiscard]] bool is_atomic() const { return atomic_; }
   [[nodiscard]] bool is_timed() const { return !at_.empty(); }
 
   // What became of a change, or would.
   enum class Effect : std::uint8_t { added, moved, retired, unchanged, absent, refused };
   [[nodiscard]] std::size_t count(Effect effect) const;
+  [[nodiscard]] bool changes_some() const;
   // Admitted chains whose last status is not running, or not ready for its time.
   [[nodiscard]] std::size_t not_running() const;
   void print(bool as_json) const;

@@ -18,6 +18,11 @@ bool has_loaded(const Chain& chain, const ProgramUse& use) {
   });
 }
 
+Micros time_on_the_way(const Grant& grant, const Plant& plant) {
+  const Run& last = grant.hops.back().runs.back();
+  return Micros{last.first + last.count} * plant.timing().slot_us - grant.release_us;
+}
+
 }  // namespace
 
 // The frames that are on their way are dropped. The nodes then load side by side, and the source waits for its phase.
@@ -33,7 +38,9 @@ Micros expected_gap(const boost::json::value& before, const boost::json::value& 
       }
     }
   }
-  return old.spec->deadline_us + kInstall + loading + Cycles(spec).length_us();
+  const Cycles cycles(spec);
+  const Micros gap_us = time_on_the_way(*old.grants.at(0).grant, plant) + kInstall + loading + cycles.length_us();
+  return cycles.first_release(0, gap_us);
 }
 
 }  // namespace hollowmere::cli

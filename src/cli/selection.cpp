@@ -50,7 +50,8 @@ void select_changes(const Arguments& arguments, client::Client& client, const Pl
     if (is_picked(change)) picked.insert(change.id);
   }
   std::vector<client::Change> kept;
-  for (const json::value& status : fetch_selected(client, arguments)) {
+  changes.statuses = fetch_selected(client, arguments);
+  for (const json::value& status : changes.statuses) {
     const std::string id = text_of(status, "id");
     picked.insert(id);
     if (prune && !named.contains(id)) pin(kept.emplace_back(client::Change{id}), status, plant);

@@ -26,7 +26,8 @@ struct Changes {
   std::vector<Change> list;
   bool atomic = false;
   bool make_room = false;
-  std::string at;  // in RFC 3339; empty for now
+  std::string at;               // in RFC 3339; empty for now
+  boost::json::array statuses;  // of some of their chains, if those have just been read
 };
 
 // Adds the changes of a file, or of standard input for "-", in JSON, JSON lines or YAML. It holds a spec, a status or a

@@ -51,6 +51,7 @@ class Git(harness.TestCase):
         self.assertEqual(self.specs(cluster), before)
         cluster.cli("apply", *prune, "--undo", self.folder / "undo.json")
         self.assertEqual(list(self.specs(cluster)), ["bare", "leaves", "new", "other"])
+        cluster.cli("apply", *prune, "--undo", self.folder / "undo.json")  # It changes nothing, and spoils nothing.
         self.assertNotIn("gap", cluster.cli("apply", "-f", self.folder / "undo.json").stderr)
         self.assertEqual(self.specs(cluster), before)
         self.write("chains/twice.json", on_line("new", "4"))
@@ -70,6 +71,15 @@ class Git(harness.TestCase):
         cluster.cli("apply", "-f", plan)
         self.assertEqual(self.specs(cluster), {"c": chain("c", 2000)})
 
+    def test_a_full_node_takes_another_program_in_the_same_slots(self):
+        cluster = self.start(harness.plant(edges=1, lanes=1))
+        specs = [chain(name, 2500, deadline_us=40_000) for name in "abcd"]
+        cluster.cli("apply", "-f", self.write("old.json", specs))
+        for spec in specs:
+            spec["stages"][0]["program"] = "newer"
+        self.assertIn("4 moved", cluster.cli("apply", "-f", self.write("new.json", specs), "--atomic").stdout)
+        self.assertEqual(list(self.specs(cluster).values()), specs)
+
     def test_undo_on_a_full_plant_warns_of_its_gap(self):
         cluster = self.start(harness.plant(edges=2, lanes=1))
 
@@ -83,7 +93,7 @@ class Git(harness.TestCase):
         swap = ("-f", pair("edge-2", "edge-1"), "--atomic", "--interrupt")
         planned = cluster.cli_json("plan", *swap, expect=1)["results"]
         self.assertEqual([result.get("expected_gap_us", 0) > 300_000 for result in planned], [True, True, False])
-        self.assertIn("costs a gap of about", cluster.cli("apply", *swap, "--undo", self.folder / "undo.json").stderr)
+        self.assertIn("costs a gap of up to", cluster.cli("apply", *swap, "--undo", self.folder / "undo.json").stderr)
         self.assertNotEqual(self.specs(cluster), before)
         self.assertIn("2 chains: a, b", cluster.cli("apply", "-f", self.folder / "undo.json").stderr)
         self.assertEqual(self.specs(cluster), before)
