@@ -4,7 +4,7 @@ The [rebuilt controller](planner-lanes.md) may make 10% fewer decisions a second
 
 ## Against 66dbdd8
 
-Three runs each, in turn, on idle 32-core machines. [Performance](../docs/performance.md) and [Figures](../docs/figures.md) have the commands.
+Three runs each, in turn, on idle 32-core machines. [Figures](../docs/figures.md) has the commands.
 
 | | 66dbdd8 | Rebuilt |
 |---|---|---|
