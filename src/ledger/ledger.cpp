@@ -245,6 +245,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
     }
   }
   if (first_expiry(after) != kNever) ++tables_.openings;
+  index_switch(before.get(), after);
   CHECK(is_consistent(after));
   CHECK(!before || !before->over() || after.over() || after.generation > before->revision);
   after.revision = ++tables_.revision;
