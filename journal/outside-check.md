@@ -97,7 +97,7 @@ The eight new records of `--silences` also pass a rule that excuses no rescue of
 
 ### The figures at 79f6fb5
 
-The campaigns and the records from separate machines had no violation. Nor had the trials of priorities, or [the simulation](../docs/simulation.md#results).
+The campaigns and the records from separate machines had no violation. Nor had the trials of priorities, or [the simulation](../docs/internals/simulation.md#results).
 
 #### On one machine
 

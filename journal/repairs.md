@@ -9,7 +9,7 @@ the leader's memory, and stopped at 32 and at 256 chains. An outside check of 66
 - Repairs were planned on the thread that hears the agents, and took 2.5 to 5.9 s on a full plant of three-stage chains.
 - `what-if` had a policy of its own, and was wrong for 5 of 9 parts of a small mill.
 
-[The manual](../docs/repairs.md) describes what replaced them. This page has the choices.
+[The manual](../docs/internals/repairs.md) describes what replaced them. This page has the choices.
 
 ## When a higher priority takes over
 

@@ -8,7 +8,7 @@ Three revocations in campaigns with real processes came after 2.14, 2.25 and 2.4
 
 ## Reproducing it
 
-[Drills](../docs/simulation.md#drills) time the other faults around one breakdown. On the code as it was, 66 of 20,000 were late.
+[Drills](../docs/internals/simulation.md#drills) time the other faults around one breakdown. On the code as it was, 66 of 20,000 were late.
 
 I expected faults of controllers to be behind them. They explain only one. In the other 65 the agents' machine stood still for
 about a second just after the fault. The witness woke, read the dead node's last keep-alive from its socket, and dated the
@@ -25,7 +25,7 @@ with the broken link, which then rightly accused the rest.
 
 ## The design
 
-Three waits could follow one another. Now they overlap, and the [sum](../docs/failures.md#where-the-two-seconds-go) is 1.7 s.
+Three waits could follow one another. Now they overlap, and the [sum](../docs/internals/failures.md#where-the-two-seconds-go) is 1.7 s.
 
 | Was | Is |
 |---|---|

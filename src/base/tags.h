@@ -1,6 +1,6 @@
 #pragma once
 
-// How a struct that is stored or sent declares its form. base/codec.h does the work, and docs/storage.md has the rules.
+// How a struct that is stored or sent declares its form, for base/codec.h. docs/internals/storage.md has the rules.
 
 #include <boost/preprocessor/seq/enum.hpp>
 #include <boost/preprocessor/seq/transform.hpp>

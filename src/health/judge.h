@@ -7,7 +7,7 @@
 namespace hollowmere::health {
 
 // The verdicts in which the evidence differs from the present health, which is by part. It changes nothing, and
-// remembers nothing. docs/failures.md has its rules.
+// remembers nothing. docs/internals/failures.md has its rules.
 ledger::SetHealth judge(const Plant& plant, const Evidence& evidence, const SharedVector<Health>& present,
                         PlantTime now);
 

@@ -1,7 +1,8 @@
 #pragma once
 
 // One boot of one member in one lineage. core.cpp has the rounds and the messages' envelopes, core_election.cpp the
-// choice of a leader, and core_log.cpp the log and the end of quarantine. docs/storage.md says why the rules are safe.
+// choice of a leader, and core_log.cpp the log and the end of quarantine. docs/internals/storage.md says why it is
+// safe.
 
 #include <optional>
 #include <random>

@@ -1,7 +1,7 @@
 #pragma once
 
-// The format of a data directory; docs/storage.md describes it. Every file is a row of frames, and the first frame
-// begins with the format version.
+// The format of a data directory; docs/internals/storage.md describes it. Every file is a row of frames, and the first
+// frame begins with the format version.
 
 #include <cstdint>
 #include <optional>

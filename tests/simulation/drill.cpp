@@ -7,7 +7,7 @@ namespace {
 
 constexpr Micros kLongestHarm = 2'500 * kMillisecond;
 constexpr Micros kAround = 1'500 * kMillisecond;
-// The sum in docs/failures.md, for one fault of a controller.
+// The sum in docs/internals/failures.md, for one fault of a controller.
 constexpr Micros kBudget = 1'700 * kMillisecond;
 // Nothing can be done while all agents stand still, so what is left of the two seconds cannot also cover a failover.
 constexpr Micros kLongestStandstill = 1'300 * kMillisecond;

@@ -1,4 +1,4 @@
-// Runs whole clusters from seeds. docs/simulation.md says what is done to them, and what is checked.
+// Runs whole clusters from seeds. docs/internals/simulation.md says what is done to them, and what is checked.
 
 #include <CLI/CLI.hpp>
 #include <array>
