@@ -27,13 +27,19 @@ std::uint64_t lot_of(const Settings& settings, std::uint64_t draw) {
   return XXH3_64bits_withSeed(settings.nodes.front().data(), settings.nodes.front().size(), draw);
 }
 
-// How long until one of the silences is old enough for its next verdict.
+// How long until one of the silences, or of the programs that have gone, is old enough for its next verdict.
 Duration until_next_verdict(const protocol::LinkReports& links, PlantTime now) {
   Duration least(kNever);
+  const auto consider = [&](Micros since_us) {
+    const Duration age = now - plant_time(since_us);
+    if (age < timers::kFailAfter)
+      least = std::min(least, (age < timers::kDownAfter ? timers::kDownAfter : timers::kFailAfter) - age);
+  };
   for (const protocol::LinkReport& report : links.reports) {
-    const Duration age = now - plant_time(report.since_us);
-    if (report.state != protocol::LinkState::silent || age >= timers::kFailAfter) continue;
-    least = std::min(least, (age < timers::kDownAfter ? timers::kDownAfter : timers::kFailAfter) - age);
+    if (report.state == protocol::LinkState::silent) consider(report.since_us);
+  }
+  for (const AttachedProgram& program : links.programs) {
+    if (program.processes == 0) consider(program.since_us);
   }
   return least;
 }

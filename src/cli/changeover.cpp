@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "cli/gap.h"
+#include "cli/remote.h"
 #include "cli/selection.h"
 #include "cli/terminal.h"
 #include "cli/timed.h"
@@ -41,6 +42,10 @@ constexpr std::array<Words, 6> kWords{{{"added", "add"},
 const char* word_for(Effect effect, bool dry_run) {
   const Words& words = kWords.at(static_cast<std::size_t>(effect));
   return dry_run ? words.planned : words.done;
+}
+
+bool lacks_an_end(const json::value& result) {
+  return client::flag_of(result, "source_missing") || client::flag_of(result, "sink_missing");
 }
 
 bool is_starting(const json::value& result) {
@@ -283,6 +288,12 @@ void Changeover::settle(Micros timeout_us) {
   while (!select(lacked_room).empty() && !select(holds_an_old_grant).empty() &&
          await_none(holds_an_old_grant, "make room", end)) {
     send_in_parts(select(lacked_room));
+  }
+  // Only the operator can end that wait.
+  if (const std::vector<Item*> idle = select(lacks_an_end); !is_timed() && !idle.empty()) {
+    remark(fmt::format("{} {}{}. Waiting for your programs; Ctrl-C leaves the chains admitted.", idle[0]->change.id,
+                       note_on(idle[0]->result),
+                       idle.size() > 1 ? fmt::format(", and {} more lack one", idle.size() - 1) : ""));
   }
   is_timed() ? await_none(is_getting_ready, "get ready", end) : await_none(is_starting, "run", end);
 }

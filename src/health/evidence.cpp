@@ -43,9 +43,14 @@ bool say_the_same(const Testimony& a, const Testimony& b) {
       return std::tuple(report.link, report.state, condition_after(testimony.sent() - plant_time(report.since_us)));
     };
   };
-  const auto count = [](const AttachedProgram& program) { return std::pair(program.key(), program.processes); };
+  const auto count_in = [](const Testimony& testimony) {
+    return [&testimony](const AttachedProgram& program) {
+      const Duration absence = program.processes > 0 ? Duration() : testimony.sent() - plant_time(program.since_us);
+      return std::tuple(program.key(), program.processes, condition_after(absence));
+    };
+  };
   return std::ranges::equal(a.reports, b.reports, {}, gist_in(a), gist_in(b)) &&
-         std::ranges::equal(a.programs.all, b.programs.all, {}, count, count);
+         std::ranges::equal(a.programs.all, b.programs.all, {}, count_in(a), count_in(b));
 }
 
 }  // namespace

@@ -7,16 +7,14 @@
 namespace hollowmere::health {
 namespace {
 
-AttachedProgram as_gone(AttachedProgram program, const Testimony& last, PlantTime now) {
+AttachedProgram as_gone(AttachedProgram program, const Testimony& last) {
   if (program.processes > 0) {
     // An agent that has restarted knows nothing of it, and it gets the usual time to come back.
     const AttachedProgram* told = last.programs.find(program.node, program.role, key_of_name(program.name));
     program.since_us = told != nullptr ? told->since_us : last.sent_us;
   }
   program.processes = 0;
-  // The agent would have said at once that it is back, but its word is good only until its next heartbeat is due.
-  const PlantTime vouched = std::min(now, last.sent() + timers::kHeartbeatEvery);
-  program.condition = std::max(program.condition, condition_after(vouched - plant_time(program.since_us)));
+  program.condition = std::max(program.condition, condition_after(last.sent() - plant_time(program.since_us)));
   return program;
 }
 
@@ -39,7 +37,7 @@ std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& 
   for (const AttachedProgram& known : present.all) {
     const Testimony& last = evidence.of(known.node);
     if (!is_current(last) || last.programs.processes(known.node, known.role, key_of_name(known.name)) > 0) continue;
-    if (AttachedProgram gone = as_gone(known, last, now); gone != known) verdicts.push_back(std::move(gone));
+    if (AttachedProgram gone = as_gone(known, last); gone != known) verdicts.push_back(std::move(gone));
   }
   return verdicts;
 }

@@ -39,6 +39,8 @@ class Programs(harness.TestCase):
         self.assertEqual(edge_nodes(status), ["edge-2"])
         self.assertTrue(status["source_missing"] and status["sink_missing"])
         self.assertIn("has no source and no sink attached", cluster.cli("get").stdout)
+        waited = cluster.cli("apply", "-f", self.write("c.json", chain()), "--timeout", "10ms", expect=5)
+        self.assertIn("c has no source and no sink attached. Waiting for your programs", waited.stderr)
         source = self.attach("source", "cam-1", "c")
         self.attach("sink", "plc-1", "c")
         self.runs_on("edge-2")

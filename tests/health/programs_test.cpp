@@ -54,7 +54,9 @@ TEST_F(ProgramVerdicts, ADeathIsNewsAtOnceAndAgesLikeASilence) {
   set(0);
   EXPECT_TRUE(beat());
   EXPECT_EQ(condition_in(0), Condition::suspect);
-  EXPECT_EQ(condition_in(270 * kMillisecond), Condition::down);
+  now += 270 * kMillisecond;
+  EXPECT_TRUE(beat());
+  EXPECT_EQ(condition_in(0), Condition::down);
   EXPECT_EQ(condition_in(629 * kMillisecond), Condition::down);
   EXPECT_EQ(condition_in(kMillisecond), Condition::failed);
   now += 5 * kSecond;
