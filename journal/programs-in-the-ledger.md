@@ -25,6 +25,10 @@ would be revoked by each restart of that program, or of its agent. So a program 
 and fails after 0.9 s, as a node does. One that is back by then has lost only its own downtime. The agent says when the program went, so an
 election does not start the two seconds again.
 
+With six agents on a loaded machine and a 50 ms period, ten killed stages were each seen in the chain's status after 10 to
+20 ms. The chain was `running` elsewhere after 340 to 450 ms, which includes a first result over a path planned for 40 ms of
+jitter on each hop. With no other copy it was revoked after 0.93 s.
+
 **The agents must agree.** At first only the ledger took a fallback to be carrying once a program had gone. The agents
 switch on a link's silence, and the links were fine, so the status said `running` while nothing arrived. Now the program's own
 agent sends the same notice upstream as a neighbour would for a dead node, for that program's grants only.

@@ -127,6 +127,7 @@ void write_outage(std::string& text, const Outage& outage, const Plant& plant) {
   if (outage.cause) {
     format::write_parts(out.key("parts"), {*outage.cause}, plant);
     out.add("condition", name_of(outage.condition)).add("mode", name_of(outage.mode));
+    if (!outage.program.empty()) out.add("program", outage.program);
   }
   add_course(out, outage, plant);
   if (outage.why) write_error(out.key("error"), *outage.why, &plant);

@@ -16,6 +16,7 @@ constexpr Micros kCountedWithin = 500 * kMillisecond;  // of a cycle's deadline
 void note_cause(Outage& outage, const HistoryEntry& entry) {
   if (entry.parts.empty()) return;
   outage.cause = entry.parts.front();
+  outage.program = entry.program;
   outage.condition = entry.condition;
   outage.mode = entry.mode;
 }

@@ -22,6 +22,7 @@ struct Outage {
   bool displaced = false;  // otherwise another grant or a fallback carried it
   State outcome = State::displaced;
   std::optional<PartIndex> cause;
+  std::string program;                       // if only that failed there
   Condition condition = Condition::healthy;  // of the cause
   Mode mode = Mode::open;
   RefusalPtr why;  // it was revoked

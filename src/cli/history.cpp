@@ -59,6 +59,8 @@ std::string course_of(const json::value& entry) {
 std::string outage_text(const json::value& entry) {
   const std::string part = parts_text(entry);
   if (part.empty()) return course_of(entry);
+  if (const std::string program = text_of(entry, "program"); !program.empty())
+    return fmt::format("lost the program {} of {}; {}", program, part, course_of(entry));
   if (text_of(entry, "kind") != "moved") return fmt::format("lost {}; {}", part, course_of(entry));
   const std::string condition = text_of(entry, "condition");
   return fmt::format("{} is {}; {}", part, condition == "healthy" ? text_of(entry, "mode") : condition,

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ledger/ledger.h"
+#include "ledger/lifecycle.h"
 #include "model/protection.h"
 
 namespace hollowmere::ledger {
@@ -34,14 +35,19 @@ std::vector<NodeIndex> edge_nodes_of(const Holding* holding) {
   return nodes;
 }
 
-// Of the parts that take no grants. A node explains the links around it.
-std::optional<PartIndex> worst_part_on(const Tables& tables, const Grant& grant) {
+// Of the parts and programs that take no grants. A node explains the links around it, and the programs on it.
+std::optional<Displacement> worst_on(const Tables& tables, const Grant& grant) {
   const auto badness = [&](PartIndex part) {
     const Health& health = tables.health[part];
     return std::tuple(is_silent(health.condition), !health.takes_grants(), !is_link_part(part), health.condition);
   };
   const PartIndex worst = std::ranges::max(parts_on(*tables.plant, grant), {}, badness);
-  return tables.health[worst].takes_grants() ? std::nullopt : std::optional(worst);
+  const Health& health = tables.health[worst];
+  for (const ProgramUse& use : grant.programs) {
+    if (!grant.attached || is_silent(health.condition) || tables.programs->is_ready(use.node, use.program)) continue;
+    return Displacement{node_part(use.node), tables.health_of(node_part(use.node), use.program).since_us, use.program};
+  }
+  return health.takes_grants() ? std::nullopt : std::optional(Displacement{worst, health.since_us});
 }
 
 std::optional<HistoryEntry::Kind> request_in(const Chain* before, const Chain& after, Micros now_us) {
@@ -133,16 +139,14 @@ void Ledger::record_revision(const Chain* before, Chain& after) {
   const Holding* left =
       upset == HistoryEntry::displaced || upset == HistoryEntry::moved ? carrier_of(*before) : nullptr;
   entry.was_on = edge_nodes_of(left);
-  if (const auto& displacement = after.displacement ? after.displacement : before->displacement) {
-    entry.parts = {displacement->cause};
-    entry.since_us = displacement->since_us;
-  } else if (const auto cause = left != nullptr ? worst_part_on(tables_, *left->grant) : std::nullopt) {
-    entry.parts = {*cause};
-    entry.since_us = tables_.health[*cause].since_us;
-  }
-  if (!entry.parts.empty()) {
-    entry.condition = tables_.health[entry.parts.front()].condition;
-    entry.mode = tables_.health[entry.parts.front()].mode;
+  std::optional<Displacement> cause = after.displacement ? after.displacement : before->displacement;
+  if (!cause && left != nullptr) cause = worst_on(tables_, *left->grant);
+  if (cause) {
+    entry.parts = {cause->cause};
+    entry.since_us = cause->since_us;
+    entry.program = program_of(*after.spec, *cause);
+    entry.condition = tables_.health_of(*cause).condition;
+    entry.mode = tables_.health_of(*cause).mode;
   }
   const Holding* carrier = upset != HistoryEntry::displaced ? carrier_of(after) : nullptr;
   if (carrier != nullptr) {

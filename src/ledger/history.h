@@ -55,12 +55,14 @@ struct HistoryEntry {
   Micros since_us = 0;             // the plant time at which that part fell silent
   Micros until_us = 0;             // the plant time of the first release on the grant that carries it now
   Micros gap_us = 0;
-  Micros due_us = 0;  // the wall time of a timed change
+  Micros due_us = 0;    // the wall time of a timed change
+  std::string program;  // if the chain lost only that, and not the node
 
   [[nodiscard]] const std::string& subject() const { return spec ? (*spec)->id : name; }
 
   TAGS(kind = 1, condition = 2, mode = 3, stamp = 4, plant_us = 5, revision = 6, name = 7, spec = 8, previous = 9,
-       why = 10, parts = 11, was_on = 12, went_to = 13, since_us = 14, until_us = 15, gap_us = 16, due_us = 17);
+       why = 10, parts = 11, was_on = 12, went_to = 13, since_us = 14, until_us = 15, gap_us = 16, due_us = 17,
+       program = 25);
 };
 
 // Each topic forgets its own oldest entries, so a flood of requests pushes out no failure.

@@ -366,11 +366,16 @@ const Spec& spec_for(const Chain& chain, const Need& need) {
   return need.kind == Need::upcoming ? **chain.next().spec : *chain.spec;
 }
 
-std::string describe(const Plant& plant, const Spec& spec, const Displacement& failure) {
-  std::string part = fmt::format("{} {}", is_link_part(failure.cause) ? "link" : "node", plant.part_id(failure.cause));
+std::string program_of(const Spec& spec, const Displacement& failure) {
   const auto stage = std::ranges::find(spec.stages, failure.program,
                                        [](const Stage& one) { return std::optional(key_of_name(one.program)); });
-  return stage == spec.stages.end() ? part : fmt::format("the program {} of {}", stage->program, part);
+  return stage == spec.stages.end() ? "" : stage->program;
+}
+
+std::string describe(const Plant& plant, const Spec& spec, const Displacement& failure) {
+  const std::string program = program_of(spec, failure);
+  return fmt::format("{}{} {}", program.empty() ? "" : fmt::format("the program {} of ", program),
+                     is_link_part(failure.cause) ? "link" : "node", plant.part_id(failure.cause));
 }
 
 std::vector<GrantPtr> sound_grants(const Tables& tables, const Chain& chain) {

@@ -40,6 +40,8 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain);
 // The spec that its new grants are to prove.
 const Spec& spec_for(const Chain& chain, const Need& need);
 
+// Empty if it was a whole part that failed.
+std::string program_of(const Spec& spec, const Displacement& failure);
 // Such as "link up-3".
 std::string describe(const Plant& plant, const Spec& spec, const Displacement& failure);
 

@@ -52,7 +52,7 @@ std::optional<Refusal> missing_program(const Plant& plant, const AttachedProgram
     if (!hosts.ready.empty() || hosts.unready.empty()) continue;
     return Refusal{
         .reason = Reason::path_unhealthy,
-        .message = fmt::format("the program {} is not attached and ready on any node that may run stage {}: {}",
+        .message = fmt::format("the program {} is not attached and ready on any node that may run stages[{}]: {}",
                                spec.stages[index].program, index, some_of(hosts.unready)),
         .field = fmt::format("stages[{}].program", index)};
   }

@@ -66,6 +66,7 @@ class Programs(harness.TestCase):
 
         second.kill()
         self.assertIn("the program reverse of node edge-3", cluster.wait_state("c", "revoked")["message"])
+        self.assertIn("lost the program reverse of node edge-3", cluster.cli("history").stdout)
 
     def test_programs_and_links_come_back_with_a_restarted_agent(self):
         cluster = self.cluster = self.start(plant(), agents=6)

@@ -66,7 +66,7 @@ TEST_F(Programs, AStageGoesOnlyWhereItsProgramIsReady) {
   EXPECT_EQ(refusal.reason, Reason::path_unhealthy);
   EXPECT_EQ(refusal.field, "stages[0].program");
   EXPECT_EQ(refusal.message,
-            "the program find is not attached and ready on any node that may run stage 0: edge-a, edge-b, edge-c");
+            "the program find is not attached and ready on any node that may run stages[0]: edge-a, edge-b, edge-c");
   attach(kEdgeA, "other");
   attach(kEdgeC);
   run(attached("a"));
