@@ -67,7 +67,7 @@ int apply(const Arguments& arguments) {
   if (!undo.empty()) std::filesystem::remove(draft);
   const std::size_t late = waits ? changeover.not_running() : 0;
   if (late > 0)
-    complain(fmt::format("{} admitted, but not {}; see `hollowmere get`", counted(late, "chain"),
+    complain(fmt::format("{} admitted, but not {}; `hollowmere explain CHAIN` says why", counted(late, "chain"),
                          changeover.is_timed() ? "ready" : "running"));
   return changeover.count(Effect::refused) > 0 ? kRefused : late > 0 ? kFailed : kOk;
 }
