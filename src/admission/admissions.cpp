@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "admission/make_room.h"
+#include "base/codec.h"
+#include "base/prefetch.h"
 #include "model/timers.h"
 
 namespace hollowmere::admission {
@@ -17,9 +19,9 @@ constexpr std::size_t kStartsAtOnce = 512;
 constexpr std::size_t kFewPuts = 8;
 // With more requests here than this, the other controllers probably have some too.
 constexpr std::size_t kCrowd = 4;
-// For all controllers together. Whatever is proposed queues on each controller's thread in front of agents' heartbeats
-// and of repairs, so a flood has to wait here instead. This many are some tens of milliseconds of work.
-constexpr std::size_t kMostProposed = 768;
+// For all controllers together. Whatever is proposed is applied before any later repair, so a flood has to wait here
+// instead. This many are some tens of milliseconds of work.
+constexpr std::size_t kMostProposed = 1'536;
 // Every planner reaches for the same best gap, and the leader's gets there first. A request that has lost so many races
 // looks at a random phase instead, where nobody else is looking.
 constexpr int kRacesBeforeScatter = 3;
@@ -43,7 +45,17 @@ void Admissions::add(RequestId id, Write write) {
       pending.request = std::make_shared<Request>(
           Request{std::move(*decide), pending.write.dry_run, pending.write.make_room, !pending.write.draft});
   }
-  enqueue(pending_.emplace_hint(pending_.end(), id, std::move(pending)), false);
+  enqueue(by_id_[id] = pending_.emplace_hint(pending_.end(), id, std::move(pending)), false);
+}
+
+Admissions::Iterator Admissions::find(RequestId id) {
+  const auto found = by_id_.find(id);
+  return found == by_id_.end() ? pending_.end() : found->second;
+}
+
+void Admissions::forget(Iterator entry) {
+  by_id_.erase(entry->first);
+  answered_.push_back(pending_.extract(entry));
 }
 
 void Admissions::enqueue(Iterator entry, bool first) {
@@ -61,7 +73,7 @@ void Admissions::work() {
     // Bulk writes keep a share, so that a flood of others does not stop them.
     const bool bulk = ready_.empty() || (!ready_in_bulk_.empty() && started % 4 == 3);
     std::deque<RequestId>& queue = bulk ? ready_in_bulk_ : ready_;
-    const auto entry = pending_.find(queue.front());
+    const auto entry = find(queue.front());
     queue.pop_front();
     if (entry != pending_.end()) start(entry);
   }
@@ -145,11 +157,18 @@ void Admissions::plan(Iterator entry) {
   }
   const auto previewed =
       request.dry_run ? std::make_shared<Answer>(Answer{.revision = ledger.tables().revision}) : nullptr;
-  job.work = [request = pending.request, previewed](planning::Workspace& workspace) {
+  const ledger::Command& asked = pending.write.command;
+  pending.planned = std::make_shared<ledger::Command>(ledger::Command{{}, asked.claim, asked.author});
+  job.work = [request = pending.request, planned = pending.planned, previewed](planning::Workspace& workspace) {
     planning::Grants booked = workspace.view
                                   ? plan_among_chains(workspace.planner, *workspace.view, *request, workspace.progress)
                                   : plan_request(workspace.planner, *request, workspace.progress);
-    if (!previewed || workspace.progress.abandoned) return booked;
+    if (workspace.progress.abandoned) return booked;
+    if (!previewed) {
+      planned->action = request->decide;
+      planned->encoded.value = encode(*planned);
+      return booked;
+    }
     if (request->explain) {
       previewed->results = preview(*request);
     } else {
@@ -166,9 +185,11 @@ void Admissions::plan(Iterator entry) {
 }
 
 void Admissions::on_planned(RequestId id, planning::Hold hold, Answer* previewed) {
-  const auto entry = pending_.find(id);
+  const auto entry = find(id);
   if (entry == pending_.end()) return;
   Pending& pending = entry->second;
+  prefetch<Access::write>(pending.planned.get());
+  prefetch(&pending.request->decide);
   pending.job = nullptr;
   if (pending.is_long()) pending.since = context_.now();
   if (!hold || (previewed == nullptr && !context_.serving())) return enqueue(entry, true);
@@ -185,7 +206,7 @@ void Admissions::on_planned(RequestId id, planning::Hold hold, Answer* previewed
   }
   if (previewed != nullptr) return finish(entry, std::move(*previewed));
   if (!pending.is_long() && right_of_way_.must_yield(decide, context_.now())) return defer(id);
-  propose(entry, {decide, pending.write.command.claim, pending.write.command.author}, std::move(hold));
+  propose(entry, std::move(*pending.planned), std::move(hold));
 }
 
 bool Admissions::is_key_proposed(const Pending& pending) const {
@@ -206,7 +227,7 @@ void Admissions::propose(Iterator entry, ledger::Command command, planning::Hold
 
 void Admissions::on_committed(RequestId id, CommitResult result) {
   --proposed_;
-  const auto entry = pending_.find(id);
+  const auto entry = find(id);
   if (entry == pending_.end()) return;
   Pending& pending = entry->second;
   pending.proposed = false;
@@ -249,14 +270,14 @@ void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
     answer.results[step].status = std::move(outcome.statuses[step]);
   if (!pending.write.wait_running) return finish(entry, std::move(answer));
   starts_.hold(entry->first, std::move(answer), pending.since);
-  pending_.erase(entry);
+  forget(entry);
 }
 
 void Admissions::finish(Iterator entry, Answer answer) {
   if (entry->second.job) entry->second.job->abandoned = true;
   plant_changes_.forget(entry->first);
   context_.answer(entry->first, std::move(answer));
-  answered_.push_back(pending_.extract(entry));
+  forget(entry);
 }
 
 std::shared_ptr<const void> Admissions::take_garbage() {
@@ -289,7 +310,7 @@ void Admissions::tend() {
   answered_.clear();
   if (context_.serving()) nominated_.follow(context_.ledger().tables());
   std::erase_if(deferred_, [&](const auto& deferred) {
-    const auto entry = pending_.find(deferred.first);
+    const auto entry = find(deferred.first);
     if (entry != pending_.end() && !deferrals_.is_over(deferred.second)) return false;
     if (entry != pending_.end()) enqueue(entry, true);
     return true;
@@ -306,7 +327,7 @@ void Admissions::tend() {
   starts_.expire();
   if (context_.serving()) return;
   for (auto* queue : {&ready_, &ready_in_bulk_})
-    std::erase_if(*queue, [&](RequestId id) { return !pending_.contains(id); });
+    std::erase_if(*queue, [&](RequestId id) { return !by_id_.contains(id); });
 }
 
 // It has no time limit, since its search has one. It ends early only if its client has gone.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <map>
 #include <vector>
@@ -53,7 +55,8 @@ class Admissions {
  private:
   struct Pending {
     Write write;
-    std::shared_ptr<Request> request;  // has taken over the write's Decide, if that has puts
+    std::shared_ptr<Request> request;          // has taken over the write's Decide, if that has puts
+    std::shared_ptr<ledger::Command> planned;  // made from the request by the planner thread
     std::size_t puts = 0;
     planning::ProgressPtr job;  // while a planner thread has the request
     Micros arrived = 0;
@@ -72,6 +75,8 @@ class Admissions {
   };
   using Iterator = std::map<RequestId, Pending>::iterator;
 
+  [[nodiscard]] Iterator find(RequestId id);
+  void forget(Iterator entry);
   void enqueue(Iterator entry, bool first);
   // By default until the next call of tend().
   void defer(RequestId id, Deferral deferral = {}) { deferred_.emplace_back(id, deferral); }
@@ -95,6 +100,7 @@ class Admissions {
   std::uint32_t members_;
 
   std::map<RequestId, Pending> pending_;
+  absl::flat_hash_map<RequestId, Iterator> by_id_;  // a search of the tree would wait for memory at every level
   std::vector<decltype(pending_)::node_type> answered_;
   std::deque<RequestId> ready_;
   std::deque<RequestId> ready_in_bulk_;

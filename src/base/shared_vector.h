@@ -23,17 +23,17 @@ class SharedVector {
   [[nodiscard]] std::size_t end_position() const { return end_; }
 
   const T& operator[](std::size_t position) const {
-    return chunks_[position / kChunk - begin_ / kChunk]->items[position % kChunk];
+    return chunks_[position / kChunk - begin_ / kChunk].items->data()[position % kChunk];
   }
 
   T& edit(std::size_t position) {
-    std::shared_ptr<Chunk>& chunk = chunks_[position / kChunk - begin_ / kChunk];
-    if (chunk->era != era_) chunk = std::make_shared<Chunk>(Chunk{era_, chunk->items});
-    return chunk->items[position % kChunk];
+    Chunk& chunk = chunks_[position / kChunk - begin_ / kChunk];
+    if (chunk.era != era_) chunk = {era_, std::make_shared<Items>(*chunk.items)};
+    return (*chunk.items)[position % kChunk];
   }
 
   void push_back(T item) {
-    if (end_ % kChunk == 0) chunks_.push_back(std::make_shared<Chunk>(Chunk{era_, {}}));
+    if (end_ % kChunk == 0) chunks_.push_back({era_, std::make_shared<Items>()});
     edit(end_++) = std::move(item);
   }
 
@@ -60,14 +60,16 @@ class SharedVector {
  private:
   static constexpr std::size_t kChunk = 128;
 
+  using Items = std::array<T, kChunk>;
+
   struct Chunk {
-    std::uint64_t era;
-    std::array<T, kChunk> items;
+    std::uint64_t era = 0;
+    std::shared_ptr<Items> items;
   };
 
   SharedVector(const SharedVector&) = default;
 
-  std::deque<std::shared_ptr<Chunk>> chunks_;
+  std::deque<Chunk> chunks_;
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
   std::uint64_t era_ = 0;

@@ -18,6 +18,14 @@ struct EncodedEntry {
   TAGS(plant_us = 1, batches = 2, wall_us = 3);
 };
 
+// A Batch whose commands are encoded already.
+struct EncodedBatch {
+  std::uint64_t origin = 0;
+  std::uint64_t sequence = 0;
+  std::vector<std::string_view> commands;
+  TAGS(origin = 1, sequence = 2, commands = 3);
+};
+
 // A Batch without its commands.
 struct BatchHead {
   std::uint64_t origin = 0;
@@ -33,6 +41,23 @@ std::string encode_marked(const Entry& entry) {
 }
 
 }  // namespace
+
+std::string encode_batch(Batch& batch) {
+  EncodedBatch encoded{batch.origin, batch.sequence};
+  encoded.commands.reserve(batch.commands.size());
+  std::size_t size = 0;
+  for (ledger::Command& command : batch.commands) {
+    std::string& bytes = command.encoded.value;
+    if (bytes.empty()) bytes = encode(command);
+    encoded.commands.push_back(decode<std::string_view>(bytes));
+    size += bytes.size() + 1;
+  }
+  constexpr std::size_t kLongestHead = 32;
+  std::string bytes;
+  bytes.reserve(kLongestHead + size);
+  Encoder(bytes).put(encoded);
+  return bytes;
+}
 
 std::string encode_entry(const LogEntry& entry) { return encode_marked(entry); }
 

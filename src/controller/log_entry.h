@@ -26,6 +26,9 @@ struct LogEntry {
   TAGS(plant_us = 1, batches = 2, wall_us = 3);
 };
 
+// As encode() gives it. Afterwards every command has its own encoding.
+std::string encode_batch(Batch& batch);
+
 std::string encode_entry(const LogEntry& entry);
 // The same, from the encodings of its batches, one after another.
 std::string encode_entry(Micros plant_us, Micros wall_us, std::string_view batches);

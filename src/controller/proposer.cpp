@@ -4,17 +4,20 @@
 
 #include "admission/plan_request.h"
 #include "base/codec.h"
+#include "base/prefetch.h"
 
 namespace hollowmere::controller {
 namespace {
 
 // A lost batch shows only when a later one is applied, so an empty one follows a batch that is slow.
 constexpr Micros kProbeAfter = 25 * kMillisecond;
+constexpr std::size_t kUsualBytes = 512;  // of a command
 constexpr std::size_t kMostFlights = 4'096;
 
 }  // namespace
 
 void Proposer::propose(ledger::Command command, Done done) {
+  prefetch(command.encoded.value.data(), std::min(command.encoded.value.size(), kUsualBytes));
   commands_.push_back(std::move(command));
   open_.callbacks.of_commands.push_back(std::move(done));
 }
@@ -63,10 +66,10 @@ void Proposer::send_batch() {
   Batch batch{open_.origin, open_.sequence, std::exchange(commands_, {})};
   commands_.reserve(batch.commands.size());
   if (!standing_.leading()) {
-    send_(*standing_.role.leader, Proposal{open_.term, encode(batch)});
+    send_(*standing_.role.leader, Proposal{open_.term, encode_batch(batch)});
     open_.commands = std::move(batch.commands);
   } else if (admits(open_.term, batch)) {
-    Encoder(encoded_).put(batch);
+    encoded_ += encode_batch(batch);
     entry_.push_back(std::move(batch));
   }
   flights_.push_back(std::exchange(open_, {}));

@@ -6,16 +6,27 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/codec.h"
+#include "base/prefetch.h"
 #include "base/shared_vector.h"
+#include "model/chain.h"
 
 namespace hollowmere::ledger {
 
 // Work that any thread may do at any time, or never. It changes nothing that a reader can see.
 using Chore = std::function<void()>;
+
+struct HistoryEntry;
+struct Outcome;
+
+// Load into the cache what encoding and freeing a wave of items will touch.
+void prefetch_whole(std::span<const ChainPtr> statuses);
+void prefetch_whole(std::span<const Outcome> outcomes);
+void prefetch_whole(std::span<const HistoryEntry> entries);
 
 // A queue of items that are kept for long and seldom read, each with a small label. Once a page of them is full, a
 // chore swaps it for its encoding, which is a third of the size. So the owner's thread neither encodes nor frees them.
@@ -81,6 +92,9 @@ class Archive {
     // Readers wait only for the swap.
     void pack() {
       for (std::size_t at = 0; at < kPage; ++at) {
+        if constexpr (requires { prefetch_whole(std::span<const Item>()); }) {
+          if (at % kWave == 0) prefetch_whole(std::span<const Item>(loose_).subspan(at, kWave));
+        }
         Encoder(bytes_).put(loose_[at]);
         bounds_[at + 1] = bytes_.size();
       }

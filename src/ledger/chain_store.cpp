@@ -61,6 +61,15 @@ ChainPtr ChainStore::find(const Tables& tables, std::string_view id) const {
   Wave::List<const Chain*> chains;
   for (const ChainPtr* cell : cells) chains.push_back(cell->get());
   prefetch_chains(chains);
+  // Each that has drained joins the retired ones, and pushes the oldest of those out.
+  std::size_t oldest = tables.retired.begin_position();
+  for (const Chain* chain : chains) {
+    if (chain->state != State::retired) continue;
+    retired_[shard_of({nullptr, chain->id()})].prefetch(key_of(chain->id()));
+    if (tables.retired.size() < remembered_ || oldest == tables.retired.end_position()) continue;
+    const std::string& id = tables.retired.label(oldest++);
+    retired_[shard_of({nullptr, id})].prefetch(key_of(id));
+  }
   return chains;
 }
 

@@ -220,6 +220,7 @@ struct Command {
       action;
   std::optional<Claim> claim;
   std::optional<AuthorPtr> author;  // if a client asked for it
+  Unstored<std::string> encoded;    // all of the above, if another thread has spared the proposer that work
   TAGS(action = 1, claim = 2, author = 3);
 };
 

@@ -32,6 +32,8 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
     for (const Holding& holding : chain->grants) {
       if (!occupancy_.book(holding.grant)) throw DecodeError("the stored ledger is overbooked");
     }
+    if (expiries_.contains({first_expiry(*chain), chain->revision}))
+      throw DecodeError("two stored statuses have one revision");
     replace_expiry(nullptr, *chain);
     contention_.update(tables_, *chain);
     index_switch(nullptr, *chain);

@@ -1,6 +1,29 @@
 #include "ledger/prefetch.h"
 
+#include "ledger/history.h"
+
 namespace hollowmere::ledger {
+namespace {
+
+void prefetch_specs(std::span<const Spec* const> specs) {
+  for (const Spec* spec : specs) prefetch(spec);
+  for (const Spec* spec : specs) {
+    prefetch(spec->id.data());
+    prefetch(spec->stages.data(), spec->stages.size());
+  }
+  for (const Spec* spec : specs) {
+    for (const Stage& stage : spec->stages) prefetch(stage.needs.data(), stage.needs.size());
+  }
+}
+
+void prefetch_statuses(std::span<const Chain* const> chains) {
+  prefetch_to_read(chains);
+  Wave::List<const Spec*> specs;
+  for (const Chain* chain : chains) specs.push_back(chain->spec.get());
+  prefetch_specs(specs);
+}
+
+}  // namespace
 
 Wave wave_of(std::span<const Decide* const> decides) {
   Wave::List<const Step*> steps;
@@ -59,6 +82,32 @@ void prefetch_to_read(std::span<const Chain* const> chains) {
     for (const Holding& holding : chain->grants) prefetch(grants.emplace_back(holding.grant.get()));
   }
   for (const Grant* grant : grants) prefetch(grant->hops.data(), grant->hops.size());
+}
+
+void prefetch_whole(std::span<const ChainPtr> statuses) {
+  Wave::List<const Chain*> chains;
+  for (const ChainPtr& status : statuses) {
+    if (status) prefetch_shared(chains.emplace_back(status.get()));
+  }
+  prefetch_statuses(chains);
+}
+
+void prefetch_whole(std::span<const Outcome> outcomes) {
+  for (const Outcome& outcome : outcomes) prefetch(outcome.statuses.data(), outcome.statuses.size());
+  Wave::List<const Chain*> chains;
+  for (const Outcome& outcome : outcomes) {
+    if (!outcome.statuses.empty() && outcome.statuses.front()) chains.push_back(outcome.statuses.front().get());
+  }
+  prefetch_statuses(chains);
+}
+
+void prefetch_whole(std::span<const HistoryEntry> entries) {
+  Wave::List<const Spec*> specs;
+  for (const HistoryEntry& entry : entries) {
+    if (entry.spec) specs.push_back(entry.spec->get());
+    if (entry.previous) specs.push_back(entry.previous->get());
+  }
+  prefetch_specs(specs);
 }
 
 }  // namespace hollowmere::ledger

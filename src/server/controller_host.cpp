@@ -53,6 +53,7 @@ ControllerHost::~ControllerHost() {
   sessions_.stop();
   planners_.stop();
   sweeper_.stop();
+  archiver_.stop();
   try {
     if (const auto notes = core_.notes()) replica_.idle_store().save_notes(encode(*notes));
   } catch (const replica::StoreError& error) {
@@ -63,6 +64,7 @@ ControllerHost::~ControllerHost() {
 void ControllerHost::start(const OnFatal& on_fatal) {
   planners_.start(on_fatal);
   sweeper_.start("sweeper", on_fatal);
+  archiver_.start("archiver", on_fatal);
   entry_reader_.start("reader", on_fatal);
   proposal_reader_.start("reader", on_fatal);
   courier_.start("courier", on_fatal);
@@ -182,7 +184,7 @@ void ControllerHost::sweep(controller::Outbox& outbox) {
     });
   }
   if (!outbox.garbage.empty()) sweeper_.post([garbage = std::move(outbox.garbage)] {});
-  for (ledger::Chore& chore : outbox.chores) sweeper_.post(std::move(chore));
+  for (ledger::Chore& chore : outbox.chores) archiver_.post(std::move(chore));
 }
 
 void ControllerHost::take_calls(Micros now) {

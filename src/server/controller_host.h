@@ -69,6 +69,7 @@ class ControllerHost final : public Service {
   net::Credentials credentials_;
   LoopThread thread_;
   LoopThread sweeper_;
+  LoopThread archiver_;
   Relay entry_reader_;     // decodes for the replica's thread
   Relay proposal_reader_;  // and for the controller's
   Relay courier_;          // takes each round's results to the other threads

@@ -30,7 +30,10 @@ class History {
 
  private:
   static constexpr std::size_t kChunk = 1024;
-  using Chunk = std::array<ChainPtr, kChunk>;
+  struct Chunk {
+    ~Chunk();
+    std::array<ChainPtr, kChunk> events;
+  };
 
   std::size_t kept_;
   mutable std::mutex mutex_;
