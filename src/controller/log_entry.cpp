@@ -10,6 +10,9 @@ namespace {
 // An entry of formats 1 to 3 begins with a time that is not negative, and so with an even byte.
 constexpr std::string_view kTaggedEntry = "\x01";
 
+constexpr std::size_t kLongestHead = 40;  // of a batch or an entry
+constexpr std::size_t kLongestTag = 1;
+
 // A LogEntry whose batches are encoded already.
 struct EncodedEntry {
   Micros plant_us = 0;
@@ -34,8 +37,9 @@ struct BatchHead {
 };
 
 template <class Entry>
-std::string encode_marked(const Entry& entry) {
+std::string encode_marked(const Entry& entry, std::size_t room = 0) {
   std::string bytes(kTaggedEntry);
+  bytes.reserve(room);
   Encoder(bytes).put(entry);
   return bytes;
 }
@@ -52,7 +56,6 @@ std::string encode_batch(Batch& batch) {
     encoded.commands.push_back(decode<std::string_view>(bytes));
     size += bytes.size() + 1;
   }
-  constexpr std::size_t kLongestHead = 32;
   std::string bytes;
   bytes.reserve(kLongestHead + size);
   Encoder(bytes).put(encoded);
@@ -64,7 +67,8 @@ std::string encode_entry(const LogEntry& entry) { return encode_marked(entry); }
 std::string encode_entry(Micros plant_us, Micros wall_us, std::string_view batches) {
   EncodedEntry entry{.plant_us = plant_us, .wall_us = wall_us};
   for (Decoder in(batches); !in.done();) entry.batches.push_back(in.get<std::string_view>());
-  return encode_marked(entry);
+  // The log keeps the string, and one that had to grow would waste up to half of its memory.
+  return encode_marked(entry, kLongestHead + batches.size() + entry.batches.size() * kLongestTag);
 }
 
 LogEntry decode_entry(std::string_view bytes, std::optional<std::uint64_t> own) {

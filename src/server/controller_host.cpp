@@ -184,6 +184,7 @@ void ControllerHost::sweep(controller::Outbox& outbox) {
     });
   }
   if (!outbox.garbage.empty()) sweeper_.post([garbage = std::move(outbox.garbage)] {});
+  for (ledger::Chore& chore : history_.take_chores()) sweeper_.post(std::move(chore));
   for (ledger::Chore& chore : outbox.chores) archiver_.post(std::move(chore));
 }
 

@@ -3,17 +3,8 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/prefetch.h"
-#include "ledger/archive.h"
 
 namespace hollowmere::server {
-
-History::Chunk::~Chunk() {
-  in_waves(events, [](std::span<ChainPtr> wave) {
-    ledger::prefetch_whole(wave);
-    std::ranges::fill(wave, nullptr);
-  });
-}
 
 void History::restart(Revision revision, Garbage& garbage) {
   const std::lock_guard lock(mutex_);
@@ -28,7 +19,9 @@ void History::append(std::vector<ChainPtr> events, Garbage& garbage) {
   for (ChainPtr& event : events) {
     CHECK(event->revision == base_ + size_ + 1);
     if (size_ % kChunk == 0) chunks_.push_back(std::make_shared<Chunk>());
-    chunks_.back()->events[size_++ % kChunk] = std::move(event);
+    chunks_.back()->fill(size_++ % kChunk, std::move(event));
+    if (size_ % kChunk == 0 && size_ > kLoose)
+      chores_.push_back(Chunk::packing(chunks_[(size_ - kLoose) / kChunk - 1]));
   }
   for (; size_ >= kept_ + kChunk; size_ -= kChunk, base_ += kChunk) {
     garbage.push_back(std::move(chunks_.front()));
@@ -48,7 +41,7 @@ std::optional<std::vector<ChainPtr>> History::read(Revision after, std::size_t m
   std::vector<ChainPtr> events;
   events.reserve(count);
   for (std::size_t at = first % kChunk; events.size() < count; ++at) {
-    events.push_back(held[at / kChunk]->events[at % kChunk]);
+    events.push_back(held[at / kChunk]->item(at % kChunk));
   }
   return events;
 }

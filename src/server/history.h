@@ -1,12 +1,13 @@
 #pragma once
 
-#include <array>
 #include <deque>
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <utility>
 #include <vector>
 
+#include "ledger/page.h"
 #include "model/chain.h"
 
 namespace hollowmere::server {
@@ -25,17 +26,20 @@ class History {
   // Their revisions follow the last without a gap.
   void append(std::vector<ChainPtr> events, Garbage& garbage);
 
+  // They encode the older revisions, which then take a fifth of the memory. For the thread that writes.
+  [[nodiscard]] std::vector<ledger::Chore> take_chores() { return std::exchange(chores_, {}); }
+
   // Nothing if the history does not reach back to `after`.
   [[nodiscard]] std::optional<std::vector<ChainPtr>> read(Revision after, std::size_t most) const;
 
  private:
-  static constexpr std::size_t kChunk = 1024;
-  struct Chunk {
-    ~Chunk();
-    std::array<ChainPtr, kChunk> events;
-  };
+  static constexpr std::size_t kChunk = ledger::kPage;
+  // Watchers that keep up read no further back than this.
+  static constexpr std::size_t kLoose = 32 * kChunk;
+  using Chunk = ledger::Page<ChainPtr>;
 
   std::size_t kept_;
+  std::vector<ledger::Chore> chores_;
   mutable std::mutex mutex_;
   std::deque<std::shared_ptr<Chunk>> chunks_;
   Revision base_ = 0;     // the first chunk begins after it

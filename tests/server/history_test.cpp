@@ -15,6 +15,7 @@ void append(History& history, Revision first, Revision last) {
   }
   History::Garbage garbage;
   history.append(events, garbage);
+  for (const ledger::Chore& chore : history.take_chores()) chore();
 }
 
 TEST(History, KeepsWhatItPromisesAndSaysWhenMoreIsAsked) {
@@ -30,6 +31,17 @@ TEST(History, KeepsWhatItPromisesAndSaysWhenMoreIsAsked) {
   }
   EXPECT_FALSE(history.read(60'000, 1));
   EXPECT_TRUE(history.read(70'000, 1)->empty());
+}
+
+TEST(History, GivesBackTheRevisionsThatItHasEncoded) {
+  History history(40'000);
+  append(history, 1, 30'000);
+  append(history, 30'001, 60'000);
+  const std::vector<ChainPtr> events = history.read(20'001, 50'000).value();
+  ASSERT_EQ(events.size(), 39'999);
+  for (std::size_t index = 0; index < events.size(); ++index) ASSERT_EQ(events[index]->revision, 20'002 + index);
+  EXPECT_EQ(events.front().use_count(), 1);
+  EXPECT_EQ(events.back().use_count(), 2);
 }
 
 TEST(History, NeverBridgesARestart) {
