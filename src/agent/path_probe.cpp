@@ -96,7 +96,8 @@ void PathProbe::start(const Entry& entry, bool flowing, const Moment& now) {
   if (found == launches_.end() || found->second.first_release_us) return;
   Launch& launch = found->second;
   dataplane_.start(entry.holding.id, entry.release_from(now.plant));
-  if (!flowing) return;
+  // Before its set time nothing can flow, and the report says only that the path is ready.
+  if (!flowing && entry.holding.from_us <= now.plant) return;
   launch.first_release_us = entry.release_from(now.plant);
   // The report goes out at this poll.
   schedule(entry.holding.id, launch, now.local);

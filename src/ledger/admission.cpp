@@ -20,7 +20,7 @@ bool has_unseen_grant(const Chain& chain, GrantId seen_below) {
 
 // A timed change outlasts other puts, unless they do at once what it was going to do.
 void drop_if_overtaken(Chain& chain, const Spec& spec) {
-  if (chain.is_waiting() || (chain.timed && chain.next().spec && **chain.next().spec == spec)) drop_timed(chain);
+  if (chain.timed && chain.next().spec && **chain.next().spec == spec) drop_timed(chain);
 }
 
 }  // namespace
@@ -108,8 +108,7 @@ std::vector<GrantPtr> Ledger::reusable(const Decide& decide) const {
     if (!chain || (put != nullptr && !put->keeps.empty())) continue;
     for (const Holding& holding : chain->grants) {
       const bool goes =
-          put == nullptr ||
-          (chain->is_upcoming(holding) ? chain->is_waiting() : put->interrupt || holding.phase == Phase::installing);
+          put == nullptr || (!chain->is_upcoming(holding) && (put->interrupt || holding.phase == Phase::installing));
       if (goes) grants.push_back(holding.grant);
     }
   }

@@ -68,6 +68,14 @@ class Programs(harness.TestCase):
         self.assertIn("the program reverse of node edge-3", cluster.wait_state("c", "revoked")["message"])
         self.assertIn("lost the program reverse of node edge-3", cluster.cli("history").stdout)
 
+    def test_a_timed_chain_is_ready_before_any_result_flows(self):
+        cluster = self.cluster = self.start(plant(), agents=6)
+        self.attach("stage", "edge-1", "reverse")
+        self.attach("source", "cam-1", "c")
+        self.attach("sink", "plc-1", "c")
+        cluster.cli("apply", "-f", self.write("c.json", chain()), "--at", "+1h")
+        self.assertTrue(cluster.status("c")["next"]["ready"])
+
     def test_programs_and_links_come_back_with_a_restarted_agent(self):
         cluster = self.cluster = self.start(plant(), agents=6)
         self.attach("stage", "edge-1", "reverse")

@@ -35,7 +35,7 @@ def timed_changes_have_a_cause(history):
 
 
 def timed_changes_stay(history):
-    """One ends by its switch, by a request that cancels its time, or by a put or a retire that leaves it pointless."""
+    """One ends by its switch, by a request that cancels its time, or by a retire."""
     for before, status in history.transitions():
         if not _gist(before) or _gist(status) == _gist(before) or is_switch(before, status):
             continue
@@ -44,8 +44,7 @@ def timed_changes_stay(history):
         elif history.may_cancel(before, status):
             has_cause = True
         else:
-            has_cause = status["state"] == "retired" or before["next"]["change"] == "add" and (
-                mark(status["spec"]) != mark(before["spec"]))
+            has_cause = status["state"] == "retired"
         if not has_cause:
             yield Violation("admitted is saved",
                             f"revision {status['revision']} drops a timed change of {status['id']}")

@@ -24,7 +24,7 @@ class TimedTest : public RepairTest {
     planner::Planner planner = planning::planner_for(ledger.tables());
     for (const NodeIndex other : {kEdgeA, kEdgeB, kEdgeC}) planner.set_open(node_part(other), other == edge);
     const Put step{.spec = share(spec), .grants = std::get<planning::Grants>(planner.plan(spec))};
-    const Outcome outcome = leader.apply({Decide{.steps = {step}, .plant_version = 1, .at = at}});
+    Outcome outcome = leader.apply({Decide{.steps = {step}, .plant_version = 1, .at = at}});
     if (!outcome.refusal) start(spec.id);
     return outcome;
   }
@@ -56,6 +56,15 @@ TEST_F(TimedTest, ALaterRequestForTheSameTimeGetsTheSameInstant) {
   put(spec_of("c", {}), kEdgeA, kSix);
   put(spec_of("d", {}), kEdgeB, Instant{kSix.plant_us + 10'000, kSix.wall_us});
   EXPECT_EQ(ledger.find("d")->next().at.plant_us, kSix.plant_us);
+}
+
+TEST_F(TimedTest, ItOutlastsAPutAlsoIfTheChainHasYetToStart) {
+  put(spec_of("c", {}), kEdgeA, kSix);
+  put(spec_of("c", {}, 9), kEdgeB);
+  EXPECT_EQ(state("c"), State::running);
+  pass_six();
+  EXPECT_EQ(*chain()->spec, spec_of("c", {}));
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}, {kEdgeB, Phase::draining}}));
 }
 
 TEST_F(TimedTest, TheLastSecondIsTooLate) {
