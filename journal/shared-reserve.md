@@ -106,3 +106,10 @@ been admitted in the planner's second round of first grants. With their own stan
 little different, and the same rounds found nothing. More rounds would only have made it rarer, since the search is a heuristic.
 But the chain had a witness that there was room: the grants that it was admitted with. The ledger now keeps those while a chain
 lacks protection, and a repair that finds nothing else proves and books them again. It costs nothing while all is well.
+
+## The crash that did not come back
+
+One simulated campaign had ended in a segmentation fault that no seed repeated. ASan found the likely cause later: the planner
+wrote past a window of slots. A fallback may borrow its chain's own slots and the reserve, and those were added to what is free. But
+what is free is cut off at zero, so on a slot that racing plans had overbooked the sum passed the capacity, and the code that lays
+frames into slots takes that for granted. The sum is now cut off at the capacity.

@@ -290,7 +290,12 @@ void Bookings::read_free(ResourceIndex resource, std::span<std::int32_t> free, E
   } else {
     fold_free(occupancy_.row(resource), topology_.plant().capacity(resource), free);
   }
-  if (borrowing_ != nullptr) borrowing_->add_to(resource, rate_, free);
+  if (borrowing_ != nullptr) {
+    borrowing_->add_to(resource, rate_, free);
+    // While plans race a slot can be overbooked, and what it lends is then more than it has.
+    const std::int32_t capacity = topology_.plant().capacity(resource);
+    for (std::int32_t& amount : free) amount = std::min(amount, capacity);
+  }
   effort.spend(20 + slots_ / 8);
 }
 

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "analysis/survival.h"
+#include "planner/borrowing.h"
 #include "planner/desk.h"
+#include "planner/grant_search.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -79,6 +81,23 @@ TEST(Protection, OneSpareServesAllTheOtherNodes) {
   for (int put = 0; put < 14; ++put) desk.admit(spec);
   EXPECT_EQ(desk.refuse(spec).reason, Reason::no_room);
   EXPECT_EQ(desk.refuse(protect(spec, Protection::none)).reason, Reason::no_room);
+}
+
+TEST(Protection, AnOverbookedLinkLendsNoMoreThanItsCapacity) {
+  const Cell cell(2);
+  Desk desk(cell.sketch.plant());
+  const Spec spec = chain(cell.camera, cell.plc, 9'000, {1'500});
+  const GrantPtr grant = desk.admit(spec).front();
+  Hop own = grant->hops.front();
+  const std::int32_t capacity = desk.plant->capacity(own.resource);
+  own.runs = {{0, 1, capacity}, {spec.period_us / desk.plant->timing().slot_us, 1, capacity}};
+  Bookings& bookings = desk.planner.search().bookings();
+  const Borrowing borrowing(bookings.occupancy(), std::span(&own, 1), {}, false);
+  std::vector<std::int32_t> free(own.runs.back().first);
+  bookings.lend(&borrowing);
+  bookings.read_free(own.resource, free, desk.planner.search().effort());
+  bookings.lend(nullptr);
+  EXPECT_EQ(free.front(), capacity);
 }
 
 TEST(Protection, ARefusalNamesThePartThatCouldNotBeSurvived) {
