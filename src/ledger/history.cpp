@@ -6,6 +6,7 @@
 
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
+#include "ledger/roster.h"
 #include "model/protection.h"
 
 namespace hollowmere::ledger {
@@ -24,6 +25,12 @@ const Holding* carrier_of(const Chain& chain) {
     return one.phase == Phase::active && !one.grant->is_fallback() && !chain.is_upcoming(one);
   });
   return found != chain.grants.end() ? &*found : chain.grants.empty() ? nullptr : chain.grants.data();
+}
+
+// The fallback on which it runs in place of that grant, if any.
+const Holding* stand_in_of(const Tables& tables, const Chain& chain) {
+  if (!chain.protection_missing || chain.state != State::running) return nullptr;
+  return rank(tables, chain, *carrier_of(chain)).fallback;
 }
 
 std::vector<NodeIndex> edge_nodes_of(const Holding* holding) {
@@ -66,9 +73,14 @@ std::optional<HistoryEntry::Kind> request_in(const Chain* before, const Chain& a
   return std::nullopt;
 }
 
-std::optional<HistoryEntry::Kind> upset_in(const Chain& before, const Chain& after) {
+std::optional<HistoryEntry::Kind> upset_in(const Tables& tables, const Chain& before, const Chain& after) {
   if (before.state == after.state) {
-    const bool has_moved = after.state == State::running && carrier_of(before)->id != carrier_of(after)->id;
+    if (after.state != State::running) return std::nullopt;
+    // Taking a grant on the nodes where its fallback runs is no further move.
+    const Holding* stood_in = stand_in_of(tables, before);
+    const bool has_moved = carrier_of(before)->id != carrier_of(after)->id
+                               ? stood_in == nullptr || edge_nodes_of(stood_in) != edge_nodes_of(carrier_of(after))
+                               : stood_in == nullptr && stand_in_of(tables, after) != nullptr;
     return has_moved ? std::optional(HistoryEntry::moved) : std::nullopt;
   }
   if (after.state == State::displaced) return HistoryEntry::displaced;
@@ -132,12 +144,14 @@ void Ledger::record_revision(const Chain* before, Chain& after) {
     if (!entry.spec) entry.name = after.id();
     return record(std::move(entry));
   }
-  const auto upset = stamp_.wall_us != 0 ? upset_in(*before, after) : std::nullopt;
+  const auto upset = stamp_.wall_us != 0 ? upset_in(tables_, *before, after) : std::nullopt;
   if (!upset) return;
   HistoryEntry entry{.kind = *upset, .spec = after.spec};
   if (upset == HistoryEntry::revoked) entry.why = after.trouble;
   const Holding* left =
       upset == HistoryEntry::displaced || upset == HistoryEntry::moved ? carrier_of(*before) : nullptr;
+  // The failure that it left has been told already.
+  if (const Holding* stood_in = upset == HistoryEntry::moved ? stand_in_of(tables_, *before) : nullptr) left = stood_in;
   entry.was_on = edge_nodes_of(left);
   std::optional<Displacement> cause = after.displacement ? after.displacement : before->displacement;
   if (!cause && left != nullptr) cause = worst_on(tables_, *left->grant);
@@ -150,7 +164,8 @@ void Ledger::record_revision(const Chain* before, Chain& after) {
   }
   const Holding* carrier = upset != HistoryEntry::displaced ? carrier_of(after) : nullptr;
   if (carrier != nullptr) {
-    entry.went_to = edge_nodes_of(carrier);
+    const Holding* stand_in = stand_in_of(tables_, after);
+    entry.went_to = edge_nodes_of(stand_in != nullptr ? stand_in : carrier);
     entry.until_us = carrier->start_us;
   }
   record(std::move(entry));

@@ -90,6 +90,20 @@ TEST_F(Protected, AChainRemembersTheGrantsThatLastProtectedItUntilItIsProtectedA
   EXPECT_TRUE(ledger.find("a")->former_grants.empty());
 }
 
+TEST_F(Protected, TheHistoryTellsOfASwitchToAFallbackAtOnceAndOnlyOnce) {
+  ledger.advance(ledger.tables().time_us, 1);
+  const auto& outages = ledger.tables().history.topics[History::outages];
+  judge_and_mend(kEdgeA, Condition::failed);
+  ASSERT_EQ(outages.size(), 1);
+  const HistoryEntry entry = outages.item(outages.begin_position());
+  EXPECT_EQ(entry.subject(), "a");
+  EXPECT_EQ(entry.was_on, std::vector{kEdgeA});
+  EXPECT_EQ(entry.went_to, std::vector{kEdgeC});
+  EXPECT_EQ(entry.condition, Condition::failed);
+  start("a");
+  EXPECT_EQ(outages.size(), 1);
+}
+
 TEST_F(Protected, AMoveMayTakeTheRoomOfItsOwnFallbackThatHasNotStarted) {
   retire("b");
   judge_and_mend(kEdgeC, Condition::failed);
