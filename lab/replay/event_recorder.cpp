@@ -12,7 +12,9 @@ namespace {
 
 bool unsettled(State state) { return state == State::admitted || state == State::displaced; }
 
+// A chain that waits for a set time is not there yet, and nobody waits for it to run.
 State state_in(const boost::json::value& status) {
+  if (client::text_of(client::field_of(status, "next"), "change") == "add") return State::retired;
   const format::Field state(client::field_of(status, "state"));
   const std::optional<State> named = state_named(state.text());
   if (!named) state.must_be("a chain's state");

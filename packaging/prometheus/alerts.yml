@@ -47,6 +47,11 @@ groups:
         expr: job:hollowmere_attention_for:max{kind=~"broken_profile|over_wcet"}
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.subject }} {{ $labels.name }} is slower than the proofs assume"}
+      - alert: HollowmereChangeoverOffTime
+        expr: job:hollowmere_attention_for:max{subject="changeover"}
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The changeover for {{ $labels.name }} would miss its time: cancel it and apply it again"}
       - alert: HollowmereDrainStuck
         expr: job:hollowmere_attention_for:max{subject="chain", kind="on_draining_parts"}
         for: 10m

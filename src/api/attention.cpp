@@ -4,11 +4,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <span>
 #include <utility>
 
 #include "api/parts.h"
 #include "api/programs.h"
+#include "api/timed.h"
 #include "api/timings.h"
 
 namespace hollowmere::api {
@@ -51,6 +53,18 @@ void judge_chains(std::vector<Problem>& problems, const ledger::Tables& tables, 
       if (all[index].applies(chain)) problems[first + index].add(chain.id());
     }
   });
+}
+
+void judge_set_times(std::vector<Problem>& problems, const ledger::Tables& tables, std::optional<Micros> plant_us) {
+  Problem off_time{"changeover", "off_time", false, "that would miss its time of day; cancel it and apply it again"};
+  std::set<Micros> times;
+  for_each_chain(tables, [&](const Chain& chain) {
+    if (chain.timed && plant_us && is_off_time(chain.next().at, *tables.plant, *plant_us))
+      times.insert(chain.next().at.wall_us);
+  });
+  for (const Micros wall_us : times)
+    off_time.add(absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMicros(wall_us), absl::UTCTimeZone()));
+  problems.push_back(std::move(off_time));
 }
 
 void judge_parts(std::vector<Problem>& problems, const ledger::Tables& tables) {
@@ -148,6 +162,7 @@ std::vector<Problem> find_problems(const controller::Reply& reply, std::shared_p
   if (reply.view) {
     judge_chains(problems, *reply.view, shortfalls(*reply.view, std::move(misses)));
     judge_parts(problems, *reply.view);
+    judge_set_times(problems, *reply.view, reply.cluster->plant_us);
     judge_timings(problems, reply);
   }
   std::ranges::stable_partition(problems, &Problem::urgent);

@@ -19,6 +19,9 @@ namespace {
 // Plant time drifts from the wall clock, and a mistyped year should not hold room for ever.
 constexpr Micros kLongestNotice = Micros{31} * 24 * 3'600 * kSecond;
 
+// Well above what a busy controller takes between reading the two clocks.
+constexpr Micros kMostDrift = 3 * kSecond;
+
 constexpr std::array<std::string_view, 4> kLists{"add", "move", "retire", "not_ready"};
 
 struct Changeover {
@@ -53,6 +56,11 @@ void with_instant(Call& call, Micros wall_us, std::function<void(Call&, const In
       then(call, {ceil_div(plant_us, hyperperiod_us) * hyperperiod_us, wall_us});
     });
   });
+}
+
+bool is_off_time(const Instant& at, const Plant& plant, Micros plant_now_us) {
+  const Micros late_us = (at.plant_us - plant_now_us) - (at.wall_us - absl::ToUnixMicros(absl::Now()));
+  return late_us < -kMostDrift || late_us > kMostDrift + plant.timing().hyperperiod_us;
 }
 
 void add_timed_changeovers(Object& out, const ledger::Tables& tables, std::size_t most_ids) {

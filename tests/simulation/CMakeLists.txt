@@ -59,7 +59,7 @@ add_test(NAME simulation.changeovers
                  "chains admitted again by themselves" "revoked chains that had no room to come back")
 add_test(NAME simulation.timed_storms
          COMMAND simulation --timed-storms --runs ${scenes} --reach "timed changes made" "refusals: too_late"
-                 "refusals: already_timed" "chains admitted again by themselves")
+                 "refusals: already_timed")
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1)
 add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice)
 

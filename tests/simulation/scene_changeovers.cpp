@@ -115,21 +115,9 @@ void play_failure_in_between(const Scene& scene) {
   await_ready(scene);
   if (in_a_drill) {
     scene.drill.run([&] { fail_a_part(scene); });
-  } else if (world.percent(80)) {
+  } else {
     fail_a_part(scene);
     world.run_for(2'500 * kMillisecond);
-  } else {
-    const std::vector<ChainPtr> timed = timed_chains(scene);
-    scene.clients.ask({ledger::Cancel{at.wall_us}});
-    world.run_for(7 * kSecond);
-    for (const ChainPtr& was : timed) {
-      const ChainPtr now = scene.status(was->id());
-      world.require(
-          !now->timed && now->spec == was->spec && now->state == (was->is_waiting() ? State::retired : State::running),
-          "{} is not as it was before a timed change that was cancelled", was->id());
-      world.count("timed changes cancelled");
-    }
-    return;
   }
   const std::vector<ChainPtr> timed = timed_chains(scene);
   run_past(scene, at, world.percent(30));
@@ -142,6 +130,25 @@ void play_failure_in_between(const Scene& scene) {
                   was->id());
     world.count(is_ready_to_switch(*was) ? "timed changes that outlived a failure"
                                          : "timed changes with no place left");
+  }
+}
+
+void play_cancellation(const Scene& scene) {
+  World& world = scene.world;
+  scene.clients.admit_steady_chains(world.percent(40) ? kChainsToFill : 6);
+  world.run_for(kSecond);
+  const Instant at = scene.clients.instant_in(3 * kSecond);
+  set_changes(scene, at, false, [](Spec&) {});
+  await_ready(scene);
+  const std::vector<ChainPtr> timed = timed_chains(scene);
+  scene.clients.ask({ledger::Cancel{at.wall_us}});
+  world.run_for(3 * kSecond + kAfterSwitch);
+  for (const ChainPtr& was : timed) {
+    const ChainPtr now = scene.status(was->id());
+    world.require(
+        !now->timed && now->spec == was->spec && now->state == (was->is_waiting() ? State::retired : State::running),
+        "{} is not as it was before a timed change that was cancelled", was->id());
+    world.count("timed changes cancelled");
   }
 }
 
@@ -197,8 +204,8 @@ void play_readmission(const Scene& scene) {
 }  // namespace
 
 void play_changeovers(const Scene& scene) {
-  scene.world.any_of(std::array{play_three_shifts, play_failure_in_between, play_failure_in_between, play_readmission})(
-      scene);
+  scene.world.any_of(std::array{play_three_shifts, play_failure_in_between, play_failure_in_between, play_cancellation,
+                                play_readmission})(scene);
 }
 
 }  // namespace hollowmere::simulation
