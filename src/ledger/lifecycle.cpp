@@ -2,21 +2,13 @@
 
 #include <fmt/core.h>
 #include <algorithm>
-#include <functional>
 
 #include "ledger/roster.h"
 #include "ledger/timed.h"
 #include "model/protection.h"
-#include "model/timers.h"
 
 namespace hollowmere::ledger {
 namespace {
-
-bool awaits_verdict(const Health& health) {
-  return health.condition == Condition::suspect || health.condition == Condition::down;
-}
-
-bool is_protected(const Chain& chain) { return chain.spec->protection != Protection::none; }
 
 // Nothing flows, so no new grant can start, and no old one has anything to lose.
 bool is_idle(const Chain& chain) { return chain.source_missing || chain.sink_missing; }
@@ -24,8 +16,6 @@ bool is_idle(const Chain& chain) { return chain.source_missing || chain.sink_mis
 Displacement failure_of(const Tables& tables, const Ranked& ranked) {
   return {ranked.worst_part, tables.health_of(ranked.worst_part, ranked.worst_program).since_us, ranked.worst_program};
 }
-
-bool lasts(const Tables& tables, const Displacement& failure) { return is_silent(tables.health_of(failure).condition); }
 
 bool has_taken_over(const Chain& chain) { return chain.duty && chain.duty->generation == chain.generation; }
 
@@ -132,32 +122,6 @@ void keep_fallbacks(const Tables& tables, const Chain& chain, std::vector<Holdin
   }
 }
 
-// The first of the grants, and those of the others and of their fallbacks that pass the test.
-template <class Test>
-std::vector<const Holding*> family_of(const Tables& tables, const Chain& chain, std::span<const Ranked> grants,
-                                      Test test) {
-  std::vector<const Holding*> family;
-  for (const Ranked& ranked : grants) {
-    if (family.empty() || test(ranked)) family.push_back(ranked.holding);
-  }
-  for (const Holding& holding : chain.grants) {
-    if (holding.grant->is_fallback() && std::ranges::count(family, holding.twin, &Holding::id) > 0 &&
-        test(rank(tables, chain, holding))) {
-      family.push_back(&holding);
-    }
-  }
-  return family;
-}
-
-Exposure exposure_of(const Tables& tables, const Chain& chain, const std::vector<const Holding*>& family) {
-  std::vector<const Grant*> grants(family.size());
-  std::ranges::transform(family, grants.begin(), [](const Holding* holding) { return holding->grant.get(); });
-  Exposure exposure = exposure_of(*tables.plant, *chain.spec, grants);
-  if (!family.empty())
-    std::ranges::set_intersection(exposure.exposed, family.front()->avoidable, std::back_inserter(exposure.missing));
-  return exposure;
-}
-
 void note_exposure(const Tables& tables, const Roster& roster, Chain& chain) {
   if (!is_protected(chain)) return;
   // While a running chain waits for a better grant to start, what counts is those that carry it.
@@ -230,67 +194,6 @@ void correct_causes(const Tables& tables, const Roster& roster, std::vector<Hold
   }
 }
 
-// The verdict is final once no part that could bring the chain a path back is still in doubt.
-Condition verdict_on(const Tables& tables, const Chain& chain, const Roster& roster) {
-  if (!chain.trouble || (*chain.trouble)->reason != Reason::path_failed)
-    return std::ranges::count(roster.grants, Grade::suspect, &Ranked::grade) > 0 ? Condition::suspect
-                                                                                 : Condition::healthy;
-  const bool in_doubt = (chain.displacement && awaits_verdict(tables.health_of(*chain.displacement))) ||
-                        std::ranges::any_of(roster.grants, &Ranked::awaits_verdict);
-  return in_doubt ? Condition::down : Condition::failed;
-}
-
-bool touches(const Plant& plant, PartIndex part, NodeIndex node) {
-  if (!is_link_part(part)) return index_of_part(part) == node;
-  const Link& link = plant.links()[index_of_part(part)];
-  return link.a == node || link.b == node;
-}
-
-// Whether the first is the same failure as the second, or came before it. One failure's silences are dated apart by at
-// most the agents' patience, unless they are those of one node that was dying for longer.
-bool came_no_later(const Tables& tables, const Displacement& first, const Displacement& second) {
-  if (first.since_us <= second.since_us + micros(timers::kMostPatience)) return true;
-  const Plant& plant = *tables.plant;
-  const auto is_common = [&](NodeIndex node) {
-    return is_silent(tables.health[node_part(node)].condition) && touches(plant, second.cause, node);
-  };
-  if (!is_link_part(first.cause)) return is_common(index_of_part(first.cause));
-  const Link& link = plant.links()[index_of_part(first.cause)];
-  return is_common(link.a) || is_common(link.b);
-}
-
-std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
-  if (tables.closed_parts == 0 && chain.state != State::displaced && !chain.spec->standby &&
-      !chain.protection_missing && !chain.grants.front().grant->cuts_frames) {
-    return std::nullopt;
-  }
-  const Roster roster(tables, chain);
-  const Holding* best = roster.kept > 0 ? roster.grants[0].holding : nullptr;
-  if (!roster.works()) return Need{Need::path, verdict_on(tables, chain, roster), best};
-  const Ranked& first = roster.grants[0];
-  if (first.fallback != nullptr) {
-    const Condition verdict = first.own_grade == Grade::failed ? Condition::failed
-                              : first.own_grade == Grade::down ? Condition::down
-                                                               : Condition::suspect;
-    return Need{Need::carried, verdict, best, first.fallback};
-  }
-  if (first.should_move())
-    return Need{.kind = first.grade == Grade::degraded ? Need::escape : Need::retreat, .best = best};
-  // Until a grant is down the alarm may be false, and other chains of the same failure may be unreported.
-  const auto is_suspect = [&](const Holding& holding) {
-    return holding.phase != Phase::draining && !chain.is_upcoming(holding) &&
-           rank(tables, chain, holding).own_grade == Grade::suspect;
-  };
-  const bool lacks_standby = chain.spec->standby && (roster.kept < 2 || roster.grants[1].should_move());
-  const bool lacks =
-      lacks_standby ||
-      (is_protected(chain) &&
-       !exposure_of(tables, chain, family_of(tables, chain, roster.kept_grants(), std::mem_fn(&Ranked::is_sound)))
-            .missing.empty());
-  if (!lacks || std::ranges::any_of(chain.grants, is_suspect)) return std::nullopt;
-  return Need{.kind = lacks_standby ? Need::standby : Need::protection, .best = best};
-}
-
 bool stays(const Holding& holding) { return holding.phase != Phase::draining; }
 
 std::vector<GrantPtr> staying_grants(const Chain& chain) {
@@ -353,19 +256,6 @@ void settle_present(const Tables& tables, Chain& chain) {
 
 }  // namespace
 
-std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
-  if (chain.state == State::revoked && chain.spec->readmit)
-    return Need{.kind = Need::readmission, .generation = chain.generation};
-  if (std::optional<Need> need = chain.over() || chain.is_waiting() ? std::nullopt : present_need(tables, chain))
-    return need;
-  if (!chain.hindrance) return std::nullopt;
-  return Need{.kind = Need::upcoming, .best = best_upcoming(chain), .generation = chain.next().generation};
-}
-
-const Spec& spec_for(const Chain& chain, const Need& need) {
-  return need.kind == Need::upcoming ? **chain.next().spec : *chain.spec;
-}
-
 std::string program_of(const Spec& spec, const Displacement& failure) {
   const auto stage = std::ranges::find(spec.stages, failure.program,
                                        [](const Stage& one) { return std::optional(key_of_name(one.program)); });
@@ -378,48 +268,9 @@ std::string describe(const Plant& plant, const Spec& spec, const Displacement& f
                      is_link_part(failure.cause) ? "link" : "node", plant.part_id(failure.cause));
 }
 
-std::vector<GrantPtr> sound_grants(const Tables& tables, const Chain& chain) {
-  const Roster roster(tables, chain);
-  std::vector<GrantPtr> grants;
-  for (const Holding* holding : family_of(tables, chain, roster.kept_grants(), std::mem_fn(&Ranked::is_sound)))
-    grants.push_back(holding->grant);
-  return grants;
-}
-
 bool is_carrying(const Tables& tables, const Chain& chain, const Holding& fallback) {
   const auto twin = std::ranges::find(chain.grants, fallback.twin, &Holding::id);
   return twin != chain.grants.end() && trigger_of(tables, *twin, fallback) != Trigger::none;
-}
-
-bool is_lost(const Tables& tables, const Chain& chain, const Holding& holding) {
-  const Ranked ranked = rank(tables, chain, holding);
-  return ranked.grade >= Grade::down ||
-         (!ranked.works() && holding.phase == Phase::installing && !ranked.awaits_verdict());
-}
-
-bool gives_up(const Tables& tables, const Chain& chain, const Need& need, const Holding& holding, bool last_resort) {
-  if (need.kind == Need::upcoming) return chain.is_upcoming(holding);
-  return !chain.is_upcoming(holding) && (last_resort || is_lost(tables, chain, holding));
-}
-
-bool is_forfeit(const Tables& tables, const Chain& chain, const Holding& holding) {
-  if (chain.is_upcoming(holding)) return false;
-  const Grade grade = rank(tables, chain, holding).grade;
-  // A chain whose stages are slow to start would be out for long if it gave up its own grant for a false alarm.
-  return grade == Grade::failed ||
-         (grade == Grade::down && startup_of(*chain.spec) == 0 && !chain.over() && Roster(tables, chain).works());
-}
-
-bool is_provisional(const Tables& tables, const Holding& holding) {
-  return holding.repairs && !holding.grant->is_fallback() && holding.phase != Phase::draining &&
-         tables.time_us < holding.repairs->since_us + micros(timers::kPromise);
-}
-
-bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, const Holding& holding) {
-  // A chain that has only met a false alarm, or an agent out of touch, has not been touched by any failure.
-  if (!holding.repairs || !lasts(tables, *holding.repairs)) return false;
-  return chain.displacement && other.spec->priority < chain.spec->priority && is_provisional(tables, holding) &&
-         came_no_later(tables, *chain.displacement, *holding.repairs);
 }
 
 void settle(const Tables& tables, Chain& chain) {

@@ -124,4 +124,13 @@ Roster::Roster(const Tables& tables, const Chain& chain) {
   });
 }
 
+Exposure exposure_of(const Tables& tables, const Chain& chain, const std::vector<const Holding*>& family) {
+  std::vector<const Grant*> grants(family.size());
+  std::ranges::transform(family, grants.begin(), [](const Holding* holding) { return holding->grant.get(); });
+  Exposure exposure = exposure_of(*tables.plant, *chain.spec, grants);
+  if (!family.empty())
+    std::ranges::set_intersection(exposure.exposed, family.front()->avoidable, std::back_inserter(exposure.missing));
+  return exposure;
+}
+
 }  // namespace hollowmere::ledger

@@ -6,8 +6,10 @@
 #include <algorithm>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "ledger/tables.h"
+#include "model/protection.h"
 
 namespace hollowmere::ledger {
 
@@ -70,5 +72,30 @@ struct Roster {
     return kept > 0 && grants[0].delivers() && grants[kept - 1].delivers() && fallbacks_ready;
   }
 };
+
+inline bool is_protected(const Chain& chain) { return chain.spec->protection != Protection::none; }
+
+inline bool lasts(const Tables& tables, const Displacement& failure) {
+  return is_silent(tables.health_of(failure).condition);
+}
+
+// The first of the grants, and those of the others and of their fallbacks that pass the test.
+template <class Test>
+std::vector<const Holding*> family_of(const Tables& tables, const Chain& chain, std::span<const Ranked> grants,
+                                      Test test) {
+  std::vector<const Holding*> family;
+  for (const Ranked& ranked : grants) {
+    if (family.empty() || test(ranked)) family.push_back(ranked.holding);
+  }
+  for (const Holding& holding : chain.grants) {
+    if (holding.grant->is_fallback() && std::ranges::count(family, holding.twin, &Holding::id) > 0 &&
+        test(rank(tables, chain, holding))) {
+      family.push_back(&holding);
+    }
+  }
+  return family;
+}
+
+Exposure exposure_of(const Tables& tables, const Chain& chain, const std::vector<const Holding*>& family);
 
 }  // namespace hollowmere::ledger

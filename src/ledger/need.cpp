@@ -1,0 +1,133 @@
+// What a chain lacks, and which grants may be given up to find room for it.
+
+#include <algorithm>
+#include <functional>
+
+#include "ledger/lifecycle.h"
+#include "ledger/roster.h"
+#include "ledger/timed.h"
+#include "model/timers.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+bool awaits_verdict(const Health& health) {
+  return health.condition == Condition::suspect || health.condition == Condition::down;
+}
+
+// The verdict is final once no part that could bring the chain a path back is still in doubt.
+Condition verdict_on(const Tables& tables, const Chain& chain, const Roster& roster) {
+  if (!chain.trouble || (*chain.trouble)->reason != Reason::path_failed)
+    return std::ranges::count(roster.grants, Grade::suspect, &Ranked::grade) > 0 ? Condition::suspect
+                                                                                 : Condition::healthy;
+  const bool in_doubt = (chain.displacement && awaits_verdict(tables.health_of(*chain.displacement))) ||
+                        std::ranges::any_of(roster.grants, &Ranked::awaits_verdict);
+  return in_doubt ? Condition::down : Condition::failed;
+}
+
+bool touches(const Plant& plant, PartIndex part, NodeIndex node) {
+  if (!is_link_part(part)) return index_of_part(part) == node;
+  const Link& link = plant.links()[index_of_part(part)];
+  return link.a == node || link.b == node;
+}
+
+// Whether the first is the same failure as the second, or came before it. One failure's silences are dated apart by at
+// most the agents' patience, unless they are those of one node that was dying for longer.
+bool came_no_later(const Tables& tables, const Displacement& first, const Displacement& second) {
+  if (first.since_us <= second.since_us + micros(timers::kMostPatience)) return true;
+  const Plant& plant = *tables.plant;
+  const auto is_common = [&](NodeIndex node) {
+    return is_silent(tables.health[node_part(node)].condition) && touches(plant, second.cause, node);
+  };
+  if (!is_link_part(first.cause)) return is_common(index_of_part(first.cause));
+  const Link& link = plant.links()[index_of_part(first.cause)];
+  return is_common(link.a) || is_common(link.b);
+}
+
+std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
+  if (tables.closed_parts == 0 && chain.state != State::displaced && !chain.spec->standby &&
+      !chain.protection_missing && !chain.grants.front().grant->cuts_frames) {
+    return std::nullopt;
+  }
+  const Roster roster(tables, chain);
+  const Holding* best = roster.kept > 0 ? roster.grants[0].holding : nullptr;
+  if (!roster.works()) return Need{Need::path, verdict_on(tables, chain, roster), best};
+  const Ranked& first = roster.grants[0];
+  if (first.fallback != nullptr) {
+    const Condition verdict = first.own_grade == Grade::failed ? Condition::failed
+                              : first.own_grade == Grade::down ? Condition::down
+                                                               : Condition::suspect;
+    return Need{Need::carried, verdict, best, first.fallback};
+  }
+  if (first.should_move())
+    return Need{.kind = first.grade == Grade::degraded ? Need::escape : Need::retreat, .best = best};
+  // Until a grant is down the alarm may be false, and other chains of the same failure may be unreported.
+  const auto is_suspect = [&](const Holding& holding) {
+    return holding.phase != Phase::draining && !chain.is_upcoming(holding) &&
+           rank(tables, chain, holding).own_grade == Grade::suspect;
+  };
+  const bool lacks_standby = chain.spec->standby && (roster.kept < 2 || roster.grants[1].should_move());
+  const bool lacks =
+      lacks_standby ||
+      (is_protected(chain) &&
+       !exposure_of(tables, chain, family_of(tables, chain, roster.kept_grants(), std::mem_fn(&Ranked::is_sound)))
+            .missing.empty());
+  if (!lacks || std::ranges::any_of(chain.grants, is_suspect)) return std::nullopt;
+  return Need{.kind = lacks_standby ? Need::standby : Need::protection, .best = best};
+}
+
+}  // namespace
+
+std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
+  if (chain.state == State::revoked && chain.spec->readmit)
+    return Need{.kind = Need::readmission, .generation = chain.generation};
+  if (std::optional<Need> need = chain.over() || chain.is_waiting() ? std::nullopt : present_need(tables, chain))
+    return need;
+  if (!chain.hindrance) return std::nullopt;
+  return Need{.kind = Need::upcoming, .best = best_upcoming(chain), .generation = chain.next().generation};
+}
+
+const Spec& spec_for(const Chain& chain, const Need& need) {
+  return need.kind == Need::upcoming ? **chain.next().spec : *chain.spec;
+}
+
+std::vector<GrantPtr> sound_grants(const Tables& tables, const Chain& chain) {
+  const Roster roster(tables, chain);
+  std::vector<GrantPtr> grants;
+  for (const Holding* holding : family_of(tables, chain, roster.kept_grants(), std::mem_fn(&Ranked::is_sound)))
+    grants.push_back(holding->grant);
+  return grants;
+}
+
+bool is_lost(const Tables& tables, const Chain& chain, const Holding& holding) {
+  const Ranked ranked = rank(tables, chain, holding);
+  return ranked.grade >= Grade::down ||
+         (!ranked.works() && holding.phase == Phase::installing && !ranked.awaits_verdict());
+}
+
+bool gives_up(const Tables& tables, const Chain& chain, const Need& need, const Holding& holding, bool last_resort) {
+  if (need.kind == Need::upcoming) return chain.is_upcoming(holding);
+  return !chain.is_upcoming(holding) && (last_resort || is_lost(tables, chain, holding));
+}
+
+bool is_forfeit(const Tables& tables, const Chain& chain, const Holding& holding) {
+  if (chain.is_upcoming(holding)) return false;
+  const Grade grade = rank(tables, chain, holding).grade;
+  // A chain whose stages are slow to start would be out for long if it gave up its own grant for a false alarm.
+  return grade == Grade::failed ||
+         (grade == Grade::down && startup_of(*chain.spec) == 0 && !chain.over() && Roster(tables, chain).works());
+}
+
+bool is_provisional(const Tables& tables, const Holding& holding) {
+  return holding.repairs && !holding.grant->is_fallback() && holding.phase != Phase::draining &&
+         tables.time_us < holding.repairs->since_us + micros(timers::kPromise);
+}
+
+bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, const Holding& holding) {
+  // A chain that has only met a false alarm, or an agent out of touch, has not been touched by any failure.
+  if (!holding.repairs || !lasts(tables, *holding.repairs)) return false;
+  return chain.displacement && other.spec->priority < chain.spec->priority && is_provisional(tables, holding) &&
+         came_no_later(tables, *chain.displacement, *holding.repairs);
+}
+
+}  // namespace hollowmere::ledger
