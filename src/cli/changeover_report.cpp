@@ -1,0 +1,162 @@
+// How the outcome of a changeover is shown.
+
+#include <absl/container/flat_hash_map.h>
+#include <array>
+
+#include "cli/changeover.h"
+#include "cli/gap.h"
+#include "cli/terminal.h"
+#include "cli/timed.h"
+
+namespace hollowmere::cli {
+namespace {
+
+namespace json = boost::json;
+using client::field_of;
+using client::text_of;
+using Effect = Changeover::Effect;
+
+constexpr std::size_t kMostRows = 200;
+constexpr std::size_t kMostRefusals = 20;
+
+struct Words {
+  const char* done;
+  const char* planned;
+};
+constexpr std::array<Words, 6> kWords{{{"added", "add"},
+                                       {"moved", "move"},
+                                       {"retired", "retire"},
+                                       {"unchanged", "unchanged"},
+                                       {"absent", "absent"},
+                                       {"refused", "refused"}}};
+
+const char* word_for(Effect effect, bool dry_run) {
+  const Words& words = kWords.at(static_cast<std::size_t>(effect));
+  return dry_run ? words.planned : words.done;
+}
+
+}  // namespace
+
+std::string differences(const json::value& before, const json::value& after) {
+  json::object fields = after.as_object();
+  fields.insert(before.as_object().begin(), before.as_object().end());
+  std::vector<std::string> changed;
+  for (const auto& field : fields) {
+    const std::string name = field.key();
+    const auto shown = [&](const json::value& spec) {
+      return field_of(spec, name).is_null() ? "default" : text_of(spec, name);
+    };
+    if (field_of(before, name) == field_of(after, name)) continue;
+    changed.push_back(field.value().is_structured() ? name
+                                                    : fmt::format("{} {} -> {}", name, shown(before), shown(after)));
+  }
+  return fmt::format("{}", fmt::join(changed, ", "));
+}
+
+Micros Changeover::gap_of(const Item& item) const {
+  const bool follows_retire = item.earlier != nullptr && effect_of(*item.earlier) == Effect::retired;
+  if (is_timed() || !item.change.spec || !(item.interrupts || follows_retire) || effect_of(item) == Effect::refused ||
+      text_of(item.before, "state") != "running") {
+    return 0;
+  }
+  return expected_gap(item.before, item.result, *plant_);
+}
+
+std::string Changeover::summary() const {
+  std::vector<std::string> counts;
+  for (std::size_t i = 0; i < kWords.size(); ++i) {
+    const auto effect = static_cast<Effect>(i);
+    const bool is_ahead = dry_run_ || is_timed();
+    const char* to = is_ahead && effect <= Effect::retired ? "to " : "";
+    if (count(effect) > 0) counts.push_back(fmt::format("{} {}{}", count(effect), to, word_for(effect, is_ahead)));
+  }
+  return counts.empty() ? "no changes" : fmt::format("{}", fmt::join(counts, ", "));
+}
+
+void Changeover::print_table() const {
+  Table table({"CHAIN", "CHANGE", dry_run_ ? "NOW" : "STATE", "EDGE NODES", "DETAIL"});
+  std::size_t rows = 0;
+  for (const Item& item : items_) {
+    const Effect effect = effect_of(item);
+    const json::value& shown = dry_run_ || effect == Effect::refused ? item.before : item.result;
+    const std::string state = text_of(shown, "state");
+    const bool of_note = effect == Effect::refused || (!dry_run_ && item.change.spec && state == "revoked");
+    if ((items_.size() > kMostRows && !of_note) || ++rows > kMostRows) continue;
+    const std::string detail = effect == Effect::moved
+                                   ? differences(field_of(status_before(item), "spec"), spec_in(item.result))
+                                   : text_of(item.result, "advice");
+    table.add({item.change.id, word_for(effect, dry_run_ || is_timed()), state.empty() ? "-" : state,
+               edge_nodes_of(effect == Effect::refused ? item.before : item.result,
+                             is_timed() && !dry_run_ && effect <= Effect::moved),
+               of_note ? text_of(item.result, "reason") : detail});
+  }
+  if (rows > 0) table.print();
+  if (items_.size() > kMostRows) say("{} more are listed by -o json.", items_.size() - std::min(rows, kMostRows));
+}
+
+void Changeover::print_refusals() const {
+  std::vector<std::vector<const Item*>> groups;
+  absl::flat_hash_map<std::pair<std::string, bool>, std::size_t> by_reason;
+  for (const Item& item : items_) {
+    if (effect_of(item) != Effect::refused) continue;
+    const auto [found, is_new] =
+        by_reason.try_emplace({text_of(item.result, "message"), item.was_live && item.change.spec}, groups.size());
+    (is_new ? groups.emplace_back() : groups[found->second]).push_back(&item);
+  }
+  for (const std::vector<const Item*>& group : std::span(groups).first(std::min(groups.size(), kMostRefusals))) {
+    json::array ids;
+    for (const Item* item : group) ids.emplace_back(item->change.id);
+    print_line("");
+    print_refusal(some_of(ids), group.front()->result);
+    if (group.front()->was_live && group.front()->change.spec)
+      say("  {} {} as it was", ids.size() > 1 ? "each" : "it", dry_run_ ? "would stay" : "stays");
+  }
+}
+
+void Changeover::print_gaps() const {
+  json::array ids;
+  Micros longest = 0;
+  for (const Item& item : items_) {
+    const Micros gap = gap_of(item);
+    if (gap > 0) ids.emplace_back(item.change.id);
+    longest = std::max(longest, gap);
+  }
+  if (ids.empty()) return;
+  remark(fmt::format("Warning: this {} a gap of {}about {} in the results of {}: {}.",
+                     dry_run_ ? "would cost" : "costs", ids.size() > 1 ? "up to " : "",
+                     duration_text(static_cast<double>(longest)), counted(ids.size(), "chain"), some_of(ids)));
+}
+
+void Changeover::print(bool as_json) const {
+  const json::array moved(moved_.begin(), moved_.end());
+  if (as_json) {
+    json::array results;
+    for (const Item& item : items_) {
+      json::object& result = results.emplace_back(item.result.is_null() ? json::object() : item.result).as_object();
+      result["id"] = item.change.id;
+      result["change"] = word_for(effect_of(item), false);
+      if (const Micros gap = gap_of(item); gap > 0) result["expected_gap_us"] = gap;
+    }
+    return print_json({{"revision", revision_},
+                       {"dry_run", dry_run_},
+                       {"atomic", atomic_},
+                       {"at", is_timed() ? json::value(at_) : nullptr},
+                       {"moved", moved},
+                       {"results", results}});
+  }
+  print_table();
+  print_refusals();
+  print_line("");
+  print_moved(moved, dry_run_);
+  const std::string when = is_timed() ? " for " + local_time_text(at_) : "";
+  dry_run_ ? say("Plan{}: {}. Nothing is reserved.", when, summary())
+           : say("{}{}: {}.", is_timed() ? "Set" : "Done", when, summary());
+  print_gaps();
+  const std::size_t pending =
+      std::ranges::count_if(items_, [](const Item& item) { return field_of(item.result, "next").is_object(); });
+  if (pending > 0 && !is_timed())
+    remark(fmt::format("A change that is set for a time still stands for {}; see `hollowmere get`.",
+                       counted(pending, "chain")));
+}
+
+}  // namespace hollowmere::cli
