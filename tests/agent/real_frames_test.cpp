@@ -3,13 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <set>
-
 #include "base/codec.h"
-#include "carrier/segments.h"
-#include "carriers.h"
 #include "model/protection.h"
 #include "simulator/physics.h"
+#include "works.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -24,21 +21,6 @@ using testing::Pair;
 constexpr Micros kMs = kMillisecond;
 constexpr Micros kSlot = 125;
 
-Way attached(Way way = {}) {
-  way.attached = true;
-  way.program = "p";
-  return way;
-}
-
-Install changed(Install install, const std::function<void(Grant&, Spec&)>& change) {
-  Grant grant = *install.holding.grant;
-  Spec spec = *install.holding.spec;
-  change(grant, spec);
-  install.holding.grant = std::make_shared<Grant>(grant);
-  install.holding.spec = std::make_shared<Spec>(spec);
-  return install;
-}
-
 // Over the second edge node, so many periods late.
 Install fallback_for(const Way& way, std::int32_t late) {
   Install install = changed(attached({.edge = kEdge2}).install(0), [&](Grant& grant, Spec&) {
@@ -50,60 +32,6 @@ Install fallback_for(const Way& way, std::int32_t late) {
   install.holding.twin = way.id;
   return install;
 }
-
-struct Works {
-  explicit Works(bool one_process = false, carrier::Settings settings = {}, Jitter jitter = {})
-      : rig(one_process, 0, std::move(jitter)), carriers(rig, settings) {
-    rig.run(50 * kMs);
-  }
-
-  Micros start(Install install) {
-    install.at_us = rig.plant_time();
-    rig.send(install);
-    for (int left = 2'000; left > 0 && (rig.started.empty() || rig.started.back().grant != install.holding.id); --left)
-      rig.run(kMs);
-    CHECK(!rig.started.empty() && rig.started.back().grant == install.holding.id);
-    rig.send(Update{install.holding.id, Phase::active, rig.started.back().first_release_us});
-    return rig.started.back().first_release_us;
-  }
-  void admit(const Way& way, const Install& install) { rig.send(way.duty(start(install))); }
-  void admit(const Way& way) { admit(way, way.install(0)); }
-  void drain(GrantId grant, Micros deadline_us = kPeriod) {
-    rig.send(Update{grant, Phase::draining, 0, rig.plant_time()});
-    rig.run(deadline_us + kMs);
-    rig.send(Remove{grant, rig.plant_time()});
-  }
-
-  // Checks that the sink has heard of each cycle once and in order, and that every result is intact.
-  std::map<Cause, int> misses(const std::string& chain = "c") {
-    std::map<Cause, int> counts;
-    std::optional<Micros> last;
-    for (const Carriers::Heard& heard : carriers.heard) {
-      if (heard.chain != chain) continue;
-      const Micros cycle = heard.instance_us / kPeriod;
-      EXPECT_EQ(cycle, last.value_or(cycle - 1) + 1);
-      last = cycle;
-      EXPECT_EQ(heard.is_intact, heard.cause == Cause::none) << cycle;
-      if (heard.cause != Cause::none) ++counts[heard.cause];
-    }
-    EXPECT_GE(last.value_or(0), (rig.plant_time() - 120 * kMs) / kPeriod);
-    return counts;
-  }
-  [[nodiscard]] bool was_called_twice(Role role) const {
-    std::set<std::pair<std::string, Micros>> seen;
-    return std::ranges::any_of(carriers.calls, [&](const Carriers::Called& call) {
-      return call.program.role == role && !seen.emplace(call.program.node, call.instance_us / kPeriod).second;
-    });
-  }
-  std::uint64_t counted_misses(const std::string& chain = "c") {
-    const Delivery delivery = rig.delivery(chain);
-    EXPECT_GT(delivery.on_time, 0);
-    return delivery.cycles() - delivery.on_time;
-  }
-
-  Rig rig;
-  Carriers carriers;
-};
 
 class RealFrames : public testing::TestWithParam<bool>, protected Works {
  protected:
@@ -342,91 +270,6 @@ TEST(RealFallbacks, OneCarriesForAsLongAsItsTwinsProgramIsGone) {
   }
 }
 
-// The link into the edge node is late. The stage has a second chance 0.5 ms after its first.
-TEST(RealJitter, ALateMessageTakesTheNextChanceOrIsDroppedAndCounted) {
-  Works works;
-  works.admit(attached(), changed(attached().install(0), [](Grant& grant, Spec&) {
-                grant.hops[2].runs.push_back({20, 1, 1});
-              }));
-  for (const auto& [delay_us, slot] : {std::pair(900, 16), {1'200, 20}, {1'600, 0}}) {
-    works.rig.run(kPeriod - works.rig.plant_time() % kPeriod);
-    works.carriers.calls.clear();
-    works.carriers.delays = [delay_us = delay_us](const auto& sent) {
-      return std::vector<Micros>{sent.to == "2" ? delay_us : 0};
-    };
-    works.rig.run(10 * kPeriod);
-    std::vector<Micros> slots;
-    for (const auto& call : works.carriers.calls) {
-      if (call.program.role == Role::stage) slots.push_back((call.at_us - call.instance_us) / kSlot);
-    }
-    EXPECT_EQ(slots, std::vector<Micros>(slot == 0 ? 0 : 10, slot));
-    const auto delays = works.carriers.reported.delays;
-    const auto last =
-        std::find_if(delays.rbegin(), delays.rend(), [](auto& one) { return one.link == link_resource(1, false); });
-    EXPECT_EQ(last->jitter_us, delay_us - kSlot);
-  }
-  works.carriers.delays = [](const auto&) { return std::vector<Micros>{0}; };
-  works.rig.run(400 * kMs);
-  EXPECT_THAT(works.misses(), ElementsAre(Pair(Cause::late, 10)));
-  EXPECT_EQ(works.rig.delivery().jitter, 10);
-}
-
-TEST(RealJitter, ASourceMayBeAsLateAsTheFirstHopsLastChance) {
-  for (const Micros late_us : {400, 700}) {
-    Works works;
-    works.admit(attached(), changed(attached().install(0), [](Grant& grant, Spec&) {
-                  grant.hops[0].runs.push_back({4, 1, 1'500});
-                }));
-    works.carriers.answer = [&](const Carriers::Called& call) {
-      return Carriers::Answer{call.program.role == Role::source ? call.instance_us + late_us - call.at_us : 0};
-    };
-    works.rig.run(50 * kPeriod);
-    EXPECT_NEAR(works.misses()[Cause::overran], late_us < 500 ? 0 : 48, late_us < 500 ? 0 : 2);
-  }
-}
-
-TEST(RealJitter, AStalledHostSendsNothingOutOfItsTimeAndIsBlamedForIt) {
-  Works works;
-  works.admit(attached());
-  works.rig.run(100 * kMs);
-  works.carriers.is_stalled = [](NodeIndex node) { return node == kSw1; };
-  works.rig.run(10 * kPeriod);
-  works.carriers.is_stalled = [](NodeIndex) { return false; };
-  works.rig.run(500 * kMs);
-  works.misses();
-  EXPECT_NEAR(works.rig.delivery().host_lag, 10, 1);
-  EXPECT_EQ(works.counted_misses(), works.rig.delivery().host_lag);
-  for (const Carriers::Sent& sent : works.carriers.sent) {
-    EXPECT_TRUE(sent.payload_bytes == 0 || sent.at_us - sent.head.label.frame.release_us < 4 * kMs);
-  }
-}
-
-// The message comes at 1 ms, the stage's slot is at 2 ms, and the next link's at 3 ms.
-TEST(RealJitter, AHostThatSleepsThroughASlotHasUntilTheNextHopsLastChance) {
-  for (const Micros wakes_us : {2'600, 3'200}) {
-    Works works;
-    works.admit(attached());
-    works.carriers.is_stalled = [&](NodeIndex node) {
-      return node == kEdge1 && works.rig.plant_time() % kPeriod < wakes_us;
-    };
-    works.rig.run(kSecond);
-    EXPECT_EQ(works.misses().empty(), wakes_us < 3'000);
-    EXPECT_EQ(works.rig.delivery().host_lag > 60, wakes_us > 3'000);
-    EXPECT_EQ(works.rig.delivery().jitter, 0);
-  }
-}
-
-TEST(RealJitter, TheProfilesAreAddedOnlyOnRequest) {
-  const Jitter sometimes_too_long{.table = {{0, 0.25}, {5'000, 0}}};
-  for (const bool injects : {false, true}) {
-    Works works(false, {.injects_jitter = injects}, sometimes_too_long);
-    works.admit(attached());
-    works.rig.run(4 * kSecond);
-    EXPECT_NEAR(works.misses()[Cause::late], injects ? 100 : 0, injects ? 30 : 0);
-  }
-}
-
-// 4 MB take 2,797 slots of these links. The second link has two chances of half that, with a pause between.
 TEST(LargeMessages, LeaveInTheirOwnSlotsAndSurviveReorderingAndRepeats) {
   constexpr std::int32_t kBytes = 4 << 20;
   constexpr std::int32_t kLongPeriod = 2 * kSecond;
@@ -484,35 +327,6 @@ TEST(RealRestarts, AnAgentThatRestartsOrWhoseClockStepsCarriesOn) {
       EXPECT_EQ(works.carriers.heard.size(), 20);
     }
   }
-}
-
-TEST(Segments, InterleavedParcelsComeOutWholeAndUnfinishedOnesMakeRoom) {
-  const auto cut = [](std::uint64_t number, const std::string& parcel) {
-    std::string all(carrier::kMostSegments * carrier::kSegmentBytes, 0);
-    all.resize(carrier::cut_into_segments(number, parcel, all));
-    std::vector<std::string> segments;
-    for (std::size_t at = 0; at < all.size(); at += carrier::kSegmentBytes)
-      segments.push_back(all.substr(at, carrier::kSegmentBytes));
-    return segments;
-  };
-  carrier::Reassembly reassembly;
-  for (std::uint64_t number = 100; number < 1'000; ++number)
-    EXPECT_TRUE(reassembly.add(cut(number, std::string(3'000, 'x')).front()).empty());
-  std::vector<std::string> parcels;
-  std::vector<std::string> datagrams;
-  for (const std::size_t size :
-       {std::size_t{1}, carrier::kSegmentBodyBytes, carrier::kSegmentBodyBytes + 1, carrier::kMostSealedBytes}) {
-    std::string& parcel = parcels.emplace_back();
-    while (parcel.size() < size) parcel += static_cast<char>(simulator::mix(size + parcel.size()));
-    std::ranges::copy(cut(size + 1'000, parcel), std::back_inserter(datagrams));
-  }
-  std::ranges::sort(datagrams, {}, std::hash<std::string>());
-  std::vector<std::string> whole;
-  for (std::string& datagram : datagrams) {
-    if (const std::span<char> bytes = reassembly.add(datagram); !bytes.empty())
-      whole.emplace_back(bytes.begin(), bytes.end());
-  }
-  EXPECT_THAT(whole, testing::UnorderedElementsAreArray(parcels));
 }
 
 }  // namespace
