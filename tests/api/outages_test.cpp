@@ -1,6 +1,7 @@
 #include "api/outages.h"
 
 #include "ledger/fixture.h"
+#include "rig.h"
 
 namespace hollowmere::api {
 namespace {
@@ -10,7 +11,7 @@ using namespace hollowmere::testing;
 class Joined : public ledger::LedgerTest {
  protected:
   Joined() {
-    ledger = ledger::Ledger(ledger::genesis(small_plant(), 1, true));
+    ledger = ledger::Ledger(ledger::genesis(hollowmere::testing::small_plant(), 1, true));
     at(0);
     read(0, 0);
   }
@@ -120,6 +121,44 @@ TEST_F(Joined, AnOutageEndsWithARevocationOrARetire) {
   EXPECT_EQ(outages()[0].outcome, State::revoked);
   EXPECT_EQ(outages()[0].why->message, "full");
   EXPECT_EQ(outages()[1].outcome, State::retired);
+}
+
+TEST_F(Joined, TheActivityTellsEachFailoverApartHoweverSeldomItIsAsked) {
+  ScriptedService service;
+  const Server server(service, test_settings());
+  const auto failovers = [&] {
+    service.show(ledger::decode_tables(ledger::encode_tables(ledger.tables())));
+    Client client(server);
+    client.request("GET", "/v1/activity");
+    return client.read_answer().json().at("failovers").as_array();
+  };
+  run("c", kEdgeA);
+  run("d", kEdgeB);
+  fail_over(kEdgeA, kEdgeC, kSecond);
+  at(kSecond + 40'000);
+  judge(kEdgeB, Condition::failed, kSecond);
+  boost::json::array seen = failovers();
+  ASSERT_EQ(seen.size(), 1U);
+  EXPECT_EQ(seen[0].at("chains"), 2);
+  EXPECT_EQ(seen[0].at("displaced"), 1);
+  const Plant& plant = *ledger.tables().plant;
+  EXPECT_EQ(seen[0].at("longest").at(1), (boost::json::value{{"id", "c"},
+                                                             {"state", "running"},
+                                                             {"from_us", 1'020'000},
+                                                             {"to_us", 1'030'000},
+                                                             {"was_on", boost::json::array{plant.nodes()[kEdgeA].id}},
+                                                             {"went_to", boost::json::array{plant.nodes()[kEdgeC].id}},
+                                                             {"gap_us", 30'500},
+                                                             {"measured", false}}));
+
+  repair("d", {.revocation = make_refusal(Reason::no_room, "full")});
+  at(9 * kSecond);
+  judge(kEdgeC, Condition::failed, 9 * kSecond);
+  seen = failovers();
+  ASSERT_EQ(seen.size(), 2U);
+  EXPECT_EQ(seen[0].at("chains"), 1);
+  EXPECT_EQ(seen[0].at("displaced"), 1);
+  EXPECT_EQ(seen[1].at("revoked"), 1);
 }
 
 }  // namespace

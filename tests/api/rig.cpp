@@ -71,6 +71,7 @@ void ScriptedService::call(controller::Request request, std::function<void(contr
                                                                      .plant = tables_.plant,
                                                                      .chains = tables_.chains.freeze(),
                                                                      .health = tables_.health.freeze()});
+  if (shown_) reply.view = shown_;
   lock.unlock();
   done(std::move(reply));
 }
@@ -120,6 +121,11 @@ void ScriptedService::forget_history(Revision revision) {
     history_.restart(tables_.revision = revision, garbage);
   }
   if (wake_) wake_();
+}
+
+void ScriptedService::show(ledger::Tables tables) {
+  const std::lock_guard lock(mutex_);
+  shown_ = std::make_shared<const ledger::Tables>(std::move(tables));
 }
 
 void ScriptedService::lag(PlantPtr applied, PlantPtr newest) {

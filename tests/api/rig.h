@@ -50,6 +50,8 @@ class ScriptedService : public server::Service {
   void add_chains(std::size_t count);
   void publish(std::vector<ChainPtr> events);
   void forget_history(Revision revision);
+  // Reads see this ledger from now on.
+  void show(ledger::Tables tables);
   // plant() gives `applied` until a read has gone through the log, and `newest` from then on.
   void lag(PlantPtr applied, PlantPtr newest);
   // The same for access().
@@ -59,6 +61,7 @@ class ScriptedService : public server::Service {
  private:
   mutable std::mutex mutex_;
   ledger::Tables tables_;
+  ledger::View shown_;
   PlantPtr applied_;
   ledger::AccessPtr access_ = tables_.access;
   bool quorum_ = true;

@@ -22,10 +22,12 @@ struct Running {
 };
 
 TEST(Replication, EveryMemberAppliesAnEntryAfterOneSyncAndThreeHops) {
-  Running run({.members = 5});
-  const Micros start = run.world.now();
-  ASSERT_TRUE(run.tally.commit("entry") && run.tally.settle());
-  EXPECT_LE(run.world.now() - start, run.group[0].sync_time + 3 * run.group.weather().delay + 200);
+  for (const std::uint32_t members : {3, 5}) {
+    Running run({.members = members});
+    const Micros start = run.world.now();
+    ASSERT_TRUE(run.tally.commit("entry") && run.tally.settle());
+    EXPECT_LE(run.world.now() - start, run.group[0].sync_time + 3 * run.group.weather().delay + 200) << members;
+  }
 }
 
 TEST(Replication, OfThreeAFollowerAppliesAnEntryAfterOneSyncAndOneHop) {
