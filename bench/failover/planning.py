@@ -48,7 +48,7 @@ def measure(name: str, arguments: list[str | Path], cluster: harness.Cluster | N
     alone: list[float] = []
     for _ in range(RUNS):
         began, cpu = time.monotonic(), cpu - (cpu_seconds(cluster) if cluster else 0)
-        with subprocess.Popen([harness.BINARY, *arguments, *(["--dir", cluster.dir] if cluster else [])],
+        with subprocess.Popen([harness.BINARY, *arguments, *(["--dir", str(cluster.dir)] if cluster else [])],
                               stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as command:
             if cluster and probe:
                 beside += probe_while(cluster, probe, lambda: command.poll() is None)

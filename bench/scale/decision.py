@@ -45,7 +45,7 @@ def main() -> None:
         time.sleep(SECONDS)
         after = [member.cpu_seconds() for member in members[:2]]
         made, lost, took = decisions(members) - made, counted(members, "lost_races") - lost, time.monotonic() - began
-        threads = Counter((task / "comm").read_text().strip() for task in Path(f"/proc/{members[0].pid}/task").iterdir())
+        threads = Counter(name.read_text().strip() for name in Path(f"/proc/{members[0].pid}/task").glob("*/comm"))
         used = {name: [now[name] - was[name] for was, now in zip(before, after)] for name in after[0]}
         report = running.result("rate")
     print(json.dumps({
