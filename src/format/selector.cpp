@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "format/lines.h"
 #include "format/text.h"
 
 namespace hollowmere::format {
@@ -16,12 +17,6 @@ const char* label_fault(std::string_view text, bool is_value) {
   if (is_value && text.empty()) return nullptr;
   if (text.find_first_of(kReserved) != std::string_view::npos) return "has a space or one of = ! , ( )";
   return name_fault(text);
-}
-
-std::string_view trimmed(std::string_view text) {
-  while (text.starts_with(' ')) text.remove_prefix(1);
-  while (text.ends_with(' ')) text.remove_suffix(1);
-  return text;
 }
 
 // Takes the word off the front, if it is there.
