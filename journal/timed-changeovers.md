@@ -68,6 +68,11 @@ The wall time stays as the changeover's name. A later request for the same time 
 file twice, or adding to it, cannot split the switch. A chain has one timed change. Replacing it silently would lose the first of
 "day shift, then night shift", so a second time is refused.
 
+Plant time stands still while everything is down, so the switch is then late by the outage. At first only the manual said so, and the
+outside check rightly called that a wrong result with an excuse. The leader could re-time it, but then a wall clock that jumps, or a new
+leader with a wrong one, would move a switch, and every source would have to hear of that in time. So health compares the two
+clocks and says so from 3 s on, and a person decides.
+
 A source that no controller reaches keeps what it was last told. So cancelling is refused in the last second, and an agent that is cut
 off from before a cancellation until after the instant switches all the same.
 
@@ -91,5 +96,8 @@ The first end-to-end tests passed at once. The simulation and the trials on full
 - A second run of `apply --undo`, or a refused one, overwrote a good undo file with a useless one.
 - The gap was first estimated from the deadline. For a chain with 150 ms, it said 170 ms and the sink missed 27 ms. It now uses the
   time that the old grant really takes: it says 40 ms where 11 to 49 ms were missed, and 1,040 ms for 1,085 ms with a second of loading.
+- The outside check found that a put on a waiting chain dropped its timed change. That was an exception of mine, and without it the rule
+  is shorter: a put takes effect now, and the timed change then.
+- An attached chain was never ready, since its grant is reported only once a result has come. Before its time, the probe's answer is enough.
 - One check of mine was wrong: "no revoked chain would fit". With several stages the planner can find a place on a fuller plant that it
   missed on an emptier one (1 seed in 1,500), so the check keeps to chains with at most one stage.
