@@ -113,3 +113,6 @@ One simulated campaign had ended in a segmentation fault that no seed repeated. 
 wrote past a window of slots. A fallback may borrow its chain's own slots and the reserve, and those were added to what is free. But
 what is free is cut off at zero, so on a slot that racing plans had overbooked the sum passed the capacity, and the code that lays
 frames into slots takes that for granted. The sum is now cut off at the capacity.
+
+The way back first caused a livelock, which a shifted seed found within the hour. The copies kept their list of unavoidable parts, the check
+of suggested grants then found nothing missing and wrote that empty list back, and the ledger saw a chain exposed to its own camera.

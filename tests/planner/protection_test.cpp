@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "analysis/suggested.h"
 #include "analysis/survival.h"
 #include "planner/borrowing.h"
 #include "planner/desk.h"
@@ -98,6 +99,17 @@ TEST(Protection, AnOverbookedLinkLendsNoMoreThanItsCapacity) {
   bookings.read_free(own.resource, free, desk.planner.search().effort());
   bookings.lend(nullptr);
   EXPECT_EQ(free.front(), capacity);
+}
+
+TEST(Protection, CopiesOfAChainsFormerGrantsProtectItAsTheyDid) {
+  const Cell cell(2);
+  Desk desk(cell.sketch.plant());
+  const Spec spec = protect(chain(cell.camera, cell.plc, 60'000, {1'000}), Protection::full);
+  const Chain held{.spec = std::make_shared<const Spec>(spec), .former_grants = desk.admit(spec)};
+  const std::vector<GrantPtr> copies = analysis::copy_former_grants(*desk.plant, held);
+  ASSERT_EQ(copies.size(), held.former_grants.size());
+  EXPECT_FALSE(exposure(desk, spec, copies).exposed.empty());
+  EXPECT_TRUE(exposure(desk, spec, copies).missing.empty());
 }
 
 TEST(Protection, ARefusalNamesThePartThatCouldNotBeSurvived) {
