@@ -189,6 +189,7 @@ class Agent::Parts final : private dataplane::Listener {
     tell_time(stepped);
     if (!stepped) return;
     output_.remarks.push_back(fmt::format("Plant time has stepped by {} ms.", (now_.plant - before) / kMillisecond));
+    if (now_.plant < before) told_ = told_on_time_;
     dataplane.on_clock_step(before, now_);
   }
 
@@ -242,8 +243,9 @@ class Agent::Parts final : private dataplane::Listener {
   // A sink takes cycles back when it learns that they were not due, but a client may have been shown them already.
   void take(const protocol::AskTallies& ask) {
     std::vector<Delivery> rows = protocol::merge_tallies(told_, dataplane.tallies(now_, ask.known_us));
-    // Otherwise this clock may have jumped ahead, and the controller will drop the answer.
-    if (now_.plant - micros(timers::kMaxLag) <= ask.plant_us) told_ = rows;
+    told_ = rows;
+    // Otherwise the question was slow, or this clock has jumped ahead and the controller will drop the answer.
+    if (now_.plant - micros(timers::kMaxLag) <= ask.plant_us) told_on_time_ = rows;
     session.send(protocol::Tallies{ask.query, std::move(rows), counting_from_, now_.plant, settings.traffic});
   }
 
@@ -262,6 +264,7 @@ class Agent::Parts final : private dataplane::Listener {
   Micros table_local_ = 0;
   Micros counting_from_ = 0;
   std::vector<Delivery> told_;
+  std::vector<Delivery> told_on_time_;
   Micros stale_until_ = -kNever;
   std::uint64_t stalls_ = 0;
   std::uint64_t tables_ = 0;
