@@ -126,3 +126,9 @@ whole runs' processor time was the same within their spread.
   end would come out of the time that an election needs.
 - A round looks again for the places of at most 32 waiting chains, the highest first.
 - A cordon is obeyed even where that revokes a chain.
+
+## A failure that is reported late
+
+The second outside check stopped all controllers, failed a node meanwhile, and saw priority 9 revoked beside a repaired priority 5. A repair
+was provisional for 2 s from the start of the silence, and those had passed before any controller woke. The two seconds now begin at
+most 400 ms before the ledger learns of the failure, which changes nothing while controllers work.

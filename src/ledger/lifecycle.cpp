@@ -14,7 +14,9 @@ namespace {
 bool is_idle(const Chain& chain) { return chain.source_missing || chain.sink_missing; }
 
 Displacement failure_of(const Tables& tables, const Ranked& ranked) {
-  return {ranked.worst_part, tables.health_of(ranked.worst_part, ranked.worst_program).since_us, ranked.worst_program};
+  const Micros since_us = tables.health_of(ranked.worst_part, ranked.worst_program).since_us;
+  return {ranked.worst_part, since_us, ranked.worst_program,
+          std::max<Micros>(0, tables.time_us - since_us - micros(timers::kMostPatience))};
 }
 
 bool has_taken_over(const Chain& chain) { return chain.duty && chain.duty->generation == chain.generation; }

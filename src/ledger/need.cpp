@@ -120,7 +120,7 @@ bool is_forfeit(const Tables& tables, const Chain& chain, const Holding& holding
 
 bool is_provisional(const Tables& tables, const Holding& holding) {
   return holding.repairs && !holding.grant->is_fallback() && holding.phase != Phase::draining &&
-         tables.time_us < holding.repairs->since_us + micros(timers::kPromise);
+         tables.time_us < holding.repairs->began_us() + micros(timers::kPromise);
 }
 
 bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, const Holding& holding) {

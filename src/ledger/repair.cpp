@@ -93,7 +93,7 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
     const auto need = need_of(tables_, *before);
     if (!need || !need->is_last_chance()) return;
     const bool has_time =
-        before->displacement && tables_.time_us < before->displacement->since_us + micros(timers::kRecheckUntil);
+        before->displacement && tables_.time_us < before->displacement->began_us() + micros(timers::kRecheckUntil);
     if (has_time && !is_current) return;
   }
   Chain chain = *before;

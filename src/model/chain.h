@@ -34,9 +34,15 @@ struct Displacement {
   PartIndex cause = 0;
   Micros since_us = 0;                // when that part fell silent
   std::optional<ProgramKey> program;  // if it was only this program on that node
-  bool operator==(const Displacement&) const = default;
+  Micros delay_us = 0;                // by which the ledger learned of it later than a working one would have
 
-  TAGS(cause = 1, since_us = 2, program = 3);
+  // Its two seconds run only while controllers work.
+  [[nodiscard]] Micros began_us() const { return since_us + delay_us; }
+  bool operator==(const Displacement& other) const {
+    return cause == other.cause && since_us == other.since_us && program == other.program;
+  }
+
+  TAGS(cause = 1, since_us = 2, program = 3, delay_us = 4);
 };
 
 // A grant that holds capacity in the ledger.

@@ -38,6 +38,15 @@ TEST_F(Repairs, AHigherPriorityTakesOverARepairOfTheSameFailure) {
   EXPECT_TRUE(reason("low").starts_with("link to-edge-b on its path has failed, and high, of a higher priority"));
 }
 
+TEST_F(Repairs, TheTwoSecondsOfAFailureThatIsReportedLateBeginThen) {
+  leader.pass(3 * kSecond);
+  let_low_take_the_last_place();
+  leader.pass(300 * kMillisecond);
+  for (const NodeIndex edge : {kEdgeB, kEdgeA}) judge_and_mend(edge, Condition::failed);
+  EXPECT_EQ(grants("high"), (Grants{{kEdgeC, Phase::installing}}));
+  EXPECT_EQ(state("low"), State::revoked);
+}
+
 TEST_F(Repairs, ARepairDoesNotGiveWayToALaterFailure) {
   let_low_take_the_last_place(600 * kMillisecond);
   judge_and_mend(kEdgeB, Condition::failed);
