@@ -4,6 +4,7 @@
 #include "allocator/pages.h"
 
 #include <fcntl.h>
+#include <jemalloc/jemalloc.h>
 #include <pthread.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -13,6 +14,8 @@
 #include <atomic>
 #include <cstdint>
 #include <thread>
+
+const char* malloc_conf = "max_background_threads:1,dirty_decay_ms:2000";
 
 namespace hollowmere::allocator {
 namespace {
@@ -24,6 +27,9 @@ constexpr std::size_t kGrowing = 6 << 20;
 
 void touch_pages(int requests) {
   pthread_setname_np(pthread_self(), "page-toucher");
+  // Otherwise free pages are given back only by their thread's later calls, which an idle planner never makes.
+  bool on = true;
+  mallctl("background_thread", nullptr, nullptr, &on, sizeof on);
   for (Frontier range; read(requests, &range, sizeof range) == sizeof range;)
     madvise(range.begin, range.end - range.begin, MADV_POPULATE_WRITE);
 }

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "base/prefetch.h"
+#include "base/priority.h"
 #include "ledger/prefetch.h"
 #include "server/backup.h"
 
@@ -54,6 +55,7 @@ ControllerHost::~ControllerHost() {
   planners_.stop();
   sweeper_.stop();
   archiver_.stop();
+  history_archiver_.stop();
   try {
     if (const auto notes = core_.notes()) replica_.idle_store().save_notes(encode(*notes));
   } catch (const replica::StoreError& error) {
@@ -64,7 +66,10 @@ ControllerHost::~ControllerHost() {
 void ControllerHost::start(const OnFatal& on_fatal) {
   planners_.start(on_fatal);
   sweeper_.start("sweeper", on_fatal);
-  archiver_.start("archiver", on_fatal);
+  for (LoopThread* archiver : {&archiver_, &history_archiver_}) {
+    archiver->start("archiver", on_fatal);
+    archiver->post([] { set_thread_priority(Priority::lower); });
+  }
   entry_reader_.start("reader", on_fatal);
   proposal_reader_.start("reader", on_fatal);
   courier_.start("courier", on_fatal);
@@ -184,7 +189,7 @@ void ControllerHost::sweep(controller::Outbox& outbox) {
     });
   }
   if (!outbox.garbage.empty()) sweeper_.post([garbage = std::move(outbox.garbage)] {});
-  for (ledger::Chore& chore : history_.take_chores()) sweeper_.post(std::move(chore));
+  for (ledger::Chore& chore : history_.take_chores()) history_archiver_.post(std::move(chore));
   for (ledger::Chore& chore : outbox.chores) archiver_.post(std::move(chore));
 }
 

@@ -69,10 +69,11 @@ class ControllerHost final : public Service {
   net::Credentials credentials_;
   LoopThread thread_;
   LoopThread sweeper_;
-  LoopThread archiver_;
-  Relay entry_reader_;     // decodes for the replica's thread
-  Relay proposal_reader_;  // and for the controller's
-  Relay courier_;          // takes each round's results to the other threads
+  LoopThread archiver_;          // of the ledger
+  LoopThread history_archiver_;  // and of the revisions
+  Relay entry_reader_;           // decodes for the replica's thread
+  Relay proposal_reader_;        // and for the controller's
+  Relay courier_;                // takes each round's results to the other threads
   PlannerThreads planners_;
   Cuts cuts_;
   ReplicaHost replica_;
