@@ -4,6 +4,7 @@ from __future__ import annotations
 import http.client
 import json
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -91,9 +92,35 @@ def agents_cores(cluster: harness.Cluster, seconds: float) -> float:
     return (used() - before) / took
 
 
+@contextmanager
+def favoured() -> Iterator[None]:
+    """Linux shares full cores out by session. Beside a thousand agents, the clients in this one would get a thousandth,
+    and their own wait for a core would be taken for the cluster's. This gives them a controller's share, as root."""
+    share = Path("/proc/self/autogroup")
+    before = share.read_text().split()[-1]
+    share.write_text("-15")
+    try:
+        yield
+    finally:
+        share.write_text(before)
+
+
 def controllers_in(manifest_file: Path) -> list[Controller]:
     manifest = json.loads(manifest_file.read_text())
     return [Controller(entry, manifest["token"]) for entry in manifest["controllers"]]
+
+
+def restart_s(cluster: harness.Cluster) -> float:
+    """From when all controllers start after a crash until the first decision."""
+    for index in range(3):
+        os.kill(cluster.controller(index)["pid"], signal.SIGKILL)
+    for index in range(3):
+        harness.wait_for(lambda: not harness.alive(cluster.controller(index)["pid"]))
+    began = time.monotonic()
+    for index in range(3):
+        cluster.restart(cluster.controller(index))
+    cluster.call("DELETE", "/v1/chains/nobody", expect=404)
+    return round(time.monotonic() - began, 2)
 
 
 class Bench:

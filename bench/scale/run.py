@@ -24,7 +24,7 @@ from pathlib import Path
 from typing import Any
 
 import etcd
-from rig import Json, Workload, agents_cores, bench, controllers_in, cpu_percent, harness, rate_of
+from rig import Json, Workload, agents_cores, bench, controllers_in, cpu_percent, favoured, harness, rate_of, restart_s
 
 Figures = Iterator[Json]
 CLIENTS = 1024
@@ -86,7 +86,7 @@ class Rows:
             yield {"controllers": count} | self.saturate("--controllers", count)
 
     def replay_site(self, faults: list[Json]) -> Figures:
-        with self.start_site(self.arguments.agents) as cluster:
+        with self.start_site(self.arguments.agents) as cluster, favoured():
             report = cluster.replay(sorted(self.site.events() + faults, key=itemgetter("at_ms")))
             yield {key: report[key] for key in ("changes", "waits_ms", "faults", "false_alarms")} | {
                 "delivery": report["delivery"]["healthy_paths"], "agents": self.arguments.agents,
@@ -104,7 +104,7 @@ class Rows:
         """In the burst, one follower stalls and 300 edge nodes fall silent, while the other has two cores."""
         edges = [node["id"] for node in self.site.plant()["nodes"] if node["kind"] == "edge"]
         events = self.site.events()
-        with self.start_site(self.arguments.agents) as cluster:
+        with self.start_site(self.arguments.agents) as cluster, favoured():
             cluster.replay([event for event in events if event["at_ms"] == 0])
             time.sleep(10)  # the agents spread out
             leader = cluster.cli_json("status", expect=None)["leader"]
@@ -177,22 +177,15 @@ class Rows:
         with self.start_site(32) as cluster:
             for later in (False, True):
                 report = cluster.replay([event for event in events if (event["at_ms"] > 0) == later])
-                for index in range(3):
-                    os.kill(cluster.controller(index)["pid"], signal.SIGKILL)
-                for index in range(3):
-                    harness.wait_for(lambda: not harness.alive(cluster.controller(index)["pid"]))
-                began = time.monotonic()
-                for index in range(3):
-                    cluster.restart(cluster.controller(index))
-                cluster.call("DELETE", "/v1/chains/nobody", expect=404)
-                decided = time.monotonic() - began
+                decided = restart_s(cluster)
+                began = time.monotonic() - decided
                 cluster.wait_ready()
                 yield {"after_burst": later, "load": report["load"], "first_decision_s": round(decided, 2),
                        "all_ready_s": round(time.monotonic() - began, 2), "chains": len(cluster.verify()["chains"])}
 
     def soak(self) -> Figures:
         seconds = self.arguments.soak_seconds
-        with bench("rate", self.site, "--clients", CLIENTS, "--duration", f"{seconds}s") as running:
+        with bench("rate", self.site, "--clients", 2 * CLIENTS, "--duration", f"{seconds}s") as running:
             members = controllers_in(running.under_load(SITE_LOADED))
             began = time.monotonic()
             for tenth in range(1, 11):

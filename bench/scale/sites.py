@@ -10,28 +10,12 @@ from __future__ import annotations
 
 import argparse
 import json
-import os
 import random
-import signal
 import tempfile
-import time
 from operator import itemgetter
 from pathlib import Path
 
-from rig import Json, Workload, controllers_in, harness
-
-
-def restart_s(cluster: harness.Cluster) -> float:
-    """From when all controllers start after a crash until the first decision."""
-    for index in range(3):
-        os.kill(cluster.controller(index)["pid"], signal.SIGKILL)
-    for index in range(3):
-        harness.wait_for(lambda: not harness.alive(cluster.controller(index)["pid"]))
-    began = time.monotonic()
-    for index in range(3):
-        cluster.restart(cluster.controller(index))
-    cluster.call("DELETE", "/v1/chains/nobody", expect=404)
-    return round(time.monotonic() - began, 2)
+from rig import Json, Workload, controllers_in, harness, restart_s
 
 
 def measure(folder: Path, sites: int, seed: int) -> Json:

@@ -105,6 +105,29 @@ TEST_F(Feeds, OnlySoundMeasurementsOfTheAgentsOwnHopsAreKept) {
   EXPECT_EQ(kept->all[0].recent, sound);
 }
 
+TEST_F(Feeds, OnlyTheOutletThatServesASessionTellsItAnything) {
+  admit("a", kEdgeA);
+  say(Subscribe{1});
+  admit("b", kEdgeB);
+  const Orders orders = feed.take_orders();
+  Outlet other([](SessionId session) { return session != 1; });
+  other.take(orders, now);
+  EXPECT_THAT(other.take_output(now).frames, ElementsAre());
+
+  outlet.take(orders, now);
+  std::vector<std::string> in_order;
+  for (const auto& [id, frame] : outlet.take_output(now).frames) {
+    for (Decoder in(frame); !in.done();) {
+      const auto message = in.get<ToAgent>();
+      if (const auto* table = std::get_if<Table>(&message)) {
+        for (const Install& install : table->grants) in_order.push_back("table " + install.holding.spec->id);
+      }
+      if (const auto* install = std::get_if<Install>(&message)) in_order.push_back(install->holding.spec->id);
+    }
+  }
+  EXPECT_THAT(in_order, ElementsAre("table a", "b"));
+}
+
 TEST_F(Feeds, ASourceWhoseClockIsAheadCannotPutAStartIntoTheFuture) {
   say(Subscribe{1});
   admit("a", kEdgeA);
