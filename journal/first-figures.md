@@ -55,7 +55,7 @@ The wait meets its target in three runs of four, and **the rate misses it**.
 | Longest wait during a snapshot, at 10,600 decisions a second | `stalls` | 20 ms more | 14 ms, against 4 to 14 ms in other seconds |
 | The same during `GET /v1/ledger` | `stalls` | 20 ms more | 12 ms |
 
-- **In the bursts** a chain is `running` after 86 to 94 ms at the median, since [a flood rides on the agents' ticks](../docs/internals/architecture.md#health-and-repairs).
+- **In the bursts** a chain is `running` after 86 to 94 ms at the median, since [a flood rides on the agents' ticks](../docs/internals/architecture.md#the-agents-feed).
   There was no false alarm, and healthy chains lost no cycle but to jitter. They need the whole machine: the idle agents take
   about 10 cores, and beside 9 cores of other work the p99 was 0.9 s. All of the site's frames would need about 27 cores more.
 - **`stalls`** times one probing client. Among the 32 other clients, the slowest request took 25 ms.
@@ -76,8 +76,8 @@ These are single runs on a busy host, where the default gave 50,200 and 51,500.
 
 ## Commands
 
-Seconds (`commands`). The API's own calls and 1,000 watchers are timed in [the API's page](../docs/api.md#speed), and `simulate` in
-[the page on files](../docs/files.md#simulate).
+Seconds (`commands`). The API's own calls and 1,000 watchers are timed in [the components' figures](component-figures.md#the-apis-calls), and `simulate` in
+[the same page](component-figures.md#the-simulator).
 
 | Command | Steelworks | Site |
 |---|---|---|

@@ -1,0 +1,104 @@
+# The journal
+
+Each file has one design decision: the problem, the options that were tried with their numbers, and what failed. The files are not kept up to
+date, so [the manual](../README.md#documentation) has the last word on what the product does today.
+
+## Aims and figures
+
+- [job-and-target](job-and-target.md): the job that the product is for, and what to measure.
+- [baseline](baseline.md): the first whole version, against which later ones are measured.
+- [measuring](measuring.md): what `replay` and `bench` count, so that a report cannot flatter.
+- [first-figures](first-figures.md): all the figures of the first release.
+- [component-figures](component-figures.md): figures of the planner, the log, the API's calls and the file readers.
+- [ten-times](ten-times.md): ten times the site, on paper.
+
+## The proof and the planner
+
+- [ladders](ladders.md): why a hop gets a few chances, and how they are chosen.
+- [whole-frames](whole-frames.md): budgets that never cut an Ethernet frame.
+- [frame-rates](frame-rates.md): cameras at 30 and 60 frames a second, which fit no period.
+- [jitter-profiles](jitter-profiles.md): from samples to a table that bounds them.
+- [hidden-samples](hidden-samples.md): files that hide samples, and lines that YAML swallows.
+- [route-search](route-search.md): choosing nodes and links together in microseconds.
+- [packing](packing.md): prices and gaps: leaving the most room for chains unknown.
+- [refusals](refusals.md): telling "impossible" from "no room", truthfully.
+- [cheap-refusals](cheap-refusals.md): saying no quickly on a large plant.
+- [real-hardware](real-hardware.md): GPUs that differ, loaded programs, and a chain in its own way.
+- [simulator](simulator.md): a simulator that can contradict the proof.
+- [export](export.md): timetables, and a check by TSNKit's simulator.
+
+## Changeovers and planning
+
+- [grant-lifecycle](grant-lifecycle.md): who decides that a new grant starts and the old one stops.
+- [changeovers-and-keys](changeovers-and-keys.md): one request for many decisions, and what an idempotency key covers.
+- [planning-together](planning-together.md): planning a changeover as a whole.
+- [making-room](making-room.md): moving running chains so that another fits.
+- [timed-changeovers](timed-changeovers.md): switching at a set time.
+- [planning-questions](planning-questions.md): single points of failure, capacity and other hardware.
+
+## Failures and protection
+
+- [detection](detection.md): quick detection against false alarms.
+- [link-monitor](link-monitor.md): measuring a link's loss, delay and clocks.
+- [two-seconds](two-seconds.md): making the two seconds hold by construction.
+- [agents-herd](agents-herd.md): when a follower's agents all move at once.
+- [health](health.md): health as one function of the heartbeats, which replaced the earlier judge.
+- [who-is-revoked](who-is-revoked.md): who is revoked when room is short: the first design.
+- [repairs](repairs.md): repairs that preempt: the design that replaced it.
+- [shared-reserve](shared-reserve.md): one reserve that all single failures share.
+- [switch-over](switch-over.md): switching to a fallback without a controller.
+- [dead-sinks](dead-sinks.md): counting cycles at a sink that has died.
+- [delivery-counts](delivery-counts.md): counts that never go backwards.
+
+## Frames and users' programs
+
+- [frames](frames.md): carrying 300,000 simulated frames a second through 524 processes.
+- [real-frames](real-frames.md): carrying real frames in their slots.
+- [attachment](attachment.md): the socket and shared memory through which a program attaches.
+- [programs-in-the-ledger](programs-in-the-ledger.md): treating a program's death as a silence.
+- [measured-against-declared](measured-against-declared.md): when real delays contradict a profile.
+- [pair-keys](pair-keys.md): keys for each pair of agents.
+
+## The log and the disk
+
+- [consensus-library](consensus-library.md): libraft for the rules, with our own timers and sending.
+- [quarantine](quarantine.md): one rule for controllers that come back with any disk.
+- [store](store.md): a plain file against SQLite.
+- [bad-disks](bad-disks.md): failed syncs and unreadable blocks.
+- [formats](formats.md): stored formats that can grow.
+
+## Speed and scale
+
+- [controller-shell](controller-shell.md): the controller's threads and connections.
+- [planner-lanes](planner-lanes.md): keeping every search off the thread that applies the log.
+- [http-server](http-server.md): who waits for whom in the HTTP server.
+- [speed](speed.md): following the bottleneck to the first release's rate.
+- [one-request](one-request.md): where one request's time goes.
+- [speed-tricks-in-net](speed-tricks-in-net.md): spinning and core pinning, measured one at a time.
+- [rate-after-the-rebuild](rate-after-the-rebuild.md): what the rebuilt controller cost in rate.
+- [beside-the-main-thread](beside-the-main-thread.md): what else would limit the rate.
+- [memory](memory.md): a controller's memory under constant change.
+- [agents-in-a-burst](agents-in-a-burst.md): a thousand agents and a burst, on one machine.
+- [separate-machines](separate-machines.md): what broke on a hundred machines.
+- [networks](networks.md): no dead peer, name or address delays a living one.
+
+## Using and running it
+
+- [engineers-day](engineers-day.md): a mill engineer's seven jobs from the manual alone, and the manual's new order.
+- [reading-files](reading-files.md): strict readers that name the place of a mistake.
+- [client](client.md): telling a silent controller from a slow one.
+- [local-cluster](local-cluster.md): running a whole cluster on one machine.
+- [one-judgement](one-judgement.md): one judgement of health for `status`, the page and the metrics.
+- [live-page](live-page.md): the live page.
+- [who-what-when](who-what-when.md): authors, messages and the night's story.
+- [certificate-upkeep](certificate-upkeep.md): renewing and revoking certificates.
+
+## Checking
+
+- [cluster-simulation](cluster-simulation.md): the whole cluster from a seed.
+- [history-checker](history-checker.md): checking recorded histories from outside.
+- [outside-check](outside-check.md): the first release held against its promises, with every finding.
+- [machine-faults](machine-faults.md): the same on separate machines.
+- [failover-trials](failover-trials.md): trying the rebuilt failure handling from outside.
+- [reading-through](reading-through.md): what reading the whole tree in one go found.
+- [ci](ci.md): set-up, sanitizers and flaky tests.
