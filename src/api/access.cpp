@@ -39,8 +39,7 @@ const std::string& token_name(const Call& call) {
 }
 
 void change(Call& call, decltype(ledger::Command::action) action, const std::string& canonical) {
-  const WriteOptions options(call);
-  if (options.if_match) throw InputError("If-Match: this call does not take it", "If-Match");
+  const WriteOptions options = unconditional_options(call);
   call.ask(options.write(std::move(action), [&] { return canonical; }), [](Call& call, controller::Reply& reply) {
     call.answer(json([&](Object& out) { out.add("revision", reply.revision); }));
   });

@@ -116,8 +116,7 @@ void get_maintenance(Call& call) {
 }
 
 void post_maintenance(Call& call) {
-  const WriteOptions options(call);
-  if (options.if_match) throw InputError("If-Match: this call does not take it", "If-Match");
+  const WriteOptions options = unconditional_options(call);
   call.json();
   call.with_plant([options](Call& call, const PlantPtr& plant) {
     const Fields body(Field(call.json()), {"action", "nodes", "links", "zones"});

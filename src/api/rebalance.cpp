@@ -39,8 +39,7 @@ void go_on(Call& call, int round, std::vector<std::string> moved) {
 
 // Sending it twice does no harm, so it claims no key.
 void post_rebalance(Call& call) {
-  const WriteOptions options(call);
-  if (options.if_match) throw InputError("If-Match: this call does not take it", "If-Match");
+  const WriteOptions options = unconditional_options(call);
   if (!options.dry_run) return go_on(call, 0, {});
   call.with_ledger([](Call& call, const ledger::View& view) {
     answer(call, view->revision, admission::rehearse_rebalance(*view, *call.progress));

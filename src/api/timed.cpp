@@ -92,8 +92,7 @@ void list_changeovers(Call& call) {
 }
 
 void cancel_changeover(Call& call) {
-  const WriteOptions options(call);
-  if (options.if_match) throw InputError("If-Match: this call does not take it", "If-Match");
+  const WriteOptions options = unconditional_options(call);
   const Micros wall_us = parse_wall_time(call.id);
   call.ask(options.write(ledger::Cancel{wall_us}, [&] { return fmt::format("cancel {}\n", wall_us); }),
            [](Call& call, controller::Reply& reply) {

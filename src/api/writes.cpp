@@ -48,6 +48,12 @@ WriteOptions::WriteOptions(const Call& call) : key(call.request.idempotency_key)
   make_room = call.target.flag("make_room");
 }
 
+WriteOptions unconditional_options(const Call& call) {
+  WriteOptions options(call);
+  if (options.if_match) throw InputError("If-Match: this call does not take it", "If-Match");
+  return options;
+}
+
 std::string describe(std::optional<Revision> if_match) { return if_match ? fmt::format("if {}\n", *if_match) : ""; }
 
 std::string describe(const ledger::Step& step, const Plant* plant) {

@@ -29,6 +29,9 @@ struct WriteOptions {
   bool make_room = false;
 };
 
+// For a call that cannot test a revision. Throws InputError if it is given one.
+WriteOptions unconditional_options(const Call& call);
+
 // The canonical form of a step, and of a condition on a revision.
 std::string describe(const ledger::Step& step, const Plant* plant);
 std::string describe(std::optional<Revision> if_match);
