@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "admission/together.h"
+#include "base/error.h"
+#include "format/limits.h"
 #include "planning/mirror.h"
 #include "repair/rehearsal.h"
 
@@ -15,6 +17,13 @@ std::string name_of_copy(std::string_view id, std::size_t copy) { return fmt::fo
 
 // The new devices follow the plant's own nodes: all of the first copy, then all of the second, and so on.
 PlantPtr with_more_devices(const Plant& plant, const std::vector<NodeIndex>& devices, std::size_t copies) {
+  std::size_t links = 0;
+  for (const NodeIndex device : devices) links += plant.ports(device).size();
+  if (links * copies > format::kMaxLinks) {
+    throw InputError(fmt::format("limit: each copy's new sources need {} links, so it may be at most {}", links,
+                                 format::kMaxLinks / links),
+                     "limit");
+  }
   Layout layout = plant.layout();
   for (std::size_t copy = 0; copy < copies; ++copy) {
     for (const NodeIndex device : devices) {

@@ -24,6 +24,7 @@ struct Capacity {
 };
 
 // Plans one copy of the whole set after another, each beside all that came before. No chain is moved for them.
+// Throws InputError if the new devices would need more links than a plant may have.
 Capacity capacity_for(const ledger::Tables& tables, std::span<const SpecPtr> set, CapacityOptions options,
                       planning::Progress& progress);
 

@@ -132,8 +132,10 @@ class Planning(harness.TestCase):
             answer = self.cluster.call("POST", "/v1/what-if" + path, body)
             self.assertEqual(description.request_faults(operation, body)
                              + description.answer_faults(operation, 200, "application/json", answer), [])
+        cables = [{"id": switch, "a": "cam-1", "b": switch, "mbps": 1000} for switch in ("sw-1", "sw-2")]
+        cabled = {"chains": [chain("c")], "new_sources": True, "plant": {**other, "links": other["links"] + cables}}
         for body, field in (({"chains": []}, "chains"), ({"chains": [chain("c"), chain("c")]}, "chains[1].id"),
-                            ({"chains": [chain("c")], "limit": 10**6}, "limit"),
+                            ({"chains": [chain("c")], "limit": 10**6}, "limit"), ({**cabled, "limit": 10**5}, "limit"),
                             ({"chains": [chain("c")], "plant": {**other, "nodes": "nodes.csv"}}, "plant.nodes")):
             self.assertEqual(self.cluster.call("POST", "/v1/what-if/capacity", body, 400)["field"], field)
 
