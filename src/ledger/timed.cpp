@@ -87,6 +87,7 @@ RefusalPtr Ledger::untimely(const Decide& decide, std::size_t index) const {
       put != nullptr && !(chain && has_spec_then(*chain, *put->spec)) ? startup_of(*put->spec) : 0;
   const Micros left_us = instant_of(decide).plant_us - tables_.time_us;
   if (left_us >= kLeastNotice + startup_us) return nullptr;
+  if (left_us < 0) return too_late("that time has passed");
   return too_late(fmt::format("that time is {:.1f} s away, and chain {} needs {:.1f} s to get ready",
                               static_cast<double>(left_us) / kSecond, id_of(step),
                               static_cast<double>(kLeastNotice + startup_us) / kSecond));
