@@ -44,7 +44,6 @@ std::vector<GrantPtr> if_protected(const Plant& plant, const Spec& spec, const s
 GrantPtr copy_for(const Plant& plant, const Spec& spec, Grant grant) {
   if (proof_fault(plant, spec, grant)) return nullptr;
   bind_to_chain(grant, spec);
-  grant.unavoidable.clear();  // they are found anew
   grant.unavoidable.clear();  // accept_suggested works it out for this spec
   return std::make_shared<const Grant>(std::move(grant));
 }

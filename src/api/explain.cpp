@@ -126,10 +126,7 @@ void add_chain(Object& out, const Plant& plant, const Chain& chain, const Timing
     add_grant(entry, plant, holding, timings);
     if (chain.is_upcoming(holding)) entry.add("upcoming", true);
     const bool is_second = holding.twin != 0 && holding.twin == grants.front().id;
-    entry.add("role", chain.is_upcoming(holding) ? "upcoming"
-                      : !is_second               ? "first"
-                      : holding.spec->standby    ? "standby"
-                                                 : "second_copy");
+    entry.add("role", !is_second ? "first" : holding.spec->standby ? "standby" : "second_copy");
   });
   if (spec.protection == Protection::none) return;
   out.objects("fallbacks", fallbacks,

@@ -156,10 +156,10 @@ int explain(const Arguments& arguments) {
   for (const json::value& grant : client::list_of(chain, "grants")) {
     const std::string role = text_of(grant, "role");
     print_grant(grant,
-                role == "standby"       ? "Standby"
-                : role == "second_copy" ? "Second copy"
-                : role == "upcoming"    ? "Grant for its timed change"
-                                        : "Grant",
+                role == "standby"                    ? "Standby"
+                : role == "second_copy"              ? "Second copy"
+                : client::flag_of(grant, "upcoming") ? "Grant for its timed change"
+                                                     : "Grant",
                 text_of(chain, "source"));
   }
   if (field_of(chain, "exposed").is_object()) print_protection(chain);
