@@ -6,6 +6,7 @@
 #include "ledger/roster.h"
 #include "ledger/timed.h"
 #include "model/protection.h"
+#include "model/timers.h"
 
 namespace hollowmere::ledger {
 namespace {
