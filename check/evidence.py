@@ -109,6 +109,11 @@ class Evidence:
     def wall_clock_stepped(self, start: float, end: float) -> bool:
         return any("wall_s" in fault.plan and fault.overlaps(start, end, after=0.1) for fault in self.faults)
 
+    def decided_at(self, status: Json) -> float:
+        """A watcher can be seconds behind on a large plant, so the leader's stamp is better, while its clock is."""
+        seen = float(status["t"])
+        return seen if self.wall_clock_stepped(seen - 5, seen) else unix(status["changed"]["at"])
+
     def stall(self, start: float, end: float, of: tuple[str, ...] = ("core", "controller", "disk")) -> float:
         return max((float(line["seconds"]) for line in self.lines["stall"]
                     if line["of"] in of and line["t"] >= start and line["t"] - line["seconds"] <= end), default=0.0)

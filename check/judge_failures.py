@@ -22,18 +22,19 @@ def no_grant_in_doubt(run: Evidence, tally: Tally) -> None:
                 tally.hold("4 nothing is granted without a quorum", not any(
                     statuses_in(call) and call["t"] < fault.until for call in attempts), attempts[0]["key"])
     for status, grant in new_grants(run):
+        when = run.decided_at(status)
         for fault in run.faults:
             bad_link = fault.plan["links"] and not fault.plan["hard"]
             start = run.heard_of(fault) + (LOSS_NOTICED_S if bad_link else NOTICED_S)
-            if fault.parts and (fault.plan["hard"] or bad_link) and start < status["t"] < fault.until:
+            if fault.parts and (fault.plan["hard"] or bad_link) and start < when < fault.until:
                 tally.hold("5 a bad link takes no new grant" if bad_link else "4 a failed part takes no new grant",
                            not fault.parts & parts_of(grant),
-                           f"{status['id']} at revision {status['revision']}, {status['t'] - fault.in_force:.2f} s "
-                           f"into {fault}", run.stall(fault.begun, status["t"]) > 0.25)
+                           f"{status['id']} at revision {status['revision']}, {when - fault.in_force:.2f} s "
+                           f"into {fault}", run.stall(fault.begun, when) > when - start)
 
 
 def plant_time_is_steady(run: Evidence, tally: Tally) -> None:
-    reads = [read for read in run.lines["cluster"] if read["answer"].get("leader") is not None
+    reads = [read for read in run.lines["cluster"] if read["answer"].get("plant_us")
              and read["t"] - read["sent"] < 0.03 and run.had_quorum(read["sent"], read["t"])]
     for first, second in zip(reads, reads[1:]):
         step = (second["answer"]["plant_us"] - first["answer"]["plant_us"]) / 1e6 - (second["t"] - first["t"])

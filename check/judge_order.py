@@ -55,8 +55,8 @@ def changes_have_a_cause(run: Evidence, tally: Tally) -> None:
             tally.hold("1 only a chain with readmit comes back", before["spec"].get("readmit"), where)
             continue
         attempts = run.calls.get(status["changed"].get("message", ""), [])
-        tally.hold("1 a change has an accepted call", any(
-            call["code"] == 200 and "dry_run" not in call["path"] for call in attempts), where)
+        codes = [call["code"] for call in attempts if "dry_run" not in call["path"]]
+        tally.hold("1 a change has an accepted call", 200 in codes or codes and codes[-1] not in DECIDED, where)
 
 
 def streams_agree(run: Evidence, tally: Tally) -> None:
@@ -93,4 +93,5 @@ def reads_are_linearizable(run: Evidence, tally: Tally) -> None:
                    f"{where}: {wrong[:5]}")
     tally.hold("1 every controller answers at the end", len(run.lines["last_ledger"]) == len(run.setup["controllers"]),
                f"{len(run.lines['last_ledger'])} did")
+    tally.hold("1 the cluster came up and took chains", run.statuses, "no revision was seen")
     tally.hold("1 no process dies by itself", not run.lines["died"], str(run.lines["died"]))

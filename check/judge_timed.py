@@ -13,20 +13,25 @@ def timed_changes_happen_on_time(run: Evidence, tally: Tally) -> None:
         if not answers or run.wall_clock_stepped(attempts[0]["sent"], attempts[-1]["t"]):
             continue
         tally.hold("timed: all switch together", len({status["next"]["at_us"] for status in answers}) == 1, key)
-        due = unix(answers[0]["next"]["at"])
+        asked, due = attempts[-1]["t"], unix(answers[0]["next"]["at"])
         for answer in answers:
             end = next((status for status in run.chains[answer["id"]] if status["revision"] > answer["revision"]
                         and status.get("next", {}).get("at_us") != answer["next"]["at_us"]), None)
             where = f"{answer['id']} of {key}, ended at revision {end and end['revision']}"
             cause = run.calls.get(end["changed"].get("message", ""), []) if end else []
-            if cause and cause[0]["act"] in ("cancel", "retire") or cause and cause[0]["key"] != key \
-                    and end and end["state"] == "retired":
+            if end and cause and cause[0]["key"] != key and (
+                    cause[0]["act"] == "cancel" or end["state"] == "retired"
+                    or end["spec"] == answer["next"].get("spec")):
                 tally.hold("timed: only an accepted call ends it", any(c["code"] == 200 for c in cause), where)
                 continue
             made = end and (end["state"] == "retired" if answer["next"]["change"] == "retire"
                             else end["spec"] == answer["next"].get("spec", answer["spec"]))
             tally.hold("timed: the change is made", made or not end and due > last, where)
             if end and made:
+                if answer["next"]["change"] != "retire" and due > asked + 1.2 and not any(
+                        fault.overlaps(asked, due) for fault in run.faults):
+                    tally.hold("timed: on a healthy plant it is ready", any(
+                        s.get("next", {}).get("ready") for s in run.story(answer["id"], asked, due)), where)
                 tally.hold("timed: not early", end["t"] > due - 0.08, f"{where}, {due - end['t']:.3f} s early")
                 if run.had_quorum(due, end["t"]):
                     tally.hold("timed: the ledger follows within 2 s", end["t"] < due + 2,
@@ -34,7 +39,8 @@ def timed_changes_happen_on_time(run: Evidence, tally: Tally) -> None:
 
 
 def history_is_whole(run: Evidence, tally: Tally) -> None:
-    reads = [read["answer"] for read in run.lines["history"]]
+    reads = [read["answer"] for read in run.lines["history"] if read["code"] == 200]
+    tally.hold("history: every controller serves it", len(reads) == len(run.setup["controllers"]), f"{len(reads)} did")
     for other in reads[1:]:
         if other["revision"] == reads[0]["revision"]:
             tally.hold("history: every controller tells the same", other == reads[0],

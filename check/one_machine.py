@@ -51,7 +51,7 @@ class Process:
             argv = [sys.executable, HERE / "real_programs.py", folder, about["part"], about["node"], about["name"]]
             more = {"PYTHONPATH": str(HERE.parent / "sdk")}
         with open(folder / "logs" / f"{self.name}.log", "a") as log:
-            self.child = subprocess.Popen([str(word) for word in argv],
+            self.child = subprocess.Popen([str(word) for word in argv], start_new_session=True,
                                           stdout=log, stderr=log, env=os.environ | more, cwd=folder)
 
     def pid(self) -> int:

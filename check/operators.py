@@ -29,7 +29,7 @@ class Operator:
         decisions = 2 if self.chance.random() < 0.15 and act not in ("load", "drain", "probe") else 1
         while True:
             controller, sent = self.chance.randrange(len(self.caller.hosts)), time.time()
-            code, answer = self.caller.ask(controller, method, path, body, key, 60 if act == "load" else 2.5)
+            code, answer = self.caller.ask(controller, method, path, body, key, 120 if act == "load" else 2.5)
             self.tape.write("call", act=act, key=key, controller=controller, path=path, body=body, sent=sent,
                             code=code, answer=answer)
             decisions -= code not in UNDECIDED

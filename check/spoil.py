@@ -8,6 +8,8 @@ from judge_failures import is_clear
 from tape import Json
 from verdicts import judge
 
+FAR_OFF = "2100-01-01T00:00:00Z"
+
 
 def statuses(run: Evidence, state: str) -> list[Json]:
     return [line["status"] for line in run.lines["status"] if line["status"]["state"] == state]
@@ -56,7 +58,7 @@ def answer_without_quorum(run: Evidence) -> None:
 
 def move_plant_time(run: Evidence) -> None:
     for read in run.lines["cluster"][10:]:
-        read["answer"]["plant_us"] += 500000
+        read["answer"]["plant_us"] = (read["answer"]["plant_us"] or 0) + 500000
 
 
 def deliver_late(run: Evidence) -> None:
@@ -91,17 +93,17 @@ def give_the_room_to(run: Evidence, thief: Json) -> None:
 
 
 def favour_a_newcomer(run: Evidence) -> None:
-    give_the_room_to(run, {"state": "admitted", "changed": {"by": "admin"}})
+    give_the_room_to(run, {"state": "admitted", "changed": {"by": "admin", "at": FAR_OFF}})
 
 
 def favour_a_lower_priority(run: Evidence) -> None:
-    give_the_room_to(run, {"state": "displaced", "changed": {"by": "cluster"}})
+    give_the_room_to(run, {"state": "displaced", "changed": {"by": "cluster", "at": FAR_OFF}})
 
 
 def switch_early(run: Evidence) -> None:
     for call in run.lines["call"]:
         for result in call["answer"].get("results", []):
-            result.get("next", {})["at"] = "2100-01-01T00:00:00Z"
+            result.get("next", {})["at"] = FAR_OFF
 
 
 def forget_history(run: Evidence) -> None:

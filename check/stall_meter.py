@@ -20,6 +20,7 @@ def watch_core(tape: Tape, core: int) -> None:
 def watch_threads(tape: Tape, name: str, of: str, pid: Callable[[], int]) -> None:
     """The kernel counts how long each thread has waited for a core, which shows stalls that hit one process alone."""
     waited: dict[Path, float] = {}
+    behind = 0.0
     while True:
         time.sleep(0.05)
         try:
@@ -27,8 +28,10 @@ def watch_threads(tape: Tape, name: str, of: str, pid: Callable[[], int]) -> Non
                    for file in Path(f"/proc/{pid()}/task").glob("*/schedstat")}
         except (OSError, IndexError):
             continue
-        if (late := max((now[file] - waited[file] for file in now.keys() & waited.keys()), default=0)) > 0.012:
-            tape.write("stall", of=of, seconds=late, process=name)
+        late = max((now[file] - waited[file] for file in now.keys() & waited.keys()), default=0)
+        if late > 0.012:
+            tape.write("stall", of=of, seconds=behind + late, process=name)
+        behind = behind + late if late > 0.03 else 0  # a thread that waits most of the time falls ever further behind
         waited = now
 
 

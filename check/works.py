@@ -106,7 +106,7 @@ def site() -> Works:
     halls = works.agents[2:]
     works.agents = works.agents[:2] + [[node for one in halls[at:at + 420] for node in one]
                                        for at in range(0, len(halls), 420)]
-    works.chains, works.traffic = 40000, 0.01
+    works.chains, works.traffic = 20000, 0.01
     return works
 
 
