@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "format/fields.h"
 
 namespace hollowmere::attachment {
 namespace {
@@ -31,7 +32,10 @@ Program read_attach(const hm_attach_record& record) {
     throw InputError(fmt::format("this agent speaks version {} of the records", static_cast<int>(HM_VERSION)));
   }
   if (record.role < HM_SOURCE || record.role > HM_SINK) throw InputError("there is no such role");
-  return {static_cast<Role>(record.role), name_in(record.node), name_in(record.name)};
+  Program program{static_cast<Role>(record.role), name_in(record.node), name_in(record.name)};
+  // No spec could call it, so it would wait for ever.
+  if (const char* fault = format::name_fault(program.name)) throw InputError(fmt::format("the name {}", fault));
+  return program;
 }
 
 }  // namespace
