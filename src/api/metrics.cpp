@@ -122,10 +122,12 @@ void add_attention(Exposition& out, const std::vector<Problem>& problems) {
   for (const Problem& problem : problems) {
     for (const std::string& name : problem.names) out.sample(1, labels(problem) + "," + label("name", name));
   }
-  const auto late = std::ranges::find(problems, "below_promise", &Problem::kind);
-  if (late == problems.end()) return;
-  out.gauge("chains_below_promise", "Chains on time in less than 99.9% of the last minutes' cycles.")
-      .sample(late->count);
+  const auto add_chains = [&](std::string_view kind, std::string_view meaning) {
+    const auto found = std::ranges::find(problems, kind, &Problem::kind);
+    if (found != problems.end()) out.gauge(fmt::format("chains_{}", kind), meaning).sample(found->count);
+  };
+  add_chains("below_promise", "Chains on time in less than 99.9% of the last minutes' cycles.");
+  add_chains("without_standby", "Chains that ask for a standby and have none that works.");
 }
 
 void add_parts(Exposition& out, const ledger::Tables& tables, const Survey& survey) {
