@@ -26,7 +26,7 @@ chains. It ran on 4 agent processes, on a busy machine. Each figure is from one 
 | A refused change of the plant said "move the chains first", and not that `--make-room` does so. | The command says it. |
 | A revoked token got "send a valid token as Authorization: Bearer TOKEN", which means nothing at a command line. | The command says what happened. |
 | My attached chain stayed `admitted` for over 10 s, and `apply` sent me to `get`, which said nothing. The mill declares 20 us of jitter on a wire, and the host took 55 at the median, so hardly a frame made its slot. `explain` said exactly that. | `apply` now points to `explain`. What a profile must cover was on a page for developers. It is now on the page for programs, and in the table of states. |
-| `history` folded an undo, a timed change and its cancellation into one line "33 more", since one author had made them with no message. | Requests of different minutes or sorts are no longer folded together. |
+| `history` folded an undo, a timed change and its cancellation into one line "33 more", since one author had made them with no message. | Timed changes and cancellations now get their own lines. |
 | Six protected chains were carried through a node's death, and `history` listed five. The sixth was still loading its new node's program when the old node came back, so its grant never changed. | The switch itself is now recorded. |
 
 I found the missing metric only by accident. I had listed every name in the released manual's code spans, to be sure that a shorter manual

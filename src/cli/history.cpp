@@ -91,8 +91,9 @@ std::string event_of(const json::value& entry) {
 bool is_same_run(const json::value& first, const json::value& other) {
   const auto same = [&](const char* field) { return field_of(first, field) == field_of(other, field); };
   const auto sort_of = [](const json::value& entry) {
-    return std::tuple(field_of(entry, "chain").is_string(), field_of(entry, "state").is_string(),
-                      text_of(entry, "kind") == "refused");
+    const std::string kind = text_of(entry, "kind");
+    return std::tuple(field_of(entry, "chain").is_string(), field_of(entry, "state").is_string(), kind == "refused",
+                      kind == "timed", kind == "cancelled");
   };
   return same("by") && same("message") && sort_of(first) == sort_of(other) && field_of(first, "chain").is_string() &&
          (!field_of(first, "state").is_string() ||

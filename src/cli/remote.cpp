@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "cli/terminal.h"
 #include "net/credentials.h"
@@ -102,7 +104,9 @@ std::string edge_nodes_of(const boost::json::value& status, bool upcoming) {
     for (const boost::json::value& hop : client::list_of(grant, "hops")) {
       if (field_of(hop, "node").is_string()) nodes.push_back(text_of(hop, "node"));
     }
-    if (!nodes.empty()) paths.push_back(fmt::format("{}", fmt::join(nodes, ">")));
+    // A second copy runs on the same edge nodes as its twin.
+    std::string path = fmt::format("{}", fmt::join(nodes, ">"));
+    if (!path.empty() && std::ranges::find(paths, path) == paths.end()) paths.push_back(std::move(path));
   }
   return paths.empty() ? "-" : fmt::format("{}", fmt::join(paths, ", "));
 }
@@ -164,6 +168,10 @@ int report_error(const client::ApiError& error, bool as_json) {
   complain(harmless(fmt::format("{}{} ({})", step, message_of(error), text_of(error.body(), "reason"))));
   for (const std::string& line : refusal_details(error.body())) remark("  " + line);
   if (of_a_step) remark("The changeover is all or nothing, so nothing was changed.");
+  if (error.status() == 401) remark("The cluster does not know this token. It may be revoked, or another cluster's.");
+  if (text_of(error.body(), "reason") == "breaks_grants")
+    remark(
+        "`plan --plant FILE` says whether they have other places, and `plant -f FILE --make-room` moves them there.");
   if (error.outcome_unknown()) {
     remark("The change may or may not have been made. Look with `hollowmere get`, or send it again.");
     return kOutcomeUnknown;

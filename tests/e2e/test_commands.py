@@ -181,6 +181,13 @@ class ChangeoverTest(harness.TestCase):
         run("apply", "-f", "-", stdin=json.dumps(chain("a")), env=by_dir)
         self.assertIn("running", run("get", env=by_url).stdout)
         self.assertIn("forbidden", run("retire", "a", env=by_url, expect=5).stderr)
+        stranger = {**by_url, "HOLLOWMERE_TOKEN": "0" * 48}
+        self.assertIn("does not know this token", run("get", env=stranger, expect=5).stderr)
+
+    def test_a_second_copy_does_not_repeat_its_edge_node(self):
+        self.apply(chain("a", deadline_us=200_000, protection="full"))
+        self.assertEqual(len(self.cluster.status("a")["grants"]), 2)
+        self.assertEqual(self.cluster.cli("get").stdout.count("edge-"), 1)
 
 
 class MaintenanceTest(harness.TestCase):
@@ -211,7 +218,8 @@ class MaintenanceTest(harness.TestCase):
     def test_a_change_of_the_plant_that_breaks_a_grant_is_refused(self):
         cluster = self.start(controllers=1, agents=1)
         cluster.put(chain("c1", on=["edge-3"]), wait="running")
-        self.assertIn("chains: c1", cluster.cli("plant", "-f", self.write("a.json", harness.plant(2)), expect=3).stderr)
+        refused = cluster.cli("plant", "-f", self.write("a.json", harness.plant(2)), expect=3)
+        self.assertRegex(refused.stderr, r"chains: c1\n.*--make-room")
         wider = cluster.cli_json("plant")
         next(node for node in wider["nodes"] if node["id"] == "edge-1")["lanes"] = 8
         path = self.write("b.json", wider)
@@ -250,6 +258,7 @@ class CrashTest(harness.TestCase):
         cluster.replay([{"at_ms": 0, "op": "restore", "nodes": ["edge-1"]}])
         harness.wait_for(lambda: cluster.cli_json("status", expect=1)["problems"]
                          == ["1 chain without standby (guarded)"], "the node to come back")
+        self.assertIn(b"hollowmere_chains_without_standby 1\n", cluster.get("/metrics"))
 
     def test_status_tells_of_lost_controllers_and_a_change_without_quorum_is_unknown(self):
         cluster = self.start(agents=1)

@@ -87,6 +87,8 @@ class HistoryTest(harness.TestCase):
         self.assertEqual(text.count(r'"two\nlines\u001b[2J"'), 12)
         self.assertEqual(cluster.cli("history", "--all").stdout.count(" added "), 30)
         self.assertEqual(cluster.get("/v1/history?limit=5")["omitted"], 25)
+        cluster.cli("retire", "c00", "--at", "+1h", "-m", "two\nlines\x1b[2J")
+        self.assertRegex(cluster.cli("history").stdout, r"18 more +18 added\n.* timed +c00")
 
     def test_timed_changes_and_readmissions_are_told(self):
         cluster = self.start(controllers=1, traffic=0)
