@@ -1,6 +1,6 @@
 #pragma once
 
-// Everything that can change the ledger. These are stored in the log; docs/storage.md says how they may grow.
+// Everything that can change the ledger. These are stored in the log; docs/internals/storage.md has the rules.
 
 #include <cstdint>
 #include <optional>
