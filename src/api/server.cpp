@@ -213,7 +213,7 @@ class Server::Parts : public http::Handler {
     call->changes = route.changes() && !call->target.flag("dry_run");
     const std::size_t most_bytes = std::min(call->request.content_length.value_or(route.body_limit), route.body_limit);
     if (route.weight != Weight::light || most_bytes > kLightBodyBytes) {
-      call->tickets.push_back(heavy_bytes_.take(most_bytes + kHeavyCallBytes));
+      call->tickets.push_back(bytes_for(route).take(most_bytes + kHeavyCallBytes));
     }
     if (route.weight == Weight::huge) call->tickets.push_back(huge_calls_.take(1));
     if (route.weight == Weight::search) call->tickets.push_back(searches_.take(1));
@@ -227,7 +227,7 @@ class Server::Parts : public http::Handler {
                            // A body in chunks was counted at the limit until now.
                            if (!call->request.content_length && !call->tickets.empty()) {
                              call->tickets.front().reset();
-                             call->tickets.front() = heavy_bytes_.take(call->body.size() + kHeavyCallBytes);
+                             call->tickets.front() = bytes_for(route).take(call->body.size() + kHeavyCallBytes);
                            }
                            if (route.weight == Weight::light && call->body.size() <= kLightBodyBytes)
                              return call->run(route.handle);
@@ -237,12 +237,16 @@ class Server::Parts : public http::Handler {
                          call->progress};
   }
 
+  // A token that may only read can ask large questions, which must not keep changes and metrics out.
+  Budget& bytes_for(const Route& route) { return route.weight == Weight::search ? search_bytes_ : heavy_bytes_; }
+
   [[nodiscard]] const ExecutorPtr& lane_of(Weight weight) const {
     return weight == Weight::search ? search_lane_ : weight == Weight::huge ? huge_lane_ : pool_;
   }
 
   const Settings settings_;
   Budget heavy_bytes_{kHeavyBytes};
+  Budget search_bytes_{kHeavyBytes};
   Budget huge_calls_{kHugeCalls};
   Budget searches_{kHugeCalls};
   LongJobs long_jobs_;

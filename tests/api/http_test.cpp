@@ -133,6 +133,18 @@ TEST_F(Http, LargeBodiesShareABound) {
   }));
 }
 
+TEST_F(Http, LargeQuestionsLeaveRoomForLargeChanges) {
+  std::list<Client> senders;
+  const auto announce = [&](std::string_view path) {
+    senders.emplace_back(server).send(fmt::format(
+        "POST {} HTTP/1.1\r\n{}Expect: 100-continue\r\nContent-Length: 60000000\r\n\r\n", path, kAuthorization));
+    return senders.back().read_head().status;
+  };
+  for (int count = 0; count < 4; ++count) EXPECT_EQ(announce("/v1/what-if/plant"), 100);
+  EXPECT_EQ(announce("/v1/what-if/plant"), 429);
+  EXPECT_EQ(announce("/v1/changeovers"), 100);
+}
+
 TEST_F(Http, ANodeThatThisControllerHasYetToHearOfIsNotRefused) {
   for (const PlantPtr& applied : {PlantPtr(), small_plant()}) {
     service.lag(applied, small_plant("new"));
