@@ -52,7 +52,9 @@ def changes_have_a_cause(run: Evidence, tally: Tally) -> None:
         if before and "next" in before and "next" not in status:
             continue  # judge_timed.py has these
         if before and came_back and before["state"] == "revoked" and status["changed"]["by"] == "cluster":
-            tally.hold("1 only a chain with readmit comes back", before["spec"].get("readmit"), where)
+            # One with a timed change is admitted for that time, and keeps its reason until then.
+            tally.hold("1 only a chain with readmit comes back",
+                       before["spec"].get("readmit") or "next" in status and status.get("reason"), where)
             continue
         attempts = run.calls.get(status["changed"].get("message", ""), [])
         codes = [call["code"] for call in attempts if "dry_run" not in call["path"]]

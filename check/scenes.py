@@ -12,7 +12,7 @@ HOLD_S = 3.2
 SCENE_S = 7.0
 SIGNALS = ["edge", "edge", "switch", "two_edges", "edge_and_leader", "edge_alone", "leader", "wipe", "no_quorum",
            "all_restart", "blink", "wall_clock"]
-NETWORK = ["cable", "one_way", "lossy", "slow", "deaf", "cut_leader", "bad_management"]
+NETWORK = ["cable", "one_way", "lossy", "faint_loss", "slow", "deaf", "cut_leader", "bad_management"]
 MIXES = {"all": SIGNALS + NETWORK + ["steady_clock"], "signals": SIGNALS, "network": NETWORK,
          "programs": ["program", "program", "program", "edge", "switch", "cable", "edge_alone", "leader", "no_quorum",
                       "all_restart", "wall_clock", "deaf", "calm"]}
@@ -92,6 +92,10 @@ class Playwright:
             self.impair_link(scene == "cable", loss=1)
         elif scene == "lossy":
             self.impair_link(True, loss=chance.choice([0.2, 0.4]), hard=False, hold=4)
+        elif scene == "faint_loss":
+            self.impair_link(True, loss=0.01, hard=False, hold=12)
+            self.faults[-1]["links"] = []  # such a link stays healthy, so it excuses no miss
+            self.now += 9
         elif scene == "slow":
             self.impair_link(True, delay_s=chance.choice([0.12, 0.2, 0.4]), hard=False, hold=4)
         elif scene == "deaf":
