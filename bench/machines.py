@@ -11,57 +11,20 @@ A FAULT is SECONDS:HOST,HOST,... and a host may be `leader`. The seconds count f
 Clients take DIR/certs/client as their credentials. The binary is $HOLLOWMERE, or build/bin/hollowmere.
 """
 import argparse
-import http.client
 import json
 import os
 import shutil
 import signal
-import ssl
 import subprocess
-import time
 import zlib
 from collections import Counter, defaultdict
 from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
-BINARY = os.environ.get("HOLLOWMERE", "build/bin/hollowmere")
+from machines_site import BINARY, PAUSE_S, Site, fault, sleep_until
+
 FIRST_AGENT_PORT = 7500
-API_PORT = 7401
-PAUSE_S = 2.5  # past the verdict "failed" and the two seconds
-
-
-class Site:
-    """What `prepare` wrote."""
-
-    def __init__(self, folder: Path):
-        self.folder = folder
-        layout = json.loads((folder / "layout.json").read_text())
-        self.controllers: list[str] = layout["controllers"].split(",")
-        self.agents: list[dict[str, Any]] = layout["agents"]
-        self.client = folder / "certs/client"
-        self.token = (self.client / "token").read_text().strip()
-
-    def connect(self, controller: int, timeout: float = 30) -> http.client.HTTPConnection:
-        return http.client.HTTPSConnection(self.controllers[controller], API_PORT, timeout=timeout,
-                                           context=ssl.create_default_context(cafile=self.client / "ca.pem"))
-
-    def read(self, path: str, controller: int = 0) -> bytes:
-        connection = self.connect(controller)
-        connection.request("GET", path, headers={"Authorization": f"Bearer {self.token}"})
-        return connection.getresponse().read()
-
-    def get(self, path: str, controller: int = 0) -> Any:
-        return json.loads(self.read(path, controller))
-
-
-def fault(text: str) -> tuple[float, list[str]]:
-    seconds, hosts = text.split(":")
-    return float(seconds), hosts.split(",")
-
-
-def sleep_until(wall_time: float) -> None:
-    time.sleep(max(0.0, wall_time - time.time()))
 
 
 def share_out(plant: dict[str, Any], count: int) -> list[list[str]]:
@@ -87,9 +50,9 @@ def share_out(plant: dict[str, Any], count: int) -> list[list[str]]:
 def place(plant: dict[str, Any], groups: list[list[str]], hosts: list[str]) -> list[str]:
     """A host for each agent, in runs with about as much work each. A wake-up costs as much as two neighbours."""
     agent_of = {node: index for index, nodes in enumerate(groups) for node in nodes}
-    pairs = {(agent_of[link[near]], agent_of[link[far]]) for link in plant["links"] for near, far in ("ab", "ba")
+    pairs = {frozenset((agent_of[link["a"]], agent_of[link["b"]])) for link in plant["links"]
              if link["a"] in agent_of and link["b"] in agent_of}
-    neighbours = Counter(near for near, far in pairs if near != far)
+    neighbours = Counter(agent for pair in pairs if len(pair) == 2 for agent in pair)
     done = list(accumulate((2 + neighbours[index] for index in range(len(groups))), initial=0))
     return [hosts[before * len(hosts) // done[-1]] for before in done[:-1]] if len(hosts) < len(groups) else hosts
 

@@ -4,7 +4,7 @@
     machines_floor.py ask DIR --seconds 60              on a client's machine: TCP echoes, syncs and etcd's puts
     machines_floor.py pulse HOST,HOST --seconds 60      on agents' machines: how late a bare datagram every 10 ms is
 
-Needs Debian's etcd-server and nghttp2-client. etcd has the controllers' certificates, and like our client, its client
+Needs Debian's etcd-server and nghttp2-client. etcd has the controllers' certificates, and its client
 takes turns at the members.
 """
 import argparse
@@ -16,17 +16,14 @@ import socket
 import socketserver
 import struct
 import subprocess
-import sys
 import tempfile
 import threading
 import time
 from collections import defaultdict
 from pathlib import Path
 
-from machines import Site
-
-sys.path.insert(0, str(Path(__file__).parent / "scale"))
-from etcd import put_message  # noqa: E402
+from machines_site import Site
+from scale.etcd import put_message
 
 ECHO_PORT, ETCD_PORT, ETCD_PEER_PORT, PULSE_PORT = 7410, 7411, 7412, 7413
 PER_SECOND = 9

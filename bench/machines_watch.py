@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from machines import BINARY, PAUSE_S, Site, fault, sleep_until
+from machines_site import BINARY, PAUSE_S, Site, fault, sleep_until
 from outage import Fault, Row, Timeline, Watcher
 
 
