@@ -14,6 +14,8 @@ using Result = Task::Result;
 constexpr std::size_t kLargestRound = 512;
 // A zone's chains are planned one after another, so the first get going while the rest are planned.
 constexpr std::size_t kFirstGroup = 64;
+// Unless they have so few stages together. Planning those takes no longer than the commit of a second round would.
+constexpr std::size_t kQuickStages = 256;
 // For chains that are not out of service. A failure should not wait long for such a round, and it is worth explaining
 // so few revocations before they are made.
 constexpr std::size_t kSmallRound = 16;
@@ -192,11 +194,13 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ro
                                            : kLargestRound;
   std::vector<Task> tasks;
   absl::flat_hash_map<std::uint32_t, std::size_t> by_zone;
+  std::size_t stages = 0;
   for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == rank && left > 0; --left) {
     const ChainPtr chain = ledger.find(std::get<std::string>(*next));
     if (one_priority && chain->spec->priority != first->spec->priority) break;
-    if (!options.sifts && ++by_zone[tables.plant->zone_of(chain->spec->source)] > std::max(useful_size_, kFirstGroup))
-      break;
+    stages += std::max<std::size_t>(chain->spec->stages.size(), 1);
+    const std::size_t in_zone = ++by_zone[tables.plant->zone_of(chain->spec->source)];
+    if (!options.sifts && in_zone > std::max(useful_size_, kFirstGroup) && stages > kQuickStages) break;
     if (!is_alike(*chain)) {
       ++next;
       continue;
