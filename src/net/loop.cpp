@@ -24,7 +24,9 @@ Loop::~Loop() = default;
 
 void Loop::turn(Micros until) {
   const Micros wait = std::min(until - monotonic_now(), 3600 * kSecond);
-  if (wait > 0) context().run_one_for(std::chrono::microseconds(wait));
+  const bool timed_out = wait > 0 && context().run_one_for(std::chrono::microseconds(wait)) == 0;
+  // A second look costs a system call, and finds nothing unless the thread was stalled.
+  if (timed_out && monotonic_now() - 3 * kMillisecond < until) return;
   // Enough for a look at each of a few sockets, even if the thread loses its core meanwhile.
   constexpr int kLeastHandlers = 32;
   const Micros enough = monotonic_now() + kMillisecond;
