@@ -132,7 +132,8 @@ class Controller::Parts final : private admission::Context {
   [[nodiscard]] Micros next_poll() const {
     if (admissions.has_work()) return standing.now;
     const bool expecting = standing.ledger && (standing.ledger->next_expiry() != kNever || !proposer.is_idle());
-    const Micros due = std::min(next_chores_, micros(repairs.next_due().value_or(host_time(kNever))));
+    const Micros due =
+        std::min({next_chores_, micros(monitor.next_work()), micros(repairs.next_due().value_or(host_time(kNever)))});
     return expecting ? std::min(standing.now + kTick, due) : due;
   }
 

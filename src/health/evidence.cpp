@@ -96,6 +96,10 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
       for (AttachedProgram& program : word.programs.all)
         program.since_us = std::min(program.since_us - ahead_us, sent_us);
       changed |= !say_the_same(last, word);
+      for (const LinkReport& report : last.reports) {
+        if (report.state == LinkState::silent && word.report_on(report.link) == nullptr)
+          ended_silences_.emplace_back(sent_us - report.since_us);
+      }
       last = std::move(word);
     }
     last.node = node;

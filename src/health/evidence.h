@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/clocks.h"
@@ -35,6 +36,9 @@ class Evidence {
   // Returns whether a link's or a program's verdict may have changed. What does not fit the plant is left out.
   bool hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now);
 
+  // How long the reported silences had lasted that have ended since the last call.
+  [[nodiscard]] std::vector<Duration> take_ended_silences() { return std::exchange(ended_silences_, {}); }
+
   // An empty one for a node that has never been heard.
   [[nodiscard]] const Testimony& of(NodeIndex node) const { return node < nodes_.size() ? nodes_[node] : nothing_; }
 
@@ -43,6 +47,7 @@ class Evidence {
 
  private:
   std::vector<Testimony> nodes_;
+  std::vector<Duration> ended_silences_;
   Testimony nothing_;
 };
 

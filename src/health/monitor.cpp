@@ -41,8 +41,10 @@ protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, con
 }
 
 void Monitor::hear(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
-  if (clock_.is_sure() && evidence_.hear(*at.tables->plant, boot, heartbeat, *clock_.read(at.now)))
-    note_news(at, heartbeat.links.reports);
+  if (!clock_.is_sure()) return;
+  const PlantTime now = *clock_.read(at.now);
+  if (evidence_.hear(*at.tables->plant, boot, heartbeat, now)) note_news(at, heartbeat.links.reports);
+  for (const Duration silence : evidence_.take_ended_silences()) alarm_delay_.learn(silence, now);
 }
 
 void Monitor::relay(HostTime now) {
@@ -135,6 +137,7 @@ void Monitor::work(const Situation& at) {
     if (ping) out_.to_peers.emplace_back(member, Ping{micros(at.now), own_status(at)});
     if (is_news && peers_[member].heard != kLongAgo) pong(at, member);
   }
+  if (at.now >= held_until_) next_ruling_ = std::exchange(held_until_, host_time(kNever));
   if (leads(at) && now && !ruling_ && (is_news || at.now >= next_ruling_)) rule(at, *now);
 }
 
@@ -142,6 +145,8 @@ void Monitor::rule(const Situation& at, PlantTime now) {
   next_ruling_ = at.now + timers::kHeartbeatEvery / 2;
   const Plant& plant = *at.tables->plant;
   ledger::SetHealth set = judge(plant, evidence_, at.tables->health, now);
+  const std::optional<PlantTime> due = alarm_delay_.hold_back(set, at.tables->health, now);
+  held_until_ = due ? at.now + (*due - now) : host_time(kNever);
   set.programs = judge_programs(plant, evidence_, *at.tables->programs, now);
   if (set.verdicts.empty() && set.programs.empty()) return;
   std::vector<VerdictRecord> records;

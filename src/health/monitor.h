@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "health/alarm_delay.h"
 #include "health/evidence.h"
 #include "health/peer_messages.h"
 #include "health/verdict_log.h"
@@ -42,6 +43,8 @@ class Monitor {
   // These two need the tables.
   void on_peer(const Situation& at, replica::Member from, PeerMessage message);
   void work(const Situation& at);
+  // When `work` has a verdict to give though nothing else happens.
+  [[nodiscard]] HostTime next_work() const { return held_until_; }
   // The ledger has begun a new history.
   void forget_evidence() { evidence_ = {}; }
   [[nodiscard]] Output take_output() { return std::exchange(out_, {}); }
@@ -77,6 +80,8 @@ class Monitor {
   ledger::CommandLog& log_;
   PlantClock& clock_;
   Evidence evidence_;
+  AlarmDelay alarm_delay_;
+  HostTime held_until_ = host_time(kNever);
   std::vector<Peer> peers_;
   std::deque<Mark> marks_;  // oldest first
   Relay relay_;

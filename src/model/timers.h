@@ -13,7 +13,12 @@ using namespace std::chrono_literals;
 // A host that is later than this with a frame drops it. A shorter stall loses nothing.
 inline constexpr Duration kMaxLag = 250ms;
 // An agent reports a silence after a few ticks. On a busy host it waits longer, but never more than this.
+inline constexpr Duration kLeastPatience = 44ms;
 inline constexpr Duration kMostPatience = 400ms;
+// Each false alarm makes the leader wait a step longer before it acts on a silence. A step fades in this time.
+inline constexpr Duration kAlarmStep = 10ms;
+inline constexpr Duration kAlarmStepFades = 10min;
+inline constexpr Duration kMostAlarmDelay = 4 * kAlarmStep;
 // A link that has been silent for so long is down, and then failed.
 inline constexpr Duration kDownAfter = 270ms;
 inline constexpr Duration kFailAfter = 900ms;
@@ -32,6 +37,7 @@ inline constexpr Duration kTableWait = 400ms;
 // An agent that is about to load a table warns its neighbours of a stall this long.
 inline constexpr Duration kTableStall = 50ms;
 
+static_assert(kLeastPatience + kMostAlarmDelay < kDownAfter, "only a first suspicion is ever delayed");
 static_assert(kDownAfter > kMaxLag, "a link that is down has surely lost frames");
 static_assert(kLongStall < kFailAfter, "an agent whose grants may have been freed asks for its table");
 static_assert(kFailAfter > 2 * kMostPatience, "every link of a dead node is reported before the first has failed");

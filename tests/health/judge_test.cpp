@@ -298,6 +298,14 @@ TEST_F(Verdicts, AVerdictIsLoggedWithItsWitnesses) {
   EXPECT_EQ(line.at("witnesses").at(0).at("silent_us"), micros(timers::kFailAfter));
 }
 
+TEST_F(Verdicts, TheEvidenceTellsHowLongASilenceLasted) {
+  const protocol::LinkReport report{.link = edge_link(0), .witness = edge(0), .since_us = micros(now - 44ms)};
+  evidence.hear(plant, 1, {.plant_us = micros(now), .links = {{edge(0)}, {report}}}, now);
+  EXPECT_TRUE(evidence.take_ended_silences().empty());
+  evidence.hear(plant, 1, {.plant_us = micros(now + 6ms), .links = {{edge(0)}}}, now + 30ms);
+  EXPECT_EQ(evidence.take_ended_silences(), std::vector<Duration>{50ms});
+}
+
 TEST_F(Verdicts, ANodeSpeaksOnlyOfItsOwnLinks) {
   const auto counts = [&](protocol::LinkReport report) {
     return evidence.hear(plant, 1, {.plant_us = micros(now), .links = {{edge(0)}, {report}}}, now);

@@ -1,0 +1,43 @@
+#include "health/alarm_delay.h"
+
+#include <algorithm>
+
+#include "model/timers.h"
+
+namespace hollowmere::health {
+
+Duration AlarmDelay::extra_at(PlantTime now) const {
+  const Duration faded = std::chrono::abs(now - raised_at_) / (timers::kAlarmStepFades / timers::kAlarmStep);
+  return std::max(extra_ - faded, Duration::zero());
+}
+
+void AlarmDelay::learn(Duration silence, PlantTime now) {
+  // The news of its end takes a while too, so a near miss counts.
+  const bool was_alarm = silence + timers::kAlarmStep / 2 >= timers::kLeastPatience + extra_at(now);
+  const bool avoidable = silence < timers::kLeastPatience + timers::kMostAlarmDelay;
+  // Links that come back together had one cause.
+  if (!was_alarm || !avoidable || std::chrono::abs(now - raised_at_) < timers::kDownAfter) return;
+  extra_ = std::min(extra_at(now) + timers::kAlarmStep, timers::kMostAlarmDelay);
+  raised_at_ = now;
+}
+
+// A failure's reports gather meanwhile, and all pass with the first. So its repair starts little later than it would.
+std::optional<PlantTime> AlarmDelay::hold_back(ledger::SetHealth& set, const SharedVector<Health>& present,
+                                               PlantTime now) {
+  const auto is_new_suspicion = [&](const auto& verdict) {
+    return verdict.condition == Condition::suspect && !is_silent(present[verdict.part].condition);
+  };
+  std::optional<PlantTime> due;
+  for (const auto& verdict : set.verdicts) {
+    if (!is_link_part(verdict.part) || !is_new_suspicion(verdict)) continue;
+    const PlantTime own = plant_time(verdict.since_us) + timers::kLeastPatience + extra_at(now);
+    due = std::min(own, due.value_or(own));
+  }
+  if (!due || extra_at(now) == Duration::zero()) return std::nullopt;
+  if (*due <= now) ruled_at_ = now;
+  if (std::chrono::abs(now - ruled_at_) < timers::kMostAlarmDelay) return std::nullopt;
+  std::erase_if(set.verdicts, is_new_suspicion);
+  return due;
+}
+
+}  // namespace hollowmere::health
