@@ -73,6 +73,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   void on_fault(const Fault& fault) {
     if (fault.kind == Fault::Kind::cut) return session.set_cut(true);
+    monitor.watch_inner_links(now_);
     dataplane.inject(fault);
     if (fault.kind == Fault::Kind::restore && (!fault.nodes.empty() || fault.links.empty())) session.set_cut(false);
   }
@@ -129,6 +130,11 @@ class Agent::Parts final : private dataplane::Listener {
   [[nodiscard]] Micros next_poll() const {
     const Micros for_links = serving() ? std::min({probe.next_poll(), monitor.next_look(), next_defect_}) : kNever;
     return std::min({next_tick_, micros(session.next_poll()), for_links}) - set_back_us_;
+  }
+
+  [[nodiscard]] bool listens() const {
+    return probe.expects_probe() || monitor.awaits_keep_alive(now_.local) || dataplane.has_long_paths() ||
+           dataplane.protects_real_frames();
   }
 
   [[nodiscard]] Counters counters() const {
@@ -308,7 +314,7 @@ Output Agent::poll(Micros now) {
 }
 
 Micros Agent::next_poll() const { return parts_->next_poll(); }
-bool Agent::expects_probe() const { return parts_->probe.expects_probe() || parts_->dataplane.protects_real_frames(); }
+bool Agent::listens() const { return parts_->listens(); }
 bool Agent::serving() const { return parts_->serving(); }
 std::vector<GrantId> Agent::grants() const { return parts_->grants.ids(); }
 std::vector<Delivery> Agent::tallies(Micros now) { return parts_->dataplane.tallies(parts_->advance(now), kNever); }

@@ -69,7 +69,7 @@ class Agent {
   // When to poll again if nothing happens.
   [[nodiscard]] Micros next_poll() const;
   // Whether a datagram is worth a poll of its own. Otherwise datagrams may wait in the socket until the next poll.
-  [[nodiscard]] bool expects_probe() const;
+  [[nodiscard]] bool listens() const;
 
   // For tests and reports.
   [[nodiscard]] bool serving() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 
 #include "model/timers.h"
 #include "protocol/grants.h"
@@ -29,6 +30,7 @@ std::optional<LinkSession> LinkMonitor::new_session(const protocol::Slice::Port&
 }
 
 void LinkMonitor::configure(const protocol::Slice& slice, const Moment& now) {
+  end_rest(now);
   shared_.clock_error_us = slice.timing.clock_error_us;
   nodes_.clear();
   for (const auto& hosted : slice.nodes) nodes_.push_back(hosted.index);
@@ -46,6 +48,23 @@ void LinkMonitor::configure(const protocol::Slice& slice, const Moment& now) {
       session = new_session(port, time_at(now, now.local));
     if (session) session->set_link_delay(port.link.delay_us);
     sessions_.push_back(session);
+  }
+  active_.resize(sessions_.size());
+  std::iota(active_.begin(), active_.end(), 0);
+  rounds_ = 0;
+}
+
+void LinkMonitor::watch_inner_links(const Moment& now) {
+  may_rest_ = false;
+  end_rest(now);
+}
+
+void LinkMonitor::end_rest(const Moment& now) {
+  if (active_.size() == sessions_.size()) return;
+  active_.clear();
+  for (std::optional<LinkSession>& session : sessions_) {
+    if (session && session->is_inner()) session->skip_to(shared_, {tick_local_, awake_, now.plant - now.local});
+    active_.push_back(active_.size());
   }
 }
 
@@ -68,11 +87,15 @@ void LinkMonitor::send_keep_alives(const Moment& now, bool expects_table) {
   MonitorSettings told = shared_;
   if (expects_table) told.stalls_us = std::max(told.stalls_us, micros(timers::kTableStall));
   const MonitorTime time = time_at(now, now.local);
-  for (PortIndex port = 0; port < sessions_.size(); ++port) {
+  for (const PortIndex port : active_) {
     std::optional<LinkSession>& session = sessions_[port];
     if (!session) session = new_session(ports_[port], time);
     if (session && !dataplane_.send(port, session->keep_alive(told, time), now)) session.reset();
   }
+  // By then each end has had an echo, and so knows the other's clock.
+  constexpr std::int64_t kRoundsBeforeRest = 3;
+  if (++rounds_ != kRoundsBeforeRest || !may_rest_) return;
+  std::erase_if(active_, [this](PortIndex port) { return sessions_[port] && sessions_[port]->is_inner(); });
 }
 
 void LinkMonitor::receive(PortIndex port, const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,
@@ -83,7 +106,8 @@ void LinkMonitor::receive(PortIndex port, const protocol::KeepAlive& keep_alive,
 void LinkMonitor::judge(const Moment& now) {
   const MonitorTime time = time_at(now, now.local);
   next_look_ = kNever;
-  for (std::optional<LinkSession>& session : sessions_) {
+  for (const PortIndex port : active_) {
+    std::optional<LinkSession>& session = sessions_[port];
     if (!session) continue;
     const Micros due = session->due(shared_);
     if (due > time.awake) {
@@ -91,6 +115,7 @@ void LinkMonitor::judge(const Moment& now) {
     } else if (session->judge(shared_, time)) {
       has_news_ = true;
       ++silences_;
+      awaited_until_ = now.local + micros(timers::kMostAlarmDelay);
     }
   }
 }
@@ -98,7 +123,7 @@ void LinkMonitor::judge(const Moment& now) {
 void LinkMonitor::take_defects(const Moment& now,
                                absl::FunctionRef<void(ResourceIndex, const protocol::Defect&)> take) {
   const MonitorTime time = time_at(now, now.local);
-  for (PortIndex port = 0; port < sessions_.size(); ++port) {
+  for (const PortIndex port : active_) {
     const auto defect = sessions_[port] ? sessions_[port]->take_defect(shared_, time) : std::nullopt;
     if (defect) take(protocol::way_out(ports_[port]), *defect);
   }
@@ -106,8 +131,8 @@ void LinkMonitor::take_defects(const Moment& now,
 
 Micros LinkMonitor::next_defect(const Moment& now) const {
   Micros next = kNever;
-  for (const std::optional<LinkSession>& session : sessions_) {
-    const Micros overdue = session ? session->overdue_at(shared_) : kNever;
+  for (const PortIndex port : active_) {
+    const Micros overdue = sessions_[port] ? sessions_[port]->overdue_at(shared_) : kNever;
     if (overdue > now.local) next = std::min(next, overdue);
   }
   return next;
@@ -117,7 +142,7 @@ protocol::LinkReports LinkMonitor::reports(const Moment& now) const {
   protocol::LinkReports all;
   std::ranges::copy_if(nodes_, std::back_inserter(all.nodes),
                        [this](NodeIndex node) { return dataplane_.is_running(node); });
-  for (PortIndex port = 0; port < sessions_.size(); ++port) {
+  for (const PortIndex port : active_) {
     const std::optional<LinkSession>& session = sessions_[port];
     if (session && session->state() != LinkState::up && dataplane_.is_running(ports_[port].node))
       all.reports.push_back(session->report(time_at(now, now.local)));

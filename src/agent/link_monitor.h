@@ -21,6 +21,9 @@ class LinkMonitor {
   LinkMonitor(const Settings& settings, dataplane::Dataplane& dataplane);
 
   void configure(const protocol::Slice& slice, const dataplane::Moment& now);
+  // A link within the process cannot fail by itself, so its sessions rest once they are up. Call this before the
+  // first simulated fault, and they never rest again.
+  void watch_inner_links(const dataplane::Moment& now);
   // Call it at each tick, with how late that is.
   void tick(Micros late_us, const dataplane::Moment& now);
   // Loading a table stalls an agent, so the other ends are warned of one.
@@ -31,6 +34,9 @@ class LinkMonitor {
   void judge(const dataplane::Moment& now);
   // When a link becomes overdue before the next tick, by the local clock.
   [[nodiscard]] Micros next_look() const { return next_look_; }
+
+  // A silence has just been reported. If it ends now, the controllers should know before they act on it.
+  [[nodiscard]] bool awaits_keep_alive(Micros now_local) const { return now_local < awaited_until_; }
 
   // Call it at each tick. `take` gets the direction that leaves this end.
   void take_defects(const dataplane::Moment& now, absl::FunctionRef<void(ResourceIndex, const protocol::Defect&)> take);
@@ -51,6 +57,7 @@ class LinkMonitor {
  private:
   [[nodiscard]] MonitorTime time_at(const dataplane::Moment& now, Micros local) const;
   [[nodiscard]] std::optional<LinkSession> new_session(const protocol::Slice::Port& port, const MonitorTime& now) const;
+  void end_rest(const dataplane::Moment& now);
   void note_stall(Micros late_us);
 
   dataplane::Dataplane& dataplane_;
@@ -59,10 +66,14 @@ class LinkMonitor {
   std::vector<protocol::Slice::Port> ports_;
   // By port. There is none while the node has stopped, or its neighbour has never had an agent.
   std::vector<std::optional<LinkSession>> sessions_;
+  std::vector<dataplane::PortIndex> active_;  // those that do not rest
+  std::int64_t rounds_ = 0;                   // of keep-alives, since the last slice
+  bool may_rest_ = true;
   Micros longest_stall_us_ = 0;  // fading
   Micros awake_ = 0;             // these two at the last tick
   Micros tick_local_ = 0;
   Micros next_look_ = kNever;
+  Micros awaited_until_ = -kNever;
   bool has_news_ = false;
   std::uint64_t silences_ = 0;
 };

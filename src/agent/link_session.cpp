@@ -108,6 +108,12 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   return enter(stays_bad ? LinkState::degraded : working_state(now), now.local);
 }
 
+void LinkSession::skip_to(const MonitorSettings& settings, const MonitorTime& tick) {
+  sequence_ = confirmed_sequence_ = static_cast<std::uint16_t>(tick.awake / settings.tick_us);
+  confirmed_awake_ = received_awake_ = tick.awake;
+  confirmed_local_ = heard_local_ = worked_local_ = received_local_ = tick.local;
+}
+
 bool LinkSession::count_losses(std::uint16_t sequence, const MonitorSettings& settings, const MonitorTime& now) {
   const auto step = static_cast<std::int16_t>(sequence - sequence_);
   // One that was overtaken was not lost after all. After a long silence the numbers may have come round.

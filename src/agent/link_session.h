@@ -62,6 +62,10 @@ class LinkSession {
   // From when it would give one, by the local clock.
   [[nodiscard]] Micros overdue_at(const MonitorSettings& settings) const;
 
+  // As if keep-alives had passed both ways, in no time, at each tick up to this one.
+  void skip_to(const MonitorSettings& settings, const MonitorTime& tick);
+
+  [[nodiscard]] bool is_inner() const { return inner_; }
   [[nodiscard]] protocol::LinkState state() const { return state_; }
   [[nodiscard]] protocol::LinkReport report(const MonitorTime& now) const;
   void set_link_delay(Micros delay_us) { link_delay_us_ = delay_us; }

@@ -61,6 +61,9 @@ Flow& Flows::add(const protocol::Install& message, Micros loaded_local) {
   flow.place = all_.size();
   all_.push_back(&flow);
   flow.is_fallback = grant.is_fallback();
+  const auto links = std::ranges::count_if(grant.hops, is_link_resource, &Hop::resource);
+  flow.is_long = !grant.attached && links * timers::kTick > timers::kMaxLag;
+  long_ += flow.is_long ? 1 : 0;
   std::weak_ptr<Siblings>& siblings = siblings_[{grant.chain, grant.period_us, grant.rate, grant.release_us}];
   if (grant.chain != kNoChain) flow.siblings = siblings.lock();
   if (!flow.siblings) siblings = flow.siblings = std::make_shared<Siblings>();
@@ -152,6 +155,7 @@ void Flows::erase(const Flow& flow) {
   all_[flow.place] = all_.back();
   all_.back()->place = flow.place;
   all_.pop_back();
+  long_ -= flow.is_long ? 1 : 0;
   ++version_;
   std::erase(flow.siblings->flows, &flow);
   relate(*flow.siblings);

@@ -81,6 +81,7 @@ struct Flow {
   std::int16_t frame_bytes = 0;
   bool ends_here = false;
   bool is_fallback = false;
+  bool is_long = false;  // a tick's wait at each link would make its frames lag too far, so they wait for none
   Holding holding;
   std::vector<Run> runs;  // of the steps that are here
   std::vector<NodeIndex> path;
@@ -120,6 +121,7 @@ class Flows {
   }
   void prefetch(GrantId grant) const { flows_.prefetch(grant); }
   [[nodiscard]] const std::vector<Flow*>& all() const { return all_; }
+  [[nodiscard]] bool has_long() const { return long_ > 0; }
   // Changes whenever a flow does.
   [[nodiscard]] std::uint64_t version() const { return version_; }
 
@@ -133,6 +135,7 @@ class Flows {
   Sinks* sinks_;
   absl::flat_hash_map<GrantId, std::unique_ptr<Flow>> flows_;  // finding one does not touch it
   std::vector<Flow*> all_;
+  std::size_t long_ = 0;
   std::uint64_t version_ = 1;
   absl::flat_hash_map<std::tuple<ChainKey, std::int32_t, Rate, std::int32_t>, std::weak_ptr<Siblings>> siblings_;
   std::deque<std::pair<Micros, GrantId>> removed_;  // by local time

@@ -136,10 +136,12 @@ void Forwarder::take_in(const Moment& now) {
   }
   for (const auto& [from, frame, flow] : incoming_) {
     Port* entry = flow->steps[frame.hop].entry;
-    if (entry != nullptr && entry->channel == from && fabric_.lets_in(*entry, frame, now.local))
-      hold(*flow, arrive(*flow, frame, now));
+    if (entry == nullptr || entry->channel != from || !fabric_.lets_in(*entry, frame, now.local)) continue;
+    hold(*flow, arrive(*flow, frame, now));
+    if (flow->is_long) line_up_due(*flow, now);
   }
   incoming_.clear();
+  serve_line(0, now);
 }
 
 void Forwarder::receive_delayed(const Frame& frame, const Moment& now) {
@@ -222,6 +224,7 @@ std::optional<Frame> Forwarder::depart(Flow& flow, const Flow::Held& held, const
     add_jitter(frame, port != nullptr ? port->link.jitter : step.node->spec.jitter);
   }
   ++frame.hop;
+  if (flow.is_long && port != nullptr && port->channel != nullptr) port->channel->hurry();
   return port == nullptr || fabric_.send(*port, frame, now.local) ? std::optional(frame) : std::nullopt;
 }
 

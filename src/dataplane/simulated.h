@@ -38,6 +38,8 @@ class SimulatedDataplane : public Dataplane {
 
   // Not for a cut. Throws InputError, and changes nothing, if it names a node or a link that is not here.
   void inject(const Fault& fault);
+  // Their frames should be read as they come.
+  [[nodiscard]] bool has_long_paths() const { return flows_.has_long(); }
   [[nodiscard]] const Counters& counters() const override { return counters_; }
 
  protected:

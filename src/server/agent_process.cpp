@@ -87,7 +87,7 @@ class AgentProcess {
       });
       hear_carrier(now);
       carry_out(agent_.poll(now));
-      socket_.wake_on_datagram(agent_.expects_probe());
+      socket_.wake_on_datagram(agent_.listens());
       loop_.turn(agent_.next_poll());
     }
     log(Level::info, "agent_stopped", counters());

@@ -40,6 +40,13 @@ TEST_P(Frames, EveryDueCycleIsCountedOnce) {
   EXPECT_TRUE(rig.at(kEdge1).agent->grants().empty());
 }
 
+TEST_P(Frames, APathRoundALargeRingOfAgentsLosesNothingToTheirTicks) {
+  rig.admit({.bytes = 100, .deadline_us = 100'000, .laps = 30});
+  rig.run(2 * kSecond);
+  EXPECT_GT(rig.delivery().on_time, 150);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
 TEST_P(Frames, TheFirstCycleCountsThoughTheSinksClockIsAhead) {
   rig.run(200 * kMs);
   const Micros dated = rig.plant_time() - 2 * kMs;

@@ -38,9 +38,16 @@ Layout small_plant(Jitter link_jitter) {
 Install Way::install(Micros at_us) const {
   const LinkIndex up = edge == kEdge1 ? 1 : 3;
   Grant grant{release_us, period_us};
-  for (const ResourceIndex resource : {link_resource(0, false), link_resource(up, false), node_resource(edge),
-                                       link_resource(up + 1, false), link_resource(5, false)}) {
-    const auto first = static_cast<std::int32_t>(release_us / kSlot + 8 * grant.hops.size());
+  std::vector resources{link_resource(0, false), link_resource(up, false), node_resource(edge),
+                        link_resource(up + 1, false), link_resource(5, false)};
+  std::vector<NodeIndex> path{kCam, kSw1, edge, edge, kSw2, kPlc};
+  for (int lap = 0; lap < laps; ++lap) {
+    resources.insert(resources.begin() + 1, {link_resource(1, false), link_resource(2, false), link_resource(4, true),
+                                             link_resource(3, true)});
+    path.insert(path.begin() + 1, {kSw1, kEdge1, kSw2, kEdge2});
+  }
+  for (const ResourceIndex resource : resources) {
+    const auto first = static_cast<std::int32_t>(release_us / kSlot + (laps > 0 ? 2 : 8) * grant.hops.size());
     grant.hops.push_back({resource, {{first, 1, is_link_resource(resource) ? kSlotBytes : 1}}});
   }
   Spec spec{.id = chain,
@@ -54,9 +61,7 @@ Install Way::install(Micros at_us) const {
   spec.protection = protection;
   spec.attached = attached;
   bind_to_chain(grant, spec);
-  return {{id, generation, std::make_shared<Spec>(spec), std::make_shared<Grant>(grant)},
-          {kCam, kSw1, edge, edge, kSw2, kPlc},
-          at_us};
+  return {{id, generation, std::make_shared<Spec>(spec), std::make_shared<Grant>(grant)}, path, at_us};
 }
 
 BeginDuty Way::duty(Micros from_us) const {
@@ -96,7 +101,7 @@ void Rig::run(Micros duration) {
   for (const Micros end = now_ + duration; now_ < end; now_ += kStep) {
     deliver();
     for (Process& process : processes_) {
-      const bool woken = !process.frames.empty() || (process.agent->expects_probe() && !process.datagrams.empty());
+      const bool woken = !process.frames.empty() || (process.agent->listens() && !process.datagrams.empty());
       if (!process.paused && (woken || process.agent->next_poll() <= now_ + process.clock_us)) turn(process);
       if (!process.paused) at_each_step(process);
     }

@@ -33,6 +33,7 @@ struct Way {
   std::int32_t priority = 5;
   Protection protection = Protection::none;
   bool attached = false;
+  int laps = 0;  // from sw1 round both edge nodes and back, before the rest
 
   [[nodiscard]] protocol::Install install(Micros at_us) const;
   [[nodiscard]] protocol::BeginDuty duty(Micros from_us) const;

@@ -89,7 +89,7 @@ void Agents::carry(std::size_t from, agent::Datagram datagram) {
 void Agents::arrive(Host& host, std::size_t from, std::string bytes) {
   if (!host.process.up() || host.deaf || host.socket.size() == kSocketDatagrams) return;
   host.socket.emplace_back(from, world_.now(), std::move(bytes));
-  if (host.core->expects_probe()) host.process.wake(world_.between(50, 300));
+  if (host.core->listens()) host.process.wake(world_.between(50, 300));
 }
 
 std::string Agents::mismatch(const ledger::Tables& tables) const {
