@@ -74,6 +74,7 @@ bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message)
   if (const auto* ack = std::get_if<protocol::Ack>(&message)) {
     if (ack->offer > Offer::follower) throw DecodeError("an offer is unknown");
     line.said = ack->offer;
+    line.asked = false;
     return controller == own_;
   }
   if (controller != own_) return false;
@@ -128,20 +129,30 @@ void Session::report(protocol::LinkReports links, HostTime now, std::optional<Pl
     for (Line& line : lines_) line.missed += line.said ? 1 : 0;
   }
   const bool is_news = now >= next_news_;
+  asks_now_ = false;
   next_news_ = plant_now ? now + until_next_verdict(links, *plant_now) : host_time(kNever);
   protocol::ToController message = protocol::Heartbeat{
       micros(now), plant_now ? std::optional(micros(*plant_now)) : std::nullopt, std::move(links), own_};
-  // It asks only where the answer could matter: its own controller, any that it is about to prefer, and now and then
-  // the rest, to know their offers and that the connection still works.
-  const bool settled = own_offer(kPrompt) == Offer::follower;
   bool preferred = true;
   for (const std::uint32_t controller : preference_) {
-    const Line& line = lines_[controller];
-    const bool asks = !settled || !line.said || line.missed >= kDirect || (preferred && line.said == Offer::follower);
-    std::get<protocol::Heartbeat>(message).wants_ack = asks;
-    if (line.open && (asks || is_news)) tell(controller, message);
+    Line& line = lines_[controller];
+    const bool asks = controller == own_ || is_worth_asking(line, preferred);
     preferred &= controller != own_;
+    if (!line.open || !(asks || is_news)) continue;
+    std::get<protocol::Heartbeat>(message).wants_ack = asks;
+    line.asked |= asks;
+    tell(controller, message);
   }
+}
+
+// When controllers are overloaded, all agents look for another at once. Their questions must not add much to the load.
+bool Session::is_worth_asking(const Line& line, bool preferred) const {
+  if (line.asked) return false;
+  if (!line.said || line.missed >= kDirect) return true;
+  const Offer own = own_offer(kPrompt);
+  if (own != Offer::none) return line.said == Offer::follower && (preferred || own == Offer::leader);
+  const bool own_answers = own_ && lines_[*own_].missed <= kPrompt;
+  return line.said != Offer::none || !own_answers || line.missed >= timers::kMissedHeartbeats;
 }
 
 void Session::subscribe(std::uint32_t controller) {
@@ -159,7 +170,7 @@ void Session::choose(HostTime now) {
   const bool served = own_offer(kTolerated) != Offer::none;
   if (std::exchange(served_, served) != served) {
     outbid_since_.reset();
-    if (!served) next_news_ = now;
+    asks_now_ |= !served;
   }
   leaving_ = false;
   if (best == own_ || offer_of(best) == Offer::none) return outbid_since_.reset();
@@ -190,7 +201,7 @@ void Session::poll(HostTime now, Output& output) {
   if (cut_) return;
   choose(now);
   dial(now, output);
-  if (!served_ && !output.connect.empty()) next_news_ = now;
+  asks_now_ |= !served_ && !output.connect.empty();
   for (const std::uint32_t controller : preference_) {
     std::string& outgoing = lines_[controller].outgoing;
     if (!outgoing.empty()) output.to_controllers.emplace_back(controller, std::exchange(outgoing, {}));

@@ -11,7 +11,7 @@
 namespace hollowmere::agent {
 
 // Keeps a connection to every controller, and subscribes to the one with the best offer. That one relays its
-// heartbeats, so the others get only news from it, and all heartbeats while it looks for another.
+// heartbeats, so the others get only news from it, and heartbeats while it looks for another.
 //
 // A controller's silence is counted in heartbeats sent, so a stall of this process is not held against it.
 class Session {
@@ -36,14 +36,14 @@ class Session {
   // Only to the controller that gave it its table.
   void send(const protocol::ToController& message);
   void send_to_all(const protocol::ToController& message);
-  [[nodiscard]] bool heartbeat_due(HostTime now) const { return now >= std::min(next_beat_, next_news_); }
+  [[nodiscard]] bool heartbeat_due(HostTime now) const { return now >= std::min(next_beat_, next_poll()); }
   // Something has changed, so the next heartbeat is due at once and goes to all.
   void note_news() { next_news_ = kLongAgo; }
   // Sends a heartbeat. Call it when one is due.
   void report(protocol::LinkReports links, HostTime now, std::optional<PlantTime> plant_now);
   // Call it at least at each tick, and at `next_poll`.
   void poll(HostTime now, Output& output);
-  [[nodiscard]] HostTime next_poll() const { return next_news_; }
+  [[nodiscard]] HostTime next_poll() const { return asks_now_ ? kLongAgo : next_news_; }
 
  private:
   enum class Stage : std::uint8_t { subscribed, welcomed, current };
@@ -53,6 +53,7 @@ class Session {
     bool connected = false;               // as far as the shell has been told
     std::optional<protocol::Offer> said;  // in its last Ack
     int missed = 0;                       // heartbeats since then
+    bool asked = false;                   // and it has yet to answer
     HostTime closed_at = kLongAgo;
     std::string outgoing;
 
@@ -61,6 +62,8 @@ class Session {
   };
 
   [[nodiscard]] protocol::Offer own_offer(int most_missed) const;
+  // `preferred` says that it comes before its own in this agent's order.
+  [[nodiscard]] bool is_worth_asking(const Line& line, bool preferred) const;
   [[nodiscard]] Duration stretched(Duration duration) const;
   void dial(HostTime now, Output& output);
   void choose(HostTime now);
@@ -76,6 +79,7 @@ class Session {
   std::uint64_t subscriptions_ = 0;
   bool had_table_ = false;
   bool cut_ = false;
+  bool asks_now_ = false;                 // it has lost its controller, and does not wait for the beat
   bool leaving_ = false;                  // it subscribes elsewhere within two ticks
   bool served_ = false;                   // its own controller's offer stood at the last poll
   std::optional<HostTime> outbid_since_;  // another has had a better one since then

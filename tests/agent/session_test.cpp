@@ -22,6 +22,7 @@ class Sessions : public testing::Test {
     bool connected = false;
     int hellos = 0;
     int acks = 0;
+    bool owes_ack = false;
     std::vector<HostTime> heartbeats;
   };
 
@@ -40,6 +41,12 @@ class Sessions : public testing::Test {
       for (const auto& [index, frame] : output.to_controllers) {
         for (Decoder decoder(frame); !decoder.done();) serve(index, decoder.get<protocol::ToController>());
       }
+      for (std::uint32_t index = 0; index < controllers.size(); ++index) {
+        Controller& controller = controllers[index];
+        if (!controller.offer || !std::exchange(controller.owes_ack, false)) continue;
+        ++controller.acks;
+        session.accept(index, protocol::Ack{*controller.offer});
+      }
     }
   }
 
@@ -52,9 +59,7 @@ class Sessions : public testing::Test {
                           },
                           [&](const protocol::Heartbeat& heartbeat) {
                             controller.heartbeats.push_back(now);
-                            if (!heartbeat.wants_ack || !controller.offer) return;
-                            ++controller.acks;
-                            session.accept(index, protocol::Ack{*controller.offer});
+                            controller.owes_ack |= heartbeat.wants_ack;
                           },
                           [&](const protocol::Subscribe& subscription) {
                             subscribed.insert(index);
@@ -100,11 +105,22 @@ TEST_F(Sessions, AllGetNewsAtOnceAndEveryHeartbeatWhileItsOwnIsSilent) {
   session.note_news();
   run(1ms);
   for (const Controller& controller : controllers) EXPECT_EQ(controller.heartbeats.back(), now - 1ms);
-  all_offer(std::nullopt);
+  all_offer(Offer::none);
+  controllers[own()].offer = std::nullopt;
   run(200ms);
   for (Controller& controller : controllers) controller.heartbeats.clear();
   run(500ms);
   for (const Controller& controller : controllers) EXPECT_GE(controller.heartbeats.size(), 5);
+}
+
+TEST_F(Sessions, AsksLittleOfOtherControllersThatMakeNoOfferOrDoNotAnswer) {
+  for (const std::optional<Offer> offer : {std::optional(Offer::none), std::optional<Offer>()}) {
+    all_offer(offer);
+    run(300ms);
+    for (Controller& controller : controllers) controller.heartbeats.clear();
+    run(900ms);
+    EXPECT_EQ(controllers[(own() + 1) % 5].heartbeats.size(), offer ? 3 : 0);
+  }
 }
 
 TEST_F(Sessions, ASilenceIsToldAtOnceWhenItIsOldEnoughForAVerdict) {
