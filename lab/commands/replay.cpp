@@ -20,8 +20,9 @@ int replay(const Arguments& arguments) {
   target.settings.wait_for_controllers = true;
   net::raise_open_file_limit();
   const Micros start_us = arguments.integer("--start", 0, std::int64_t{1} << 32) * kSecond;
-  const Micros not_before = monotonic_now() + start_us - absl::ToUnixMicros(absl::Now());
-  const lab::Recording recording = lab::replay(target.settings, target.local, plant, events, remark, {}, not_before);
+  const lab::Teamwork teamwork{monotonic_now() + start_us - absl::ToUnixMicros(absl::Now()),
+                               !arguments.has("--no-events")};
+  const lab::Recording recording = lab::replay(target.settings, target.local, plant, events, remark, {}, teamwork);
   const boost::json::value report = lab::report(recording);
   arguments.json() ? print_json(report) : print_report(report);
   return std::ranges::any_of(recording.outcomes, &lab::Recording::Outcome::unknown) ? kOutcomeUnknown : kOk;
@@ -33,7 +34,8 @@ const Registration kReplay({
     "Play a scenario through the API at its own pace, and report waits, outages and delivery",
     with_connection({{"SCENARIO", "One event a line, or - for standard input", Option::required},
                      {"--start", "Start its clock no earlier than this time, as `date +%s` gives it", Option::optional,
-                      "0"}}),
+                      "0"},
+                     {"--no-events", "Follow no events, and report only the replies", Option::flag}}),
     replay,
 });
 

@@ -46,14 +46,14 @@ class Player {
   Player(const Player&) = delete;
   Player& operator=(const Player&) = delete;
 
-  Recording play(const EventRecorder::Observer& observer, Micros not_before) {
-    recorder_.emplace(client_.settings(), recording_.plant, injector_.has_value(), observer);
+  Recording play(const EventRecorder::Observer& observer, const Teamwork& teamwork) {
+    if (teamwork.watches) recorder_.emplace(client_.settings(), recording_.plant, injector_.has_value(), observer);
     const std::int64_t alarms_before = false_alarms();
-    ask_tally();
+    if (recorder_) ask_tally();
     await_answers();
     load();
     open_lanes();
-    client_.loop().run_for(not_before - monotonic_now());
+    client_.loop().run_for(teamwork.not_before - monotonic_now());
     recording_.started = monotonic_now();
     for (std::size_t i = recording_.initial; i < events_.size(); ++i) {
       recording_.outcomes[i].due = recording_.started + std::llround(events_[i].at_ms * kMillisecond);
@@ -189,6 +189,7 @@ class Player {
   }
 
   void await_settled() {
+    if (!recorder_) return;
     Micros startup = 0;
     for (const Event& event : events_) {
       if (!event.chain) continue;
@@ -206,6 +207,7 @@ class Player {
   }
 
   void wind_down() {
+    if (!recorder_) return;
     client_.loop().run_for(last_fault_ + kAftermath - monotonic_now());
     await_settled();
     client_.loop().run_for(kLastFrames);
@@ -258,8 +260,8 @@ class Player {
 
 Recording replay(const client::Settings& settings, const std::optional<cluster::Manifest>& local, const PlantPtr& plant,
                  std::span<const Event> events, const cluster::Progress& progress,
-                 const EventRecorder::Observer& observer, Micros not_before) {
-  return Player(settings, local, plant, events, progress).play(observer, not_before);
+                 const EventRecorder::Observer& observer, const Teamwork& teamwork) {
+  return Player(settings, local, plant, events, progress).play(observer, teamwork);
 }
 
 }  // namespace hollowmere::lab

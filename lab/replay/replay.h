@@ -45,11 +45,16 @@ struct Recording {
   std::int64_t false_alarms = 0;  // links that were suspected and then heard again, as the controllers count them
 };
 
+// For one of several replays that share a scenario.
+struct Teamwork {
+  Micros not_before = 0;  // its clock starts no earlier
+  bool watches = true;    // otherwise it follows no events, and knows only the replies
+};
+
 // Faults need `local`. Throws InputError, before anything is sent, for a scenario that cannot be played.
-// Its clock starts no earlier than `not_before`.
 Recording replay(const client::Settings& settings, const std::optional<cluster::Manifest>& local, const PlantPtr& plant,
                  std::span<const Event> events, const cluster::Progress& progress,
-                 const EventRecorder::Observer& observer = {}, Micros not_before = 0);
+                 const EventRecorder::Observer& observer = {}, const Teamwork& teamwork = {});
 
 // The figures of a recording. docs/commands.md describes the fields.
 boost::json::object report(const Recording& recording);
