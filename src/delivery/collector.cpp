@@ -101,7 +101,8 @@ std::shared_ptr<const Checkpoint> Collector::poll(const ledger::Tables& tables, 
   if (!round_ || !advance_round(tables, now)) return nullptr;
   for (const Done& done : std::exchange(readers_, {})) done(*round_->result);
   round_.reset();
-  next_round_ = now + pause_for(store_.live_rows());
+  // Each controller has its own pace. Rounds that come together fetch the same counts from every side.
+  next_round_ = now + pause_for(store_.live_rows()) * (2 * members_ + self_) / (2 * members_);
   if (!next_readers_.empty()) start_round(tables, now);
   if (now < next_checkpoint_) return nullptr;
   next_checkpoint_ = now + kRoundsInACheckpoint * pause_for(store_.rows());
