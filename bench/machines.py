@@ -72,10 +72,12 @@ def prepare(options: argparse.Namespace) -> None:
 def split(options: argparse.Namespace) -> None:
     """Writes DIR/load.jsonl, and DIR/client-N.jsonl with the later events of a share of the chains."""
     lines = defaultdict(list)
-    for line in options.scenario.read_text(encoding="utf-8").splitlines(keepends=True):
+    for line in options.scenario.read_text(encoding="utf-8").splitlines():
         event = json.loads(line)
+        if options.protection and "chain" in event:
+            event["chain"]["protection"] = options.protection
         client = zlib.crc32(event.get("chain", event)["id"].encode()) % options.clients
-        lines[f"client-{client}" if event["at_ms"] else "load"].append(line)
+        lines[f"client-{client}" if event["at_ms"] else "load"].append(json.dumps(event) + "\n")
     for name, own in lines.items():
         (options.dir / f"{name}.jsonl").write_text("".join(own), encoding="utf-8")
 
@@ -129,6 +131,7 @@ def main() -> None:
     sub[prepare].add_argument("plant", type=Path)
     sub[split].add_argument("scenario", type=Path)
     sub[split].add_argument("--clients", type=int, default=1)
+    sub[split].add_argument("--protection", help="for every chain")
     for run, command in sub.items():
         command.set_defaults(run=run)
         command.add_argument("dir", type=Path)

@@ -32,15 +32,15 @@ def delivery(site: Site, controller: int) -> dict[str, Any]:
     return {row["id"]: row for row in site.get("/v1/delivery", controller)["chains"]}
 
 
-def follow_fault(site: Site, wall_time: float, hosts: list[str]) -> Fault:
+def follow_fault(site: Site, wall_time: float, hosts: list[str], lasts: float) -> Fault:
     done = Fault(",".join(hosts), [node for agent in site.agents if agent["host"] in hosts for node in agent["nodes"]])
     sleep_until(wall_time - 0.7)
     leader = site.get("/v1/cluster")["leader"]
     spared = next(index for index, host in enumerate(site.controllers) if index != leader and host not in hosts)
     done.before = delivery(site, spared)
     done.at = time.monotonic() + wall_time - time.time()
-    done.until = done.at + PAUSE_S
-    sleep_until(wall_time + PAUSE_S - 0.4)
+    done.until = done.at + lasts
+    sleep_until(wall_time + lasts - 0.4)
     done.after = delivery(site, spared)
     return done
 
@@ -57,12 +57,13 @@ def main() -> None:
     parser.add_argument("--start", type=float, required=True)
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--faults", type=fault, nargs="*", default=[])
+    parser.add_argument("--lasts", type=float, default=PAUSE_S, help="for how many seconds each fault is watched")
     options = parser.parse_args()
     site = Site(options.dir)
     plant = json.loads((site.folder / "plant.json").read_text())
     watcher = Watcher(site.get("/v1/ledger"), site.token, site.connect, len(site.controllers))
     alarms = site.get("/v1/cluster")["counters"]["false_alarms"]
-    faults = [follow_fault(site, options.start + seconds, hosts) for seconds, hosts in options.faults]
+    faults = [follow_fault(site, options.start + seconds, hosts, options.lasts) for seconds, hosts in options.faults]
     sleep_until(options.start + options.seconds)
     timelines = watcher.timelines()
     totals = {kind: Row(plant) for kind in ("without the leader", "with the leader")}
