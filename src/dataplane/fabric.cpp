@@ -144,7 +144,10 @@ bool Fabric::passes(const Port& port, const protocol::Record& record, bool inbou
   // As on a channel, a frame is gone only if each request for it, or its repeat, is lost too.
   bool gone = is_lost();
   const int requests = std::holds_alternative<protocol::Frame>(record) ? Channel::kRequests : 0;
-  for (int request = 0; gone && request < requests; ++request) gone = is_lost() || is_lost();
+  for (int request = 0; gone && request < requests; ++request) {
+    const bool request_is_lost = is_lost();
+    gone = request_is_lost || is_lost();
+  }
   if (gone) return false;
   if (port.delay_us == 0) return true;
   delayed_.emplace(now + port.delay_us, Delayed{port.out, inbound, record});

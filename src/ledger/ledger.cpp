@@ -65,8 +65,8 @@ void Ledger::rewind(const Tables& earlier, std::span<const Change> changes, std:
   tables_.time_us = earlier.time_us;
   tables_.next_grant = earlier.next_grant;
   tables_.ended = {};
-  for (auto change = changes.rbegin(); change != changes.rend(); ++change) {
-    const auto& [before, after] = *change;
+  for (std::size_t left = changes.size(); left > 0; --left) {
+    const auto& [before, after] = changes[left - 1];
     CHECK(before != nullptr);
     for_each_only_in(after, before, [&](const Holding& holding) { occupancy_.release(*holding.grant); });
     for_each_only_in(before, after, [&](const Holding& holding) { occupancy_.book(holding.grant); });
