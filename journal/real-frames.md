@@ -95,3 +95,11 @@ part, which real frames do not need, so it is loose for them.
 - The packets' own headers are not booked. That would change the bytes of a message in the planner, the proof and the simulator.
 - No missing packet is sent again, since no slot is booked for it.
 - Whoever can reach the payload port can keep the real-time thread busy with rubbish.
+
+## Loss that keep-alives call bearable
+
+The outside check put 1% of real loss on a link. It stayed healthy, since the limit of 2% counts on the repeats that only simulated frames get,
+while attached chains of 20 kB lost 5 to 18% of their results. Sending again would need slots that the proof does not have, and keep-alives
+come too seldom to show the 0.002% that a frame of 40 packets can bear. So parcels are numbered on each link, and four gaps beyond one in 10,000
+make the link degraded. The evidence stops when its attached chains have left, so after 5 s it takes grants again, and its next gap
+degrades it at once.

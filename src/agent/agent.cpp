@@ -89,6 +89,7 @@ class Agent::Parts final : private dataplane::Listener {
     for (const auto& [program, processes] : report.presence)
       on_program(static_cast<ProgramRole>(program.role), program.node, program.name,
                  static_cast<std::int32_t>(processes));
+    for (const ResourceIndex port : report.lossy_ports) monitor.degrade(port, now_);
     for (const carrier::LinkDelay& delay : report.delays) stopwatch_.add({delay.link}, delay.jitter_us, now_.local);
     for (const carrier::RunTime& run : report.run_times) {
       stopwatch_.add({node_resource(run.node)}, run.jitter_us, now_.local);

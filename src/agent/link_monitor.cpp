@@ -103,6 +103,12 @@ void LinkMonitor::receive(PortIndex port, const protocol::KeepAlive& keep_alive,
   if (sessions_[port]) has_news_ |= sessions_[port]->receive(keep_alive, arrival, shared_, time_at(now, arrival.local));
 }
 
+void LinkMonitor::degrade(ResourceIndex link, const Moment& now) {
+  for (PortIndex port = 0; port < sessions_.size(); ++port) {
+    if (sessions_[port] && protocol::way_out(ports_[port]) == link) sessions_[port]->degrade(now.local);
+  }
+}
+
 void LinkMonitor::judge(const Moment& now) {
   const MonitorTime time = time_at(now, now.local);
   next_look_ = kNever;

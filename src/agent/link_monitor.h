@@ -30,6 +30,8 @@ class LinkMonitor {
   void send_keep_alives(const dataplane::Moment& now, bool expects_table);
   void receive(dataplane::PortIndex port, const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,
                const dataplane::Moment& now);
+  // The link that leaves here in this direction loses too many real frames.
+  void degrade(ResourceIndex link, const dataplane::Moment& now);
   // Looks for silences. Call it after each tick, and at `next_look`.
   void judge(const dataplane::Moment& now);
   // When a link becomes overdue before the next tick, by the local clock.

@@ -135,8 +135,10 @@ bool LinkSession::count_losses(std::uint16_t sequence, const MonitorSettings& se
 void LinkSession::count_error(const MonitorSettings& settings, const MonitorTime& now) {
   if (now.awake - error_awake_ < settings.tick_us / 2) return;
   error_awake_ = now.awake;
-  if (errors_.overflows(kExcessErrors)) degraded_until_ = now.local + micros(timers::kHoldFor);
+  if (errors_.overflows(kExcessErrors)) degrade(now.local);
 }
+
+void LinkSession::degrade(Micros now_local) { degraded_until_ = now_local + micros(timers::kHoldFor); }
 
 // A host that has only stalled sends its frames late, and none is lost. That is no outage.
 void LinkSession::come_up(const MonitorSettings& settings, const MonitorTime& now) {

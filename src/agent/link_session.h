@@ -52,6 +52,8 @@ class LinkSession {
   bool receive(const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,
                const MonitorSettings& settings, const MonitorTime& now);
   bool judge(const MonitorSettings& settings, const MonitorTime& now);
+  // From the next keep-alive on, and for a while.
+  void degrade(Micros now_local);
   // On the awake clock: when the detection time runs out, unless a host is unsteady.
   [[nodiscard]] Micros due(const MonitorSettings& settings) const;
 

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "dataplane/budget.h"
 #include "model/timers.h"
+#include "protocol/grants.h"
 
 namespace hollowmere::carrier {
 namespace {
@@ -192,6 +193,10 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
   if (!is_instant(frame.release_us) || !is_instant(frame.age_us) || !is_instant(head.label.taken_us) ||
       frame.fate > Fate::on_time || head.injected_us < 0 || head.injected_us > kMostInjected || !decoder.done())
     throw DecodeError("a parcel makes no sense");
+  const Port* port = fabric_.port(protocol::reversed(head.link));
+  if (port != nullptr && port->channel != nullptr && port->channel->address() == from &&
+      losses_[port->out].arrive(head.number))
+    report_.lossy_ports.push_back(port->out);
   const Flow* flow = flow_of(frame);
   if (flow == nullptr) return;
   const Port* entry = flow->steps[frame.hop].entry;
@@ -380,8 +385,10 @@ void Carrier::pass_news(Flow& flow, Message message) {
 }
 
 // The payload follows the head as a string would, after its length.
-void Carrier::transmit(const Port& port, const ParcelHead& head, std::span<const std::byte> bytes) {
+void Carrier::transmit(const Port& port, ParcelHead head, std::span<const std::byte> bytes) {
   if (port.channel == nullptr) return;
+  head.link = port.out;
+  head.number = ++parcels_sent_[port.out];
   head_.clear();
   Encoder encoder(head_);
   encoder.put(head);
@@ -391,7 +398,10 @@ void Carrier::transmit(const Port& port, const ParcelHead& head, std::span<const
 }
 
 bool Carrier::is_lost_on(const Port& port) {
-  return port.loss > 0 && simulator::uniform(simulator::mix(++draws_)) <= port.loss;
+  const bool is_lost = port.loss > 0 && simulator::uniform(simulator::mix(++draws_)) <= port.loss;
+  // A link that is cut is silent, not lossy.
+  if (is_lost && port.loss < 1 && losses_[port.out].lose()) report_.lossy_ports.push_back(port.out);
+  return is_lost;
 }
 
 Micros Carrier::injected(JitterIndex profile) {

@@ -19,6 +19,7 @@
 
 #include "carrier/calls.h"
 #include "carrier/inbox.h"
+#include "carrier/loss_meter.h"
 #include "carrier/orders.h"
 #include "carrier/outlets.h"
 #include "carrier/slot_times.h"
@@ -112,7 +113,7 @@ class Carrier {
   void share_crossing(const Flow& flow, Depart& task, bool has_own_slots);
   void send_piece(Flow& flow, Depart task);
   void pass_news(Flow& flow, Message message);
-  void transmit(const dataplane::Port& port, const ParcelHead& head, std::span<const std::byte> bytes);
+  void transmit(const dataplane::Port& port, ParcelHead head, std::span<const std::byte> bytes);
   bool is_lost_on(const dataplane::Port& port);
   Micros injected(JitterIndex profile);
   void sweep();
@@ -134,6 +135,8 @@ class Carrier {
   absl::flat_hash_map<GrantId, std::deque<Kept>> kept_;  // by fallback
   std::deque<Crossing> crossings_;                       // recent ones, in slots that a sibling may share
   std::string head_;
+  absl::flat_hash_map<ResourceIndex, std::uint32_t> parcels_sent_;  // these two by port
+  absl::flat_hash_map<ResourceIndex, LossMeter> losses_;
 };
 
 }  // namespace hollowmere::carrier

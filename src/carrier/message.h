@@ -44,13 +44,15 @@ struct ParcelHead {
   // Grants of a chain that share a link's slots pass it once. The later one then names the earlier, and has no bytes.
   GrantId same_as = 0;
   std::uint32_t same_hop = 0;
-  Micros injected_us = 0;  // the receiver holds the message for so long
+  Micros injected_us = 0;    // the receiver holds the message for so long
+  ResourceIndex link = 0;    // that it crosses
+  std::uint32_t number = 0;  // among that link's parcels
   PACKED_FIELDS;
 };
 
 // So that a parcel, with all that is put around it, is one write to the kernel.
 inline constexpr std::size_t kMostParcelPayload = 41 * kFramePayload;
-inline constexpr std::size_t kMostParcelHead = 96;
+inline constexpr std::size_t kMostParcelHead = 106;
 
 inline HostTime on_host(Micros plant_us, const Moment& now) { return host_time(plant_us - now.plant + now.local); }
 

@@ -80,6 +80,7 @@ struct Report {
   std::vector<attachment::Presence> presence;
   std::vector<LinkDelay> delays;
   std::vector<RunTime> run_times;
+  std::vector<ResourceIndex> lossy_ports;  // each as the direction that leaves here
   Counters counters;
 };
 

@@ -110,7 +110,8 @@ class Runner final : private carrier::Host {
 
   [[nodiscard]] bool has_report() {
     const carrier::Report& report = carrier_.report();
-    return !report.outcomes.empty() || !report.presence.empty() || !report.delays.empty() || !report.run_times.empty();
+    return !report.outcomes.empty() || !report.presence.empty() || !report.delays.empty() ||
+           !report.run_times.empty() || !report.lossy_ports.empty();
   }
 
   void exchange_mail() {
@@ -124,6 +125,7 @@ class Runner final : private carrier::Host {
     move_to(all.presence, news.presence);
     move_to(all.delays, news.delays);
     move_to(all.run_times, news.run_times);
+    move_to(all.lossy_ports, news.lossy_ports);
     all.counters = news.counters;
     all.parcels_unopened = socket_.unopened();
     all.parcels_unsent = socket_.unsent();

@@ -49,6 +49,24 @@ TEST_P(RealFrames, EachProgramIsCalledInItsTimeAndEveryResultCounts) {
     ASSERT_NEAR(at_us - instance_us, program.role == Role::source ? -kPeriod : 16 * kSlot, 100);
 }
 
+TEST(RealLoss, ALinkThatLosesOneRealFrameInAHundredIsDegradedButNotOneWithASingleOutage) {
+  Works works(false);
+  works.admit(attached());
+  const auto lose = [&](auto is_lost) {
+    works.carriers.delays = [=, count = 0](const Carriers::Sent& sent) mutable {
+      return sent.to == std::to_string(kEdge1) && is_lost(++count) ? std::vector<Micros>{} : std::vector<Micros>{0};
+    };
+    works.rig.run(5 * kSecond);
+    return works.rig.links_in(kEdge1, LinkState::degraded);
+  };
+  EXPECT_THAT(lose([](int count) { return count < 50; }), IsEmpty());
+  EXPECT_THAT(lose([](int count) { return count % 100 == 0; }), ElementsAre(1));
+  EXPECT_THAT(works.rig.links_in(kSw2, LinkState::degraded), IsEmpty());
+  lose([](int) { return false; });
+  works.rig.run(kSecond);
+  EXPECT_THAT(works.rig.links_in(kEdge1, LinkState::degraded), IsEmpty());
+}
+
 TEST_P(RealFrames, AGrantStartsOnlyWhenAResultHasReachedASink) {
   carriers.has_sink = false;
   rig.send(attached().install(rig.plant_time()));
