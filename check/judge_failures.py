@@ -132,3 +132,17 @@ def waiting_chains_get_free_room(run: Evidence, tally: Tally) -> None:
             tally.hold("readmit: a chain comes back when there is room" if status["state"] == "revoked" else
                        "7 protection comes back when there is room", call["code"] == 409 or not waits,
                        f"{status['id']} waits since revision {status['revision']}, but a copy of it would be admitted")
+
+
+def readmission_goes_by_priority(run: Evidence, tally: Tally) -> None:
+    waiting: dict[str, Json] = {}
+    for status in run.statuses:
+        spec, was_waiting = status["spec"], waiting.pop(status["id"], None)
+        if status["state"] == "revoked" and spec.get("readmit") and "next" not in status:
+            waiting[status["id"]] = was_waiting or status
+        elif was_waiting and status["state"] == "admitted" and status["changed"]["by"] == "cluster":
+            passed = [name for name, other in waiting.items() if is_twin(other["spec"], spec)
+                      and other["spec"].get("priority", 5) > spec.get("priority", 5)
+                      and not other["spec"].keys() & {"protection", "standby"}]
+            tally.hold("readmit: the higher priority comes first", not passed,
+                       f"{status['id']} at revision {status['revision']} passed {passed}")

@@ -6,6 +6,7 @@ from evidence import Evidence, Tally
 from tape import Json
 
 WAKING_US = 20000
+LEAVING_S = 4
 
 
 def results_by_stay(run: Evidence) -> list[list[Json]]:
@@ -46,6 +47,13 @@ def sinks_hear_each_period(run: Evidence, tally: Tally) -> None:
                     or any(f.plan["scene"] == "program" and f.overlaps(start, end) for f in run.faults):
                 continue
             stall = run.stall(start, end, ("core",))
+            faint = [fault for fault in run.faults if "faint" in fault.plan and fault.overlaps(start, end, after=1)]
+            if faint:
+                if result["cause"] and end > faint[0].in_force + LEAVING_S:
+                    tally.hold("5 real frames leave a bad link, or the status names it",
+                               any("degraded" in status for status in run.story(chain, start - 1, end + LEAVING_S)),
+                               str(result), stall > 0.015)
+                continue
             tally.hold("programs: a sink hears of every period", step < 2 * period + 1, f"{step} us before {result}")
             tally.hold("programs: a healthy chain loses no result", not result["cause"], str(result), stall > 0.015)
             tally.hold("programs: a result comes by its deadline", result["late_us"] < WAKING_US, str(result),

@@ -4,11 +4,12 @@ import http.client
 import json
 import random
 import sys
+import threading
 import time
 from pathlib import Path
 
 from caller import Caller
-from tape import Tape, background, read_setup, sleep_until
+from tape import Json, Tape, background, read_setup, sleep_until
 
 AT_REST_S = 11
 
@@ -18,8 +19,16 @@ class Observers:
         self.setup = read_setup(folder)
         self.caller, self.tape = Caller(folder, self.setup), Tape(folder, "observers")
         self.seen: set[int] = set()
+        self.lock = threading.Lock()
         self.recent: list[str] = []
         self.slowness = 1 + self.setup["chains"] / 5000
+
+    def note(self, status: Json) -> None:
+        with self.lock:
+            if status["revision"] not in self.seen:
+                self.seen.add(status["revision"])
+                self.recent = self.recent[-20:] + [status["id"]]
+                self.tape.write("status", status=status)
 
     def follow(self, controller: int) -> None:
         after = 0
@@ -36,10 +45,7 @@ class Observers:
                     if "id" not in status:
                         continue
                     after = status["revision"]
-                    if after not in self.seen:
-                        self.seen.add(after)
-                        self.recent = self.recent[-20:] + [status["id"]]
-                        self.tape.write("status", status=status)
+                    self.note(status)
                     self.tape.write("streamed", controller=controller, revision=after,
                                     digest=hashlib.sha1(line).hexdigest()[:12])
             except (OSError, http.client.HTTPException):

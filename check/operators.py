@@ -114,8 +114,8 @@ class Operator:
 
     def work(self, job: str, share: int, end: float) -> None:
         specs = self.setup["attached"] if job == "rework_real" else [self.spec() for _ in range(share)]
-        if specs:
-            self.changeover("load", specs, [])
+        for at in range(0, len(specs), 200):
+            self.changeover("load", specs[at:at + 200], [])
         while time.time() < end - (13 if job == "maintain" else 0):
             getattr(self, job)()
         for name in self.own(min(len(self.specs) // 2, 30) if job == "churn" else 0):

@@ -48,7 +48,7 @@ def prepare(options: argparse.Namespace, addresses: list[str]) -> None:
     folder.mkdir(parents=True)
     setup: Json = {"plant": works.plant, "routes": works.routes, "chains": works.chains, "traffic": works.traffic,
                    "attached": works.attached, "seed": options.seed, "addresses": addresses,
-                   "controllers": addresses[1:1 + options.controllers], "load_s": 8 + works.chains / 250,
+                   "controllers": addresses[1:1 + options.controllers], "load_s": 8 + works.chains / 500,
                    "processes": place(works, options.controllers, len(addresses))}
     setup["faults"], setup["seconds"] = draw_faults(setup, options.seed, options.mix, options.scenes)
     (folder / "setup.json").write_text(json.dumps(setup))

@@ -12,7 +12,7 @@ HOLD_S = 3.2
 SCENE_S = 7.0
 SIGNALS = ["edge", "edge", "switch", "two_edges", "edge_and_leader", "edge_alone", "leader", "wipe", "no_quorum",
            "all_restart", "blink", "wall_clock"]
-NETWORK = ["cable", "one_way", "lossy", "faint_loss", "slow", "deaf", "cut_leader", "bad_management"]
+NETWORK = ["cable", "one_way", "lossy", "faint_loss", "faint_delay", "slow", "deaf", "cut_leader", "bad_management"]
 MIXES = {"all": SIGNALS + NETWORK + ["steady_clock"], "signals": SIGNALS, "network": NETWORK,
          "programs": ["program", "program", "program", "edge", "switch", "cable", "edge_alone", "leader", "no_quorum",
                       "all_restart", "wall_clock", "deaf", "calm"]}
@@ -92,9 +92,11 @@ class Playwright:
             self.impair_link(scene == "cable", loss=1)
         elif scene == "lossy":
             self.impair_link(True, loss=chance.choice([0.2, 0.4]), hard=False, hold=4)
-        elif scene == "faint_loss":
-            self.impair_link(True, loss=0.01, hard=False, hold=12)
-            self.faults[-1]["links"] = []  # such a link stays healthy, so it excuses no miss
+        elif scene in ("faint_loss", "faint_delay"):
+            self.impair_link(True, hard=False, hold=12, loss=0.01 * (scene == "faint_loss"),
+                             delay_s=0.028 * (scene == "faint_delay"))
+            # Simulated frames bear it, so it excuses no miss. Real ones do not, and get some seconds to leave the link.
+            self.faults[-1]["faint"], self.faults[-1]["links"] = self.faults[-1]["links"], []
             self.now += 9
         elif scene == "slow":
             self.impair_link(True, delay_s=chance.choice([0.12, 0.2, 0.4]), hard=False, hold=4)
