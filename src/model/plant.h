@@ -10,7 +10,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/prefetch.h"
 #include "base/tags.h"
 #include "base/time.h"
 
@@ -156,9 +155,6 @@ class Plant {
   // Where a message is before and after it uses a resource. Both are the node itself for an edge node's lanes.
   [[nodiscard]] NodeIndex from(ResourceIndex resource) const { return end_of(resource, resource % 3 - 1); }
   [[nodiscard]] NodeIndex to(ResourceIndex resource) const { return end_of(resource, 2 - resource % 3); }
-  void prefetch_ends(ResourceIndex resource) const {
-    if (is_link_resource(resource)) prefetch(&ends_[index_of_resource(resource)]);
-  }
   // The same number for nodes of the same zone.
   [[nodiscard]] std::uint32_t zone_of(NodeIndex node) const { return zones_[node]; }
 
