@@ -147,8 +147,11 @@ class Evaluation {
     bool together = false;
     for (const NodeIndex node : agent) {
       for (const Plant::Port& port : plant_.ports(node)) {
-        if (share_heartbeat(node, port.to) || !has_lease(port.to) || is_starting(port.to, port.link)) continue;
+        if (share_heartbeat(node, port.to)) continue;
         const Verdict& link = links_[port.link];
+        // With no heartbeat to go by, every link must say so.
+        if (!evidence_.of(node).exists() && !is_silent(link.condition)) return Condition::healthy;
+        if (!has_lease(port.to) || is_starting(port.to, port.link)) continue;
         if (!is_silent(link.condition)) {
           if (is_heard(port.to)) return Condition::healthy;
           continue;
