@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <tuple>
 
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
@@ -65,6 +66,7 @@ bool Ledger::book_from_reserve(const Chain& chain, const GrantPtr& grant) {
   struct Rival {
     ChainPtr chain;
     const Holding* fallback;
+    bool is_surest;
     bool carries;
   };
   std::vector<Rival> rivals;
@@ -80,11 +82,13 @@ bool Ledger::book_from_reserve(const Chain& chain, const GrantPtr& grant) {
       const bool is_surest =
           carries &&
           rank(tables_, *other, *std::ranges::find(other->grants, holding.twin, &Holding::id)).fallback == &holding;
-      if (!is_surest || other->spec->priority < chain.spec->priority) rivals.push_back({other, &holding, carries});
+      if (!is_surest || other->spec->priority < chain.spec->priority)
+        rivals.push_back({other, &holding, is_surest, carries});
     }
   }
-  std::ranges::stable_sort(rivals, std::greater(),
-                           [](const Rival& rival) { return std::pair(rival.carries, rival.chain->spec->priority); });
+  std::ranges::stable_sort(rivals, std::greater(), [](const Rival& rival) {
+    return std::tuple(rival.is_surest, rival.carries, rival.chain->spec->priority);
+  });
 
   for (const Rival& rival : rivals) occupancy_.release(*rival.fallback->grant);
   const bool fits = std::ranges::none_of(crowded, [&](ResourceIndex each) { return occupancy_.is_overbooked(each); });
