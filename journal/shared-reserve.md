@@ -116,3 +116,11 @@ frames into slots takes that for granted. The sum is now cut off at the capacity
 
 The way back first caused a livelock, which a shifted seed found within the hour. The copies kept their list of unavoidable parts, the check
 of suggested grants then found nothing missing and wrote that empty list back, and the ledger saw a chain exposed to its own camera.
+
+The outside check then found chains with `survival_us` that stayed short of it on a half-empty site. A repair had taken fallbacks that covered
+every part but were too slow, and those stood in the way of better ones. Too slow a fallback is now the last choice, and is given up for
+any plan that is whole. A chain is also planned as if it were a new one, since that is the test of "there is room" that a user would make.
+The simulation had never set `survival_us`; with it, one seed in 800 showed the fault. My first rule also gave up a fallback that was
+carrying its chain, because it was slow for a link that `edge` does not name, and two seeds in 1,000 caught that.
+The same runs found a protected chain that one failure revoked. When a fallback became a grant, the others were booked again by priority, and a
+chain's second fallback for the same failure, which the reserve does not hold, came before a lower chain's only one. The surest now come first.

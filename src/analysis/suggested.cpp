@@ -75,13 +75,13 @@ std::vector<GrantPtr> copy_own_grants(const Plant& plant, const Spec& spec, cons
   return {};
 }
 
-std::vector<GrantPtr> copy_former_grants(const Plant& plant, const Chain& chain) {
+std::vector<GrantPtr> copy_grants(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants) {
   std::vector<GrantPtr> copies;
-  for (const GrantPtr& grant : chain.former_grants) {
-    copies.push_back(copy_for(plant, *chain.spec, *grant));
+  for (const GrantPtr& grant : grants) {
+    copies.push_back(copy_for(plant, spec, *grant));
     if (!copies.back()) return {};
   }
-  return accept_suggested(plant, *chain.spec, copies);
+  return accept_suggested(plant, spec, copies);
 }
 
 }  // namespace hollowmere::analysis

@@ -16,7 +16,8 @@ std::vector<GrantPtr> accept_suggested(const Plant& plant, const Spec& spec, con
 std::vector<GrantPtr> copy_own_grants(const Plant& plant, const Spec& spec, const Chain& chain,
                                       const absl::flat_hash_set<GrantId>& closed);
 
-// Empty unless they would still protect the chain.
-std::vector<GrantPtr> copy_former_grants(const Plant& plant, const Chain& chain);
+// Copies for this spec, of grants that were made at another time or for another id. Empty unless they are all it asks
+// for.
+std::vector<GrantPtr> copy_grants(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants);
 
 }  // namespace hollowmere::analysis

@@ -6,10 +6,23 @@
 #include "ledger/lifecycle.h"
 #include "ledger/roster.h"
 #include "ledger/timed.h"
+#include "model/protection.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
 namespace {
+
+// It is better than none, but must not stand in the way of one that keeps the chain's survival time.
+bool is_too_slow(const Tables& tables, const Chain& chain, const Holding& fallback) {
+  const Plant& plant = *tables.plant;
+  const Micros most_us = chain.spec->survival_us.value_or(INT32_MAX);
+  const auto twin = std::ranges::find(chain.grants, fallback.twin, &Holding::id);
+  if (chain.gap_us <= most_us || twin == chain.grants.end() || is_carrying(tables, chain, fallback)) return false;
+  return std::ranges::any_of(fallback.grant->covers, [&](PartIndex part) {
+    return is_named_by(chain.spec->protection, plant, part) && uses(plant, *twin->grant, part) &&
+           gap_us(plant, *twin->grant, *fallback.grant, part) > most_us;
+  });
+}
 
 bool awaits_verdict(const Health& health) {
   return health.condition == Condition::suspect || health.condition == Condition::down;
@@ -107,7 +120,8 @@ bool is_lost(const Tables& tables, const Chain& chain, const Holding& holding) {
 
 bool gives_up(const Tables& tables, const Chain& chain, const Need& need, const Holding& holding, bool last_resort) {
   if (need.kind == Need::upcoming) return chain.is_upcoming(holding);
-  return !chain.is_upcoming(holding) && (last_resort || is_lost(tables, chain, holding));
+  return !chain.is_upcoming(holding) && (last_resort || is_lost(tables, chain, holding) ||
+                                         (need.kind == Need::protection && is_too_slow(tables, chain, holding)));
 }
 
 bool is_forfeit(const Tables& tables, const Chain& chain, const Holding& holding) {

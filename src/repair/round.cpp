@@ -6,8 +6,8 @@
 #include <functional>
 #include <numeric>
 
-#include "analysis/suggested.h"
 #include "ledger/timed.h"
+#include "repair/protect_again.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -31,41 +31,16 @@ planner::Plan plan_path(planner::Planner& planner, const Chain& chain, const Nee
   return planner.plan(spec_for(chain, need), options);
 }
 
-// The grants that last protected the chain, if all their room is free again.
-planning::Grants way_back(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain) {
-  const auto is_closed = [&](PartIndex part) {
-    return !tables.plant->has_part(part) || !tables.health[part].takes_grants();
-  };
-  for (const GrantPtr& grant : chain.former_grants) {
-    if (any_part(*tables.plant, *grant, is_closed) || !tables.programs->can_run(*grant)) return {};
-  }
-  planning::Grants grants = analysis::copy_former_grants(*tables.plant, chain);
-  Trial trial(planner);
-  if (!std::ranges::all_of(grants, [&](const GrantPtr& grant) { return trial.book(grant); })) return {};
-  return grants;
-}
-
 // Sets `twin` if the grants are to stand beside the chain's best one.
 planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
                        bool explain, GrantId& twin) {
-  if (need.kind == Need::standby || need.kind == Need::protection) {
-    planner::PlanOptions options{.explain = explain};
-    if (need.kind == Need::standby) {
-      options.twin = need.best->grant;
-    } else {
-      options.protects = ledger::sound_grants(tables, chain);
-    }
-    twin = need.best->id;
-    planner::Plan plan = planner.plan(*chain.spec, options);
-    const auto* grants = std::get_if<planning::Grants>(&plan);
-    // A chain that cannot be protected where it is may move as a whole.
-    if (need.kind == Need::standby || (grants != nullptr && !grants->empty())) return plan;
-  }
   twin = 0;
-  planner::Plan plan = plan_path(planner, chain, need, explain);
-  if (need.kind == Need::protection && std::holds_alternative<Refusal>(plan)) {
-    if (auto former = way_back(tables, planner, chain); !former.empty()) return former;
+  if (need.kind == Need::standby) {
+    twin = need.best->id;
+    return planner.plan(*chain.spec, {.twin = need.best->grant, .explain = explain});
   }
+  if (need.kind == Need::protection) return protect_again(tables, planner, chain, need, explain, twin);
+  planner::Plan plan = plan_path(planner, chain, need, explain);
   const Spec& spec = spec_for(chain, need);
   // A timed change that has lost its path takes one alone rather than none, and goes on looking for the rest.
   if (need.kind == Need::upcoming && std::holds_alternative<Refusal>(plan) &&

@@ -105,9 +105,9 @@ TEST(Protection, CopiesOfAChainsFormerGrantsProtectItAsTheyDid) {
   const Cell cell(2);
   Desk desk(cell.sketch.plant());
   const Spec spec = protect(chain(cell.camera, cell.plc, 60'000, {1'000}), Protection::full);
-  const Chain held{.spec = std::make_shared<const Spec>(spec), .former_grants = desk.admit(spec)};
-  const std::vector<GrantPtr> copies = analysis::copy_former_grants(*desk.plant, held);
-  ASSERT_EQ(copies.size(), held.former_grants.size());
+  const std::vector<GrantPtr> former = desk.admit(spec);
+  const std::vector<GrantPtr> copies = analysis::copy_grants(*desk.plant, spec, former);
+  ASSERT_EQ(copies.size(), former.size());
   EXPECT_FALSE(exposure(desk, spec, copies).exposed.empty());
   EXPECT_TRUE(exposure(desk, spec, copies).missing.empty());
 }

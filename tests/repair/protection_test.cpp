@@ -82,7 +82,7 @@ TEST_F(Protected, AChainRemembersTheGrantsThatLastProtectedItUntilItIsProtectedA
   leader.pass(kSecond);
   leader.mend();
   EXPECT_EQ(ledger.find("a")->former_grants, whole);
-  EXPECT_EQ(analysis::copy_former_grants(ledger.plant(), *ledger.find("a")).size(), whole.size());
+  EXPECT_EQ(analysis::copy_grants(ledger.plant(), *ledger.find("a")->spec, whole).size(), whole.size());
 
   judge_and_mend(kEdgeA, Condition::healthy);
   start("a");

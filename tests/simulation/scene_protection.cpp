@@ -86,6 +86,8 @@ void play_protection(const Scene& scene) {
   World& world = scene.world;
   scene.clients.admit_steady_chains(world.percent(70) ? kChainsToFill : 8, [&](Spec& spec) {
     if (world.percent(70)) spec.protection = world.percent(50) ? Protection::edge : Protection::full;
+    if (spec.protection != Protection::none && world.percent(40))
+      spec.survival_us = static_cast<std::int32_t>(world.between(20, 60) * kMillisecond);
   });
   world.run_for(world.between(kSecond, 2 * kSecond));
 
