@@ -103,3 +103,7 @@ while attached chains of 20 kB lost 5 to 18% of their results. Sending again wou
 come too seldom to show the 0.002% that a frame of 40 packets can bear. So parcels are numbered on each link, and four gaps beyond one in 10,000
 make the link degraded. The evidence stops when its attached chains have left, so after 5 s it takes grants again, and its next gap
 degrades it at once.
+
+Delay had the same hole: 28 ms on a link whose profile allowed 25 was far below the 83 ms that simulated frames bear, and attached chains lost
+every result on it. Late frames alone cannot be the evidence, since a busy host makes them late on every link, and degrading all of those
+would help nobody. A late frame counts as an error of its link only if the last keep-alive was slow too.

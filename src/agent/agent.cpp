@@ -14,6 +14,7 @@
 #include "base/codec.h"
 #include "carrier/mixed_dataplane.h"
 #include "model/timers.h"
+#include "protocol/grants.h"
 #include "protocol/tallies.h"
 #include "simulator/physics.h"
 
@@ -90,7 +91,10 @@ class Agent::Parts final : private dataplane::Listener {
       on_program(static_cast<ProgramRole>(program.role), program.node, program.name,
                  static_cast<std::int32_t>(processes));
     for (const ResourceIndex port : report.lossy_ports) monitor.degrade(port, now_);
-    for (const carrier::LinkDelay& delay : report.delays) stopwatch_.add({delay.link}, delay.jitter_us, now_.local);
+    for (const auto& [link, jitter_us, allowed_us] : report.delays) {
+      stopwatch_.add({link}, jitter_us, now_.local);
+      if (jitter_us > allowed_us) monitor.note_late_frame(protocol::reversed(link), allowed_us, now_);
+    }
     for (const carrier::RunTime& run : report.run_times) {
       stopwatch_.add({node_resource(run.node)}, run.jitter_us, now_.local);
       stopwatch_.add({node_resource(run.node), run.chain, run.stage, run.program}, run.us, now_.local);

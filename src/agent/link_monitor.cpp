@@ -103,10 +103,19 @@ void LinkMonitor::receive(PortIndex port, const protocol::KeepAlive& keep_alive,
   if (sessions_[port]) has_news_ |= sessions_[port]->receive(keep_alive, arrival, shared_, time_at(now, arrival.local));
 }
 
-void LinkMonitor::degrade(ResourceIndex link, const Moment& now) {
+LinkSession* LinkMonitor::session_on(ResourceIndex link) {
   for (PortIndex port = 0; port < sessions_.size(); ++port) {
-    if (sessions_[port] && protocol::way_out(ports_[port]) == link) sessions_[port]->degrade(now.local);
+    if (sessions_[port] && protocol::way_out(ports_[port]) == link) return &*sessions_[port];
   }
+  return nullptr;
+}
+
+void LinkMonitor::degrade(ResourceIndex link, const Moment& now) {
+  if (LinkSession* session = session_on(link)) session->degrade(now.local);
+}
+
+void LinkMonitor::note_late_frame(ResourceIndex link, Micros allowed_us, const Moment& now) {
+  if (LinkSession* session = session_on(link)) session->note_late_frame(allowed_us, shared_, time_at(now, now.local));
 }
 
 void LinkMonitor::judge(const Moment& now) {

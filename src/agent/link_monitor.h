@@ -30,8 +30,10 @@ class LinkMonitor {
   void send_keep_alives(const dataplane::Moment& now, bool expects_table);
   void receive(dataplane::PortIndex port, const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,
                const dataplane::Moment& now);
-  // The link that leaves here in this direction loses too many real frames.
+  // The link that leaves here in this direction loses too many real frames, or has brought one later than its profile
+  // allows.
   void degrade(ResourceIndex link, const dataplane::Moment& now);
+  void note_late_frame(ResourceIndex link, Micros allowed_us, const dataplane::Moment& now);
   // Looks for silences. Call it after each tick, and at `next_look`.
   void judge(const dataplane::Moment& now);
   // When a link becomes overdue before the next tick, by the local clock.
@@ -60,6 +62,8 @@ class LinkMonitor {
   [[nodiscard]] MonitorTime time_at(const dataplane::Moment& now, Micros local) const;
   [[nodiscard]] std::optional<LinkSession> new_session(const protocol::Slice::Port& port, const MonitorTime& now) const;
   void end_rest(const dataplane::Moment& now);
+  // Null if there is none.
+  LinkSession* session_on(ResourceIndex link);
   void note_stall(Micros late_us);
 
   dataplane::Dataplane& dataplane_;

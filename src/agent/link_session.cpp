@@ -81,6 +81,7 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
     sample.transit_back_us = echo->transit_us + sample.corrections_us;
   echo_ = {keep_alive.discriminator, sample.transit_us + sample.corrections_us};
   clock_.add(sample, settings.clock_error_us);
+  transit_us_ = sample.transit_us;
   if (clock_.delay_us() > link_delay_us_ + kBearableDelay) count_error(settings, now);
 
   received_awake_ = now.awake;
@@ -136,6 +137,12 @@ void LinkSession::count_error(const MonitorSettings& settings, const MonitorTime
   if (now.awake - error_awake_ < settings.tick_us / 2) return;
   error_awake_ = now.awake;
   if (errors_.overflows(kExcessErrors)) degrade(now.local);
+}
+
+// A late timer makes a frame late too, and another link would be no better. A keep-alive is stamped when it leaves, so
+// it shows whether the time went on the way.
+void LinkSession::note_late_frame(Micros allowed_us, const MonitorSettings& settings, const MonitorTime& now) {
+  if (transit_us_ > link_delay_us_ + std::max(allowed_us, micros(timers::kSwitchMargin))) count_error(settings, now);
 }
 
 void LinkSession::degrade(Micros now_local) { degraded_until_ = now_local + micros(timers::kHoldFor); }

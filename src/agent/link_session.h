@@ -54,6 +54,8 @@ class LinkSession {
   bool judge(const MonitorSettings& settings, const MonitorTime& now);
   // From the next keep-alive on, and for a while.
   void degrade(Micros now_local);
+  // A real frame has come with more jitter than that.
+  void note_late_frame(Micros allowed_us, const MonitorSettings& settings, const MonitorTime& now);
   // On the awake clock: when the detection time runs out, unless a host is unsteady.
   [[nodiscard]] Micros due(const MonitorSettings& settings) const;
 
@@ -98,6 +100,7 @@ class LinkSession {
   Micros received_local_;
   std::optional<protocol::KeepAlive::Echo> echo_;
   Micros link_delay_us_;
+  Micros transit_us_ = 0;    // of the last keep-alive
   ClockOffset clock_;        // of the two hosts
   Micros card_lead_us_ = 0;  // of the far node's simulated clock
   double loss_ = 0;          // a moving average

@@ -221,8 +221,10 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
 void Carrier::cross(const Flow& flow, Message message, Micros at_us) {
   const Frame& frame = message.label.frame;
   if (message.is_alive()) {
-    const Micros planned_us = frame.release_us + frame.age_us + flow.steps[frame.hop].entry->link.delay_us;
-    report_.delays.push_back({flow.grant().hops[frame.hop - 1].resource, std::max<Micros>(0, at_us - planned_us)});
+    const Link& link = flow.steps[frame.hop].entry->link;
+    const Micros planned_us = frame.release_us + frame.age_us + link.delay_us;
+    report_.delays.push_back({flow.grant().hops[frame.hop - 1].resource, std::max<Micros>(0, at_us - planned_us),
+                              simulator::draw_jitter(fabric_.jitter(link.jitter), kMaxMiss)});
     if (now_.plant > deadline_of(flow, message.label)) message.drop(Fate::jitter);
   }
   schedule(at_us, Arrive{std::move(message), at_us});

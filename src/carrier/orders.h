@@ -54,6 +54,7 @@ struct Outcome {
 struct LinkDelay {
   ResourceIndex link = 0;  // the direction that arrives here
   Micros jitter_us = 0;
+  Micros allowed_us = 0;  // the link's profile makes a longer one as rare as a miss may be
 };
 
 struct RunTime {

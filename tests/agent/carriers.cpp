@@ -38,7 +38,8 @@ class Carriers::Machine final : public carrier::Host {
         core.on_programs({.done = {answers_.begin()->second}}, now);
     } while (core.step(now));
     const carrier::Report report = std::exchange(core.report(), {.counters = core.report().counters});
-    if (!report.outcomes.empty() || !report.lossy_ports.empty()) process.agent->on_carrier(report, now);
+    if (!report.outcomes.empty() || !report.delays.empty() || !report.lossy_ports.empty())
+      process.agent->on_carrier(report, now);
     std::ranges::copy(report.delays, std::back_inserter(all_.reported.delays));
     std::ranges::copy(report.run_times, std::back_inserter(all_.reported.run_times));
   }

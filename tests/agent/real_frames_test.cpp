@@ -67,6 +67,18 @@ TEST(RealLoss, ALinkThatLosesOneRealFrameInAHundredIsDegradedButNotOneWithASingl
   EXPECT_THAT(works.rig.links_in(kEdge1, LinkState::degraded), IsEmpty());
 }
 
+TEST(RealDelay, ALinkThatIsSlowerThanItsProfileIsDegradedButNotOneWhoseHostIsLate) {
+  Works works(false);
+  works.admit(attached());
+  const auto delay_to = [](const std::string& to) { return to == std::to_string(kEdge1) ? 6 * kMs : 0; };
+  works.carriers.delays = [&](const Carriers::Sent& sent) { return std::vector<Micros>{delay_to(sent.to)}; };
+  works.rig.run(2 * kSecond);
+  EXPECT_THAT(works.rig.links_in(kEdge1, LinkState::degraded), IsEmpty());
+  works.rig.delay = [&](const Datagram& datagram) { return delay_to(datagram.to); };
+  works.rig.run(kSecond);
+  EXPECT_THAT(works.rig.links_in(kEdge1, LinkState::degraded), ElementsAre(1));
+}
+
 TEST_P(RealFrames, AGrantStartsOnlyWhenAResultHasReachedASink) {
   carriers.has_sink = false;
   rig.send(attached().install(rig.plant_time()));
