@@ -107,3 +107,12 @@ degrades it at once.
 Delay had the same hole: 28 ms on a link whose profile allowed 25 was far below the 83 ms that simulated frames bear, and attached chains lost
 every result on it. Late frames alone cannot be the evidence, since a busy host makes them late on every link, and degrading all of those
 would help nobody. A late frame counts as an error of its link only if the last keep-alive was slow too.
+
+## Ten minutes, twice, and never on a quiet host
+
+Both long runs of `bench/real_programs/run.py` were on 32-core machines that ran nothing else, and both were robbed by their host. In the
+first, the processors waited 2,180 s in all, and the chains of the search for the least deadline were 50 to 75% on time. In the second, 3.7% was stolen
+(7% while the profiles were measured), the profiles proved 32 ms, and the 40 chains were 95.4% on time. The short case beside a neighbour
+suggests that stolen time is the cause: it was 87.7% on time with 3.05% stolen, and 99.96% with 0.28%. That is two points and no proof. Runs of
+30 to 40 s on a busy machine with under 0.5% stolen had 99.95 to 99.98% in all, and 99.83 to 99.88% for the worst chain. The steelworks'
+524 agents keep 45% of the cores busy and wake them all the time, which may be what makes a host take them away.
