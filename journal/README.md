@@ -82,6 +82,9 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [agents-in-a-burst](agents-in-a-burst.md): a thousand agents and a burst, on one machine.
 - [separate-machines](separate-machines.md): what broke on a hundred machines.
 - [networks](networks.md): no dead peer, name or address delays a living one.
+- [heartbeats-by-relay](heartbeats-by-relay.md): why the site melted down on 109 machines.
+- [false-alarms-on-machines](false-alarms-on-machines.md): a wait that the whole plant learns.
+- [cost-of-a-tick](cost-of-a-tick.md): the floor of an agent's processor time.
 
 ## Using and running it
 
@@ -103,3 +106,4 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [failover-trials](failover-trials.md): trying the rebuilt failure handling from outside.
 - [reading-through](reading-through.md): what reading the whole tree in one go found.
 - [ci](ci.md): set-up, sanitizers and flaky tests.
+- [outside-check-2](outside-check-2.md): what a check from the manual alone found.
