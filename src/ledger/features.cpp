@@ -6,7 +6,7 @@
 
 namespace hollowmere::ledger {
 
-std::uint32_t supported_feature_version() { return 1; }
+std::uint32_t supported_feature_version() { return kRelease030; }
 
 void require_support(std::uint32_t feature_version) {
   if (feature_version <= supported_feature_version()) return;

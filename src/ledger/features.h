@@ -8,6 +8,10 @@
 
 namespace hollowmere::ledger {
 
+// Each feature version is named for the release that brought it.
+inline constexpr std::uint32_t kRelease020 = 1;
+inline constexpr std::uint32_t kRelease030 = 2;
+
 // The highest that this build supports.
 [[nodiscard]] std::uint32_t supported_feature_version();
 // Throws DecodeError if this build is too old for a cluster at that version.

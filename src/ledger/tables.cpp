@@ -160,6 +160,7 @@ std::vector<Chore> Tables::take_chores() {
 
 Tables genesis(PlantPtr plant, std::uint64_t epoch, bool without_agents) {
   Tables tables{.epoch = epoch, .plant = std::move(plant)};
+  tables.feature_version = supported_feature_version();
   tables.programs = std::make_shared<const AttachedPrograms>(AttachedPrograms{.assumed = without_agents});
   tables.health.grow(tables.plant->part_bound());
   tables.addresses.grow(tables.plant->nodes().size());
