@@ -26,9 +26,11 @@ struct Run {
 struct Hop {
   ResourceIndex resource = 0;
   absl::InlinedVector<Run, 2> runs;  // ascending, without overlap
+  // Above 1, a compute hop is a seat in a batch of up to so many frames. It then has one run, as long as a full batch.
+  std::uint8_t seats = 1;
   bool operator==(const Hop&) const = default;
 
-  TAGS(resource = 1, runs = 2);
+  TAGS(resource = 1, runs = 2, seats = 3);
 };
 
 // A stage's program on the node that runs it.
@@ -41,6 +43,16 @@ struct ProgramUse {
   TAGS(node = 1, program = 2, memory_mb = 3);
 };
 
+// With whom a hop that has seats shares its batch: with hops of the same node, first slot, program and lengths.
+struct Seat {
+  std::uint32_t hop = 0;  // its index in the grant
+  ProgramKey program = 0;
+  std::vector<std::int32_t> lengths;  // the slots that 1, 2, ... frames take, up to the hop's seats
+  bool operator==(const Seat&) const = default;
+
+  TAGS(hop = 1, program = 2, lengths = 3);
+};
+
 // A path from a source to a sink, with a budget on each hop for each instance.
 struct Grant {
   std::int32_t release_us = 0;
@@ -51,6 +63,7 @@ struct Grant {
   // These follow from the spec too (bind_to_chain).
   ChainKey chain = kNoChain;
   std::vector<ProgramUse> programs;  // of the stages that must be loaded
+  std::vector<Seat> seats;           // one for each hop that has seats (bind_seats)
   bool attached = false;             // then every stage has one, and runs only where that is ready
   // Of a protected chain: the parts of the path that the topology has no way around. Ascending.
   std::vector<PartIndex> unavoidable;
@@ -64,7 +77,7 @@ struct Grant {
   [[nodiscard]] bool is_fallback() const { return !covers.empty(); }
 
   TAGS(release_us = 1, period_us = 2, hops = 3, cuts_frames = 4, chain = 5, programs = 6, unavoidable = 7, covers = 8,
-       kept_at = 9, rate = 10, attached = 11);
+       kept_at = 9, rate = 10, attached = 11, seats = 12);
 };
 
 using GrantPtr = std::shared_ptr<const Grant>;

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 #include <algorithm>
 #include <array>
+#include <span>
 
 namespace hollowmere {
 
@@ -12,6 +13,18 @@ std::int32_t wcet_on(const Stage& stage, const Node& node) {
     if (std::ranges::find(node.labels, time.label) != node.labels.end()) longest = std::max(longest, time.us);
   }
   return longest > 0 ? longest : stage.wcet_us;
+}
+
+std::vector<std::int32_t> batch_times_on(const Stage& stage, const Node& node) {
+  std::vector<std::int32_t> longest;
+  for (const LabelledTime& time : stage.wcet_us_on) {
+    if (std::ranges::find(node.labels, time.label) == node.labels.end()) continue;
+    const std::span<const std::int32_t> own = time.batch_us.empty() ? std::span(&time.us, 1) : std::span(time.batch_us);
+    longest.resize(longest.empty() ? own.size() : std::min(longest.size(), own.size()));
+    std::ranges::transform(longest, own, longest.begin(), std::ranges::max);
+  }
+  if (!longest.empty()) return longest;
+  return stage.batch_us.empty() ? std::vector{stage.wcet_us} : stage.batch_us;
 }
 
 std::uint64_t key_of_name(std::string_view name) { return XXH3_64bits(name.data(), name.size()); }

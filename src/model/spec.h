@@ -15,6 +15,7 @@ namespace hollowmere {
 
 inline constexpr double kMaxMiss = 1e-4;
 inline constexpr std::size_t kMaxStages = 8;
+inline constexpr std::size_t kMaxSeats = 64;
 
 // The optional fields that a client wrote out, so that a status shows the spec as it was sent.
 // It takes no part in comparisons: a default means the same whether it was written or not.
@@ -47,9 +48,10 @@ struct Written {
 struct LabelledTime {
   std::string label;
   std::int32_t us = 0;
+  std::vector<std::int32_t> batch_us;  // as in Stage
   bool operator==(const LabelledTime&) const = default;
 
-  TAGS(label = 1, us = 2);
+  TAGS(label = 1, us = 2, batch_us = 3);
 };
 
 struct Stage {
@@ -62,13 +64,15 @@ struct Stage {
   std::vector<LabelledTime> wcet_us_on;  // by label
   std::string program;                   // empty if no other chain shares it
   std::int32_t memory_mb = 0;
+  // The times for a batch of 1, 2, ... frames, of which the first is wcet_us. Empty if the client gave no list.
+  std::vector<std::int32_t> batch_us;
   bool operator==(const Stage&) const = default;
 
   // Whether it matters that a node has its program already.
   [[nodiscard]] bool must_be_loaded() const { return startup_us > 0 || memory_mb > 0 || !program.empty(); }
 
   TAGS(wcet_us = 1, out_bytes = 2, startup_us = 3, written = 4, needs = 5, on = 6, wcet_us_on = 7, program = 8,
-       memory_mb = 9);
+       memory_mb = 9, batch_us = 10);
 };
 
 // The single failures that a chain must survive, however full the plant is.
@@ -118,6 +122,8 @@ using SpecPtr = std::shared_ptr<const Spec>;
 
 // The longest of the times for the node's labels, or else wcet_us.
 std::int32_t wcet_on(const Stage& stage, const Node& node);
+// The same for a batch of 1, 2, ... frames, as far as each of those lists goes. Never empty.
+std::vector<std::int32_t> batch_times_on(const Stage& stage, const Node& node);
 
 // Hashes that stand for a chain and for a program wherever capacity is counted.
 using ChainKey = std::uint64_t;
