@@ -26,8 +26,8 @@ struct Run {
 struct Hop {
   ResourceIndex resource = 0;
   absl::InlinedVector<Run, 2> runs;  // ascending, without overlap
-  // Above 1, a compute hop is a seat in a batch of up to so many frames. It then has one run, as long as a full batch.
-  std::uint8_t seats = 1;
+  // Zero, or 2 and more: then the job is a seat in a batch of up to so many frames, and has one run of that length.
+  std::uint8_t seats = 0;
   bool operator==(const Hop&) const = default;
 
   TAGS(resource = 1, runs = 2, seats = 3);
