@@ -28,7 +28,7 @@ Fate fate_of(Cause cause, bool host_was_late) {
 
 void Calls::call_source(const Flow& flow, Message message, Micros finish_us, const Moment& now) {
   const Micros release_us = message.label.taken_us = message.label.frame.release_us;
-  const attachment::Program source{attachment::Role::source, flow.steps.front().node->spec.id, flow.holding.spec->id};
+  const attachment::Program source{attachment::Role::source, flow.places.front().node->spec.id, flow.holding.spec->id};
   call(flow, source, 0, std::move(message), {release_us - flow.period_us / 2, release_us, finish_us}, now);
 }
 

@@ -5,24 +5,18 @@
 
 #include "base/codec.h"
 #include "base/error.h"
-#include "dataplane/budget.h"
-#include "model/timers.h"
 #include "protocol/grants.h"
 
 namespace hollowmere::carrier {
 namespace {
 
-using dataplane::FrameSlots;
+using dataplane::Passage;
 using dataplane::Port;
 using protocol::Frame;
 
-// A source that was stalled tells the sink of the cycles that it slept through, this far back.
-constexpr Micros kMostCatchUp = 4 * micros(timers::kMaxLag);
 // A neighbour's clock may be so far ahead.
 constexpr Micros kMostEarly = 100 * kMillisecond;
 constexpr Micros kMostInjected = 10 * kSecond;
-// A defect that goes on is told again at each tick, and a frame cannot wait to learn that it has.
-constexpr Micros kDefectLasts = 2 * micros(timers::kTick);
 
 }  // namespace
 
@@ -39,16 +33,13 @@ void Carrier::take(const SetClock& clock) {
   set_time(now_.local);
   if (!clock.stepped) return;
   tasks_.clear();
-  kept_.clear();
   crossings_.clear();
   inbox_.clear();
   calls_.clear();
   fabric_.reset_meters();
   outlets_.restart(now_);
-  for (Flow* flow : flows_.all()) {
-    flow->restart(now_.plant);
-    if (flow->next_release_us != kNever) schedule_source(*flow, flow->next_release_us);
-  }
+  forwarder_.restart(now_);
+  for (Flow* flow : flows_.all()) schedule_source(*flow);
 }
 
 void Carrier::take(const protocol::Slice& slice) {
@@ -56,7 +47,10 @@ void Carrier::take(const protocol::Slice& slice) {
   flows_.resolve(now_);
 }
 
-void Carrier::take(const dataplane::Fault& fault) try { fabric_.inject(fault); } catch (const InputError&) {
+void Carrier::take(const dataplane::Fault& fault) try {
+  fabric_.inject(fault);
+  forwarder_.drop_silenced();
+} catch (const InputError&) {
   // It was given before this thread started, and the plant has lost that part since.
 }
 
@@ -64,7 +58,6 @@ void Carrier::take(const protocol::Install& install) {
   const GrantId grant = install.holding.id;
   // After a backup has been restored, the id may come again with another path.
   if (const Flow* old = flows_.find(grant); old != nullptr && old->removed()) {
-    kept_.erase(grant);
     std::erase_if(tasks_, [grant](const auto& entry) {
       const auto* depart = std::get_if<Depart>(&entry.second);
       return depart != nullptr && depart->message.label.frame.grant == grant;
@@ -72,34 +65,21 @@ void Carrier::take(const protocol::Install& install) {
   }
   flows_.install(install, -kNever, now_);
   const Flow& flow = *flows_.find(grant);
-  if (flow.steps.back().node != nullptr) outlets_.install(flow, now_);
+  if (flow.places.back().node != nullptr) outlets_.install(flow, now_);
 }
 
 void Carrier::take(const Start& start) {
-  Flow* flow = flows_.find(start.grant);
-  if (flow != nullptr && !flow->is_fallback && flow->next_release_us == kNever)
-    schedule_source(*flow, start.first_release_us);
-}
-
-void Carrier::take(const Stop& stop) {
-  if (Flow* flow = flows_.find(stop.grant)) flow->stop_us = stop.stop_us;
+  if (Flow* flow = flows_.start(start.grant, start.first_release_us)) schedule_source(*flow);
 }
 
 void Carrier::take(const SwitchOver& order) {
-  Flow* fallback = flows_.find(order.fallback);
-  if (fallback == nullptr) return;
-  learn_of(*fallback, order.defect, order.avoids_far_node);
-  std::deque<Kept> waiting = std::exchange(kept_[order.fallback], {});
-  for (Kept& kept : waiting) {
-    if (!send_on(*fallback, kept)) kept_[order.fallback].push_back(std::move(kept));
-  }
+  if (clock_.serving) forwarder_.switch_over(order.fallback, order.defect, order.avoids_far_node, now_);
 }
 
 void Carrier::take(const protocol::Remove& remove) {
   const Flow* flow = flows_.find(remove.grant);
   if (flow == nullptr) return;
-  flows_.remove(remove.grant, remove.at_us, now_);
-  kept_.erase(remove.grant);
+  forwarder_.remove(remove.grant, remove.at_us, now_);
   outlets_.remove(*flow, now_);
 }
 
@@ -133,19 +113,19 @@ void Carrier::sweep() {
 void Carrier::schedule(Micros at_us, Task task) { tasks_.emplace(std::max(at_us, now_.plant), std::move(task)); }
 
 // A source gets its turn a period ahead. Its frame waits for the release, and may be as late as the first hop allows.
-void Carrier::schedule_source(Flow& flow, Micros release_us) {
-  flow.next_release_us = std::max(release_us, protocol::first_release(flow.grant(), now_.plant - kMostCatchUp));
-  schedule(Cycles(flow).after(flow.next_release_us, -1), CallSource{flow.holding.id, flow.next_release_us});
+void Carrier::schedule_source(Flow& flow) {
+  const Micros release_us = flow.upcoming_release(now_.plant);
+  if (release_us != kNever) schedule(Cycles(flow).after(release_us, -1), CallSource{flow.holding.id, release_us});
 }
 
 void Carrier::run(CallSource task) {
   Flow* flow = flows_.find(task.grant);
   if (flow == nullptr || flow->next_release_us != task.release_us) return;
-  flow->next_release_us = kNever;
-  if (task.release_us >= std::min(flow->stop_us, flow->until_us)) return;
-  schedule_source(*flow, Cycles(*flow).after(task.release_us, 1));
+  const bool is_due = flow->upcoming_release(now_.plant) == task.release_us;
+  if (is_due) flow->take_release();
+  schedule_source(*flow);
   const Frame frame{.grant = task.grant, .release_us = task.release_us};
-  if (flow_of(frame) == nullptr) return;
+  if (!is_due || flow_at_place(frame) == nullptr) return;
   calls_.call_source(*flow, {{frame}}, std::max(task.release_us, last_chance(*flow, frame, 0, slot_us())), now_);
 }
 
@@ -160,10 +140,10 @@ void Carrier::on_programs(attachment::Events events, Micros now) {
 void Carrier::take_answers() {
   for (auto& [message, by_source] : calls_.take_answered()) {
     Frame& frame = message.label.frame;
-    const Flow* flow = flow_of(frame);
-    if (flow == nullptr || (by_source && frame.release_us >= flow->stop_us)) continue;
-    const Micros injected_us = injected(flow->steps[frame.hop].node->spec.jitter);
     if (!by_source) ++frame.hop;
+    const Flow* flow = flow_at_place(frame);
+    if (flow == nullptr || (by_source && frame.release_us >= flow->stop_us)) continue;
+    const Micros injected_us = injected(flow->places[frame.hop].node->spec.jitter);
     // A source's frame may take its place before the release, since no slot begins earlier. That saves a timer.
     const bool goes_at_once = injected_us == 0 && message.is_alive();
     const Micros at_us = goes_at_once ? now_.plant : std::max(now_.plant, frame.release_us) + injected_us;
@@ -171,9 +151,15 @@ void Carrier::take_answers() {
   }
 }
 
-Flow* Carrier::flow_of(const Frame& frame) {
+Flow* Carrier::flow_at_place(const Frame& frame) {
   Flow* flow = clock_.serving ? flows_.find(frame.grant) : nullptr;
-  return flow == nullptr || frame.hop > flow->hops() || is_stopped(flow->steps[frame.hop]) ? nullptr : flow;
+  return flow == nullptr || frame.hop >= flow->places.size() || is_stopped(flow->places[frame.hop].node) ? nullptr
+                                                                                                         : flow;
+}
+
+Flow* Carrier::flow_at_hop(const Frame& frame) {
+  Flow* flow = clock_.serving ? flows_.find(frame.grant) : nullptr;
+  return flow == nullptr || frame.hop >= flow->hops() || is_stopped(flow->steps[frame.hop].node) ? nullptr : flow;
 }
 
 void Carrier::on_parcel(std::string_view from, std::string_view bytes, Micros now, Micros waited_us) {
@@ -197,14 +183,14 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
   if (port != nullptr && port->channel != nullptr && port->channel->address() == from &&
       losses_[port->out].arrive(head.number))
     report_.lossy_ports.push_back(port->out);
-  const Flow* flow = flow_of(frame);
+  const Flow* flow = flow_at_place(frame);
   if (flow == nullptr) return;
-  const Port* entry = flow->steps[frame.hop].entry;
+  const Port* entry = flow->places[frame.hop].entry;
   if (entry == nullptr || entry->channel == nullptr || entry->channel->address() != from)
     throw DecodeError("a parcel is from the wrong neighbour");
   // These limits bound the memory that a neighbour can take.
   const Micros deadline_us = deadline_of(*flow, head.label);
-  if (frame.release_us > now_.plant + kMostEarly || deadline_us < now_.plant - kMostCatchUp ||
+  if (frame.release_us > now_.plant + kMostEarly || deadline_us < now_.plant - dataplane::kMaxCatchUp ||
       protocol::first_release(flow->grant(), frame.release_us) != frame.release_us)
     throw DecodeError("a parcel is of no current instance");
 
@@ -221,7 +207,7 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
 void Carrier::cross(const Flow& flow, Message message, Micros at_us) {
   const Frame& frame = message.label.frame;
   if (message.is_alive()) {
-    const Link& link = flow.steps[frame.hop].entry->link;
+    const Link& link = flow.places[frame.hop].entry->link;
     const Micros planned_us = frame.release_us + frame.age_us + link.delay_us;
     report_.delays.push_back({flow.grant().hops[frame.hop - 1].resource, std::max<Micros>(0, at_us - planned_us),
                               simulator::draw_jitter(fabric_.jitter(link.jitter), kMaxMiss)});
@@ -231,75 +217,37 @@ void Carrier::cross(const Flow& flow, Message message, Micros at_us) {
 }
 
 void Carrier::run(Arrive task) {
-  if (Flow* flow = flow_of(task.message.label.frame)) arrive(*flow, std::move(task.message), task.at_us);
-}
-
-void Carrier::arrive(Flow& flow, Message message, Micros at_us) {
-  const Frame frame = message.label.frame;
-  if (frame.hop == flow.hops()) {
-    const Fate fate = outlets_.arrive(flow, std::move(message), now_);
-    return report_.outcomes.push_back({frame.grant, flow.holding.generation, frame.release_us, fate});
-  }
-  if (flow.steps[frame.hop].keeps && message.is_alive()) keep(flow, message);
-  enter_hop(flow, std::move(message), at_us);
-}
-
-void Carrier::keep(const Flow& twin, const Message& message) {
-  for (Flow* fallback : twin.fallbacks) {
-    if (fallback->grant().kept_at != message.label.frame.hop || fallback->removed()) continue;
-    std::deque<Kept>& all = kept_[fallback->holding.id];
-    while (!all.empty() && !place_in_budget(*fallback, all.front().message.label.frame, now_.plant, slot_us()))
-      all.pop_front();
-    Kept kept{message, now_.plant};
-    kept.message.label.frame.grant = fallback->holding.id;
-    if (!send_on(*fallback, kept)) all.push_back(std::move(kept));
-  }
-}
-
-// Returns whether the frame need be kept no longer.
-bool Carrier::send_on(Flow& fallback, Kept& kept) {
-  Frame& frame = kept.message.label.frame;
-  if (flow_of(frame) == nullptr || !place_in_budget(fallback, frame, now_.plant, slot_us())) return true;
-  const protocol::Defect& defect = fallback.defect;
-  const Micros needed_at_us = defect.ended ? kept.arrived_us : turn_of(fallback, frame, slot_us()) - kDefectLasts;
-  if (needed_at_us > defect.until_us) return false;
-  frame.urgency = fallback.urgency;
-  ++report_.counters.messages_switched;
-  enter_hop(fallback, std::move(kept.message), now_.plant);
-  return true;
-}
-
-void Carrier::enter_hop(Flow& flow, Message message, Micros arrived_us) {
-  const Frame& frame = message.label.frame;
   // If this host is late with a message that came in time, the lateness counts on the next hop.
-  const auto held = message.is_alive() ? place_in_budget(flow, frame, arrived_us, slot_us()) : std::nullopt;
-  if (!held) {
-    if (message.is_alive()) message.drop(Fate::jitter);
-    // A lost frame still clears the way for the next, or each hop in turn could cost another cycle.
-    if (flow.is_fallback && frame.urgency > 0) arbiter_.claim(flow, {.due_us = now_.plant, .frame = frame});
-    return pass_news(flow, std::move(message));
-  }
-  if (flow.is_fallback) arbiter_.claim(flow, *held);
-  Depart task{.message = std::move(message), .held = *held};
-  task.pieces = pieces_of(flow, *held, task.message.payload.size(), slot_us());
-  task.until_us = last_chance(flow, held->frame, held->frame.hop + 1, slot_us());
+  if (Flow* flow = flow_at_place(task.message.label.frame))
+    forwarder_.arrive(*flow, std::move(task.message), task.at_us, now_);
+}
+
+void Carrier::deliver(Flow& flow, Message message, const Moment& now) {
+  const Frame frame = message.label.frame;
+  const Fate fate = outlets_.arrive(flow, std::move(message), now);
+  report_.outcomes.push_back({frame.grant, flow.holding.generation, frame.release_us, fate});
+}
+
+void Carrier::hold(Flow& flow, Message message, const Flow::Held& held) {
+  Depart task{.message = std::move(message), .held = held};
+  task.pieces = pieces_of(flow, held, task.message.payload.size(), slot_us());
+  task.until_us = last_chance(flow, held.frame, held.frame.hop + 1, slot_us());
   const Micros at_us = task.pieces.front().at_us;
   schedule(at_us, std::move(task));
 }
 
 void Carrier::run(Depart task) {
-  Flow* flow = flow_of(task.message.label.frame);
+  Flow* flow = flow_at_hop(task.message.label.frame);
   if (flow == nullptr) return;
   Frame& frame = task.message.label.frame;
-  Flow::Step& step = flow->steps[frame.hop];
+  const Flow::Step& step = flow->steps[frame.hop];
   if (task.sent == 0) {
-    if (frame.hop == 0 && frame.release_us >= flow->stop_us) return;
-    if (!step.served.is_new(frame.release_us / flow->period_us)) return;
-    if (const Fate fate = claim_slots(*flow, task); fate != Fate::on_time) {
-      if (flow->is_fallback && arbiter_.is_outranked(*flow, task.held)) frame.urgency = 0;
-      task.message.drop(fate);
-      return pass_news(*flow, std::move(task.message));
-    }
+    if (step.leaves_source && frame.release_us >= flow->stop_us) return;
+    const Passage passage = forwarder_.take_slots(*flow, task.held, now_.plant > task.until_us, frame);
+    if (passage == Passage::repeated) return;
+    if (passage == Passage::dropped) return pass_news(*flow, std::move(task.message));
+    if (step.is_link && step.port->twin == nullptr && step.shared != nullptr)
+      share_crossing(*flow, task, passage == Passage::own);
     if (step.is_link && is_lost_on(*step.port)) return;
     if (task.head.same_as != 0 && task.held.due_us > now_.plant) {
       // By the end of the slots the sibling has sent all of its pieces.
@@ -317,25 +265,11 @@ void Carrier::run(Depart task) {
   calls_.call_stage(*flow, std::move(task.message), window, now_);
 }
 
-// Capacity is spent only now, when it is known that the slots are still the grant's.
-Fate Carrier::claim_slots(Flow& flow, Depart& task) {
-  const Flow::Held& held = task.held;
-  if (now_.plant > task.until_us) return Fate::host_lag;
-  if (held.due_us > flow.until_us) return Fate::no_grant;
-  const FrameSlots slots(flow, held.frame, slot_us());
-  if (flow.is_fallback && !arbiter_.admits(flow, held, slots)) return Fate::no_grant;
-  const std::optional<std::int64_t> spent = spend(flow, held, slots, slot_us());
-  if (!spent) return Fate::no_grant;
-  const Flow::Step& step = flow.steps[held.frame.hop];
-  if (step.is_link && step.port->twin == nullptr && step.shared != nullptr) share_crossing(flow, task, *spent > 0);
-  return Fate::on_time;
-}
-
 void Carrier::share_crossing(const Flow& flow, Depart& task, bool has_own_slots) {
   const Frame& frame = task.held.frame;
   const std::size_t stages = stages_before(flow, frame.hop);
   const auto has_same_bytes = [&](const Crossing& earlier) {
-    const Flow* other = earlier.frame.release_us == frame.release_us ? flow_of(earlier.frame) : nullptr;
+    const Flow* other = earlier.frame.release_us == frame.release_us ? flow_at_hop(earlier.frame) : nullptr;
     return other != nullptr && other->siblings == flow.siblings && earlier.size == task.message.payload.size() &&
            other->steps[earlier.frame.hop].port == flow.steps[frame.hop].port &&
            stages_before(*other, earlier.frame.hop) == stages &&
@@ -380,7 +314,9 @@ void Carrier::send_piece(Flow& flow, Depart task) {
 
 // News needs no slot.
 void Carrier::pass_news(Flow& flow, Message message) {
+  message.payload = {};
   const Flow::Step& step = flow.steps[message.label.frame.hop++];
+  if (step.node == nullptr) return;
   if (step.is_link && is_lost_on(*step.port)) return;
   if (step.is_link && step.port->twin == nullptr) return transmit(*step.port, {message.label}, {});
   schedule(now_.plant, Arrive{std::move(message), now_.plant});

@@ -1,7 +1,6 @@
 #pragma once
 
-// Moves the real frames of attached chains through their grants' slots, without I/O. `now` is the host's monotonic
-// clock.
+// Drives the forwarder with the real frames of attached chains, without I/O. `now` is the host's monotonic clock.
 //
 //   source ──► place in the budget ──timer──► link: parcels ──► next agent ──► place in the budget ── … ──► sink
 //                                 └──timer──► stage: call ──► its answer ──► place in the budget
@@ -23,7 +22,7 @@
 #include "carrier/orders.h"
 #include "carrier/outlets.h"
 #include "carrier/slot_times.h"
-#include "dataplane/reserve_arbiter.h"
+#include "dataplane/forwarder.h"
 
 namespace hollowmere::carrier {
 
@@ -34,7 +33,7 @@ struct Settings {
   bool injects_jitter = false;
 };
 
-class Carrier {
+class Carrier final : private dataplane::Forwarder<Message>::Driver {
  public:
   Carrier(const Settings& settings, Host& host);
 
@@ -72,10 +71,6 @@ class Carrier {
   };
   using Task = std::variant<CallSource, Arrive, Depart>;
 
-  struct Kept {
-    Message message;
-    Micros arrived_us = 0;
-  };
   struct Crossing {
     Micros until_us = 0;
     protocol::Frame frame;
@@ -88,31 +83,29 @@ class Carrier {
   void take(const dataplane::Fault& fault);
   void take(const protocol::Install& install);
   void take(const Start& start);
-  void take(const Stop& stop);
+  void take(const Stop& stop) { flows_.stop(stop.grant, stop.stop_us); }
   void take(const SwitchOver& order);
   void take(const protocol::Remove& remove);
   void take(const protocol::BeginDuty& begin) { outlets_.begin(begin, now_); }
   void take(const protocol::EndDuty& end) { outlets_.end(end, now_); }
 
   void schedule(Micros at_us, Task task);
-  void schedule_source(Flow& flow, Micros release_us);
+  void schedule_source(Flow& flow);
   void run(CallSource task);
   void run(Arrive task);
   void run(Depart task);
 
-  // Null unless the message's place is here, and works.
-  Flow* flow_of(const protocol::Frame& frame);
+  // Null unless the place, or the hop, that the frame names is here and works.
+  Flow* flow_at_place(const protocol::Frame& frame);
+  Flow* flow_at_hop(const protocol::Frame& frame);
   void receive(std::string_view from, std::string_view bytes, Micros came_us);
   void take_answers();
   void cross(const Flow& flow, Message message, Micros at_us);
-  void arrive(Flow& flow, Message message, Micros at_us);
-  void keep(const Flow& twin, const Message& message);
-  bool send_on(Flow& fallback, Kept& kept);
-  void enter_hop(Flow& flow, Message message, Micros arrived_us);
-  Fate claim_slots(Flow& flow, Depart& task);
+  void hold(Flow& flow, Message message, const Flow::Held& held) override;
+  void pass_news(Flow& flow, Message message) override;
+  void deliver(Flow& flow, Message message, const Moment& now) override;
   void share_crossing(const Flow& flow, Depart& task, bool has_own_slots);
   void send_piece(Flow& flow, Depart task);
-  void pass_news(Flow& flow, Message message);
   void transmit(const dataplane::Port& port, ParcelHead head, std::span<const std::byte> bytes);
   bool is_lost_on(const dataplane::Port& port);
   Micros injected(JitterIndex profile);
@@ -127,13 +120,13 @@ class Carrier {
   Report report_;
   dataplane::Fabric fabric_;
   dataplane::Flows flows_{fabric_, nullptr};
-  dataplane::ReserveArbiter arbiter_{flows_, fabric_.timing()};
+  dataplane::Forwarder<Message> forwarder_{dataplane::Pace::real, fabric_.timing(), flows_, *this,
+                                           report_.counters.messages_switched};
   Inbox inbox_{host_};
   Calls calls_{host_, report_};
   Outlets outlets_{host_, fabric_};
-  std::multimap<Micros, Task> tasks_;                    // by plant time
-  absl::flat_hash_map<GrantId, std::deque<Kept>> kept_;  // by fallback
-  std::deque<Crossing> crossings_;                       // recent ones, in slots that a sibling may share
+  std::multimap<Micros, Task> tasks_;  // by plant time
+  std::deque<Crossing> crossings_;     // recent ones, in slots that a sibling may share
   std::string head_;
   absl::flat_hash_map<ResourceIndex, std::uint32_t> parcels_sent_;  // these two by port
   absl::flat_hash_map<ResourceIndex, LossMeter> losses_;

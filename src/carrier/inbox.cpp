@@ -19,8 +19,10 @@ std::optional<Message> Inbox::add(const Flow& flow, const ParcelHead& head, std:
       entries_.try_emplace({deadline_of(flow, head.label), frame.release_us, frame.grant, frame.hop});
   Entry& entry = found->second;
   if (is_new) {
-    entry.payload = flow.steps[frame.hop].is_link ? attachment::Buffer(head.size)
-                                                  : host_.buffer_for(program_at(flow, frame.hop), head.size);
+    const Flow::Place& place = flow.places[frame.hop];
+    const bool has_reader = place.is_sink() || !flow.steps[place.next.front()].is_link;
+    entry.payload =
+        has_reader ? host_.buffer_for(program_at(flow, frame.hop), head.size) : attachment::Buffer(head.size);
     entry.missing = head.size;
   }
   const auto overlaps = [&](const auto& part) { return from < part.second && part.first < to; };

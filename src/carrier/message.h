@@ -36,6 +36,8 @@ struct Message {
   }
 };
 
+inline protocol::Frame& frame_in(Message& message) { return message.label.frame; }
+
 // A parcel is this head, and then the part of a message that leaves at one time.
 struct ParcelHead {
   Label label;
@@ -71,7 +73,7 @@ inline std::size_t most_bytes(const Spec& spec, std::size_t stages) {
 // The stage or the sink at that place, which is here.
 inline attachment::Program program_at(const Flow& flow, std::size_t place) {
   const Spec& spec = *flow.holding.spec;
-  const std::string& node = flow.steps[place].node->spec.id;
+  const std::string& node = flow.places[place].node->spec.id;
   if (place == flow.hops()) return {attachment::Role::sink, node, spec.id};
   return {attachment::Role::stage, node, spec.stages[stages_before(flow, place)].program};
 }

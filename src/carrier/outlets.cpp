@@ -46,7 +46,7 @@ bool is_fault_of_program(Fate fate) { return fate >= Fate::absent && fate <= Fat
 Outlets::Timing Outlets::timing_of(const Flow& flow) const {
   Timing timing{flow.holding.generation, flow.period_us,   flow.rate,
                 flow.release_us,         flow.deadline_us, flow.deadline_us};
-  const dataplane::Port* entry = flow.steps.back().entry;
+  const dataplane::Port* entry = flow.places.back().entry;
   if (entry == nullptr || flow.grant().hops.back().runs.empty()) return timing;
   const Run& last = flow.grant().hops.back().runs.back();
   const Micros sent_us = (Micros{last.first} + last.count) * fabric_.timing().slot_us - flow.release_us;

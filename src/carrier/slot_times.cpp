@@ -7,6 +7,22 @@
 #include "dataplane/budget.h"
 
 namespace hollowmere::carrier {
+namespace {
+
+Micros last_chance_on(const Flow& flow, const protocol::Frame& frame, std::size_t hop, Micros slot_us) {
+  if (flow.grant().hops[hop].runs.empty()) return kNever;
+  const Flow::Step& step = flow.steps[hop];
+  const Run& last = flow.grant().hops[hop].runs.back();
+  const auto end =
+      static_cast<std::int32_t>(std::clamp<std::int64_t>(std::int64_t{last.first} + last.count, 0, INT32_MAX));
+  // What another agent's hop needs is not known here, so all of its slots count.
+  const auto has_chance = [&](std::int64_t ready) { return step.node == nullptr || done_from(flow, step, ready); };
+  const auto slots = std::views::iota(std::int32_t{0}, end);
+  const std::int64_t ready = std::ranges::partition_point(slots, has_chance) - slots.begin() - 1;
+  return dataplane::FrameSlots(flow, frame, slot_us).in_plant_time(ready) * slot_us;
+}
+
+}  // namespace
 
 Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_bytes, Micros slot_us) {
   const Flow::Step& step = flow.steps[held.frame.hop];
@@ -35,17 +51,10 @@ Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_b
 }
 
 Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us) {
-  const Micros deadline_us = frame.release_us + flow.deadline_us;
-  if (place == flow.hops() || flow.grant().hops[place].runs.empty()) return deadline_us;
-  const Flow::Step& step = flow.steps[place];
-  const Run& last = flow.grant().hops[place].runs.back();
-  const auto end =
-      static_cast<std::int32_t>(std::clamp<std::int64_t>(std::int64_t{last.first} + last.count, 0, INT32_MAX));
-  // What another agent's hop needs is not known here, so all of its slots count.
-  const auto has_chance = [&](std::int64_t ready) { return step.node == nullptr || done_from(flow, step, ready); };
-  const auto slots = std::views::iota(std::int32_t{0}, end);
-  const std::int64_t ready = std::ranges::partition_point(slots, has_chance) - slots.begin() - 1;
-  return std::min(deadline_us, dataplane::FrameSlots(flow, frame, slot_us).in_plant_time(ready) * slot_us);
+  Micros latest_us = flow.places[place].is_sink() ? kNever : -kNever;
+  for (const std::size_t hop : flow.places[place].next)
+    latest_us = std::max(latest_us, last_chance_on(flow, frame, hop, slot_us));
+  return std::min(latest_us, frame.release_us + flow.deadline_us);
 }
 
 }  // namespace hollowmere::carrier

@@ -13,7 +13,12 @@
 
 namespace hollowmere::dataplane {
 
-inline bool is_stopped(const Flow::Step& step) { return step.node == nullptr || step.node->silent; }
+// Of one grant, in any one list.
+inline constexpr std::size_t kMaxHeld = 100'000;
+
+inline protocol::Frame& frame_in(protocol::Frame& frame) { return frame; }
+
+inline bool is_stopped(const SimulatedNode* node) { return node == nullptr || node->silent; }
 
 inline simulator::Framing framing_of(const Flow& flow, const Flow::Step& link) {
   return {link.port->link.slot_bytes, flow.frame_bytes};
@@ -29,6 +34,7 @@ inline std::optional<std::int64_t> done_from(const Flow& flow, const Flow::Step&
 inline std::optional<Flow::Held> place_in_budget(const Flow& flow, const protocol::Frame& frame, Micros arrival_us,
                                                  Micros slot_us) {
   const Flow::Step& step = flow.steps[frame.hop];
+  if (step.node == nullptr) return std::nullopt;
   const Micros skew_us = step.node->skew_us;
   const FrameSlots slots(flow, frame, slot_us);
   const std::int64_t ready = std::max<std::int64_t>(0, slots.first_from(ceil_div(arrival_us + skew_us, slot_us)));
@@ -68,10 +74,18 @@ inline std::optional<std::int64_t> spend(const Flow& flow, const Flow::Held& hel
   return had_room ? std::optional(total) : std::nullopt;
 }
 
-// When a kept frame's first chance on the fallback begins.
-inline Micros turn_of(const Flow& fallback, const protocol::Frame& frame, Micros slot_us) {
-  const std::span<const Run> runs = fallback.steps[frame.hop].runs;
-  return runs.empty() ? -kNever : FrameSlots(fallback, frame, slot_us).in_plant_time(runs.front().first) * slot_us;
+// In plant time, from the start of a frame's first chance on its hop until the end of its last.
+struct Turn {
+  Micros from_us = -kNever;
+  Micros until_us = -kNever;
+};
+
+inline Turn turn_of(const Flow& flow, const protocol::Frame& frame, Micros slot_us) {
+  const std::span<const Run> runs = flow.steps[frame.hop].runs;
+  if (runs.empty()) return {};
+  const FrameSlots slots(flow, frame, slot_us);
+  return {slots.in_plant_time(runs.front().first) * slot_us,
+          slots.in_plant_time(std::int64_t{runs.back().first} + runs.back().count) * slot_us};
 }
 
 // Notices of one failure may come from several links.

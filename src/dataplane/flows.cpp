@@ -29,11 +29,17 @@ bool has_slot_of(const Flow& flow, const Hop& hop) {
 
 void Flow::restart(Micros now_plant) {
   held.clear();
-  kept.clear();
   for (Step& step : steps) step.served = {};
   defect = Flow{}.defect;
   if (next_release_us != kNever)
     next_release_us = protocol::first_release(grant(), std::max(now_plant, holding.from_us));
+}
+
+Micros Flow::upcoming_release(Micros now_plant) {
+  if (next_release_us < now_plant - kMaxCatchUp)
+    next_release_us = protocol::first_release(grant(), now_plant - kMaxCatchUp);
+  if (next_release_us >= std::min(stop_us, until_us)) next_release_us = kNever;
+  return next_release_us;
 }
 
 void Flows::install(const protocol::Install& message, Micros loaded_local, const Moment& now) {
@@ -80,14 +86,14 @@ void Flows::resolve(const Moment& now) {
 void Flows::relate(Siblings& siblings) {
   for (Flow* flow : siblings.flows) {
     flow->fallbacks.clear();
-    for (Flow::Step& step : flow->steps) step.keeps = false;
+    for (Flow::Place& place : flow->places) place.keeps = false;
     for (Flow* other : siblings.flows) {
       if (other == flow) continue;
       const std::uint32_t kept_at = other->grant().kept_at;
       if (other->is_fallback && other->holding.twin == flow->holding.id && kept_at < flow->hops() &&
-          other->steps[kept_at].node != nullptr) {
+          other->places[kept_at].node != nullptr) {
         flow->fallbacks.push_back(other);
-        flow->steps[kept_at].keeps = true;
+        flow->places[kept_at].keeps = true;
       }
       for (std::size_t hop = first_own_hop(*flow); hop < flow->hops(); ++hop) {
         if (flow->steps[hop].node == nullptr || !has_slot_of(*other, flow->grant().hops[hop])) continue;
@@ -103,11 +109,17 @@ void Flows::resolve(Flow& flow, const Moment& now) {
   ++version_;
   const Spec& spec = *flow.holding.spec;
   const std::vector<Hop>& hops = flow.grant().hops;
-  flow.steps.assign(flow.path.size(), {});
+  flow.places.assign(flow.path.size(), {});
+  flow.steps.assign(hops.size(), {});
+  for (std::size_t place = 0; place < flow.path.size(); ++place)
+    flow.places[place].node = fabric_.node(flow.path[place]);
+  flow.places.back().sink = 0;
   std::size_t runs = 0;
-  for (std::size_t place = 0; place < flow.path.size(); ++place) {
-    flow.steps[place].node = fabric_.node(flow.path[place]);
-    if (flow.steps[place].node != nullptr && place < hops.size()) runs += hops[place].runs.size();
+  for (std::size_t hop = 0; hop < hops.size(); ++hop) {
+    flow.places[hop].next.push_back(hop);
+    flow.steps[hop].node = flow.places[hop].node;
+    flow.steps[hop].leaves_source = hop == 0;
+    if (flow.steps[hop].node != nullptr) runs += hops[hop].runs.size();
   }
   flow.runs.clear();
   flow.runs.reserve(runs);
@@ -121,7 +133,7 @@ void Flows::resolve(Flow& flow, const Moment& now) {
       step.work = static_cast<std::int32_t>(
           std::min<std::int64_t>(simulator::message_bytes(spec, flow.grant(), stages_done), INT32_MAX));
       step.port = fabric_.port(hop.resource);
-      flow.steps[place + 1].entry = fabric_.port(protocol::reversed(hop.resource));
+      flow.places[place + 1].entry = fabric_.port(protocol::reversed(hop.resource));
       if (step.port == nullptr) step.node = nullptr;
     } else {
       const Stage& stage = spec.stages[stages_done++];
@@ -131,9 +143,20 @@ void Flows::resolve(Flow& flow, const Moment& now) {
     if (step.node == nullptr) continue;
     step.runs = {flow.runs.insert(flow.runs.end(), hop.runs.begin(), hop.runs.end()), hop.runs.size()};
   }
-  if (sinks_ != nullptr && flow.steps.back().node != nullptr && !std::exchange(flow.ends_here, true)) {
+  if (sinks_ != nullptr && flow.places.back().node != nullptr && !std::exchange(flow.ends_here, true)) {
     sinks_->expect(flow.holding, now.plant);
   }
+}
+
+Flow* Flows::start(GrantId grant, Micros first_release_us) {
+  Flow* flow = find(grant);
+  if (flow == nullptr || flow->is_fallback || flow->next_release_us != kNever) return nullptr;
+  flow->next_release_us = first_release_us;
+  return flow;
+}
+
+void Flows::stop(GrantId grant, Micros stop_us) {
+  if (Flow* flow = find(grant)) flow->stop_us = stop_us;
 }
 
 void Flows::remove(GrantId grant, Micros at_us, const Moment& now) {

@@ -14,6 +14,7 @@
 #include "dataplane/fabric.h"
 #include "dataplane/sinks.h"
 #include "dataplane/slot_meter.h"
+#include "model/timers.h"
 #include "protocol/grants.h"
 
 namespace hollowmere::dataplane {
@@ -36,6 +37,9 @@ class ReplayWindow {
   std::uint64_t seen_ = 0;
 };
 
+// A source that was stalled tells the sink of the cycles that it slept through, this far back.
+inline constexpr Micros kMaxCatchUp = 4 * micros(timers::kMaxLag);
+
 struct Flow;
 
 // The flows in this process that carry the same instances: those of one chain, with one period and phase.
@@ -47,17 +51,27 @@ struct Siblings {
 // A grant whose frames pass this process. What each frame needs is copied here and kept close together, since an
 // agent's time goes on cache misses.
 struct Flow {
-  // A place on the path: a hop, or the sink after the last one.
+  // Where a message is whole: place 0 is the source, and place i + 1 the end of hop i.
+  struct Place {
+    SimulatedNode* node = nullptr;               // null if it is elsewhere
+    Port* entry = nullptr;                       // by which it came, if that is a link to here
+    absl::InlinedVector<std::uint16_t, 4> next;  // the hops that take it
+    std::int8_t sink = -1;                       // its index in the spec, if one takes it
+    bool keeps = false;                          // for a fallback
+
+    [[nodiscard]] bool is_sink() const { return sink >= 0; }
+  };
+
+  // A hop.
   struct Step {
-    SimulatedNode* node = nullptr;  // null if it is elsewhere
+    SimulatedNode* node = nullptr;  // that serves it; null if that is elsewhere
     Port* port = nullptr;           // by which it leaves, if that is a link from here
-    Port* entry = nullptr;          // by which it came, if that is a link to here
     SharedSlots* shared = nullptr;  // if a sibling has some of the same slots
     std::span<const Run> runs;
     std::int32_t work = 0;  // bytes on the wire, or slots of a lane
     ReplayWindow served;
     bool is_link = false;
-    bool keeps = false;  // for a fallback
+    bool leaves_source = false;
   };
 
   // A frame at a hop, until the end of the slot that completes it. Slots count from the start of its period.
@@ -68,7 +82,8 @@ struct Flow {
     std::int32_t done = 0;
   };
 
-  std::vector<Held> held;
+  std::vector<Held> held;  // simulated ones
+  std::vector<Place> places;
   std::vector<Step> steps;
   Micros next_release_us = kNever;
   Micros stop_us = kNever;   // nothing is released from then on
@@ -88,15 +103,17 @@ struct Flow {
   std::shared_ptr<Siblings> siblings;
   absl::InlinedVector<Flow*, 1> fallbacks;  // whose frames are kept here
   // Of a fallback, where its twin's frames are kept.
-  std::vector<protocol::Frame> kept;
   protocol::Defect defect{kNever, -kNever};  // the latest that it stands in for
   std::uint8_t urgency = 0;
   std::size_t place = 0;  // in Flows::all
 
   // After a step of the clock.
   void restart(Micros now_plant);
+  // The next release, or kNever if the source has stopped. After a long stall it leaves out the oldest.
+  Micros upcoming_release(Micros now_plant);
+  Micros take_release() { return std::exchange(next_release_us, Cycles(*this).after(next_release_us, 1)); }
 
-  [[nodiscard]] std::size_t hops() const { return steps.size() - 1; }
+  [[nodiscard]] std::size_t hops() const { return steps.size(); }
   [[nodiscard]] const Grant& grant() const { return *holding.grant; }
   [[nodiscard]] bool removed() const { return until_us != kNever; }
 };
@@ -109,6 +126,9 @@ class Flows {
 
   // A grant that it already has keeps its frames, and takes the new spec.
   void install(const protocol::Install& message, Micros loaded_local, const Moment& now);
+  // As Dataplane's calls of the same names. The first returns the flow, if it has started only now.
+  Flow* start(GrantId grant, Micros first_release_us);
+  void stop(GrantId grant, Micros stop_us);
   void remove(GrantId grant, Micros at_us, const Moment& now);
   // Call it whenever the fabric has been configured.
   void resolve(const Moment& now);

@@ -1,69 +1,168 @@
 #pragma once
 
+// The rules by which a frame passes a grant's hops, for simulated and real frames alike: which hops take it from a
+// place, which slots it gets there, and when a kept copy goes on over a fallback. A driver does the waiting and moving.
+//
+//   arrive ──► for each hop that follows ──► Driver::hold ── its slots come ──► take_slots ──► arrive at its end
+//      ├──► kept for a fallback          └─► Driver::pass_news, if it has no chance
+//      └──► Driver::deliver, at a sink
+
+#include <absl/container/flat_hash_map.h>
+#include <algorithm>
 #include <cstdint>
 #include <deque>
-#include <optional>
 #include <utility>
-#include <vector>
 
+#include "dataplane/budget.h"
 #include "dataplane/flows.h"
 #include "dataplane/reserve_arbiter.h"
+#include "model/timers.h"
 
 namespace hollowmere::dataplane {
 
-// Releases frames at the sources, and moves each through its own budget, hop by hop, in virtual time.
-//
-// Its time goes on cache misses, so it asks for the memory of the next few frames while it serves one. That saves two
-// fifths of a large agent's processor time (journal/frames.md), and changes no result.
+enum class Pace : std::uint8_t {
+  simulated,  // a frame carries its own time, so it can be served after the event
+  real,
+};
+
+// What a frame gets when its slots on a hop have come.
+enum class Passage : std::uint8_t {
+  repeated,  // nothing: its instance has passed here already
+  dropped,   // its fate says why
+  shared,    // only slots in which a sibling's copy passes
+  own,
+};
+
+// `Message` is a Frame, or has one beside its payload that `frame_in` finds.
+template <class Message>
 class Forwarder {
  public:
-  Forwarder(std::uint64_t seed, Fabric& fabric, Flows& flows, Sinks& sinks, Counters& counters)
-      : fabric_(fabric), flows_(flows), sinks_(sinks), counters_(counters), draws_(seed) {}
+  // No call may call back.
+  class Driver {
+   public:
+    // The message has a chance on the hop that its frame names. Call `take_slots` when that has come.
+    virtual void hold(Flow& flow, Message message, const Flow::Held& held) = 0;
+    // It is dropped, and crosses that hop without slots or payload.
+    virtual void pass_news(Flow& flow, Message message) = 0;
+    virtual void deliver(Flow& flow, Message message, const Moment& now) = 0;
 
-  // Frames are gathered, so that their memory can be fetched together. Call `take_in` before anything else happens.
-  void receive(const Channel& from, const protocol::Frame& frame, const Moment& now);
-  void take_in(const Moment& now);
-  // One that a slow link has held back.
-  void receive_delayed(const protocol::Frame& frame, const Moment& now);
-  // Releases and passes on all whose time has come.
-  void tick(const Moment& now);
-
-  void switch_over(Flow& fallback, const protocol::Defect& defect, bool avoids_far_node, const Moment& now);
-
-  // A node or link that falls silent loses what it holds.
-  void drop_silenced();
-  // After a step of the clock.
-  void restart(const Moment& now);
-
- private:
-  struct Incoming {
-    const Channel* from;
-    protocol::Frame frame;
-    Flow* flow = nullptr;
+   protected:
+    ~Driver() = default;
   };
 
-  void prefetch_after(std::size_t index) const;
-  void release(Flow& flow, const Moment& now);
-  void keep(const Flow& twin, protocol::Frame frame, const Moment& now);
-  bool send_on(Flow& fallback, protocol::Frame frame, const Moment& now);
-  void line_up_due(Flow& flow, const Moment& now);
-  void line_up(Flow& flow, const Flow::Held& held);
-  void serve_line(std::size_t left, const Moment& now);
-  std::optional<Flow::Held> arrive(const Flow& flow, protocol::Frame frame, const Moment& now);
-  std::optional<protocol::Frame> depart(Flow& flow, const Flow::Held& held, const Moment& now);
-  protocol::Fate serve(const Flow& flow, const Flow::Held& held, const Moment& now);
-  bool lags(Micros due_us, const Moment& now);
-  void add_jitter(protocol::Frame& frame, JitterIndex profile);
+  // `switched` counts the frames that go on over a fallback.
+  Forwarder(Pace pace, const Timing& timing, Flows& flows, Driver& driver, std::uint64_t& switched)
+      : pace_(pace), timing_(timing), flows_(flows), driver_(driver), switched_(switched) {}
 
-  Fabric& fabric_;
+  // The message was whole at that plant time, at the place that its frame names.
+  void arrive(Flow& flow, Message message, Micros at_us, const Moment& now) {
+    const Flow::Place& place = flow.places[frame_in(message).hop];
+    if (is_stopped(place.node)) return;
+    if (place.keeps) keep(flow, message, at_us, now);
+    for (const std::uint32_t hop : place.next) enter(flow, hop, message, at_us, now);
+    if (place.is_sink()) driver_.deliver(flow, std::move(message), now);
+  }
+
+  // Capacity is spent only now, when it is known that the slots are still the grant's. `frame` is the one that goes on.
+  Passage take_slots(Flow& flow, const Flow::Held& held, bool host_is_late, protocol::Frame& frame) {
+    if (!flow.steps[frame.hop].served.is_new(frame.release_us / flow.period_us)) return Passage::repeated;
+    if (!host_is_late && held.due_us <= flow.until_us) {
+      const FrameSlots slots(flow, frame, timing_.slot_us);
+      const bool may_pass = !flow.is_fallback || arbiter_.admits(flow, held, slots);
+      const std::optional<std::int64_t> spent = may_pass ? spend(flow, held, slots, timing_.slot_us) : std::nullopt;
+      if (spent) return *spent > 0 ? Passage::own : Passage::shared;
+    }
+    frame.fate = host_is_late ? protocol::Fate::host_lag : protocol::Fate::no_grant;
+    if (flow.is_fallback && arbiter_.is_outranked(flow, held)) frame.urgency = 0;
+    return Passage::dropped;
+  }
+
+  // As Dataplane's calls of the same names.
+  void switch_over(GrantId grant, const protocol::Defect& defect, bool avoids_far_node, const Moment& now) {
+    Flow* fallback = flows_.find(grant);
+    if (fallback == nullptr) return;
+    learn_of(*fallback, defect, avoids_far_node);
+    const auto found = kept_.find(grant);
+    if (found != kept_.end()) std::erase_if(found->second, [&](Kept& kept) { return send_on(*fallback, kept, now); });
+  }
+  void remove(GrantId grant, Micros at_us, const Moment& now) {
+    flows_.remove(grant, at_us, now);
+    kept_.erase(grant);
+  }
+
+  // A node that falls silent loses what it keeps.
+  void drop_silenced() {
+    for (auto& [grant, all] : kept_) {
+      const Flow* flow = flows_.find(grant);
+      std::erase_if(all, [&](Kept& kept) { return is_stopped(flow->steps[frame_in(kept.message).hop].node); });
+    }
+  }
+  // After a step of the clock.
+  void restart(const Moment& now) {
+    kept_.clear();
+    for (Flow* flow : flows_.all()) flow->restart(now.plant);
+  }
+
+ private:
+  struct Kept {
+    Message message;
+    Micros arrived_us = 0;
+  };
+
+  void enter(Flow& flow, std::uint32_t hop, Message message, Micros at_us, const Moment& now) {
+    protocol::Frame& frame = frame_in(message);
+    frame.hop = hop;
+    if (frame.fate == protocol::Fate::on_time) {
+      if (const auto held = place_in_budget(flow, frame, at_us, timing_.slot_us)) {
+        if (flow.is_fallback) arbiter_.claim(flow, *held);
+        return driver_.hold(flow, std::move(message), *held);
+      }
+      frame.fate = protocol::Fate::jitter;
+    }
+    // A lost frame still clears the way for the next, or each hop in turn could cost another cycle.
+    if (flow.is_fallback && frame.urgency > 0) arbiter_.claim(flow, {.due_us = now.plant, .frame = frame});
+    driver_.pass_news(flow, std::move(message));
+  }
+
+  void keep(const Flow& twin, Message message, Micros at_us, const Moment& now) {
+    const Micros stale_us = now.plant - (pace_ == Pace::real ? 0 : micros(timers::kMaxLag));
+    for (Flow* fallback : twin.fallbacks) {
+      if (fallback->grant().kept_at != frame_in(message).hop || fallback->removed()) continue;
+      frame_in(message).grant = fallback->holding.id;
+      Kept kept{message, at_us};
+      if (send_on(*fallback, kept, now)) continue;
+      std::deque<Kept>& all = kept_[fallback->holding.id];
+      while (!all.empty() && turn_of(*fallback, frame_in(all.front().message), timing_.slot_us).until_us < stale_us)
+        all.pop_front();
+      if (all.size() < kMaxHeld) all.push_back(std::move(kept));
+    }
+  }
+
+  // Returns whether the frame has gone on. It waits for its turn, by which most false alarms are over, and it stays if
+  // its last chance had passed before the node could know of the defect.
+  bool send_on(Flow& fallback, Kept& kept, const Moment& now) {
+    protocol::Frame& frame = frame_in(kept.message);
+    const protocol::Defect& defect = fallback.defect;
+    // A defect that goes on is told again at each tick, and a real frame cannot wait to learn that it has.
+    const Micros foresight_us = pace_ == Pace::real ? 2 * micros(timers::kTick) : 0;
+    const Micros turn_us = turn_of(fallback, frame, timing_.slot_us).from_us;
+    if ((defect.ended ? kept.arrived_us : turn_us - foresight_us) > defect.until_us) return false;
+    const Micros known_us = pace_ == Pace::real ? now.plant : defect.from_us;
+    if (is_stopped(fallback.steps[frame.hop].node) || !place_in_budget(fallback, frame, known_us, timing_.slot_us))
+      return false;
+    frame.urgency = fallback.urgency;
+    ++switched_;
+    enter(fallback, frame.hop, std::move(kept.message), std::max(kept.arrived_us, known_us), now);
+    return true;
+  }
+
+  Pace pace_;
+  const Timing& timing_;
   Flows& flows_;
-  Sinks& sinks_;
-  Counters& counters_;
-  std::uint64_t draws_;
-  ReserveArbiter arbiter_{flows_, fabric_.timing()};
-  std::vector<Incoming> incoming_;
-  // Within a tick, frames that are due wait here for a few others while the memory of their slots is fetched.
-  std::deque<std::pair<Flow*, Flow::Held>> line_;
+  Driver& driver_;
+  std::uint64_t& switched_;
+  ReserveArbiter arbiter_{flows_, timing_};
+  absl::flat_hash_map<GrantId, std::deque<Kept>> kept_;  // by fallback, oldest first
 };
 
 }  // namespace hollowmere::dataplane

@@ -15,7 +15,7 @@ constexpr Micros kSweepEvery = kSecond;
 }  // namespace
 
 SimulatedDataplane::SimulatedDataplane(std::uint64_t seed, double traffic, Listener& listener)
-    : traffic_(traffic), listener_(listener), fabric_(seed), forwarder_(seed, fabric_, flows_, sinks_, counters_) {}
+    : traffic_(traffic), listener_(listener), fabric_(seed), driver_(seed, fabric_, flows_, sinks_, counters_) {}
 
 void SimulatedDataplane::configure(const protocol::Slice& slice, const Moment& now) {
   take_in();
@@ -74,22 +74,18 @@ void SimulatedDataplane::install(const protocol::Install& install, Micros loaded
   if (spec.attached || protocol::carries_frames(spec.id, traffic_)) flows_.install(install, loaded_local, now);
 }
 
-void SimulatedDataplane::start(GrantId grant, Micros first_release_us) {
-  Flow* flow = flows_.find(grant);
-  if (flow != nullptr && !flow->is_fallback && flow->next_release_us == kNever)
-    flow->next_release_us = first_release_us;
-}
+void SimulatedDataplane::start(GrantId grant, Micros first_release_us) { flows_.start(grant, first_release_us); }
 
-void SimulatedDataplane::stop(GrantId grant, Micros stop_us) {
-  if (Flow* flow = flows_.find(grant)) flow->stop_us = stop_us;
-}
+void SimulatedDataplane::stop(GrantId grant, Micros stop_us) { flows_.stop(grant, stop_us); }
 
 void SimulatedDataplane::switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node,
                                      const Moment& now) {
-  if (Flow* flow = flows_.find(fallback)) forwarder_.switch_over(*flow, defect, avoids_far_node, now);
+  driver_.forwarder().switch_over(fallback, defect, avoids_far_node, now);
 }
 
-void SimulatedDataplane::remove(GrantId grant, Micros at_us, const Moment& now) { flows_.remove(grant, at_us, now); }
+void SimulatedDataplane::remove(GrantId grant, Micros at_us, const Moment& now) {
+  driver_.forwarder().remove(grant, at_us, now);
+}
 
 void SimulatedDataplane::begin_duty(const protocol::BeginDuty& begin, const Moment& now) {
   take_in();
@@ -123,7 +119,7 @@ void SimulatedDataplane::on_datagram(std::string_view from, std::string_view byt
     Port* port = fabric_.port_to(*channel, record.link);
     if (port != nullptr && fabric_.lets_in(*port, record, arrived_local)) hand_over(*port, record, arrived_local, now);
   };
-  const Overloaded take{[&](const protocol::Frame& frame) { forwarder_.receive(*channel, frame, now); },
+  const Overloaded take{[&](const protocol::Frame& frame) { driver_.receive(*channel, frame, now); },
                         [](const protocol::Resend&) {}, for_control};
   try {
     counters_.datagrams_missed +=
@@ -136,19 +132,19 @@ void SimulatedDataplane::on_datagram(std::string_view from, std::string_view byt
 void SimulatedDataplane::on_clock_step(Micros before_us, const Moment& now) {
   take_in();
   fabric_.reset_meters();
-  forwarder_.restart(now);
+  driver_.forwarder().restart(now);
   sinks_.step(before_us, now.plant);
 }
 
 void SimulatedDataplane::poll(const Moment& now, bool tick, std::vector<Datagram>& out) {
   take_in();
   fabric_.release_delayed(now.local, [&](const Port& port, const protocol::Record& record, Micros arrived_local) {
-    std::visit(Overloaded{[&](const protocol::Frame& frame) { forwarder_.receive_delayed(frame, now); },
+    std::visit(Overloaded{[&](const protocol::Frame& frame) { driver_.receive_delayed(frame, now); },
                           [](const protocol::Resend&) {},
                           [&](const auto& other) { hand_over(port, other, arrived_local, now); }},
                record);
   });
-  if (tick) forwarder_.tick(now);
+  if (tick) driver_.tick(now);
   for (auto& [address, channel] : fabric_.channels()) {
     if (tick || channel.hurried()) channel.flush(now.local, out);
   }
@@ -161,7 +157,7 @@ void SimulatedDataplane::poll(const Moment& now, bool tick, std::vector<Datagram
 void SimulatedDataplane::inject(const Fault& fault) {
   take_in();
   fabric_.inject(fault);
-  forwarder_.drop_silenced();
+  driver_.drop_silenced();
 }
 
 }  // namespace hollowmere::dataplane

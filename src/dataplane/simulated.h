@@ -3,7 +3,7 @@
 #include <cstdint>
 
 #include "dataplane/dataplane.h"
-#include "dataplane/forwarder.h"
+#include "dataplane/virtual_driver.h"
 
 namespace hollowmere::dataplane {
 
@@ -52,7 +52,7 @@ class SimulatedDataplane : public Dataplane {
   void hand_over(const Port& port, const protocol::Probe& probe, Micros arrived_local, const Moment& now);
   void hand_over(const Port& port, const protocol::DefectNotice& notice, Micros arrived_local, const Moment& now);
   // Frames that were read wait to be taken in together, but only until anything else happens.
-  void take_in() { forwarder_.take_in(read_at_); }
+  void take_in() { driver_.take_in(read_at_); }
 
   double traffic_;
   Listener& listener_;
@@ -60,7 +60,7 @@ class SimulatedDataplane : public Dataplane {
   Sinks sinks_;
   Fabric fabric_;
   Flows flows_{fabric_, &sinks_};
-  Forwarder forwarder_;
+  VirtualDriver driver_;
   Moment read_at_;
   Micros next_sweep_ = -kNever;
 };
