@@ -7,6 +7,7 @@
 
 #include "admission/holders.h"
 #include "admission/together.h"
+#include "model/walk.h"
 #include "repair/rehearsal.h"
 
 namespace hollowmere::admission {
@@ -106,7 +107,7 @@ class Round {
   // Makes the move if it is worth it.
   bool consider(const Chain& chain, const Grants& grants) {
     const Grants present = grants_of(chain);
-    if (grants.empty() || takes_scarce_node(*present.front(), *grants.front(), *chain.spec)) return false;
+    if (grants.empty() || takes_scarce_node(*present.front(), *grants.front())) return false;
     const bool computes = !chain.spec->stages.empty();
     Grants both = present;
     both.insert(both.end(), grants.begin(), grants.end());
@@ -134,19 +135,16 @@ class Round {
   }
 
   // A node whose label other chains need is not filled just because it is idle.
-  [[nodiscard]] bool takes_scarce_node(const Grant& present, const Grant& next, const Spec& spec) const {
-    const auto nodes_of = [&](const Grant& grant) {
-      std::vector<const Node*> nodes;
-      for (const Hop& hop : grant.hops) {
-        if (!is_link_resource(hop.resource)) nodes.push_back(&plant_.nodes()[index_of_resource(hop.resource)]);
-      }
-      return nodes;
+  [[nodiscard]] bool takes_scarce_node(const Grant& present, const Grant& next) const {
+    const auto labels_of = [&](const WalkedHop& job) -> const std::vector<std::string>& {
+      return plant_.nodes()[index_of_resource(job.resource)].labels;
     };
-    const std::vector<const Node*> from = nodes_of(present);
-    const std::vector<const Node*> to = nodes_of(next);
-    for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
-      for (const std::string& label : to[stage]->labels) {
-        if (needed_.contains(label) && std::ranges::count(from[stage]->labels, label) == 0) return true;
+    const Walk before = jobs_of(present);
+    for (const WalkedHop& job : jobs_of(next)) {
+      const WalkedHop* old = std::ranges::find(before, job.message, &WalkedHop::message);
+      for (const std::string& label : labels_of(job)) {
+        if (needed_.contains(label) && (old == before.end() || std::ranges::count(labels_of(*old), label) == 0))
+          return true;
       }
     }
     return false;

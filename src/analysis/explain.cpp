@@ -2,6 +2,7 @@
 
 #include "analysis/hop_timing.h"
 #include "analysis/proof.h"
+#include "model/graph.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -34,24 +35,24 @@ std::vector<Chance> latest_chances(const std::vector<HopTiming>& steps, Micros d
   return chosen;
 }
 
-}  // namespace
-
-Breakdown explain(const Plant& plant, const Spec& spec, const Grant& grant) {
+Breakdown along(const Plant& plant, const Spec& spec, const Grant& grant, const Walk& hops, const Path& path,
+                const Sink& sink) {
   const Micros slot_us = plant.timing().slot_us;
-  const Micros allowed_us = time_allowed_us(spec);
+  const Micros allowed_us = time_allowed_us(spec, sink.deadline_us);
   std::vector<HopTiming> steps;
-  steps.reserve(grant.hops.size());
-  HopReader reader(plant, spec, grant);
-  for (const Hop& hop : grant.hops) steps.push_back(reader.read(hop));
+  steps.reserve(path.size());
+  for (const HopIndex hop : path) steps.push_back(timing_of(plant, spec, grant, hops[hop]));
   const std::vector<Chance> chosen = latest_chances(steps, allowed_us, slot_us);
 
-  Breakdown breakdown{.rate_wait_us = spec.deadline_us - allowed_us, .miss_bound = miss_bound(plant, spec, grant)};
+  Breakdown breakdown{
+      .sink = sink, .source = source_of(hops[path.front()].message), .rate_wait_us = sink.deadline_us - allowed_us};
   const auto due_us = [&](std::size_t i) { return i < steps.size() ? chosen[i].ready * slot_us : allowed_us; };
-  breakdown.source_jitter_us = jitter_within(plant.jitter(plant.nodes()[spec.source].jitter), due_us(0));
+  breakdown.source_jitter_us = jitter_within(plant.jitter(plant.nodes()[breakdown.source].jitter), due_us(0));
   Micros now_us = breakdown.source_jitter_us;
   for (std::size_t i = 0; i < steps.size(); ++i) {
     const Micros left_us = chosen[i].done * slot_us + steps[i].delay_us;
-    breakdown.steps.push_back({.resource = grant.hops[i].resource,
+    breakdown.steps.push_back({.hop = path[i],
+                               .resource = hops[path[i]].resource,
                                .wait_us = due_us(i) - now_us,
                                .service_us = (chosen[i].done - chosen[i].ready) * slot_us,
                                .delay_us = steps[i].delay_us,
@@ -61,6 +62,31 @@ Breakdown explain(const Plant& plant, const Spec& spec, const Grant& grant) {
   }
   breakdown.slack_us = allowed_us - now_us;
   return breakdown;
+}
+
+// Paths that meet wait for each other, so the slowest is the one that waits least.
+Micros waits_of(const Breakdown& breakdown) {
+  Micros waits_us = breakdown.slack_us;
+  for (const Breakdown::Share& step : breakdown.steps) waits_us += step.wait_us;
+  return waits_us;
+}
+
+}  // namespace
+
+std::vector<Breakdown> explain(const Plant& plant, const Spec& spec, const Grant& grant) {
+  const Walk hops = walk(spec, grant);
+  const Sinks sinks = sinks_of(spec);
+  const SinkBounds bounds = miss_bounds(plant, spec, grant);
+  std::vector<Breakdown> slowest;
+  for (std::size_t index = 0; index < sinks.size(); ++index) {
+    const std::optional<HopIndex> arrival = arrival_at(plant, hops, sinks[index]);
+    if (!arrival || !bounds[index]) continue;
+    std::vector<Breakdown> all;
+    for (const Path& path : paths_to(hops, *arrival))
+      all.push_back(along(plant, spec, grant, hops, path, sinks[index]));
+    slowest.emplace_back(std::ranges::min(all, {}, waits_of)).miss_bound = bounds[index].value_or(1);
+  }
+  return slowest;
 }
 
 }  // namespace hollowmere::analysis

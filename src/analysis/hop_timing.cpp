@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/frames.h"
+#include "model/graph.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -37,40 +38,17 @@ Windows windows_of(const Hop& hop, std::int32_t capacity, std::int64_t frame) {
   return windows;
 }
 
-}  // namespace
-
-HopReader::HopReader(const Plant& plant, const Spec& spec, const Grant& grant)
-    : plant_(plant),
-      spec_(spec),
-      grant_(grant),
-      release_(grant.release_us / plant.timing().slot_us),
-      payload_(spec.bytes) {}
-
-const HopTiming& HopReader::read(const Hop& hop) {
-  timing_.chances.resize(0);
-  if (is_link_resource(hop.resource)) {
-    read_link(hop);
-  } else {
-    read_node(hop);
-  }
-  return timing_;
-}
-
 // A message that is ready later ends no sooner, so the window that takes its last frame only moves forward.
-void HopReader::read_link(const Hop& hop) {
-  const Link& link = plant_.links()[index_of_resource(hop.resource)];
-  timing_.delay_us = Micros{link.delay_us} + plant_.timing().clock_error_us;
-  timing_.jitter = &plant_.jitter(link.jitter);
-
-  const std::int64_t bytes = wire_bytes(payload_, grant_);
-  const std::int64_t frame = frame_bytes(grant_);
+void add_link_chances(const Plant& plant, const Grant& grant, const Hop& hop, std::int64_t bytes, HopTiming& timing) {
+  const std::int64_t release = grant.release_us / plant.timing().slot_us;
+  const std::int64_t frame = frame_bytes(grant);
   const std::int64_t full_frames = (bytes - 1) / frame;
-  const Windows windows = windows_of(hop, plant_.capacity(hop.resource), frame);
+  const Windows windows = windows_of(hop, plant.capacity(hop.resource), frame);
   auto last = windows.begin();
   for (auto window = windows.begin(); window != windows.end(); ++window) {
     for (std::int64_t slot = window->first; slot < window->end; ++slot) {
       if (window->room_from(slot) >= bytes) {
-        timing_.chances.push_back({slot - release_, slot + ceil_div(bytes, window->amount) - release_});
+        timing.chances.push_back({slot - release, slot + ceil_div(bytes, window->amount) - release});
         continue;
       }
       const std::int64_t sent_here = window->room_from(slot) / frame;
@@ -80,25 +58,36 @@ void HopReader::read_link(const Hop& hop) {
       last = std::max(last, window + 1);
       while (last != windows.end() && last->room_from(last->first) < unsent_at(*last)) ++last;
       if (last == windows.end()) return;
-      timing_.chances.push_back({slot - release_, last->first + ceil_div(unsent_at(*last), last->amount) - release_});
+      timing.chances.push_back({slot - release, last->first + ceil_div(unsent_at(*last), last->amount) - release});
     }
   }
 }
 
-void HopReader::read_node(const Hop& hop) {
-  const Stage& stage = spec_.stages[stage_++];
-  payload_ = stage.out_bytes;
-  timing_.delay_us = 0;
-  const Node& node = plant_.nodes()[index_of_resource(hop.resource)];
-  timing_.jitter = &plant_.jitter(node.jitter);
-
-  const std::int64_t length = ceil_div(wcet_on(stage, node), plant_.timing().slot_us);
+void add_job_chances(const Plant& plant, const Grant& grant, const Hop& hop, std::int64_t length, HopTiming& timing) {
   for (const Run& run : hop.runs) {
-    const std::int64_t first = run.first - release_;
+    const std::int64_t first = run.first - grant.release_us / plant.timing().slot_us;
     for (std::int64_t slot = first; slot + length <= first + run.count; ++slot) {
-      timing_.chances.push_back({slot, slot + length});
+      timing.chances.push_back({slot, slot + length});
     }
   }
+}
+
+}  // namespace
+
+HopTiming timing_of(const Plant& plant, const Spec& spec, const Grant& grant, const WalkedHop& hop) {
+  HopTiming timing;
+  if (hop.is_job()) {
+    const Node& node = plant.nodes()[index_of_resource(hop.resource)];
+    timing.jitter = &plant.jitter(node.jitter);
+    add_job_chances(plant, grant, *hop.hop, ceil_div(wcet_on(spec.stages[hop.stage()], node), plant.timing().slot_us),
+                    timing);
+  } else {
+    const Link& link = plant.links()[index_of_resource(hop.resource)];
+    timing.delay_us = Micros{link.delay_us} + plant.timing().clock_error_us;
+    timing.jitter = &plant.jitter(link.jitter);
+    add_link_chances(plant, grant, *hop.hop, wire_bytes(bytes_of(spec, hop.message), grant), timing);
+  }
+  return timing;
 }
 
 }  // namespace hollowmere::analysis

@@ -5,8 +5,7 @@
 #include <absl/container/inlined_vector.h>
 #include <cstdint>
 
-#include "model/grant.h"
-#include "model/spec.h"
+#include "model/walk.h"
 
 namespace hollowmere::analysis {
 
@@ -22,26 +21,7 @@ struct HopTiming {
   const Jitter* jitter = nullptr;  // after the hop
 };
 
-// Goes through a grant's hops in order, following the message's size and the stages.
-class HopReader {
- public:
-  HopReader(const Plant& plant, const Spec& spec, const Grant& grant);
-
-  // The result is valid until the next call.
-  const HopTiming& read(const Hop& hop);
-
- private:
-  void read_link(const Hop& hop);
-  void read_node(const Hop& hop);
-
-  const Plant& plant_;
-  const Spec& spec_;
-  const Grant& grant_;
-  std::int64_t release_;
-  std::int64_t payload_;
-  std::size_t stage_ = 0;
-  HopTiming timing_;
-};
+HopTiming timing_of(const Plant& plant, const Spec& spec, const Grant& grant, const WalkedHop& hop);
 
 // A hard bound may not lean on independence.
 inline bool treats_as_independent(const Plant& plant, const Spec& spec) {

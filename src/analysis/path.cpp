@@ -1,7 +1,10 @@
 #include <fmt/format.h>
 #include <algorithm>
 
+#include "analysis/hop_timing.h"
 #include "analysis/proof.h"
+#include "model/graph.h"
+#include "model/walk.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -39,44 +42,98 @@ Fault runs_fault(const Plant& plant, const Hop& hop, std::int64_t release) {
   return std::nullopt;
 }
 
-// Follows a message from the source.
-class Walk {
+// Follows the messages from the sources.
+class Follower {
  public:
-  Walk(const Plant& plant, const Spec& spec) : plant_(plant), spec_(spec), at_(spec.source) {}
+  Follower(const Plant& plant, const Spec& spec, const Grant& grant)
+      : plant_(plant), spec_(spec), grant_(grant), hops_(walk(spec, grant)) {}
 
-  Fault send(ResourceIndex resource) {
-    if (plant_.from(resource) != at_) {
-      return fmt::format("link {} does not continue from {}", plant_.part_id(part_of(resource)), here().id);
+  Fault follow() {
+    const std::int64_t release = grant_.release_us / plant_.timing().slot_us;
+    for (const WalkedHop& hop : hops_) {
+      if (!plant_.has_part(part_of(hop.resource))) return "the path uses a link or a node that the plant does not have";
+      if (std::ranges::any_of(hop.after(), [&](HopIndex before) { return before >= hop.index; }))
+        return "a hop follows one that is not before it";
+      if (Fault fault = runs_fault(plant_, *hop.hop, release)) return fault;
+      if (Fault fault = hop.is_job() ? compute(hop) : send(hop)) return fault;
     }
-    if (!may_send_) return fmt::format("{} forwards but is no switch", here().id);
-    at_ = plant_.to(resource);
-    if (here().removed) return fmt::format("{} has been removed", here().id);
-    may_send_ = here().kind == NodeKind::network_switch;
-    return std::nullopt;
+    return ends_fault();
   }
-
-  Fault compute(NodeIndex node) {
-    if (node != at_ || here().kind != NodeKind::edge || stage_ == spec_.stages.size()) {
-      return fmt::format("no stage can run on {} at this point of the path", plant_.nodes()[node].id);
-    }
-    const Stage& stage = spec_.stages[stage_++];
-    if (!has_labels(here(), stage) || !allows(stage, node)) {
-      return fmt::format("{} does not meet the needs of stage {}", here().id, stage_ - 1);
-    }
-    may_send_ = true;
-    return std::nullopt;
-  }
-
-  [[nodiscard]] bool arrived() const { return at_ == spec_.sink && stage_ == spec_.stages.size(); }
 
  private:
-  [[nodiscard]] const Node& here() const { return plant_.nodes()[at_]; }
+  [[nodiscard]] const Node& node_after(HopIndex hop) const { return plant_.nodes()[plant_.to(hops_[hop].resource)]; }
+  [[nodiscard]] bool is_without(NodeIndex node) const { return std::ranges::count(grant_.without, node) > 0; }
+
+  [[nodiscard]] Fault send(const WalkedHop& hop) const {
+    const std::span<const HopIndex> after = hop.after();
+    const std::string& link = plant_.part_id(part_of(hop.resource));
+    if (after.size() > 1 || (!after.empty() && hops_[after[0]].message != hop.message))
+      return fmt::format("link {} does not carry one message", link);
+    if (after.empty() && !(is_from_source(hop.message) && has_message(spec_, hop.message)))
+      return fmt::format("link {} follows no hop, and does not leave a source", link);
+    const NodeIndex at = after.empty() ? source_of(hop.message) : plant_.to(hops_[after[0]].resource);
+    const Node& here = plant_.nodes()[at];
+    if (plant_.from(hop.resource) != at) return fmt::format("link {} does not continue from {}", link, here.id);
+    if (!after.empty() && !hops_[after[0]].is_job() && here.kind != NodeKind::network_switch)
+      return fmt::format("{} forwards but is no switch", here.id);
+    if (node_after(hop.index).removed) return fmt::format("{} has been removed", node_after(hop.index).id);
+    return std::nullopt;
+  }
+
+  Fault compute(const WalkedHop& hop) {
+    const NodeIndex index = index_of_resource(hop.resource);
+    const Node& node = plant_.nodes()[index];
+    const auto is_here = [&](HopIndex before) { return plant_.to(hops_[before].resource) == index; };
+    if (node.kind != NodeKind::edge || is_from_source(hop.message) || !has_message(spec_, hop.message) ||
+        hop.after().empty() || !std::ranges::all_of(hop.after(), is_here)) {
+      return fmt::format("no stage can run on {} at this point of the path", node.id);
+    }
+    if (std::ranges::count(made_, hop.message) > 0) return fmt::format("stage {} runs twice", hop.stage());
+    made_.push_back(hop.message);
+    const Stage& stage = spec_.stages[hop.stage()];
+    if (!has_labels(node, stage) || !allows(stage, index))
+      return fmt::format("{} does not meet the needs of stage {}", node.id, hop.stage());
+    if (!gets_its_inputs(hop)) return fmt::format("stage {} does not get its inputs", hop.stage());
+    if (stage.min_inputs > 0 && (hop.runs().size() != 1 || timing_of(plant_, spec_, grant_, hop).chances.size() != 1))
+      return fmt::format("stage {} may lack inputs, so it must have one run of just its length", hop.stage());
+    return std::nullopt;
+  }
+
+  [[nodiscard]] bool gets_its_inputs(const WalkedHop& job) const {
+    Messages lacking = inputs_of(spec_, job.stage());
+    for (const HopIndex before : job.after()) {
+      const auto* given = std::ranges::find(lacking, hops_[before].message);
+      if (given == lacking.end()) return false;
+      lacking.erase(given);
+    }
+    return lacking.empty() || (!grant_.without.empty() && job.after().size() >= inputs_needed(spec_, job.stage()));
+  }
+
+  [[nodiscard]] Fault ends_fault() const {
+    const Sinks sinks = sinks_of(spec_);
+    std::size_t served = 0;
+    for (const Sink& sink : sinks) {
+      if (is_without(sink.node)) continue;
+      const auto arrives = [&](const WalkedHop& hop) {
+        return hop.message == sink.from && plant_.to(hop.resource) == sink.node;
+      };
+      if (std::ranges::count_if(hops_, arrives) != 1)
+        return fmt::format("the path does not run every stage and end at the sink {}", plant_.nodes()[sink.node].id);
+      ++served;
+    }
+    if (served == 0) return "it serves no sink";
+    for (const Source& source : served == sinks.size() ? sources_of(spec_) : Sources()) {
+      if (!is_without(source.node) && std::ranges::count(hops_, sent_by(source.node), &WalkedHop::message) == 0)
+        return fmt::format("it leaves out {} without saying so", plant_.nodes()[source.node].id);
+    }
+    return std::nullopt;
+  }
 
   const Plant& plant_;
   const Spec& spec_;
-  NodeIndex at_;
-  std::size_t stage_ = 0;
-  bool may_send_ = true;
+  const Grant& grant_;
+  Walk hops_;
+  Messages made_;
 };
 
 bool is_device(const Plant& plant, NodeIndex node) {
@@ -97,20 +154,11 @@ bool allows(const Stage& stage, NodeIndex node) {
 
 std::optional<std::string> path_fault(const Plant& plant, const Spec& spec, const Grant& grant) {
   if (Fault fault = timing_fault(plant, spec, grant)) return fault;
-  if (!is_device(plant, spec.source) || !is_device(plant, spec.sink) || grant.hops.empty()) {
+  if (!std::ranges::all_of(ends_of(spec), [&](NodeIndex end) { return is_device(plant, end); }) || grant.hops.empty())
     return "a path leads from a device to a device, over at least one hop";
-  }
-  const std::int64_t release = grant.release_us / plant.timing().slot_us;
-  Walk walk(plant, spec);
-  for (const Hop& hop : grant.hops) {
-    if (!plant.has_part(part_of(hop.resource))) return "the path uses a link or a node that the plant does not have";
-    if (Fault fault = runs_fault(plant, hop, release)) return fault;
-    Fault fault =
-        is_link_resource(hop.resource) ? walk.send(hop.resource) : walk.compute(index_of_resource(hop.resource));
-    if (fault) return fault;
-  }
-  if (!walk.arrived()) return "the path does not run every stage and end at the sink";
-  return std::nullopt;
+  if (!grant.wiring.empty() && grant.wiring.size() != grant.hops.size())
+    return "its hops do not all say what they follow";
+  return Follower(plant, spec, grant).follow();
 }
 
 }  // namespace hollowmere::analysis

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "analysis/hop_timing.h"
+#include "model/graph.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -123,31 +124,56 @@ void carry_risks(const Departures& before, const Jitter& jitter, const HopTiming
   }
 }
 
-}  // namespace
-
-double miss_bound(const Plant& plant, const Spec& spec, const Grant& grant) {
+double path_bound(const Plant& plant, const Spec& spec, NodeIndex source, std::span<const HopTiming> timings,
+                  const Path& path, Micros allowed_us) {
   const bool independent = treats_as_independent(plant, spec);
   const Micros slot_us = plant.timing().slot_us;
-  const Jitter* jitter = &plant.jitter(plant.nodes()[spec.source].jitter);
+  const Jitter* jitter = &plant.jitter(plant.nodes()[source].jitter);
   Departures first{{0, independent ? 1.0 : 0.0}};
   Departures second;
   Departures* before = &first;
   Departures* after = &second;
   double dropped = 0;
-  HopReader reader(plant, spec, grant);
-  for (const Hop& hop : grant.hops) {
-    const HopTiming& step = reader.read(hop);
+  for (const HopIndex hop : path) {
     after->resize(0);
     if (independent) {
-      dropped += carry_chances(*before, *jitter, step, slot_us, *after);
+      dropped += carry_chances(*before, *jitter, timings[hop], slot_us, *after);
     } else {
-      carry_risks(*before, *jitter, step, slot_us, *after);
+      carry_risks(*before, *jitter, timings[hop], slot_us, *after);
     }
     std::swap(before, after);
-    jitter = step.jitter;
+    jitter = timings[hop].jitter;
   }
-  if (!independent) return least_risk(*before, *jitter, time_allowed_us(spec));
-  return std::min(1.0, dropped + Lateness(*before, *jitter).after(time_allowed_us(spec)));
+  if (!independent) return least_risk(*before, *jitter, allowed_us);
+  return std::min(1.0, dropped + Lateness(*before, *jitter).after(allowed_us));
+}
+
+}  // namespace
+
+// A hop is done no sooner for a message that comes later, so a result is late only if some path to it is late by
+// itself. The sum of the paths' bounds thus needs no independence between them.
+SinkBounds miss_bounds(const Plant& plant, const Spec& spec, const Grant& grant) {
+  const Walk hops = walk(spec, grant);
+  absl::InlinedVector<HopTiming, 12> timings;
+  timings.reserve(hops.size());
+  for (const WalkedHop& hop : hops) timings.push_back(timing_of(plant, spec, grant, hop));
+  SinkBounds bounds;
+  for (const Sink& sink : sinks_of(spec)) {
+    std::optional<double>& bound = bounds.emplace_back();
+    const std::optional<HopIndex> arrival = arrival_at(plant, hops, sink);
+    if (!arrival || std::ranges::count(grant.without, sink.node) > 0) continue;
+    double sum = 0;
+    for (const Path& path : paths_to(hops, *arrival)) {
+      sum += path_bound(plant, spec, source_of(hops[path.front()].message), timings, path,
+                        time_allowed_us(spec, sink.deadline_us));
+    }
+    bound = std::min(sum, 1.0);
+  }
+  return bounds;
+}
+
+double miss_bound(const Plant& plant, const Spec& spec, const Grant& grant) {
+  return std::ranges::max(miss_bounds(plant, spec, grant)).value_or(1);
 }
 
 std::optional<std::string> proof_fault(const Plant& plant, const Spec& spec, const Grant& grant) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,15 +21,20 @@ bool allows(const Stage& stage, NodeIndex node);
 // Safe on any grant whose resources are below the plant's bound, removed parts included.
 std::optional<std::string> path_fault(const Plant& plant, const Spec& spec, const Grant& grant);
 
-// The upper bound on the chance that an instance misses its deadline. The path must be legal.
+// For each sink in the spec's order, the upper bound on the chance that an instance misses its deadline there. Nothing
+// for one that the grant is without. The path must be legal.
+using SinkBounds = absl::InlinedVector<std::optional<double>, 4>;
+SinkBounds miss_bounds(const Plant& plant, const Spec& spec, const Grant& grant);
+// The worst of those.
 double miss_bound(const Plant& plant, const Spec& spec, const Grant& grant);
 
 // Both of the above: why the grant does not prove the spec, or nothing if it does.
 std::optional<std::string> proof_fault(const Plant& plant, const Spec& spec, const Grant& grant);
 
-// Where the deadline goes for the latest instance that is still on time.
+// Where a sink's deadline goes, on its slowest path, for the latest instance that is still on time.
 struct Breakdown {
-  struct Step {
+  struct Share {
+    HopIndex hop = 0;
     ResourceIndex resource = 0;
     Micros wait_us = 0;     // for the budget to begin
     Micros service_us = 0;  // sending or computing
@@ -37,13 +43,16 @@ struct Breakdown {
     std::int32_t chances = 0;
   };
 
+  Sink sink;
+  NodeIndex source = 0;
   Micros rate_wait_us = 0;  // Rate::wait_us
   Micros source_jitter_us = 0;
-  std::vector<Step> steps;
+  std::vector<Share> steps;
   Micros slack_us = 0;  // all the times add up to the deadline
   double miss_bound = 0;
 };
 
-Breakdown explain(const Plant& plant, const Spec& spec, const Grant& grant);
+// One for each sink that the grant serves, in the spec's order. The path must be legal.
+std::vector<Breakdown> explain(const Plant& plant, const Spec& spec, const Grant& grant);
 
 }  // namespace hollowmere::analysis

@@ -1,9 +1,11 @@
 #include "analysis/survival.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
 
 #include "analysis/proof.h"
+#include "model/graph.h"
 #include "model/protection.h"
 
 namespace hollowmere::analysis {
@@ -34,21 +36,29 @@ Nodes reached_from(const Plant& plant, const Nodes& senders, PartIndex without) 
 }  // namespace
 
 bool has_way_around(const Plant& plant, const Spec& spec, PartIndex part) {
-  for (const NodeIndex end : {spec.source, spec.sink}) {
+  for (const NodeIndex end : ends_of(spec)) {
     const auto is_open = [&](const Plant::Port& port) { return avoids(port, part); };
     if (part == node_part(end) || std::ranges::none_of(plant.ports(end), is_open)) return false;
   }
-  Nodes senders{spec.source};
-  for (const Stage& stage : spec.stages) {
-    Nodes hosts = reached_from(plant, senders, part);
-    hosts.merge(senders);
+  // Where each message can be made, or be brought to.
+  absl::flat_hash_map<Message, Nodes> places;
+  const auto spread = [&](Message message, Nodes senders) {
+    places[message] = reached_from(plant, senders, part);
+    if (!is_from_source(message)) places[message].merge(senders);
+  };
+  for (const Source& source : sources_of(spec)) spread(sent_by(source.node), {source.node});
+  for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+    const Messages inputs = inputs_of(spec, stage);
+    Nodes hosts = places[inputs.front()];
     absl::erase_if(hosts, [&](NodeIndex index) {
       const Node& node = plant.nodes()[index];
-      return node.kind != NodeKind::edge || !has_labels(node, stage) || !allows(stage, index);
+      return node.kind != NodeKind::edge || !has_labels(node, spec.stages[stage]) ||
+             !allows(spec.stages[stage], index) ||
+             !std::ranges::all_of(inputs, [&](Message input) { return places[input].contains(index); });
     });
-    senders = std::move(hosts);
+    spread(made_by(stage), std::move(hosts));
   }
-  return reached_from(plant, senders, part).contains(spec.sink);
+  return std::ranges::all_of(sinks_of(spec), [&](const Sink& sink) { return places[sink.from].contains(sink.node); });
 }
 
 std::vector<PartIndex> unsurvived_parts(const Plant& plant, const Chain& chain) {

@@ -10,12 +10,14 @@
 #include "api/timings.h"
 #include "api/writes.h"
 #include "format/write.h"
+#include "model/graph.h"
 #include "model/protection.h"
+#include "model/walk.h"
 
 namespace hollowmere::api {
 namespace {
 
-void add_hop(Object& out, const Plant& plant, const Hop& hop, const analysis::Breakdown::Step& step) {
+void add_hop(Object& out, const Plant& plant, const Hop& hop, const analysis::Breakdown::Share& step) {
   add_resource(out, plant, hop.resource);
   out.add("wait_us", step.wait_us)
       .add("service_us", step.service_us)
@@ -38,25 +40,65 @@ void add_timing(Object& out, std::string_view key, const Timings& timings, const
   add_comparison(timing, *found);
 }
 
-void add_grant(Object& out, const Plant& plant, const Holding& holding, const Timings& timings) {
-  const Grant& grant = *holding.grant;
-  const analysis::Breakdown breakdown = analysis::explain(plant, *holding.spec, grant);
-  out.add("phase", name_of(holding.phase))
-      .add("release_us", grant.release_us)
-      .add("deadline_us", holding.spec->deadline_us)
+// Where a sink's deadline goes on its slowest path.
+void add_path(Object& out, const Plant& plant, const Holding& holding, const analysis::Breakdown& breakdown,
+              const Timings& timings) {
+  const Spec& spec = *holding.spec;
+  const Walk hops = walk(spec, *holding.grant);
+  out.add("deadline_us", breakdown.sink.deadline_us)
       .add("miss_bound", breakdown.miss_bound)
       .add("wait_us", breakdown.rate_wait_us)
       .add("source_jitter_us", breakdown.source_jitter_us)
       .add("slack_us", breakdown.slack_us);
-  std::size_t index = 0;
-  std::uint8_t stage = 0;
-  out.objects("hops", grant.hops, [&](Object& entry, const Hop& hop) {
-    add_hop(entry, plant, hop, breakdown.steps[index++]);
+  out.objects("hops", breakdown.steps, [&](Object& entry, const analysis::Breakdown::Share& share) {
+    const WalkedHop& hop = hops[share.hop];
+    add_hop(entry, plant, *hop.hop, share);
     add_timing(entry, "jitter", timings, {hop.resource});
-    if (is_link_resource(hop.resource)) return;
+    if (has_graph_form(spec)) entry.add("hop", hop.index);
+    if (!hop.is_job()) return;
+    const Stage& stage = spec.stages[hop.stage()];
+    entry.add("stage", hop.stage());
+    if (!stage.name.empty()) entry.add("name", stage.name);
     add_timing(entry, "run_time", timings,
-               {hop.resource, holding.spec->id, stage, holding.spec->stages[stage].program});
-    ++stage;
+               {hop.resource, spec.id, static_cast<std::uint8_t>(hop.stage()), stage.program});
+  });
+}
+
+void add_nodes(Object& out, std::string_view key, const Plant& plant, const std::vector<NodeIndex>& nodes) {
+  if (nodes.empty()) return;
+  std::string& text = out.key(key);
+  format::write_list(text, nodes, [&](NodeIndex node) { format::write_string(text, plant.nodes()[node].id); });
+}
+
+// Every hop, with what it follows.
+void add_graph(Object& out, const Plant& plant, const Spec& spec, const Grant& grant) {
+  out.objects("graph", walk(spec, grant), [&](Object& entry, const WalkedHop& hop) {
+    add_resource(entry, plant, hop.resource);
+    std::string& text = entry.key("after");
+    format::write_list(text, hop.after(), [&](HopIndex before) { format::write_number(text, before); });
+    if (is_from_source(hop.message)) {
+      entry.add("source", plant.nodes()[source_of(hop.message)].id);
+      return;
+    }
+    const Stage& stage = spec.stages[stage_of(hop.message)];
+    entry.add("stage", stage_of(hop.message));
+    if (!stage.name.empty()) entry.add("name", stage.name);
+    if (hop.is_job() && stage.min_inputs > 0) entry.add("min_inputs", +stage.min_inputs);
+  });
+}
+
+// A graph shows the first sink that it serves as its own.
+void add_grant(Object& out, const Plant& plant, const Holding& holding, const Timings& timings) {
+  const Grant& grant = *holding.grant;
+  const std::vector<analysis::Breakdown> sinks = analysis::explain(plant, *holding.spec, grant);
+  out.add("phase", name_of(holding.phase)).add("release_us", grant.release_us);
+  if (!sinks.empty()) add_path(out, plant, holding, sinks.front(), timings);
+  if (!has_graph_form(*holding.spec)) return;
+  add_nodes(out, "without", plant, grant.without);
+  add_graph(out, plant, *holding.spec, grant);
+  out.objects("sinks", sinks, [&](Object& entry, const analysis::Breakdown& breakdown) {
+    entry.add("sink", plant.nodes()[breakdown.sink.node].id).add("source", plant.nodes()[breakdown.source].id);
+    add_path(entry, plant, holding, breakdown, timings);
   });
 }
 

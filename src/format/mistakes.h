@@ -32,6 +32,7 @@ class Mistakes {
   // An object's members. Those that are not among `known` are noted.
   Fields fields_of(const Field& object, std::initializer_list<std::string_view> known);
 
+  [[nodiscard]] bool empty() const { return lines_.empty(); }
   // Throws when there are too many to be of use.
   void add(const InputError& error);
   // Throws one InputError with a line for each mistake, and the field of the first; or nothing.

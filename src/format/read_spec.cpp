@@ -4,9 +4,11 @@
 
 #include "format/mistakes.h"
 #include "format/read.h"
+#include "format/read_graph.h"
 #include "format/read_period.h"
 #include "format/selector.h"
 #include "format/text.h"
+#include "model/graph.h"
 
 namespace hollowmere::format {
 namespace {
@@ -93,7 +95,9 @@ std::vector<NodeIndex> read_allowed_nodes(const Field& field, const Plant& plant
 
 Stage read_stage(const Field& object, const Plant& plant, bool admitted, bool attached, Mistakes& mistakes) {
   Stage stage;
-  const Reader read(object, {"wcet_us", "out_bytes", "needs", "on", "startup_us", "wcet_us_on", "program", "memory_mb"},
+  const Reader read(object,
+                    {"wcet_us", "out_bytes", "needs", "on", "startup_us", "wcet_us_on", "program", "memory_mb", "name",
+                     "from", "min_inputs"},
                     stage.written, mistakes);
   read.required("wcet_us", [&](const Field& field) { stage.wcet_us = field.integer<std::int32_t>(1, kMaxTimeUs); });
   read.required("out_bytes", [&](const Field& field) { stage.out_bytes = read_bytes(field, attached); });
@@ -106,8 +110,79 @@ Stage read_stage(const Field& object, const Plant& plant, bool admitted, bool at
                 [&](const Field& field) { stage.memory_mb = field.integer<std::int32_t>(0, kMaxMemoryMb); });
   read.optional("needs", Written::needs, [&](const Field& field) { stage.needs = read_labels(field); });
   read.optional("on", [&](const Field& field) { stage.on = read_allowed_nodes(field, plant, admitted, mistakes); });
+  read.optional("name", [&](const Field& field) { stage.name = field.name(); });
+  read.optional("min_inputs", [&](const Field& field) {
+    stage.min_inputs = field.integer<std::uint8_t>(1, kMaxSources + kMaxGraphStages);
+  });
   if (attached && !read.fields().find("program")) object.fail(R"(needs a "program", since its chain is attached)");
   return stage;
+}
+
+// Reads each item of `sources` or `sinks`, which stands in for the fields that are `replaced`.
+template <class End, class Read>
+std::vector<End> read_ends(const Field& list, const Fields& spec, std::initializer_list<std::string_view> replaced,
+                           std::size_t most, const Plant& plant, Read read) {
+  for (const std::string_view key : replaced) {
+    if (spec.find(key)) list.fail(fmt::format("stands in place of {}, so leave that out", quote(key)));
+  }
+  const Items items = list.items();
+  if (items.empty()) list.fail("is empty");
+  if (items.size() > most) list.fail(fmt::format("has {} entries; the limit is {}", items.size(), most));
+  std::vector<End> ends;
+  for (const Field item : items) {
+    const End end = read(item);
+    if (std::ranges::count(ends, end.node, &End::node) > 0)
+      item.fail(quote(plant.nodes()[end.node].id) + " is listed twice");
+    ends.push_back(end);
+  }
+  return ends;
+}
+
+void read_sources(const Reader& read, const Plant& plant, bool admitted, Spec& spec) {
+  const auto device = [&](const Field& field) { return read_node_of_kind(field, plant, NodeKind::device, admitted); };
+  read.optional("sources", Written::sources, [&](const Field& list) {
+    const std::vector<Source> all =
+        read_ends<Source>(list, read.fields(), {"source", "bytes"}, kMaxSources, plant, [&](const Field& item) {
+          const Fields fields(item, {"node", "bytes"});
+          return Source{device(fields.get("node")), read_bytes(fields.get("bytes"), spec.attached)};
+        });
+    std::tie(spec.source, spec.bytes) = std::pair(all.front().node, all.front().bytes);
+    spec.other_sources.assign(all.begin() + 1, all.end());
+  });
+  if (spec.written.has(Written::sources)) return;
+  read.required("source", [&](const Field& field) { spec.source = device(field); });
+  read.required("bytes", [&](const Field& field) { spec.bytes = read_bytes(field, spec.attached); });
+}
+
+void read_sinks(const Reader& read, const Plant& plant, bool admitted, Spec& spec) {
+  const auto device = [&](const Field& field) { return read_node_of_kind(field, plant, NodeKind::device, admitted); };
+  read.optional("sinks", Written::sinks, [&](const Field& list) {
+    const std::vector<Sink> all =
+        read_ends<Sink>(list, read.fields(), {"sink"}, kMaxSinks, plant, [&](const Field& item) {
+          const Fields fields(item, {"node", "from", "deadline_us"});
+          const std::optional<Field> deadline = fields.find("deadline_us");
+          return Sink{.node = device(fields.get("node")),
+                      .deadline_us = deadline ? deadline->integer<std::int32_t>(1, kMaxTimeUs) : 0};
+        });
+    std::tie(spec.sink, spec.sink_deadline_us) = std::pair(all.front().node, all.front().deadline_us);
+    spec.other_sinks.assign(all.begin() + 1, all.end());
+  });
+  if (spec.written.has(Written::sinks)) return;
+  read.required("sink", [&](const Field& field) {
+    if (field.value().is_array()) field.fail(R"(is a list; several go into "sinks", each as {"node": ...})");
+    spec.sink = device(field);
+  });
+}
+
+bool is_written_as_graph(const Fields& spec) {
+  const auto is_connected = [](const boost::json::value& stage) {
+    const boost::json::object* members = stage.if_object();
+    return members != nullptr &&
+           (members->contains("name") || members->contains("from") || members->contains("min_inputs"));
+  };
+  const std::optional<Field> stages = spec.find("stages");
+  return spec.find("sources") || spec.find("sinks") ||
+         (stages && stages->value().is_array() && std::ranges::any_of(stages->value().get_array(), is_connected));
 }
 
 std::string_view read_id(const Field& spec, const Fields& fields, std::string_view given) {
@@ -136,23 +211,23 @@ LinkIndex read_link(const Field& field, const Plant& plant) {
 Spec read_spec(const Field& object, const Plant& plant, std::string_view id, bool admitted) {
   Spec spec;
   Mistakes mistakes;
-  const Reader read(
-      object,
-      {"id", "source", "sink", "deadline_us", "bytes", "stages", "period_us", "release_us", "rate_hz", "trigger_us",
-       "max_miss", "priority", "standby", "protection", "survival_us", "attached", "labels", "readmit"},
-      spec.written, mistakes);
-  const auto device = [&](const Field& field) { return read_node_of_kind(field, plant, NodeKind::device, admitted); };
+  const Reader read(object,
+                    {"id",          "source",   "sink",       "deadline_us", "bytes",    "stages",  "period_us",
+                     "release_us",  "rate_hz",  "trigger_us", "max_miss",    "priority", "standby", "protection",
+                     "survival_us", "attached", "labels",     "readmit",     "sources",  "sinks"},
+                    spec.written, mistakes);
+  const bool is_graph = is_written_as_graph(read.fields());
   mistakes.attempt([&] { spec.id = read_id(object, read.fields(), id); });
-  read.required("source", [&](const Field& field) { spec.source = device(field); });
-  read.required("sink", [&](const Field& field) { spec.sink = device(field); });
+  read.optional("attached", Written::attached, [&](const Field& field) { spec.attached = field.boolean(); });
+  read_sources(read, plant, admitted, spec);
+  read_sinks(read, plant, admitted, spec);
   read.required("deadline_us",
                 [&](const Field& field) { spec.deadline_us = field.integer<std::int32_t>(1, kMaxTimeUs); });
   mistakes.attempt([&] { read_period(read.fields(), plant.timing(), spec); });
-  read.optional("attached", Written::attached, [&](const Field& field) { spec.attached = field.boolean(); });
-  read.required("bytes", [&](const Field& field) { spec.bytes = read_bytes(field, spec.attached); });
   read.optional("stages", Written::stages, [&](const Field& field) {
     const Items items = field.items();
-    if (items.size() > kMaxStages) field.fail(fmt::format("has {} stages; the limit is {}", items.size(), kMaxStages));
+    if (const std::size_t most = is_graph ? kMaxGraphStages : kMaxStages; items.size() > most)
+      field.fail(fmt::format("has {} stages; the limit is {}", items.size(), most));
     spec.stages.reserve(items.size());
     for (const Field stage : items)
       mistakes.attempt([&] { spec.stages.push_back(read_stage(stage, plant, admitted, spec.attached, mistakes)); });
@@ -171,6 +246,7 @@ Spec read_spec(const Field& object, const Plant& plant, std::string_view id, boo
     if (knows_protection && spec.protection == Protection::none)
       field.fail(R"(needs a protection of "edge" or "full", which says what is to be survived)");
   });
+  if (is_graph && mistakes.empty()) mistakes.attempt([&] { connect_graph(read.fields(), plant, spec); });
   // Whoever gave the id knows which chain it is.
   mistakes.raise_for("chain", id.empty() ? std::string_view(spec.id) : "");
   return spec;

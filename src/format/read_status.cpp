@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "format/read.h"
 #include "format/text.h"
+#include "model/graph.h"
 #include "model/pattern.h"
 #include "model/protection.h"
 
@@ -58,6 +59,27 @@ std::vector<PartIndex> read_parts(const Field& field, const Plant& plant) {
   return parts;
 }
 
+// Of the hop that the grant has just got.
+Wire read_wire(const Fields& hop, const Plant& plant, const Grant& grant, std::size_t jobs_before) {
+  const auto index = static_cast<HopIndex>(grant.hops.size() - 1);
+  Wire wire;
+  if (const auto after = hop.find("after")) {
+    for (const Field before : after->items(kMaxSources + kMaxGraphStages)) {
+      wire.after.push_back(before.integer<HopIndex>(0, INT32_MAX));
+      if (wire.after.back() >= index) before.fail("is no earlier hop");
+    }
+  } else if (index > 0) {
+    wire.after = {index - 1};
+  }
+  if (const ResourceIndex resource = grant.hops.back().resource; is_link_resource(resource)) {
+    wire.message = wire.after.empty() ? sent_by(plant.from(resource)) : grant.wiring[wire.after.front()].message;
+  } else {
+    const auto stage = hop.find("stage");
+    wire.message = made_by(stage ? stage->integer<std::size_t>(0, kMaxGraphStages - 1) : jobs_before);
+  }
+  return wire;
+}
+
 GrantPtr read_grant(const Fields& fields, const Plant& plant, const Spec& spec) {
   auto grant = std::make_shared<Grant>();
   grant->release_us = fields.get("release_us").integer<std::int32_t>(0, kMaxTimeUs);
@@ -65,10 +87,20 @@ GrantPtr read_grant(const Fields& fields, const Plant& plant, const Spec& spec) 
   grant->cuts_frames = fields.flag("cuts_frames");
   const Items hops = fields.get("hops").items();
   grant->hops.reserve(hops.size());
+  const auto says_its_place = [](const boost::json::value& hop) {
+    return hop.is_object() && (hop.get_object().contains("after") || hop.get_object().contains("stage"));
+  };
+  const bool is_wired = !is_line(spec) || std::ranges::any_of(fields.get("hops").value().get_array(), says_its_place);
+  std::size_t jobs = 0;
   for (const Field field : hops) {
     const Fields hop(field);
     auto& runs = grant->hops.emplace_back(Hop{.resource = read_resource(hop, plant)}).runs;
     for (const Field run : hop.get("runs").items()) runs.push_back(read_run(run));
+    if (is_wired) grant->wiring.push_back(read_wire(hop, plant, *grant, jobs));
+    jobs += is_link_resource(grant->hops.back().resource) ? 0 : 1;
+  }
+  if (const auto without = fields.find("without")) {
+    for (const Field node : without->items(kMaxSources + kMaxSinks)) grant->without.push_back(read_node(node, plant));
   }
   bind_to_chain(*grant, spec);
   return grant;

@@ -5,6 +5,7 @@
 
 #include "analysis/rate_advice.h"
 #include "base/prefetch.h"
+#include "model/graph.h"
 #include "model/pattern.h"
 
 namespace hollowmere::format {
@@ -78,7 +79,31 @@ void write_link(std::string& out, const Link& link, const Layout& layout) {
   out += '}';
 }
 
-void write_stage(std::string& out, const Stage& stage, const Plant& plant) {
+std::string_view name_in_spec(Message message, const Spec& spec, const Plant& plant) {
+  return is_from_source(message) ? plant.nodes()[source_of(message)].id : spec.stages[stage_of(message)].name;
+}
+
+void put_sources(std::string& out, const Spec& spec, const Plant& plant) {
+  write_list(out += R"(,"sources":)", sources_of(spec), [&](const Source& source) {
+    put(out, R"({"node":)", plant.nodes()[source.node].id);
+    put(out, R"(,"bytes":)", source.bytes);
+    out += '}';
+  });
+}
+
+// As they were stated, without their defaults.
+void put_sinks(std::string& out, const Spec& spec, const Plant& plant) {
+  Sinks sinks{{spec.sink, spec.sink_from, spec.sink_deadline_us}};
+  sinks.insert(sinks.end(), spec.other_sinks.begin(), spec.other_sinks.end());
+  write_list(out += R"(,"sinks":)", sinks, [&](const Sink& sink) {
+    put(out, R"({"node":)", plant.nodes()[sink.node].id);
+    if (sink.from != Message::none) put(out, R"(,"from":)", name_in_spec(sink.from, spec, plant));
+    if (sink.deadline_us != 0) put(out, R"(,"deadline_us":)", sink.deadline_us);
+    out += '}';
+  });
+}
+
+void write_stage(std::string& out, const Stage& stage, const Spec& spec, const Plant& plant) {
   put(out, R"({"wcet_us":)", stage.wcet_us);
   put(out, R"(,"out_bytes":)", stage.out_bytes);
   if (!stage.needs.empty() || stage.written.has(Written::needs)) put(out, R"(,"needs":)", stage.needs);
@@ -94,6 +119,11 @@ void write_stage(std::string& out, const Stage& stage, const Plant& plant) {
   }
   if (!stage.program.empty()) put(out, R"(,"program":)", stage.program);
   if (stage.memory_mb != 0 || stage.written.has(Written::memory)) put(out, R"(,"memory_mb":)", stage.memory_mb);
+  if (!stage.name.empty()) put(out, R"(,"name":)", stage.name);
+  if (!stage.from.empty())
+    write_list(out += R"(,"from":)", stage.from,
+               [&](Message input) { write_string(out, name_in_spec(input, spec, plant)); });
+  if (stage.min_inputs > 0) put(out, R"(,"min_inputs":)", +stage.min_inputs);
   out += '}';
 }
 
@@ -107,8 +137,13 @@ void open_resource(std::string& out, ResourceIndex resource, const Plant& plant)
   }
 }
 
-void write_hop(std::string& out, const Hop& hop, const Plant& plant) {
+void write_hop(std::string& out, const Grant& grant, const Hop& hop, const Plant& plant) {
   open_resource(out, hop.resource, plant);
+  if (!grant.wiring.empty()) {
+    const Wire& wire = grant.wiring[&hop - grant.hops.data()];
+    write_list(out += R"(,"after":)", wire.after, [&](HopIndex before) { write_number(out, before); });
+    if (!is_link_resource(hop.resource)) put(out, R"(,"stage":)", stage_of(wire.message));
+  }
   out += R"(,"runs":)";
   write_list(out, hop.runs, [&](const Run& run) {
     put(out, "[", run.first);
@@ -134,8 +169,9 @@ void prefetch_names(const Chain& chain, const Plant& plant) {
 void open_grant(std::string& out, const Grant& grant, const Plant& plant) {
   put(out, R"({"release_us":)", grant.release_us);
   if (grant.cuts_frames) out += R"(,"cuts_frames":true)";
+  put_ids(out, R"(,"without":)", grant.without, plant.nodes());
   out += R"(,"hops":)";
-  write_list(out, grant.hops, [&](const Hop& hop) { write_hop(out, hop, plant); });
+  write_list(out, grant.hops, [&](const Hop& hop) { write_hop(out, grant, hop, plant); });
 }
 
 void put_parts(std::string& out, std::string_view key, const std::vector<PartIndex>& parts, const Plant& plant) {
@@ -283,13 +319,16 @@ void write_layout(std::string& out, const Layout& layout) {
 void write_spec(std::string& out, const Spec& spec, const Plant& plant) {
   const Written& written = spec.written;
   put(out, R"({"id":)", spec.id);
-  put(out, R"(,"source":)", plant.nodes()[spec.source].id);
-  put(out, R"(,"sink":)", plant.nodes()[spec.sink].id);
+  const bool lists_sources = !spec.other_sources.empty() || written.has(Written::sources);
+  const bool lists_sinks = !spec.other_sinks.empty() || spec.sink_from != Message::none || spec.sink_deadline_us != 0 ||
+                           written.has(Written::sinks);
+  lists_sources ? put_sources(out, spec, plant) : put(out, R"(,"source":)", plant.nodes()[spec.source].id);
+  lists_sinks ? put_sinks(out, spec, plant) : put(out, R"(,"sink":)", plant.nodes()[spec.sink].id);
   put(out, R"(,"deadline_us":)", spec.deadline_us);
-  put(out, R"(,"bytes":)", spec.bytes);
+  if (!lists_sources) put(out, R"(,"bytes":)", spec.bytes);
   if (!spec.stages.empty() || written.has(Written::stages)) {
     out += R"(,"stages":)";
-    write_list(out, spec.stages, [&](const Stage& stage) { write_stage(out, stage, plant); });
+    write_list(out, spec.stages, [&](const Stage& stage) { write_stage(out, stage, spec, plant); });
   }
   if (spec.rate) {
     put(out, R"(,"rate_hz":)", spec.rate.hertz());

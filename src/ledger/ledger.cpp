@@ -23,15 +23,35 @@ Micros first_expiry(const Chain& chain) {
   return first;
 }
 
+// False if they overbook it.
+bool book_every_grant(const Tables& tables, Occupancy& occupancy) {
+  bool fits = true;
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    for (const Holding& holding : chain ? chain->grants : std::span<const Holding>())
+      fits &= occupancy.book(holding.grant);
+  });
+  return fits;
+}
+
+// Grants from before feature version 2 may put two messages where there is room for one. Those are booked for what
+// they are, past the capacity, until they have been replaced.
+Occupancy occupancy_of(const Tables& tables) {
+  Occupancy occupancy(tables.plant, tables.feature_version < kRelease030);
+  if (book_every_grant(tables, occupancy)) return occupancy;
+  Occupancy as_admitted(tables.plant, true);
+  if (!book_every_grant(tables, as_admitted)) throw DecodeError("the stored ledger is overbooked");
+  return occupancy;
+}
+
 }  // namespace
 
 Ledger::Ledger(Tables tables, std::size_t remembered)
-    : tables_(std::move(tables)), remembered_(remembered), store_(tables_, remembered), occupancy_(tables_.plant) {
+    : tables_(std::move(tables)),
+      remembered_(remembered),
+      store_(tables_, remembered),
+      occupancy_(occupancy_of(tables_)) {
   tables_.chains.for_each([&](const ChainPtr& chain) {
     if (!chain) return;
-    for (const Holding& holding : chain->grants) {
-      if (!occupancy_.book(holding.grant)) throw DecodeError("the stored ledger is overbooked");
-    }
     if (expiries_.contains({first_expiry(*chain), chain->revision}))
       throw DecodeError("two stored statuses have one revision");
     replace_expiry(nullptr, *chain);
@@ -151,7 +171,9 @@ Outcome Ledger::apply(const Command& command) {
 
 Outcome Ledger::run(const RaiseFeatures& raise) {
   require_support(raise.version);
-  tables_.feature_version = std::max(tables_.feature_version, raise.version);
+  if (raise.version <= tables_.feature_version) return {};
+  tables_.feature_version = raise.version;
+  occupancy_ = occupancy_of(tables_);
   return {};
 }
 

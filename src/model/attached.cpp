@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/pattern.h"
+#include "model/walk.h"
 
 namespace hollowmere {
 
@@ -52,10 +53,10 @@ std::vector<std::int32_t> calls_of(const Grant& grant, const Timing& timing, Nod
   if (!grant.attached) return calls;
   const std::int32_t period = pattern_slots(grant, timing.slot_us);
   auto use = grant.programs.begin();
-  for (const Hop& hop : grant.hops) {
-    if (is_link_resource(hop.resource) || use == grant.programs.end()) continue;
+  for (const WalkedHop& job : jobs_of(grant)) {
+    if (use == grant.programs.end()) break;
     if (const ProgramUse& here = *use++; here.node != node || here.program != program) continue;
-    for_each_in_pattern(grant.rate, hop.runs, [&](const Run& run) {
+    for_each_in_pattern(grant.rate, job.hop->runs, [&](const Run& run) {
       for (std::int64_t start = run.first % period; start < std::ssize(calls); start += period) {
         for (std::int64_t slot = start; slot < start + run.count; ++slot) calls[slot % std::ssize(calls)] += run.amount;
       }

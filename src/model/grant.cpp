@@ -1,18 +1,17 @@
 #include "model/grant.h"
 
+#include "model/walk.h"
+
 namespace hollowmere {
 
 void bind_to_chain(Grant& grant, const Spec& spec) {
   grant.chain = chain_key(spec.id);
   grant.attached = spec.attached;
   grant.programs.clear();
-  std::size_t index = 0;
-  for (const Hop& hop : grant.hops) {
-    if (is_link_resource(hop.resource) || index == spec.stages.size()) continue;
-    const Stage& stage = spec.stages[index];
-    if (stage.must_be_loaded())
-      grant.programs.push_back({index_of_resource(hop.resource), program_key(spec, index), stage.memory_mb});
-    ++index;
+  for (const WalkedHop& job : jobs_of(grant)) {
+    if (job.stage() >= spec.stages.size() || !spec.stages[job.stage()].must_be_loaded()) continue;
+    grant.programs.push_back(
+        {index_of_resource(job.resource), program_key(spec, job.stage()), spec.stages[job.stage()].memory_mb});
   }
 }
 

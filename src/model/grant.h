@@ -33,6 +33,17 @@ struct Hop {
   TAGS(resource = 1, runs = 2, seats = 3);
 };
 
+using HopIndex = std::uint32_t;
+
+// A hop's place in a graph.
+struct Wire {
+  Message message = Message::none;  // that a link carries, or that a job makes
+  std::vector<HopIndex> after;      // the earlier hops whose messages it takes; none at a source
+  bool operator==(const Wire&) const = default;
+
+  TAGS(message = 1, after = 2);
+};
+
 // A stage's program on the node that runs it.
 struct ProgramUse {
   NodeIndex node = 0;
@@ -53,7 +64,7 @@ struct Seat {
   TAGS(hop = 1, program = 2, lengths = 3);
 };
 
-// A path from a source to a sink, with a budget on each hop for each instance.
+// The ways from a chain's sources to its sinks, with a budget on each hop for each instance.
 struct Grant {
   std::int32_t release_us = 0;
   std::int32_t period_us = 0;  // the spec's, repeated so that a grant can be booked by itself
@@ -72,12 +83,15 @@ struct Grant {
   std::vector<PartIndex> covers;  // ascending
   std::uint32_t kept_at = 0;      // the first hop of its own
   Rate rate;                      // the spec's. Runs leave out its leap slots (model/pattern.h).
+  // One for each hop. A line needs none: each hop follows the one before. Read it through model/walk.h.
+  std::vector<Wire> wiring;
+  std::vector<NodeIndex> without;  // the sources and sinks of the spec that it leaves out
   bool operator==(const Grant&) const = default;
 
   [[nodiscard]] bool is_fallback() const { return !covers.empty(); }
 
   TAGS(release_us = 1, period_us = 2, hops = 3, cuts_frames = 4, chain = 5, programs = 6, unavoidable = 7, covers = 8,
-       kept_at = 9, rate = 10, attached = 11, seats = 12);
+       kept_at = 9, rate = 10, attached = 11, seats = 12, wiring = 20, without = 21);
 };
 
 using GrantPtr = std::shared_ptr<const Grant>;
@@ -90,10 +104,13 @@ inline void prefetch_hops(std::span<const Grant* const> grants) {
   for (const Grant* grant : grants) prefetch(grant->hops.data(), grant->hops.size());
 }
 
-// Whether `test` holds for any link or node of the path, the source and the sink included.
+// Whether `test` holds for any link or node of the path, the sources and the sinks included.
 template <class Test>
 bool any_part(const Plant& plant, const Grant& grant, Test test) {
   if (!grant.hops.empty() && test(node_part(plant.from(grant.hops.front().resource)))) return true;
+  for (std::size_t index = 1; index < grant.wiring.size(); ++index) {
+    if (grant.wiring[index].after.empty() && test(node_part(source_of(grant.wiring[index].message)))) return true;
+  }
   for (const Hop& hop : grant.hops) {
     if (!is_link_resource(hop.resource)) continue;
     if (test(part_of(hop.resource)) || test(node_part(plant.to(hop.resource)))) return true;

@@ -41,7 +41,8 @@ void for_each_load(const Plant& plant, std::span<const Grant* const> grants, con
   for (const Grant* grant : grants) {
     if (grant->is_fallback()) continue;
     std::vector<const Grant*>& siblings = by_chain[grant->chain];
-    for (const Hop& hop : siblings.empty() ? grant->hops : unshared.emplace_back(budget_beyond(*grant, siblings)))
+    for (const Hop& hop :
+         siblings.empty() ? grant->hops : unshared.emplace_back(Sharing(plant).budget_beyond(*grant, siblings)))
       users[hop.resource].hops.emplace_back(&hop, grant);
     if (grant->chain != kNoChain) siblings.push_back(grant);
   }
@@ -49,7 +50,7 @@ void for_each_load(const Plant& plant, std::span<const Grant* const> grants, con
     if (grant->is_fallback()) by_chain[grant->chain].push_back(grant);
   }
   for (const auto& [chain, siblings] : by_chain) {
-    for (const Draw& draw : draws_of(siblings, plant.timing().slot_us))
+    for (const Draw& draw : draws_of(siblings, plant.timing().slot_us, Sharing(plant)))
       users[draw.resource].draws[draw.part].push_back(draw);
   }
 

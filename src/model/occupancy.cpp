@@ -11,7 +11,7 @@
 
 namespace hollowmere {
 
-Occupancy::Occupancy(PlantPtr plant) { set_plant(std::move(plant)); }
+Occupancy::Occupancy(PlantPtr plant, bool is_blind) : is_blind_(is_blind) { set_plant(std::move(plant)); }
 
 void Occupancy::set_plant(PlantPtr plant) {
   plant_ = std::move(plant);
@@ -73,7 +73,7 @@ std::vector<Draw> Occupancy::draws_of(std::span<const GrantPtr> siblings) const 
   if (std::ranges::none_of(siblings, &Grant::is_fallback)) return {};
   absl::InlinedVector<const Grant*, 8> grants;
   for (const GrantPtr& grant : siblings) grants.push_back(grant.get());
-  return hollowmere::draws_of(grants, plant_->timing().slot_us);
+  return hollowmere::draws_of(grants, plant_->timing().slot_us, sharing());
 }
 
 void Occupancy::change_draws(const std::vector<Draw>& before, const std::vector<Draw>& after) {
@@ -212,7 +212,7 @@ bool Occupancy::add_beside(const Grant& grant, std::span<const GrantPtr> sibling
   for (const GrantPtr& sibling : siblings) {
     if (!sibling->is_fallback() && can_share(grant, *sibling)) sharers.push_back(sibling.get());
   }
-  return sharers.empty() ? add(grant.hops, grant, sign) : add(budget_beyond(grant, sharers), grant, sign);
+  return sharers.empty() ? add(grant.hops, grant, sign) : add(sharing().budget_beyond(grant, sharers), grant, sign);
 }
 
 void Occupancy::Row::make_room_for(std::int32_t period) {

@@ -18,7 +18,8 @@ namespace hollowmere {
 // include. The result does not depend on the order of the calls.
 class Occupancy {
  public:
-  explicit Occupancy(PlantPtr plant);
+  // If it `is_blind`, it books as Sharing::blind says.
+  explicit Occupancy(PlantPtr plant, bool is_blind = false);
 
   // Keeps the bookings. The new plant has the same slots, and keeps the indices of the old one.
   void set_plant(PlantPtr plant);
@@ -36,6 +37,7 @@ class Occupancy {
   [[nodiscard]] std::span<const std::int32_t> row(ResourceIndex resource) const;
   // In any slot, or in the node's memory.
   [[nodiscard]] bool is_overbooked(ResourceIndex resource) const;
+  [[nodiscard]] Sharing sharing() const { return is_blind_ ? Sharing::blind() : Sharing(*plant_); }
   // Null if there is none. Valid until the next change.
   [[nodiscard]] const Reserve* reserve(ResourceIndex resource) const;
   [[nodiscard]] const LoadedPrograms& programs() const { return programs_; }
@@ -67,6 +69,7 @@ class Occupancy {
   [[nodiscard]] bool has_memory(NodeIndex node) const;
 
   PlantPtr plant_;
+  bool is_blind_;
   std::vector<Row> rows_;
   absl::flat_hash_map<ChainKey, absl::InlinedVector<GrantPtr, 1>> by_chain_;
   absl::flat_hash_map<ResourceIndex, Reserve> reserves_;

@@ -6,11 +6,10 @@
 
 #include "base/check.h"
 #include "model/pattern.h"
-#include "model/sharing.h"
 
 namespace hollowmere {
 
-std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t slot_us) {
+std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t slot_us, Sharing sharing) {
   std::vector<Draw> draws;
   absl::InlinedVector<const Grant*, 8> carrying;
   for (const Grant* grant : grants) {
@@ -22,7 +21,7 @@ std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t sl
       carrying.resize(ordinary);
       std::copy_if(grants.begin(), fallback, std::back_inserter(carrying),
                    [&](const Grant* earlier) { return std::ranges::binary_search(earlier->covers, part); });
-      for (const Hop& hop : budget_beyond(**fallback, carrying)) {
+      for (const Hop& hop : sharing.budget_beyond(**fallback, carrying)) {
         for_each_in_pattern((*fallback)->rate, hop.runs, [&](const Run& run) {
           draws.push_back({hop.resource, part, pattern_slots(**fallback, slot_us), run.first, run.count, run.amount});
         });

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "model/grant.h"
+#include "model/sharing.h"
 
 namespace hollowmere {
 
@@ -23,7 +23,7 @@ struct Draw {
 };
 
 // What one chain's fallbacks need beyond its grants, for each part that they cover. Sorted.
-std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t slot_us);
+std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t slot_us, Sharing sharing);
 
 // The reserve of one resource: in each slot, the most that the failure of any one part would draw on it. Failures are
 // taken one at a time, so all of them share it.

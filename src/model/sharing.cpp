@@ -7,11 +7,15 @@ namespace {
 
 using Runs = absl::InlinedVector<Run, 8>;
 
+bool is_like(const WalkedHop& one, const WalkedHop& other) {
+  return one.resource == other.resource && one.message == other.message && one.hop->seats == 0 && other.hop->seats == 0;
+}
+
 // A path can use a resource more than once, so these may overlap.
-Runs runs_on(const Grant& grant, ResourceIndex resource) {
+Runs runs_like(const Walk& hops, const WalkedHop& like) {
   Runs runs;
-  for (const Hop& hop : grant.hops) {
-    if (hop.resource == resource) runs.insert(runs.end(), hop.runs.begin(), hop.runs.end());
+  for (const WalkedHop& hop : hops) {
+    if (is_like(hop, like)) runs.insert(runs.end(), hop.runs().begin(), hop.runs().end());
   }
   return runs;
 }
@@ -44,19 +48,31 @@ Hop beyond_on(ResourceIndex resource, const Runs& own, std::span<const Runs> oth
 
 }  // namespace
 
-std::vector<Hop> budget_beyond(const Grant& grant, std::span<const Grant* const> others) {
+Walk Sharing::hops_of(const Grant& grant) const {
+  Walk hops = plant_ != nullptr ? walk(*plant_, grant) : walk(0, grant);
+  for (WalkedHop& hop : hops) {
+    if (is_blind_) hop.message = Message::none;
+  }
+  return hops;
+}
+
+std::vector<Hop> Sharing::budget_beyond(const Grant& grant, std::span<const Grant* const> others) const {
+  absl::InlinedVector<Walk, 2> sharers;
+  for (const Grant* other : others) {
+    if (can_share(grant, *other)) sharers.push_back(hops_of(*other));
+  }
+  const Walk hops = hops_of(grant);
   std::vector<Hop> beyond;
   std::vector<Runs> held;
-  for (auto hop = grant.hops.begin(); hop != grant.hops.end(); ++hop) {
+  for (const WalkedHop& hop : hops) {
     held.clear();
-    for (const Grant* other : others) {
-      if (!can_share(grant, *other)) continue;
-      if (Runs runs = runs_on(*other, hop->resource); !runs.empty()) held.push_back(std::move(runs));
+    for (const Walk& other : sharers) {
+      if (Runs runs = runs_like(other, hop); !runs.empty()) held.push_back(std::move(runs));
     }
     if (held.empty()) {
-      beyond.push_back(*hop);
-    } else if (std::ranges::find(grant.hops.begin(), hop, hop->resource, &Hop::resource) == hop) {
-      beyond.push_back(beyond_on(hop->resource, runs_on(grant, hop->resource), held));
+      beyond.push_back(*hop.hop);
+    } else if (std::none_of(hops.begin(), &hop, [&](const WalkedHop& earlier) { return is_like(earlier, hop); })) {
+      beyond.push_back(beyond_on(hop.resource, runs_like(hops, hop), held));
     }
   }
   return beyond;

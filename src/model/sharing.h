@@ -1,12 +1,12 @@
 #pragma once
 
-// An instance passes a slot once, however many of its chain's grants name that slot. So a camera sends each frame once
-// during a move, or with a standby, and the slot holds the largest of the amounts instead of their sum.
+// A message passes a slot once, however many of its chain's grants name that slot for it. So a camera sends each frame
+// once during a move, or with a standby, and the slot holds the largest of the amounts. Different messages add up.
 
 #include <span>
 #include <vector>
 
-#include "model/grant.h"
+#include "model/walk.h"
 
 namespace hollowmere {
 
@@ -16,7 +16,34 @@ inline bool can_share(const Grant& a, const Grant& b) {
          a.release_us == b.release_us;
 }
 
-// What the grant needs beyond the most that any of the `others` holds for the same instance. The hops form no path.
-std::vector<Hop> budget_beyond(const Grant& grant, std::span<const Grant* const> others);
+// Tells which hops of two grants carry the same message.
+class Sharing {
+ public:
+  // The plant must outlive this.
+  explicit Sharing(const Plant& plant) : plant_(&plant) {}
+  // For grants that are known to have the same sources.
+  Sharing() = default;
+  // The rule of a ledger below feature version 2, which takes all of a chain's messages for one.
+  static Sharing blind() {
+    Sharing sharing;
+    sharing.is_blind_ = true;
+    return sharing;
+  }
+
+  // What the grant needs beyond the most that any of the `others` holds for the same instance and message. The hops
+  // form no path. Seats in a batch are left as they are, and count for nothing in the others.
+  [[nodiscard]] std::vector<Hop> budget_beyond(const Grant& grant, std::span<const Grant* const> others) const;
+  // The grant's hops, each with the message by which it is compared.
+  [[nodiscard]] Walk hops_of(const Grant& grant) const;
+
+ private:
+  const Plant* plant_ = nullptr;
+  bool is_blind_ = false;
+};
+
+// For the grants of one spec.
+inline std::vector<Hop> budget_beyond(const Grant& grant, std::span<const Grant* const> others) {
+  return Sharing().budget_beyond(grant, others);
+}
 
 }  // namespace hollowmere

@@ -8,13 +8,14 @@
 #include <vector>
 
 #include "base/tags.h"
+#include "model/message.h"
 #include "model/plant.h"
 #include "model/rate.h"
 
 namespace hollowmere {
 
 inline constexpr double kMaxMiss = 1e-4;
-inline constexpr std::size_t kMaxStages = 8;
+inline constexpr std::size_t kMaxStages = 8;  // of a line
 inline constexpr std::size_t kMaxSeats = 64;
 
 // The optional fields that a client wrote out, so that a status shows the spec as it was sent.
@@ -33,7 +34,9 @@ struct Written {
     protection = 512,
     attached = 1024,
     labels = 2048,
-    readmit = 4096
+    readmit = 4096,
+    sources = 8192,
+    sinks = 16384
   };
 
   std::uint16_t fields = 0;
@@ -66,13 +69,33 @@ struct Stage {
   std::int32_t memory_mb = 0;
   // The times for a batch of 1, 2, ... frames, of which the first is wcet_us. Empty if the client gave no list.
   std::vector<std::int32_t> batch_us;
+  std::string name;             // by which later stages and sinks take its message
+  std::vector<Message> from;    // empty for the stage before, or for all sources if it is the first
+  std::uint8_t min_inputs = 0;  // if set, it starts on time with the inputs that have come, if they are so many
   bool operator==(const Stage&) const = default;
 
   // Whether it matters that a node has its program already.
   [[nodiscard]] bool must_be_loaded() const { return startup_us > 0 || memory_mb > 0 || !program.empty(); }
 
   TAGS(wcet_us = 1, out_bytes = 2, startup_us = 3, written = 4, needs = 5, on = 6, wcet_us_on = 7, program = 8,
-       memory_mb = 9, batch_us = 10);
+       memory_mb = 9, batch_us = 10, name = 20, from = 21, min_inputs = 22);
+};
+
+struct Source {
+  NodeIndex node = 0;
+  std::int32_t bytes = 0;  // that it sends each period
+  bool operator==(const Source&) const = default;
+
+  TAGS(node = 1, bytes = 2);
+};
+
+struct Sink {
+  NodeIndex node = 0;
+  Message from = Message::none;  // none for the last stage, or for the only source
+  std::int32_t deadline_us = 0;  // zero for the chain's
+  bool operator==(const Sink&) const = default;
+
+  TAGS(node = 1, from = 2, deadline_us = 3);
 };
 
 // The single failures that a chain must survive, however full the plant is.
@@ -91,7 +114,8 @@ struct ChainLabel {
   TAGS(key = 1, value = 2);
 };
 
-// What a client asks for, already checked against the plant, with every default filled in.
+// What a client asks for, already checked against the plant, with every default filled in. The first source and the
+// first sink stand by themselves, as all that a line has. model/graph.h lists them with the others.
 struct Spec {
   std::string id;
   NodeIndex source = 0;
@@ -111,11 +135,16 @@ struct Spec {
   bool attached = false;           // the user's programs send, compute and receive its bytes; each stage names one
   bool readmit = false;            // if revoked, it is admitted again when there is room
   std::vector<ChainLabel> labels;  // by key
+  std::vector<Source> other_sources;
+  Message sink_from = Message::none;  // of the first sink, as in Sink
+  std::int32_t sink_deadline_us = 0;
+  std::vector<Sink> other_sinks;
   bool operator==(const Spec&) const = default;
 
   TAGS(id = 1, source = 2, sink = 3, deadline_us = 4, bytes = 5, period_us = 6, release_us = 7, priority = 8,
        standby = 9, written = 10, max_miss = 11, stages = 12, protection = 13, survival_us = 14, attached = 15,
-       labels = 16, readmit = 17, rate = 20);
+       labels = 16, readmit = 17, rate = 20, other_sources = 30, sink_from = 31, sink_deadline_us = 32,
+       other_sinks = 33);
 };
 
 using SpecPtr = std::shared_ptr<const Spec>;
@@ -141,9 +170,10 @@ inline std::int32_t longest_period_us(const Spec& spec) {
 }
 
 // The part of the deadline in which a grant must carry a message, as its runs count time.
-inline Micros time_allowed_us(const Spec& spec) {
-  return spec.rate ? spec.deadline_us - spec.rate.wait_us(spec.deadline_us) : spec.deadline_us;
+inline Micros time_allowed_us(const Spec& spec, Micros deadline_us) {
+  return spec.rate ? deadline_us - spec.rate.wait_us(deadline_us) : deadline_us;
 }
+inline Micros time_allowed_us(const Spec& spec) { return time_allowed_us(spec, spec.deadline_us); }
 
 inline Micros startup_of(const Spec& spec) {
   Micros total = 0;

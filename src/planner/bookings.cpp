@@ -154,7 +154,7 @@ void Bookings::meter(std::span<const GrantPtr> chain, std::int32_t sign) {
   for (const GrantPtr& grant : chain) {
     if (grant->is_fallback()) continue;
     if (std::ranges::any_of(before, [&](const Grant* other) { return can_share(*grant, *other); })) {
-      meter(budget_beyond(*grant, before), grant->period_us, sign, captive);
+      meter(occupancy_.sharing().budget_beyond(*grant, before), grant->period_us, sign, captive);
     } else {
       meter(grant->hops, grant->period_us, sign, captive);
     }

@@ -7,6 +7,7 @@
 #include "analysis/proof.h"
 #include "model/protection.h"
 #include "model/sharing.h"
+#include "model/walk.h"
 #include "planner/borrowing.h"
 
 namespace hollowmere::planner {
@@ -76,8 +77,8 @@ std::optional<Grant> Detours::mirrored(NodeIndex failed, NodeIndex spare) const 
 }
 
 const Topology::Exits& Detours::exits_before(NodeIndex node) const {
-  const auto job = std::ranges::find(twin_.hops, node_resource(node), &Hop::resource);
-  return search_.topology().exits(plant_.from(std::prev(job)->resource));
+  const auto leads_there = [&](const Hop& hop) { return plant_.to(hop.resource) == node; };
+  return search_.topology().exits(plant_.from(std::ranges::find_if(twin_.hops, leads_there)->resource));
 }
 
 std::size_t Detours::neighbours_of(NodeIndex node) const {
@@ -89,9 +90,9 @@ std::size_t Detours::neighbours_of(NodeIndex node) const {
 
 std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const PartIndex> covers,
                                            bool adds_compute) const {
-  const auto job = std::ranges::find(twin_.hops, node_resource(failed), &Hop::resource);
-  const Stage& stage = spec_.stages[std::count_if(twin_.hops.begin(), job,
-                                                  [](const Hop& hop) { return !is_link_resource(hop.resource); })];
+  const Walk jobs = jobs_of(twin_);
+  const WalkedHop* job = std::ranges::find(jobs, node_resource(failed), &WalkedHop::resource);
+  const Stage& stage = spec_.stages[job->stage()];
   const std::int32_t period = twin_.period_us / plant_.timing().slot_us;
   const std::int32_t wcet_us = wcet_on(stage, plant_.nodes()[failed]);
   const Occupancy& occupancy = search_.bookings().occupancy();
@@ -112,7 +113,7 @@ std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const Par
       lent.assign(period, 0);
       if (reserved > 0) borrowing.add_to(lanes, twin_.rate, lent);
       std::int32_t added = 0;
-      for (const Run& run : job->runs) {
+      for (const Run& run : job->runs()) {
         for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot) added += lent[slot % period]-- <= 0;
       }
       if (added > 0 && (!adds_compute || search_.bookings().unbooked(lanes) < added)) continue;

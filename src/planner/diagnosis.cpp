@@ -6,6 +6,7 @@
 
 #include "analysis/proof.h"
 #include "model/frames.h"
+#include "model/walk.h"
 #include "planner/link_table.h"
 #include "planner/missing_programs.h"
 #include "planner/own_slots.h"
@@ -244,11 +245,9 @@ class Diagnosis {
   // A node is not to blame while its neighbours have room, so the best of its district stands in for it.
   Shortage scarcest_near(const Grant& ideal) {
     std::vector<Hop> hops = ideal.hops;
-    std::size_t stage = 0;
-    for (Hop& hop : hops) {
-      if (is_link_resource(hop.resource)) continue;
-      const std::uint32_t district = search_.topology().district_of(index_of_resource(hop.resource));
-      hop.resource = best_node(spec_.stages[stage++], false, district).resource;
+    for (const WalkedHop& job : jobs_of(ideal)) {
+      const std::uint32_t district = search_.topology().district_of(index_of_resource(job.resource));
+      hops[job.index].resource = best_node(spec_.stages[job.stage()], false, district).resource;
     }
     return scarcest_on(hops, false);
   }

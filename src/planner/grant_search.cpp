@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "analysis/proof.h"
+#include "model/walk.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -217,10 +218,7 @@ void GrantSearch::learn(const Placer::Miss& miss, Slots allowed, SearchResult& r
 bool GrantSearch::has_memory(const Grant& grant) const {
   if (grant.programs.size() < 2) return true;
   std::map<NodeIndex, std::vector<std::size_t>> layers;
-  std::size_t layer = 0;
-  for (const Hop& hop : grant.hops) {
-    if (!is_link_resource(hop.resource)) layers[index_of_resource(hop.resource)].push_back(layer++);
-  }
+  for (const WalkedHop& job : jobs_of(grant)) layers[index_of_resource(job.resource)].push_back(job.stage());
   return std::ranges::all_of(layers, [&](const auto& node) { return costs_.has_memory(node.first, node.second); });
 }
 

@@ -5,6 +5,7 @@
 
 #include "analysis/proof.h"
 #include "analysis/rate_advice.h"
+#include "model/graph.h"
 #include "planner/diagnosis.h"
 #include "planner/missing_programs.h"
 #include "planner/own_slots.h"
@@ -177,6 +178,7 @@ void Planner::set_attached(AttachedProgramsPtr programs) {
 }
 
 Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
+  if (!is_line(spec)) return Refusal{Reason::impossible, "chains with several sources or sinks cannot be planned yet"};
   Plan plan = impl_->plan(spec, options);
   Refusal* refusal = std::get_if<Refusal>(&plan);
   if (refusal != nullptr && options.explain && refusal->reason != Reason::impossible)

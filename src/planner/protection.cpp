@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "model/protection.h"
+#include "model/walk.h"
 #include "planner/detour.h"
 #include "planner/own_slots.h"
 #include "planner/standby.h"
@@ -32,10 +33,7 @@ bool is_edge(const Plant& plant, PartIndex part) { return is_named_by(Protection
 
 // The spec with each stage tied to the grant's node.
 Spec pinned_to(Spec spec, const Grant& grant) {
-  std::size_t stage = 0;
-  for (const Hop& hop : grant.hops) {
-    if (!is_link_resource(hop.resource)) spec.stages[stage++].on = {index_of_resource(hop.resource)};
-  }
+  for (const WalkedHop& job : jobs_of(grant)) spec.stages[job.stage()].on = {index_of_resource(job.resource)};
   return spec;
 }
 

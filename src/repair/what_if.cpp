@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "model/protection.h"
+#include "model/walk.h"
 #include "repair/connectivity.h"
 #include "repair/rehearsal.h"
 
@@ -37,12 +38,9 @@ Micros switch_over_gap(const Plant& plant, const Chain& chain, const std::vector
 Micros loading_time(const LoadedPrograms& loaded, const Holding& holding) {
   const Spec& spec = *holding.spec;
   Micros longest = 0;
-  std::size_t stage = 0;
-  for (const Hop& hop : holding.grant->hops) {
-    if (is_link_resource(hop.resource)) continue;
-    if (!loaded.find(index_of_resource(hop.resource), program_key(spec, stage)))
-      longest = std::max<Micros>(longest, spec.stages[stage].startup_us);
-    ++stage;
+  for (const WalkedHop& job : jobs_of(*holding.grant)) {
+    if (!loaded.find(index_of_resource(job.resource), program_key(spec, job.stage())))
+      longest = std::max<Micros>(longest, spec.stages[job.stage()].startup_us);
   }
   return longest;
 }

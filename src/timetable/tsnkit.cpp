@@ -8,6 +8,8 @@
 
 #include "base/error.h"
 #include "model/frames.h"
+#include "model/graph.h"
+#include "model/walk.h"
 #include "simulator/physics.h"
 #include "timetable/csv.h"
 #include "timetable/windows.h"
@@ -42,35 +44,42 @@ bool can_forward(const Plant& plant, ResourceIndex port, ResourceIndex next) {
 struct Passage {
   Micros start_us = 0;
   std::int64_t payload = 0;
+  Micros due_us = kNever;  // when the first hop after it starts, or else its sink's deadline
+  std::size_t followers = 0;
 };
 
-// The last is the arrival that the deadline asks for. A hop that cannot carry the message is taken to pass it on when
-// its budget ends, which leaves it to TSNKit to find the frame late.
-std::vector<Passage> passages_of(const Plant& plant, const Holding& holding) {
-  const Spec& spec = *holding.spec;
-  const Grant& grant = *holding.grant;
-  const Micros slot_us = plant.timing().slot_us;
+// A hop that cannot carry the message is taken to pass it on when its budget ends, which leaves it to TSNKit to find
+// the frame late.
+std::vector<Passage> passages_of(const Plant& plant, const Spec& spec, const Grant& grant, const Walk& hops) {
+  if (!is_wired_for(spec, grant) || std::ranges::any_of(grant.hops, [](const Hop& hop) { return hop.runs.empty(); }))
+    throw InputError(fmt::format("chain {}: its grant does not fit its spec; see `verify`", spec.id));
+  const std::int32_t slot_us = plant.timing().slot_us;
   std::vector<Passage> passages;
-  std::int64_t ready = grant.release_us / slot_us;
-  std::int64_t payload = spec.bytes;
-  std::size_t stage = 0;
-  for (const Hop& hop : grant.hops) {
-    const bool is_port = is_link_resource(hop.resource);
-    if (hop.runs.empty() || (!is_port && stage == spec.stages.size())) {
-      throw InputError(fmt::format("chain {}: its grant does not fit its spec; see `verify`", spec.id));
-    }
+  std::vector<std::int64_t> arrivals;
+  for (const WalkedHop& hop : hops) {
+    std::int64_t ready = grant.release_us / slot_us;
+    for (const HopIndex before : hop.after()) ready = std::max(ready, arrivals[before]);
+    const std::int64_t payload = bytes_of(spec, hop.message);
     const std::int64_t work =
-        is_port
-            ? wire_bytes(payload)
-            : simulator::job_slots(spec.stages[stage], plant.nodes()[plant.from(hop.resource)], plant.timing().slot_us);
-    const std::int64_t done = simulator::carry(hop, ready, work, {plant.capacity(hop.resource), kFullFrame})
-                                  .value_or(std::int64_t{hop.runs.back().first} + hop.runs.back().count);
-    const std::int64_t start = is_port ? std::max<std::int64_t>(ready, hop.runs.front().first) : done - work;
+        hop.is_job() ? simulator::job_slots(spec.stages[hop.stage()], plant.nodes()[plant.from(hop.resource)], slot_us)
+                     : wire_bytes(payload);
+    const std::int64_t done = simulator::carry(*hop.hop, ready, work, {plant.capacity(hop.resource), kFullFrame})
+                                  .value_or(std::int64_t{hop.runs().back().first} + hop.runs().back().count);
+    const std::int64_t start = hop.is_job() ? done - work : std::max<std::int64_t>(ready, hop.runs().front().first);
     passages.push_back({start * slot_us, payload});
-    ready = done + (is_port ? ceil_div(transit_us(plant, hop.resource), slot_us) : 0);
-    if (!is_port) payload = spec.stages[stage++].out_bytes;
+    arrivals.push_back(done + (hop.is_job() ? 0 : ceil_div(transit_us(plant, hop.resource), slot_us)));
+    for (const HopIndex before : hop.after()) {
+      passages[before].due_us = std::min(passages[before].due_us, start * slot_us);
+      ++passages[before].followers;
+    }
   }
-  passages.push_back({Micros{grant.release_us} + spec.deadline_us});
+  const Sinks sinks = sinks_of(spec);
+  for (const WalkedHop& hop : hops) {
+    if (passages[hop.index].followers > 0) continue;
+    const Sink* sink = std::ranges::find(sinks, plant.to(hop.resource), &Sink::node);
+    passages[hop.index].due_us =
+        Micros{grant.release_us} + (sink == sinks.end() ? spec.deadline_us : sink->deadline_us);
+  }
   return passages;
 }
 
@@ -79,13 +88,18 @@ class Writer {
   explicit Writer(const Plant& plant) : plant_(plant) {}
 
   void add_grant(const Holding& holding) {
-    const std::vector<Hop>& hops = holding.grant->hops;
-    const std::vector<Passage> passages = passages_of(plant_, holding);
-    for (std::uint32_t first = 0, end = 1; first < hops.size(); first = end++) {
-      if (!is_link_resource(hops[first].resource)) continue;
-      while (end < hops.size() && can_forward(plant_, hops[end - 1].resource, hops[end].resource)) ++end;
-      for (std::uint32_t hop = first; hop < end; ++hop) queue_of_[{&holding, hop}] = queues_on_[hops[hop].resource]++;
-      const Micros due_us = passages[end].start_us - transit_us(plant_, hops[end - 1].resource);
+    const Walk hops = walk(*holding.spec, *holding.grant);
+    const std::vector<Passage> passages = passages_of(plant_, *holding.spec, *holding.grant, hops);
+    // A stream ends where its message takes several ways.
+    const auto goes_on = [&](HopIndex next) {
+      return passages[next - 1].followers == 1 && std::ranges::count(hops[next].after(), next - 1) > 0 &&
+             can_forward(plant_, hops[next - 1].resource, hops[next].resource);
+    };
+    for (HopIndex first = 0, end = 1; first < hops.size(); first = end++) {
+      if (hops[first].is_job()) continue;
+      while (end < hops.size() && goes_on(end)) ++end;
+      for (HopIndex hop = first; hop < end; ++hop) queue_of_[{&holding, hop}] = queues_on_[hops[hop].resource]++;
+      const Micros due_us = passages[end - 1].due_us - transit_us(plant_, hops[end - 1].resource);
       add_stretch(holding, first, end, passages[first], due_us);
     }
   }

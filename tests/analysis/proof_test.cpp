@@ -162,9 +162,9 @@ RC_GTEST_PROP(Proof, EqualsBruteForceAndItsBreakdownAddsUp, ()) {
   RC_TAG(expected < 1e-3 ? "rarely late" : expected < 0.999 ? "often late" : "always late");
   RC_ASSERT(std::abs(miss_bound(*star.plant, spec, grant) - expected) <= 1e-9 * expected);
 
-  const Breakdown breakdown = explain(*star.plant, spec, grant);
+  const Breakdown breakdown = explain(*star.plant, spec, grant).front();
   Micros total_us = breakdown.source_jitter_us + breakdown.slack_us;
-  for (const Breakdown::Step& step : breakdown.steps)
+  for (const Breakdown::Share& step : breakdown.steps)
     total_us += step.wait_us + step.service_us + step.delay_us + step.jitter_us;
   RC_ASSERT(total_us == spec.deadline_us);
 }
@@ -184,7 +184,7 @@ TEST(Frames, ALinksChancesAreThoseOfSendingFrameByFrame) {
     spec.bytes = payload;
     const Grant grant{.hops = {{link_resource(sketch.link(spec.source, sketch.device(), capacity), false), runs}}};
     const PlantPtr plant = sketch.plant();
-    const HopTiming step = HopReader(*plant, spec, grant).read(grant.hops[0]);
+    const HopTiming step = timing_of(*plant, spec, grant, walk(spec, grant).front());
     for (std::int64_t ready = 0; ready <= runs.back().first + runs.back().count; ++ready) {
       const auto* chance = std::ranges::lower_bound(step.chances, ready, {}, &Chance::ready);
       ASSERT_EQ(chance == step.chances.end() ? std::nullopt : std::optional(chance->done),

@@ -260,8 +260,8 @@ TEST(Ladders, ProveADeadlineThatGuardsCannotAndCostNothingWhenThereIsSlack) {
   EXPECT_TRUE(std::holds_alternative<Refusal>(lab::plan_by(lab::Strategy::proven_guards, desk.planner, tight)));
   desk.admit(tight);
   const Spec loose = chain(cell.camera, cell.plc, 9'000, {300});
-  for (const auto& step : analysis::explain(*desk.plant, loose, *desk.admit(loose).front()).steps)
-    EXPECT_EQ(step.chances, 1);
+  const std::vector<analysis::Breakdown> sinks = analysis::explain(*desk.plant, loose, *desk.admit(loose).front());
+  for (const auto& step : sinks.front().steps) EXPECT_EQ(step.chances, 1);
 }
 
 TEST(Standby, NeedsANodeOfItsOwn) {

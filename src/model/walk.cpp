@@ -1,0 +1,70 @@
+#include "model/walk.h"
+
+#include <algorithm>
+
+#include "model/graph.h"
+
+namespace hollowmere {
+namespace {
+
+template <class Visit>
+void for_each_hop(NodeIndex first_source, const Grant& grant, Visit visit) {
+  Message message = sent_by(first_source);
+  std::size_t jobs = 0;
+  for (HopIndex index = 0; index < grant.hops.size(); ++index) {
+    const Hop& hop = grant.hops[index];
+    const Wire* wire = index < grant.wiring.size() ? &grant.wiring[index] : nullptr;
+    if (!is_link_resource(hop.resource)) message = made_by(jobs++);
+    visit(WalkedHop(hop, index, wire != nullptr ? wire->message : message, wire));
+  }
+}
+
+}  // namespace
+
+Walk walk(NodeIndex first_source, const Grant& grant) {
+  Walk hops;
+  hops.reserve(grant.hops.size());
+  for_each_hop(first_source, grant, [&](const WalkedHop& hop) { hops.push_back(hop); });
+  return hops;
+}
+
+Walk jobs_of(const Grant& grant) {
+  Walk jobs;
+  for_each_hop(0, grant, [&](const WalkedHop& hop) {
+    if (hop.is_job()) jobs.push_back(hop);
+  });
+  return jobs;
+}
+
+bool is_wired_for(const Spec& spec, const Grant& grant) {
+  if (!grant.wiring.empty() && grant.wiring.size() != grant.hops.size()) return false;
+  const Walk hops = walk(spec, grant);
+  return std::ranges::all_of(hops, [&](const WalkedHop& hop) {
+    const std::span<const HopIndex> after = hop.after();
+    if (!has_message(spec, hop.message) || std::ranges::any_of(after, [&](HopIndex one) { return one >= hop.index; }))
+      return false;
+    if (hop.is_job()) return !is_from_source(hop.message) && !after.empty();
+    return after.empty() ? is_from_source(hop.message) : after.size() == 1 && hops[after[0]].message == hop.message;
+  });
+}
+
+std::optional<HopIndex> arrival_at(const Plant& plant, const Walk& hops, const Sink& sink) {
+  for (auto hop = hops.rbegin(); hop != hops.rend(); ++hop) {
+    if (hop->message == sink.from && plant.to(hop->resource) == sink.node) return hop->index;
+  }
+  return std::nullopt;
+}
+
+Paths paths_to(const Walk& hops, HopIndex last) {
+  Path tail{last};
+  while (hops[tail.back()].after().size() == 1) tail.push_back(hops[tail.back()].after().front());
+  Paths paths;
+  for (const HopIndex input : hops[tail.back()].after()) {
+    for (Path& path : paths_to(hops, input)) paths.push_back(std::move(path));
+  }
+  if (paths.empty()) paths.emplace_back();
+  for (Path& path : paths) path.insert(path.end(), tail.rbegin(), tail.rend());
+  return paths;
+}
+
+}  // namespace hollowmere
