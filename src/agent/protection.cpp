@@ -69,7 +69,8 @@ bool ProtectionSwitch::switch_over(const GrantTable::Entry& entry, const DefectN
       if (grant.kept_at != notice.place || !std::ranges::binary_search(grant.covers, part)) continue;
       defect.from_us = std::max(defect.from_us, fallback->at_us);
       dataplane_.switch_over(fallback->holding.id, defect, avoids_far_node, now);
-      found = true;
+      // One that is still loading may be the successor of one that is ready further upstream.
+      found |= fallback->holding.phase != Phase::installing;
     }
     return found;
   };

@@ -71,6 +71,7 @@ ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow
     const Flow* flow = flows_.find(each.grant);
     each.need = flow == nullptr ? std::vector<Run>() : own_runs(*flow, index);
     if (flow == nullptr) continue;
+    each.siblings = flow->siblings.get();
     each.priority = flow->holding.spec->priority;
     each.period = period_of(*flow, timing_);
   }
@@ -140,13 +141,22 @@ bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const 
     std::int64_t room = capacity - booked[static_cast<std::uint64_t>(slot) % booked.size()] - need;
     // Frames are served at ticks, and not in the order of their slots, so a lower rank may have been here first.
     std::int64_t taken = 0;
+    absl::InlinedVector<std::pair<const Siblings*, std::int64_t>, 8> counted{{own.siblings, need}};
+    // The fallbacks of one chain's old and new spec carry each instance once between them.
+    const auto beyond_siblings = [&](const Claim& other) {
+      auto held = std::ranges::find(counted, other.siblings, [](const auto& each) { return each.first; });
+      if (held == counted.end()) held = counted.insert(held, {other.siblings, 0});
+      const std::int64_t more = std::max<std::int64_t>(0, amount_in(other.need, other.period, slot) - held->second);
+      held->second += more;
+      return more;
+    };
     for (const Claim& other : claims) {
       if (&other == &own) continue;
       const bool goes_first = !other.outranked && other.rank() > own.rank() && slot * timing_.slot_us < ends_at(other);
       if (goes_first) {
-        room -= amount_in(other.need, other.period, slot);
+        room -= beyond_siblings(other);
       } else if (other.has_used(slot)) {
-        taken += amount_in(other.need, other.period, slot);
+        taken += beyond_siblings(other);
       }
     }
     own.outranked = room < 0;

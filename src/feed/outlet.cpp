@@ -133,7 +133,9 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
     if (was->spec != holding.spec || was->until_us != holding.until_us) install(holding);
     if (was->phase == holding.phase) continue;
     const auto update = [&] { return protocol::Update{holding.id, holding.phase, holding.start_us, holding.stop_us}; };
-    tell_hosts(std::array{holding.spec->source, holding.spec->sink}, update, hold, now);
+    // The node that keeps frames for a fallback goes by whether that is ready.
+    const NodeIndex keeper = plant_->from(holding.grant->hops[holding.grant->kept_at].resource);
+    tell_hosts(std::array{holding.spec->source, keeper, holding.spec->sink}, update, hold, now);
   }
   if (before->duty == after.duty) return;
   const auto end = [&] {

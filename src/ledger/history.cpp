@@ -7,6 +7,7 @@
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
 #include "ledger/roster.h"
+#include "ledger/timed.h"
 #include "model/protection.h"
 
 namespace hollowmere::ledger {
@@ -61,6 +62,8 @@ std::optional<HistoryEntry::Kind> request_in(const Chain* before, const Chain& a
   if (after.timed && (before == nullptr || before->timed != after.timed)) return HistoryEntry::timed;
   if (before == nullptr) return HistoryEntry::added;
   const bool was_waiting = before->is_waiting() && !after.timed;
+  if (before->is_waiting() && revoked_spec(*before) == after.spec)
+    return after.over() ? HistoryEntry::cancelled : HistoryEntry::readmitted;
   if (before->spec_revision != after.spec_revision)
     return before->over() || was_waiting ? HistoryEntry::added : HistoryEntry::changed;
   const bool is_called_off = before->timed && !after.timed && before->next().at.plant_us > now_us;

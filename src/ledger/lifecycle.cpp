@@ -60,7 +60,7 @@ void keep_present_grants(const Chain& chain, const Roster& roster, Micros now, s
     const Ranked& ranked = roster.grants[index];
     const Holding& holding = *ranked.holding;
     if (index >= roster.kept) {
-      if (ranked.grade == Grade::failed && (roster.delivers() || is_relieved)) continue;
+      if (ranked.own_grade == Grade::failed && !ranked.delivers() && (roster.delivers() || is_relieved)) continue;
       if (!ranked.active() && !ranked.awaits_verdict() && roster.works()) continue;
       // A suspect grant runs on until the verdict, in case the alarm is false.
       if (ranked.delivers() && ranked.own_grade != Grade::suspect && !is_still_needed(chain, ranked) &&
@@ -125,26 +125,37 @@ void keep_fallbacks(const Tables& tables, const Chain& chain, std::vector<Holdin
   }
 }
 
-void note_exposure(const Tables& tables, const Roster& roster, Chain& chain) {
-  if (!is_protected(chain)) return;
+// Adds what one spec's grants leave open. Unless they are `in_service`, it is what they are going to.
+void add_exposure(const Tables& tables, const Roster& roster, bool in_service, Chain& chain) {
+  const auto expose = [&](const std::vector<PartIndex>& parts) {
+    std::vector<PartIndex> all;
+    std::ranges::set_union(chain.exposed, parts, std::back_inserter(all));
+    chain.exposed = std::move(all);
+  };
   // While a running chain waits for a better grant to start, what counts is those that carry it.
   const auto carrier = std::ranges::find_if(roster.grants, &Ranked::delivers);
-  const bool is_moving = is_in_service(chain) && carrier != roster.grants.end() && carrier != roster.grants.begin();
+  const bool is_moving = in_service && carrier != roster.grants.end() && carrier != roster.grants.begin();
   const std::span<const Ranked> grants = is_moving ? std::span(carrier, roster.grants.end()) : roster.kept_grants();
   if (!roster.works() || grants[0].fallback != nullptr) {
     // Whatever carries it now has nothing behind it.
     chain.protection_missing = true;
-    if (roster.works()) chain.exposed = parts_on(*tables.plant, *grants[0].fallback->grant);
+    if (roster.works()) expose(parts_on(*tables.plant, *grants[0].fallback->grant));
     return;
   }
-  // Until a chain runs, its status says what it is going to have.
-  const auto counts = [&](const Ranked& ranked) {
-    return ranked.works() && (ranked.active() || !is_in_service(chain));
-  };
-  Exposure exposure = exposure_of(tables, chain, family_of(tables, chain, grants, counts));
-  chain.exposed = std::move(exposure.exposed);
-  chain.gap_us = exposure.gap_us;
-  chain.protection_missing = !exposure.missing.empty();
+  const auto counts = [&](const Ranked& ranked) { return ranked.works() && (ranked.active() || !in_service); };
+  const Exposure exposure = exposure_of(tables, chain, family_of(tables, chain, grants, counts));
+  expose(exposure.exposed);
+  chain.gap_us = std::max(chain.gap_us, exposure.gap_us);
+  chain.protection_missing |= !exposure.missing.empty();
+}
+
+// While an earlier spec carries the chain, its status promises only what the grants of both keep.
+void note_exposure(const Tables& tables, const Roster& roster, Chain& chain) {
+  if (!is_protected(chain)) return;
+  add_exposure(tables, roster, is_in_service(chain), chain);
+  if (!chain.duty || has_taken_over(chain) || is_idle(chain) || !tables.has_rules_of(kRelease030)) return;
+  if (const Roster earlier(tables, chain, chain.duty->generation); earlier.delivers())
+    add_exposure(tables, earlier, true, chain);
 }
 
 // Once a displaced chain has seen its path fail, that stays its reason: the two seconds do not start again.
@@ -179,7 +190,7 @@ void note_health(const Tables& tables, const Roster& roster, Chain& chain) {
   // It suffers from the link for as long as no better grant runs.
   const auto carrier = std::ranges::find_if(roster.grants, &Ranked::delivers);
   const Ranked& best = carrier != roster.grants.end() ? *carrier : roster.grants[0];
-  if (best.grade == Grade::degraded) chain.degraded = index_of_part(best.worst_part);
+  if (best.grade == Grade::degraded && !best.worst_program) chain.degraded = index_of_part(best.worst_part);
   const Holding& in_use = best.fallback != nullptr ? *best.fallback : *best.holding;
   chain.unheard = !any_part(*tables.plant, *in_use.grant, [&](PartIndex part) {
     return !is_link_part(part) && tables.health[part].condition != Condition::unheard;

@@ -58,7 +58,7 @@ bool came_no_later(const Tables& tables, const Displacement& first, const Displa
 }
 
 std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
-  if (tables.closed_parts == 0 && chain.state != State::displaced && !chain.spec->standby &&
+  if (tables.closed_parts == 0 && chain.state != State::displaced && !chain.spec->standby && !chain.spec->attached &&
       !chain.protection_missing && !chain.grants.front().grant->cuts_frames) {
     return std::nullopt;
   }
@@ -92,7 +92,7 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
 }  // namespace
 
 std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
-  if (chain.state == State::revoked && chain.spec->readmit)
+  if (const SpecPtr lost = revoked_spec(chain); lost && lost->readmit)
     return Need{.kind = Need::readmission, .generation = chain.generation};
   if (std::optional<Need> need = chain.over() || chain.is_waiting() ? std::nullopt : present_need(tables, chain))
     return need;
@@ -101,6 +101,7 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
 }
 
 const Spec& spec_for(const Chain& chain, const Need& need) {
+  if (need.kind == Need::readmission) return *revoked_spec(chain);
   return need.kind == Need::upcoming ? **chain.next().spec : *chain.spec;
 }
 

@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 #include <algorithm>
 
-#include "base/check.h"
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
+#include "ledger/timed.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -108,8 +108,10 @@ bool Ledger::readmit(const ChainPtr& before, const Repair::Item& item) {
   if (!book_all(item.grants)) return true;
   if (yields(item.grants)) return false;
   Chain chain = *before;
+  chain.spec = revoked_spec(*before);
   chain.state = State::admitted;
   chain.generation = tables_.revision + 1;
+  if (before->is_waiting()) chain.spec_revision = chain.generation;
   chain.due_us = 0;
   add_grants(chain, item.grants);
   publish(before, std::move(chain));
@@ -170,7 +172,6 @@ bool Ledger::preempt(const Chain& chain, const Repair::Item& item, std::vector<G
   for (const Repair::Victim* victim : victims) {
     const ChainPtr other = find(victim->id);
     if (std::ranges::count(other->grants, victim->grant, &Holding::id) == 0) continue;  // it went with its twin
-    CHECK(other->spec->priority < chain.spec->priority);
     publish(other, without_repair(plant(), *other, victim->grant, chain));
   }
   return true;

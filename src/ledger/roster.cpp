@@ -57,13 +57,19 @@ bool is_silent_to(const Tables& tables, const Grant& grant, PartIndex part) {
          });
 }
 
+// A grant or a fallback that has yet to start holds its room all the same, so a failure finds its chain protected.
+bool counts_for_protection(const Tables& tables, const Holding& holding) {
+  return holding.phase != Phase::installing || tables.has_rules_of(kRelease030);
+}
+
+// One that is ready comes first.
 const Holding* fallback_of(const Tables& tables, const Chain& chain, const Holding& holding) {
   const Holding* surest = nullptr;
-  Trigger best = Trigger::none;
+  std::pair best(false, Trigger::none);
   for (const Holding& other : chain.grants) {
-    const Trigger trigger = trigger_of(tables, holding, other);
-    if (trigger <= best) continue;
-    best = trigger;
+    const std::pair merit(other.phase != Phase::installing, trigger_of(tables, holding, other));
+    if (merit.second == Trigger::none || merit <= best) continue;
+    best = merit;
     surest = &other;
   }
   return surest;
@@ -73,7 +79,7 @@ const Holding* fallback_of(const Tables& tables, const Chain& chain, const Holdi
 
 // As the agents choose it: the first silence along the path is the one whose notice gets back to the keeping node.
 Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fallback) {
-  if (!fallback.grant->is_fallback() || fallback.twin != grant.id || fallback.phase == Phase::installing)
+  if (!fallback.grant->is_fallback() || fallback.twin != grant.id || !counts_for_protection(tables, fallback))
     return Trigger::none;
   const auto far_end = [&](const Hop& hop) { return node_part(tables.plant->to(hop.resource)); };
   const auto broken = std::ranges::find_if(grant.grant->hops, [&](const Hop& hop) {
@@ -93,22 +99,22 @@ Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fa
 
 Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding) {
   Ranked ranked = rank_path(tables, holding);
-  if (ranked.works() || holding.phase == Phase::installing) return ranked;
+  if (ranked.works() || !counts_for_protection(tables, holding)) return ranked;
   ranked.fallback = fallback_of(tables, chain, holding);
   if (ranked.fallback != nullptr) ranked.grade = Grade::carried;
   return ranked;
 }
 
-Roster::Roster(const Tables& tables, const Chain& chain) {
+Roster::Roster(const Tables& tables, const Chain& chain, Revision generation) {
   for (const Holding& holding : chain.grants) {
-    if (holding.generation == chain.generation && holding.phase != Phase::draining && !holding.grant->is_fallback())
+    if (holding.generation == generation && holding.phase != Phase::draining && !holding.grant->is_fallback())
       grants.push_back(rank(tables, chain, holding));
   }
   if (grants.empty()) return;
   std::ranges::sort(grants, {}, [](const Ranked& r) { return std::tuple(r.grade, !r.active(), r.holding->id); });
   kept = 1;
-  if (chain.spec->standby || chain.spec->protection == Protection::full) {
-    const Holding& best = *grants[0].holding;
+  const Holding& best = *grants[0].holding;
+  if (best.spec->standby || best.spec->protection == Protection::full) {
     const auto partner = std::find_if(grants.begin() + 1, grants.end(), [&](const Ranked& other) {
       return other.grade < Grade::carried && (other.holding->twin == best.id || best.twin == other.holding->id);
     });

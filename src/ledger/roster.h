@@ -20,7 +20,7 @@ enum class Grade : std::uint8_t {
   held,
   evacuated,
   degraded,
-  carried,  // it is silent, and a fallback has taken over
+  carried,  // it is silent, and a fallback has taken over, or will once it is ready
   suspect,
   stranded,  // it has yet to start, and no controller can reach an agent on it
   down,
@@ -37,10 +37,12 @@ struct Ranked {
 
   [[nodiscard]] bool works() const { return grade < Grade::suspect; }
   [[nodiscard]] bool active() const { return holding->phase == Phase::active; }
-  [[nodiscard]] bool delivers() const { return works() && active(); }
+  [[nodiscard]] bool delivers() const {
+    return works() && active() && (fallback == nullptr || fallback->phase != Phase::installing);
+  }
   // If the alarm is false, it is quicker than any new grant: it runs already, or its stages have been starting up.
   [[nodiscard]] bool awaits_verdict() const {
-    return (grade == Grade::suspect || grade == Grade::down) && (active() || startup_of(*holding->spec) > 0);
+    return (own_grade == Grade::suspect || own_grade == Grade::down) && (active() || startup_of(*holding->spec) > 0);
   }
   // It works, and there is no reason to leave it.
   [[nodiscard]] bool is_sound() const { return grade == Grade::good || grade == Grade::held; }
@@ -62,7 +64,9 @@ struct Roster {
   std::size_t kept = 0;
   bool fallbacks_ready = true;  // of the kept grants, as far as they work
 
-  Roster(const Tables& tables, const Chain& chain);
+  Roster(const Tables& tables, const Chain& chain) : Roster(tables, chain, chain.generation) {}
+  // Of an earlier spec.
+  Roster(const Tables& tables, const Chain& chain, Revision generation);
 
   [[nodiscard]] std::span<const Ranked> kept_grants() const { return std::span(grants).first(kept); }
   [[nodiscard]] bool works() const { return kept > 0 && grants[0].works(); }

@@ -11,6 +11,7 @@
 #include "base/tags.h"
 #include "ledger/archive.h"
 #include "ledger/command.h"
+#include "ledger/features.h"
 #include "ledger/history.h"
 
 namespace hollowmere::ledger {
@@ -56,6 +57,8 @@ struct Tables {
   AccessPtr access = std::make_shared<const Access>();
   History history;
   AttachedProgramsPtr programs = std::make_shared<const AttachedPrograms>();
+
+  [[nodiscard]] bool has_rules_of(std::uint32_t release) const { return feature_version >= release; }
 
   void add_decision(const Claim& claim, Outcome outcome);
   [[nodiscard]] Outcome outcome_at(std::size_t position) const;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <algorithm>
 
-#include "base/check.h"
 #include "ledger/ledger.h"
 #include "ledger/roster.h"
 #include "model/protection.h"
@@ -22,6 +21,21 @@ std::vector<GrantPtr> upcoming_grants(const Chain& chain) {
     if (chain.is_upcoming(holding)) grants.push_back(holding.grant);
   }
   return grants;
+}
+
+// A source switches by itself, so one that cannot be told of a cancel would stop its chain at the instant.
+RefusalPtr unheard_source(const Tables& tables, const Chain& chain) {
+  for (const Holding& holding : chain.grants) {
+    const PartIndex source = node_part(holding.spec->source);
+    if (holding.until_us == 0 || !is_out_of_touch(tables.health[source].condition) || !tables.has_rules_of(kRelease030))
+      continue;
+    return std::make_shared<const Refusal>(
+        Refusal{.reason = Reason::path_unhealthy,
+                .message = fmt::format("no controller reaches {}, the source of {}, so it would switch all the same",
+                                       tables.plant->part_id(source), chain.id()),
+                .part = source});
+  }
+  return nullptr;
 }
 
 void erase_upcoming(Chain& chain) {
@@ -60,6 +74,11 @@ bool upcoming_works(const Tables& tables, const Chain& chain) {
 
 bool leaves_time(const Tables& tables, const Spec& spec, Micros at_us) {
   return tables.time_us + kLeastNotice + startup_of(spec) <= at_us;
+}
+
+SpecPtr revoked_spec(const Chain& chain) {
+  if (chain.is_waiting()) return chain.next().revoked.value_or(nullptr);
+  return chain.state == State::revoked ? chain.spec : nullptr;
 }
 
 void drop_timed(Chain& chain) {
@@ -112,6 +131,8 @@ void Ledger::add_upcoming(Chain& chain, const std::vector<GrantPtr>& grants) {
 ChainPtr Ledger::put_at(const ChainPtr& before, Timed timed, const std::vector<GrantPtr>& grants) {
   Chain chain = before ? *before : Chain{};
   timed.generation = tables_.revision + 1;
+  const SpecPtr lost = before && tables_.has_rules_of(kRelease030) ? revoked_spec(*before) : nullptr;
+  timed.revoked = lost ? std::optional(lost) : std::nullopt;
   if (!before || before->over() || before->is_waiting()) {
     chain.spec = *timed.spec;
     chain.generation = chain.spec_revision = timed.generation;
@@ -125,7 +146,7 @@ ChainPtr Ledger::put_at(const ChainPtr& before, Timed timed, const std::vector<G
 
 ChainPtr Ledger::retire_at(const ChainPtr& before, Timed timed) {
   if (before->state == State::retired || (before->timed && !before->next().spec)) return before;
-  if (before->is_waiting()) return cancel(before);
+  if (before->is_waiting()) return retire_at(cancel(before), std::move(timed));
   Chain chain = *before;
   drop_timed(chain);
   chain.timed = std::make_shared<const Timed>(std::move(timed));
@@ -155,7 +176,13 @@ ChainPtr Ledger::cancel(const ChainPtr& before) {
   Chain chain = *before;
   if (chain.is_waiting()) {
     chain.state = State::retired;
-    chain.trouble.reset();
+    if (const SpecPtr lost = revoked_spec(chain)) {
+      chain.state = State::revoked;
+      chain.spec = lost;
+      chain.spec_revision = tables_.revision + 1;
+    } else {
+      chain.trouble.reset();
+    }
   }
   drop_timed(chain);
   return publish(before, std::move(chain));
@@ -166,6 +193,9 @@ Outcome Ledger::run(const Cancel& request) {
   if (found == switches_.end()) return {.refusal = make_refusal(Reason::not_found, "no change is set for that time")};
   if (found->second.plant_us < tables_.time_us + kLeastNotice)
     return {.refusal = too_late("it switches within a second, so some sources might not hear of this in time")};
+  for (const std::string& id : found->second.ids) {
+    if (RefusalPtr refusal = unheard_source(tables_, *find(id))) return {.refusal = std::move(refusal)};
+  }
   for (const std::string& id : absl::btree_set<std::string>(found->second.ids)) cancel(find(id));
   return {};
 }
@@ -183,9 +213,8 @@ void Ledger::publish_revoked(const ChainPtr& before, Chain revoked) {
   if (!grants.empty() && !revoked.hindrance)
     revoked.hindrance = (*revoked.trouble)->part.value_or(node_part(revoked.spec->source));
   const ChainPtr published = publish(before, std::move(revoked));
-  if (grants.empty() || !is_sound) return;
-  CHECK(book_all(grants));
-  put_at(published, published->next(), grants);
+  // Booking fails if a program has lost some of its processes since they were made.
+  if (!grants.empty() && is_sound && book_all(grants)) put_at(published, published->next(), grants);
 }
 
 // False if it has to wait for displaced chains, or stays where it is.
@@ -230,9 +259,13 @@ void Ledger::switch_over(const ChainPtr& before) {
                                                             .message = "the path that was reserved for it is lost",
                                                             .part = before->hindrance});
   }
-  const auto author = std::exchange(stamp_.author, next.author);
+  const Stamp stamp = stamp_;
+  stamp_.author = next.author;
+  // The sources have not waited for a controller, so neither does the date.
+  if (tables_.has_rules_of(kRelease030) && stamp_.wall_us != 0)
+    stamp_.wall_us = std::max(next.at.wall_us, stamp_.wall_us - (tables_.time_us - next.at.plant_us));
   publish(before, std::move(chain));
-  stamp_.author = author;
+  stamp_ = stamp;
 }
 
 void Ledger::switch_due() {

@@ -25,6 +25,8 @@ std::optional<PartIndex> hindrance_of(const Tables& tables, const Chain& chain);
 bool upcoming_works(const Tables& tables, const Chain& chain);
 // Whether new upcoming grants for that spec would be ready by then.
 bool leaves_time(const Tables& tables, const Spec& spec, Micros at_us);
+// The spec that the chain has lost, also if it is now waiting for a timed change. Null if there is none.
+SpecPtr revoked_spec(const Chain& chain);
 // Takes away its timed change, with the grants.
 void drop_timed(Chain& chain);
 

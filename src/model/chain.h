@@ -25,6 +25,13 @@ enum class Phase : std::uint8_t {
   draining,    // the source releases nothing from `stop_us` on
 };
 
+// How far the grants of a new spec have come in taking their source over from the old ones (ledger/handover.h).
+enum class Tenure : std::uint8_t {
+  own,       // there is nothing to take over, or no longer
+  in_line,   // in whatever phase, it releases nothing until the ledger has named the instant
+  on_trial,  // it releases from `from_us` on, and the source says when results flow
+};
+
 std::string_view name_of(State state);
 std::string_view name_of(Phase phase);
 std::optional<State> state_named(std::string_view name);
@@ -58,11 +65,12 @@ struct Holding {
   std::optional<Displacement> repairs;  // if it was made for a displaced chain
   bool superseded = false;              // its chain is moving to grants that can be protected
   std::vector<PartIndex> avoidable;     // those of Grant::unavoidable that a change of the plant has given a way around
-  // For a timed change, in whatever phase: it releases nothing before the first, and nothing from the second on.
+  // For a change of spec, in whatever phase: it releases nothing before the first, and nothing from the second on.
   Micros from_us = 0;
   Micros until_us = 0;  // 0 for no end
+  Tenure tenure = Tenure::own;
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9,
-       superseded = 10, avoidable = 11, from_us = 18, until_us = 19);
+       superseded = 10, avoidable = 11, from_us = 18, until_us = 19, tenure = 50);
 };
 
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.
@@ -96,7 +104,15 @@ struct Timed {
   std::optional<SpecPtr> spec;  // nothing retires the chain
   Revision generation = 0;      // of the upcoming grants, which are those for that spec
   std::optional<AuthorPtr> author;
-  TAGS(at = 1, spec = 2, generation = 3, author = 4);
+  std::optional<SpecPtr> revoked;  // of a chain that is waiting: the spec that it lost, and is left with by a cancel
+  TAGS(at = 1, spec = 2, generation = 3, author = 4, revoked = 5);
+};
+
+// A put that was admitted and gave no good result, so that its chain has gone back to the spec before it.
+struct FailedChange {
+  Revision spec_revision = 0;  // of that put
+  RefusalPtr why;
+  TAGS(spec_revision = 1, why = 2);
 };
 
 // A chain's status at one revision. Immutable once published, so any thread may read it.
@@ -129,7 +145,10 @@ struct Chain {
 
   std::optional<std::shared_ptr<const Timed>> timed;
   std::optional<PartIndex> hindrance;  // a part that its timed change has yet to find a way around
-  Micros due_us = 0;                   // if its spec came by a timed change: from when its cycles are due
+  Micros due_us = 0;                   // if its spec took over at one instant: from when its cycles are due
+  // While its spec is taking over from another: the instant, or 0 until the new grants are ready.
+  std::optional<Micros> handover_us;
+  std::optional<std::shared_ptr<const FailedChange>> failed_change;  // until the next put
 
   [[nodiscard]] const Timed& next() const { return **timed; }
   [[nodiscard]] bool is_upcoming(const Holding& holding) const {
@@ -143,7 +162,7 @@ struct Chain {
   TAGS(spec = 1, state = 2, revision = 3, generation = 4, changed_us = 5, grants = 6, duty = 7, trouble = 8,
        standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13, exposed = 14,
        gap_us = 15, protection_missing = 16, timed = 18, hindrance = 19, due_us = 20, source_missing = 25,
-       sink_missing = 26, changed = 30, applied = 31, former_grants = 40);
+       sink_missing = 26, changed = 30, applied = 31, former_grants = 40, handover_us = 50, failed_change = 51);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;

@@ -34,6 +34,7 @@ enum class Reason : std::uint8_t {
   path_failed,     // why a chain is displaced or revoked
   already_timed,   // 409: the chain has a change that is set for another time
   too_late,        // 409: a timed change cannot be prepared, or cancelled, in the time that is left
+  no_result,       // 409: the new spec gave no good result, so the chain has gone back to the old one
 };
 
 std::string_view name_of(Reason reason);

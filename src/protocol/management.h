@@ -130,7 +130,7 @@ struct Install {
   TAGS(holding = 1, path = 2, at_us = 3, rescue = 4, in_flood = 5);
 };
 
-// Sent to the agents of the source and the sink.
+// Sent to the agents of the source and the sink, and of the node that keeps frames for a fallback.
 struct Update {
   GrantId grant = 0;
   Phase phase = Phase::active;

@@ -206,7 +206,11 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ro
       continue;
     }
     const std::optional<Need> need = rank == Class::explanation ? std::nullopt : need_of(tables, *chain);
-    CHECK(rank == Class::explanation ? chain->over() : need.has_value());
+    if (rank == Class::explanation ? !chain->over() : !need) {
+      ++next;
+      remove(chain->id());
+      continue;
+    }
     tasks.push_back({chain, need.value_or(Need{})});
     entries_.at(chain->id()).stage = Entry::Stage::planning;
     next = due_.erase(next);

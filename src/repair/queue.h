@@ -80,7 +80,10 @@ class Queue {
   };
   using Counts = std::array<std::uint64_t, 2>;  // beside parked_
 
-  static Counts counts_of(const ledger::Tables& tables) { return {tables.reliefs, tables.openings}; }
+  // The search for several stages is not complete, and a new grant may steer it to a place that it has missed.
+  static Counts counts_of(const ledger::Tables& tables) {
+    return {tables.reliefs, tables.openings + tables.next_grant};
+  }
   static Urgency urgency_of(Class rank, const Chain& chain);
   void remove(const std::string& id);
   void park(const Task& task);

@@ -141,6 +141,47 @@ TEST_P(Fallbacks, WhereTheReserveIsTooSmallTheHigherPriorityGetsIt) {
   }
 }
 
+TEST_P(Fallbacks, ATimedChangeOnAFallbackLosesNothing) {
+  const Way old_way = protected_way(1, "c");
+  const Way new_way = protected_way(2, "c");
+  protect(old_way, fallback_for(old_way, 4));
+  const Micros at_us = (rig.plant_time() + kSecond) / kPeriod * kPeriod;
+  Install ending = rig.grants.at(old_way.id);
+  ending.holding.until_us = at_us;
+  rig.send(ending);
+  for (Install upcoming : {new_way.install(0), fallback_for(new_way, 4)}) {
+    upcoming.holding.from_us = at_us;
+    rig.send(upcoming);
+  }
+  rig.send(EndDuty{"c", old_way.generation, at_us});
+  rig.send(new_way.duty(at_us));
+  rig.run(500 * kMs);
+  silence("edge1", kSecond);
+  EXPECT_GT(rig.delivery().on_time, 180);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
+TEST_P(Fallbacks, OneThatIsNotReadyDoesNotStandInTheWayOfOneUpstream) {
+  Way way = protected_way(1, "c");
+  rig.admit(way);
+  // The ready one keeps its frames at the camera, and the other at the first switch.
+  Install ready = fallback_for(way, 4);
+  Grant from_source = *ready.holding.grant;
+  from_source.kept_at = 0;
+  from_source.hops[0].runs.front().first += 4 * 80 + 2;
+  ready.holding.grant = std::make_shared<Grant>(from_source);
+  ready.holding.phase = Phase::active;
+  rig.send(ready);
+  way.startup_us = 10 * kSecond;
+  way.program = "slow";
+  Install loading = fallback_for(way, 5, 125);
+  ++loading.holding.id;
+  rig.send(loading);
+  rig.run(100 * kMs);
+  silence("edge1", kSecond);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
 TEST(FalseSwitch, CostsNoCycleEvenToAChainThatNeedsTheSameReserve) {
   Rig rig;
   rig.run(50 * kMs);

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "admission/plan_put.h"
 #include "admission/plant_change.h"
 #include "analysis/suggested.h"
@@ -112,6 +114,42 @@ TEST_F(Protected, AMoveMayTakeTheRoomOfItsOwnFallbackThatHasNotStarted) {
                        .plant_version = 1}});
   EXPECT_EQ(grants("a"), (Grants{{kEdgeB, Phase::installing}, {kEdgeA, Phase::active}}));
   EXPECT_EQ(fallbacks("a"), Grants{});
+}
+
+// The same slots for another program, which has yet to load.
+Decide upgrade_of(const Ledger& ledger, const std::string& id) {
+  const ChainPtr chain = ledger.find(id);
+  Spec spec = *chain->spec;
+  spec.stages[0].program = "next";
+  spec.stages[0].startup_us = 3 * kSecond;
+  return {.steps = {Put{.spec = share(spec), .grants = analysis::copy_own_grants(ledger.plant(), spec, *chain, {})}},
+          .plant_version = 1};
+}
+
+TEST_F(Protected, AFailureWhileItsProgramLoadsFindsTheReserveKept) {
+  ASSERT_FALSE(leader.apply({upgrade_of(ledger, "a")}).again);
+  EXPECT_FALSE(lacks("a"));
+  for (const Condition condition : {Condition::suspect, Condition::down, Condition::failed}) {
+    judge_and_mend(kEdgeA, condition);
+    EXPECT_EQ(state("a"), State::admitted);
+  }
+  EXPECT_EQ(grants("a").front(), std::pair(kEdgeC, Phase::installing));
+  EXPECT_THAT(fallbacks("a"), ::testing::Contains(std::pair(kEdgeC, Phase::active)));  // the old spec's still carries
+}
+
+TEST_F(Protected, AStatusPromisesNoProtectionThatTheSpecStillRunningLacks) {
+  retire("a");
+  retire("b");
+  run_on(kEdgeA, "c", 5);
+  Spec spec = chain_spec("c", 5'000);
+  spec.protection = Protection::edge;
+  spec.stages[0].on = {kEdgeB, kEdgeC};
+  planner::Planner planner = planning::planner_for(ledger.tables());
+  leader.apply({admission::plan_put(ledger, planner, share(spec))});
+  EXPECT_TRUE(lacks("c"));
+  EXPECT_THAT(ledger.find("c")->exposed, ::testing::Contains(node_part(kEdgeA)));
+  start("c");
+  EXPECT_FALSE(lacks("c"));
 }
 
 TEST_F(Protected, AFallbackCarriesThoughOnlyTheWayOutOfItsNodeHasBeenReported) {

@@ -101,6 +101,37 @@ TEST_F(TimedTest, AReservationOutlivesTheRevocationOfTheOldSpec) {
   EXPECT_EQ(state("c"), State::running);
 }
 
+TEST_F(TimedTest, AChainThatWaitsIsReadmittedMeanwhileAndKeepsItsTimedChange) {
+  put(spec_of("c", {kEdgeA}, 5, true), kEdgeA);
+  put(spec_of("c", {kEdgeB}), kEdgeB, kSix);
+  fail(kEdgeA);
+  judge_and_mend(kEdgeA, Condition::healthy);
+  start("c");
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(*chain()->spec, spec_of("c", {kEdgeA}, 5, true));
+  pass_six();
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::active}, {kEdgeA, Phase::draining}}));
+}
+
+TEST_F(TimedTest, ACancelLeavesARevokedChainRevokedAndReadyToComeBack) {
+  put(spec_of("c", {kEdgeA}, 5, true), kEdgeA);
+  put(spec_of("c", {kEdgeB}), kEdgeB, kSix);
+  fail(kEdgeA);
+  leader.apply({Cancel{kSix.wall_us}});
+  EXPECT_EQ(state("c"), State::revoked);
+  judge_and_mend(kEdgeA, Condition::healthy);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::installing}}));
+}
+
+TEST_F(TimedTest, ACancelThatASourceCannotHearIsRefused) {
+  put(spec_of("c", {kEdgeA}), kEdgeA);
+  put(spec_of("c", {kEdgeB}), kEdgeB, kSix);
+  leader.apply({SetHealth{{{node_part(kCamera), Condition::unreachable}}}});
+  EXPECT_EQ(leader.apply({Cancel{kSix.wall_us}}).refusal.value()->part, node_part(kCamera));
+  leader.apply({SetHealth{{{node_part(kCamera), Condition::healthy}}}});
+  EXPECT_FALSE(leader.apply({Cancel{kSix.wall_us}}).refusal);
+}
+
 TEST_F(TimedTest, AReservationOnTheDeadNodeIsMadeAgainWhenThatReturns) {
   put(spec_of("c", {kEdgeA}), kEdgeA);
   put(spec_of("c", {kEdgeA}, 9), kEdgeA, kSix);

@@ -84,6 +84,15 @@ TEST(OldData, AReplayedLogEqualsTheBackupThatWasTakenAtItsEnd) {
   EXPECT_TRUE(encode_backup(saved.cluster, saved.tables) == encode_backup(replayed.cluster, replayed.tables));
 }
 
+// Its last entry revokes a chain whose timed change no longer has enough processes. No controller could apply that.
+TEST(OldData, ALogThatStoppedItsControllersOpens) {
+  const ledger::Ledger ledger(
+      salvage(HOLLOWMERE_SOURCE_DIR "/tests/server/fixtures/aborted-at-a-revocation").state.tables);
+  EXPECT_EQ(ledger.find("a")->state, State::revoked);
+  EXPECT_FALSE(is_ready_to_switch(*ledger.find("a")));
+  EXPECT_EQ(ledger.find("b")->state, State::admitted);
+}
+
 TEST(OldData, GivesItsSinksCounts) {
   const Scratch scratch;
   fs::copy(fixture("format-3/data"), scratch / "data");
