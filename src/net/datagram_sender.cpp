@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
+#include <algorithm>
 #include <array>
 #include <boost/asio/io_context.hpp>
 #include <cstring>
@@ -19,6 +20,15 @@ using boost::system::error_code;
 
 constexpr Micros kForgetAfter = 10 * kSecond;  // a neighbour that restarts may come back on another port
 constexpr Micros kComplainEvery = 60 * kSecond;
+constexpr Micros kPlainFor = 600 * kSecond;  // as long as Linux remembers a path's MTU
+
+bool is_full(error_code error) { return error == asio::error::would_block || error == asio::error::no_buffer_space; }
+
+// Linux cuts no datagrams that it would have to fragment, and none under IPsec or, before 6.11, without checksum
+// offload.
+bool refuses_to_cut(error_code error) {
+  return error == asio::error::invalid_argument || error == asio::error::message_size || error.value() == EIO;
+}
 
 std::optional<udp::endpoint> endpoint_of(const std::string& text) try {
   const Address address = parse_address(text, 0);
@@ -41,21 +51,48 @@ udp::socket bind_datagrams(Loop& loop, const Address& listen) try {
 DatagramSender::DatagramSender(Loop& loop, int shared, asio::ip::address source)
     : loop_(loop), shared_(shared), source_(std::move(source)) {}
 
-bool DatagramSender::send(const std::string& to, std::span<const iovec> parts, Micros now,
-                          std::uint16_t segment_bytes) {
+bool DatagramSender::send(const std::string& to, std::span<const iovec> parts, Micros now) {
+  Destination& destination = destination_of(to, now);
+  const error_code error = transmit(destination, parts);
+  if (error) complain(to, destination, error, now);
+  return !error;
+}
+
+std::optional<std::size_t> DatagramSender::send_segments(const std::string& to, std::string_view bytes,
+                                                         std::uint16_t segment_bytes, Micros now) {
+  Destination& destination = destination_of(to, now);
+  while (!bytes.empty()) {
+    const bool kernel_cuts = now >= destination.plain_until && bytes.size() > segment_bytes;
+    const iovec part{const_cast<char*>(bytes.data()),
+                     kernel_cuts ? bytes.size() : std::min<std::size_t>(bytes.size(), segment_bytes)};
+    const error_code error = transmit(destination, {&part, 1}, kernel_cuts ? segment_bytes : 0);
+    if (is_full(error)) break;
+    if (!error) {
+      bytes.remove_prefix(part.iov_len);
+    } else if (kernel_cuts && refuses_to_cut(error)) {
+      destination.plain_until = now + kPlainFor;
+      log(Level::info, "datagrams_sent_singly", {{"to", to}, {"cause", error.message()}});
+    } else {
+      complain(to, destination, error, now);
+      return std::nullopt;
+    }
+  }
+  return bytes.size();
+}
+
+DatagramSender::Destination& DatagramSender::destination_of(const std::string& to, Micros now) {
   if (now >= swept_at_ + kForgetAfter) forget_unused(now);
   const auto [known, added] = destinations_.try_emplace(to);
-  Destination& destination = known->second;
-  if (added) destination.endpoint = endpoint_of(to);
-  destination.used_at = now;
-  const error_code error = transmit(destination, parts, segment_bytes);
-  if (error && now >= destination.quiet_until) {
-    destination.quiet_until = now + kComplainEvery;
-    const bool full = error == asio::error::would_block;
-    log(Level::warning, "datagrams_unsent",
-        {{"to", to}, {"cause", full ? "that host does not answer, or the network is full" : error.message()}});
-  }
-  return !error;
+  if (added) known->second.endpoint = endpoint_of(to);
+  known->second.used_at = now;
+  return known->second;
+}
+
+void DatagramSender::complain(const std::string& to, Destination& destination, error_code error, Micros now) {
+  if (now < destination.quiet_until) return;
+  destination.quiet_until = now + kComplainEvery;
+  log(Level::warning, "datagrams_unsent",
+      {{"to", to}, {"cause", is_full(error) ? "that host does not answer, or the network is full" : error.message()}});
 }
 
 error_code DatagramSender::transmit(Destination& destination, std::span<const iovec> parts,

@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "base/time.h"
 #include "net/address.h"
@@ -31,8 +32,12 @@ class DatagramSender {
 
   // `to` is an IP address and a port; a name is never looked up. False if the datagram was dropped: it never waits.
   // The reason is logged, at most once in a while for each destination.
-  // With `segment_bytes`, the kernel cuts the parts into datagrams of that length and a last one with the rest.
-  bool send(const std::string& to, std::span<const iovec> parts, Micros now, std::uint16_t segment_bytes = 0);
+  bool send(const std::string& to, std::span<const iovec> parts, Micros now);
+
+  // Sends the bytes as datagrams of that length and a last one with the rest. The kernel cuts them where it can.
+  // Returns how many bytes at their end found the socket's buffer full, or nothing if they were dropped.
+  std::optional<std::size_t> send_segments(const std::string& to, std::string_view bytes, std::uint16_t segment_bytes,
+                                           Micros now);
 
  private:
   struct Destination {
@@ -40,10 +45,14 @@ class DatagramSender {
     std::optional<boost::asio::ip::udp::socket> socket;
     Micros used_at = 0;
     Micros quiet_until = 0;
+    Micros plain_until = 0;  // the kernel would not cut datagrams for it
   };
 
+  Destination& destination_of(const std::string& to, Micros now);
+  // With `segment_bytes`, the kernel cuts the parts.
   boost::system::error_code transmit(Destination& destination, std::span<const iovec> parts,
-                                     std::uint16_t segment_bytes);
+                                     std::uint16_t segment_bytes = 0);
+  static void complain(const std::string& to, Destination& destination, boost::system::error_code error, Micros now);
   boost::system::error_code open(Destination& destination);
   void forget_unused(Micros now);
 

@@ -18,6 +18,8 @@ namespace {
 constexpr std::size_t kNameBytes = 8;
 constexpr std::size_t kKeyBytes = 16;
 constexpr std::size_t kTagBytes = kSealBytes - kSealHeadBytes;
+constexpr std::size_t kBlockBytes = 16;
+constexpr int kCountBits = 48;
 constexpr std::size_t kWindow = 4'096;
 constexpr std::size_t kMostForgotten = 16'384;
 
@@ -42,13 +44,16 @@ std::optional<Secret> agree(EVP_PKEY* own, const PublicKey& far) {
   return agreed ? std::optional(secret) : std::nullopt;
 }
 
-// One direction between two agents.
+// One key of one direction between two agents.
 class Cipher {
  public:
   // Whole contacts go into the key. Otherwise an agent that copied another's public key would have a neighbour use one
   // key twice.
-  Cipher(Secret secret, Purpose purpose, std::string_view from, std::string_view to, bool encrypts) {
+  Cipher(Secret secret, Purpose purpose, std::string_view from, std::string_view to, bool encrypts,
+         std::uint64_t key = 0)
+      : key_(key) {
     std::string info = fmt::format("hollowmere datagrams {}\n{}\n{}", static_cast<int>(purpose), from, to);
+    if (key > 0) info += fmt::format("\n{}", key);
     std::string digest = "SHA256";
     const std::array parameters{OSSL_PARAM_construct_utf8_string(OSSL_KDF_PARAM_DIGEST, digest.data(), 0),
                                 OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_KEY, secret.data(), secret.size()),
@@ -63,6 +68,7 @@ class Cipher {
   }
 
   [[nodiscard]] std::uint64_t name() const { return name_; }
+  [[nodiscard]] std::uint64_t key() const { return key_; }
 
   void seal(std::span<const std::string_view> parts, std::span<char> packet) {
     std::array tag = tag_in(packet);
@@ -94,6 +100,7 @@ class Cipher {
 
   Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_{EVP_CIPHER_CTX_new()};
   std::uint64_t name_ = 0;
+  std::uint64_t key_;  // counts from 0
 };
 
 // The numbers that have been taken.
@@ -131,14 +138,21 @@ KeyPair::KeyPair() : private_key_(EVP_PKEY_Q_keygen(nullptr, nullptr, "X25519"),
 class Sealer::Peer {
  public:
   std::string contact;
+  Secret secret;
   Cipher out;
   Cipher in;
   std::uint64_t sent = 0;
+  std::uint64_t blocks = 0;
+  std::uint64_t out_name = out.name();  // these two are those of the first keys
+  std::uint64_t in_name = in.name();
   ReplayWindow taken;
 };
 
-Sealer::Sealer(KeyPair& keys, std::string own, Purpose purpose)
-    : private_key_(keys.private_key_), own_(std::move(own)), purpose_(purpose) {
+Sealer::Sealer(KeyPair& keys, std::string own, Purpose purpose, std::uint64_t blocks_for_each_key)
+    : private_key_(keys.private_key_),
+      own_(std::move(own)),
+      purpose_(purpose),
+      blocks_for_each_key_(blocks_for_each_key) {
   // A second one would count from zero under the same keys.
   const unsigned bit = 1U << static_cast<unsigned>(purpose);
   CHECK((keys.purposes_.fetch_or(bit) & bit) == 0);
@@ -152,12 +166,12 @@ Sealer::Peer* Sealer::meet(std::string_view contact) {
   const std::optional<Contact> far = parse_contact(contact);
   const std::optional<Secret> secret = far && contact != own_ ? agree(private_key_.get(), far->key) : std::nullopt;
   if (!secret) return nullptr;
-  auto peer = std::make_unique<Peer>(Peer{std::string(contact), Cipher(*secret, purpose_, own_, contact, true),
-                                          Cipher(*secret, purpose_, contact, own_, false), sealed_});
+  auto peer = std::make_unique<Peer>(Peer{std::string(contact), *secret, Cipher(*secret, purpose_, own_, contact, true),
+                                          Cipher(*secret, purpose_, contact, own_, false), sealed_, blocks_});
   for (const auto& [name, greatest] : forgotten_) {
-    if (name == peer->in.name()) peer->taken.take_all_to(greatest);
+    if (name == peer->in_name) peer->taken.take_all_to(greatest);
   }
-  by_key_name_[peer->in.name()] = peer.get();
+  by_key_name_[peer->in_name] = peer.get();
   return (peers_[std::string(contact)] = std::move(peer)).get();
 }
 
@@ -165,9 +179,9 @@ void Sealer::forget(std::string_view contact) {
   const auto known = peers_.find(absl::string_view(contact.data(), contact.size()));
   if (known == peers_.end()) return;
   const Peer& peer = *known->second;
-  forgotten_.emplace_back(peer.in.name(), peer.taken.greatest());
+  forgotten_.emplace_back(peer.in_name, peer.taken.greatest());
   if (forgotten_.size() > kMostForgotten) forgotten_.pop_front();
-  by_key_name_.erase(peer.in.name());
+  by_key_name_.erase(peer.in_name);
   peers_.erase(known);
 }
 
@@ -176,10 +190,25 @@ std::size_t Sealer::seal(Peer& to, std::span<const std::string_view> parts, std:
   for (const std::string_view part : parts) size += part.size();
   CHECK(size <= packet.size());
   ++sealed_;
-  boost::endian::store_little_u64(bytes_of(packet), to.out.name());
-  boost::endian::store_little_u64(bytes_of(packet.subspan(kNameBytes)), ++to.sent);
+  const std::uint64_t blocks =
+      size / kBlockBytes;  // the head and the tag stand for those of the nonce and the checksum
+  blocks_ += blocks;
+  to.blocks += blocks;
+  const std::uint64_t key = to.blocks / blocks_for_each_key_;
+  if (key != to.out.key()) to.out = Cipher(to.secret, purpose_, own_, to.contact, true, key);
+  boost::endian::store_little_u64(bytes_of(packet), to.out_name);
+  boost::endian::store_little_u64(bytes_of(packet.subspan(kNameBytes)), key << kCountBits | ++to.sent);
   to.out.seal(parts, packet.first(size));
   return size;
+}
+
+// A newer key is kept once it has opened something. An older one is needed only for the few that were overtaken.
+bool Sealer::decrypt(Peer& from, std::uint64_t key, std::span<char> packet) const {
+  if (key == from.in.key()) return from.in.open(packet);
+  Cipher other(from.secret, purpose_, from.contact, own_, false, key);
+  if (!other.open(packet)) return false;
+  if (key > from.in.key()) from.in = std::move(other);
+  return true;
 }
 
 std::optional<Sealer::Opened> Sealer::open(std::span<char> packet) {
@@ -187,8 +216,9 @@ std::optional<Sealer::Opened> Sealer::open(std::span<char> packet) {
   const auto known = by_key_name_.find(boost::endian::load_little_u64(bytes_of(packet)));
   if (known == by_key_name_.end()) return std::nullopt;
   Peer& from = *known->second;
-  const std::uint64_t number = boost::endian::load_little_u64(bytes_of(packet.subspan(kNameBytes)));
-  if (!from.taken.is_new(number) || !from.in.open(packet)) return std::nullopt;
+  const std::uint64_t counts = boost::endian::load_little_u64(bytes_of(packet.subspan(kNameBytes)));
+  const std::uint64_t number = counts % (std::uint64_t{1} << kCountBits);
+  if (!from.taken.is_new(number) || !decrypt(from, counts >> kCountBits, packet)) return std::nullopt;
   from.taken.take(number);
   return Opened{from.contact, packet.subspan(kSealHeadBytes, packet.size() - kSealBytes)};
 }

@@ -4,7 +4,8 @@
 // pair, and two neighbours derive their keys from one's private half and the other's Contact. So no third process has
 // those keys, and a restart of either end replaces them.
 //
-// On the wire: 8 bytes that name the key, 8 that count the datagrams under it, the ciphertext, and a tag of 16.
+// On the wire: 8 bytes that name the pair and the direction, 6 that count its datagrams, 2 that count its keys, the
+// ciphertext, and a tag of 16. A sender turns to the next key by itself, and the receiver follows.
 
 #include <absl/container/flat_hash_map.h>
 #include <atomic>
@@ -26,6 +27,9 @@ namespace hollowmere::net {
 
 inline constexpr std::size_t kSealHeadBytes = 16;
 inline constexpr std::size_t kSealBytes = kSealHeadBytes + 16;  // all that sealing adds
+
+// Half of what RFC 7253 allows. A full link of 10 Gbit/s takes three weeks.
+inline constexpr std::uint64_t kBlocksForEachKey = std::uint64_t{1} << 47;
 
 // Each has keys of its own, so that two threads share no counter.
 enum class Purpose : std::uint8_t { records, payloads };
@@ -55,7 +59,7 @@ class Sealer {
   };
 
   // `own` is this process's contact, as its neighbours are told it. A key pair gives one Sealer for each purpose, ever.
-  Sealer(KeyPair& keys, std::string own, Purpose purpose);
+  Sealer(KeyPair& keys, std::string own, Purpose purpose, std::uint64_t blocks_for_each_key = kBlocksForEachKey);
   ~Sealer();
   Sealer(const Sealer&) = delete;
   Sealer& operator=(const Sealer&) = delete;
@@ -73,14 +77,18 @@ class Sealer {
   std::optional<Opened> open(std::span<char> packet);
 
  private:
+  bool decrypt(Peer& from, std::uint64_t key, std::span<char> packet) const;
+
   std::shared_ptr<evp_pkey_st> private_key_;
   std::string own_;
   Purpose purpose_;
+  std::uint64_t blocks_for_each_key_;
   absl::flat_hash_map<std::string, std::unique_ptr<Peer>> peers_;
   absl::flat_hash_map<std::uint64_t, Peer*> by_key_name_;
-  // A neighbour that is met again has the same keys. It goes on from above every number that was sent to anyone, and
-  // from the last that was taken from it.
+  // A neighbour that is met again has the same keys. It goes on from above all that was sent to anyone, and from
+  // the last number that was taken from it.
   std::uint64_t sealed_ = 0;
+  std::uint64_t blocks_ = 0;
   std::deque<std::pair<std::uint64_t, std::uint64_t>> forgotten_;  // the key's name and that number; oldest first
 };
 

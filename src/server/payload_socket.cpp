@@ -6,13 +6,17 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
+#include <deque>
 
 #include "base/check.h"
 #include "carrier/message.h"
 #include "carrier/segments.h"
+#include "model/timers.h"
 #include "net/credentials.h"
 #include "net/datagram_sender.h"
+#include "server/flood_guard.h"
 
 namespace hollowmere::server {
 namespace {
@@ -22,6 +26,10 @@ constexpr std::size_t kBatch = 4;
 constexpr std::size_t kMostBatches = 12;
 constexpr std::size_t kEnoughBytes = 100'000;
 constexpr std::size_t kMostRead = 65'536;
+// A stock buffer holds 0.3 ms of a link of 10 Gbit/s.
+constexpr Micros kRetryAfter = 100;
+// As for a host that does not answer. No frame that is so late is still of use.
+constexpr Micros kLongestWait = micros(timers::kMaxLag);
 
 static_assert(carrier::kMostParcelHead + carrier::kMostParcelPayload + net::kSealBytes <= carrier::kMostSealedBytes);
 
@@ -57,20 +65,33 @@ Remarks remarks_on(mmsghdr& message) {
 
 }  // namespace
 
-struct PayloadSocket::Open {
-  struct Neighbour {
-    net::Sealer::Peer* peer = nullptr;
-    std::string address;
+struct PayloadSocket::Neighbour {
+  struct Waiting {
+    std::string segments;
+    Micros since = 0;
   };
 
+  net::Sealer::Peer* peer = nullptr;
+  std::string address;
+  FloodGuard::Mark mark = 0;
+  std::deque<Waiting> backlog;
+  std::size_t backlog_bytes = 0;
+};
+
+struct PayloadSocket::Open {
   Open(net::KeyPair& keys, const std::string& contact, int descriptor, const std::string& host)
-      : sealer(keys, contact, net::Purpose::payloads), sender(loop, descriptor, boost::asio::ip::make_address(host)) {}
+      : sealer(keys, contact, net::Purpose::payloads),
+        sender(loop, descriptor, boost::asio::ip::make_address(host)),
+        guard(descriptor, FloodGuard::mark_of(keys.public_key())) {}
 
   net::Loop loop;  // never turned: it only owns the sender's sockets
   net::Sealer sealer;
   net::DatagramSender sender;
+  FloodGuard guard;
   absl::flat_hash_map<std::string, Neighbour> neighbours;
-  std::uint64_t number = net::random_number();  // so that two neighbours' parcels do not mix
+  Micros retry_at = kNever;
+  std::uint32_t number =
+      static_cast<std::uint32_t>(net::random_number());  // so that two neighbours' parcels do not mix
   carrier::Reassembly reassembly;
   std::array<char, carrier::kMostSealedBytes> sealed;
   std::array<char, carrier::kMostSegments * carrier::kSegmentBytes> segments;
@@ -97,10 +118,12 @@ void PayloadSocket::open(net::KeyPair& keys, const std::string& own_contact) {
 void PayloadSocket::set_neighbours(const std::vector<std::string>& contacts) {
   auto former = std::exchange(open_->neighbours, {});
   for (const std::string& text : contacts) {
-    former.erase(text);
+    open_->neighbours.insert(former.extract(text));
     const std::optional<net::Contact> contact = net::parse_contact(text);
-    if (net::Sealer::Peer* peer = contact ? open_->sealer.meet(text) : nullptr)
-      open_->neighbours[text] = {peer, net::Address{contact->address.host, contact->payload_port}.text()};
+    if (net::Sealer::Peer* peer = contact ? open_->sealer.meet(text) : nullptr) {
+      const net::Address address{contact->address.host, contact->payload_port};
+      open_->neighbours.try_emplace(text, Neighbour{peer, address.text(), FloodGuard::mark_of(contact->key)});
+    }
   }
   for (const auto& [text, neighbour] : former) open_->sealer.forget(text);
 }
@@ -109,11 +132,46 @@ void PayloadSocket::send(const std::string& to, std::string_view head, std::span
   Open& open = *open_;
   const auto neighbour = open.neighbours.find(to);
   if (neighbour == open.neighbours.end()) return void(++unsent_);
+  Neighbour& far = neighbour->second;
   const std::array parts{head, std::string_view(reinterpret_cast<const char*>(payload.data()), payload.size())};
-  const auto sealed = std::span(open.sealed).first(open.sealer.seal(*neighbour->second.peer, parts, open.sealed));
-  const iovec segments{open.segments.data(), carrier::cut_into_segments(++open.number, sealed, open.segments)};
-  if (!open.sender.send(neighbour->second.address, {&segments, 1}, monotonic_now(), carrier::kSegmentBytes)) ++unsent_;
+  const auto sealed = std::span(open.sealed).first(open.sealer.seal(*far.peer, parts, open.sealed));
+  const auto number = std::bit_cast<std::uint64_t>(std::array{far.mark, ++open.number});
+  const std::string_view segments(open.segments.data(), carrier::cut_into_segments(number, sealed, open.segments));
+  const Micros now = monotonic_now();
+  send_backlog(far, now);
+  const std::optional<std::size_t> left =
+      far.backlog.empty() ? open.sender.send_segments(far.address, segments, carrier::kSegmentBytes, now)
+                          : segments.size();
+  if (!left || far.backlog_bytes + *left > net::kDatagramBufferBytes) return void(++unsent_);
+  if (*left == 0) return;
+  far.backlog.push_back({std::string(segments.substr(segments.size() - *left)), now});
+  far.backlog_bytes += *left;
+  open.retry_at = std::min(open.retry_at, now + kRetryAfter);
 }
+
+void PayloadSocket::send_backlog(Neighbour& to, Micros now) {
+  for (; !to.backlog.empty(); to.backlog.pop_front()) {
+    auto& [segments, since] = to.backlog.front();
+    const std::optional<std::size_t> left =
+        now - since > kLongestWait ? std::nullopt
+                                   : open_->sender.send_segments(to.address, segments, carrier::kSegmentBytes, now);
+    if (!left) ++unsent_;
+    const std::size_t done = segments.size() - left.value_or(0);
+    to.backlog_bytes -= done;
+    if (!segments.erase(0, done).empty()) return;
+  }
+}
+
+void PayloadSocket::poll(Micros now) {
+  open_->guard.poll(now);
+  if (std::exchange(open_->retry_at, kNever) == kNever) return;
+  for (auto& [contact, neighbour] : open_->neighbours) {
+    send_backlog(neighbour, now);
+    if (!neighbour.backlog.empty()) open_->retry_at = now + kRetryAfter;
+  }
+}
+
+Micros PayloadSocket::next_poll() const { return std::min(open_->retry_at, open_->guard.next_poll()); }
 
 void PayloadSocket::read(Take take) {
   std::size_t bytes = 0;
@@ -136,19 +194,25 @@ bool PayloadSocket::read_batch(Take take, std::size_t& bytes) {
   for (int i = 0; i < count; ++i) {
     bytes += messages[i].msg_len;
     const auto [step, waited_us] = remarks_on(messages[i]);
-    for (std::span rest = std::span(open.packets[i]).first(messages[i].msg_len); !rest.empty();) {
+    std::span rest = std::span(open.packets[i]).first(messages[i].msg_len);
+    do {
       const std::span datagram = rest.first(std::min(rest.size(), step));
       rest = rest.subspan(datagram.size());
-      const std::span parcel = open.reassembly.add(datagram);
-      if (parcel.empty()) continue;
-      if (const auto opened = open.sealer.open(parcel)) {
-        take(opened->from, {opened->bytes.data(), opened->bytes.size()}, waited_us);
-      } else {
-        ++unopened_;
-      }
-    }
+      take_datagram(datagram, waited_us, take);
+    } while (!rest.empty());
   }
   return count == static_cast<int>(kBatch);
+}
+
+void PayloadSocket::take_datagram(std::span<char> datagram, Micros waited_us, Take take) {
+  const bool is_marked = open_->guard.is_marked(datagram);
+  if (!is_marked) open_->guard.note_unmarked(monotonic_now());
+  const std::span parcel = open_->reassembly.add(datagram);
+  if (parcel.empty()) return;
+  const auto opened = open_->sealer.open(parcel);
+  if (!opened) return void(++unopened_);
+  if (!is_marked) open_->guard.note_unmarked_neighbour(monotonic_now());
+  take(opened->from, {opened->bytes.data(), opened->bytes.size()}, waited_us);
 }
 
 }  // namespace hollowmere::server

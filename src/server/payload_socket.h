@@ -30,7 +30,11 @@ class PayloadSocket {
   // By their contacts. Nobody else is heard.
   void set_neighbours(const std::vector<std::string>& contacts);
 
+  // What finds the kernel's buffer full waits here, for a short while.
   void send(const std::string& to, std::string_view head, std::span<const std::byte> payload);
+  // Sends what has waited. These times are the host's monotonic clock.
+  void poll(Micros now);
+  [[nodiscard]] Micros next_poll() const;
   // Hands over a few of the parcels that are waiting.
   using Take = absl::FunctionRef<void(std::string_view from, std::string_view bytes, Micros waited_us)>;
   void read(Take take);
@@ -41,7 +45,10 @@ class PayloadSocket {
 
  private:
   struct Open;
+  struct Neighbour;
 
+  void send_backlog(Neighbour& to, Micros now);
+  void take_datagram(std::span<char> datagram, Micros waited_us, Take take);
   // Adds to `bytes`, and returns whether more may be waiting.
   bool read_batch(Take take, std::size_t& bytes);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <array>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -11,8 +12,8 @@ namespace hollowmere::net {
 namespace {
 
 struct Party {
-  explicit Party(std::uint16_t port, Purpose purpose = Purpose::records)
-      : contact(Contact{{"127.0.0.1", port}, 0, keys.public_key()}.text()), sealer(keys, contact, purpose) {}
+  explicit Party(std::uint16_t port, Purpose purpose = Purpose::records, std::uint64_t blocks = kBlocksForEachKey)
+      : contact(Contact{{"127.0.0.1", port}, 0, keys.public_key()}.text()), sealer(keys, contact, purpose, blocks) {}
 
   std::string seal(const std::string& to, std::string_view head, std::string_view rest = {}) {
     std::string packet(head.size() + rest.size() + kSealBytes, '\0');
@@ -51,6 +52,28 @@ TEST_F(Sealing, OnlyTheNeighbourThatItIsForCanReadADatagram) {
   EXPECT_EQ(a.open(packet), "refused");
   EXPECT_EQ(b.open(packet), "127.0.0.1:1 steel strip");
   EXPECT_EQ(a.open(b.seal(a.contact, "")), "127.0.0.1:2 ");
+}
+
+TEST_F(Sealing, AKeyIsChangedAtItsLimitAndNothingIsLostOrTakenTwiceForThat) {
+  Party busy(4, Purpose::records, 100);
+  b.sealer.meet(busy.contact);
+  const std::string text(128, 'x');  // ten blocks with its seal
+  const auto key_of = [](const std::string& packet) { return packet[kSealHeadBytes - 2]; };
+  std::vector<std::string> packets;
+  std::map<char, int> uses;
+  for (int count = 0; count < 50; ++count) {
+    if (count == 25) busy.sealer.forget(b.contact);
+    ++uses[key_of(packets.emplace_back(busy.seal(b.contact, text)))];
+  }
+  for (const auto& [key, count] : uses) EXPECT_LE(count, 10);
+  EXPECT_EQ(key_of(packets.front()), 0);
+
+  std::string forged = packets.back();
+  ++forged[kSealHeadBytes - 2];
+  EXPECT_EQ(b.open(forged), "refused");
+  std::swap(packets[5], packets[45]);
+  for (const std::string& packet : packets) EXPECT_EQ(b.open(packet), "127.0.0.1:4 " + text);
+  for (const std::string& packet : packets) EXPECT_EQ(b.open(packet), "refused");
 }
 
 TEST_F(Sealing, ADatagramMayBeSealedWhereItLies) {
