@@ -13,22 +13,25 @@ using dataplane::Moment;
 void check(const protocol::Install& message) {
   const Holding& holding = message.holding;
   const Grant& grant = *holding.grant;
-  std::size_t stages = 0;
-  bool good = grant.rate.is_valid_for(grant.period_us) && message.path.size() == grant.hops.size() + 1 &&
-              is_instant(message.at_us) && is_instant(holding.start_us) && is_instant(holding.from_us) &&
-              holding.phase <= Phase::draining;
+  bool good = grant.rate.is_valid_for(grant.period_us) && protocol::has_places(message) && is_instant(message.at_us) &&
+              is_instant(holding.start_us) && is_instant(holding.from_us) && holding.phase <= Phase::draining;
   for (const Hop& hop : grant.hops) {
-    stages += is_link_resource(hop.resource) ? 0 : 1;
     good &= std::ranges::all_of(hop.runs, [](const Run& run) { return run.count > 0 && run.amount > 0; });
   }
   good &= !grant.is_fallback() || grant.kept_at < grant.hops.size();
-  if (!good || stages != holding.spec->stages.size()) throw DecodeError("a grant is not consistent");
+  for (const Seat& seat : grant.seats) {
+    const Hop* hop = seat.hop < grant.hops.size() ? &grant.hops[seat.hop] : nullptr;
+    good &= hop != nullptr && !is_link_resource(hop->resource) && hop->runs.size() == 1 && !seat.lengths.empty() &&
+            seat.lengths.front() > 0 && std::ranges::is_sorted(seat.lengths) &&
+            seat.lengths.back() == hop->runs.front().count;
+  }
+  if (!good) throw DecodeError("a grant is not consistent");
 }
 
 }  // namespace
 
-Micros GrantTable::Entry::loaded_local(std::uint32_t place) const {
-  const auto load = std::ranges::find(loads, place, &Load::place);
+Micros GrantTable::Entry::loaded_local(HopIndex hop) const {
+  const auto load = std::ranges::find(loads, hop, &Load::hop);
   return load == loads.end() ? -kNever : load->done_local;
 }
 
@@ -52,6 +55,7 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
   Entry& entry = found->second;
   if (is_new) {
     entry = {std::move(message)};
+    entry.branches = protocol::branches_of(entry);
     load_programs(entry, now.local);
   } else {
     index(entry, false);
@@ -70,17 +74,21 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
 
 void GrantTable::load_programs(Entry& entry, Micros now_local) {
   const Spec& spec = *entry.holding.spec;
-  std::size_t stages = 0;
-  for (std::uint32_t place = 0; place < entry.hops().size(); ++place) {
-    if (is_link_resource(entry.hops()[place].resource)) continue;
-    const std::size_t stage = stages++;
-    if (!spec.stages[stage].must_be_loaded() || !has_node(entry.path[place])) continue;
+  for (const WalkedHop& job : jobs_of(*entry.holding.grant)) {
+    const std::size_t stage = job.stage();
+    const NodeIndex node = entry.path[job.index + 1];
+    if (!spec.stages[stage].must_be_loaded() || !has_node(node)) continue;
     const ProgramKey key = program_key(spec, stage);
     const Program first{.loaded_local = now_local + spec.stages[stage].startup_us};
-    Program& program = programs_.try_emplace({entry.path[place], key}, first).first->second;
+    Program& program = programs_.try_emplace({node, key}, first).first->second;
     ++program.users;
-    entry.loads.push_back({place, key, program.loaded_local});
+    entry.loads.push_back({job.index, key, program.loaded_local});
   }
+}
+
+bool GrantTable::is_source(const Entry& entry) const {
+  return std::ranges::any_of(entry.branches,
+                             [this](const protocol::Branch& branch) { return has_node(branch.source); });
 }
 
 void GrantTable::index(const Entry& entry, bool is_present) {
@@ -136,7 +144,7 @@ void GrantTable::remove(GrantId grant, Micros at_us, const Moment& now) {
   const auto removed = entries_.extract(grant);
   if (!removed) return;
   for (const Entry::Load& load : removed.mapped().loads)
-    released_.emplace_back(removed.mapped().path[load.place], load.program);
+    released_.emplace_back(removed.mapped().path[load.hop + 1], load.program);
   index(removed.mapped(), false);
   dataplane_.remove(grant, at_us, now);
 }

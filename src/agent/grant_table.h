@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "dataplane/dataplane.h"
+#include "protocol/places.h"
 
 namespace hollowmere::agent {
 
@@ -19,18 +20,19 @@ class GrantTable {
   struct Entry : protocol::Install {
     // A stage here whose program has to be loaded.
     struct Load {
-      std::uint32_t place = 0;  // in the path
+      HopIndex hop = 0;
       ProgramKey program = 0;
       Micros done_local = 0;
     };
 
     [[nodiscard]] const std::vector<Hop>& hops() const { return holding.grant->hops; }
-    // When the stage at that place can run.
-    [[nodiscard]] Micros loaded_local(std::uint32_t place) const;
+    // When the stage on that hop can run.
+    [[nodiscard]] Micros loaded_local(HopIndex hop) const;
     // The first release that is not before `time`, nor before the budget is the grant's.
     [[nodiscard]] Micros release_from(Micros time) const;
 
     std::vector<Load> loads;
+    protocol::Branches branches;
   };
 
   explicit GrantTable(dataplane::Dataplane& dataplane) : dataplane_(dataplane) {}
@@ -47,7 +49,8 @@ class GrantTable {
   void unload_unused();
 
   [[nodiscard]] const Entry* find(GrantId grant) const;
-  [[nodiscard]] bool is_source(const Entry& entry) const { return nodes_.contains(entry.path.front()); }
+  // Whether any of its sources is here.
+  [[nodiscard]] bool is_source(const Entry& entry) const;
   [[nodiscard]] bool has_node(NodeIndex node) const { return nodes_.contains(node); }
   // The grants of protected chains that cross the link in that direction, without their fallbacks. For an edge
   // node, those of attached chains.

@@ -16,6 +16,8 @@ constexpr Micros kReportEvery = 500 * kMillisecond;
 // A probe that takes longer waits for a start-up or meets a fault, and a tick more makes no difference to it.
 constexpr Micros kExpectFor = 50 * kMillisecond;
 constexpr std::size_t kMaxEarly = 4'096;
+// A probe's place is so many times the number of its branch, plus the hops that lie behind it there.
+constexpr std::uint32_t kForEachBranch = protocol::kMaxPlaces;
 
 }  // namespace
 
@@ -43,6 +45,7 @@ void PathProbe::schedule(GrantId grant, Launch& launch, Micros at_local) {
 }
 
 void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
+  const auto is_here = [this](NodeIndex node) { return grants_.has_node(node); };
   const auto first_release_us = launch.first_release_us;
   const Micros least = entry.in_flood ? kLongestPause : kFirstPause;
   // An election can lose a report, and a displaced chain's two seconds are running.
@@ -50,9 +53,17 @@ void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
   launch.pause_us = first_release_us ? report_every : std::clamp(2 * launch.pause_us, least, kLongestPause);
   schedule(entry.holding.id, launch, now.local + launch.pause_us);
   if (first_release_us) {
-    session_.send(protocol::Started{entry.holding.spec->id, entry.holding.id, *first_release_us});
-  } else {
-    pass(entry, Probe{entry.holding.id}, now);
+    const protocol::Started started{entry.holding.spec->id, entry.holding.id, *first_release_us};
+    // A controller must hear from all sources, whichever controllers their agents follow.
+    const bool has_all_sources = std::ranges::all_of(entry.branches, is_here, &protocol::Branch::source);
+    return has_all_sources ? session_.send(started) : session_.send_to_all(started);
+  }
+  launch.answers.resize(entry.branches.size());
+  for (std::uint32_t branch = 0; branch < entry.branches.size(); ++branch) {
+    if (!is_here(entry.branches[branch].source)) launch.answers[branch] = Answer::flowing;
+  }
+  for (std::uint32_t branch = 0; branch < entry.branches.size(); ++branch) {
+    if (launch.answers[branch] != Answer::flowing) pass(entry, Probe{entry.holding.id, branch * kForEachBranch}, now);
   }
 }
 
@@ -68,33 +79,46 @@ void PathProbe::receive(const Probe& probe, const Moment& now) {
 
 // Takes the probe through the stages at its place, and over the next link.
 void PathProbe::pass(const Entry& entry, Probe probe, const Moment& now) {
-  while (probe.place < entry.path.size() && dataplane_.is_running(entry.path[probe.place])) {
-    const std::uint32_t place = probe.place;
-    if (place == entry.hops().size()) {
+  const std::size_t number = probe.place / kForEachBranch;
+  if (number >= entry.branches.size()) return;
+  const protocol::Branch& branch = entry.branches[number];
+  const auto node_after = [&](std::size_t hops) {
+    return hops == 0 ? branch.source : entry.path[branch.hops[hops - 1] + 1];
+  };
+  for (;;) {
+    const std::size_t behind = probe.place % kForEachBranch;
+    if (behind > branch.hops.size() || !dataplane_.is_running(node_after(behind))) return;
+    if (behind == branch.hops.size()) {
       probe.answer = true;
-      probe.flowing = dataplane_.is_flowing(probe.grant);
+      probe.flowing = !branch.ends_at_sink || dataplane_.is_flowing(probe.grant);
     }
-    if (probe.answer && place == 0) return start(entry, probe.flowing, now);
+    if (probe.answer && behind == 0) return start(entry, number, probe.flowing ? Answer::flowing : Answer::ready, now);
 
-    const ResourceIndex crossed = entry.hops()[probe.answer ? --probe.place : probe.place++].resource;
-    if (!is_link_resource(crossed)) {
-      if (probe.answer || entry.loaded_local(place) <= now.local) continue;
-      startups_.emplace(entry.loaded_local(place), probe.grant, place);
-      return;
-    }
+    const HopIndex hop = branch.hops[probe.answer ? behind - 1 : behind];
+    const ResourceIndex crossed = entry.hops()[hop].resource;
+    if (!probe.answer && entry.loaded_local(hop) > now.local)
+      return void(startups_.emplace(entry.loaded_local(hop), probe.grant, probe.place));
+    probe.answer ? --probe.place : ++probe.place;
+    if (!is_link_resource(crossed)) continue;
     const auto is_here = [this](NodeIndex node) { return grants_.has_node(node); };
-    if (probe.answer && std::ranges::none_of(std::span(entry.path).first(place), is_here)) expected_.erase(probe.grant);
+    if (probe.answer && entry.branches.size() == 1 &&
+        std::ranges::none_of(std::span(entry.path).first(behind), is_here))
+      expected_.erase(probe.grant);
     probe.link = index_of_resource(crossed);
     return dataplane_.send(probe.answer ? protocol::reversed(crossed) : crossed, probe, !entry.in_flood, now);
   }
 }
 
-// The source releases as soon as the path is ready. If results do not flow yet, the probe goes on asking.
-void PathProbe::start(const Entry& entry, bool flowing, const Moment& now) {
-  expected_.erase(entry.holding.id);
+// The sources release as soon as their branches are ready. If results do not flow yet, the probes go on asking.
+void PathProbe::start(const Entry& entry, std::size_t branch, Answer answer, const Moment& now) {
+  if (entry.branches.size() == 1) expected_.erase(entry.holding.id);
   const auto found = launches_.find(entry.holding.id);
-  if (found == launches_.end() || found->second.first_release_us) return;
+  if (found == launches_.end() || found->second.first_release_us || branch >= found->second.answers.size()) return;
   Launch& launch = found->second;
+  launch.answers[branch] = std::max(launch.answers[branch], answer);
+  const Answer least = std::ranges::min(launch.answers);
+  if (least == Answer::none) return;
+  const bool flowing = least == Answer::flowing;
   dataplane_.start(entry.holding.id, entry.release_from(now.plant));
   // Before its set time nothing can flow, and the report says only that the path is ready.
   if (!flowing && entry.holding.from_us <= now.plant) return;

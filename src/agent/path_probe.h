@@ -13,8 +13,8 @@
 
 namespace hollowmere::agent {
 
-// Gets a new grant's source releasing. It first learns, by a probe along the path and back, that every hop is ready, so
-// no controller has to gather acknowledgements.
+// Gets a new grant's sources releasing. Each first learns, by a probe along each of its branches and back, that every
+// hop is ready, so no controller has to gather acknowledgements from the hops.
 class PathProbe {
  public:
   using Entry = GrantTable::Entry;
@@ -32,9 +32,12 @@ class PathProbe {
   [[nodiscard]] bool expects_probe() const { return !expected_.empty(); }
 
  private:
-  // An installing grant whose source is here.
+  enum class Answer : std::uint8_t { none, ready, flowing };
+
+  // An installing grant with a source here.
   struct Launch {
-    Micros next_local = 0;  // when to repeat the probe, or the report of the start
+    absl::InlinedVector<Answer, 8> answers;  // by branch
+    Micros next_local = 0;                   // when to repeat the probe, or the report of the start
     Micros pause_us = 0;
     std::optional<Micros> first_release_us;
   };
@@ -42,7 +45,7 @@ class PathProbe {
   void schedule(GrantId grant, Launch& launch, Micros at_local);
   void repeat(const Entry& entry, Launch& launch, const Moment& now);
   void pass(const Entry& entry, protocol::Probe probe, const Moment& now);
-  void start(const Entry& entry, bool flowing, const Moment& now);
+  void start(const Entry& entry, std::size_t branch, Answer answer, const Moment& now);
 
   const GrantTable& grants_;
   dataplane::Dataplane& dataplane_;

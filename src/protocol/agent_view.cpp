@@ -30,11 +30,22 @@ Slice slice_for(const ledger::Tables& tables, std::span<const NodeIndex> hosted)
   return slice;
 }
 
+absl::InlinedVector<NodeIndex, 4> starts_of(const Plant& plant, const Grant& grant) {
+  absl::InlinedVector<NodeIndex, 4> nodes{plant.from(grant.hops.front().resource)};
+  for (const Wire& wire : grant.wiring) {
+    if (wire.after.empty() && std::ranges::count(nodes, source_of(wire.message)) == 0)
+      nodes.push_back(source_of(wire.message));
+  }
+  return nodes;
+}
+
 std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant) {
+  const auto sources = starts_of(plant, grant);
   std::vector<NodeIndex> path;
-  path.reserve(grant.hops.size() + 1);
-  path.push_back(plant.from(grant.hops.front().resource));
+  path.reserve(grant.hops.size() + sources.size());
+  path.push_back(sources.front());
   for (const Hop& hop : grant.hops) path.push_back(plant.to(hop.resource));
+  path.insert(path.end(), sources.begin() + 1, sources.end());
   return path;
 }
 

@@ -2,6 +2,7 @@
 
 // The ledger, as agents are told of it.
 
+#include <absl/container/inlined_vector.h>
 #include <span>
 #include <vector>
 
@@ -15,7 +16,9 @@ std::vector<NodeIndex> hosted_by(const Plant& plant, const std::vector<NodeIndex
 
 Slice slice_for(const ledger::Tables& tables, std::span<const NodeIndex> hosted);
 
-// The node before each hop, and then the sink.
+// The nodes at which it starts, each once.
+absl::InlinedVector<NodeIndex, 4> starts_of(const Plant& plant, const Grant& grant);
+// The node of each place (protocol/places.h). Of a line, that is the node before each hop, and then the sink.
 std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant);
 
 }  // namespace hollowmere::protocol

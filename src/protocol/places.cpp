@@ -1,0 +1,59 @@
+#include "protocol/places.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace hollowmere::protocol {
+
+bool has_places(const Install& install) {
+  const Spec& spec = *install.holding.spec;
+  const Grant& grant = *install.holding.grant;
+  const std::vector<NodeIndex>& path = install.path;
+  if (path.size() <= grant.hops.size() || path.size() > kMaxPlaces || !is_wired_for(spec, grant)) return false;
+  if (grant.wiring.empty()) return path.size() == grant.hops.size() + 1 && jobs_of(grant).size() == spec.stages.size();
+  return std::ranges::all_of(walk(spec, grant), [&](const WalkedHop& hop) {
+    const Places before = places_before(path, grant, hop);
+    return !before.empty() && std::ranges::all_of(before, [&](PlaceIndex one) { return path[one] == path[before[0]]; });
+  });
+}
+
+Places source_places(std::span<const NodeIndex> path, const Grant& grant) {
+  Places places{0};
+  for (auto place = static_cast<PlaceIndex>(grant.hops.size() + 1); place < path.size(); ++place)
+    places.push_back(place);
+  return places;
+}
+
+Places places_before(std::span<const NodeIndex> path, const Grant& grant, const WalkedHop& hop) {
+  if (hop.index == 0) return {0};
+  Places places;
+  for (const HopIndex earlier : hop.after()) places.push_back(earlier + 1);
+  if (!places.empty()) return places;
+  for (const PlaceIndex source : source_places(path, grant)) {
+    if (path[source] == source_of(hop.message)) return {source};
+  }
+  return {};
+}
+
+Branches branches_of(const Install& install) {
+  enum class End : std::uint8_t { sink, join, none };
+  const Grant& grant = *install.holding.grant;
+  const Walk hops = walk(*install.holding.spec, grant);
+  absl::InlinedVector<End, 16> ends(hops.size(), End::sink);
+  for (const WalkedHop& hop : hops) {
+    for (const HopIndex earlier : hop.after())
+      ends[earlier] = std::max(ends[earlier], earlier == hop.after().front() ? End::none : End::join);
+  }
+  Branches branches;
+  for (const WalkedHop& last : hops) {
+    if (ends[last.index] == End::none) continue;
+    Path path{last.index};
+    while (!hops[path.back()].after().empty()) path.push_back(hops[path.back()].after().front());
+    std::ranges::reverse(path);
+    const NodeIndex source = install.path[places_before(install.path, grant, hops[path.front()]).front()];
+    branches.push_back({source, std::move(path), ends[last.index] == End::sink});
+  }
+  return branches;
+}
+
+}  // namespace hollowmere::protocol

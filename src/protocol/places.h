@@ -1,0 +1,38 @@
+#pragma once
+
+// A place is where a message is whole. Place 0 is the source of a grant's first hop, place i + 1 is the end of hop i,
+// and any other sources follow. Install::path has the node of each.
+
+#include <absl/container/inlined_vector.h>
+#include <cstdint>
+#include <span>
+
+#include "model/walk.h"
+#include "protocol/management.h"
+
+namespace hollowmere::protocol {
+
+using PlaceIndex = std::uint32_t;
+using Places = absl::InlinedVector<PlaceIndex, 4>;
+
+inline constexpr std::size_t kMaxPlaces = 1 << 16;
+
+// Whether its hops are wired for its spec, and its path fits them. All that follows needs that.
+bool has_places(const Install& install);
+
+Places source_places(std::span<const NodeIndex> path, const Grant& grant);
+// From which the hop takes its messages. The hop is served by their node.
+Places places_before(std::span<const NodeIndex> path, const Grant& grant, const WalkedHop& hop);
+
+// Hops in a row from a source, to a sink or to a join that another branch goes on through.
+struct Branch {
+  NodeIndex source = 0;
+  Path hops;
+  bool ends_at_sink = true;
+};
+using Branches = absl::InlinedVector<Branch, 1>;
+
+// Together they pass every hop. A line is one.
+Branches branches_of(const Install& install);
+
+}  // namespace hollowmere::protocol
