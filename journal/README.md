@@ -90,6 +90,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 
 - [engineers-day](engineers-day.md): a mill engineer's seven jobs from the manual alone, and the manual's new order.
 - [reading-files](reading-files.md): strict readers that name the place of a mistake.
+- [misread-input](misread-input.md): selectors, sheets, labels, pruning and times that were read as something else.
 - [client](client.md): telling a silent controller from a slow one.
 - [local-cluster](local-cluster.md): running a whole cluster on one machine.
 - [one-judgement](one-judgement.md): one judgement of health for `status`, the page and the metrics.

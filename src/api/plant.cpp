@@ -5,8 +5,10 @@
 
 #include "admission/plant_change.h"
 #include "api/json.h"
+#include "api/parts.h"
 #include "api/routes.h"
 #include "api/writes.h"
+#include "format/node_labels.h"
 #include "format/read.h"
 #include "format/write.h"
 #include "model/plant_change.h"
@@ -34,6 +36,19 @@ void add_difference(Object& out, std::string_view name, const Layout& present, c
   Object(out.key(name)).list("added", added).list("removed", removed).list("changed", changed);
 }
 
+// A chain that is moved to a node labelled T4 would be proven without its time for t4.
+void require_known_spellings(const ledger::Tables& tables, const Layout& wanted) {
+  const Plant next(wanted);
+  if (std::ranges::equal(next.edge_labels(), tables.plant->edge_labels())) return;
+  for_each_chain(tables, [&](const Chain& chain) {
+    for (const Stage& stage : chain.spec->stages) {
+      const std::string slip = format::misspelt_label(stage, next);
+      if (!slip.empty() && format::misspelt_label(stage, *tables.plant).empty())
+        throw InputError(fmt::format("nodes: for chain {}, {} in its wcet_us_on", chain.id(), slip), "nodes");
+    }
+  });
+}
+
 // One PUT of the plant. It starts again when grants were made on the changed parts while it was being checked.
 class PlantChange : public std::enable_shared_from_this<PlantChange> {
  public:
@@ -57,6 +72,7 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
   // retry must not undo what someone else does next.
   void check(Call& call, const ledger::View& view) {
     view_ = view;
+    require_known_spellings(*view, wanted_);
     const auto verdict = judge();
     if (const auto* refusal = std::get_if<RefusalPtr>(&verdict)) {
       if ((*refusal)->reason == Reason::breaks_grants && options_.make_room && make_room(call)) return;

@@ -2,6 +2,7 @@
 
 #include "admission/rebalance.h"
 
+#include <fmt/format.h>
 #include <algorithm>
 
 #include "api/json.h"
@@ -19,28 +20,32 @@ void answer(Call& call, Revision revision, std::vector<std::string> moved) {
   call.answer(json([&](Object& out) { out.add("revision", revision).list("moved", moved); }));
 }
 
-// A round is planned on the ledger as it is when the last round's chains have arrived.
-void go_on(Call& call, int round, std::vector<std::string> moved) {
-  call.with_ledger([round, moved = std::move(moved)](Call& call, const ledger::View& view) {
+// A round is planned on the ledger as it is when the last round's chains have arrived. Each claims a key of its own,
+// and so does the last, which moves nothing. A retry is therefore told the same rounds, and stops where the first try
+// did.
+void go_on(Call& call, const WriteOptions& options, int round, std::vector<std::string> moved) {
+  call.with_ledger([=, moved = std::move(moved)](Call& call, const ledger::View& view) {
     ledger::Decide decide{.plant_version = view->plant_version};
     if (round < admission::kRebalanceRounds) {
       planner::Planner planner = planning::planner_for(*view);
       decide.moves = admission::plan_rebalance(planner, *view, *call.progress);
     }
-    if (decide.moves.empty() || call.progress->abandoned) return answer(call, view->revision, moved);
-    call.ask(controller::Write{{std::move(decide)}}, [round, moved](Call& call, controller::Reply& reply) {
+    if (call.progress->abandoned) return answer(call, view->revision, moved);
+    WriteOptions own = options;
+    if (own.key && round > 0) *own.key += fmt::format("\nround {}", round);
+    call.ask(own.write(std::move(decide), [] { return std::string("rebalance\n"); }), [=](Call& call, auto& reply) {
+      if (reply.moved.empty()) return answer(call, reply.revision, moved);
       reply.moved.insert(reply.moved.begin(), moved.begin(), moved.end());
-      go_on(call, round + 1, std::move(reply.moved));
+      go_on(call, options, round + 1, std::move(reply.moved));
     });
   });
 }
 
 }  // namespace
 
-// Sending it twice does no harm, so it claims no key.
 void post_rebalance(Call& call) {
   const WriteOptions options = unconditional_options(call);
-  if (!options.dry_run) return go_on(call, 0, {});
+  if (!options.dry_run) return go_on(call, options, 0, {});
   call.with_ledger([](Call& call, const ledger::View& view) {
     answer(call, view->revision, admission::rehearse_rebalance(*view, *call.progress));
   });

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "cli/changeover.h"
+#include "cli/files.h"
 #include "cli/other_plant.h"
 #include "cli/selection.h"
 #include "cli/terminal.h"
@@ -15,7 +16,7 @@ namespace {
 using Effect = Changeover::Effect;
 
 client::Changes load_files(const Arguments& arguments, const Plant& plant) {
-  client::Changes changes = client::load_changes(arguments.list("--file"), plant);
+  client::Changes changes = load_chain_files(arguments, plant);
   changes.atomic = changes.atomic || arguments.has("--atomic");
   return changes;
 }
@@ -50,14 +51,14 @@ int apply(const Arguments& arguments) {
   const std::string undo = arguments.text("--undo");
   const std::string draft = undo + ".draft";
   if (!undo.empty()) format::save_text(draft, changeover.undo());
+  const bool waits = !arguments.has("--no-wait");
   try {
-    changeover.apply();
+    changeover.apply(waits ? timeout_us : 0);
   } catch (const client::ApiError& error) {
     if (!undo.empty() && changeover.is_atomic() && !error.outcome_unknown()) std::filesystem::remove(draft);
     throw;
   }
-  const bool waits = !arguments.has("--no-wait");
-  if (waits) changeover.settle(timeout_us);
+  if (waits) changeover.settle();
   changeover.print(arguments.json());
   if (!undo.empty() && changeover.changes_some()) {
     format::save_text(undo, changeover.undo());
@@ -118,7 +119,7 @@ int retire(const Arguments& arguments) {
       !unknown.empty() && !arguments.has("--ignore-not-found")) {
     throw InputError(fmt::format("no such chain: {}. Nothing was retired", harmless(some_of(unknown))));
   }
-  changeover.apply();
+  changeover.apply(0);
   changeover.print(arguments.json());
   return changeover.count(Effect::refused) > 0 ? kRefused : kOk;
 }
@@ -132,7 +133,8 @@ const Option kInterrupt{"--interrupt", "Let a move reuse its own budget if it ha
                         Option::flag};
 const Option kMakeRoom{"--make-room", "Move other chains, with no lost cycle, so that these fit", Option::flag};
 
-const Option kPrune{"--prune", "Retire the chains that -l picks and the files do not name", Option::flag};
+const Option kPrune{"--prune", "Retire the chains that -l picks and the files do not name, unless a spec is refused",
+                    Option::flag};
 const Option kAt{"--at", "Reserve now, and switch all at once at this time: 06:00, '2031-05-04 06:00' or +10m"};
 
 const Registration kApply({

@@ -101,16 +101,29 @@ Changeover::Changeover(client::Client& client, PlantPtr plant, client::Changes c
   for (const auto& [id, item] : latest) item->last = true;
 }
 
-void Changeover::require_fresh() const {
+void Changeover::require_fresh() {
   json::array stale;
-  for (const Item& item : items_) {
-    const auto now = static_cast<Revision>(integer_of(item.before, "revision"));
-    const bool as_good_as_new = item.change.if_match == 0 && text_of(item.before, "state") == "retired";
+  std::vector<Item*> made;
+  bool has_more_to_do = false;
+  for (Item& item : items_) {
     client::Change present;
-    if (item.change.if_spec) pin(present, item.before, *plant_);
-    const bool has_other_spec = item.change.if_spec && !(present.if_spec && *present.if_spec == *item.change.if_spec);
-    if ((item.change.if_match.value_or(now) != now && !as_good_as_new) || has_other_spec)
+    if (item.change.if_spec || item.change.if_match == 0) pin(present, item.before, *plant_);
+    const auto has = [&](const SpecPtr& spec) { return present.if_spec && *present.if_spec == *spec; };
+    const auto now = static_cast<Revision>(integer_of(item.before, "revision"));
+    const bool as_good_as_new = item.change.if_match == 0 && present.if_match == 0;
+    if ((item.change.if_match.value_or(now) == now || as_good_as_new) &&
+        (!item.change.if_spec || has(item.change.if_spec))) {
+      has_more_to_do = true;
+    } else if (item.last && item.earlier == nullptr &&
+               (item.change.spec ? has(item.change.spec) : present.if_match == 0)) {
+      made.push_back(&item);
+    } else {
       stale.emplace_back(item.change.id);
+    }
+  }
+  for (Item* item : made) {
+    pin(item->change, item->before, *plant_);
+    if (!has_more_to_do) stale.emplace_back(item->change.id);
   }
   if (stale.empty()) return;
   const std::string message = fmt::format("the plan is stale: {} changed since. Nothing was applied; plan again",
@@ -166,15 +179,17 @@ void Changeover::send(std::span<Item* const> items, bool atomic, bool may_interr
 }
 
 // As few as possible: first those that find no room beside their old grants, and all only if that is not enough.
-void Changeover::find_interruptions(bool atomic) {
+void Changeover::find_interruptions(std::span<Item* const> items, bool atomic) {
   std::vector<Item*> others;
-  for (Item& item : items_) {
-    item.interrupts = false;
-    if (item.change.interrupt && item.change.spec && item.was_live && item.earlier == nullptr) others.push_back(&item);
+  for (Item* item : items) {
+    item->interrupts = false;
+    if (item->change.interrupt && item->change.spec && item->was_live && item->earlier == nullptr)
+      others.push_back(item);
   }
+  const std::set<std::string> moved = moved_;
   const bool was_dry_run = std::exchange(dry_run_, true);
   for (int trial = 1; !others.empty(); ++trial) {
-    send(to_send(), atomic, false);
+    send(items, atomic, false);
     if (select(lacked_room).empty()) break;
     std::erase_if(others, [&](const Item* item) { return effect_of(*item) == Effect::unchanged; });
     const std::size_t found =
@@ -184,24 +199,68 @@ void Changeover::find_interruptions(bool atomic) {
     for (Item* item : std::exchange(others, {})) item->interrupts = true;
   }
   dry_run_ = was_dry_run;
-  moved_.clear();
+  moved_ = moved;
 }
 
 void Changeover::plan() {
   dry_run_ = true;
-  find_interruptions(atomic_);
-  send(to_send(), atomic_);
-  // `settle` would try again in the room that retirements free, and only an atomic dry run counts that room.
+  const std::vector<Item*> items = to_send();
+  find_interruptions(items, atomic_);
+  send(items, atomic_);
+  // `apply` would try again in the room that retirements free, and only an atomic dry run counts that room.
   const bool second_try = !atomic_ && count(Effect::retired) > 0 && !select(lacked_room).empty();
-  if (!second_try || items_.size() > controller::kMaxAtomicSteps) return;
-  find_interruptions(true);
-  send(to_send(), true);
+  if (second_try && items_.size() <= controller::kMaxAtomicSteps) {
+    find_interruptions(items, true);
+    send(items, true);
+  }
+  keep_if_refused();
 }
 
-void Changeover::apply() {
-  if (!atomic_) return send_in_parts(to_send());
-  find_interruptions(true);
-  send(to_send(), true);
+void Changeover::apply(Micros timeout_us) {
+  std::vector<Item*> items = to_send();
+  if (atomic_) {
+    find_interruptions(items, true);
+    send(items, true);
+  } else {
+    std::erase_if(items, [](const Item* item) { return item->change.pruned; });
+    send_in_parts(items);
+  }
+  end_us_ = monotonic_now() + timeout_us;
+  retry_in_freed_room();
+  if (!atomic_) prune();
+}
+
+// A chain that is retired or moved holds its old budget until its last frame is due.
+void Changeover::retry_in_freed_room() {
+  while (!select(lacked_room).empty() && !select(holds_an_old_grant).empty() &&
+         await_none(holds_an_old_grant, "make room")) {
+    send_in_parts(select(lacked_room));
+  }
+}
+
+// A refused put may be the successor of a pruned chain. So pruning comes last, and the puts that need its room go with
+// it, all or nothing.
+void Changeover::prune() {
+  std::vector<Item*> items = to_send();
+  std::erase_if(items, [](const Item* item) { return !item->change.pruned; });
+  if (items.empty() || count(Effect::refused) == 0) return send_in_parts(items);
+  const std::vector<Item*> waiting = select(lacked_room);
+  items.insert(items.end(), waiting.begin(), waiting.end());
+  if (waiting.size() < count(Effect::refused) || items.size() > controller::kMaxAtomicSteps) return keep_if_refused();
+  const std::vector<Item> tried = items_;
+  try {
+    find_interruptions(items, true);
+    send(items, true);
+  } catch (const client::ApiError& error) {
+    if (error.status() != 409) throw;
+    std::ranges::copy(tried, items_.begin());
+    keep_if_refused();
+  }
+}
+
+void Changeover::keep_if_refused() {
+  if (count(Effect::refused) == 0) return;
+  for (Item& item : items_) item.kept = item.change.pruned;
 }
 
 void Changeover::send_in_parts(std::span<Item* const> items) {
@@ -227,11 +286,11 @@ std::vector<Changeover::Item*> Changeover::select(Test test) {
   return items;
 }
 
-bool Changeover::await_none(Test test, const char* aim, Micros end) {
+bool Changeover::await_none(Test test, const char* aim) {
   Meter meter;
   const Micros began = monotonic_now();
   for (std::vector<Item*> waiting; !(waiting = select(test)).empty();) {
-    if (monotonic_now() > end) return false;
+    if (monotonic_now() >= end_us_) return false;
     client_.loop().run_for(std::clamp((monotonic_now() - began) / 4, 5 * kMillisecond, 250 * kMillisecond));
     std::vector<std::string> ids(waiting.size());
     std::ranges::transform(waiting, ids.begin(), [](const Item* item) { return item->change.id; });
@@ -245,20 +304,14 @@ bool Changeover::await_none(Test test, const char* aim, Micros end) {
   return true;
 }
 
-void Changeover::settle(Micros timeout_us) {
-  const Micros end = monotonic_now() + timeout_us;
-  // A chain that is retired or moved holds its old budget until its last frame is due.
-  while (!select(lacked_room).empty() && !select(holds_an_old_grant).empty() &&
-         await_none(holds_an_old_grant, "make room", end)) {
-    send_in_parts(select(lacked_room));
-  }
+void Changeover::settle() {
   // Only the operator can end that wait.
   if (const std::vector<Item*> idle = select(lacks_an_end); !is_timed() && !idle.empty()) {
     remark(fmt::format("{} {}{}. Waiting for your programs; Ctrl-C leaves the chains admitted.", idle[0]->change.id,
                        note_on(idle[0]->result),
                        idle.size() > 1 ? fmt::format(", and {} more lack one", idle.size() - 1) : ""));
   }
-  is_timed() ? await_none(is_getting_ready, "get ready", end) : await_none(is_starting, "run", end);
+  is_timed() ? await_none(is_getting_ready, "get ready") : await_none(is_starting, "run");
 }
 
 std::string Changeover::pinned() const {
@@ -277,7 +330,7 @@ std::string Changeover::undo() const {
   for (const Item& item : items_) {
     const Item* done = item.last ? &item : nullptr;
     while (done != nullptr && effect_of(*done) == Effect::refused) done = done->earlier;
-    if (done == nullptr) continue;
+    if (done == nullptr || done->kept) continue;
     const SpecPtr& spec = done->change.spec;
     client::Change back{item.change.id};
     try {
@@ -309,6 +362,7 @@ const json::value& Changeover::spec_in(const json::value& status) const {
 }
 
 Effect Changeover::effect_of(const Item& item) const {
+  if (item.kept) return Effect::kept;
   if (item.result.is_null()) return Effect::absent;
   if (field_of(item.result, "state").is_null()) return Effect::refused;
   if (!item.change.spec) return Effect::retired;

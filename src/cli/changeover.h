@@ -10,7 +10,7 @@
 
 namespace hollowmere::cli {
 
-// Between two specs, such as "deadline_us 20000 -> 30000, stages".
+// Between two specs, such as "deadline_us 20000 -> 30000, program surface-v1 -> surface-v2".
 std::string differences(const boost::json::value& before, const boost::json::value& after);
 
 class Changeover {
@@ -20,16 +20,17 @@ class Changeover {
   Changeover(const Changeover&) = delete;
   Changeover& operator=(const Changeover&) = delete;
 
-  // Throws an ApiError like the controller's if some change's condition does not hold.
-  void require_fresh() const;
+  // Throws an ApiError like the controller's if some change's condition does not hold. One that somebody has made
+  // meanwhile does not keep the others from being made.
+  void require_fresh();
   // The ids that the ledger does not know.
   [[nodiscard]] boost::json::array unknown() const;
   // Reserves nothing.
   void plan();
-  void apply();
-  // Returns once every admitted chain runs, is ready for its time or is over, or the time is up. A put that found no
-  // room is tried again when the other changes have made theirs.
-  void settle(Micros timeout_us);
+  // A put that found no room is tried again when the other changes have made theirs, unless the time is up.
+  void apply(Micros timeout_us);
+  // Returns once every admitted chain runs, is ready for its time or is over, or that time is up.
+  void settle();
 
   // A changeover that is refused if the spec of any of its chains has changed since it was read.
   [[nodiscard]] std::string pinned() const;
@@ -39,7 +40,7 @@ class Changeover {
   [[nodiscard]] bool is_timed() const { return !at_.empty(); }
 
   // What became of a change, or would.
-  enum class Effect : std::uint8_t { added, moved, retired, unchanged, absent, refused };
+  enum class Effect : std::uint8_t { added, moved, retired, unchanged, absent, refused, kept };
   [[nodiscard]] std::size_t count(Effect effect) const;
   [[nodiscard]] bool changes_some() const;
   // Admitted chains whose last status is not running, or not ready for its time.
@@ -55,6 +56,7 @@ class Changeover {
     const Item* earlier = nullptr;  // the last change before it that names its chain
     boost::json::value result;      // null if it was not sent
     bool interrupts = false;        // it may, and has to
+    bool kept = false;              // it is not pruned, since a put was refused
   };
 
   using Test = bool (*)(const boost::json::value& result);
@@ -62,7 +64,10 @@ class Changeover {
   void send_in_parts(std::span<Item* const> items);
   [[nodiscard]] client::Changes changes_for(std::span<Item* const> items, bool atomic, bool may_interrupt = true) const;
   void send(std::span<Item* const> items, bool atomic, bool may_interrupt = true);
-  void find_interruptions(bool atomic);
+  void find_interruptions(std::span<Item* const> items, bool atomic);
+  void retry_in_freed_room();
+  void prune();
+  void keep_if_refused();
   [[nodiscard]] std::vector<Item*> to_send();
   [[nodiscard]] static const boost::json::value& status_before(const Item& item);
   [[nodiscard]] const boost::json::value& spec_in(const boost::json::value& status) const;
@@ -71,8 +76,8 @@ class Changeover {
   [[nodiscard]] Micros gap_of(const Item& item) const;
   // Of the last changes of their chains, those whose results pass.
   [[nodiscard]] std::vector<Item*> select(Test test);
-  // Reads their statuses again until none passes. Returns false if `end` comes first.
-  bool await_none(Test test, const char* aim, Micros end);
+  // Reads their statuses again until none passes. Returns false if the time is up first.
+  bool await_none(Test test, const char* aim);
   [[nodiscard]] std::string summary() const;
   void print_table() const;
   void print_refusals() const;
@@ -84,6 +89,7 @@ class Changeover {
   bool make_room_;
   std::string at_;
   bool dry_run_ = false;
+  Micros end_us_ = 0;
   Revision revision_ = 0;
   std::vector<Item> items_;
   std::set<std::string> moved_;  // other chains

@@ -23,34 +23,65 @@ struct Words {
   const char* done;
   const char* planned;
 };
-constexpr std::array<Words, 6> kWords{{{"added", "add"},
+constexpr std::array<Words, 7> kWords{{{"added", "add"},
                                        {"moved", "move"},
                                        {"retired", "retire"},
                                        {"unchanged", "unchanged"},
                                        {"absent", "absent"},
-                                       {"refused", "refused"}}};
+                                       {"refused", "refused"},
+                                       {"kept", "kept"}}};
 
 const char* word_for(Effect effect, bool dry_run) {
   const Words& words = kWords.at(static_cast<std::size_t>(effect));
   return dry_run ? words.planned : words.done;
 }
 
+bool has_objects(const json::value& list) {
+  return list.is_array() && !list.as_array().empty() && list.at(0).is_object();
+}
+
+// Stages go by their programs, and sources and sinks by their nodes.
+std::string shown(const json::value& value) {
+  if (value.is_null()) return "default";
+  if (value.is_string()) return value.as_string().c_str();
+  if (value.is_object()) {
+    const std::string name = text_of(value, "program") + text_of(value, "node");
+    return name.empty() ? text_of(value, "wcet_us") + " us" : name;
+  }
+  if (!value.is_array()) return json_text(value);
+  json::array items;
+  for (const json::value& item : value.as_array()) items.emplace_back(shown(item));
+  return '[' + some_of(items) + ']';
+}
+
+// Names each value that differs by its path, which the only stage needs none of.
+void add_differences(std::vector<std::string>& out, const std::string& path, const json::value& before,
+                     const json::value& after) {
+  if (before == after) return;
+  if ((before.is_object() || before.is_null()) && (after.is_object() || after.is_null())) {
+    json::object fields = after.is_object() ? after.as_object() : json::object();
+    if (before.is_object()) fields.insert(before.as_object().begin(), before.as_object().end());
+    for (const auto& field : fields) {
+      const std::string name = field.key();
+      add_differences(out, path.empty() ? name : fmt::format("{}.{}", path, name), field_of(before, name),
+                      field_of(after, name));
+    }
+  } else if (has_objects(before) && has_objects(after) && before.as_array().size() == after.as_array().size()) {
+    for (std::size_t index = 0; index < after.as_array().size(); ++index) {
+      const bool is_only_stage = path == "stages" && after.as_array().size() == 1;
+      add_differences(out, is_only_stage ? "" : fmt::format("{}[{}]", path, index), before.at(index), after.at(index));
+    }
+  } else {
+    out.push_back(fmt::format("{} {} -> {}", path, shown(before), shown(after)));
+  }
+}
+
 }  // namespace
 
 std::string differences(const json::value& before, const json::value& after) {
-  json::object fields = after.as_object();
-  fields.insert(before.as_object().begin(), before.as_object().end());
   std::vector<std::string> changed;
-  for (const auto& field : fields) {
-    const std::string name = field.key();
-    const auto shown = [&](const json::value& spec) {
-      return field_of(spec, name).is_null() ? "default" : text_of(spec, name);
-    };
-    if (field_of(before, name) == field_of(after, name)) continue;
-    changed.push_back(field.value().is_structured() ? name
-                                                    : fmt::format("{} {} -> {}", name, shown(before), shown(after)));
-  }
-  return fmt::format("{}", fmt::join(changed, ", "));
+  add_differences(changed, "", before, after);
+  return some_of(json::array(changed.begin(), changed.end()));
 }
 
 Micros Changeover::gap_of(const Item& item) const {
@@ -78,7 +109,8 @@ void Changeover::print_table() const {
   std::size_t rows = 0;
   for (const Item& item : items_) {
     const Effect effect = effect_of(item);
-    const json::value& shown = dry_run_ || effect == Effect::refused ? item.before : item.result;
+    const bool stays = effect == Effect::refused || effect == Effect::kept;
+    const json::value& shown = dry_run_ || stays ? item.before : item.result;
     const std::string state = text_of(shown, "state");
     const bool of_note = effect == Effect::refused || (!dry_run_ && item.change.spec && state == "revoked");
     if ((items_.size() > kMostRows && !of_note) || ++rows > kMostRows) continue;
@@ -86,8 +118,7 @@ void Changeover::print_table() const {
                                    ? differences(field_of(status_before(item), "spec"), spec_in(item.result))
                                    : text_of(item.result, "advice");
     table.add({item.change.id, word_for(effect, dry_run_ || is_timed()), state.empty() ? "-" : state,
-               edge_nodes_of(effect == Effect::refused ? item.before : item.result,
-                             is_timed() && !dry_run_ && effect <= Effect::moved),
+               edge_nodes_of(stays ? item.before : item.result, is_timed() && !dry_run_ && effect <= Effect::moved),
                of_note ? text_of(item.result, "reason") : detail});
   }
   if (rows > 0) table.print();
@@ -132,7 +163,8 @@ void Changeover::print(bool as_json) const {
   if (as_json) {
     json::array results;
     for (const Item& item : items_) {
-      json::object& result = results.emplace_back(item.result.is_null() ? json::object() : item.result).as_object();
+      const json::value& status = item.kept ? item.before : item.result;
+      json::object& result = results.emplace_back(status.is_null() ? json::object() : status).as_object();
       result["id"] = item.change.id;
       result["change"] = word_for(effect_of(item), false);
       if (const Micros gap = gap_of(item); gap > 0) result["expected_gap_us"] = gap;
@@ -151,6 +183,7 @@ void Changeover::print(bool as_json) const {
   const std::string when = is_timed() ? " for " + local_time_text(at_) : "";
   dry_run_ ? say("Plan{}: {}. Nothing is reserved.", when, summary())
            : say("{}{}: {}.", is_timed() ? "Set" : "Done", when, summary());
+  if (count(Effect::kept) > 0) remark("Nothing is pruned while a spec is refused, since it may be the successor.");
   print_gaps();
   const std::size_t pending =
       std::ranges::count_if(items_, [](const Item& item) { return field_of(item.result, "next").is_object(); });

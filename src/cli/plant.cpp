@@ -1,7 +1,7 @@
 #include "base/error.h"
+#include "cli/files.h"
 #include "cli/remote.h"
 #include "cli/terminal.h"
-#include "format/read.h"
 #include "format/write.h"
 
 namespace hollowmere::cli {
@@ -76,7 +76,7 @@ int change(const Arguments& arguments, const Target& target, client::Client& cli
   const bool dry_run = arguments.has("--dry-run");
   client::Request request{"PUT",
                           fmt::format("/v1/plant?dry_run={}&make_room={}", dry_run, arguments.has("--make-room"))};
-  format::write_layout(request.body, format::load_plant(arguments.text("--file"))->layout());
+  format::write_layout(request.body, load_plant_file(arguments.text("--file"))->layout());
   if (arguments.has("--if-version")) request.if_match = arguments.integer("--if-version", 1, INT64_MAX);
   const json::value result = client::body_of(client.call(request));
   arguments.json() ? print_json(result) : print_difference(result, dry_run);

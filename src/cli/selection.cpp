@@ -14,19 +14,58 @@ namespace json = boost::json;
 using client::field_of;
 using client::text_of;
 
+namespace {
+
+std::vector<ChainLabel> labels_of(const json::value& status) {
+  const json::value& labels = field_of(field_of(status, "spec"), "labels");
+  return labels.is_null() ? std::vector<ChainLabel>() : format::read_chain_labels(format::Field(labels));
+}
+
+// Ids are the plant's, so two lines' folders may use the same one by chance. A chain without labels is nobody's, and
+// gets them unless the files are said to be in charge of just what -l picks.
+void claim_ids(client::Client& client, const std::vector<std::string>& ids, bool prune, client::Changes& changes) {
+  absl::flat_hash_set<std::string> unused;
+  json::array taken;
+  std::vector<json::value> statuses = client::fetch_statuses(client, ids);
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    if (statuses[index].is_null() || text_of(statuses[index], "state") == "retired") {
+      unused.insert(ids[index]);
+    } else if (prune || !labels_of(statuses[index]).empty()) {
+      taken.emplace_back(ids[index]);
+    }
+  }
+  if (!taken.empty()) {
+    const std::string message = fmt::format(
+        "these files would take over {} that -l does not pick: {}. Nothing was applied. Choose other ids, or apply "
+        "those specs once without -l",
+        counted(taken.size(), "chain"), some_of(taken));
+    throw client::ApiError({409, json_text({{"reason", "not_selected"}, {"message", message}, {"chains", taken}})});
+  }
+  // In case the other line takes the id at this very moment.
+  for (client::Change& change : changes.list) {
+    if (unused.erase(change.id) > 0 && !change.if_match && !change.if_spec) change.if_match = 0;
+  }
+}
+
+}  // namespace
+
 std::optional<format::Selector> selector_of(const Arguments& arguments) {
   if (!arguments.has("--selector")) return std::nullopt;
   return format::Selector(arguments.text("--selector"), "-l");
 }
 
-bool picks(const format::Selector& selector, const json::value& status) {
-  const json::value& labels = field_of(field_of(status, "spec"), "labels");
-  return selector.picks(labels.is_null() ? std::vector<ChainLabel>()
-                                         : format::read_chain_labels(format::Field(labels)));
-}
+bool picks(const format::Selector& selector, const json::value& status) { return selector.picks(labels_of(status)); }
 
 json::array fetch_selected(client::Client& client, const Arguments& arguments) {
+  const format::Selector selector(arguments.text("--selector"), "-l");
   json::value list = client::get(client, "/v1/chains?labels=" + client::escape(arguments.text("--selector")));
+  for (const json::value& status : client::list_of(list, "chains")) {
+    const std::vector<ChainLabel> labels = labels_of(status);
+    if (const ChainLabel* label = selector.nearly_spares(labels)) {
+      throw InputError(fmt::format("-l picks chain {} only because its label {}={} has other capitals; spell it so",
+                                   text_of(status, "id"), label->key, label->value));
+    }
+  }
   return std::move(list.at("chains").as_array());
 }
 
@@ -44,18 +83,20 @@ void select_changes(const Arguments& arguments, client::Client& client, const Pl
                     arguments.text("--selector")));
   }
   absl::flat_hash_set<std::string> named;
+  for (const client::Change& change : changes.list) named.insert(change.id);
   absl::flat_hash_set<std::string> picked;
-  for (const client::Change& change : changes.list) {
-    named.insert(change.id);
-    if (is_picked(change)) picked.insert(change.id);
-  }
   std::vector<client::Change> kept;
   changes.statuses = fetch_selected(client, arguments);
   for (const json::value& status : changes.statuses) {
     const std::string id = text_of(status, "id");
     picked.insert(id);
-    if (prune && !named.contains(id)) pin(kept.emplace_back(client::Change{id}), status, plant);
+    if (prune && !named.contains(id)) pin(kept.emplace_back(client::Change{.id = id, .pruned = true}), status, plant);
   }
+  std::vector<std::string> newcomers;
+  for (const client::Change& change : changes.list) {
+    if (is_picked(change) && picked.insert(change.id).second) newcomers.push_back(change.id);
+  }
+  claim_ids(client, newcomers, prune, changes);
   const std::size_t skipped =
       std::erase_if(changes.list, [&](const client::Change& change) { return !picked.contains(change.id); });
   if (skipped > 0) remark(fmt::format("Left out {} that -l does not pick.", counted(skipped, "change")));

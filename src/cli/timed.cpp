@@ -1,14 +1,10 @@
 #include "cli/timed.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/time/clock.h>
 #include <algorithm>
-#include <optional>
 
 #include "base/error.h"
 #include "cli/remote.h"
 #include "cli/terminal.h"
-#include "format/text.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -18,50 +14,6 @@ using client::field_of;
 using client::integer_of;
 using client::list_of;
 using client::text_of;
-
-std::optional<absl::Time> parse_as(std::initializer_list<const char*> patterns, const std::string& text) {
-  absl::Time time;
-  for (const char* pattern : patterns) {
-    const bool is_time = absl::ParseTime(pattern, text, &time, nullptr);
-    if (is_time && time != absl::InfiniteFuture() && time != absl::InfinitePast()) return time;
-  }
-  return std::nullopt;
-}
-
-std::optional<absl::Duration> parse_age(const std::string& text) {
-  if (std::uint32_t days = 0; text.ends_with('d') && absl::SimpleAtoi(text.substr(0, text.size() - 1), &days))
-    return absl::Hours(24) * days;
-  absl::Duration age;
-  return absl::ParseDuration(text, &age) && age >= absl::ZeroDuration() ? std::optional(age) : std::nullopt;
-}
-
-absl::Time parse(const std::string& text, Tense tense) {
-  const absl::Time now = absl::Now();
-  const bool is_past = tense == Tense::past;
-  if (const auto age = parse_age(text); age && is_past) return std::max(now - *age, absl::UnixEpoch());
-  if (absl::Duration delay; text.starts_with('+') && absl::ParseDuration(text, &delay)) return now + delay;
-  if (const auto time = parse_as({absl::RFC3339_full, "%Y-%m-%d%ET%H:%M%Ez", "%Y-%m-%d %H:%M:%E*S%Ez"}, text))
-    return *time;
-  auto dated = parse_as({"%Y-%m-%d %H:%M:%S", "%Y-%m-%d %H:%M", "%Y-%m-%d%ET%H:%M:%S", "%Y-%m-%d%ET%H:%M"}, text);
-  if (!dated && is_past) dated = parse_as({"%Y-%m-%d"}, text);
-  const auto read = dated ? dated : parse_as({"%H:%M:%S", "%H:%M"}, text);
-  if (!read) {
-    throw InputError(fmt::format("{} is no time such as 06:00, '2031-05-04 06:00', 2031-05-04T06:00:00+02:00 or {}",
-                                 format::quote(text), is_past ? "12h" : "+10m"));
-  }
-  const absl::TimeZone zone = absl::LocalTimeZone();
-  absl::CivilSecond civil = absl::ToCivilSecond(*read, absl::UTCTimeZone());
-  if (!dated) {
-    const absl::CivilSecond present = absl::ToCivilSecond(now, zone);
-    civil = absl::CivilSecond(absl::CivilDay(present)) + absl::ToUnixSeconds(*read);
-    if ((civil <= present) != is_past) civil += absl::ToInt64Seconds(absl::Hours(is_past ? -24 : 24));
-  }
-  if (zone.At(civil).kind != absl::TimeZone::TimeInfo::UNIQUE) {
-    throw InputError(fmt::format("the clocks change that night, so {} comes twice or never; give its offset too",
-                                 absl::FormatCivilTime(civil)));
-  }
-  return zone.At(civil).pre;
-}
 
 int cancel(const Arguments& arguments) {
   if (arguments.has("TIME") && arguments.has("--all")) throw InputError("give a time or --all, not both");
@@ -96,15 +48,6 @@ const Registration kCancel({
 });
 
 }  // namespace
-
-std::string wall_time_of(const std::string& text, Tense tense) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", parse(text, tense), absl::UTCTimeZone());
-}
-
-std::string local_time_text(const std::string& time, const char* form) {
-  const std::optional<absl::Time> read = parse_as({absl::RFC3339_full}, time);
-  return read ? absl::FormatTime(form, *read, absl::LocalTimeZone()) : time;
-}
 
 std::string timed_summary(const json::value& changeover) {
   std::vector<std::string> counts;

@@ -1,15 +1,14 @@
 #include "cli/command.h"
+#include "cli/files.h"
 #include "cli/terminal.h"
-#include "client/changes.h"
-#include "format/read.h"
 #include "format/write.h"
 
 namespace hollowmere::cli {
 namespace {
 
 int validate(const Arguments& arguments) {
-  const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
-  const client::Changes changes = client::load_changes(arguments.list("--file"), *plant);
+  const PlantPtr plant = load_plant_file(arguments.text("PLANT"));
+  const client::Changes changes = load_chain_files(arguments, *plant);
   if (arguments.json()) {
     std::string text;
     format::write_layout(text, plant->layout());

@@ -141,6 +141,8 @@ std::vector<std::string> files_under(const std::string& directory) try {
 }  // namespace
 
 void parse_changes(std::string_view text, std::string_view path, const Plant& plant, Changes& changes) {
+  // What a failed export leaves behind must not pass for "no chains", which would prune them.
+  if (!format::Lines(text).next()) throw InputError("is empty; a file with no chains is written as []");
   format::Mistakes mistakes;
   const auto read = [&](const boost::json::value& value) { read_any(Field(value), plant, changes); };
   if (is_json_lines(text, path)) {

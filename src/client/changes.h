@@ -19,7 +19,8 @@ struct Change {
   std::optional<Revision> if_match;
   SpecPtr if_spec;
   bool interrupt = false;
-  std::string grants;  // the JSON members "grants" and "fallbacks" that it had where the file was made; may be empty
+  std::string grants;   // the JSON members "grants" and "fallbacks" that it had where the file was made; may be empty
+  bool pruned = false;  // no file asks for this retire
 };
 
 struct Changes {

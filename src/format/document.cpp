@@ -15,6 +15,8 @@
 #include <fstream>
 #include <memory>
 
+#include "base/files.h"
+
 namespace hollowmere::format {
 namespace {
 
@@ -100,20 +102,18 @@ boost::json::value load_document(const std::string& path) {
   });
 }
 
-void save_text(const std::string& path, std::string_view text) {
-  std::error_code error;
+void save_text(const std::string& path, std::string_view text) try {
+  std::error_code ignored;  // the next step fails too
+  fs::create_directories(fs::path(path).parent_path(), ignored);
   // A link, a pipe or a device such as /dev/stdout is written through: a rename would replace the thing itself.
-  const fs::file_status status = fs::symlink_status(path, error);
-  const bool in_place = fs::exists(status) && !fs::is_regular_file(status);
-  const std::string written = in_place ? path : fmt::format("{}.{}.tmp", path, getpid());
-  fs::create_directories(fs::path(path).parent_path(), error);  // if this fails, so does the next step
-  std::ofstream file(written, std::ios::binary);
+  const fs::file_status status = fs::symlink_status(path, ignored);
+  if (!fs::exists(status) || fs::is_regular_file(status)) return replace_file(path, text, 0666);
+  std::ofstream file(path, std::ios::binary);
   file << text;
   file.close();
-  if (file && (in_place || std::rename(written.c_str(), path.c_str()) == 0)) return;
-  const std::string cause = std::strerror(errno);
-  if (!in_place) fs::remove(written, error);
-  throw InputError(fmt::format("{}: cannot be written: {}", path, cause));
+  if (!file) throw std::system_error(errno, std::generic_category());
+} catch (const std::system_error& error) {
+  throw InputError(fmt::format("{}: cannot be written: {}", path, error.code().message()));
 }
 
 void rethrow_at(std::string_view place, const InputError& error) {

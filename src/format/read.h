@@ -42,7 +42,8 @@ std::vector<ChainPtr> parse_ledger(std::string_view text, const Plant& plant,
                                    std::vector<std::string>* unreadable = nullptr);
 
 // These name the file, and the line where there is one.
-PlantPtr load_plant(const std::string& path);
+// `remarks` gets a line for each sheet that has columns of the user's own.
+PlantPtr load_plant(const std::string& path, std::vector<std::string>* remarks = nullptr);
 std::vector<Event> load_scenario(const std::string& path, const Plant& plant);
 std::vector<ChainPtr> load_ledger(const std::string& path, const Plant& plant,
                                   std::vector<std::string>* unreadable = nullptr);

@@ -121,23 +121,25 @@ constexpr std::array<Column, 8> kNodeColumns{{{"id", Column::text, true},
                                               {"kind", Column::word, true},
                                               {"zone"},
                                               {"lanes", Column::number},
-                                              {"labels", Column::list},
-                                              {"jitter"},
-                                              {"memory_mb", Column::number},
+                                              {"labels", Column::list, false, "tags capabilities"},
+                                              {"jitter", Column::text, false, "pdv profile"},
+                                              {"memory_mb", Column::number, false, "mem ram vram mb mib gb gib"},
                                               {"description"}}};
-constexpr std::array<Column, 8> kLinkColumns{{{"id", Column::text, true},
-                                              {"a", Column::text, true},
-                                              {"b", Column::text, true},
-                                              {"mbps", Column::number, true},
-                                              {"delay_us", Column::number},
-                                              {"jitter"},
-                                              {"reservable", Column::number},
-                                              {"description"}}};
+constexpr std::array<Column, 8> kLinkColumns{
+    {{"id", Column::text, true},
+     {"a", Column::text, true},
+     {"b", Column::text, true},
+     {"mbps", Column::number, true},
+     {"delay_us", Column::number, false, "latency lag propagation ns us ms"},
+     {"jitter", Column::text, false, "pdv profile"},
+     {"reservable", Column::number, false, "reserve reserved bookable usable share percent"},
+     {"description"}}};
 
 class LayoutReader {
  public:
   // Only a plant that is itself a file, in this folder, may name sheets. A request must not make a controller read one.
-  explicit LayoutReader(std::optional<std::filesystem::path> folder = {}) : folder_(std::move(folder)) {}
+  explicit LayoutReader(std::optional<std::filesystem::path> folder = {}, std::vector<std::string>* remarks = nullptr)
+      : folder_(std::move(folder)), remarks_(remarks) {}
 
   Layout read(const Field& field) && {
     const Fields plant = mistakes_.fields_of(field, {"name", "cycle_us", "slot_us", "hyperperiod_us", "clock_error_us",
@@ -184,6 +186,8 @@ class LayoutReader {
     }
     const std::string path = *folder_ / list.name();
     parts.sheet = load_sheet(path, columns, most, mistakes_);
+    if (remarks_ != nullptr && !parts.sheet.others.empty())
+      remarks_->push_back(fmt::format("{}: kept only as descriptions: {}", path, fmt::join(parts.sheet.others, ", ")));
     for (; parts.next < parts.sheet.rows.size(); ++parts.next) {
       try {
         read(Field(parts.sheet.rows[parts.next]));
@@ -290,6 +294,7 @@ class LayoutReader {
   }
 
   std::optional<std::filesystem::path> folder_;
+  std::vector<std::string>* remarks_;
   Layout layout_;
   Mistakes mistakes_;
   Indices profile_by_name_;
@@ -322,7 +327,7 @@ Layout read_layout(const Field& field) { return LayoutReader().read(field); }
 
 Layout read_layout(const boost::json::value& value) { return read_layout(Field(value)); }
 
-PlantPtr load_plant(const std::string& path) {
+PlantPtr load_plant(const std::string& path, std::vector<std::string>* remarks) {
   return naming(path, [&] {
     if (path.ends_with(".csv")) {
       throw InputError(
@@ -331,7 +336,8 @@ PlantPtr load_plant(const std::string& path) {
     }
     boost::json::monotonic_resource storage;
     const boost::json::value document = parse_document(read_text(path, kMaxDocumentBytes), path, &storage);
-    return std::make_shared<const Plant>(LayoutReader(std::filesystem::path(path).parent_path()).read(Field(document)));
+    return std::make_shared<const Plant>(
+        LayoutReader(std::filesystem::path(path).parent_path(), remarks).read(Field(document)));
   });
 }
 

@@ -101,6 +101,7 @@ std::vector<Event> parse_scenario(std::string_view text, const Plant& plant, std
     const boost::json::value value = parse_json(*line, &storage, lines.number());
     lines.blame([&] { append_event(events, Field(value), plant); });
   }
+  if (events.empty()) throw InputError("is empty");
   return events;
 }
 

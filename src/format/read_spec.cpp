@@ -3,6 +3,7 @@
 #include <span>
 
 #include "format/mistakes.h"
+#include "format/node_labels.h"
 #include "format/read.h"
 #include "format/read_graph.h"
 #include "format/read_period.h"
@@ -103,8 +104,10 @@ Stage read_stage(const Field& object, const Plant& plant, bool admitted, bool at
   read.required("out_bytes", [&](const Field& field) { stage.out_bytes = read_bytes(field, attached); });
   read.optional("startup_us", Written::startup,
                 [&](const Field& field) { stage.startup_us = field.integer<std::int32_t>(0, kMaxStartupUs); });
-  read.optional("wcet_us_on", Written::wcet_us_on,
-                [&](const Field& field) { stage.wcet_us_on = read_times_by_label(field); });
+  read.optional("wcet_us_on", Written::wcet_us_on, [&](const Field& field) {
+    stage.wcet_us_on = read_times_by_label(field);
+    if (const std::string slip = admitted ? "" : misspelt_label(stage, plant); !slip.empty()) field.fail(slip);
+  });
   read.optional("program", [&](const Field& field) { stage.program = field.name(); });
   read.optional("memory_mb", Written::memory,
                 [&](const Field& field) { stage.memory_mb = field.integer<std::int32_t>(0, kMaxMemoryMb); });

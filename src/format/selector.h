@@ -16,7 +16,8 @@ namespace hollowmere::format {
 std::vector<ChainLabel> read_chain_labels(const Field& field);
 
 // Terms with commas between them, all of which must hold: `line=4`, `line!=4`, `line in (3,4)`, `line notin (3,4)`,
-// `line` and `!line`. A chain without the label passes `!=` and `notin`.
+// `line` and `!line`. A chain without the label passes `!=` and `notin`. A quote or wildcard that is part of a
+// label takes a backslash.
 class Selector {
  public:
   // Picks every chain.
@@ -25,6 +26,8 @@ class Selector {
   Selector(std::string_view text, const std::string& field);
 
   [[nodiscard]] bool picks(std::span<const ChainLabel> labels) const;
+  // Of a picked chain: the label that would have spared it but for its capitals, or null.
+  [[nodiscard]] const ChainLabel* nearly_spares(std::span<const ChainLabel> labels) const;
 
  private:
   struct Term {

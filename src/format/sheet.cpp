@@ -23,20 +23,57 @@ std::string text_in(std::string_view cell) {
   return absl::StrReplaceAll(std::string(cell), {{"\"\"", "\""}, {"\r\n", "\n"}});
 }
 
+using Words = std::vector<std::string>;
+
+// "CableDelay (µs)" has cable, delay and us.
+Words words_of(std::string_view heading) {
+  std::string spaced;
+  for (const char letter : absl::StrReplaceAll(std::string(heading), {{"µ", "u"}, {"μ", "u"}, {"%", " percent "}})) {
+    if (absl::ascii_isupper(letter) && !spaced.empty() && absl::ascii_islower(spaced.back())) spaced += ' ';
+    spaced += absl::ascii_ispunct(letter) || absl::ascii_isspace(letter) ? ' ' : letter;
+  }
+  return absl::StrSplit(absl::AsciiStrToLower(spaced), ' ', absl::SkipEmpty());
+}
+
 // "Delay (µs)" is delay_us.
 std::string as_field_name(std::string_view heading) {
   const std::string plain = absl::StrReplaceAll(std::string(heading), {{"µ", "u"}, {"μ", "u"}});
-  const std::vector<std::string> words =
-      absl::StrSplit(absl::AsciiStrToLower(plain), absl::ByAnyChar(" _-()[]\r\n"), absl::SkipEmpty());
+  const Words words = absl::StrSplit(absl::AsciiStrToLower(plain), absl::ByAnyChar(" _-()[]\r\n"), absl::SkipEmpty());
   return fmt::to_string(fmt::join(words, "_"));
 }
 
-// Passing over a column such as "delay" or "lable" would prove deadlines on a plant that is not the user's.
-bool may_mean(std::string_view heading, std::string_view field) {
-  Nearest nearest(heading);
-  nearest.consider(field);
-  const auto first_word = [](std::string_view name) { return name.substr(0, name.find('_')); };
-  return !nearest.name().empty() || (field.size() > 2 && first_word(heading) == first_word(field));
+bool has_one_of(const Words& words, std::string_view listed) {
+  const Words others = absl::StrSplit(std::string(listed), ' ', absl::SkipEmpty());
+  return std::ranges::find_first_of(words, others) != words.end();
+}
+
+bool is_near(std::string_view word, std::string_view name) {
+  Nearest nearest(word);
+  nearest.consider(name);
+  return !nearest.name().empty();
+}
+
+// Passing over a column such as "Cable delay" or "lable" would prove deadlines on a plant that is not the user's.
+bool may_mean(std::string_view heading, const Column& column) {
+  const Words words = words_of(heading);
+  const std::string_view stem = column.name.substr(0, column.name.find('_'));
+  const auto is_like = [&](const std::string& word) {
+    return (word[0] == stem[0] && is_near(word, stem)) || word.find(stem) != std::string::npos;
+  };
+  return is_near(as_field_name(heading), column.name) || has_one_of(words, column.other_words) ||
+         (stem.size() > 2 && std::ranges::any_of(words, is_like));
+}
+
+// Why a column that is not listed cannot pass for a description, if so.
+std::string doubt_of(std::string_view heading, std::span<const Column> columns, std::span<const Column*> matched) {
+  const Words words = words_of(heading);
+  if (words.empty() || has_one_of({words.front()}, "note notes comment comments description")) return {};
+  for (const Column& column : columns) {
+    if (std::ranges::count(matched, &column) == 0 && column.name != "description" && may_mean(heading, column))
+      return fmt::format("looks like {}; call it that", column.name);
+  }
+  if (!has_one_of(words, "ns us ms usec msec microseconds milliseconds delay latency jitter")) return {};
+  return "has times that the proof would leave out; add them to the links' delay_us or jitter and remove it";
 }
 
 // For each of the table's columns: which it is, or null.
@@ -49,17 +86,20 @@ std::vector<const Column*> match_columns(const Table& table, std::span<const Col
       mistakes.add(InputError(fmt::format("has two columns {}", found->name)));
     matched.push_back(found == columns.end() ? nullptr : &*found);
   }
-  for (const Column& column : columns) {
-    if (std::ranges::count(matched, &column) > 0 || column.name == "description") continue;
-    std::size_t index = 0;
-    while (index < matched.size() && (matched[index] || !may_mean(as_field_name(table.heading(index)), column.name)))
-      ++index;
-    if (index < matched.size()) {
-      mistakes.add(InputError(fmt::format("the column {} looks like {}; call it that, or something unlike it",
-                                          quote(table.heading(index)), column.name)));
-    } else if (column.required) {
-      mistakes.add(InputError(fmt::format("needs a column {}; it has {}", column.name, table.describe_columns())));
+  Words doubted;
+  for (std::size_t index = 0; index < matched.size(); ++index) {
+    const std::string& heading = table.heading(index);
+    if (const std::string doubt = matched[index] != nullptr ? "" : doubt_of(heading, columns, matched);
+        !doubt.empty()) {
+      mistakes.add(InputError(fmt::format("the column {} {}, or call it {} to keep it as a description", quote(heading),
+                                          doubt, quote("Note: " + heading))));
+      doubted.push_back(heading);
     }
+  }
+  for (const Column& column : columns) {
+    const auto is_meant = [&](const std::string& heading) { return may_mean(heading, column); };
+    if (column.required && std::ranges::count(matched, &column) == 0 && std::ranges::none_of(doubted, is_meant))
+      mistakes.add(InputError(fmt::format("needs a column {}; it has {}", column.name, table.describe_columns())));
   }
   mistakes.raise();
   return matched;
@@ -137,6 +177,10 @@ Sheet load_sheet(const std::string& path, std::span<const Column> columns, std::
     require_utf8(text);
     const Table table(text, "id");
     const std::vector<const Column*> matched = match_columns(table, columns);
+    for (std::size_t index = 0; index < matched.size(); ++index) {
+      if (matched[index] == nullptr && !table.heading(index).empty())
+        sheet.others.push_back(quote(table.heading(index)));
+    }
     table.for_each_record([&](const Table::Row& row, const Lines& lines) {
       if (sheet.rows.size() == most_rows) throw TooLarge(fmt::format("has more than {} rows", most_rows));
       Mistakes of_row;

@@ -23,11 +23,13 @@ struct Column {
   std::string_view name;
   Kind kind = text;
   bool required = false;
+  std::string_view other_words;  // with spaces between them: what else a heading may call it
 };
 
 struct Sheet {
-  boost::json::array rows;         // without their empty cells
-  std::vector<std::size_t> lines;  // beside the rows
+  boost::json::array rows;          // without their empty cells
+  std::vector<std::size_t> lines;   // beside the rows
+  std::vector<std::string> others;  // the quoted headings of the columns that are not listed
 };
 
 // The header is the row with a column "id". Columns that are not listed go into each row's "description".

@@ -1,5 +1,6 @@
 #include "model/plant.h"
 
+#include <absl/strings/ascii.h>
 #include <algorithm>
 #include <cmath>
 
@@ -10,6 +11,12 @@ template <class Map>
 std::optional<std::uint32_t> look_up(const Map& map, std::string_view id) {
   const auto found = map.find(id);
   return found == map.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::string plainly(std::string_view label) {
+  std::string plain = absl::AsciiStrToLower(std::string(label));
+  std::erase_if(plain, [](char letter) { return letter == ' ' || absl::ascii_ispunct(letter); });
+  return plain;
 }
 
 }  // namespace
@@ -34,7 +41,11 @@ Plant::Plant(Layout layout)
     if (node.removed) continue;
     node_by_id_.emplace(node.id, index);
     capacity_[node_resource(index)] = node.lanes;
+    if (node.kind == NodeKind::edge) edge_labels_.insert(edge_labels_.end(), node.labels.begin(), node.labels.end());
   }
+  std::ranges::sort(edge_labels_);
+  edge_labels_.erase(std::unique(edge_labels_.begin(), edge_labels_.end()), edge_labels_.end());
+  for (const std::string_view label : edge_labels_) spellings_[plainly(label)].push_back(label);
   for (LinkIndex index = 0; index < links().size(); ++index) {
     const Link& link = links()[index];
     ends_.push_back({link.a, link.b});
@@ -51,6 +62,11 @@ Plant::Plant(Layout layout)
 const Jitter& Plant::jitter(JitterIndex index) const {
   static const Jitter kNone;
   return index == kNoJitter ? kNone : layout_.profiles[index];
+}
+
+std::span<const std::string_view> Plant::spellings_of(std::string_view label) const {
+  const auto found = spellings_.find(plainly(label));
+  return found == spellings_.end() ? std::span<const std::string_view>() : found->second;
 }
 
 bool Plant::has_part(PartIndex part) const {

@@ -162,6 +162,11 @@ class Plant {
   // itself.
   [[nodiscard]] NodeIndex home(NodeIndex node) const;
 
+  // Every label that an edge node has, once.
+  [[nodiscard]] std::span<const std::string_view> edge_labels() const { return edge_labels_; }
+  // Those of them that equal this one apart from capitals, spaces and punctuation.
+  [[nodiscard]] std::span<const std::string_view> spellings_of(std::string_view label) const;
+
   // Removed parts are not found.
   [[nodiscard]] std::optional<NodeIndex> find_node(std::string_view id) const;
   [[nodiscard]] std::optional<LinkIndex> find_link(std::string_view id) const;
@@ -178,6 +183,8 @@ class Plant {
   std::vector<std::int32_t> capacity_;
   absl::flat_hash_map<std::string_view, NodeIndex> node_by_id_;
   absl::flat_hash_map<std::string_view, LinkIndex> link_by_id_;
+  std::vector<std::string_view> edge_labels_;
+  absl::flat_hash_map<std::string, std::vector<std::string_view>> spellings_;
 };
 
 using PlantPtr = std::shared_ptr<const Plant>;

@@ -20,6 +20,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "base/files.h"
 #include "net/certificates.h"
 
 namespace hollowmere::net {
@@ -237,22 +238,7 @@ void make_loopback_credentials(const fs::path& directory) {
   }
 }
 
-void write_private(const fs::path& file, std::string_view content) {
-  std::string draft = file.string() + ".XXXXXX";
-  const int descriptor = mkostemp(draft.data(), O_CLOEXEC);
-  const auto cannot_write = [&] {
-    const int cause = errno;
-    return std::system_error(cause, std::generic_category(), "cannot write " + file.string());
-  };
-  if (descriptor < 0) throw cannot_write();
-  const std::unique_ptr<FILE, int (*)(FILE*)> out(fdopen(descriptor, "wb"), std::fclose);
-  if (std::fwrite(content.data(), 1, content.size(), out.get()) != content.size() || std::fflush(out.get()) != 0 ||
-      fsync(descriptor) != 0 || std::rename(draft.c_str(), file.c_str()) != 0) {
-    const std::system_error error = cannot_write();
-    unlink(draft.c_str());
-    throw std::system_error(error);
-  }
-}
+void write_private(const fs::path& file, std::string_view content) { replace_file(file, content, 0600); }
 
 std::string sha256_of(std::string_view bytes) {
   std::string hash(SHA256_DIGEST_LENGTH, '\0');

@@ -142,6 +142,22 @@ class Live(harness.TestCase):
         cluster.put(job("big", 5000))
         self.assert_lost_nothing(cluster, small)
 
+    def test_rebalance_gives_its_first_answer_for_a_key(self):
+        cluster, _ = self.with_holes()
+
+        def rebalance(key, controller=0):
+            return cluster.request("POST", "/v1/rebalance", controller=controller, headers={"Idempotency-Key": key})
+        first = rebalance("once").body
+        self.assertTrue(first["moved"])
+        cluster.put(job("early", 1000), wait="running")
+        cluster.put(job("late", 1000), wait="running")
+        cluster.cli("retire", "early")
+        harness.wait_for(lambda: cluster.cli_json("rebalance", "--dry-run", expect=None)["moved"], "a new hole")
+        late = cluster.status("late")
+        self.assertEqual(rebalance("once", controller=1).body, first)
+        self.assertEqual(cluster.status("late"), late)
+        self.assertTrue(rebalance("twice").body["moved"])
+
     def test_rebalance_uses_idle_nodes_and_a_plant_change_leaves_them(self):
         plant = harness.plant(edges=2)
         cluster = self.start(plant)

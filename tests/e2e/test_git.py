@@ -57,6 +57,61 @@ class Git(harness.TestCase):
         self.write("chains/twice.json", on_line("new", "4"))
         self.assertIn("is also in", cluster.cli("apply", *prune, expect=2).stderr)
 
+    def test_a_mistyped_selector_or_an_empty_file_retires_nothing(self):
+        cluster = self.start(controllers=1)
+        for spec in (on_line("a", "Hot"), on_line("b", "4"), on_line("c", "4")):
+            cluster.put(spec)
+        before = self.specs(cluster)
+        for selector, cause in (("line notin ('Hot','4')", "has the sign '"), ("line!=hot", "line=Hot has other"),
+                                ("!Line", "other capitals")):
+            self.assertIn(cause, cluster.cli("retire", "-l", selector, expect=2).stderr)
+        files = ("-f", self.write("b.json", on_line("b", "4")), "-f", self.write("c.jsonl", "\n"))
+        self.assertIn("c.jsonl: is empty", cluster.cli("apply", *files, "--prune", "-l", "line=4", expect=2).stderr)
+        self.assertEqual(self.specs(cluster), before)
+
+    def test_one_line_does_not_take_over_a_chain_of_another(self):
+        cluster = self.start(controllers=1)
+        for spec in (on_line("check", "4"), chain("bare")):
+            cluster.put(spec)
+        before = self.specs(cluster)
+        for name, options in (("check", ["--prune"]), ("check", []), ("bare", ["--prune"])):
+            file = self.write("line5.json", on_line(name, "5"))
+            for command in ("plan", "apply"):
+                refusal = cluster.cli(command, "-f", file, "-l", "line=5", *options, expect=3).stderr
+                self.assertIn(f"take over 1 chain that -l does not pick: {name}", refusal)
+        self.assertEqual(self.specs(cluster), before)
+        self.assertIn("labels.line default -> 5", cluster.cli("apply", "-f", file, "-l", "line=5").stdout)
+
+    def test_a_chain_is_pruned_only_if_its_successor_is_admitted(self):
+        cluster = self.start(harness.plant(edges=1, lanes=1), controllers=1)
+        for spec in (on_line("old", "4", 6000), on_line("other", "3", 2000)):
+            cluster.put(spec, wait="running")
+        before = self.specs(cluster)
+        prune = ("-f", self.folder / "new.json", "--prune", "-l", "line=4")
+        for refused in (on_line("new", "4", deadline_us=300), on_line("new", "4", 9000)):
+            self.write("new.json", refused)
+            for command in ("plan", "apply"):
+                self.assertIn("1 refused, 1 kept", cluster.cli(command, *prune, expect=3).stdout)
+            self.assertEqual(self.specs(cluster), before)
+        self.write("new.json", on_line("new", "4", 6000))
+        self.assertIn("1 to add, 1 to retire", cluster.cli("plan", *prune, expect=1).stdout)
+        self.assertIn("1 added, 1 retired", cluster.cli("apply", *prune).stdout)
+        self.assertEqual(list(self.specs(cluster)), ["new", "other"])
+
+    def test_undo_finishes_what_was_begun_by_hand_and_says_what_differs(self):
+        cluster = self.start(controllers=1)
+        specs = [on_line(name, "4", stages=[{"program": "surface-v1", "wcet_us": 500, "out_bytes": 1}]) for name in "ab"]
+        cluster.cli("apply", "-f", self.write("before.json", specs))
+        before = self.specs(cluster)
+        specs[1]["stages"][0]["program"] = "surface-v2"
+        change = ("-f", self.write("after.json", specs[1]), "--prune", "-l", "line=4")
+        for done in (cluster.cli("plan", *change, expect=1),
+                     cluster.cli("apply", *change, "--undo", self.folder / "back.json"), cluster.cli("history", "b")):
+            self.assertIn("  program surface-v1 -> surface-v2", done.stdout)
+        cluster.put(specs[0])
+        self.assertIn("1 moved, 1 unchanged", cluster.cli("apply", "-f", self.folder / "back.json").stdout)
+        self.assertEqual(self.specs(cluster), before)
+
     def test_a_saved_plan_outlives_a_drain_but_not_another_spec(self):
         cluster = self.start()
         [node] = harness.edge_nodes(cluster.put(chain("c"), wait="running"))

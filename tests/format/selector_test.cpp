@@ -29,6 +29,20 @@ TEST(Selector, RefusesWhatItCannotRead) {
     EXPECT_THROW(Selector(text, "-l"), InputError) << text;
 }
 
+TEST(Selector, RefusesSignsThatWouldMakeItPickWhatWasToBeSpared) {
+  for (const char* text :
+       {"line notin ('3','4')", "line!=\"4\"", "line notin (3;4)", "line!=3|4", "line!=4*", "line>3", "line>=4",
+        "line<>4", "line!=“4”", "line!=4\u00a0", "line notin (3，4)", "line≠4", "line!=$LINE", "line!=[3,4]", "!'line'",
+        "line!=~4", "line!=", "line notin ()", "line!=\xff"})
+    EXPECT_THROW(Selector(text, "-l"), InputError) << text;
+}
+
+TEST(Selector, CanStillNameALabelWithSuchASign) {
+  const std::vector<ChainLabel> own = labels(R"({"pipe": "4\"", "path": "a\\b", "shift": "06:00", "gap": "5µm"})");
+  EXPECT_TRUE(Selector(R"(pipe=4\",path=a\\b,shift=06:00,gap=5µm)", "-l").picks(own));
+  EXPECT_FALSE(Selector(R"(pipe notin (3\",4\"))", "-l").picks(own));
+}
+
 TEST(Labels, AreTextThatASelectorCanName) {
   EXPECT_EQ(labels(R"({"b": "1", "a": "2"})"), labels(R"({"a": "2", "b": "1"})"));
   for (const char* text : {R"(["a"])", R"({"line": 4})", R"({"": "4"})", R"({"a=b": "4"})", R"({"a": "x y"})"})

@@ -92,6 +92,27 @@ TEST_F(Sheets, ThatCannotBeReadSayWhyAndNothingElse) {
   }
 }
 
+TEST_F(Sheets, RefuseAColumnThatTheProofWouldNeed) {
+  const auto links = [](const std::string& heading) { return "id;a;b;mbps;" + heading + "\nl1;sw;edge;1000;1\n"; };
+  for (const auto& [heading, cause] : std::initializer_list<std::pair<std::string, std::string>>{
+           {"Cable delay (us)", "looks like delay_us"},
+           {"Link delay_us", "looks like delay_us"},
+           {"CableDelays", "looks like delay_us"},
+           {"Latency", "looks like delay_us"},
+           {"Laufzeit [µs]", "looks like delay_us"},
+           {"Max. reservable", "looks like reservable"},
+           {"Usable, %", "looks like reservable"},
+           {"Measured jitter", "looks like jitter"},
+           {"delay_us;Switch latency (us)", "has times that the proof would leave out"}}) {
+    EXPECT_THAT(mistakes(kNodes, links(heading)), ElementsAre(HasSubstr(cause))) << heading;
+  }
+  for (const std::string heading : {"GPU RAM (GB)", "Node labels", "Forwarding time (us)"}) {
+    EXPECT_THAT(mistakes("id,kind," + heading + "\nsw,switch,\n", kLinks), ElementsAre(HasSubstr(heading)));
+  }
+  for (const std::string heading : {"Note: Cable delay (us)", "Length (m)", "Relay room", "Status"})
+    EXPECT_EQ(load(kNodes, links(heading)).links.at(0).description, heading + ": 1");
+}
+
 TEST_F(Sheets, FullOfMistakesAreGivenUpEarly) {
   std::string nodes = "id,kind\n";
   for (int row = 0; row < 1'000; ++row) nodes += "n" + std::to_string(row) + ",hub\n";
