@@ -87,14 +87,14 @@ struct End final : carrier::Host {
     socket.send(to, head, payload);
     has_sent = true;
   }
-  [[nodiscard]] std::size_t ready(const attachment::Program& /*program*/) const override { return 1; }
   Buffer buffer_for(const attachment::Program& /*program*/, std::size_t /*size*/) override { return memory; }
   void call(const attachment::Program& /*program*/, attachment::Turn turn) override {
     answers.done.push_back({.tag = turn.tag, .output = memory});
   }
-  bool deliver(const attachment::Program& /*sink*/, const attachment::Result& result) override {
+  void deliver(const attachment::Program& /*sink*/, attachment::Result result) override {
     CHECK(result.cause == attachment::Cause::none);
-    return ++results > 0;
+    ++results;
+    answers.taken.push_back({result.tag});
   }
 
   Buffer memory;
@@ -136,8 +136,7 @@ class Carried {
       if (!std::exchange(source_.has_sent, false)) continue;
       sink_.socket.read(
           [&](std::string_view from, std::string_view bytes, Micros) { sink_.core.on_parcel(from, bytes, now); });
-      while (sink_.core.step(now)) {
-      }
+      while (sink_.core.step(now)) sink_.core.on_programs(std::exchange(sink_.answers, {}), now);
       sink_.core.report() = {};
     }
   }

@@ -15,35 +15,55 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <stddef.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
 #include <time.h>
 #include <unistd.h>
 
 enum hm_role { HM_SOURCE = 1, HM_STAGE, HM_SINK };
 
-/* Why a sink got no payload. */
-enum hm_cause { HM_OK, HM_ABSENT, HM_OVERRAN, HM_FAILED, HM_TOO_LARGE, HM_LATE, HM_LOST, HM_NO_GRANT };
+/* Why a sink got no payload, or a stage lacks an input. */
+enum hm_cause { HM_OK, HM_ABSENT, HM_OVERRAN, HM_FAILED, HM_TOO_LARGE, HM_LATE, HM_LOST, HM_NO_GRANT, HM_NOTHING };
 
-/* A source's or a stage's turn, or what a sink hears of one period. Its pointers hold until it has been answered. */
+enum { HM_MOST_FRAMES = 64 }; /* in a batch */
+
+/* One frame for a source or a stage, or what a sink hears of one period. Its pointers hold until it has been ended. */
 struct hm_turn {
   const char* chain;
   int64_t instance;     /* the release in plant time: it ascends, and is the same on every node */
   int64_t release_us;   /* the same instant on this machine */
   int64_t finish_by_us; /* for a sink, the chain's deadline */
   int64_t period_us;
-  const void* input; /* a sink's payload */
+  const void* input; /* a sink's payload; of several inputs, the first that came */
   size_t input_length;
   void* output;
   size_t output_capacity;
   enum hm_cause cause;
-  int stage;        /* 0 is the source and 1 the first stage. For a sink: the one at fault, or -1 */
-  uint32_t skipped; /* results just before this one that were dropped because the sink was too far behind */
+  int stage;           /* 0 is the source and 1 the first stage. For a sink: the one at fault, or -1 */
+  uint32_t skipped;    /* results just before this one that were dropped because the sink was too far behind */
+  const char* program; /* for a sink: the stage that made the payload or is at fault, and its node; or empty */
+  const char* node;
+  size_t origin_count; /* see hm_origin_at() */
+  /* The rest is private. */
+  const char* memory;
+  uint64_t origins_offset;
+};
+
+/* One of a stage's inputs, or one of the stages that a sink's result has passed. */
+struct hm_origin {
+  const char* name; /* as in the stage's `from`; for a sink, the program */
+  const char* node;
+  int stage;
+  enum hm_cause cause; /* why the input is missing */
+  const void* input;
+  size_t input_length;
 };
 
 /* The records on the socket (SOCK_SEQPACKET), in the machine's byte order. Texts end with a zero byte.
@@ -53,17 +73,20 @@ struct hm_turn {
  *
  * `attached` brings two descriptors, of the input and the output memory. Before `ready`, map both, the first
  * read-only, and then add F_SEAL_FUTURE_WRITE to the second.
- * A sink gets `result` in place of `turn`, and may get more before it has answered. Answers come in the same order. */
+ * A batch is several `turn`s in a row, which are answered one by one in any order. A sink gets `result` in place of
+ * `turn`. The input memory also holds the hm_origin_records. */
 enum hm_kind { HM_ATTACH = 1, HM_ATTACHED, HM_REFUSED, HM_READY, HM_TURN, HM_DONE, HM_RESULT };
+enum hm_outcome { HM_MADE, HM_GAVE_UP, HM_HAD_NOTHING, HM_TOOK_LATE };
 enum { HM_VERSION = 1, HM_TEXT_BYTES = 256, HM_MEMORY_BYTES = 1 << 29 };
 
 struct hm_attach_record {
-  uint32_t kind, version, role, unused;
+  uint32_t kind, version, role;
+  uint32_t details; /* 0 for hm_agent_records that end with `text`, and otherwise 1 */
   char node[HM_TEXT_BYTES], name[HM_TEXT_BYTES];
 };
 
 struct hm_answer_record {
-  uint32_t kind, failed;
+  uint32_t kind, outcome;
   uint64_t number, length;
 };
 
@@ -75,6 +98,15 @@ struct hm_agent_record {
   int64_t instance, release_us, finish_by_us, period_us;
   uint64_t input_offset, input_length, output_offset, output_capacity;
   char text[HM_TEXT_BYTES]; /* the chain, or the reason for a refusal */
+  uint64_t origins_offset;
+  uint32_t origin_count, frames_after; /* in the same batch */
+};
+
+struct hm_origin_record {
+  uint64_t input_offset, input_length;
+  uint32_t cause;
+  int32_t stage;
+  char name[HM_TEXT_BYTES], node[HM_TEXT_BYTES];
 };
 
 struct hm_program {
@@ -83,8 +115,10 @@ struct hm_program {
   /* The rest is private. */
   char path[4096];
   struct hm_attach_record attach;
-  struct hm_agent_record record;
-  int owes_answer;
+  struct hm_agent_record records[HM_MOST_FRAMES];
+  int taken, ended; /* of those */
+  int took_late;
+  pid_t attached_by;
   int64_t retry_at_us;
   void* memory[2];
 };
@@ -96,7 +130,8 @@ static inline int64_t hm_now_us(void) {
 }
 
 static inline const char* hm_cause_name(enum hm_cause cause) {
-  static const char* const names[] = {"ok", "absent", "overran", "failed", "too_large", "late", "lost", "no_grant"};
+  static const char* const names[] = {"ok",   "absent", "overran",  "failed", "too_large",
+                                      "late", "lost",   "no_grant", "nothing"};
   return (size_t)cause < sizeof names / sizeof *names ? names[cause] : "unknown";
 }
 
@@ -113,6 +148,7 @@ static inline int hm_open(struct hm_program* self, enum hm_role role, const char
   self->attach.kind = HM_ATTACH;
   self->attach.version = HM_VERSION;
   self->attach.role = role;
+  self->attach.details = 1;
   memcpy(self->attach.node, node, strlen(node));
   memcpy(self->attach.name, name, strlen(name));
   if (given && *given) return snprintf(self->path, sizeof self->path, "%s", given) < (int)sizeof self->path;
@@ -129,7 +165,7 @@ static inline int hm_open(struct hm_program* self, enum hm_role role, const char
 static inline void hm_close(struct hm_program* self) {
   if (self->socket >= 0) close(self->socket);
   self->socket = -1;
-  self->owes_answer = 0;
+  self->taken = self->ended = 0;
   for (int i = 0; i < 2; ++i) {
     if (self->memory[i]) munmap(self->memory[i], HM_MEMORY_BYTES);
     self->memory[i] = NULL;
@@ -143,20 +179,48 @@ static inline void hm_give_up_(struct hm_program* self, const char* problem) {
 }
 
 /* If the agent has gone, the next read finds out. */
-static inline void hm_answer_(struct hm_program* self, enum hm_kind kind, uint32_t failed, size_t length) {
-  const struct hm_answer_record answer = {(uint32_t)kind, failed, self->record.number, length};
+static inline void hm_send_(struct hm_program* self, struct hm_answer_record answer) {
   while (send(self->socket, &answer, sizeof answer, MSG_NOSIGNAL) < 0 && errno == EINTR) continue;
-  self->owes_answer = 0;
 }
 
-/* Ends the turn with the first `length` bytes of its output. */
-static inline void hm_done(struct hm_program* self, size_t length) {
-  if (self->owes_answer) hm_answer_(self, HM_DONE, 0, length);
+static inline void hm_end_(struct hm_program* self, enum hm_outcome outcome, size_t length) {
+  if (self->ended == self->taken) return;
+  const struct hm_answer_record answer = {HM_DONE, (uint32_t)(self->took_late ? HM_TOOK_LATE : outcome),
+                                          self->records[self->ended++].number, length};
+  hm_send_(self, answer);
 }
 
-/* Ends the turn with no output. The sink hears HM_FAILED. */
-static inline void hm_fail(struct hm_program* self) {
-  if (self->owes_answer) hm_answer_(self, HM_DONE, 1, 0);
+/* These three end the turn. In a batch they end the first frame that is still open, so call one for each in order. */
+
+/* With the first `length` bytes of its output. */
+static inline void hm_done(struct hm_program* self, size_t length) { hm_end_(self, HM_MADE, length); }
+
+/* With no output. The sink hears HM_FAILED. */
+static inline void hm_fail(struct hm_program* self) { hm_end_(self, HM_GAVE_UP, 0); }
+
+/* There is nothing to send this period. No later stage is called, and the sink hears HM_NOTHING, which is no miss. */
+static inline void hm_skip(struct hm_program* self) { hm_end_(self, HM_HAD_NOTHING, 0); }
+
+/* `index` is below the turn's `origin_count`. */
+static inline struct hm_origin hm_origin_at(const struct hm_turn* turn, size_t index) {
+  const struct hm_origin_record* record =
+      (const struct hm_origin_record*)(const void*)(turn->memory + turn->origins_offset) + index;
+  const struct hm_origin origin = {record->name,
+                                   record->node,
+                                   record->stage,
+                                   (enum hm_cause)record->cause,
+                                   turn->memory + record->input_offset,
+                                   (size_t)record->input_length};
+  return origin;
+}
+
+/* A name that the stage's `from` lacks is HM_ABSENT. */
+static inline struct hm_origin hm_input_named(const struct hm_turn* turn, const char* name) {
+  const struct hm_origin unknown = {name, "", -1, HM_ABSENT, NULL, 0};
+  for (size_t index = 0; index < turn->origin_count; ++index) {
+    if (strcmp(hm_origin_at(turn, index).name, name) == 0) return hm_origin_at(turn, index);
+  }
+  return unknown;
 }
 
 /* A socket's address holds only 108 bytes, so the file is named through a descriptor. */
@@ -164,6 +228,7 @@ static inline void hm_connect_(struct hm_program* self) {
   const int only_path = 010000000; /* O_PATH, which the headers hide without _GNU_SOURCE */
   const int file = open(self->path, only_path | O_CLOEXEC);
   struct sockaddr_un address;
+  self->attached_by = getpid();
   memset(&address, 0, sizeof address);
   address.sun_family = AF_UNIX;
   snprintf(address.sun_path, sizeof address.sun_path, "/proc/self/fd/%d", file);
@@ -175,6 +240,17 @@ static inline void hm_connect_(struct hm_program* self) {
   if (file >= 0) close(file);
 }
 
+/* After mlockall(MCL_FUTURE), a new mapping is filled, or refused as too large. One that grows stays as it is. */
+static inline void* hm_map_sparse_(int file, int protection) {
+  const long may_move = 1; /* MREMAP_MAYMOVE, hidden like mremap() */
+  void* page = mmap(NULL, 1, protection, MAP_SHARED, file, 0);
+  if (page == MAP_FAILED) return NULL;
+  munlock(page, 1);
+  const long grown = syscall(SYS_mremap, page, 1L, (long)HM_MEMORY_BYTES, may_move);
+  if (grown == -1) munmap(page, 1);
+  return grown == -1 ? NULL : (void*)grown;
+}
+
 static inline void hm_map_(struct hm_program* self, const struct cmsghdr* rights) {
   const int add_seals = 1033, future_write = 16; /* hidden like O_PATH */
   int files[2];
@@ -184,71 +260,92 @@ static inline void hm_map_(struct hm_program* self, const struct cmsghdr* rights
   }
   memcpy(files, CMSG_DATA(rights), sizeof files);
   for (int i = 0; i < 2; ++i) {
-    void* memory = mmap(NULL, HM_MEMORY_BYTES, i == 0 ? PROT_READ : PROT_READ | PROT_WRITE, MAP_SHARED, files[i], 0);
-    self->memory[i] = memory == MAP_FAILED ? NULL : memory;
+    self->memory[i] = hm_map_sparse_(files[i], i == 0 ? PROT_READ : PROT_READ | PROT_WRITE);
     if (i == 1) fcntl(files[i], add_seals, future_write);
     close(files[i]);
   }
   if (self->memory[0] && self->memory[1]) {
+    const struct hm_answer_record ready = {HM_READY, 0, 0, 0};
     self->problem[0] = 0;
-    hm_answer_(self, HM_READY, 0, 0);
+    hm_send_(self, ready);
   } else {
     hm_give_up_(self, "cannot map the shared memory");
   }
 }
 
-/* Returns 1 if the record is a turn or a result. */
-static inline int hm_receive_(struct hm_program* self) {
+/* Adds one to `taken` if the record is a turn or a result. */
+static inline void hm_receive_(struct hm_program* self) {
+  struct hm_agent_record* record = &self->records[self->taken];
   size_t control[CMSG_SPACE(2 * sizeof(int)) / sizeof(size_t)];
-  struct iovec part = {&self->record, sizeof self->record};
+  struct iovec part = {record, sizeof *record};
   struct msghdr message;
+  memset(record, 0, sizeof *record);
   memset(&message, 0, sizeof message);
   message.msg_iov = &part;
   message.msg_iovlen = 1;
   message.msg_control = control;
   message.msg_controllen = sizeof control;
-  if (recvmsg(self->socket, &message, MSG_CMSG_CLOEXEC) != (ssize_t)sizeof self->record) {
+  if (recvmsg(self->socket, &message, MSG_CMSG_CLOEXEC) < (ssize_t)offsetof(struct hm_agent_record, origins_offset)) {
     hm_give_up_(self, "the agent has gone");
-  } else if (self->record.kind == HM_REFUSED) {
-    hm_give_up_(self, self->record.text);
-  } else if (self->record.kind == HM_ATTACHED) {
+  } else if (record->kind == HM_REFUSED) {
+    hm_give_up_(self, record->text);
+  } else if (record->kind == HM_ATTACHED) {
     hm_map_(self, CMSG_FIRSTHDR(&message));
   } else {
-    return 1;
+    ++self->taken;
   }
-  return 0;
 }
 
-/* Waits for the next turn or result, and attaches whenever it has to. A turn that is still open fails. Returns 0 if
- * a signal came, or if `timeout_ms` has passed; -1 waits for ever. */
-static inline int hm_next(struct hm_program* self, struct hm_turn* turn, int timeout_ms) {
-  const struct hm_agent_record* record = &self->record;
-  const int64_t end_us = hm_now_us() + (int64_t)timeout_ms * 1000;
-  hm_fail(self);
-  for (;;) {
-    if (self->socket < 0 && hm_now_us() >= self->retry_at_us) hm_connect_(self);
-    const int64_t left_us = end_us - hm_now_us();
-    int wait_ms = timeout_ms < 0 ? -1 : left_us > 0 ? (int)((left_us + 999) / 1000) : 0;
-    if (self->socket < 0 && (wait_ms < 0 || wait_ms > 10)) wait_ms = 10;
-    struct pollfd watched = {self->socket, POLLIN, 0};
-    const int readable = poll(&watched, 1, wait_ms);
-    if (readable > 0 && hm_receive_(self)) break;
-    if (readable < 0 || (readable == 0 && timeout_ms >= 0 && hm_now_us() >= end_us)) return 0;
-  }
-  self->owes_answer = 1;
+static inline void hm_read_(struct hm_program* self, const struct hm_agent_record* record, struct hm_turn* turn) {
+  const int is_good = record->cause == HM_OK || record->cause == HM_NOTHING;
+  self->took_late = record->kind == HM_RESULT && is_good && hm_now_us() > record->finish_by_us;
   turn->chain = record->text;
   turn->instance = record->instance;
   turn->release_us = record->release_us;
   turn->finish_by_us = record->finish_by_us;
   turn->period_us = record->period_us;
-  turn->input = (const char*)self->memory[0] + record->input_offset;
-  turn->input_length = record->input_length;
+  turn->memory = (const char*)self->memory[0];
+  turn->input = turn->memory + record->input_offset;
+  turn->input_length = self->took_late ? 0 : record->input_length;
   turn->output = (char*)self->memory[1] + record->output_offset;
   turn->output_capacity = record->output_capacity;
-  turn->cause = (enum hm_cause)record->cause;
+  turn->cause = self->took_late ? HM_LATE : (enum hm_cause)record->cause;
   turn->stage = record->stage;
   turn->skipped = record->skipped;
-  return 1;
+  turn->origin_count = record->origin_count;
+  turn->origins_offset = record->origins_offset;
+  turn->program = turn->node = "";
+  if (record->kind != HM_RESULT || turn->origin_count == 0) return;
+  turn->program = hm_origin_at(turn, turn->origin_count - 1).name;
+  turn->node = hm_origin_at(turn, turn->origin_count - 1).node;
+}
+
+/* Waits for the next batch, and attaches whenever it has to. Frames that are still open fail. Returns how many of
+ * `turns` it has filled; if that is `room`, the rest of the batch comes with the next call. Returns 0 if a signal came,
+ * or if `timeout_ms` has passed; -1 waits for ever. */
+static inline int hm_next_batch(struct hm_program* self, struct hm_turn* turns, int room, int timeout_ms) {
+  const int64_t end_us = hm_now_us() + (int64_t)timeout_ms * 1000;
+  if (self->attached_by != getpid()) hm_close(self); /* a forked child attaches for itself */
+  while (self->ended < self->taken) hm_fail(self);
+  self->taken = self->ended = 0;
+  while (self->taken == 0 ||
+         (self->records[self->taken - 1].frames_after > 0 && self->taken < room && self->taken < HM_MOST_FRAMES)) {
+    if (self->socket < 0 && hm_now_us() >= self->retry_at_us) hm_connect_(self);
+    const int64_t left_us = end_us - hm_now_us();
+    int wait_ms = timeout_ms < 0 ? -1 : left_us > 0 ? (int)((left_us + 999) / 1000) : 0;
+    if (self->taken > 0 || (self->socket < 0 && (wait_ms < 0 || wait_ms > 10))) wait_ms = 10;
+    struct pollfd watched = {self->socket, POLLIN, 0};
+    const int readable = poll(&watched, 1, wait_ms);
+    if (readable > 0) hm_receive_(self);
+    if (readable < 0 || (readable == 0 && (self->taken > 0 || (timeout_ms >= 0 && hm_now_us() >= end_us)))) break;
+  }
+  for (int i = 0; i < self->taken; ++i) hm_read_(self, &self->records[i], &turns[i]);
+  return self->taken;
+}
+
+/* The same for one turn or result. The frames of a batch come one after another. */
+static inline int hm_next(struct hm_program* self, struct hm_turn* turn, int timeout_ms) {
+  return hm_next_batch(self, turn, 1, timeout_ms);
 }
 // NOLINTEND
 

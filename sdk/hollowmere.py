@@ -15,24 +15,49 @@ import select
 import socket
 import struct
 import time
-from typing import Callable, Generic, Iterator, TypeVar
+import weakref
+from typing import Any, Callable, Generic, Iterator, NamedTuple, TypeVar
 
 __all__ = ["Program", "Result", "Turn", "now_us", "sink", "source", "stage"]
 
 _SOURCE, _STAGE, _SINK = 1, 2, 3
 _ATTACH, _ATTACHED, _REFUSED, _READY, _TURN, _DONE, _RESULT = range(1, 8)
-_CAUSES = (None, "absent", "overran", "failed", "too_large", "late", "lost", "no_grant")
+_CAUSES = (None, "absent", "overran", "failed", "too_large", "late", "lost", "no_grant", "nothing")
+_MADE, _GAVE_UP, _HAD_NOTHING, _TOOK_LATE = range(4)
 _VERSION = 1
-_SEAL_FUTURE_WRITE = 16
+_ADD_SEALS, _SEAL_FUTURE_WRITE = 1033, 16  # not every build of Python names them
 _RETRY_S = 0.05
+_REST_OF_BATCH_MS = 10
 _ATTACH_RECORD = struct.Struct("=IIII256s256s")
 _ANSWER_RECORD = struct.Struct("=IIQQ")
-_AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256s")
+_AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQII")
+_DETAILS_BYTES = 16  # at its end, which an agent may leave out
+_ORIGIN_RECORD = struct.Struct("=QQIi256s256s")
 _log = logging.getLogger("hollowmere")
 
 
 def now_us() -> int:
     return time.monotonic_ns() // 1000
+
+
+class _Record(NamedTuple):
+    kind: int
+    cause: int
+    stage: int
+    skipped: int
+    number: int
+    instance: int
+    release_us: int
+    finish_by_us: int
+    period_us: int
+    input_offset: int
+    input_length: int
+    output_offset: int
+    output_capacity: int
+    text: bytes
+    origins_offset: int
+    origin_count: int
+    frames_after: int
 
 
 class _Connection:
@@ -43,7 +68,7 @@ class _Connection:
         self.poller = select.poll()
         self.poller.register(self.socket, select.POLLIN)
         self.memory: list[memoryview] = []
-        self.owed: int | None = None
+        self.owed: dict[int, int] = {}  # by number, with the outcome if it is left open
         try:
             # A socket's address holds only 108 bytes, so the file is named through a descriptor.
             file = os.open(path, os.O_PATH)
@@ -56,35 +81,42 @@ class _Connection:
             self.socket.close()
             raise
 
-    def receive(self) -> bytes | None:
+    def receive(self) -> _Record | None:
         """A turn or a result, or None for the agent's welcome."""
         files: list[int] = []
         if self.memory:
-            record = self.socket.recv(_AGENT_RECORD.size)
+            data = self.socket.recv(_AGENT_RECORD.size)
         else:
-            record, files, _, _ = socket.recv_fds(self.socket, _AGENT_RECORD.size, 2)
+            data, files, _, _ = socket.recv_fds(self.socket, _AGENT_RECORD.size, 2)
         try:
-            if len(record) != _AGENT_RECORD.size:
+            if len(data) < _AGENT_RECORD.size - _DETAILS_BYTES:
                 raise ConnectionError("the agent has gone")
-            if _ANSWER_RECORD.unpack_from(record)[0] == _REFUSED:
-                raise ConnectionError(_text(record[-256:]))
+            record = _Record._make(_AGENT_RECORD.unpack(data.ljust(_AGENT_RECORD.size, b"\0")))
+            if record.kind == _REFUSED:
+                raise ConnectionError(_text(record.text))
             if self.memory:
+                self.owed[record.number] = _GAVE_UP
                 return record
             self.memory = [memoryview(mmap.mmap(files[0], 0, prot=mmap.PROT_READ)), memoryview(mmap.mmap(files[1], 0))]
-            fcntl.fcntl(files[1], fcntl.F_ADD_SEALS, _SEAL_FUTURE_WRITE)
+            fcntl.fcntl(files[1], _ADD_SEALS, _SEAL_FUTURE_WRITE)
             self.socket.send(_ANSWER_RECORD.pack(_READY, 0, 0, 0), socket.MSG_NOSIGNAL)
             return None
         finally:
             for file in files:
                 os.close(file)
 
-    def answer(self, number: int | None, failed: bool, length: int) -> None:
-        if number is None or number != self.owed:
+    def input_at(self, offset: int, length: int) -> memoryview:
+        return self.memory[0][offset:offset + length]
+
+    def origins_of(self, record: _Record) -> Iterator[tuple[Any, ...]]:
+        size = record.origin_count * _ORIGIN_RECORD.size
+        return _ORIGIN_RECORD.iter_unpack(self.input_at(record.origins_offset, size))
+
+    def answer(self, number: int, outcome: int, length: int = 0) -> None:
+        if self.owed.pop(number, None) is None:
             return
-        record = _ANSWER_RECORD.pack(_DONE, failed, number, length)
-        self.owed = None
         try:
-            self.socket.send(record, socket.MSG_NOSIGNAL)
+            self.socket.send(_ANSWER_RECORD.pack(_DONE, outcome, number, length), socket.MSG_NOSIGNAL)
         except OSError:
             pass  # the next read finds out that the agent has gone
 
@@ -93,45 +125,61 @@ def _text(field: bytes) -> str:
     return field.partition(b"\0")[0].decode()
 
 
+def _cause(number: int) -> str | None:
+    return _CAUSES[number] if number < len(_CAUSES) else "unknown"
+
+
 class _Instance:
     chain: str
     instance: int  # the release in plant time: it ascends, and is the same on every node
     release_us: int  # the same instant on this machine
     period_us: int
 
-    def _read(self, connection: _Connection, record: bytes) -> tuple[int, int, int, int, memoryview, memoryview]:
-        (_, cause, stage, skipped, connection.owed, self.instance, self.release_us, end_us, self.period_us,
-         input_at, length, output_at, capacity, chain) = _AGENT_RECORD.unpack(record)
-        self.chain = _text(chain)
-        inputs, outputs = connection.memory
-        return cause, stage, skipped, end_us, inputs[input_at:input_at + length], outputs[output_at:][:capacity]
+    def __init__(self, record: _Record):
+        self.chain, self.instance = _text(record.text), record.instance
+        self.release_us, self.period_us = record.release_us, record.period_us
 
 
 class Turn(_Instance):
-    """One call of a source or a stage. Its views are good until it ends; numpy.frombuffer() uses them with no copy."""
+    """One frame for a source or a stage. Its views are good until it ends; numpy.frombuffer() copies nothing."""
     stage: int  # 0 is the source and 1 the first stage
     finish_by_us: int
-    input: memoryview  # read-only
+    input: memoryview  # read-only; of several inputs, the first that came
+    inputs: dict[str, memoryview]  # those that came, by their names in the stage's `from`
+    missing: dict[str, str | None]  # the others, each with its cause
     output: memoryview  # as long as the spec allows
 
-    def __init__(self, connection: _Connection, record: bytes):
-        _, self.stage, _, self.finish_by_us, self.input, self.output = self._read(connection, record)
-        self._connection, self._number = connection, connection.owed
+    def __init__(self, connection: _Connection, record: _Record):
+        super().__init__(record)
+        self.stage, self.finish_by_us = record.stage, record.finish_by_us
+        self.input = connection.input_at(record.input_offset, record.input_length)
+        self.inputs, self.missing = {}, {}
+        for offset, length, cause, _, name, _ in connection.origins_of(record):
+            if cause:
+                self.missing[_text(name)] = _cause(cause)
+            else:
+                self.inputs[_text(name)] = connection.input_at(offset, length)
+        self.output = connection.memory[1][record.output_offset:][:record.output_capacity]
+        self._connection, self._number = connection, record.number
 
     def done(self, length: int) -> None:
         """Ends the turn with the first `length` bytes of `output`."""
-        self._connection.answer(self._number, False, length)
+        self._connection.answer(self._number, _MADE, length)
 
-    def send(self, data: bytes | bytearray | memoryview) -> None:
-        """Ends the turn with a copy of any contiguous buffer. If it does not fit, the sink hears `too_large`."""
-        view = memoryview(data).cast("B")
-        if len(view) <= len(self.output) and self._number == self._connection.owed:
-            self.output[:len(view)] = view
-        self.done(len(view))
+    def send(self, data: Any) -> None:
+        """Ends the turn with a copy of any buffer, such as an array. If it does not fit, the sink hears `too_large`."""
+        view = memoryview(data)
+        if 0 < view.nbytes <= len(self.output) and self._number in self._connection.owed:
+            self.output[:view.nbytes] = view.cast("B") if view.c_contiguous else view.tobytes()
+        self.done(view.nbytes)
 
     def fail(self) -> None:
         """Ends the turn with no output. The sink hears `failed`."""
-        self._connection.answer(self._number, True, 0)
+        self._connection.answer(self._number, _GAVE_UP)
+
+    def skip(self) -> None:
+        """There is nothing to send this period. No later stage is called, and the sink hears `nothing`: no miss."""
+        self._connection.answer(self._number, _HAD_NOTHING)
 
 
 class Result(_Instance):
@@ -141,11 +189,19 @@ class Result(_Instance):
     cause: str | None  # why there is no payload
     stage: int | None  # the one at fault: 0 is the source and 1 the first stage
     skipped: int  # results just before this one that were dropped because the sink was too far behind
+    made_by: list[tuple[str, str]]  # the program and the node of each stage that it has passed
+    program: str | None  # the last of those, which made the payload or is at fault
+    node: str | None
 
-    def __init__(self, connection: _Connection, record: bytes):
-        cause, stage, self.skipped, self.deadline_us, self.payload, _ = self._read(connection, record)
-        self.cause = _CAUSES[cause] if cause < len(_CAUSES) else "unknown"
-        self.stage = stage if stage >= 0 else None
+    def __init__(self, connection: _Connection, record: _Record):
+        super().__init__(record)
+        self.deadline_us, self.skipped, self.cause = record.finish_by_us, record.skipped, _cause(record.cause)
+        if self.cause in (None, "nothing") and now_us() > self.deadline_us:
+            self.cause, connection.owed[record.number] = "late", _TOOK_LATE
+        self.payload = connection.input_at(record.input_offset, 0 if self.cause else record.input_length)
+        self.stage = record.stage if record.stage >= 0 else None
+        self.made_by = [(_text(program), _text(node)) for *_, program, node in connection.origins_of(record)]
+        self.program, self.node = self.made_by[-1] if self.made_by else (None, None)
 
 
 _Item = TypeVar("_Item", Turn, Result)
@@ -154,7 +210,7 @@ _Item = TypeVar("_Item", Turn, Result)
 class Program(Generic[_Item]):
     """An endless series of turns or results, for one thread at a time. Asking for the first says that it is ready."""
 
-    def __init__(self, item: Callable[[_Connection, bytes], _Item], role: int, node: str, name: str,
+    def __init__(self, item: Callable[[_Connection, _Record], _Item], role: int, node: str, name: str,
                  directory: str | os.PathLike[str] | None):
         if max(len(node.encode()), len(name.encode())) > 255:
             raise ValueError("a name is longer than 255 bytes")
@@ -162,21 +218,36 @@ class Program(Generic[_Item]):
         given = None if directory else os.environ.get("HOLLOWMERE_SOCKET")
         self.path = given or os.path.join(folder, "programs", node.replace("/", "%2F") + ".sock")
         self.problem: str | None = None  # why it is not attached
-        self._item: Callable[[_Connection, bytes], _Item] = item
-        self._attach = _ATTACH_RECORD.pack(_ATTACH, _VERSION, role, 0, node.encode(), name.encode())
+        self._item: Callable[[_Connection, _Record], _Item] = item
+        self._attach = _ATTACH_RECORD.pack(_ATTACH, _VERSION, role, 1, node.encode(), name.encode())
         self._connection: _Connection | None = None
         self._retry_at = 0.0
+        _programs.add(self)
 
     def __iter__(self) -> Iterator[_Item]:
         while True:
             if item := self.next():
                 yield item
 
+    def batches(self) -> Iterator[list[_Item]]:
+        while True:
+            yield self.next_batch()
+
     def next(self, timeout: float | None = None) -> _Item | None:
-        """Attaches whenever it has to. A turn that is still open fails. Gives None after `timeout` seconds."""
+        """Attaches whenever it has to. A turn that is still open fails. Gives None after `timeout` seconds.
+
+        The frames of a batch come one after another."""
+        return next(iter(self._take(timeout, whole_batch=False)), None)
+
+    def next_batch(self, timeout: float | None = None) -> list[_Item]:
+        """The same for all frames that are booked together. End each by itself. Empty after `timeout` seconds."""
+        return self._take(timeout, whole_batch=True)
+
+    def _take(self, timeout: float | None, whole_batch: bool) -> list[_Item]:
         end = time.monotonic() + (1e6 if timeout is None else timeout)
         if self._connection:
-            self._connection.answer(self._connection.owed, True, 0)
+            for number, outcome in list(self._connection.owed.items()):
+                self._connection.answer(number, outcome)
         while True:
             try:
                 if not self._connection and time.monotonic() >= self._retry_at:
@@ -184,15 +255,23 @@ class Program(Generic[_Item]):
                 if not self._connection:
                     time.sleep(max(0, min(self._retry_at, end) - time.monotonic()))
                 elif self._connection.poller.poll(max(0, end - time.monotonic()) * 1000):
-                    if record := self._connection.receive():
-                        return self._item(self._connection, record)
+                    if items := self._receive(self._connection, whole_batch):
+                        return items
                     self.problem = None
             except OSError as error:
                 self._give_up(error.strerror or str(error))
             if timeout is None:
                 end = time.monotonic() + 1e6
             elif time.monotonic() >= end:
-                return None
+                return []
+
+    def _receive(self, connection: _Connection, whole_batch: bool) -> list[_Item]:
+        items = []
+        while record := connection.receive():
+            items.append(self._item(connection, record))
+            if not (whole_batch and record.frames_after and connection.poller.poll(_REST_OF_BATCH_MS)):
+                break
+        return items
 
     def close(self) -> None:
         """Leaves the agent. A later next() attaches again."""
@@ -206,6 +285,16 @@ class Program(Generic[_Item]):
         self.problem = problem
         self._retry_at = time.monotonic() + _RETRY_S
         self.close()
+
+
+def _leave_to_parent() -> None:
+    """A forked child neither answers for its parent nor keeps its name taken. It may attach for itself."""
+    for program in _programs:
+        program.close()
+
+
+_programs: weakref.WeakSet[Program[Any]] = weakref.WeakSet()
+os.register_at_fork(after_in_child=_leave_to_parent)
 
 
 def source(device: str, chain: str, directory: str | os.PathLike[str] | None = None) -> Program[Turn]:

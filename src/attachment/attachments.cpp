@@ -1,16 +1,20 @@
 #include "attachment/attachments.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <algorithm>
 #include <array>
 #include <deque>
+#include <fstream>
 #include <map>
 
-#include "attachment/crew.h"
 #include "attachment/listener.h"
+#include "attachment/reader.h"
 #include "attachment/records.h"
+#include "attachment/workers.h"
 #include "base/check.h"
 #include "base/error.h"
 #include "base/log.h"
@@ -25,12 +29,30 @@ constexpr std::size_t kMostStrangers = 128;
 constexpr Duration kBetweenAccepts{kMillisecond};
 constexpr Duration kBetweenWarnings{kSecond};
 constexpr HostTime kNoTime = host_time(kNever);
+// In an event of epoll, beside the socket: it is the process that has ended.
+constexpr std::uint64_t kExit = std::uint64_t{1} << 32;
 
-uid_t user_of(int socket) {
+ucred peer_of(int socket) {
   ucred peer{};
   socklen_t size = sizeof peer;
   CHECK(getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0);
-  return peer.uid;
+  return peer;
+}
+
+// By default Linux stops a core's real-time tasks, the agent's among them, once they have used 950 ms of a second.
+bool may_be_throttled(pid_t process) {
+  const int policy = process == 0 ? SCHED_OTHER : sched_getscheduler(process) & ~SCHED_RESET_ON_FORK;
+  if (policy != SCHED_FIFO && policy != SCHED_RR) return false;
+  Micros runtime_us = -1;
+  Micros period_us = 0;
+  std::ifstream("/proc/sys/kernel/sched_rt_runtime_us") >> runtime_us;
+  std::ifstream("/proc/sys/kernel/sched_rt_period_us") >> period_us;
+  return runtime_us >= 0 && runtime_us < period_us;
+}
+
+std::unique_ptr<Crew> new_crew(Role role, uid_t user, Events& events) {
+  if (role == Role::sink) return std::make_unique<Reader>(user, events);
+  return std::make_unique<Workers>(user, events);
 }
 
 }  // namespace
@@ -38,8 +60,9 @@ uid_t user_of(int socket) {
 class Attachments::State {
  public:
   struct Entry {
-    Crew crew;
+    std::unique_ptr<Crew> crew;
     std::size_t announced = 0;
+    bool announced_hang = false;
     HostTime next_expiry = kNoTime;
   };
   using Entries = std::map<Program, Entry>;
@@ -66,8 +89,11 @@ class Attachments::State {
     const int count = epoll_wait(epoll.get(), readable_.data(), static_cast<int>(readable_.size()), 0);
     bool knocks = false;
     for (const epoll_event& event : std::span(readable_).first(std::max(count, 0))) {
-      const int socket = event.data.fd;
-      socket == listener_.descriptor() ? void(knocks = true) : read(socket, now);
+      const auto socket = static_cast<int>(event.data.u64 & ~kExit);
+      knocks |= socket == listener_.descriptor();
+      if (!connections_.contains(socket)) continue;
+      // A forked child may keep the socket open. This way the last answers are still read, and then its end.
+      (event.data.u64 & kExit) != 0 ? void(shutdown(socket, SHUT_RD)) : read(socket, now);
     }
     if (knocks) accept(now);
     if (now < next_expiry_) return;
@@ -75,7 +101,7 @@ class Attachments::State {
     for (auto next = entries.begin(); next != entries.end();) {
       const auto entry = next++;
       if (entry->second.next_expiry <= now) {
-        entry->second.crew.expire(now);
+        entry->second.crew->expire(now);
         settle(entry);
       } else {
         next_expiry_ = std::min(next_expiry_, entry->second.next_expiry);
@@ -84,20 +110,22 @@ class Attachments::State {
   }
 
   [[nodiscard]] HostTime next_poll() const {
-    const bool has_news = !events.done.empty() || !events.presence.empty();
+    const bool has_news = !events.done.empty() || !events.presence.empty() || !events.taken.empty();
     return has_news ? kLongAgo : std::min(next_expiry_, accept_again_);
   }
 
   // Follows every change of a crew.
   void settle(Entries::iterator entry) {
-    auto& [crew, announced, next_expiry] = entry->second;
-    if (const std::size_t ready = crew.ready(); std::exchange(announced, ready) != ready) {
-      events.presence.push_back({entry->first, ready});
-    }
+    auto& [crew, announced, announced_hang, next_expiry] = entry->second;
+    const std::size_t ready = crew->ready();
+    const bool hangs = crew->hangs();
+    if (ready != announced || hangs != announced_hang) events.presence.push_back({entry->first, ready});
+    announced = ready;
+    announced_hang = hangs;
     const bool was_first = next_expiry == next_expiry_ && next_expiry != kNoTime;
-    next_expiry = crew.next_expiry();
+    next_expiry = crew->next_expiry();
     next_expiry_ = std::min(next_expiry_, next_expiry);
-    if (crew.empty()) entries.erase(entry);
+    if (crew->empty()) entries.erase(entry);
     if (!was_first) return;
     // Most turns end early, and would otherwise each wake the thread once more.
     next_expiry_ = kNoTime;
@@ -114,10 +142,11 @@ class Attachments::State {
   struct Connection {
     Descriptor socket;
     std::optional<Entries::iterator> entry;
+    Descriptor process;  // none if the kernel does not let the agent see it
   };
 
   [[nodiscard]] bool watch(int operation, int socket, std::uint32_t what) const {
-    epoll_event event{.events = what, .data = {.fd = socket}};
+    epoll_event event{.events = what, .data = {.u64 = static_cast<std::uint64_t>(socket)}};
     return epoll_ctl(epoll.get(), operation, socket, &event) == 0;
   }
 
@@ -153,37 +182,59 @@ class Attachments::State {
 
   void obey(Connection& connection, const Request& request, HostTime now) {
     const int socket = connection.socket.get();
-    const auto* program = std::get_if<Program>(&request);
-    if ((program != nullptr) == connection.entry.has_value()) throw InputError("`attach` comes first, and only once");
-    if (program != nullptr) return attach(connection, *program);
-    Crew& crew = (*connection.entry)->second.crew;
+    const auto* greeting = std::get_if<Attach>(&request);
+    if ((greeting != nullptr) == connection.entry.has_value()) throw InputError("`attach` comes first, and only once");
+    if (greeting != nullptr) return attach(connection, *greeting, now);
+    Crew& crew = *(*connection.entry)->second.crew;
     const auto* answer = std::get_if<Answer>(&request);
     answer != nullptr ? crew.on_answer(socket, *answer, now) : crew.on_ready(socket, now);
     settle(*connection.entry);
   }
 
-  void attach(Connection& connection, const Program& program) {
+  void attach(Connection& connection, const Attach& greeting, HostTime now) {
+    const Program& program = greeting.program;
     if (!listener_.has(program.node)) throw InputError(kNotHere);
     if (connections_.size() - strangers_.size() >= kMostProcesses) throw InputError("too many processes are attached");
     const int socket = connection.socket.get();
-    const uid_t user = user_of(socket);
-    const auto entry = entries.try_emplace(program, Entry{Crew(program.role, user, events)}).first;
+    const ucred peer = peer_of(socket);
+    make_way(program, peer.uid);
+    const auto [entry, is_new] = entries.try_emplace(program);
+    if (is_new) entry->second.crew = new_crew(program.role, peer.uid, events);
     try {
-      entry->second.crew.join(socket, user);
+      entry->second.crew->join(socket, greeting.takes_details);
     } catch (const InputError&) {
-      entry->second.crew.leave(socket);
+      entry->second.crew->leave(socket);
       settle(entry);
       throw;
     }
     connection.entry = entry;
     std::erase(strangers_, socket);
+    connection.process = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, peer.pid, 0)));
+    epoll_event exit{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = kExit | socket}};
+    epoll_ctl(epoll.get(), EPOLL_CTL_ADD, connection.process.get(), &exit);
+    if (now >= quiet_until_ && may_be_throttled(peer.pid)) {
+      quiet_until_ = now + kBetweenWarnings;
+      log(Level::warning, "real_time_is_throttled",
+          {{"name", program.name}, {"advice", "set kernel.sched_rt_runtime_us to -1, or a full lane stands still"}});
+    }
+  }
+
+  // A source or a sink has one process, which keeps the name for as long as it answers.
+  void make_way(const Program& program, uid_t user) {
+    const auto entry = entries.find(program);
+    if (entry == entries.end()) return;
+    const Crew& crew = *entry->second.crew;
+    if (user != crew.user()) throw InputError("another user's process is attached under that name");
+    if (program.role == Role::stage) return;
+    if (!crew.hangs()) throw InputError("another process is attached under that name");
+    drop(crew.first_socket(), "it stopped answering, and another process has taken its name");
   }
 
   void drop(int socket, std::string_view why) {
     if (!why.empty()) send_record(socket, record_of(HM_REFUSED, why));
     CHECK(watch(EPOLL_CTL_DEL, socket, 0));
     if (const auto entry = connections_.at(socket).entry) {
-      (*entry)->second.crew.leave(socket);
+      (*entry)->second.crew->leave(socket);
       settle(*entry);
     }
     std::erase(strangers_, socket);
@@ -191,9 +242,9 @@ class Attachments::State {
   }
 
   Listener listener_;
-  absl::flat_hash_map<int, Connection> connections_;
+  absl::node_hash_map<int, Connection> connections_;
   std::deque<int> strangers_;
-  std::array<epoll_event, kMostProcesses + kMostStrangers + 1> readable_{};
+  std::array<epoll_event, 2 * kMostProcesses + kMostStrangers + 1> readable_{};
   HostTime next_expiry_ = kNoTime;
   HostTime accept_again_ = kNoTime;
   HostTime quiet_until_ = kLongAgo;
@@ -218,19 +269,21 @@ std::size_t Attachments::ready(const Program& program) const {
 
 Buffer Attachments::buffer_for(const Program& program, std::size_t size) {
   const auto entry = state_->entries.find(program);
-  return entry == state_->entries.end() ? Buffer(size) : entry->second.crew.buffer(size);
+  return entry == state_->entries.end() ? Buffer(size) : entry->second.crew->buffer(size);
 }
 
 void Attachments::call(const Program& program, Turn turn, HostTime now) {
   const auto entry = state_->entries.find(program);
   if (entry == state_->entries.end()) return state_->events.done.push_back({.tag = turn.tag, .cause = Cause::absent});
-  entry->second.crew.call(std::move(turn), now);
+  dynamic_cast<Workers&>(*entry->second.crew).call(std::move(turn), now);
   state_->settle(entry);
 }
 
-bool Attachments::deliver(const Program& sink, const Result& result) {
+void Attachments::deliver(const Program& sink, Result result, HostTime now) {
   const auto entry = state_->entries.find(sink);
-  return entry != state_->entries.end() && entry->second.crew.deliver(result);
+  if (entry == state_->entries.end()) return state_->events.taken.push_back({result.tag, Cause::absent});
+  dynamic_cast<Reader&>(*entry->second.crew).deliver(std::move(result), now);
+  state_->settle(entry);
 }
 
 }  // namespace hollowmere::attachment

@@ -34,6 +34,7 @@ enum class Cause : std::uint8_t {
   late,       // from here on the network's: too late for a hop's slots, or for the deadline
   lost,       // nothing came
   no_grant,   // the chain is displaced, or not yet running
+  nothing,    // a program had nothing to send, which is no miss
 };
 
 struct Instance {
@@ -43,14 +44,25 @@ struct Instance {
   Duration period{};
 };
 
-// One call of a source or a stage.
+// One of a stage's inputs, or one of the stages that a result has passed.
+struct Origin {
+  std::string name;  // as in the stage's `from`; for a result, the program
+  std::string node;
+  std::uint8_t stage = 0;     // numbered as in Turn
+  Cause cause = Cause::none;  // why the input is missing
+  Buffer input;
+};
+
+// One frame for a source or a stage.
 struct Turn {
   std::uint64_t tag = 0;  // the caller's own
   Instance instance;
-  std::uint8_t stage = 0;  // 0 for the source, 1 for the first stage
-  HostTime finish_by;      // for a source, the release or later
-  Buffer input;
+  std::uint8_t stage = 0;        // 0 for the source, 1 for the first stage
+  HostTime finish_by;            // for a source, the release or later
+  Buffer input;                  // the first of its origins' that has come
   std::size_t output_bytes = 0;  // the most that it may write
+  std::vector<Origin> origins;
+  std::uint32_t frames_after = 0;  // so many of the next turns for this program are in the same batch
 };
 
 // How a turn ended.
@@ -74,9 +86,17 @@ struct Result {
   Cause cause = Cause::none;
   std::optional<std::uint8_t> stage;  // whose fault it was, numbered as in Turn
   Buffer payload;
+  std::vector<Origin> origins;  // the last made the payload, or is at fault
+  std::uint64_t tag = 0;        // the caller's own
 };
 
-// A program now has this many processes that are ready. 0 follows a death, or a second without an overdue answer.
+// Whether a sink has taken a result by its deadline.
+struct Taken {
+  std::uint64_t tag = 0;
+  Cause cause = Cause::none;  // or `absent`, or `overran`
+};
+
+// A program now has this many processes that are ready. 0 follows a death, or a hang.
 struct Presence {
   Program program;
   std::size_t processes = 0;
@@ -86,6 +106,7 @@ struct Events {
   std::vector<Done> done;
   std::vector<Overrun> overruns;
   std::vector<Presence> presence;
+  std::vector<Taken> taken;
 };
 
 struct Settings {
@@ -114,12 +135,13 @@ class Attachments {
   // Room for a frame that is meant for this stage or sink. One that was gathered here is handed over without a copy.
   Buffer buffer_for(const Program& program, std::size_t size);
 
-  // Gives the turn to a free process, at once or as soon as there is one. Exactly one Done comes of it, from a later
-  // poll(), and no later than the first at or after `finish_by`.
+  // Gives the turn to a free process, with the rest of its batch, at once or as soon as there is one. Exactly one Done
+  // comes of it, from a later poll(), and no later than the first at or after `finish_by`.
   void call(const Program& program, Turn turn, HostTime now);
 
-  // False if no sink is attached, or if it is too far behind. It is told how many it missed for the second reason.
-  bool deliver(const Program& sink, const Result& result);
+  // The sink gets it when it asks for it, and as `late` if that is after the deadline. Exactly one Taken comes of it,
+  // as a Done does of a turn.
+  void deliver(const Program& sink, Result result, HostTime now);
 
  private:
   class State;

@@ -3,9 +3,13 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <grp.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
+#include <sys/xattr.h>
+#include <array>
 #include <system_error>
 
 #include "base/error.h"
@@ -22,6 +26,29 @@ gid_t group_named(const std::string& name) {
   const group* found = getgrnam(name.c_str());  // NOLINT(concurrency-mt-unsafe): nothing else looks up groups
   if (found == nullptr) throw InputError(fmt::format("this machine has no group \"{}\"", name));
   return found->gr_gid;
+}
+
+// An owner can give a file only to a group that it belongs to, but can name any group in the file's access list.
+bool add_to_access_list(const fs::path& path, gid_t group) {
+  constexpr std::uint16_t kUse = ACL_READ | ACL_WRITE;
+  const struct {
+    posix_acl_xattr_header header;
+    std::array<posix_acl_xattr_entry, 5> entries;
+  } list{{POSIX_ACL_XATTR_VERSION},
+         {{{ACL_USER_OBJ, kUse}, {ACL_GROUP_OBJ, 0}, {ACL_GROUP, kUse, group}, {ACL_MASK, kUse}, {ACL_OTHER, 0}}}};
+  return setxattr(path.c_str(), "system.posix_acl_access", &list, sizeof list, 0) == 0;
+}
+
+void admit_group(const fs::path& path, const std::string& name) {
+  const gid_t group = group_named(name);
+  if (chown(path.c_str(), static_cast<uid_t>(-1), group) == 0) {
+    fs::permissions(path, fs::perms::group_read | fs::perms::group_write, fs::perm_options::add);
+  } else if (!add_to_access_list(path, group)) {
+    throw InputError(
+        fmt::format("cannot open {} to the group \"{}\": its file system has no access lists, so the agent "
+                    "must be a member, as with SupplementaryGroups= in its unit",
+                    path.string(), name));
+  }
 }
 
 }  // namespace
@@ -43,10 +70,7 @@ Listener::Listener(const Settings& settings) : path_(fs::absolute(settings.socke
   // Linux gives the file the socket's own mode, so it is never open to others, not even for a moment.
   must(fchmod(socket_.get(), S_IRUSR | S_IWUSR));
   must(bind(socket_.get(), name, sizeof address));
-  if (!settings.group.empty()) {
-    must(chown(path_.c_str(), static_cast<uid_t>(-1), group_named(settings.group)));
-    must(chmod(path_.c_str(), S_IRUSR | S_IWUSR | S_IRGRP | S_IWGRP));
-  }
+  if (!settings.group.empty()) admit_group(path_, settings.group);
   must(listen(socket_.get(), SOMAXCONN));
 }
 

@@ -12,7 +12,7 @@
 namespace hollowmere::attachment {
 namespace {
 
-static_assert(static_cast<int>(Role::sink) == HM_SINK && static_cast<int>(Cause::no_grant) == HM_NO_GRANT);
+static_assert(static_cast<int>(Role::sink) == HM_SINK && static_cast<int>(Cause::nothing) == HM_NOTHING);
 
 template <typename Record>
 Record copy_of(std::string_view bytes) {
@@ -27,7 +27,7 @@ std::string name_in(std::span<const char> field) {
   return name;
 }
 
-Program read_attach(const hm_attach_record& record) {
+Attach read_attach(const hm_attach_record& record) {
   if (record.version != HM_VERSION) {
     throw InputError(fmt::format("this agent speaks version {} of the records", static_cast<int>(HM_VERSION)));
   }
@@ -35,7 +35,12 @@ Program read_attach(const hm_attach_record& record) {
   Program program{static_cast<Role>(record.role), name_in(record.node), name_in(record.name)};
   // No spec could call it, so it would wait for ever.
   if (const char* fault = format::name_fault(program.name)) throw InputError(fmt::format("the name {}", fault));
-  return program;
+  return {std::move(program), record.details != 0};
+}
+
+Answer read_answer(const hm_answer_record& record) {
+  const hm_outcome outcome = record.outcome > HM_TOOK_LATE ? HM_GAVE_UP : static_cast<hm_outcome>(record.outcome);
+  return {record.number, outcome, record.length};
 }
 
 }  // namespace
@@ -47,7 +52,7 @@ Request read_request(std::string_view bytes) {
   } else if (bytes.size() == sizeof(hm_answer_record)) {
     const auto record = copy_of<hm_answer_record>(bytes);
     if (record.kind == HM_READY) return Ready{};
-    if (record.kind == HM_DONE) return Answer{record.number, record.failed != 0, record.length};
+    if (record.kind == HM_DONE) return read_answer(record);
   }
   throw InputError("it sent something that is no record");
 }
@@ -67,8 +72,16 @@ hm_agent_record record_of(hm_kind kind, const Instance& instance, HostTime end) 
   return record;
 }
 
-bool send_record(int socket, const hm_agent_record& record, std::span<const int> descriptors) {
-  iovec part{const_cast<hm_agent_record*>(&record), sizeof record};
+hm_origin_record record_of(const Origin& origin, std::size_t input_offset) {
+  hm_origin_record record{input_offset, origin.input.size(), static_cast<std::uint32_t>(origin.cause), origin.stage};
+  origin.name.copy(record.name, sizeof record.name - 1);
+  origin.node.copy(record.node, sizeof record.node - 1);
+  return record;
+}
+
+bool send_record(int socket, const hm_agent_record& record, bool with_details, std::span<const int> descriptors) {
+  iovec part{const_cast<hm_agent_record*>(&record),
+             with_details ? sizeof record : offsetof(hm_agent_record, origins_offset)};
   msghdr message{.msg_iov = &part, .msg_iovlen = 1};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(2 * sizeof(int))> control{};
   if (!descriptors.empty()) {
@@ -81,7 +94,7 @@ bool send_record(int socket, const hm_agent_record& record, std::span<const int>
     rights->cmsg_type = SCM_RIGHTS;
     std::memcpy(CMSG_DATA(rights), descriptors.data(), descriptors.size_bytes());
   }
-  return sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL) == sizeof record;
+  return sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
 }
 
 }  // namespace hollowmere::attachment

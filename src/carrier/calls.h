@@ -3,8 +3,9 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <memory>
 #include <optional>
-#include <tuple>
+#include <span>
 #include <vector>
 
 #include "carrier/host.h"
@@ -28,6 +29,8 @@ class Calls {
   // The message will be among `take_answered`, with the program's output or its fault. Its hop does not change.
   void call_source(const Flow& flow, Message message, Micros finish_us, const Moment& now);
   void call_stage(const Flow& flow, Message message, const Window& window, const Moment& now);
+  // A frame with a seat waits for this, so call it when all that is due has been done.
+  void start_batches(const Moment& now);
 
   void on_done(attachment::Done done, const Moment& now);
   void on_overrun(const attachment::Overrun& overrun);
@@ -53,22 +56,38 @@ class Calls {
     auto operator<=>(const Key&) const = default;
   };
 
+  // Frames that a stage was given together, or a single one.
+  struct Batch {
+    std::vector<RunTime> run_times;  // one for each frame, to be filled in when the last is answered
+    std::size_t answered = 0;
+    Micros allowed_us = 0;  // from the hand-over to the end of its slots
+  };
+
+  // The frames that have come for the batches of a program that begin and end at the same times.
+  struct Seating {
+    attachment::Program program;
+    Micros start_us = 0;
+    Micros due_us = 0;
+    std::size_t seats = 1;
+    auto operator<=>(const Seating&) const = default;
+  };
+
   struct Call {
     Key key;
-    std::string chain;
-    std::string program;
+    std::string program;  // empty for the source
     Micros taken_us = 0;
-    Micros due_us = 0;
-    Micros handed_us = 0;
+    std::shared_ptr<Batch> batch;
     Micros output_until_us = 0;  // for a copy that comes later
     bool was_late = false;       // this host left the program less time than it is owed
     absl::InlinedVector<protocol::Frame, 1> waiting;
     std::optional<Fate> fate;
+    bool is_nothing = false;
     attachment::Buffer output;
   };
 
   void call(const Flow& flow, const attachment::Program& program, std::size_t stage, Message message,
             const Window& window, const Moment& now);
+  void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
   void answer(const Call& call, protocol::Frame frame);
   void note_run_time(const Call& call, Duration run_time);
 
@@ -78,6 +97,7 @@ class Calls {
   absl::btree_map<std::uint64_t, Call> calls_;  // by tag; one that overran stays a while, for its run time
   absl::btree_map<Key, std::uint64_t> by_key_;
   absl::btree_multimap<Micros, std::uint64_t> expiries_;
+  absl::btree_map<Seating, std::vector<attachment::Turn>> seated_;
   std::vector<Answered> answered_;
 };
 

@@ -94,6 +94,7 @@ bool Carrier::step(Micros now) {
   auto task = tasks_.extract(tasks_.begin());
   report_.counters.worst_wake_us = std::max(report_.counters.worst_wake_us, now_.plant - task.key());
   std::visit([this](auto& held) { run(std::move(held)); }, task.mapped());
+  if (tasks_.empty() || tasks_.begin()->first > now_.plant) calls_.start_batches(now_);
   take_answers();
   return true;
 }
@@ -133,6 +134,7 @@ void Carrier::on_programs(attachment::Events events, Micros now) {
   set_time(now);
   for (attachment::Done& done : events.done) calls_.on_done(std::move(done), now_);
   for (const attachment::Overrun& overrun : events.overruns) calls_.on_overrun(overrun);
+  for (const attachment::Taken& taken : events.taken) outlets_.on_taken(taken);
   std::ranges::move(events.presence, std::back_inserter(report_.presence));
   take_answers();
 }
@@ -223,9 +225,7 @@ void Carrier::run(Arrive task) {
 }
 
 void Carrier::deliver(Flow& flow, Message message, const Moment& now) {
-  const Frame frame = message.label.frame;
-  const Fate fate = outlets_.arrive(flow, std::move(message), now);
-  report_.outcomes.push_back({frame.grant, flow.holding.generation, frame.release_us, fate});
+  outlets_.arrive(flow, std::move(message), now);
 }
 
 void Carrier::hold(Flow& flow, Message message, const Flow::Held& held) {

@@ -124,7 +124,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
                                            report_.counters.messages_switched};
   Inbox inbox_{host_};
   Calls calls_{host_, report_};
-  Outlets outlets_{host_, fabric_};
+  Outlets outlets_{host_, fabric_, report_};
   std::multimap<Micros, Task> tasks_;  // by plant time
   std::deque<Crossing> crossings_;     // recent ones, in slots that a sibling may share
   std::string head_;

@@ -16,10 +16,9 @@ class Host {
   virtual void send(const std::string& to, std::string_view head, std::span<const std::byte> payload) = 0;
 
   // These are Attachments' calls of the same names.
-  [[nodiscard]] virtual std::size_t ready(const attachment::Program& program) const = 0;
   virtual attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) = 0;
   virtual void call(const attachment::Program& program, attachment::Turn turn) = 0;
-  virtual bool deliver(const attachment::Program& sink, const attachment::Result& result) = 0;
+  virtual void deliver(const attachment::Program& sink, attachment::Result result) = 0;
 
  protected:
   ~Host() = default;

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "attachment/attachments.h"
 #include "dataplane/dataplane.h"
@@ -15,6 +16,10 @@ namespace hollowmere::carrier {
 using dataplane::Flow;
 using dataplane::Moment;
 using protocol::Fate;
+
+// As the culprit of a message that is alive: a program had nothing to send. It is empty, and takes its way as any
+// other.
+inline constexpr std::uint8_t kNothing = 255;
 
 struct Label {
   protocol::Frame frame;  // its `age_us` is the end of the slots that it has just used
@@ -30,6 +35,11 @@ struct Message {
   attachment::Buffer payload;
 
   [[nodiscard]] bool is_alive() const { return label.frame.fate == Fate::on_time; }
+  [[nodiscard]] bool is_nothing() const { return is_alive() && label.culprit == kNothing; }
+  // Why it has no payload, as a program is told.
+  [[nodiscard]] attachment::Cause cause() const;
+  // The source or stage that is at fault, if any.
+  [[nodiscard]] std::optional<std::uint8_t> culprit() const;
   void drop(Fate fate) {
     label.frame.fate = fate;
     payload = {};
@@ -69,6 +79,8 @@ inline std::size_t stages_before(const Flow& flow, std::size_t place) {
 inline std::size_t most_bytes(const Spec& spec, std::size_t stages) {
   return stages == 0 ? spec.bytes : spec.stages[stages - 1].out_bytes;
 }
+
+inline std::string id_at(const Flow& flow, std::size_t place) { return place < flow.ids.size() ? flow.ids[place] : ""; }
 
 // The stage or the sink at that place, which is here.
 inline attachment::Program program_at(const Flow& flow, std::size_t place) {

@@ -3,6 +3,7 @@
 // What passes between an agent's control side and the thread that carries its attached chains' frames.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -47,6 +48,7 @@ struct Outcome {
   Revision generation = 0;
   Micros release_us = 0;
   protocol::Fate fate = protocol::Fate::lost;
+  std::optional<std::uint8_t> culprit;  // if a source or a stage is at fault, numbered as in attachment::Turn
 };
 
 // What a link's profile is meant to bound: how long after its slots and its `delay_us` a message was whole at the far
@@ -65,6 +67,17 @@ struct RunTime {
   Micros us = 0;
   // What the node's profile is meant to bound: how long after its slots the result was there.
   Micros jitter_us = 0;
+  std::uint8_t frames = 1;  // in the batch that took so long
+};
+
+// Whether a source or a stage did its work on a frame. One that was absent, or was called late, is not told of.
+struct TurnEnd {
+  NodeIndex node = 0;
+  std::string program;  // empty for the source
+  ChainKey chain = kNoChain;
+  Micros release_us = 0;
+  Micros period_us = 0;
+  bool is_good = false;
 };
 
 // Since the process started.
@@ -81,6 +94,7 @@ struct Report {
   std::vector<attachment::Presence> presence;
   std::vector<LinkDelay> delays;
   std::vector<RunTime> run_times;
+  std::vector<TurnEnd> turns;
   std::vector<ResourceIndex> lossy_ports;  // each as the direction that leaves here
   Counters counters;
 };

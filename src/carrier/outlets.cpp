@@ -15,30 +15,18 @@ constexpr Micros kMostCatchUp = 2 * kSecond;
 // The chance that a result comes after the sink was told of its absence, if the last link keeps to its profile.
 constexpr double kNegligible = 1e-9;
 
-Cause cause_of(Fate fate) {
-  switch (fate) {
-    case Fate::lost:
-      return Cause::lost;
-    case Fate::no_grant:
-      return Cause::no_grant;
-    case Fate::host_lag:
-    case Fate::jitter:
-      return Cause::late;
-    case Fate::absent:
-      return Cause::absent;
-    case Fate::overran:
-      return Cause::overran;
-    case Fate::failed:
-      return Cause::failed;
-    case Fate::too_large:
-      return Cause::too_large;
-    case Fate::on_time:
-      break;
+// The stages that a result has passed, up to the one at fault.
+std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& message) {
+  std::vector<attachment::Origin> origins;
+  const std::size_t passed = message.cause() == Cause::none ? SIZE_MAX : message.culprit().value_or(0);
+  for (std::size_t hop = 0; hop < flow.hops() && origins.size() < passed; ++hop) {
+    if (flow.steps[hop].is_link) continue;
+    const std::size_t stage = origins.size();
+    origins.push_back(
+        {flow.holding.spec->stages[stage].program, id_at(flow, hop), static_cast<std::uint8_t>(stage + 1)});
   }
-  return Cause::none;
+  return origins;
 }
-
-bool is_fault_of_program(Fate fate) { return fate >= Fate::absent && fate <= Fate::too_large; }
 
 }  // namespace
 
@@ -107,35 +95,56 @@ void Outlets::follow(Outlet& outlet, const Timing& timing, std::int64_t first) {
     if (has_begun)
       first = std::max(first, Cycles(timing).containing(Cycles(outlet.timing).start_of(outlet.next) - 1) + 1);
     outlet.next = first;
-    outlet.given_up.clear();
+    outlet.receipts.clear();
     outlet.waiting.clear();
   }
   outlet.timing = timing;
   outlet.until_us = kNever;
 }
 
-Fate Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
-  const Key key{flow.holding.spec->id, flow.path.back()};
+void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   const Micros deadline_us = deadline_of(flow, message.label);
   if (message.is_alive() && now.plant > deadline_us) message.drop(Fate::jitter);
-  const Fate fate = message.label.frame.fate;
-  const auto found = outlets_.find(key);
-  if (found == outlets_.end()) return fate == Fate::on_time ? Fate::no_grant : fate;
+  const auto found = outlets_.find({flow.holding.spec->id, flow.path.back()});
+  if (message.is_alive() && found == outlets_.end()) message.drop(Fate::no_grant);
+  const protocol::Frame frame = message.label.frame;
+  const Outcome outcome{frame.grant, flow.holding.generation, frame.release_us, frame.fate, message.culprit()};
+  if (!message.is_alive()) report_.outcomes.push_back(outcome);
+  if (found == outlets_.end()) return;
 
   Outlet& outlet = found->second;
   const Timing timing = timing_of(flow);
-  const std::int64_t cycle = Cycles(flow).containing(message.label.frame.release_us);
+  const std::int64_t cycle = Cycles(flow).containing(frame.release_us);
   if (message.is_alive()) follow(outlet, timing, cycle);
-  if (message.is_alive() && timing.has_cycles_of(outlet.timing) && outlet.given_up.contains(cycle)) return Fate::jitter;
-  if (timing.has_cycles_of(outlet.timing) && cycle >= outlet.next) {
-    Heard& heard = outlet.waiting.try_emplace(cycle, Heard{message, deadline_us}).first->second;
-    if (fate > heard.message.label.frame.fate) heard = {std::move(message), deadline_us};
+  const bool is_followed = timing.has_cycles_of(outlet.timing);
+  const bool is_news = is_followed && cycle >= outlet.next;
+  if (message.is_alive() && (is_news || (is_followed && outlet.receipts.contains(cycle)))) {
+    Receipt& receipt = *outlet.receipts.try_emplace(cycle, std::make_shared<Receipt>()).first->second;
+    receipt.copies.push_back(outcome);
+    count(receipt);
+  } else if (message.is_alive()) {
+    report_.outcomes.push_back(outcome);
   }
+  const auto known = outlet.waiting.find(cycle);
+  if (is_news && (known == outlet.waiting.end() || frame.fate > known->second.message.label.frame.fate))
+    outlet.waiting[cycle] = {message, deadline_us, origins_of(flow, message)};
   advance(outlet, now);
-  if (fate != Fate::on_time) return fate;
-  if (host_.ready(program_at(flow, flow.hops())) == 0) return Fate::absent;
-  const auto left = outlets_.find(key);
-  return left != outlets_.end() && left->second.is_behind ? Fate::overran : fate;
+}
+
+void Outlets::on_taken(const attachment::Taken& taken) {
+  const auto found = awaited_.extract(taken.tag);
+  if (!found) return;
+  Receipt& receipt = *found.mapped();
+  receipt.fate = taken.cause == Cause::none     ? Fate::on_time
+                 : taken.cause == Cause::absent ? Fate::absent
+                                                : Fate::overran;
+  count(receipt);
+}
+
+void Outlets::count(Receipt& receipt) {
+  if (!receipt.fate) return;
+  for (const Outcome& copy : std::exchange(receipt.copies, {}))
+    report_.outcomes.emplace_back(copy).fate = *receipt.fate;
 }
 
 // The grant that may bring a cycle's result last.
@@ -166,8 +175,8 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
   if (outlet.next != kNever) {
     outlet.next = std::max(outlet.next, cycles.containing(now.plant - timing.deadline_us - kMostCatchUp));
     outlet.waiting.erase(outlet.waiting.begin(), outlet.waiting.lower_bound(outlet.next));
-    outlet.given_up.erase(outlet.given_up.begin(),
-                          outlet.given_up.lower_bound(cycles.containing(now.plant - timing.deadline_us) - 1));
+    const std::int64_t oldest = std::min(outlet.next, cycles.containing(now.plant - timing.deadline_us) - 1);
+    outlet.receipts.erase(outlet.receipts.begin(), outlet.receipts.lower_bound(oldest));
   }
   for (; outlet.next != kNever; ++outlet.next) {
     const Micros release_us = cycles.start_of(outlet.next) + timing.phase_us;
@@ -180,7 +189,8 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
       timer_us = release_us + timing.patience_us + 1;
       break;
     }
-    if (!has_news || !heard->second.message.is_alive()) outlet.given_up.insert(outlet.next);
+    if (!has_news || !heard->second.message.is_alive())
+      outlet.receipts[outlet.next] = std::make_shared<Receipt>(Receipt{Fate::jitter});
     if (has_news) {
       tell(outlet, std::move(outlet.waiting.extract(heard).mapped()), now);
     } else if (is_due) {
@@ -203,13 +213,17 @@ void Outlets::tell(Outlet& outlet, Heard heard, const Moment& now) {
   const dataplane::SimulatedNode* node = fabric_.node(sink);
   if (node == nullptr || node->silent) return;
   const Label& label = heard.message.label;
-  const attachment::Result result{
-      .instance = {chain, plant_time(label.taken_us), on_host(label.taken_us, now), Duration(outlet.timing.period_us)},
-      .deadline = on_host(heard.deadline_us, now),
-      .cause = cause_of(label.frame.fate),
-      .stage = is_fault_of_program(label.frame.fate) ? std::optional(label.culprit) : std::nullopt,
-      .payload = std::move(heard.message.payload)};
-  outlet.is_behind = !host_.deliver({attachment::Role::sink, node->spec.id, chain}, result);
+  ++tags_;
+  if (heard.message.is_alive()) awaited_[tags_] = outlet.receipts.at(outlet.next);
+  host_.deliver(
+      {attachment::Role::sink, node->spec.id, chain},
+      {.instance = {chain, plant_time(label.taken_us), on_host(label.taken_us, now), Duration(outlet.timing.period_us)},
+       .deadline = on_host(heard.deadline_us, now),
+       .cause = heard.message.cause(),
+       .stage = heard.message.culprit(),
+       .payload = std::move(heard.message.payload),
+       .origins = std::move(heard.origins),
+       .tag = tags_});
 }
 
 void Outlets::poll(const Moment& now) {
@@ -221,7 +235,7 @@ void Outlets::restart(const Moment& now) {
     Outlet& outlet = (found++)->second;
     if (outlet.next != kNever) outlet.next = Cycles(outlet.timing).containing(now.plant) + 1;
     outlet.waiting.clear();
-    outlet.given_up.clear();
+    outlet.receipts.clear();
     advance(outlet, now);
   }
 }

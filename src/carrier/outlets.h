@@ -3,11 +3,15 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <map>
+#include <memory>
+#include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "carrier/host.h"
 #include "carrier/message.h"
+#include "carrier/orders.h"
 
 namespace hollowmere::carrier {
 
@@ -15,15 +19,16 @@ namespace hollowmere::carrier {
 // as soon as no grant can still bring one. It goes on while the chain has no grant.
 class Outlets {
  public:
-  Outlets(Host& host, dataplane::Fabric& fabric) : host_(host), fabric_(fabric) {}
+  Outlets(Host& host, dataplane::Fabric& fabric, Report& report) : host_(host), fabric_(fabric), report_(report) {}
 
   // For a flow that ends here.
   void install(const Flow& flow, const Moment& now);
   void remove(const Flow& flow, const Moment& now);
   void begin(const protocol::BeginDuty& begin, const Moment& now);
   void end(const protocol::EndDuty& end, const Moment& now);
-  // Returns what this copy counts as.
-  Fate arrive(const Flow& flow, Message message, const Moment& now);
+  // Reports what this copy counts as: at once if it is bad news, and otherwise when the sink has taken it or missed it.
+  void arrive(const Flow& flow, Message message, const Moment& now);
+  void on_taken(const attachment::Taken& taken);
 
   void poll(const Moment& now);
   // In plant time.
@@ -51,7 +56,15 @@ class Outlets {
   struct Heard {
     Message message;
     Micros deadline_us = 0;
+    std::vector<attachment::Origin> origins;
   };
+
+  // What the good copies of one cycle's result count as.
+  struct Receipt {
+    std::optional<Fate> fate;
+    std::vector<Outcome> copies;  // that wait for it
+  };
+  using ReceiptPtr = std::shared_ptr<Receipt>;
 
   struct Outlet {
     const Key* key = nullptr;
@@ -61,8 +74,7 @@ class Outlets {
     Micros until_us = kNever;    // no later cycle is due
     std::int64_t next = kNever;  // the first cycle that has not been told, once it has begun
     absl::btree_map<std::int64_t, Heard> waiting;
-    absl::btree_set<std::int64_t> given_up;  // told as missing, while their deadlines have not passed
-    bool is_behind = false;                  // the sink has not taken the last that it was told
+    absl::btree_map<std::int64_t, ReceiptPtr> receipts;  // by cycle, while its deadline has not passed
     Micros timer_us = kNever;
   };
 
@@ -72,10 +84,14 @@ class Outlets {
   static Timing slowest(const Outlet& outlet);
   static bool is_final(const Outlet& outlet, const Message& message);
   void advance(Outlet& outlet, const Moment& now);
+  void count(Receipt& receipt);
   void tell(Outlet& outlet, Heard heard, const Moment& now);
 
   Host& host_;
   dataplane::Fabric& fabric_;
+  Report& report_;
+  std::uint64_t tags_ = 0;
+  absl::btree_map<std::uint64_t, ReceiptPtr> awaited_;  // by tag
   std::map<Key, Outlet> outlets_;
   absl::btree_set<std::pair<Micros, Key>> timers_;
 };

@@ -7,6 +7,7 @@
 #include <deque>
 #include <memory>
 #include <span>
+#include <string>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -100,6 +101,7 @@ struct Flow {
   Holding holding;
   std::vector<Run> runs;  // of the steps that are here
   std::vector<NodeIndex> path;
+  std::vector<std::string> ids;  // of its nodes, as programs are told them; empty if they are not known
   std::shared_ptr<Siblings> siblings;
   absl::InlinedVector<Flow*, 1> fallbacks;  // whose frames are kept here
   // Of a fallback, where its twin's frames are kept.

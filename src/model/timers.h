@@ -55,6 +55,16 @@ inline constexpr Duration kNoticePerHop = 1ms;
 
 static_assert(kSwitchMargin > kTickSlack, "a host that keeps up causes no switch");
 
+// --- Users' programs.
+
+// A process that is this far behind counts as dead until it answers.
+inline constexpr Duration kHungAfter = 1s;
+// A chain's frames fail one after another once the first and the last of them were released so far apart.
+inline constexpr Duration kFailingAfter = 200ms;
+// An agent tells of that for so long after the last. Only a frame can show that a program is well again, so it may
+// then be given chains once more.
+inline constexpr Duration kFailuresCountFor = 30s;
+
 // --- Heartbeats: from each agent to its controller, which relays them to the others, and between controllers.
 
 inline constexpr Duration kHeartbeatEvery = 100ms;

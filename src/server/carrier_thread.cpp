@@ -98,7 +98,7 @@ class Runner final : private carrier::Host {
     const Micros now = monotonic_now();
     Micros until = std::min(carrier_.next_step(), programs_ == nullptr ? kNever : micros(programs_->next_poll()));
     if (has_mail_ || has_report()) until = std::min(until, now + kRetryAfter);
-    if (!orders_.empty() || !unanswered_.done.empty()) until = now;
+    if (!orders_.empty() || !unanswered_.done.empty() || !unanswered_.taken.empty()) until = now;
     const Micros wait_us = std::clamp<Micros>(until - now, 0, 3'600 * kSecond);
     const timespec timeout{wait_us / kSecond, wait_us % kSecond * 1'000};
     std::array<pollfd, 3> watched{{{mailbox_.bell.get(), POLLIN},
@@ -111,7 +111,7 @@ class Runner final : private carrier::Host {
   [[nodiscard]] bool has_report() {
     const carrier::Report& report = carrier_.report();
     return !report.outcomes.empty() || !report.presence.empty() || !report.delays.empty() ||
-           !report.run_times.empty() || !report.lossy_ports.empty();
+           !report.run_times.empty() || !report.turns.empty() || !report.lossy_ports.empty();
   }
 
   void exchange_mail() {
@@ -125,6 +125,7 @@ class Runner final : private carrier::Host {
     move_to(all.presence, news.presence);
     move_to(all.delays, news.delays);
     move_to(all.run_times, news.run_times);
+    move_to(all.turns, news.turns);
     move_to(all.lossy_ports, news.lossy_ports);
     all.counters = news.counters;
     all.parcels_unopened = socket_.unopened();
@@ -149,9 +150,6 @@ class Runner final : private carrier::Host {
   void send(const std::string& to, std::string_view head, std::span<const std::byte> payload) override {
     socket_.send(to, head, payload);
   }
-  [[nodiscard]] std::size_t ready(const attachment::Program& program) const override {
-    return programs_ == nullptr ? 0 : programs_->ready(program);
-  }
   attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) override {
     return programs_ == nullptr ? attachment::Buffer(size) : programs_->buffer_for(program, size);
   }
@@ -159,8 +157,9 @@ class Runner final : private carrier::Host {
     if (programs_ == nullptr) return unanswered_.done.push_back({turn.tag, attachment::Cause::absent});
     programs_->call(program, std::move(turn), host_time(monotonic_now()));
   }
-  bool deliver(const attachment::Program& sink, const attachment::Result& result) override {
-    return programs_ != nullptr && programs_->deliver(sink, result);
+  void deliver(const attachment::Program& sink, attachment::Result result) override {
+    if (programs_ == nullptr) return unanswered_.taken.push_back({result.tag, attachment::Cause::absent});
+    programs_->deliver(sink, std::move(result), host_time(monotonic_now()));
   }
 
   Mailbox& mailbox_;

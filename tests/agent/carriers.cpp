@@ -37,8 +37,9 @@ class Carriers::Machine final : public carrier::Host {
       for (; !answers_.empty() && answers_.begin()->first <= now; answers_.erase(answers_.begin()))
         core.on_programs({.done = {answers_.begin()->second}}, now);
     } while (core.step(now));
+    core.on_programs({.taken = std::exchange(taken_, {})}, now);
     const carrier::Report report = std::exchange(core.report(), {.counters = core.report().counters});
-    if (!report.outcomes.empty() || !report.delays.empty() || !report.lossy_ports.empty())
+    if (!report.outcomes.empty() || !report.delays.empty() || !report.lossy_ports.empty() || !report.turns.empty())
       process.agent->on_carrier(report, now);
     std::ranges::copy(report.delays, std::back_inserter(all_.reported.delays));
     std::ranges::copy(report.run_times, std::back_inserter(all_.reported.run_times));
@@ -54,21 +55,19 @@ class Carriers::Machine final : public carrier::Host {
           .parcels.emplace(all_.rig_.now() + delay_us, std::pair(address_, parcel));
   }
 
-  [[nodiscard]] std::size_t ready(const attachment::Program& program) const override {
-    return program.role != attachment::Role::sink || all_.has_sink ? 1 : 0;
-  }
-
   Buffer buffer_for(const attachment::Program& /*program*/, std::size_t size) override { return Buffer(size); }
 
   // A stage passes on the start of its input, if all of that is right.
   void call(const attachment::Program& program, attachment::Turn turn) override {
     const Micros instance_us = micros(turn.instance.name);
-    all_.calls.push_back({program, instance_us, all_.rig_.plant_time()});
+    all_.calls.push_back({program, instance_us, all_.rig_.plant_time(), turn.instance.chain, turn.frames_after});
     const Answer answer = all_.answer(all_.calls.back());
     const Micros at = all_.rig_.now() + answer.after_us;
     attachment::Done done{turn.tag, answer.cause, {}, Duration(answer.after_us)};
     if (at > micros(turn.finish_by)) {
       done = {turn.tag, Cause::overran};
+    } else if (answer.cause != Cause::none) {
+      done.output = {};
     } else if (turn.stage == 0) {
       done.output = frame_of(instance_us, turn.output_bytes);
     } else if (is_frame_of(instance_us, turn.input)) {
@@ -77,19 +76,20 @@ class Carriers::Machine final : public carrier::Host {
     answers_.emplace(std::min(at, micros(turn.finish_by)), std::move(done));
   }
 
-  bool deliver(const attachment::Program& /*sink*/, const attachment::Result& result) override {
+  void deliver(const attachment::Program& /*sink*/, attachment::Result result) override {
+    taken_.push_back({result.tag, !all_.has_sink ? Cause::absent : all_.sink_is_late ? Cause::overran : Cause::none});
+    if (!all_.has_sink) return;
     const Micros instance_us = micros(result.instance.name);
-    if (all_.has_sink) {
-      all_.heard.push_back({result.instance.chain, instance_us, result.cause, result.stage,
-                            is_frame_of(instance_us, result.payload), all_.rig_.plant_time()});
-    }
-    return all_.has_sink;
+    all_.heard.push_back({result.instance.chain, instance_us, result.cause, result.stage,
+                          is_frame_of(instance_us, result.payload), all_.rig_.plant_time()});
+    for (const attachment::Origin& origin : result.origins) all_.heard.back().programs.push_back(origin.name);
   }
 
  private:
   Carriers& all_;
   std::string address_;
   std::multimap<Micros, attachment::Done> answers_;
+  std::vector<attachment::Taken> taken_;
 
  public:
   carrier::Carrier core{all_.settings_, *this};

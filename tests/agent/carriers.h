@@ -24,6 +24,8 @@ class Carriers {
     attachment::Program program;
     Micros instance_us = 0;
     Micros at_us = 0;  // this and those below are plant time
+    std::string chain;
+    std::uint32_t frames_after = 0;
   };
   struct Sent {
     std::string from;
@@ -39,6 +41,7 @@ class Carriers {
     std::optional<std::uint8_t> stage;
     bool is_intact = false;
     Micros at_us = 0;
+    std::vector<std::string> programs;  // that it has passed
   };
 
   explicit Carriers(Rig& rig, carrier::Settings settings = {});
@@ -54,6 +57,7 @@ class Carriers {
   std::function<std::vector<Micros>(const Sent&)> delays = [](const Sent&) { return std::vector<Micros>{0}; };
   std::function<bool(NodeIndex)> is_stalled = [](NodeIndex) { return false; };
   bool has_sink = true;
+  bool sink_is_late = false;
 
   std::vector<Called> calls;
   std::vector<Sent> sent;

@@ -45,7 +45,7 @@ TEST_P(RealFrames, EachProgramIsCalledInItsTimeAndEveryResultCounts) {
   EXPECT_THAT(misses(), IsEmpty());
   EXPECT_NEAR(rig.delivery().on_time, 99, 1);
   EXPECT_EQ(counted_misses(), 0);
-  for (const auto& [program, instance_us, at_us] : std::span(carriers.calls).subspan(1))
+  for (const auto& [program, instance_us, at_us, chain, frames_after] : std::span(carriers.calls).subspan(1))
     ASSERT_NEAR(at_us - instance_us, program.role == Role::source ? -kPeriod : 16 * kSlot, 100);
 }
 
@@ -133,6 +133,39 @@ TEST_P(RealFrames, ASinkThatIsAwayCountsAsAbsent) {
   rig.run(500 * kMs);
   EXPECT_EQ(rig.delivery().absent, 10);
   EXPECT_EQ(counted_misses(), 10);
+}
+
+TEST_P(RealFrames, AResultThatTheSinkTakesLateIsAMissThoughASecondCopyComes) {
+  admit(attached());
+  start(attached({.id = 2, .edge = kEdge2}).install(0));
+  rig.run(100 * kMs);
+  carriers.sink_is_late = true;
+  rig.run(10 * kPeriod);
+  carriers.sink_is_late = false;
+  rig.run(500 * kMs);
+  EXPECT_EQ(rig.delivery().overran, 10);
+  EXPECT_EQ(counted_misses(), 10);
+}
+
+TEST_P(RealFrames, ASourceThatHasNothingStartsItsChainCallsNoStageAndMissesNoCycle) {
+  carriers.answer = [](const auto&) { return Carriers::Answer{0, Cause::nothing}; };
+  admit(attached());
+  rig.run(kSecond);
+  EXPECT_THAT(misses(), ElementsAre(Pair(Cause::nothing, carriers.heard.size())));
+  EXPECT_EQ(counted_misses(), 0);
+  EXPECT_TRUE(std::ranges::none_of(carriers.calls, [](auto& call) { return call.program.role == Role::stage; }));
+}
+
+TEST_P(RealFrames, AResultNamesTheProgramThatMadeItOrFailed) {
+  admit(attached());
+  for (const std::string culprit : {"", "p", "c"}) {
+    carriers.answer = [&](const Carriers::Called& call) {
+      return Carriers::Answer{0, call.program.name == culprit ? Cause::failed : Cause::none};
+    };
+    rig.run(100 * kMs);
+    EXPECT_EQ(carriers.heard.back().programs,
+              culprit == "c" ? std::vector<std::string>{} : std::vector<std::string>{"p"});
+  }
 }
 
 TEST_P(RealFrames, TheSinkHearsOfEveryPeriodThroughARepairAndOfNoneAfterTheEnd) {

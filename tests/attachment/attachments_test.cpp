@@ -3,10 +3,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
 #include <algorithm>
 #include <chrono>
 
 #include "attachment/rig.h"
+#include "base/descriptor.h"
 
 namespace hollowmere::attachment {
 namespace {
@@ -42,6 +44,32 @@ class Attached : public testing::Test, public Rig {
     const Buffer buffer = filled(agent->buffer_for(program, input.size()), input);
     agent->call(program, {tag, {"c1", plant_time(70), now, 10ms}, 1, now + time, buffer, 8}, now);
   }
+
+  void call_batch(std::uint64_t frames, Duration time = 1ms) {
+    for (std::uint64_t tag = 0; tag < frames; ++tag) {
+      const std::string name = "c" + std::to_string(tag);
+      agent->call(kStage,
+                  {.tag = tag,
+                   .instance = {name, plant_time(70 + static_cast<Micros>(tag))},
+                   .finish_by = now + time,
+                   .input = filled(Buffer(name.size()), name),
+                   .output_bytes = 8,
+                   .frames_after = static_cast<std::uint32_t>(frames - 1 - tag)},
+                  now);
+    }
+  }
+
+  // The sink's own clock is the real one, so its results are either far ahead of that or far behind.
+  void deliver(std::uint64_t tag, Duration time = 1ms) {
+    agent->deliver(kSink,
+                   {.instance = {"c1", plant_time(static_cast<Micros>(tag))},
+                    .deadline = now + time,
+                    .payload = filled(Buffer(2), "ok"),
+                    .origins = {{"surface", "edge-1", 1}, {"track", "edge-2", 2}},
+                    .tag = tag},
+                   now);
+  }
+  void go_ahead_of_the_sink() { now = host_time(monotonic_now()) + 1h; }
 
   static hm_turn take(hm_program& process) {
     hm_turn turn{};
@@ -152,22 +180,158 @@ TEST_F(Attached, RubbishEndsOnlyItsOwnConnection) {
   }
 }
 
-TEST_F(Attached, ASinkThatStopsReadingIsToldWhatItMissed) {
-  hm_program& sink = attach(kSink);
-  const auto deliver = [&](Micros instance) {
-    return agent->deliver(kSink, {{"c1", plant_time(instance)}, now, Cause::overran, 1});
-  };
-  Micros taken = 0;
-  for (Micros instance = 0; instance < 500; ++instance) taken += deliver(instance) ? 1 : 0;
-  for (Micros instance = 0; instance < taken; ++instance) {
-    EXPECT_EQ(take(sink).instance, instance);
-    poll();
+TEST_F(Attached, ABatchIsOneTurnOfOneProcessAndEachFrameEndsByItself) {
+  hm_program& first = attach(kStage);
+  hm_program& second = attach(kStage);
+  call_batch(4);
+  std::array<hm_turn, HM_MOST_FRAMES> turns{};
+  EXPECT_EQ(hm_next_batch(&second, turns.data(), turns.size(), 0), 0);
+  ASSERT_EQ(hm_next_batch(&first, turns.data(), turns.size(), 0), 4);
+  for (int i = 0; i < 4; ++i) {
+    EXPECT_EQ(turns[i].chain, "c" + std::to_string(i));
+    EXPECT_EQ(turns[i].instance, 70 + i);
+    EXPECT_EQ(text(turns[i].input, turns[i].input_length), turns[i].chain);
+    *static_cast<char*>(turns[i].output) = static_cast<char>('a' + i);
   }
-  ASSERT_TRUE(deliver(500));
+  hm_fail(&first);
+  hm_done(&first, 1);
+  hm_skip(&first);
+  EXPECT_EQ(ends(poll()), (Ends{{0, Cause::failed}}));
+  EXPECT_EQ(text(poll().done.at(0).output.data(), 1), "b");
+  EXPECT_EQ(ends(poll()), (Ends{{2, Cause::nothing}}));
+  EXPECT_EQ(ends(poll(1ms)), (Ends{{3, Cause::overran}}));
+}
+
+TEST_F(Attached, AProgramThatAsksForNoDetailsGetsABatchFrameByFrameInShortRecords) {
+  hm_program& stage = open(kStage);
+  stage.attach.details = 0;
+  greet(stage);
+  call_batch(HM_MOST_FRAMES);
+  std::array<char, 1024> bytes{};
+  EXPECT_EQ(recv(stage.socket, bytes.data(), bytes.size(), MSG_PEEK), 344);
+  for (std::uint64_t tag = 0; tag < HM_MOST_FRAMES; ++tag) {
+    EXPECT_EQ(take(stage).chain, "c" + std::to_string(tag));
+    hm_done(&stage, 0);
+    EXPECT_EQ(ends(poll()), (Ends{{tag, Cause::none}}));
+  }
+}
+
+TEST_F(Attached, AStageFindsEachInputByNameAndLearnsWhichAreMissing) {
+  hm_program& stage = attach(kStage);
+  const Buffer low = filled(Buffer(3), "low");
+  const Buffer side = filled(agent->buffer_for(kStage, 4), "side");
+  agent->call(
+      kStage,
+      {.finish_by = now + 1ms,
+       .input = low,
+       .origins = {{.name = "top", .cause = Cause::lost}, {.name = "l", .input = low}, {.name = "s", .input = side}}},
+      now);
+  const hm_turn turn = take(stage);
+  EXPECT_EQ(turn.origin_count, 3);
+  EXPECT_EQ(hm_input_named(&turn, "top").cause, HM_LOST);
+  EXPECT_EQ(hm_input_named(&turn, "l").input, turn.input);
+  EXPECT_EQ(text(turn.input, turn.input_length), "low");
+  EXPECT_EQ(text(hm_input_named(&turn, "s").input, hm_input_named(&turn, "s").input_length), "side");
+  EXPECT_EQ(hm_input_named(&turn, "other").cause, HM_ABSENT);
+}
+
+TEST_F(Attached, AProcessThatFailsLeavesTheFramesToAHealthyOne) {
+  hm_program& sick = attach(kStage);
+  hm_program& well = attach(kStage);
+  call(kStage, 1);
+  take(sick);
+  hm_fail(&sick);
+  poll();
+  for (std::uint64_t tag = 2; tag < 5; ++tag) {
+    call(kStage, tag);
+    take(well);
+    hm_done(&well, 0);
+    EXPECT_EQ(ends(poll()), (Ends{{tag, Cause::none}}));
+  }
+}
+
+TEST_F(Attached, AResultSaysWhoMadeItAndCountsOnceItIsTaken) {
+  go_ahead_of_the_sink();
+  hm_program& sink = attach(kSink);
+  deliver(1);
   const hm_turn result = take(sink);
-  EXPECT_EQ(result.skipped, 500 - taken);
-  EXPECT_EQ(result.cause, HM_OVERRAN);
-  EXPECT_EQ(result.stage, 1);
+  EXPECT_EQ(text(result.input, result.input_length), "ok");
+  EXPECT_STREQ(result.program, "track");
+  EXPECT_STREQ(result.node, "edge-2");
+  EXPECT_STREQ(hm_origin_at(&result, 0).name, "surface");
+  // It may work on it for longer than the deadline.
+  EXPECT_THAT(poll(2ms).taken, ElementsAre(FieldsAre(1, Cause::none)));
+  EXPECT_THAT(poll(5s).presence, IsEmpty());
+}
+
+TEST_F(Attached, AResultThatIsTakenAfterItsDeadlineIsLateAndAMiss) {
+  now = host_time(monotonic_now()) - 1h;
+  hm_program& sink = attach(kSink);
+  deliver(1);
+  const hm_turn result = take(sink);
+  EXPECT_EQ(result.cause, HM_LATE);
+  EXPECT_EQ(result.input_length, 0);
+  hm_done(&sink, 0);
+  EXPECT_THAT(poll().taken, ElementsAre(FieldsAre(1, Cause::overran)));
+}
+
+TEST_F(Attached, ASinkThatStopsReadingMissesItsResultsHangsAndIsToldSo) {
+  go_ahead_of_the_sink();
+  hm_program& sink = attach(kSink);
+  for (std::uint64_t tag = 0; tag < 500; ++tag) deliver(tag);
+  EXPECT_THAT(poll(2ms).taken,
+              testing::AllOf(testing::SizeIs(500), testing::Each(FieldsAre(testing::_, Cause::overran))));
+  EXPECT_THAT(poll(1s).presence, ElementsAre(FieldsAre(kSink, 0)));
+  EXPECT_EQ(agent->next_poll(), host_time(kNever));
+  take(sink);
+  for (Micros instance = 1; instance <= 128; ++instance) {
+    hm_done(&sink, 0);
+    EXPECT_THAT(poll().taken, IsEmpty());
+    const hm_turn result = take(sink);
+    EXPECT_EQ(result.instance, instance);
+    EXPECT_EQ(result.cause, HM_LATE);
+  }
+  EXPECT_EQ(agent->ready(kSink), 1);
+  hm_done(&sink, 0);
+  deliver(500);
+  poll();
+  const hm_turn result = take(sink);
+  EXPECT_EQ(result.skipped, 500 - 129);
+  EXPECT_EQ(result.cause, HM_OK);
+}
+
+TEST_F(Attached, ASinkThatHangsGivesWayToAnother) {
+  go_ahead_of_the_sink();
+  hm_program& hung = attach(kSink);
+  deliver(1);
+  poll(2ms);
+  poll(1s);
+  hm_program& fresh = attach(kSink);
+  deliver(2);
+  EXPECT_EQ(take(fresh).instance, 2);
+  EXPECT_THAT(refusal(hung), HasSubstr("stopped answering"));
+}
+
+TEST_F(Attached, AProcessIsGoneThoughAnotherStillHasItsSocket) {
+  hm_program& sink = open(kSink);
+  sink.attached_by = getpid();
+  sink.socket = socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0);
+  const ShortPath path(folder / "programs/agent");
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.text().copy(address.sun_path, sizeof address.sun_path);
+  const pid_t owner = fork();
+  if (owner == 0) {
+    if (connect(sink.socket, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0) raise(SIGSTOP);
+    _exit(1);
+  }
+  waitpid(owner, nullptr, WUNTRACED);
+  send(sink.socket, &sink.attach, sizeof sink.attach, 0);
+  greet(greet(sink));
+  EXPECT_EQ(agent->ready(kSink), 1);
+  kill(owner, SIGKILL);
+  waitpid(owner, nullptr, 0);
+  poll();
+  EXPECT_THAT(poll().presence, ElementsAre(FieldsAre(kSink, 0)));
 }
 
 TEST_F(Attached, ASecondSourceWaitsForTheFirstToGo) {

@@ -17,7 +17,7 @@ Request attach_as(const std::string& name) {
 
 TEST(Records, AProgramMayAttachOnlyUnderANameThatASpecCanHave) {
   for (const std::string& name : {std::string("Prüfung 2"), std::string(253, 'p')})
-    EXPECT_EQ(std::get<Program>(attach_as(name)).name, name);
+    EXPECT_EQ(std::get<Attach>(attach_as(name)).program.name, name);
   for (const std::string& name : {std::string("surface\n"), std::string("Pr\xfc"), std::string(254, 'p')})
     EXPECT_THROW(attach_as(name), InputError) << name;
 }

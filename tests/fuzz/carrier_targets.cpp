@@ -16,12 +16,13 @@ struct Programs final : carrier::Host {
   void send(const std::string& /*to*/, std::string_view /*head*/, std::span<const std::byte> payload) override {
     CHECK(payload.size() <= carrier::kMostParcelPayload);
   }
-  [[nodiscard]] std::size_t ready(const attachment::Program& /*program*/) const override { return 1; }
   Buffer buffer_for(const attachment::Program& /*program*/, std::size_t size) override { return Buffer(size); }
   void call(const attachment::Program& /*program*/, attachment::Turn turn) override {
     answers.done.push_back({.tag = turn.tag, .output = Buffer(turn.output_bytes)});
   }
-  bool deliver(const attachment::Program& /*sink*/, const attachment::Result& /*result*/) override { return true; }
+  void deliver(const attachment::Program& /*sink*/, attachment::Result result) override {
+    answers.taken.push_back({result.tag});
+  }
 
   attachment::Events answers;
 };

@@ -1,0 +1,83 @@
+#include "attachment/process.h"
+
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "base/error.h"
+
+namespace hollowmere::attachment {
+
+Process::Process(int socket, bool takes_details, std::shared_ptr<Arena> inputs)
+    : socket_(socket), takes_details_(takes_details), inputs_(std::move(inputs)), outputs_(Arena::make()) {
+  if (!outputs_) throw InputError("the agent has no memory or open files left");
+  const std::array files{inputs_->descriptor(), outputs_->descriptor()};
+  if (!send_record(socket, record_of(HM_ATTACHED), false, files))
+    throw InputError("the agent cannot pass on its memory");
+}
+
+void Process::on_ready() {
+  if (has_mapped_) throw InputError("it said twice that it is ready");
+  if (!outputs_->is_sealed()) throw InputError("it has not sealed its memory");
+  has_mapped_ = true;
+}
+
+// Returns where the process finds them.
+std::optional<std::size_t> Process::share(const Buffer& bytes, Loan& loan) {
+  if (bytes.size() == 0) return 0;
+  std::optional<Buffer> shared = inputs_->offset_of(bytes) ? bytes : inputs_->allocate(bytes.size());
+  if (!shared) return std::nullopt;
+  if (shared->data() != bytes.data()) std::ranges::copy(bytes.bytes(), shared->data());
+  return inputs_->offset_of(loan.inputs.emplace_back(std::move(*shared)));
+}
+
+std::optional<Process::Loan> Process::prepare(const hm_agent_record& record, const Buffer& input,
+                                              std::span<const Origin> origins, std::size_t output_bytes) {
+  Loan loan{record};
+  const std::optional<std::size_t> input_offset = share(input, loan);
+  const std::optional<Buffer> output = outputs_->allocate(output_bytes);
+  const std::optional<Buffer> table = inputs_->allocate(origins.size() * sizeof(hm_origin_record));
+  if (!input_offset || !output || !table) return std::nullopt;
+  for (std::byte* next = table->data(); const Origin& origin : takes_details_ ? origins : origins.first(0)) {
+    const std::optional<std::size_t> offset =
+        origin.input.data() == input.data() ? input_offset : share(origin.input, loan);
+    if (!offset) return std::nullopt;
+    const hm_origin_record entry = record_of(origin, *offset);
+    std::memcpy(std::exchange(next, next + sizeof entry), &entry, sizeof entry);
+  }
+  loan.inputs.push_back(*table);
+  loan.output = *output;
+  loan.record.input_offset = *input_offset;
+  loan.record.input_length = input.size();
+  loan.record.output_offset = outputs_->offset_of(*output).value_or(0);
+  loan.record.output_capacity = output->size();
+  loan.record.origins_offset = inputs_->offset_of(*table).value_or(0);
+  loan.record.origin_count = origins.size();
+  return loan;
+}
+
+bool Process::lend(Loan loan) {
+  loan.record.number = ++sent_;
+  if (!send_record(socket_, loan.record, takes_details_)) return false;
+  loans_.push_back(std::move(loan));
+  return true;
+}
+
+Process::Loan Process::take_back(std::uint64_t number) {
+  const auto found = std::ranges::find(loans_, number, [](const Loan& loan) { return loan.record.number; });
+  if (found == loans_.end()) throw InputError("it answered a turn that it did not have");
+  Loan loan = std::move(*found);
+  loans_.erase(found);
+  hangs = false;
+  return loan;
+}
+
+bool Process::has_read_all() const {
+  int unread = 0;
+  ioctl(socket_, SIOCOUTQ, &unread);
+  return unread == 0;
+}
+
+}  // namespace hollowmere::attachment

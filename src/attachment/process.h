@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "attachment/arena.h"
+#include "attachment/attachments.h"
+#include "attachment/records.h"
+
+namespace hollowmere::attachment {
+
+// One of a user's processes, and the frames that it holds. What it must not ask for throws InputError.
+class Process {
+ public:
+  // A turn or a result. Its buffers are not reused until the process has answered.
+  struct Loan {
+    hm_agent_record record;
+    std::vector<Buffer> inputs;
+    Buffer output;
+    std::uint64_t tag = 0;
+    HostTime began;
+    bool is_over = false;  // the caller has been told how it ended
+
+    [[nodiscard]] HostTime finish_by() const { return host_time(record.finish_by_us); }
+  };
+
+  // Sends it the memory. `inputs` is shared by the processes of one program.
+  Process(int socket, bool takes_details, std::shared_ptr<Arena> inputs);
+
+  void on_ready();
+  [[nodiscard]] bool has_mapped() const { return has_mapped_; }
+  [[nodiscard]] bool is_idle() const { return has_mapped_ && loans_.empty(); }
+
+  // Puts a frame where the process can see it. Nothing if there is no room.
+  std::optional<Loan> prepare(const hm_agent_record& record, const Buffer& input, std::span<const Origin> origins,
+                              std::size_t output_bytes);
+  // False if the process has gone.
+  bool lend(Loan loan);
+  Loan take_back(std::uint64_t number);
+  [[nodiscard]] std::span<Loan> loans() { return loans_; }
+  [[nodiscard]] std::span<const Loan> loans() const { return loans_; }
+  // Whether it has taken all that it was sent from its socket.
+  [[nodiscard]] bool has_read_all() const;
+
+  bool hangs = false;
+  std::uint64_t failures = 0;  // since its last good answer
+
+ private:
+  std::optional<std::size_t> share(const Buffer& bytes, Loan& loan);
+
+  int socket_;
+  bool takes_details_;
+  bool has_mapped_ = false;
+  std::shared_ptr<Arena> inputs_;
+  std::shared_ptr<Arena> outputs_;
+  std::uint64_t sent_ = 0;
+  std::vector<Loan> loans_;
+};
+
+}  // namespace hollowmere::attachment

@@ -1,0 +1,104 @@
+#include "attachment/reader.h"
+
+#include <algorithm>
+
+#include "model/timers.h"
+
+namespace hollowmere::attachment {
+namespace {
+
+// How far a sink may fall behind.
+constexpr std::size_t kMostResults = 128;
+constexpr std::size_t kMostResultBytes = 2 * kLargestFrame;
+
+}  // namespace
+
+void Reader::deliver(Result result, HostTime now) {
+  if (!processes_.begin()->second.has_mapped()) return events_.taken.push_back({result.tag, Cause::absent});
+  std::size_t bytes = 0;
+  for (const Waiting& one : waiting_) bytes += one.result.payload.size();
+  if (waiting_.size() == kMostResults || bytes >= kMostResultBytes) {
+    ++skipped_;
+    return miss(result.tag, now);
+  }
+  waiting_.push_back({std::move(result), std::exchange(skipped_, 0)});
+  hand_out(now);
+}
+
+void Reader::on_answer(int socket, const Answer& answer, HostTime now) {
+  const Process::Loan loan = processes_.at(socket).take_back(answer.number);
+  if (!loan.is_over) events_.taken.push_back({loan.tag, answer.outcome == HM_TOOK_LATE ? Cause::overran : Cause::none});
+  behind_since_.reset();
+  hand_out(now);
+}
+
+void Reader::leave(int socket) {
+  const auto gone = processes_.extract(socket);
+  if (!gone) return;
+  for (const Process::Loan& loan : gone.mapped().loans()) {
+    if (!loan.is_over) events_.taken.push_back({loan.tag, Cause::absent});
+  }
+  for (const Waiting& one : std::exchange(waiting_, {})) {
+    if (!one.is_over) events_.taken.push_back({one.result.tag, Cause::absent});
+  }
+}
+
+void Reader::hand_out(HostTime now) {
+  mark_overdue(now);
+  Process& process = processes_.begin()->second;
+  for (; process.is_idle() && !waiting_.empty(); waiting_.pop_front()) {
+    const auto& [result, skipped, is_over] = waiting_.front();
+    hm_agent_record record = record_of(HM_RESULT, result.instance, result.deadline);
+    record.cause = static_cast<std::uint32_t>(result.cause);
+    record.stage = result.stage ? *result.stage : -1;
+    record.skipped = skipped;
+    if (std::optional<Process::Loan> loan = process.prepare(record, result.payload, result.origins, 0)) {
+      loan->tag = result.tag;
+      loan->is_over = is_over;
+      if (process.lend(std::move(*loan))) continue;
+    }
+    (waiting_.size() > 1 ? waiting_[1].skipped : skipped_) += skipped + 1;
+    if (!is_over) miss(result.tag, now);
+  }
+}
+
+void Reader::mark_overdue(HostTime now) {
+  for (auto& [result, skipped, is_over] : waiting_) {
+    if (result.deadline >= now || std::exchange(is_over, true)) continue;
+    if (result.cause == Cause::none || result.cause == Cause::nothing) result.cause = Cause::late;
+    result.payload = {};
+    miss(result.tag, now);
+  }
+}
+
+void Reader::miss(std::uint64_t tag, HostTime now) {
+  events_.taken.push_back({tag, Cause::overran});
+  behind_since_ = behind_since_.value_or(now);
+}
+
+void Reader::expire(HostTime now) {
+  mark_overdue(now);
+  Process& process = processes_.begin()->second;
+  for (Process::Loan& loan : process.loans()) {
+    if (loan.finish_by() >= now || std::exchange(loan.is_over, true)) continue;
+    process.has_read_all() ? events_.taken.push_back({loan.tag}) : miss(loan.tag, now);
+  }
+  process.hangs = !process.is_idle() && behind_since_ && now >= *behind_since_ + timers::kHungAfter;
+}
+
+HostTime Reader::next_expiry() const {
+  HostTime next = host_time(kNever);
+  const auto after = [&](HostTime deadline) { next = std::min(next, deadline + Duration(1)); };
+  for (const Waiting& one : waiting_) {
+    if (!one.is_over) after(one.result.deadline);
+  }
+  for (const auto& [socket, process] : processes_) {
+    for (const Process::Loan& loan : process.loans()) {
+      if (!loan.is_over) after(loan.finish_by());
+      if (behind_since_ && !process.hangs) after(*behind_since_ + timers::kHungAfter);
+    }
+  }
+  return next;
+}
+
+}  // namespace hollowmere::attachment

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "attachment/crew.h"
+
+namespace hollowmere::attachment {
+
+// A sink's process, and the results that wait for it. They wait here and not in its socket, so that each can still be
+// marked as late.
+class Reader final : public Crew {
+ public:
+  using Crew::Crew;
+
+  void deliver(Result result, HostTime now);
+  void on_answer(int socket, const Answer& answer, HostTime now) override;
+  void leave(int socket) override;
+  void expire(HostTime now) override;
+  [[nodiscard]] HostTime next_expiry() const override;
+
+ private:
+  struct Waiting {
+    Result result;
+    std::uint32_t skipped = 0;  // just before it
+    bool is_over = false;       // the caller has been told how it ended
+  };
+
+  void hand_out(HostTime now) override;
+  void mark_overdue(HostTime now);
+  void miss(std::uint64_t tag, HostTime now);
+
+  std::deque<Waiting> waiting_;
+  std::uint32_t skipped_ = 0;
+  std::optional<HostTime> behind_since_;  // the first miss since its last answer
+};
+
+}  // namespace hollowmere::attachment

@@ -1,0 +1,126 @@
+#include "attachment/workers.h"
+
+#include <algorithm>
+
+#include "model/timers.h"
+
+namespace hollowmere::attachment {
+namespace {
+
+Cause cause_of(const Answer& answer, std::size_t room) {
+  if (answer.outcome == HM_HAD_NOTHING) return Cause::nothing;
+  if (answer.outcome != HM_MADE) return Cause::failed;
+  return answer.length > room ? Cause::too_large : Cause::none;
+}
+
+HostTime expiry_of(const Process::Loan& loan) {
+  return loan.is_over ? loan.finish_by() + timers::kHungAfter : loan.finish_by();
+}
+
+}  // namespace
+
+void Workers::call(Turn turn, HostTime now) {
+  if (ready() == 0) return end(turn.tag, hangs() ? Cause::overran : Cause::absent);
+  if (gathering_.emplace_back(std::move(turn)).frames_after > 0) return;
+  enqueue(std::exchange(gathering_, {}), now);
+  hand_out(now);
+}
+
+void Workers::on_answer(int socket, const Answer& answer, HostTime now) {
+  Process& process = processes_.at(socket);
+  const Process::Loan loan = process.take_back(answer.number);
+  const Cause cause = loan.is_over ? Cause::overran : cause_of(answer, loan.output.size());
+  process.failures = cause == Cause::none || cause == Cause::nothing ? 0 : process.failures + 1;
+  if (loan.is_over) {
+    events_.overruns.push_back({loan.tag, now - loan.began});
+  } else {
+    const Buffer output = cause == Cause::none ? loan.output.first(answer.length) : Buffer();
+    events_.done.push_back({loan.tag, cause, output, now - loan.began});
+  }
+  hand_out(now);
+}
+
+void Workers::leave(int socket) {
+  const auto gone = processes_.extract(socket);
+  if (!gone) return;
+  for (const Process::Loan& loan : gone.mapped().loans()) {
+    if (!loan.is_over) end(loan.tag, Cause::absent);
+  }
+  if (ready() > 0) return;
+  for (const auto& [finish_by, batch] : std::exchange(waiting_, {})) {
+    for (const Turn& turn : batch) end(turn.tag, Cause::absent);
+  }
+}
+
+void Workers::enqueue(Batch batch, HostTime now) {
+  const auto is_overdue = [&](const Turn& turn) { return turn.finish_by <= now; };
+  for (const Turn& turn : batch) {
+    if (is_overdue(turn)) end(turn.tag, Cause::overran);
+  }
+  std::erase_if(batch, is_overdue);
+  if (batch.empty()) return;
+  const HostTime earliest = std::ranges::min_element(batch, {}, &Turn::finish_by)->finish_by;
+  waiting_.emplace(earliest, std::move(batch));
+}
+
+void Workers::drop_overdue(HostTime now) {
+  while (!waiting_.empty() && waiting_.begin()->first <= now)
+    enqueue(std::move(waiting_.extract(waiting_.begin()).mapped()), now);
+}
+
+void Workers::hand_out(HostTime now) {
+  drop_overdue(now);
+  for (Process* process = best_idle(); process != nullptr && !waiting_.empty(); process = best_idle())
+    lend(*process, waiting_.extract(waiting_.begin()).mapped(), now);
+}
+
+// One whose GPU has gone bad gives up at once, and would otherwise take its healthy neighbours' frames.
+Process* Workers::best_idle() {
+  Process* best = nullptr;
+  for (auto& [socket, process] : processes_) {
+    if (process.is_idle() && (best == nullptr || process.failures < best->failures)) best = &process;
+  }
+  return best;
+}
+
+void Workers::lend(Process& process, const Batch& batch, HostTime now) {
+  std::vector<Process::Loan> loans;
+  for (const Turn& turn : batch) {
+    hm_agent_record record = record_of(HM_TURN, turn.instance, turn.finish_by);
+    record.stage = turn.stage;
+    if (std::optional<Process::Loan> loan = process.prepare(record, turn.input, turn.origins, turn.output_bytes)) {
+      loan->tag = turn.tag;
+      loan->began = now;
+      loans.push_back(std::move(*loan));
+    } else {
+      end(turn.tag, Cause::too_large);
+    }
+  }
+  for (std::size_t left = loans.size(); Process::Loan & loan : loans) {
+    const std::uint64_t tag = loan.tag;
+    loan.record.frames_after = --left;
+    if (!process.lend(std::move(loan))) end(tag, Cause::absent);
+  }
+}
+
+void Workers::expire(HostTime now) {
+  drop_overdue(now);
+  for (auto& [socket, process] : processes_) {
+    for (Process::Loan& loan : process.loans()) {
+      if (expiry_of(loan) > now) continue;
+      std::exchange(loan.is_over, true) ? void(process.hangs = true) : end(loan.tag, Cause::overran);
+    }
+  }
+}
+
+HostTime Workers::next_expiry() const {
+  HostTime next = waiting_.empty() ? host_time(kNever) : waiting_.begin()->first;
+  for (const auto& [socket, process] : processes_) {
+    for (const Process::Loan& loan : process.loans()) {
+      if (!loan.is_over || !process.hangs) next = std::min(next, expiry_of(loan));
+    }
+  }
+  return next;
+}
+
+}  // namespace hollowmere::attachment

@@ -1,0 +1,35 @@
+#include "carrier/message.h"
+
+namespace hollowmere::carrier {
+
+using attachment::Cause;
+
+Cause Message::cause() const {
+  switch (label.frame.fate) {
+    case Fate::lost:
+      return Cause::lost;
+    case Fate::no_grant:
+      return Cause::no_grant;
+    case Fate::host_lag:
+    case Fate::jitter:
+      return Cause::late;
+    case Fate::absent:
+      return Cause::absent;
+    case Fate::overran:
+      return Cause::overran;
+    case Fate::failed:
+      return Cause::failed;
+    case Fate::too_large:
+      return Cause::too_large;
+    case Fate::on_time:
+      break;
+  }
+  return is_nothing() ? Cause::nothing : Cause::none;
+}
+
+std::optional<std::uint8_t> Message::culprit() const {
+  const Fate fate = label.frame.fate;
+  return fate >= Fate::absent && fate <= Fate::too_large ? std::optional(label.culprit) : std::nullopt;
+}
+
+}  // namespace hollowmere::carrier
