@@ -23,8 +23,12 @@ std::string_view name_of(Role role) {
   return kNames.at(static_cast<std::size_t>(role));
 }
 
-bool Access::knows(std::string_view author) const {
-  return author == kFileTokenName || std::ranges::find(tokens, author, &Token::name) != tokens.end();
+std::uint64_t Token::key() const { return (key_of_name(sha256) << 2) + static_cast<std::uint64_t>(role) + 1; }
+
+bool Access::knows(std::string_view author, std::uint64_t key) const {
+  if (author == kFileTokenName) return true;
+  const auto token = std::ranges::find(tokens, author, &Token::name);
+  return token != tokens.end() && (key == 0 || key == token->key());
 }
 
 Outcome Ledger::run(const CreateToken& create) {

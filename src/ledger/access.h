@@ -24,6 +24,10 @@ struct Token {
   std::string sha256;  // of the secret, in hexadecimal
   Role role = Role::read;
   Stamp created;
+
+  // Stands for the secret and its role in the log, since a name can be used again. Never 0.
+  [[nodiscard]] std::uint64_t key() const;
+
   TAGS(name = 1, sha256 = 2, role = 3, created = 4);
 };
 
@@ -39,7 +43,8 @@ struct Access {
   std::vector<Token> tokens;        // sorted by hash
   std::vector<RevokedKey> revoked;  // sorted by hash
 
-  [[nodiscard]] bool knows(std::string_view author) const;
+  // A key of 0 stands for any token of that name.
+  [[nodiscard]] bool knows(std::string_view author, std::uint64_t key) const;
 
   TAGS(tokens = 1, revoked = 2);
 };

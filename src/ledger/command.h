@@ -220,8 +220,9 @@ struct Command {
       action;
   std::optional<Claim> claim;
   std::optional<AuthorPtr> author;  // if a client asked for it
+  std::uint64_t token = 0;          // Token::key of the author, if that is a named token
   Unstored<std::string> encoded;    // all of the above, if another thread has spared the proposer that work
-  TAGS(action = 1, claim = 2, author = 3);
+  TAGS(action = 1, claim = 2, author = 3, token = 9);
 };
 
 // The parts of the plant whose health, mode or programs the command sets.

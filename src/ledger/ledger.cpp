@@ -142,7 +142,8 @@ std::size_t Ledger::prefetch_expiries() const {
 
 Outcome Ledger::apply(const Command& command) {
   // The controller that took the request may not have heard of the revocation.
-  if (command.author && !tables_.access->knows((*command.author)->name))
+  const std::uint64_t token = tables_.has_rules_of(kRelease030) ? command.token : 0;
+  if (command.author && !tables_.access->knows((*command.author)->name, token))
     return {.revision = tables_.revision, .refusal = make_refusal(Reason::unauthorized, "this token is revoked")};
   if (command.claim) {
     const auto& decided = shard(*command.claim);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/tags.h"
+#include "ledger/features.h"
 #include "model/chain.h"
 #include "model/delivery.h"
 #include "protocol/clock.h"
@@ -24,10 +25,11 @@ inline constexpr std::uint32_t kVersion = 3;
 // The first message on each connection.
 struct Hello {
   std::uint32_t version = kVersion;
-  std::vector<std::string> nodes;  // switches and edge nodes; devices follow their Plant::home
-  std::string address;             // where its neighbours send frames
-  std::uint64_t boot = 0;          // random for each start of the process
-  TAGS(version = 1, nodes = 2, address = 3, boot = 4);
+  std::vector<std::string> nodes;                       // switches and edge nodes; devices follow their Plant::home
+  std::string address;                                  // where its neighbours send frames
+  std::uint64_t boot = 0;                               // random for each start of the process
+  std::uint32_t feature_version = ledger::kRelease020;  // the highest that it supports
+  TAGS(version = 1, nodes = 2, address = 3, boot = 4, feature_version = 9);
 };
 
 // Sent at a fixed pace, and at once when a link's state changes or its silence reaches the age of a verdict.
