@@ -253,7 +253,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   // A sink takes cycles back when it learns that they were not due, but a client may have been shown them already.
   void take(const protocol::AskTallies& ask) {
-    std::vector<Delivery> rows = protocol::merge_tallies(told_, dataplane.tallies(now_, ask.known_us));
+    std::vector<Delivery> rows = protocol::follow_tallies(told_, dataplane.tallies(now_, ask.known_us));
     told_ = rows;
     // Otherwise the question was slow, or this clock has jumped ahead and the controller will drop the answer.
     if (now_.plant - micros(timers::kMaxLag) <= ask.plant_us) told_on_time_ = rows;
@@ -292,6 +292,8 @@ void Agent::on_controller(std::uint32_t controller, std::string_view bytes, Micr
 void Agent::on_controller_closed(std::uint32_t controller, Micros now) {
   parts_->session.failed(controller, host_time(parts_->advance(now).local));
 }
+
+void Agent::on_controller_confirmed(std::uint32_t controller) { parts_->session.confirm(controller); }
 
 void Agent::on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us) {
   parts_->dataplane.on_datagram(from, bytes, parts_->advance(now), waited_us);

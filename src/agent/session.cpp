@@ -70,7 +70,7 @@ bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message)
   Line& line = lines_[controller];
   if (!line.open) return false;
   if (std::holds_alternative<protocol::Rejected>(message)) return true;
-  line.missed = 0;
+  line.missed = line.unconfirmed = 0;
   if (const auto* ack = std::get_if<protocol::Ack>(&message)) {
     if (ack->offer > Offer::follower) throw DecodeError("an offer is unknown");
     line.said = ack->offer;
@@ -126,7 +126,10 @@ void Session::send_to_all(const protocol::ToController& message) {
 void Session::report(protocol::LinkReports links, HostTime now, std::optional<PlantTime> plant_now) {
   if (now >= next_beat_) {
     next_beat_ = now + timers::kHeartbeatEvery - (now - next_beat_) % timers::kHeartbeatEvery;
-    for (Line& line : lines_) line.missed += line.said ? 1 : 0;
+    for (Line& line : lines_) {
+      line.missed += line.said ? 1 : 0;
+      line.unconfirmed += line.said ? 1 : 0;
+    }
   }
   const bool is_news = now >= next_news_;
   asks_now_ = false;
@@ -138,7 +141,8 @@ void Session::report(protocol::LinkReports links, HostTime now, std::optional<Pl
     Line& line = lines_[controller];
     const bool asks = controller == own_ || is_worth_asking(line, preferred);
     preferred &= controller != own_;
-    if (!line.open || !(asks || is_news)) continue;
+    // A controller that is paused for long would only wake to a backlog of old words.
+    if (!line.open || !(asks || is_news) || line.missed >= kGivenUp) continue;
     std::get<protocol::Heartbeat>(message).wants_ack = asks;
     line.asked |= asks;
     tell(controller, message);
@@ -187,7 +191,7 @@ void Session::dial(HostTime now, Output& output) {
   const Duration pause = stretched(served_ ? timers::kRedialAfter : timers::kHeartbeatEvery / 2);
   for (const std::uint32_t controller : preference_) {
     Line& line = lines_[controller];
-    if (line.missed >= kGivenUp) failed(controller, kLongAgo);
+    if (line.unconfirmed >= kGivenUp) failed(controller, kLongAgo);
     if (line.open) continue;
     if (std::exchange(line.connected, false)) output.hang_up.push_back(controller);
     if (now - line.closed_at < pause) continue;

@@ -28,6 +28,8 @@ class Session {
   bool accept(std::uint32_t controller, const protocol::ToAgent& message);
   // The connection has closed, or must.
   void failed(std::uint32_t controller, HostTime now);
+  // The controller's host has taken in all that was sent. So the connection works, even if the process is paused.
+  void confirm(std::uint32_t controller) { lines_[controller].unconfirmed = 0; }
   // Asks for the whole table again, and acts on nothing that is already on its way.
   void renew();
   // While it is cut, nothing passes either way.
@@ -53,6 +55,7 @@ class Session {
     bool connected = false;               // as far as the shell has been told
     std::optional<protocol::Offer> said;  // in its last Ack
     int missed = 0;                       // heartbeats since then
+    int unconfirmed = 0;                  // those of them that its host may not have got
     bool asked = false;                   // and it has yet to answer
     HostTime closed_at = kLongAgo;
     std::string outgoing;

@@ -33,7 +33,9 @@ class Controller::Parts final : private admission::Context {
         deliveries(settings.self, settings.members,
                    {[this](replica::Member to, delivery::Message message) { send(to, std::move(message)); },
                     [this](delivery::Message message) { send_to_all(std::move(message)); },
-                    [this](const protocol::AskTallies& ask) { feed.ask_tallies(ask); }},
+                    [this](const protocol::AskTallies& ask) { feed.ask_tallies(ask); },
+                    [this](NodeIndex node) { return monitor.absent_at(node); },
+                    [this] { return monitor.awaits_agents(host_time(standing.now)); }},
                    std::move(notes)) {}
 
   void on_role(const replica::Role& role) {

@@ -18,7 +18,8 @@ constexpr Micros kRoundEvery = 500 * kMillisecond;
 constexpr Micros kLongestRound = 2 * kSecond;
 // The more rows there are, the rarer the rounds, so that they stay a small share of the work.
 constexpr Micros kPausePerRow = 200;
-// The disk gets the counts less often, since they are lost only if their agent and all controllers die together.
+// The disk gets the counts that no client has seen less often. They are lost only if their agent and all controllers
+// die together.
 constexpr int kRoundsInACheckpoint = 20;
 
 Micros pause_for(std::size_t rows) { return std::max(kRoundEvery, static_cast<Micros>(rows) * kPausePerRow); }
@@ -55,7 +56,7 @@ void Collector::on_tallies(std::uint64_t boot, std::vector<NodeIndex> nodes, pro
                .nodes = std::move(nodes),
                .from_us = tallies.from_us,
                .counted_us = tallies.at_us,
-               .chains = std::make_shared<const std::vector<Delivery>>(std::move(tallies.chains))},
+               .chains = std::make_shared<const std::vector<Delivery>>(store_.follow(boot, std::move(tallies.chains)))},
               tallies.traffic};
   take(tally);
   links_.send_to_all(std::move(tally));
@@ -84,6 +85,8 @@ void Collector::on_message(std::uint32_t from, const Message& message, const led
   };
   const auto keep = [&](const Push& push) {
     for (const SinkRecord& record : push.records) store_.merge(record);
+    if (push.query == 0) return;
+    is_shown_ = true;
     links_.send(from, Pushed{push.query});
   };
   const auto note = [&](const Pushed& pushed) {
@@ -98,15 +101,21 @@ std::shared_ptr<const Checkpoint> Collector::poll(const ledger::Tables& tables, 
   // A round that nobody waits for gives way to one that somebody does.
   if (readers_.empty() && (!next_readers_.empty() || (!round_ && serving && now >= next_round_)))
     start_round(tables, now);
-  if (!round_ || !advance_round(tables, now)) return nullptr;
+  if (round_ && advance_round(tables, now)) end_round(tables, now);
+  if (now < (is_shown_ ? std::min(next_checkpoint_if_shown_, next_checkpoint_) : next_checkpoint_)) return nullptr;
+  is_shown_ = false;
+  next_checkpoint_if_shown_ = now + pause_for(store_.rows());
+  next_checkpoint_ = now + kRoundsInACheckpoint * pause_for(store_.rows());
+  return checkpoint();
+}
+
+void Collector::end_round(const ledger::Tables& tables, Micros now) {
+  is_shown_ |= !readers_.empty();
   for (const Done& done : std::exchange(readers_, {})) done(*round_->result);
   round_.reset();
   // Each controller has its own pace. Rounds that come together fetch the same counts from every side.
   next_round_ = now + pause_for(store_.live_rows()) * (2 * members_ + self_) / (2 * members_);
   if (!next_readers_.empty()) start_round(tables, now);
-  if (now < next_checkpoint_) return nullptr;
-  next_checkpoint_ = now + kRoundsInACheckpoint * pause_for(store_.rows());
-  return checkpoint();
 }
 
 void Collector::start_round(const ledger::Tables& tables, Micros now) {
@@ -141,13 +150,19 @@ void Collector::push(std::uint32_t to) {
 }
 
 bool Collector::advance_round(const ledger::Tables& tables, Micros now) {
+  // After a restart, only the agents know all that has been shown.
+  if (!round_->result && !round_->awaited.empty() && links_.awaits_agents()) round_->started = now;
   if (!is_complete(tables) && now - round_->started < kLongestRound) {
     if (now - round_->asked > kRoundEvery) ask(tables, now);  // an agent may have changed its controller
     return false;
   }
   if (round_->result) return true;
   // By itself this controller may not know of the process that took over a sink.
-  if (is_majority(round_->pulled.size())) store_.presume_lost(tables);
+  if (is_majority(round_->pulled.size())) {
+    // Whichever controller the process comes back to must know what has been counted for it.
+    std::vector<SinkRecord> presumed = store_.presume_lost(tables, links_.absent_at);
+    if (!presumed.empty()) links_.send_to_all(Push{.records = std::move(presumed)});
+  }
   if (readers_.empty()) return true;
   round_->result = result(tables);
   round_->started = round_->asked = now;

@@ -27,6 +27,9 @@ class Collector {
     std::function<void(Message)> send_to_all;
     // This controller's agents. For query 0, those with devices are enough.
     std::function<void(const protocol::AskTallies&)> ask_agents;
+    Store::AbsentAt absent_at;
+    // Agents may be waiting to be heard by this controller.
+    std::function<bool()> awaits_agents;
   };
   using Done = std::function<void(const Counts&)>;
 
@@ -60,6 +63,7 @@ class Collector {
   };
 
   void take(const Tally& tally);
+  void end_round(const ledger::Tables& tables, Micros now);
   void start_round(const ledger::Tables& tables, Micros now);
   void ask(const ledger::Tables& tables, Micros now);
   void push(std::uint32_t to);
@@ -81,6 +85,8 @@ class Collector {
   Micros plant_us_ = 0;  // at the last poll
   Micros next_round_ = 0;
   Micros next_checkpoint_ = 0;
+  Micros next_checkpoint_if_shown_ = 0;
+  bool is_shown_ = false;  // a client has seen counts that are not on the disk
 };
 
 }  // namespace hollowmere::delivery

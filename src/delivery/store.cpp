@@ -7,6 +7,8 @@
 #include <string>
 #include <utility>
 
+#include "model/timers.h"
+#include "protocol/tallies.h"
 #include "protocol/traffic.h"
 
 namespace hollowmere::delivery {
@@ -28,10 +30,16 @@ Micros given_up_since(const SinkRecord& record, const ledger::Tables& tables) {
   for (const NodeIndex node : record.nodes) {
     if (!tables.plant->has_part(node_part(node))) continue;
     const Health& health = tables.health[node_part(node)];
-    if (health.condition < Condition::down && health.condition != Condition::unheard) return kNever;
+    if (health.condition < Condition::down) return kNever;
     since_us = std::max(since_us, health.since_us);
   }
   return since_us;
+}
+
+// A count is never taken back, and a process that was only paused still delivers the frames of its last moments.
+Micros surely_lost_until(const SinkRecord& record, const Store::AbsentAt& absent_at) {
+  const std::optional<PlantTime> absent = record.nodes.empty() ? std::nullopt : absent_at(record.nodes.front());
+  return absent ? micros(*absent - timers::kMaxLag) : -kNever;
 }
 
 // A time in which one process's sinks counted nothing, and what was due in it.
@@ -94,7 +102,12 @@ void Store::note_silences(const ledger::Tables& tables, std::span<const PartInde
   }
 }
 
-void Store::presume_lost(const ledger::Tables& tables) {
+std::vector<Delivery> Store::follow(std::uint64_t boot, std::vector<Delivery> counted) const {
+  const auto found = entries_.find(boot);
+  return found == entries_.end() ? std::move(counted) : protocol::follow_tallies(*found->second.record.chains, counted);
+}
+
+std::vector<SinkRecord> Store::presume_lost(const ledger::Tables& tables, const AbsentAt& absent_at) {
   find_successors();
   std::deque<Unobserved> times;
   absl::flat_hash_map<NodeIndex, std::vector<Unobserved*>> by_node;
@@ -107,14 +120,15 @@ void Store::presume_lost(const ledger::Tables& tables) {
                                                                    : kNever;
     const Micros silent_us = std::max({since_us, record.silent_us, record.counted_us + 1});
     const Micros from_us = std::max(silent_us, record.presumed_us);
-    const Micros to_us = std::min(entry.replaced_us, tables.time_us);
+    const Micros to_us = std::min(
+        entry.replaced_us == kNever ? surely_lost_until(record, absent_at) : entry.replaced_us, tables.time_us);
     if (from_us >= to_us) continue;
     times.push_back({record, to_us});
     times.back().record.silent_us = silent_us;
     for (const NodeIndex node : record.nodes) by_node[node].push_back(&times.back());
     earliest_us = std::min(earliest_us, from_us);
   }
-  if (times.empty()) return;
+  if (times.empty()) return {};
 
   const auto count = [&](const std::string& chain, const Duty& duty, Micros until_us) {
     if (!tables.plant->has_part(node_part(duty.sink))) return;
@@ -128,12 +142,16 @@ void Store::presume_lost(const ledger::Tables& tables) {
   tables.for_each_ended(earliest_us,
                         [&](const ledger::EndedDuty& ended) { count(ended.chain, ended.duty, ended.until_us); });
 
+  std::vector<SinkRecord> changed;
   for (auto& [record, to_us, lost] : times) {
+    const bool has_losses = !lost.empty();
     record.presumed_us = to_us;
     const Tallies both{record.chains, std::make_shared<const std::vector<Delivery>>(std::move(lost))};
     record.chains = std::make_shared<const std::vector<Delivery>>(add_up(both));
     merge(record);
+    if (has_losses) changed.push_back(record);
   }
+  return changed;
 }
 
 std::vector<Digest> Store::digests() const {

@@ -2,11 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "base/clocks.h"
 #include "delivery/messages.h"
 #include "ledger/tables.h"
 
@@ -20,9 +23,14 @@ class Store {
 
   // The ledger has new verdicts on these parts.
   void note_silences(const ledger::Tables& tables, std::span<const PartIndex> parts);
-  // Counts as lost the cycles that were due while a sink had no process, or one that nobody hears. The cycles between
-  // its last tally and its silence are left out, since nobody can tell what became of them.
-  void presume_lost(const ledger::Tables& tables);
+  // When a node's agent was surely still absent, if it is.
+  using AbsentAt = std::function<std::optional<PlantTime>(NodeIndex)>;
+  // Counts as lost the cycles that were due while a sink had no process, or one that its neighbours and this controller
+  // both missed. The cycles between its last tally and its silence are left out, since nobody can tell what became of
+  // them. Returns the records that have changed.
+  std::vector<SinkRecord> presume_lost(const ledger::Tables& tables, const AbsentAt& absent_at);
+  // What to record for a process that has counted these.
+  [[nodiscard]] std::vector<Delivery> follow(std::uint64_t boot, std::vector<Delivery> counted) const;
 
   [[nodiscard]] std::vector<Digest> digests() const;
   [[nodiscard]] std::vector<SinkRecord> records_other_than(std::span<const Digest> digests) const;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "model/timers.h"
-
 namespace hollowmere::health {
 namespace {
 
@@ -65,6 +63,20 @@ Condition condition_after(Duration silence) {
   return silence >= timers::kDownAfter ? Condition::down : Condition::suspect;
 }
 
+std::optional<PlantTime> Evidence::absent_at(NodeIndex node) const {
+  const PlantTime read_until = newest_word_ - timers::kOverdueAfter;
+  return is_informed() && of(node).sent() < read_until ? std::optional(read_until) : std::nullopt;
+}
+
+void Evidence::note_return(const Testimony& last, PlantTime now) {
+  const auto is_absent = [&](const Testimony& each) {
+    return each.exists() && now - each.sent() >= timers::kOverdueAfter;
+  };
+  if (is_informed() && 2 * std::ranges::count_if(nodes_, is_absent) > std::ranges::count_if(nodes_, &Testimony::exists))
+    call_roll(now);
+  if (!is_informed() && last.sent() < roll_called_) last_answer_ = now;
+}
+
 bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now) {
   if (!heartbeat.plant_us || !is_instant(*heartbeat.plant_us)) return false;
   // A clock that is ahead buys no longer lease, and the ages of its silences stay what they are.
@@ -88,6 +100,8 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
     // An agent's plant time can step back, and its own clock cannot.
     const bool same_clock = last.boot == boot && last.local_us != heartbeat.local_us;
     if (same_clock ? heartbeat.local_us < last.local_us : sent_us < last.sent_us) continue;
+    if (now - last.sent() >= timers::kOverdueAfter) note_return(last, now);
+    newest_word_ = std::max(newest_word_, plant_time(sent_us));
     // Nearly always there is nothing to say, and a site has 300,000 such words a second.
     if (!reports.empty() || !programs.all.empty() || !last.reports.empty() || !last.programs.all.empty()) {
       const auto own = std::ranges::equal_range(reports, node, {}, &LinkReport::witness);

@@ -7,6 +7,7 @@
 
 #include "base/clocks.h"
 #include "model/health.h"
+#include "model/timers.h"
 #include "protocol/management.h"
 
 namespace hollowmere::health {
@@ -42,10 +43,26 @@ class Evidence {
   // An empty one for a node that has never been heard.
   [[nodiscard]] const Testimony& of(NodeIndex node) const { return node < nodes_.size() ? nodes_[node] : nothing_; }
 
-  // This controller has started, or been stalled, at this time. It may have missed what was said before.
-  PlantTime listening_since;
+  // This controller has started, or been stalled. Agents that it does not hear may be waiting for it: in a backlog, or
+  // for a handshake. So it calls the roll, which goes on for as long as absent agents keep answering. Each counts
+  // once, so it ends. One also begins when an agent returns while most are absent.
+  void call_roll(PlantTime now) { roll_called_ = last_answer_ = now; }
+  [[nodiscard]] PlantTime roll_called() const { return roll_called_; }
+  // The roll call is over: it has read what was said well after the last answer. Only then is an absence evidence.
+  [[nodiscard]] bool is_informed() const { return newest_word_ - last_answer_ >= timers::kOverdueAfter; }
+  // It is not, and answers may still come.
+  [[nodiscard]] bool awaits_answers(PlantTime now) const {
+    return !is_informed() && now - last_answer_ < timers::kLease;
+  }
+  // The node's agent was surely still absent then, for no fault of this controller's.
+  [[nodiscard]] std::optional<PlantTime> absent_at(NodeIndex node) const;
 
  private:
+  void note_return(const Testimony& last, PlantTime now);
+
+  PlantTime roll_called_;
+  PlantTime last_answer_;
+  PlantTime newest_word_ = plant_time(-kNever);
   std::vector<Testimony> nodes_;
   std::vector<Duration> ended_silences_;
   Testimony nothing_;

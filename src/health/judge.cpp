@@ -59,8 +59,7 @@ class Evaluation {
   [[nodiscard]] bool is_heard(NodeIndex node) const { return unheard_for(node) < timers::kOverdueAfter; }
   [[nodiscard]] bool has_lease(NodeIndex node) const { return unheard_for(node) < timers::kLease; }
 
-  // A controller that has just started or woken has yet to hear some agents, and they have yet to hear from it.
-  [[nodiscard]] bool is_informed() const { return now_ - evidence_.listening_since >= timers::kOverdueAfter; }
+  [[nodiscard]] bool is_informed() const { return evidence_.is_informed(); }
 
   [[nodiscard]] const LinkReport* report_of(NodeIndex witness, LinkIndex link) const {
     return has_lease(witness) ? evidence_.of(witness).report_on(link) : nullptr;
@@ -111,6 +110,7 @@ class Evaluation {
       // The first witness dates a silence, so a verdict is the same whoever hears of it, and however late. That date
       // stands, also if the witness then restarts or its clock steps.
       const PlantTime since = is_silent(was.condition) ? was.since : std::min(plant_time(report->since_us), sent);
+      // A final verdict revokes chains, whose places may be on the nodes that have yet to answer.
       const Condition by_age =
           std::min(condition_after(sent - since), is_informed() ? Condition::failed : Condition::down);
       return Verdict{std::max(by_age, silence_of(was.condition)), since};
@@ -150,7 +150,7 @@ class Evaluation {
         if (share_heartbeat(node, port.to)) continue;
         const Verdict& link = links_[port.link];
         // With no heartbeat to go by, every link must say so.
-        if (!evidence_.of(node).exists() && !is_silent(link.condition)) return Condition::healthy;
+        if (!(is_informed() && evidence_.of(node).exists()) && !is_silent(link.condition)) return Condition::healthy;
         if (!has_lease(port.to) || is_starting(port.to, port.link)) continue;
         if (!is_silent(link.condition)) {
           if (is_heard(port.to)) return Condition::healthy;
@@ -160,9 +160,8 @@ class Evaluation {
         const Testimony& own = evidence_.of(node);
         const LinkReport* report = own.report_on(port.link);
         const bool outlived_it = report != nullptr && report->state == LinkState::silent;
-        // Of one that this controller has yet to hear, it must assume so.
-        together |= own.exists() ? !outlived_it && std::chrono::abs(own.sent() - link.since) < timers::kOverdueAfter
-                                 : !is_informed();
+        together |=
+            !outlived_it && (!is_informed() || std::chrono::abs(own.sent() - link.since) < timers::kOverdueAfter);
       }
     }
     return together ? best : Condition::healthy;
@@ -251,8 +250,11 @@ class Evaluation {
   [[nodiscard]] Verdict judge_silent_node(NodeIndex node) const {
     const Verdict was = present(node_part(node));
     const Testimony& last = evidence_.of(node);
-    const PlantTime since = last.exists() ? last.sent() : evidence_.listening_since;
+    const PlantTime since = last.exists() ? last.sent() : evidence_.roll_called();
     const Duration silence = now_ - since;
+    // Its word may be waiting to be read. If all its neighbours miss it, it takes no grant, but its chains stay.
+    if (evidence_.awaits_answers(now_))
+      return is_silent(missed_[node]) && !is_silent(was.condition) ? Verdict{Condition::unreachable, since} : was;
 
     const bool island = fell_silent_with_most_of_the_plant(node);
     // If the controllers may be the island, only the word of a node's own witnesses counts.
@@ -263,7 +265,7 @@ class Evaluation {
     }
     if (has_lease(node)) return {Condition::healthy, now_};
     const bool reached = ways_[node] == Condition::healthy;
-    if (!is_informed() || silence < timers::kLease || (was.condition == Condition::failed && !reached)) return was;
+    if (silence < timers::kLease || (was.condition == Condition::failed && !reached)) return was;
 
     const bool has_witness =
         std::ranges::any_of(plant_.ports(node), [&](const auto& port) { return is_heard(port.to); });

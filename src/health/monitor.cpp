@@ -30,7 +30,10 @@ std::size_t count_agents(const ledger::Tables& tables) {
 protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
   const bool has_clock = heartbeat.plant_us && is_instant(*heartbeat.plant_us);
   clock_.take_vote(boot, has_clock ? std::optional(plant_time(*heartbeat.plant_us)) : std::nullopt, at.now);
-  if (!clock_.is_sure() || at.tables == nullptr) return {};
+  if (!clock_.is_sure() || at.tables == nullptr) {
+    last_work_.reset();  // it cannot listen yet
+    return {};
+  }
   const PlantTime now = *clock_.read(at.now);
   hear(at, boot, heartbeat);
   if (heartbeat.controller == self_) relay_.items.push_back({boot, heartbeat});
@@ -123,7 +126,7 @@ void Monitor::work(const Situation& at) {
     const Duration gap = *now - std::exchange(last_work_, now).value_or(plant_time(-kNever));
     // What was heard would lie in the future.
     if (gap < -timers::kHeartbeatEvery) evidence_ = {};
-    if (std::chrono::abs(gap) > 2 * timers::kHeartbeatEvery) evidence_.listening_since = *now;
+    if (std::chrono::abs(gap) > 2 * timers::kHeartbeatEvery) evidence_.call_roll(*now);
   }
 
   // A new leader answers at once, since its followers can serve no agent before.
@@ -162,6 +165,13 @@ void Monitor::rule(const Situation& at, PlantTime now) {
 
 MemberStatus Monitor::own_status(const Situation& at) {
   return {true, at.role.quarantined, at.applied, at.tables != nullptr ? at.tables->revision : 0, at.subscribers};
+}
+
+std::optional<PlantTime> Monitor::absent_at(NodeIndex node) const { return evidence_.absent_at(node); }
+
+bool Monitor::awaits_agents(HostTime now) const {
+  const std::optional<PlantTime> plant_now = clock_.read(now);
+  return !plant_now || evidence_.awaits_answers(*plant_now);
 }
 
 std::vector<MemberStatus> Monitor::members(const Situation& at) const {

@@ -46,8 +46,15 @@ class Monitor {
   // When `work` has a verdict to give though nothing else happens.
   [[nodiscard]] HostTime next_work() const { return held_until_; }
   // The ledger has begun a new history.
-  void forget_evidence() { evidence_ = {}; }
+  void forget_evidence() {
+    evidence_ = {};
+    last_work_.reset();
+  }
   [[nodiscard]] Output take_output() { return std::exchange(out_, {}); }
+
+  // As Evidence's `absent_at` and `awaits_answers`.
+  [[nodiscard]] std::optional<PlantTime> absent_at(NodeIndex node) const;
+  [[nodiscard]] bool awaits_agents(HostTime now) const;
 
   [[nodiscard]] std::vector<MemberStatus> members(const Situation& at) const;
   // Those whose lease holds.

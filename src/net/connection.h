@@ -43,6 +43,8 @@ class Connection {
   virtual void close() = 0;
   virtual void finish() = 0;
 
+  // Whether it is open, and the far host has acknowledged all that was sent. Its process may have read none of it.
+  [[nodiscard]] virtual bool is_confirmed() = 0;
   // Once it is open.
   [[nodiscard]] virtual const Identity& identity() const = 0;
 };

@@ -33,7 +33,8 @@ struct Newcomer {
 };
 
 // A handshake can take milliseconds, on the threads that also serve the agents who are already there. When hundreds
-// come at once, those would miss their answers, leave, and come back as a crowd of their own.
+// come at once, those would miss their answers, leave, and come back as a crowd of their own. Each also waits
+// for that thread, or on a slow one all would be under way together, and none would finish for seconds.
 constexpr std::chrono::microseconds kBetweenHandshakes(3'000);
 constexpr std::size_t kLongestLine = 4'096;
 
@@ -78,16 +79,19 @@ class Listener::Acceptor : public std::enable_shared_from_this<Acceptor> {
     while (!line_.empty() && has_hung_up(line_.front().socket)) line_.pop_front();
     pausing_ = !line_.empty() && socket.is_open();
     if (!pausing_) return;
-    hand_over(line_.front());
-    line_.pop_front();
     pause_.expires_after(kBetweenHandshakes);
-    pause_.async_wait([self = shared_from_this()](const error_code&) { self->admit_next(); });
+    hand_over(line_.front(), [self = shared_from_this()] {
+      self->pause_.async_wait([self](const error_code&) { self->admit_next(); });
+    });
+    line_.pop_front();
   }
 
-  void hand_over(Newcomer& newcomer) {
+  // `taken` runs here once the connection's own thread has got round to it.
+  void hand_over(
+      Newcomer& newcomer, const std::function<void()>& taken = [] {}) {
     error_code gone;
     const tcp::endpoint far = newcomer.socket.remote_endpoint(gone);
-    if (gone) return;
+    if (gone) return taken();
     const std::string from = far.address().to_string();
     const std::optional<Channel> channel = channel_in(newcomer.greeting);
     if (!channel) return log_refusal(from, "it is neither a controller nor an agent; clients use the API's port");
@@ -95,8 +99,10 @@ class Listener::Acceptor : public std::enable_shared_from_this<Acceptor> {
     auto connection = std::make_shared<TcpConnection>(
         tcp::socket(route.loop->context(), far.protocol(), newcomer.socket.release()), credentials_, route.limits,
         Handlers{.on_close = [from](const std::string& why) { log_refusal(from, why); }});
-    route.loop->post([connection = std::move(connection), greeting = newcomer.greeting, adopt = route.adopt] {
+    route.loop->post([connection = std::move(connection), greeting = newcomer.greeting, adopt = route.adopt,
+                      here = socket.get_executor(), taken] {
       connection->answer(greeting, adopt);
+      asio::post(here, taken);
     });
   }
 

@@ -1,7 +1,9 @@
 #include "net/tcp_connection.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
@@ -258,6 +260,11 @@ void TcpConnection::write_queued() {
   } else {
     asio::async_write(socket_, asio::buffer(writing_), whole, std::move(done));
   }
+}
+
+bool TcpConnection::is_confirmed() {
+  int unacknowledged = 0;
+  return state_ == State::open && ioctl(socket_.native_handle(), SIOCOUTQ, &unacknowledged) == 0 && unacknowledged == 0;
 }
 
 // Closing.

@@ -25,6 +25,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void send(std::string_view frame) override;
   void close() override;
   void finish() override;
+  [[nodiscard]] bool is_confirmed() override;
   [[nodiscard]] const Identity& identity() const override { return identity_; }
 
  private:

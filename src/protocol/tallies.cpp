@@ -11,26 +11,47 @@ constexpr std::size_t kMostRows = 200'000;
 Delivery greater_of(const Delivery& one, const Delivery& other) {
   Delivery row{.id = one.id, .on_time = std::max(one.on_time, other.on_time)};
   for (const MissCause& cause : kMissCauses) row.*cause.count = std::max(one.*cause.count, other.*cause.count);
-  row.lost = 0;
-  row.lost = std::max({one.cycles(), other.cycles(), row.cycles()}) - row.cycles();
-  row.longest_gap_cycles =
-      std::min(std::max(one.longest_gap_cycles, other.longest_gap_cycles), row.cycles() - row.on_time);
+  row.longest_gap_cycles = std::max(one.longest_gap_cycles, other.longest_gap_cycles);
   return row;
 }
 
-}  // namespace
+Delivery followed_by(const Delivery& told, const Delivery& fresh) {
+  Delivery row = told;
+  std::uint64_t untold = fresh.cycles() - std::min(fresh.cycles(), told.cycles());
+  const auto raise = [&](std::uint64_t Delivery::*count) {
+    const std::uint64_t step = std::min(untold, fresh.*count - std::min(fresh.*count, told.*count));
+    row.*count += step;
+    untold -= step;
+  };
+  raise(&Delivery::on_time);
+  for (const MissCause& cause : kMissCauses) raise(cause.count);
+  row.longest_gap_cycles =
+      std::max(told.longest_gap_cycles, std::min(fresh.longest_gap_cycles, row.cycles() - row.on_time));
+  return row;
+}
 
-std::vector<Delivery> merge_tallies(const std::vector<Delivery>& earlier, const std::vector<Delivery>& later) {
+std::vector<Delivery> combine(const std::vector<Delivery>& earlier, const std::vector<Delivery>& later,
+                              Delivery (*both)(const Delivery&, const Delivery&)) {
   std::vector<Delivery> rows;
   rows.reserve(std::max(earlier.size(), later.size()));
   auto other = later.begin();
   for (const Delivery& one : earlier) {
     while (other != later.end() && other->id < one.id) rows.push_back(*other++);
-    rows.push_back(other != later.end() && other->id == one.id ? greater_of(one, *other++) : one);
+    rows.push_back(other != later.end() && other->id == one.id ? both(one, *other++) : one);
   }
   rows.insert(rows.end(), other, later.end());
   if (rows.size() > kMostRows) return later;
   return rows;
+}
+
+}  // namespace
+
+std::vector<Delivery> merge_tallies(const std::vector<Delivery>& earlier, const std::vector<Delivery>& later) {
+  return combine(earlier, later, greater_of);
+}
+
+std::vector<Delivery> follow_tallies(const std::vector<Delivery>& told, const std::vector<Delivery>& fresh) {
+  return combine(told, fresh, followed_by);
 }
 
 }  // namespace hollowmere::protocol

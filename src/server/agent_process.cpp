@@ -86,6 +86,7 @@ class AgentProcess {
         agent_.on_datagram(from, bytes, now, now - arrived);
       });
       hear_carrier(now);
+      if (now >= next_look_at_connections_) look_at_connections(now);
       carry_out(agent_.poll(now));
       socket_.wake_on_datagram(agent_.listens());
       loop_.turn(agent_.next_poll());
@@ -99,6 +100,14 @@ class AgentProcess {
     if (!report) return;
     agent_.on_carrier(*report, now);
     carried_ = {{.counters = report->counters}, report->parcels_unopened, report->parcels_unsent};
+  }
+
+  void look_at_connections(Micros now) {
+    next_look_at_connections_ = now + micros(timers::kConnectionTimeout) / 5;
+    for (std::uint32_t controller = 0; controller < connections_.size(); ++controller) {
+      const net::ConnectionPtr& connection = connections_[controller];
+      if (connection && connection->is_confirmed()) agent_.on_controller_confirmed(controller);
+    }
   }
 
   void carry_out(agent::Output output) {
@@ -198,6 +207,7 @@ class AgentProcess {
   agent::Agent agent_;
   std::optional<net::CommandSocket> faults_;
   std::vector<net::ConnectionPtr> connections_{options_.controllers.size()};
+  Micros next_look_at_connections_ = 0;
   Micros quiet_until_ = 0;
 };
 

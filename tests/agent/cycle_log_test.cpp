@@ -16,10 +16,10 @@ TEST(CycleLog, AMissThatWasReportedIsNotCountedAgainUnderAnotherCause) {
   log.record(0, protocol::Fate::host_lag, now);
   log.record(10 * kMillisecond, protocol::Fate::host_lag, now);
 
-  const Delivery merged = protocol::merge_tallies({told}, {log.tally(now)}).front();
+  const Delivery merged = protocol::follow_tallies({told}, {log.tally(now)}).front();
   EXPECT_EQ(merged.no_grant, 1U);
-  EXPECT_EQ(merged.host_lag, 1U);
-  EXPECT_EQ(merged.lost, told.lost - 1);
+  EXPECT_EQ(merged.lost, told.lost);
+  EXPECT_EQ(merged.cycles(), told.cycles());
 }
 
 }  // namespace

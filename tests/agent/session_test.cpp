@@ -214,6 +214,22 @@ TEST_F(Sessions, OpensAConnectionAfreshOnlyIfItHasAnsweredBefore) {
   EXPECT_EQ(silent.hellos, 2);
 }
 
+TEST_F(Sessions, KeepsItsConnectionsAndItsTableThroughALongPauseOfTheControllers) {
+  const std::uint32_t first = own();
+  all_offer(std::nullopt);
+  controllers[first].heartbeats.clear();
+  for (int look = 0; look < 75; ++look) {
+    run(400ms);
+    for (std::uint32_t index = 0; index < controllers.size(); ++index) session.confirm(index);
+  }
+  EXPECT_EQ(controllers[first].heartbeats.size(), 20);
+  all_offer(Offer::follower);
+  run(1s);
+  EXPECT_EQ(controllers[first].heartbeats.size(), 30);
+  EXPECT_EQ(number, 1);
+  for (const Controller& controller : controllers) EXPECT_EQ(controller.hellos, 1);
+}
+
 TEST_F(Sessions, IsEasyOnAControllerThatIsDownUnlessItHasNoOther) {
   const std::uint32_t down = (own() + 1) % 5;
   controllers[down].refuses = true;

@@ -27,7 +27,11 @@ class Counting : public LedgerTest {
     const auto send_to_all = [=](const Message& message) {
       for (const std::uint32_t step : {1, 2}) send((member + step) % 3, message);
     };
-    controllers[member].emplace(member, 3, Collector::Links{send, send_to_all, [](auto&) {}}, std::move(disk));
+    controllers[member].emplace(
+        member, 3,
+        Collector::Links{send, send_to_all, [](auto&) {}, [this](NodeIndex) { return absent_at; },
+                         [this] { return awaits_agents; }},
+        std::move(disk));
     controllers[member]->on_snapshot(ledger.tables());
   }
 
@@ -60,6 +64,8 @@ class Counting : public LedgerTest {
   [[nodiscard]] Micros now() const { return ledger.tables().time_us; }
 
   std::array<std::optional<Collector>, 3> controllers;
+  std::optional<PlantTime> absent_at = plant_time(kNever);
+  bool awaits_agents = false;
 
  private:
   std::deque<std::tuple<std::uint32_t, std::uint32_t, Message>> mail_;
@@ -111,20 +117,57 @@ TEST_F(Counting, ASinkLosesTheCyclesFromItsSilenceUntilAnotherProcessHasIt) {
   }
 }
 
-TEST_F(Counting, AnUnheardChainLosesItsCyclesUnlessItsSinkComesBackWithThem) {
+TEST_F(Counting, AnUnheardChainLosesNothingUntilItsSinkTurnsOutToHaveDied) {
   pass(kSecond);
   tally(7, 0, {.on_time = 100});
   verdict(Condition::unheard);
-  for (std::uint32_t member = 0; member < 3; ++member) {
-    pass(kSecond);
-    const Delivery row = read(member);
-    EXPECT_EQ(row.lost, (member + 1) * kSecond / kPeriod);
-    EXPECT_EQ(row.longest_gap_cycles, row.lost);
-  }
+  pass(3 * kSecond);
+  EXPECT_EQ(read(0).lost, 0);
   verdict(Condition::healthy);
-  tally(7, 0, {.on_time = 400});
+  tally(8, now(), {});
+  EXPECT_EQ(read(1).lost, 3 * kSecond / kPeriod);
+}
+
+TEST_F(Counting, ASinkThatIsDownLosesOnlyTheCyclesThatItIsKnownToHaveMissed) {
+  pass(kSecond);
+  tally(7, 0, {.on_time = 100});
+  verdict(Condition::down);
+  absent_at = plant_time(now() + 450 * kMillisecond);
+  pass(3 * kSecond);
+  EXPECT_EQ(read(0).lost, 20);
+  absent_at.reset();
+  pass(kSecond);
+  EXPECT_EQ(read(1).lost, 20);
+}
+
+TEST_F(Counting, CyclesThatWereShownAsLostStaySoAndAreNotCountedAgain) {
+  pass(kSecond);
+  tally(7, 0, {.on_time = 100});
+  verdict(Condition::down);
+  pass(500 * kMillisecond);
+  EXPECT_EQ(read(2).lost, 50);
+  verdict(Condition::healthy);
+  tally(7, 0, {.on_time = 130, .host_lag = 60, .lost = 10});
   const Delivery row = read(1);
-  EXPECT_EQ(std::tuple(row.on_time, row.lost, row.longest_gap_cycles), std::tuple(400, 0, 0));
+  EXPECT_EQ(std::tuple(row.on_time, row.host_lag, row.lost), std::tuple(130, 20, 50));
+}
+
+TEST_F(Counting, AReadWaitsForAgentsThatAreWaitingToBeHeard) {
+  apply({Register{{kSwitch}, "somewhere"}});
+  bool answered = false;
+  controllers[0]->read([&](const Counts&) { answered = true; });
+  const auto wait = [&](Micros time) {
+    for (const Micros end = now() + time; now() < end; deliver()) {
+      pass(100 * kMillisecond);
+      controllers[0]->poll(ledger.tables(), true, now(), now());
+    }
+  };
+  awaits_agents = true;
+  wait(5 * kSecond);
+  EXPECT_FALSE(answered);
+  awaits_agents = false;
+  wait(3 * kSecond);
+  EXPECT_TRUE(answered);
 }
 
 TEST_F(Counting, ASinkThatOnlyLacksAControllerLosesNothing) {

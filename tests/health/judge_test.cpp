@@ -133,12 +133,14 @@ TEST_F(Verdicts, ADeadSwitchAndItsDevicesAreSuspectWithItsLinks) {
 TEST_F(Verdicts, ALeaderThatHasNeverHeardADeadSwitchDoubtsItWithItsLinks) {
   dead[sw(0)] = now;
   evidence = {};
-  evidence.listening_since = now;
+  evidence.call_roll(now);
   pass(40ms);
   EXPECT_EQ(node(sw(0)), Condition::healthy);
   pass(10ms);
-  for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::suspect);
-  pass(900ms);
+  for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::unreachable);
+  pass(260ms);
+  for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::down);
+  pass(640ms);
   for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::failed);
 }
 
@@ -256,7 +258,7 @@ TEST_F(Verdicts, AControllerThatHasJustStartedOrWokenBlamesNobodyForWhatItMissed
   for (const bool restarted : {true, false}) {
     now += 5s;
     if (restarted) evidence = {};
-    evidence.listening_since = now;
+    evidence.call_roll(now);
     out_of_touch = {sw(0), edge(0)};
     pass(250ms);
     EXPECT_TRUE(all_is_well());
@@ -269,11 +271,60 @@ TEST_F(Verdicts, AControllerThatHasJustStartedOrWokenBlamesNobodyForWhatItMissed
 
 TEST_F(Verdicts, NorIsItsFirstVerdictFinal) {
   cut[edge_link(0)] = now - 2s;
-  evidence.listening_since = now;
+  evidence.call_roll(now);
   pass(290ms);
   EXPECT_EQ(link(edge_link(0)), Condition::down);
   pass(10ms);
   EXPECT_EQ(link(edge_link(0)), Condition::failed);
+}
+
+TEST_F(Verdicts, NobodyIsBlamedAndNothingIsFinalWhileAgentsComeBackOneByOne) {
+  enum class Cause : std::uint8_t { pause, restart, cut_off };
+  for (const Cause cause : {Cause::pause, Cause::restart, Cause::cut_off}) {
+    dead[edge(0)] = cut[ring_link(0)] = cut[ring_link(3)] = now;
+    for (NodeIndex cell = 0; cell < kCells; ++cell) out_of_touch.insert({sw(cell), edge(cell)});
+    if (cause == Cause::cut_off) {
+      pass(3s);
+    } else {
+      now += 3s;
+      if (cause == Cause::restart) evidence = {};
+      evidence.call_roll(now);
+    }
+    for (out_of_touch.erase(edge(0)); !out_of_touch.empty();) {
+      out_of_touch.erase(out_of_touch.begin());
+      pass(250ms);
+      EXPECT_EQ(count(Condition::failed) + count(Condition::suspect) + count(Condition::unreachable), 0);
+      for (NodeIndex index = 0; index < plant.nodes().size(); ++index)
+        EXPECT_EQ(is_silent(node(index)), index == edge(0));
+    }
+    pass(60ms);
+    EXPECT_EQ(node(edge(0)), Condition::failed);
+    dead.clear();
+    cut.clear();
+    pass(1s);
+    EXPECT_TRUE(all_is_well());
+  }
+}
+
+TEST_F(Verdicts, AHalfReadBacklogCondemnsNoNodeAtTheEndOfACutLink) {
+  cut[ring_link(0)] = now;
+  now += 700ms;
+  evidence.call_roll(now);
+  for (NodeIndex index = sw(1); index < plant.nodes().size(); ++index) out_of_touch.insert(index);
+  pass(100ms);
+  EXPECT_EQ(link(ring_link(0)), Condition::down);
+  EXPECT_EQ(count(Condition::healthy), health.size() - 1);
+}
+
+TEST_F(Verdicts, AgentsThatKeepComingAndGoingCannotPutOffAVerdictForEver) {
+  evidence.call_roll(now);
+  dead[edge(0)] = now;
+  for (NodeIndex turn = 0; turn < 8; ++turn) {
+    out_of_touch = {edge(1), edge(2), edge(3), edge(4)};
+    out_of_touch.erase(edge(1 + turn % 4));
+    pass(150ms);
+  }
+  EXPECT_EQ(node(edge(0)), Condition::failed);
 }
 
 TEST_F(Verdicts, AHeartbeatThatIsReadLateIsNoSignOfLifeAndOneFromTheFutureBuysNoLongerLease) {
