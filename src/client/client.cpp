@@ -207,6 +207,8 @@ void Client::answered(Peer& peer, const CallPtr& call, Response response) {
   if (call->connection) peer.take_back(std::exchange(call->connection, nullptr), response);
   if (response.status == 0 || response.status == 503) {
     peer.shunned_until = now + kShunFor;
+    // It is asked last until it says that it is ready.
+    if (response.status == 503 && peers_.size() > 1 && !peer.probed_at) peer.probed_at = now;
   } else {
     peer.quiet_since = peer.ready_at = now;
     peer.probed_at.reset();

@@ -69,8 +69,10 @@ Core::Core(const Options& options, Stored stored, std::uint64_t seed, Micros now
 
 // A member that was stalled has heard nothing, through no fault of its peers. So a stall counts as two heartbeats.
 void Core::advance(Micros now) {
-  clock_ += std::clamp<Micros>(now - now_, 0, 2 * options_.heartbeat);
-  now_ = std::max(now_, now);
+  const Micros elapsed = std::max<Micros>(now - now_, 0);
+  clock_ += std::min(elapsed, 2 * options_.heartbeat);
+  now_ += elapsed;
+  self_check_.pass(elapsed, std::max<Micros>(elapsed - options_.heartbeat, 0), writes_.busy_for(now_));
 }
 
 void Core::receive(std::string_view message, Micros now) {
@@ -129,6 +131,7 @@ void Core::hear(const Header& header) {
     if (leads()) peer.progress.emplace(options_, log_.last() + 1);  // what the last boot confirmed may be gone
   }
   peer.recovery = header.recovery;
+  peer.ails = header.ails;
   peer.heard_at = clock_;
 
   if (header.term > consensus_->term()) {
@@ -202,7 +205,8 @@ void Core::send(Member to, Boot boot, const Body& body) {
   Encoder encoder(bytes);
   encoder.put(kWireVersion);
   encoder.put(Header{lineage_, options_.members, options_.self, boot_, boot, term,
-                     term == consensus_->term() ? leader_ : std::nullopt, recovery()});
+                     term == consensus_->term() ? leader_ : std::nullopt, recovery(),
+                     self_check_.ailment() != Ailment::none});
   encoder.put(body);
   output_.messages.push_back({to, std::make_shared<const std::string>(std::move(bytes)), is_bulk(body)});
 }
@@ -239,7 +243,8 @@ void Core::send_round() {
 void Core::announce_role() {
   // A follower that cannot reach its leader is of no use to clients and agents, who should turn to another.
   const bool usable = leads() ? handed_out_ >= term_start_ : leader_hears_;
-  const Role role{consensus_ ? consensus_->term() : 0, usable ? leader_ : std::nullopt, quarantined_};
+  const Role role{consensus_ ? consensus_->term() : 0, usable ? leader_ : std::nullopt, quarantined_,
+                  self_check_.ailment(), stands_aside()};
   if (role == announced_) return;
   announced_ = role;
   output_.notices.emplace_back(role);

@@ -13,6 +13,7 @@
 #include "replica/log.h"
 #include "replica/progress.h"
 #include "replica/replica.h"
+#include "replica/self_check.h"
 #include "replica/vote_tally.h"
 #include "replica/wire.h"
 #include "replica/writes.h"
@@ -42,6 +43,7 @@ class Core {
   struct Peer {
     Boot boot = 0;
     RecoveryStatus recovery;
+    bool ails = false;
     Micros heard_at = -kNever;
     Micros heartbeat_at = 0;
     // While this member leads:
@@ -89,6 +91,8 @@ class Core {
   void on(const Header& header, const VoteRequest& request);
   void on(const Header& header, const Vote& vote);
   void take_office();
+  [[nodiscard]] bool stands_aside() const;
+  [[nodiscard]] Micros deference() const { return stands_aside() ? 2 * options_.election_timeout : 0; }
   [[nodiscard]] bool fit_to_campaign() const;
   [[nodiscard]] std::optional<std::string_view> unfit_to_lead() const;
   [[nodiscard]] Micros random_below(Micros limit) { return static_cast<Micros>(random_() % limit); }
@@ -113,6 +117,7 @@ class Core {
   const Boot boot_;
   Micros now_;
   Micros clock_ = 0;  // time during which this member was awake; all timers run on it
+  SelfCheck self_check_;
 
   Index snapshot_index_;  // 0 if there is none
   Snapshot read_back_;    // from the disk, and kept only while it is being sent
@@ -133,6 +138,7 @@ class Core {
   Micros leader_heard_at_ = 0;
   Micros leader_silence_ = 0;  // the longest of late, fading
   Micros hurried_until_ = 0;
+  Micros leads_until_ = 0;  // at least, though it ails
   Micros applier_stuck_at_ = kNever;
   bool leader_hears_ = false;
   Micros election_at_ = 0;

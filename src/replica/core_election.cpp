@@ -8,10 +8,13 @@
 namespace hollowmere::replica {
 namespace {
 
-// A leader can commit on its followers' disks alone, but meanwhile its own entries pile up in memory.
+// Even if the others ail too. A leader can commit on its followers' disks alone, but meanwhile its own entries pile up
+// in memory.
 constexpr Micros kStuckDisk = 5 * kSecond;
 // Its rounds take milliseconds. After this long, and an election, a repair can still be made within its two seconds.
 constexpr Micros kStuckApplier = 500 * kMillisecond;
+// Of a member that stands aside, and has been elected for want of another.
+constexpr Micros kLeastTerm = 10 * kSecond;
 constexpr Micros kHurryFor = kSecond;
 constexpr Micros kSilencesFade = 5 * kSecond;  // to about a third
 constexpr unsigned kMaxDoublings = 4;
@@ -44,7 +47,7 @@ void Core::follow(Member leader) {
 // Followers give up on a leader one after another, in the order of their numbers, so that votes rarely split.
 void Core::wait_for_leader() {
   const Micros rank = (options_.self + options_.members - *leader_ - 1) % options_.members;
-  election_at_ = leader_heard_at_ + patience() + rank * options_.heartbeat;
+  election_at_ = leader_heard_at_ + patience() + rank * options_.heartbeat + deference();
 }
 
 Micros Core::patience() const {
@@ -74,7 +77,7 @@ void Core::wait_for_election() {
   if (leaderless_terms_ > 0 && !(tally_ && tally_->request().pre_vote)) {
     wait = (3 * wait << std::min(leaderless_terms_ - 1, kMaxDoublings)) + std::min(writes_.last_took(), kSecond);
   }
-  election_at_ = clock_ + wait;
+  election_at_ = clock_ + wait + deference();
 }
 
 void Core::step_down(std::string_view why) {
@@ -95,6 +98,13 @@ void Core::run_timers() {
   }
 }
 
+// It still stands if the others fail to elect one of their own, which they may for not hearing each other.
+bool Core::stands_aside() const {
+  if (self_check_.ailment() == Ailment::none) return false;
+  const auto is_well = [&](const Peer& peer) { return alive(peer) && !peer.ails && !peer.recovery.quarantined; };
+  return std::ranges::count_if(peers_, is_well) > options_.members / 2;
+}
+
 // A member that has just started has yet to load its ledger and hear any agent, so it leads only if it must.
 bool Core::fit_to_campaign() const {
   const auto settled =
@@ -107,6 +117,9 @@ std::optional<std::string_view> Core::unfit_to_lead() const {
   if (options_.members == 1) return std::nullopt;
   if (writes_.busy_for(now_) >= kStuckDisk) return "the disk is stuck";
   if (clock_ >= applier_stuck_at_) return "the thread that applies the log is stuck";
+  if (stands_aside() && clock_ >= leads_until_)
+    return self_check_.ailment() == Ailment::starved ? "its host gives it too little processor time"
+                                                     : "its disk is slow";
   const auto followers = std::ranges::count_if(peers_, [&](const Peer& peer) {
     return peer.progress && clock_ - peer.followed_at < 2 * options_.election_timeout;
   });
@@ -157,6 +170,7 @@ void Core::take_office() {
   leader_ = options_.self;
   leaderless_terms_ = 0;
   founder_ = false;
+  leads_until_ = stands_aside() ? clock_ + kLeastTerm : 0;
   put_own(std::make_shared<const std::string>());
   term_start_ = barrier_ = log_.last();
   for (Member member = 0; member < options_.members; ++member) {

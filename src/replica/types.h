@@ -56,12 +56,23 @@ struct SnapshotWrite {
   Source state;
 };
 
+// What holds a member back though it runs.
+enum class Ailment : std::uint8_t {
+  none,
+  starved,    // its host keeps taking the processor away
+  slow_disk,  // a sync has taken a second
+};
+
+std::string_view name_of(Ailment ailment);
+
 struct Role {
   Term term = 0;
   // A leader names itself only once it has handed out an entry of its own term, and a follower names it only while
   // each hears the other.
   std::optional<Member> leader;
   bool quarantined = true;  // while true, this member answers no client and no agent
+  Ailment ailment = Ailment::none;
+  bool stands_aside = false;  // it ails, and a majority does not
   bool operator==(const Role&) const = default;
 };
 

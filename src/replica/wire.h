@@ -34,7 +34,8 @@ struct Header {
   Term term = 0;     // durable at the sender
   std::optional<Member> leader;
   RecoveryStatus recovery;
-  TAGS(lineage = 1, members = 2, from = 3, from_boot = 4, to_boot = 5, term = 6, leader = 7, recovery = 8);
+  bool ails = false;
+  TAGS(lineage = 1, members = 2, from = 3, from_boot = 4, to_boot = 5, term = 6, leader = 7, recovery = 8, ails = 9);
 };
 
 // Just the header. Every member sends something to every other each heartbeat.

@@ -139,7 +139,8 @@ void ReplicaHost::publish_status(Micros now) {
     log(Level::info, "role_changed",
         {{"term", role.term},
          {"leader", role.leader ? boost::json::value(*role.leader) : nullptr},
-         {"quarantined", role.quarantined}});
+         {"quarantined", role.quarantined},
+         {"ailment", replica::name_of(role.ailment)}});
   }
   if (status.waiting_for != told_waiting_for_ && now >= tell_waiting_at_) {
     told_waiting_for_ = status.waiting_for;

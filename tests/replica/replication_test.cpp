@@ -64,6 +64,52 @@ bool replaces(Running& run, Micros pause, bool hurried) {
   return run.term() != term;
 }
 
+void starve(Running& run, const std::vector<Member>& members, Micros time) {
+  for (const Micros end = run.world.now() + time; run.world.now() < end;) {
+    for (const Member member : members) run.group[member].process.pause();
+    run.world.run_for(90 * kMillisecond);
+    for (const Member member : members) run.group[member].process.resume();
+    run.world.run_for(10 * kMillisecond);
+  }
+}
+
+TEST(Replication, AStarvedLeaderHandsOverOnceAndRecovers) {
+  Running run({.members = 3});
+  const Member first = *run.group.leader();
+  starve(run, {first}, 1'500 * kMillisecond);
+  EXPECT_NE(run.group.leader().value_or(first), first);
+  EXPECT_EQ(run.group[first].role.ailment, replica::Ailment::starved);
+  EXPECT_TRUE(run.group[first].role.stands_aside);
+  const replica::Term term = run.term();
+  starve(run, {first}, 10 * kSecond);
+  run.world.run_for(3 * kSecond);
+  EXPECT_EQ(run.term(), term);
+  EXPECT_EQ(run.group[first].role.ailment, replica::Ailment::none);
+}
+
+TEST(Replication, NobodyStandsAsideWhenAllAreStarvedOrAfterOnePause) {
+  Running run({.members = 3});
+  const replica::Term term = run.term();
+  starve(run, {0, 1, 2}, 5 * kSecond);
+  EXPECT_EQ(run.term(), term);
+  run.world.run_for(5 * kSecond);
+  run.group[1].process.pause();
+  run.world.run_for(20 * kSecond);
+  run.group[1].process.resume();
+  run.world.run_for(kMillisecond);
+  EXPECT_EQ(run.group[1].role.ailment, replica::Ailment::none);
+}
+
+TEST(Replication, ALeaderWithASlowDiskHandsOver) {
+  Running run({.members = 3});
+  const Member first = *run.group.leader();
+  run.group[first].sync_time = 6 * kSecond;
+  ASSERT_TRUE(run.tally.commit("entry"));
+  run.world.run_for(1'500 * kMillisecond);
+  EXPECT_NE(run.group.leader().value_or(first), first);
+  EXPECT_EQ(run.group[first].role.ailment, replica::Ailment::slow_disk);
+}
+
 TEST(Replication, InAHurryOnlyALeaderThatHasBeenSteadyIsGivenUpSooner) {
   Running run({.members = 3});
   EXPECT_FALSE(replaces(run, 30 * kMillisecond, true));
