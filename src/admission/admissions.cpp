@@ -35,9 +35,21 @@ std::size_t count_puts(const Decide& decide) { return std::ranges::count_if(deci
 
 }  // namespace
 
-bool Admissions::Pending::is_long() const { return puts > kFewPuts || (lacked_room && request->make_room); }
+bool Admissions::Pending::is_long() const { return puts > kFewPuts || lacked_room; }
+
+void Admissions::turn_away(RequestId id, std::string why) {
+  ++counters_.turned_away;
+  context_.answer(id, {make_refusal(Reason::busy, std::move(why))});
+}
 
 void Admissions::add(RequestId id, Write write) {
+  // Upkeep and tokens are rare, and may be what ends the overload.
+  const bool is_upkeep = !std::holds_alternative<Decide>(write.command.action);
+  if (!is_upkeep && !write.bulk) {
+    if (ready_.is_full()) return turn_away(id, "requests come faster than this controller decides them; try again");
+    if (write.make_room && pool_.background_wait() > Queue::kLongestWait)
+      return turn_away(id, "too many requests are waiting for room to be made; try again");
+  }
   Pending pending{.write = std::move(write), .arrived = context_.now(), .since = context_.now()};
   if (Decide* decide = std::get_if<Decide>(&pending.write.command.action)) {
     pending.puts = count_puts(*decide);
@@ -45,7 +57,7 @@ void Admissions::add(RequestId id, Write write) {
       pending.request = std::make_shared<Request>(
           Request{std::move(*decide), pending.write.dry_run, pending.write.make_room, !pending.write.draft});
   }
-  enqueue(by_id_[id] = pending_.emplace_hint(pending_.end(), id, std::move(pending)), false);
+  enqueue(by_id_[id] = pending_.emplace_hint(pending_.end(), id, std::move(pending)), is_upkeep);
 }
 
 Admissions::Iterator Admissions::find(RequestId id) {
@@ -58,24 +70,17 @@ void Admissions::forget(Iterator entry) {
   answered_.push_back(pending_.extract(entry));
 }
 
-void Admissions::enqueue(Iterator entry, bool first) {
-  std::deque<RequestId>& queue = entry->second.write.bulk ? ready_in_bulk_ : ready_;
-  first ? queue.push_front(entry->first) : queue.push_back(entry->first);
-}
+void Admissions::enqueue(Iterator entry, bool first) { ready_.push(entry->first, entry->second.write.bulk, first); }
 
 bool Admissions::has_work() const {
-  return !(ready_.empty() && ready_in_bulk_.empty()) && context_.serving() && proposed_ * members_ < kMostProposed &&
+  return !ready_.empty() && context_.serving() && proposed_ * members_ < kMostProposed &&
          pool_.free_thread(planning::Lane::admission);
 }
 
 void Admissions::work() {
+  advisor_.expire();
   for (std::size_t started = 0; started < kStartsAtOnce && has_work(); ++started) {
-    // Bulk writes keep a share, so that a flood of others does not stop them.
-    const bool bulk = ready_.empty() || (!ready_in_bulk_.empty() && started % 4 == 3);
-    std::deque<RequestId>& queue = bulk ? ready_in_bulk_ : ready_;
-    const auto entry = find(queue.front());
-    queue.pop_front();
-    if (entry != pending_.end()) start(entry);
+    if (const auto entry = find(ready_.pop()); entry != pending_.end()) start(entry);
   }
 }
 
@@ -125,13 +130,6 @@ bool Admissions::waits_for_moves(Pending& pending) {
   return false;
 }
 
-// Most requests fit, so only one that has not gets a view, which is not free.
-bool Admissions::deserves_a_view(const Pending& pending) {
-  const Request& request = *pending.request;
-  if (pending.lacked_room || pending.is_long() || !request.explain || !lacks_room(request)) return false;
-  return request.make_room || advice_.take(pool_.grants_in_ledger(), context_.now());
-}
-
 void Admissions::plan(Iterator entry) {
   const ledger::Ledger& ledger = context_.ledger();
   Pending& pending = entry->second;
@@ -147,7 +145,9 @@ void Admissions::plan(Iterator entry) {
 
   if (pending.nominations.size() >= kMostNominations) request.make_room = false;
 
-  planning::Job job{.size = pending.puts, .wants_view = request.explain && (pending.lacked_room || pending.is_long())};
+  // Most requests fit, so only one that has not gets a view, which is not free. A long dry run gives its own advice.
+  planning::Job job{.size = pending.lacked_room ? pending.puts * kPlansToMakeRoom : pending.puts,
+                    .wants_view = request.explain && pending.is_long() && (request.make_room || request.dry_run)};
   if (!pending.is_long()) {
     const auto put = std::ranges::find_if(request.decide.steps, is_put);
     const auto zone = pending.puts > 0 ? ledger.plant().zone_of(std::get<Put>(*put).spec->source) : 0;
@@ -158,7 +158,7 @@ void Admissions::plan(Iterator entry) {
   const auto previewed =
       request.dry_run ? std::make_shared<Answer>(Answer{.revision = ledger.tables().revision}) : nullptr;
   const ledger::Command& asked = pending.write.command;
-  pending.planned = std::make_shared<ledger::Command>(ledger::Command{{}, asked.claim, asked.author});
+  pending.planned = std::make_shared<ledger::Command>(ledger::Command{{}, asked.claim, asked.author, asked.token});
   job.work = [request = pending.request, planned = pending.planned, previewed](planning::Workspace& workspace) {
     planning::Grants booked = workspace.view
                                   ? plan_among_chains(workspace.planner, *workspace.view, *request, workspace.progress)
@@ -200,9 +200,12 @@ void Admissions::on_planned(RequestId id, planning::Hold hold, Answer* previewed
     if (ledger::first_refused(decide) != nullptr && is_key_proposed(pending)) return defer(id);
     if (const auto deferral = deferrals_.of(decide, pending.arrived)) return defer(id, *deferral);
   }
-  if (deserves_a_view(pending)) {
-    pending.lacked_room = true;
-    return enqueue(entry, true);
+  if (const Request& request = *pending.request; request.explain && lacks_room(request)) {
+    if (request.make_room && !pending.is_long()) {
+      pending.lacked_room = true;
+      return enqueue(entry, true);
+    }
+    if (!request.make_room && !(request.dry_run && pending.is_long())) advisor_.begin(id, request);
   }
   if (previewed != nullptr) return finish(entry, std::move(*previewed));
   if (!pending.is_long() && right_of_way_.must_yield(decide, context_.now())) return defer(id);
@@ -268,7 +271,8 @@ void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
     answer.results[outcome.refused_step].refusal = answer.refusal;
   for (std::size_t step = 0; step < outcome.statuses.size() && step < answer.results.size(); ++step)
     answer.results[step].status = std::move(outcome.statuses[step]);
-  if (!pending.write.wait_running) return finish(entry, std::move(answer));
+  if (!pending.write.wait_running || answer.refusal) return finish(entry, std::move(answer));
+  advisor_.forget(entry->first);
   starts_.hold(entry->first, std::move(answer), pending.since);
   forget(entry);
 }
@@ -276,7 +280,7 @@ void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
 void Admissions::finish(Iterator entry, Answer answer) {
   if (entry->second.job) entry->second.job->abandoned = true;
   plant_changes_.forget(entry->first);
-  context_.answer(entry->first, std::move(answer));
+  advisor_.answer(entry->first, std::move(answer));
   forget(entry);
 }
 
@@ -308,6 +312,7 @@ void Admissions::on_new_ledger() {
 
 void Admissions::tend() {
   answered_.clear();
+  ready_.measure(context_.now(), context_.serving());
   if (context_.serving()) nominated_.follow(context_.ledger().tables());
   std::erase_if(deferred_, [&](const auto& deferred) {
     const auto entry = find(deferred.first);
@@ -325,9 +330,7 @@ void Admissions::tend() {
     }
   }
   starts_.expire();
-  if (context_.serving()) return;
-  for (auto* queue : {&ready_, &ready_in_bulk_})
-    std::erase_if(*queue, [&](RequestId id) { return !by_id_.contains(id); });
+  if (!context_.serving()) ready_.erase_if([&](RequestId id) { return !by_id_.contains(id); });
 }
 
 // It has no time limit, since its search has one. It ends early only if its client has gone.

@@ -2,15 +2,15 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <map>
 #include <vector>
 
-#include "admission/advice.h"
+#include "admission/advisor.h"
 #include "admission/deferral.h"
 #include "admission/nominated_room.h"
 #include "admission/plan_request.h"
 #include "admission/plant_change.h"
+#include "admission/queue.h"
 #include "admission/right_of_way.h"
 #include "admission/starts.h"
 #include "ledger/command_log.h"
@@ -25,6 +25,7 @@ class Admissions {
   struct Counters {
     std::uint64_t plans = 0;
     std::uint64_t lost_races = 0;
+    std::uint64_t turned_away = 0;
   };
 
   // This is controller `self` of `members`.
@@ -43,6 +44,8 @@ class Admissions {
   // Starts a bounded number of the waiting requests.
   void work();
   [[nodiscard]] bool has_work() const;
+  // When work() next has an answer to give, though nothing happens.
+  [[nodiscard]] Micros next_due() const { return advisor_.next_expiry(); }
   // Some tens of times a second: wakes deferred requests, refuses overdue ones, and passes progress on.
   void tend();
 
@@ -63,7 +66,7 @@ class Admissions {
     Micros since = 0;                                // when it arrived, or came back from a long job
     int races = 0;                                   // lost
     bool caught_up = false;                          // the ledger here is known to be newer than the request
-    bool lacked_room = false;                        // so it is planned with a view of the other chains
+    bool lacked_room = false;                        // and asks for it, so it is planned among the other chains
     std::vector<ledger::NominationPtr> nominations;  // that it has waited for
     std::vector<std::string> moved;                  // for it, so far
     std::vector<std::string> moving;                 // those that it still waits for
@@ -83,7 +86,7 @@ class Admissions {
   void start(Iterator entry);
   void note_moves(Pending& pending, const std::vector<std::string>& ids);
   [[nodiscard]] bool waits_for_moves(Pending& pending);
-  [[nodiscard]] bool deserves_a_view(const Pending& pending);
+  void turn_away(RequestId id, std::string why);
   void plan(Iterator entry);
   void on_planned(RequestId id, planning::Hold hold, Answer* previewed);
   void propose(Iterator entry, ledger::Command command, planning::Hold hold);
@@ -102,14 +105,13 @@ class Admissions {
   std::map<RequestId, Pending> pending_;
   absl::flat_hash_map<RequestId, Iterator> by_id_;  // a search of the tree would wait for memory at every level
   std::vector<decltype(pending_)::node_type> answered_;
-  std::deque<RequestId> ready_;
-  std::deque<RequestId> ready_in_bulk_;
+  Queue ready_;
   std::vector<std::pair<RequestId, Deferral>> deferred_;
   std::size_t proposed_ = 0;
   Deferrals deferrals_{context_};
   RightOfWay right_of_way_;
   NominatedRoom nominated_{pool_};
-  AdviceBudget advice_;
+  Advisor advisor_{context_, pool_};
   PlantChanges plant_changes_;
   Starts starts_{context_};
   Counters counters_;

@@ -16,12 +16,6 @@ constexpr std::size_t kNamedInMessage = 3;
 constexpr int kMostTrials = 8;
 constexpr std::int64_t kPlansInATrial = 40;
 
-// Each advice uses up some fifty times the time that it takes. A few dozen refusals at once all get it, on a plant of
-// some thousand chains.
-constexpr Micros kCostOfAGrant = 10;
-constexpr Micros kCostOfATrial = 100 * kMillisecond;
-constexpr Micros kBurst = 4 * kSecond;
-
 void name_holders(const Holders& holders, const Spec& spec, Refusal& refusal) {
   const std::optional<ResourceIndex> resource = resource_at_fault(refusal);
   const std::vector<const Chain*> chains = resource ? holders.of(*resource) : std::vector<const Chain*>();
@@ -42,12 +36,6 @@ bool fits_without_itself(planner::Planner& planner, const Spec& spec, const Chai
 }
 
 }  // namespace
-
-bool AdviceBudget::take(std::size_t grants, Micros now) {
-  if (paid_until_ > now + kBurst) return false;
-  paid_until_ = std::max(paid_until_, now) + kCostOfATrial + kCostOfAGrant * static_cast<Micros>(grants);
-  return true;
-}
 
 void advise(planner::Planner& planner, const Holders& holders, Request& request, planning::Progress& progress) {
   std::vector<ledger::Step>& steps = request.decide.steps;

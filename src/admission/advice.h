@@ -12,14 +12,4 @@ namespace hollowmere::admission {
 // The planner must mirror the holders' tables, and is left as it was.
 void advise(planner::Planner& planner, const Holders& holders, Request& request, planning::Progress& progress);
 
-// Advice reads every grant. This rations it, so that in a flood of refusals most stay plain and cheap.
-class AdviceBudget {
- public:
-  // Whether there is enough for one more, on a ledger of so many grants. A protected chain may have a dozen.
-  bool take(std::size_t grants, Micros now);
-
- private:
-  Micros paid_until_ = 0;
-};
-
 }  // namespace hollowmere::admission

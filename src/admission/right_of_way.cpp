@@ -1,6 +1,7 @@
 #include "admission/right_of_way.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "admission/plan_request.h"
 
@@ -13,19 +14,24 @@ constexpr Micros kLongest = kSecond;
 }  // namespace
 
 void RightOfWay::on_applied(const ledger::Decide& decide, const ledger::Outcome& outcome, Micros now) {
-  wanted_.clear();
-  const bool has_lost = outcome.again && !outcome.nominated.value;
-  until_ = has_lost ? now + kLongest : 0;
-  if (!has_lost) return;
+  const std::string& name = ledger::id_of(decide.steps.front());
+  std::erase_if(by_changeover_, [&](const auto& one) { return one.first == name || one.second.until <= now; });
+  if (!outcome.again || outcome.nominated.value) return;
+  Wanted& wanted = by_changeover_[name] = {.until = now + kLongest};
   for (const GrantPtr& grant : grants_of(decide)) {
-    for (const Hop& hop : grant->hops) wanted_.insert(hop.resource);
+    for (const Hop& hop : grant->hops) wanted.resources.insert(hop.resource);
   }
 }
 
 bool RightOfWay::must_yield(const ledger::Decide& decide, Micros now) const {
-  return now < until_ && std::ranges::any_of(grants_of(decide), [&](const GrantPtr& grant) {
-           return std::ranges::any_of(grant->hops, [&](const Hop& hop) { return wanted_.contains(hop.resource); });
-         });
+  for (const Wanted& wanted : std::views::values(by_changeover_)) {
+    if (now >= wanted.until) continue;
+    for (const GrantPtr& grant : grants_of(decide)) {
+      if (std::ranges::any_of(grant->hops, [&](const Hop& hop) { return wanted.resources.contains(hop.resource); }))
+        return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace hollowmere::admission

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <map>
+#include <string>
 
 #include "ledger/command.h"
 
@@ -16,8 +18,12 @@ class RightOfWay {
   [[nodiscard]] bool must_yield(const ledger::Decide& decide, Micros now) const;
 
  private:
-  absl::flat_hash_set<ResourceIndex> wanted_;
-  Micros until_ = 0;
+  struct Wanted {
+    absl::flat_hash_set<ResourceIndex> resources;
+    Micros until = 0;
+  };
+
+  std::map<std::string, Wanted> by_changeover_;  // each is known by its first id
 };
 
 }  // namespace hollowmere::admission

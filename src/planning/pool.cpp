@@ -66,7 +66,7 @@ ProgressPtr Pool::submit(Job job) {
   job.size = std::max<std::size_t>(job.size, 1);
   ProgressPtr progress = job.progress;
   if (job.lane == Lane::background) {
-    waiting_.push_back(std::move(job));
+    waiting_.push_back({std::move(job), now_});
     start_waiting();
     return progress;
   }
@@ -90,11 +90,11 @@ std::optional<WorkerIndex> Pool::background_worker(const Job& job) const {
 }
 
 void Pool::start_waiting() {
-  for (Job& job : std::exchange(waiting_, {})) {
-    if (const auto worker = background_worker(job)) {
-      start(std::move(job), *worker);
+  for (Waiting& waiting : std::exchange(waiting_, {})) {
+    if (const auto worker = background_worker(waiting.job)) {
+      start(std::move(waiting.job), *worker);
     } else {
-      waiting_.push_back(std::move(job));
+      waiting_.push_back(std::move(waiting));
     }
   }
 }
@@ -156,7 +156,7 @@ void Pool::on_new_plant() {
   view_ = nullptr;
   updates_.clear();
   for (const auto& [id, running] : running_) running.job.progress->abandoned = true;
-  for (const Job& job : waiting_) job.progress->abandoned = true;
+  for (const Waiting& waiting : waiting_) waiting.job.progress->abandoned = true;
   const Plant& plant = ledger_->plant();
   const std::size_t planner_bytes = sizeof(std::int32_t) * plant.resource_bound() * plant.timing().slots();
   for (const Lane lane : {Lane::repair, Lane::admission, Lane::background}) {

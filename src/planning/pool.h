@@ -51,7 +51,8 @@ class Pool {
   // A thread that would begin a new job within some milliseconds, if there is one; for the same `affinity` the same
   // thread where possible. Its queue is first come, first served, so work that could wait should wait for this.
   [[nodiscard]] std::optional<std::size_t> free_thread(Lane lane, std::size_t affinity = 0) const;
-  [[nodiscard]] std::size_t grants_in_ledger() const { return grants_; }
+  // For how long jobs have been standing in line for a background thread.
+  [[nodiscard]] Micros background_wait() const { return waiting_.empty() ? 0 : now_ - waiting_.front().since; }
   // For grants that were made elsewhere.
   [[nodiscard]] Hold hold(Grants grants) { return hold(std::move(grants), std::nullopt); }
 
@@ -75,6 +76,10 @@ class Pool {
     std::size_t unsent = 0;         // updates among its tasks
     std::size_t followed = 0;       // updates since its last job
     Micros used = 0;
+  };
+  struct Waiting {
+    Job job;
+    Micros since = 0;
   };
   struct Running {
     Job job;
@@ -107,7 +112,7 @@ class Pool {
   std::vector<std::vector<Task>> tasks_;
   std::vector<Update> updates_;  // not yet among the tasks
   std::list<Grants> held_;
-  std::deque<Job> waiting_;  // for a background thread
+  std::deque<Waiting> waiting_;  // for a background thread
   absl::btree_map<JobId, Running> running_;
   JobId next_job_ = 1;
 };

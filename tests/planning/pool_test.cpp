@@ -97,7 +97,6 @@ TEST(Pool, HasNoTasksBeforeItsFirstLedger) {
 TEST_F(Pools, AnIdleBackgroundPlannerDoesNotFollowAFlood) {
   EXPECT_EQ(free_nodes(Lane::background), 3U);
   admit("a", grant_on(kEdgeA));
-  EXPECT_EQ(pool.grants_in_ledger(), 1U);
   for (int count = 0; count < 1'000; ++count) std::ignore = pool.hold({grant_on(kEdgeB)});
   now += kSecond;
   auto tasks = pool.take_tasks(now);
