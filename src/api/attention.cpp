@@ -12,6 +12,7 @@
 #include "api/programs.h"
 #include "api/timed.h"
 #include "api/timings.h"
+#include "ledger/features.h"
 
 namespace hollowmere::api {
 namespace {
@@ -53,6 +54,16 @@ void judge_chains(std::vector<Problem>& problems, const ledger::Tables& tables, 
       if (all[index].applies(chain)) problems[first + index].add(chain.id());
     }
   });
+}
+
+void judge_upgrade(std::vector<Problem>& problems, const controller::Cluster& cluster, const ledger::Tables& tables) {
+  const bool is_unfinished = tables.feature_version < ledger::supported_feature_version();
+  problems.push_back({"cluster", "upgrade_unfinished", false,
+                      "the upgrade is not finished: a controller or an agent is not known to run this release",
+                      is_unfinished ? 1U : 0U});
+  Problem old{"node", "not_upgraded", false, "with an agent that is not upgraded, or not heard"};
+  for (const NodeIndex node : cluster.not_upgraded) old.add(tables.plant->nodes()[node].id);
+  problems.push_back(std::move(old));
 }
 
 void judge_set_times(std::vector<Problem>& problems, const ledger::Tables& tables, std::optional<Micros> plant_us) {
@@ -162,6 +173,7 @@ std::vector<Problem> find_problems(const controller::Reply& reply, std::shared_p
   if (reply.view) {
     judge_chains(problems, *reply.view, shortfalls(*reply.view, std::move(misses)));
     judge_parts(problems, *reply.view);
+    judge_upgrade(problems, *reply.cluster, *reply.view);
     judge_set_times(problems, *reply.view, reply.cluster->plant_us);
     judge_timings(problems, reply);
   }

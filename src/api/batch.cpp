@@ -154,7 +154,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
     auto write = own.write(ledger::Decide{.steps = {steps_[step]}, .plant_version = plant_version_},
                            [&] { return describe(steps_[step], plant_.get()); });
     write.bulk = true;
-    write.command.author = call_->author;
+    call_->sign(write.command);
     call_->context.service.call(std::move(write), [self = shared_from_this(), step](controller::Reply reply) {
       const std::lock_guard lock(self->mutex_);
       self->inbox_.push_back({step, std::move(reply)});

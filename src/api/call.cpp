@@ -112,12 +112,30 @@ void Call::post(Step step) {
   executor->post([self = shared_from_this(), step = std::move(step)] { self->run(step); });
 }
 
+void Call::sign(ledger::Command& command) const {
+  command.author = author;
+  command.token = caller.token;
+}
+
+void Call::turn_away_revoked() {
+  if (!has_written_) return refuse(Reason::unauthorized, "this token is revoked");
+  refuse(Reason::timed_out, "this token was revoked during the call, so the outcome is unknown");
+}
+
 void Call::ask_anyway(controller::Request question, OnReply then) {
-  if (auto* write = std::get_if<controller::Write>(&question)) write->command.author = author;
-  context.service.call(std::move(question), [self = shared_from_this(), then = std::move(then)](auto reply) mutable {
+  auto* write = std::get_if<controller::Write>(&question);
+  if (write != nullptr) sign(write->command);
+  const bool is_logged = write != nullptr && !write->dry_run;
+  has_written_ |= is_logged;
+  // The ledger checks a change's token in the log's order. Any other reply can tell of what came after a revocation.
+  const bool is_checked = is_logged && !write->wait_running;
+  context.service.call(std::move(question), [self = shared_from_this(), then = std::move(then),
+                                             is_checked](auto reply) mutable {
     // Everything moves on, so that the controller's thread frees none of it.
     const ExecutorPtr executor = self->executor;
-    executor->post([self = std::move(self), then = std::move(then), reply = std::move(reply)]() mutable {
+    executor->post([self = std::move(self), then = std::move(then), reply = std::move(reply), is_checked]() mutable {
+      const bool was_refused = reply.refusal && reply.refusal->reason == Reason::unauthorized;
+      if (!is_checked && !was_refused && self->context.gate.is_revoked(self->caller)) return self->turn_away_revoked();
       if (!self->changes && reply.refusal && status_of(reply.refusal->reason) == 503) {
         reply.refusal = unanswered_question(reply.refusal->reason);
       }

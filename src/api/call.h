@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "api/gate.h"
 #include "api/http.h"
 #include "api/tally.h"
 #include "api/target.h"
@@ -16,7 +17,6 @@ namespace hollowmere::api {
 class Activity;
 class CountsCache;
 class Feed;
-class Gate;
 class Pages;
 class Surveys;
 
@@ -55,6 +55,7 @@ class Call : public std::enable_shared_from_this<Call> {
   const http::Request request;
   const Target target;
   const http::Exchange exchange;
+  Gate::Caller caller;
   std::string id;                   // the placeholder of the route's path
   bool changes = false;             // it is neither a read nor a dry run
   std::optional<AuthorPtr> author;  // of a call that may change something
@@ -70,6 +71,8 @@ class Call : public std::enable_shared_from_this<Call> {
   void run(const Step& step);
   void post(Step step);
 
+  // Says in the command who asks for it.
+  void sign(ledger::Command& command) const;
   // Goes on with the controller's reply, unless that is a refusal, which is then the answer.
   void ask(controller::Request question, OnReply then);
   // Goes on with any reply.
@@ -99,7 +102,10 @@ class Call : public std::enable_shared_from_this<Call> {
   bool fails_condition(http::Response& response, std::optional<Revision> etag) const;
   void continue_list(const std::shared_ptr<Listing>& listing);
 
+  void turn_away_revoked();
+
   std::optional<boost::json::value> json_;
+  bool has_written_ = false;
 };
 
 using CallPtr = std::shared_ptr<Call>;

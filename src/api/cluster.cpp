@@ -66,7 +66,7 @@ void add_lists(Object& out, const Cluster& cluster, const ledger::Tables& tables
 
 void add_ledger(Object& out, const ledger::Tables& tables) {
   const Plant& plant = *tables.plant;
-  out.add("revision", tables.revision).add("epoch", tables.epoch);
+  out.add("revision", tables.revision).add("epoch", tables.epoch).add("feature_version", tables.feature_version);
   Object(out.key("plant"))
       .add("name", plant.layout().name)
       .add("version", tables.plant_version)
@@ -119,6 +119,8 @@ std::span<const NamedCounter> named_counters() {
       {"snapshots_taken", &Counters::snapshots_taken, "Snapshots taken."},
       {"snapshots_loaded", &Counters::snapshots_loaded, "Snapshots loaded."},
       {"leader_changes", &Counters::leader_changes, "Changes of the leader."},
+      {"ledgers_compared", &Counters::ledgers_compared, "Times that this ledger was held against another's."},
+      {"ledgers_differed", &Counters::ledgers_differed, "Times that the two differed."},
       {"displaced", &Counters::displaced, "Chains displaced from their path."},
       {"replaced", &Counters::replaced, "Displaced chains that ran again."},
       {"revoked", &Counters::revoked, "Chains revoked."},
@@ -143,7 +145,7 @@ void add_cluster_summary(Object& out, const controller::Reply& reply, const Cont
     add_ledger(out, *reply.view);
     add_timed_changeovers(out, *reply.view, Problem::kMostNames);
   } else {
-    for (const char* name : {"revision", "epoch", "plant", "chains"}) out.add(name, std::nullopt);
+    for (const char* name : {"revision", "epoch", "feature_version", "plant", "chains"}) out.add(name, std::nullopt);
   }
   out.objects("controllers", cluster.members, [&](Object& entry, const health::MemberStatus& member) {
     entry.add("index", &member - cluster.members.data())

@@ -41,10 +41,11 @@ void Feed::watch(Call& call, Revision after, Revision revision) {
   if (tally_.watchers >= kMaxWatchers) return call.refuse(Reason::busy, "this controller has too many watchers");
   ++tally_.answers.at(200);
   ++tally_.watchers;
-  const WatcherPtr watcher(new Watcher{call.exchange, call.request.authorization, after}, [this](Watcher* gone) {
-    --tally_.watchers;
-    delete gone;
-  });
+  const WatcherPtr watcher(new Watcher{call.exchange, call.request.authorization, call.caller, after},
+                           [this](Watcher* gone) {
+                             --tally_.watchers;
+                             delete gone;
+                           });
   executor()->post([this, watcher, revision] {
     watcher->era = era_;
     watcher->exchange.begin({200, bookmark(watcher->cursor), "application/x-ndjson", {{"Cache-Control", "no-store"}}},
@@ -137,7 +138,8 @@ void Feed::catch_up(WatcherPtr watcher, Revision until) {
 
 void Feed::send(WatcherPtr watcher, std::vector<http::Piece> pieces) {
   const Micros now = monotonic_now();
-  // About once a second, since a bookmark is sent when nothing else is.
+  if (gate_.is_revoked(watcher->caller)) return watcher->exchange.end();
+  // A token's file may have changed. This is asked about once a second, since a bookmark is sent when nothing else is.
   if (std::exchange(watcher->sent_us, now) / kBookmarkEvery != now / kBookmarkEvery &&
       gate_.identify(watcher->authorization).access == Access::anyone) {
     return watcher->exchange.end();

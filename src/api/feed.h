@@ -32,6 +32,7 @@ class Feed {
   struct Watcher {
     http::Exchange exchange;
     std::string authorization;  // the stream ends when its token is revoked
+    Gate::Caller caller;
     Revision cursor = 0;
     std::uint64_t era = 0;
     Micros sent_us = 0;

@@ -40,7 +40,13 @@ Gate::Caller Gate::identify(std::string_view authorization) const {
   const auto token = std::ranges::lower_bound(access->tokens, hash, {}, &ledger::Token::sha256);
   if (token == access->tokens.end() || token->sha256 != hash) return {.may_be_new = true};
   constexpr std::array kByRole{Access::read, Access::full, Access::admin};
-  return {kByRole.at(static_cast<std::size_t>(token->role)), token->name};
+  return {kByRole.at(static_cast<std::size_t>(token->role)), token->name, false, token->key(), access};
+}
+
+bool Gate::is_revoked(const Caller& caller) const {
+  if (!caller.known_to) return false;
+  const ledger::AccessPtr access = service_.access();
+  return access != caller.known_to && !access->knows(caller.name, caller.token);
 }
 
 }  // namespace hollowmere::api

@@ -21,7 +21,9 @@ class Gate {
   struct Caller {
     Access access = Access::anyone;
     std::string name;
-    bool may_be_new = false;  // it has a named token that this controller does not know, or not yet
+    bool may_be_new = false;     // it has a named token that this controller does not know, or not yet
+    std::uint64_t token = 0;     // Token::key, of a named one
+    ledger::AccessPtr known_to;  // which had it
   };
 
   explicit Gate(const server::Service& service) : service_(service) {}
@@ -29,6 +31,8 @@ class Gate {
   // An empty one matches nothing.
   void set_file_tokens(std::string token, std::string read_token);
   [[nodiscard]] Caller identify(std::string_view authorization) const;
+  // A controller that lags may know a token that is revoked, so this is asked again whenever it has caught up.
+  [[nodiscard]] bool is_revoked(const Caller& caller) const;
 
  private:
   const server::Service& service_;

@@ -176,7 +176,8 @@ class Server::Parts : public http::Handler {
       target.refuse_parameters_but(route->parameters);
       const auto call = std::make_shared<Call>(context_, std::move(request), std::move(target), std::move(exchange));
       if (route->changes())
-        call->author = std::make_shared<const Author>(Author{std::move(caller.name), message_in(call->target)});
+        call->author = std::make_shared<const Author>(Author{caller.name, message_in(call->target)});
+      call->caller = std::move(caller);
       return welcome(*route, call);
     } catch (const InputError& error) {
       return turn_away({.reason = Reason::bad_input, .message = error.what(), .field = error.field()});

@@ -21,6 +21,8 @@ struct Counters {
   std::uint64_t snapshots_taken = 0;
   std::uint64_t snapshots_loaded = 0;
   std::uint64_t leader_changes = 0;
+  std::uint64_t ledgers_compared = 0;
+  std::uint64_t ledgers_differed = 0;
   // What it has seen in the log since it started.
   std::uint64_t displaced = 0;
   std::uint64_t replaced = 0;

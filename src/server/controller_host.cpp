@@ -151,6 +151,7 @@ Micros ControllerHost::round() {
   for (const auto& [peer, bytes] : outbox.to_peers) peers_.send(peer, bytes);
   if (outbox.notes) replica_.save_notes([notes = std::move(outbox.notes)] { return encode(*notes); });
   if (outbox.compact) take_snapshot(*std::exchange(outbox.compact, {}));
+  if (next_snapshot_ && saving_.expired()) take_snapshot(*std::exchange(next_snapshot_, {}));
   publish(outbox);
   hand_over(std::move(outbox));
   const Micros now = monotonic_now();
@@ -257,9 +258,15 @@ void ControllerHost::deliver(controller::Outbox& outbox, const std::vector<Done>
   sweep(outbox);
 }
 
-// A view keeps old statuses alive, so no second one waits for a slow disk.
+// A view keeps old statuses alive, so a second one waits for a slow disk only if it has other tokens.
 void ControllerHost::take_snapshot(controller::Outbox::Compact compact) {
-  if (!saving_.expired()) return sweeper_.post([dropped = std::move(compact)] {});
+  sweeper_.post([outdated = std::exchange(next_snapshot_, {})] {});
+  if (!saving_.expired()) {
+    if (compact.view->access == saved_access_) return sweeper_.post([dropped = std::move(compact)] {});
+    next_snapshot_ = std::move(compact);
+    return;
+  }
+  saved_access_ = compact.view->access;
   const replica::Index index = compact.index;
   auto state = std::make_shared<replica::Source::element_type>([index, view = std::move(compact.view)](auto& sink) {
     const Micros began = monotonic_now();

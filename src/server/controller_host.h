@@ -91,6 +91,8 @@ class ControllerHost final : public Service {
   std::deque<Notice> unapplied_;
   Micros paused_at_ = kNever;  // when applying last left some for later
   replica::Source::weak_type saving_;
+  ledger::AccessPtr saved_access_;  // of the last snapshot that was begun
+  std::optional<controller::Outbox::Compact> next_snapshot_;
   controller::RequestId next_request_ = 1;
   absl::flat_hash_map<controller::RequestId, Done> waiting_;
 
