@@ -73,7 +73,7 @@ void watch_counts(const Context& context, std::size_t chains) {
   context.pool->post_after(pause, [&context, chains] {
     ask(context, controller::ReadDelivery{}, [&context, chains](const controller::Reply& reply) {
       if (reply.refusal) return watch_counts(context, chains);
-      std::vector<Delivery> deliveries = delivery::add_up(reply.tallies);
+      std::vector<Delivery> deliveries = by_chain(delivery::add_up(reply.tallies));
       const std::size_t counted = deliveries.size();
       context.counts.note(std::move(deliveries));
       ask(context, controller::ReadCluster{}, [&context, counted](const controller::Reply& cluster) {
@@ -87,8 +87,8 @@ void watch_counts(const Context& context, std::size_t chains) {
 void with_recent_counts(Call& call, std::function<void(Call&, const Counts&)> then) {
   if (const auto counts = call.context.counts.find()) return then(call, *counts);
   call.ask_anyway(controller::ReadDelivery{}, [then = std::move(then)](Call& call, controller::Reply& reply) {
-    const auto counts =
-        std::make_shared<const Counts>(Counts{reply.refusal, delivery::add_up(reply.tallies), reply.unheard_agents});
+    const auto counts = std::make_shared<const Counts>(
+        Counts{reply.refusal, by_chain(delivery::add_up(reply.tallies)), reply.unheard_agents});
     call.context.counts.keep(counts);
     then(call, *counts);
   });

@@ -27,8 +27,10 @@ void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& draft
         grants.push_back({holding, path, chain.changed_us, rescue});
     }
   }
-  Draft* sink = chain.duty ? drafts[chain.duty->sink] : nullptr;
-  if (sink != nullptr) sink->table.duties.push_back({chain.id(), *chain.duty, chain.spec->attached});
+  if (!chain.duty) return;
+  for (const Duty& duty : duties_of(*chain.duty)) {
+    if (Draft* sink = drafts[duty.sink]) sink->table.duties.push_back({chain.id(), duty, chain.spec->attached});
+  }
 }
 
 std::string finish(Draft draft) {
@@ -67,9 +69,11 @@ Welcome::Welcome(const ledger::Ledger& ledger, std::vector<Joiner> all, const de
   }
   chains = ledger.chains_on(parts);
   ledger.tables().for_each_ended(earliest_us, [&](const ledger::EndedDuty& ended) {
-    Joiner* sink = by_node.at(ended.duty.sink);
-    if (sink != nullptr && ended.logged_us >= sink->informed_until && counts.is_counted(ended.chain))
-      sink->missed.push_back(ended);
+    for (const Duty& duty : duties_of(ended.duty)) {
+      Joiner* sink = by_node.at(duty.sink);
+      if (sink != nullptr && ended.logged_us >= sink->informed_until && counts.is_counted(ended.chain))
+        sink->missed.emplace_back(ended).duty = duty;
+    }
   });
 }
 

@@ -9,6 +9,7 @@ absl::string_view key_of(std::string_view id) { return {id.data(), id.size()}; }
 
 bool has_same_links(const Chain& one, const Chain& other) {
   const auto serves_duty = [](const Chain& chain) {
+    if (chain.duty && !chain.duty->sinks.empty()) return false;
     return !chain.duty || std::ranges::count(chain.grants, chain.duty->generation, &Holding::generation) > 0;
   };
   return serves_duty(one) && serves_duty(other) &&
@@ -144,10 +145,12 @@ void ChainStore::note_links(const Plant& plant, std::size_t position, const Chai
       if (is_link_resource(hop.resource)) links.push_back(index_of_resource(hop.resource));
     }
   }
-  // Its sink goes on counting when the grants that led there are gone.
+  // Its sink goes on counting when the grants that led there are gone, or are without it.
   const auto serves_duty = [&](const Holding& holding) { return holding.generation == chain.duty->generation; };
-  if (chain.duty && std::ranges::none_of(chain.grants, serves_duty)) {
-    for (const Plant::Port& port : plant.ports(chain.duty->sink)) links.push_back(port.link);
+  if (chain.duty && (!chain.duty->sinks.empty() || std::ranges::none_of(chain.grants, serves_duty))) {
+    for (const Duty& duty : duties_of(*chain.duty)) {
+      for (const Plant::Port& port : plant.ports(duty.sink)) links.push_back(port.link);
+    }
   }
   if (by_link_.empty()) return;
   for (const LinkIndex link : links) by_link_.at(link).insert(position);

@@ -3,12 +3,31 @@
 #include <algorithm>
 #include <array>
 
+#include "model/graph.h"
+
 namespace hollowmere {
 namespace {
 
 constexpr std::array<std::string_view, 5> kStateNames{"admitted", "running", "displaced", "revoked", "retired"};
 
 }  // namespace
+
+absl::InlinedVector<Duty, 1> duties_of(const Duty& duty) {
+  if (duty.sinks.empty()) return {duty};
+  absl::InlinedVector<Duty, 1> duties;
+  for (const Sink& sink : duty.sinks) {
+    const auto index = static_cast<std::uint8_t>(duties.size());
+    duties.push_back(
+        {duty.generation, sink.node, duty.period_us, sink.deadline_us, duty.from_us, duty.rate, {}, index});
+  }
+  return duties;
+}
+
+void set_deadlines(Duty& duty, const Spec& spec) {
+  const Sinks sinks = sinks_of(spec);
+  duty.deadline_us = sinks.front().deadline_us;
+  if (!duty.sinks.empty()) duty.sinks.assign(sinks.begin(), sinks.end());
+}
 
 std::string_view name_of(State state) { return kStateNames.at(static_cast<std::size_t>(state)); }
 

@@ -81,10 +81,17 @@ struct Duty {
   std::int32_t deadline_us = 0;
   Micros from_us = 0;
   Rate rate;
+  std::vector<Sink> sinks;            // of a graph, in the ledger; `sink` and `deadline_us` are then the first's
+  std::optional<std::uint8_t> index;  // of a graph, in the duty of one of its sinks
   bool operator==(const Duty&) const = default;
 
-  TAGS(generation = 1, sink = 2, period_us = 3, deadline_us = 4, from_us = 5, rate = 6);
+  TAGS(generation = 1, sink = 2, period_us = 3, deadline_us = 4, from_us = 5, rate = 6, sinks = 7, index = 8);
 };
+
+// One for each sink.
+absl::InlinedVector<Duty, 1> duties_of(const Duty& duty);
+// The spec has the duty's sinks.
+void set_deadlines(Duty& duty, const Spec& spec);
 
 // How many of its cycles have ended by then, which is also the number of the cycle that contains that instant.
 inline std::int64_t cycles_ended_by(const Duty& duty, Micros time) {

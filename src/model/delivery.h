@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "base/tags.h"
 
@@ -26,6 +29,8 @@ struct Delivery {
   std::uint64_t overran = 0;
   std::uint64_t failed = 0;
   std::uint64_t too_large = 0;
+  // Of a graph, as users see it: in the spec's order, and the counts above are the first's.
+  Unstored<std::vector<Delivery>> sinks;
 
   [[nodiscard]] std::uint64_t cycles() const;
   // On time in at least 99.9% of its cycles.
@@ -35,6 +40,11 @@ struct Delivery {
   TAGS(id = 1, on_time = 2, jitter = 3, no_grant = 4, host_lag = 5, lost = 6, longest_gap_cycles = 7, absent = 8,
        overran = 9, failed = 10, too_large = 11);
 };
+
+// Agents and controllers count a graph's sinks in rows of their own, which sort right after their chain's id.
+std::string row_id(std::string_view chain, std::optional<std::uint8_t> sink);
+// Both are sorted by id.
+std::vector<Delivery> by_chain(std::vector<Delivery> rows);
 
 struct MissCause {
   const char* name;

@@ -77,6 +77,7 @@ class Runner final : private carrier::Host {
         });
       }
       const Micros now = monotonic_now();
+      socket_.poll(now);
       if (programs_ != nullptr && (ready.programs || micros(programs_->next_poll()) <= now))
         carrier_.on_programs(programs_->poll(host_time(now)), now);
       carrier_.on_programs(std::exchange(unanswered_, {}), now);
@@ -97,6 +98,7 @@ class Runner final : private carrier::Host {
   Ready wait() {
     const Micros now = monotonic_now();
     Micros until = std::min(carrier_.next_step(), programs_ == nullptr ? kNever : micros(programs_->next_poll()));
+    until = std::min(until, socket_.next_poll());
     if (has_mail_ || has_report()) until = std::min(until, now + kRetryAfter);
     if (!orders_.empty() || !unanswered_.done.empty() || !unanswered_.taken.empty()) until = now;
     const Micros wait_us = std::clamp<Micros>(until - now, 0, 3'600 * kSecond);
