@@ -15,6 +15,7 @@ workload::Recipe recipe_of(const Arguments& arguments) {
   recipe.chains = arguments.has("--chains")
                       ? static_cast<int>(arguments.integer("--chains", 0, workload::kMaxGeneratedEvents))
                       : recipe.edge_nodes * steelworks.chains / steelworks.edge_nodes;
+  recipe.programs = static_cast<int>(arguments.integer("--programs", 0, workload::kMaxPrograms));
   recipe.seconds = arguments.number("--seconds", 0, 1e6);
   if (arguments.has("--changes-per-second"))
     recipe.changes_per_second = arguments.number("--changes-per-second", 0, 1e6);
@@ -55,6 +56,7 @@ const Registration kGenerate({
      {"--chains", "The initial load [default: 7.5 for each edge node]"},
      {"--seconds", "How long the changeover lasts", Option::optional, "60"},
      {"--changes-per-second", "Adds, moves and retirements [default: 500 a minute]"},
+     {"--programs", "Let the chains share so many programs that run in batches", Option::optional, "0"},
      {"--storm", "Add silent failures: a node, 8 nodes and the leader, a switch, a whole area", Option::flag},
      {"--seed", "The same seed gives the same files", Option::optional, "1"}},
     generate,

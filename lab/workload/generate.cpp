@@ -30,9 +30,22 @@ const Kind& draw_kind(Dice& dice) {
   return kKinds.at(dice.weighted(kRunningPercent));
 }
 
+// A batch takes a fixed time and one for each frame. Most programs are small models, whose batch of eight gains two to
+// three times, and every sixth is a detector, which gains little.
+Stage draw_program(int index, Dice& dice) {
+  constexpr int kSeats = 8;
+  const std::int32_t one_us = 1'500 + 10 * dice.below(450);
+  const std::int32_t fixed_percent = index % 6 == 5 ? 20 + dice.below(20) : 60 + dice.below(19);
+  const std::int32_t fixed_us = one_us * fixed_percent / 100;
+  Stage stage{.wcet_us = one_us, .out_bytes = 128, .needs = {"gpu"}, .program = fmt::format("model-{}", index)};
+  for (int frames = 1; frames <= kSeats; ++frames) stage.batch_us.push_back(fixed_us + frames * (one_us - fixed_us));
+  return stage;
+}
+
 class Script {
  public:
-  Script(const Works& works, std::uint64_t seed) : works_(works), dice_(seed) {
+  Script(const Works& works, const Recipe& recipe) : works_(works), dice_(recipe.seed) {
+    for (int index = 0; index < recipe.programs; ++index) programs_.push_back(draw_program(index, dice_));
     double total = 0;
     for (const Cell& cell : works.cells) demand_totals_.push_back(total += cell.demand);
   }
@@ -108,6 +121,12 @@ class Script {
     Stage& stage = spec->stages.emplace_back(Stage{.needs = {"gpu"}});
     stage.wcet_us = kind.least_wcet_us + 10 * dice_.below((kind.most_wcet_us - kind.least_wcet_us) / 10);
     stage.out_bytes = dice_.any_of(std::array{64, 128, 256});
+    if (!programs_.empty()) {
+      // The network keeps as much time beside a full batch as it had beside the job.
+      spec->deadline_us -= stage.wcet_us;
+      stage = dice_.any_of(programs_);
+      spec->deadline_us += stage.batch_us.back();
+    }
     events_.push_back({.at_ms = at_ms, .op = Event::Op::put, .chain = std::move(spec), .id = id});
   }
 
@@ -121,6 +140,7 @@ class Script {
   const Works& works_;
   Dice dice_;
   std::vector<double> demand_totals_;
+  std::vector<Stage> programs_;
   std::vector<std::string> live_;
   std::size_t added_ = 0;
   std::vector<Event> events_;
@@ -148,7 +168,7 @@ Workload generate(const Recipe& recipe) {
   check(recipe);
   Works works = recipe.topology == "tree" ? build_tree(recipe.edge_nodes)
                                           : build_row(recipe.edge_nodes, recipe.topology == "ring");
-  Script script(works, recipe.seed);
+  Script script(works, recipe);
   script.load(recipe.chains);
   script.change(recipe.seconds, recipe.changes_per_second);
   if (recipe.storm) script.storm(recipe.seconds);

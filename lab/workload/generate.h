@@ -10,6 +10,7 @@ namespace hollowmere::workload {
 
 // Within these, the files stay inside the readers' limits.
 inline constexpr int kMaxEdgeNodes = 50'000;
+inline constexpr int kMaxPrograms = 10'000;
 inline constexpr int kMaxGeneratedEvents = 1'000'000;
 
 // The defaults give the steelworks: 400 edge nodes, 1,800 links, 3,000 chains and 500 changes a minute.
@@ -20,6 +21,7 @@ struct Recipe {
   int chains = 3'000;
   double seconds = 60;
   double changes_per_second = 500.0 / 60;
+  int programs = 0;    // above zero, each chain runs one of so many programs, which state their times for batches
   bool storm = false;  // adds silent failures: one node, 8 nodes and the leader, a switch, a whole area
 };
 

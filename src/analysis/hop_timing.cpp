@@ -79,8 +79,9 @@ HopTiming timing_of(const Plant& plant, const Spec& spec, const Grant& grant, co
   if (hop.is_job()) {
     const Node& node = plant.nodes()[index_of_resource(hop.resource)];
     timing.jitter = &plant.jitter(node.jitter);
-    add_job_chances(plant, grant, *hop.hop, ceil_div(wcet_on(spec.stages[hop.stage()], node), plant.timing().slot_us),
-                    timing);
+    const Stage& stage = spec.stages[hop.stage()];
+    const Micros us = hop.hop->seats > 0 ? batch_times_on(stage, node)[hop.hop->seats - 1] : wcet_on(stage, node);
+    add_job_chances(plant, grant, *hop.hop, ceil_div(us, plant.timing().slot_us), timing);
   } else {
     const Link& link = plant.links()[index_of_resource(hop.resource)];
     timing.delay_us = Micros{link.delay_us} + plant.timing().clock_error_us;

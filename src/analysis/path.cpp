@@ -4,6 +4,7 @@
 #include "analysis/hop_timing.h"
 #include "analysis/proof.h"
 #include "model/graph.h"
+#include "model/seats.h"
 #include "model/walk.h"
 
 namespace hollowmere::analysis {
@@ -57,6 +58,7 @@ class Follower {
       if (Fault fault = runs_fault(plant_, *hop.hop, release)) return fault;
       if (Fault fault = hop.is_job() ? compute(hop) : send(hop)) return fault;
     }
+    if (std::ranges::count_if(grant_.hops, &Hop::seats) != std::ssize(grant_.seats)) return "only a stage has seats";
     return ends_fault();
   }
 
@@ -94,8 +96,23 @@ class Follower {
     if (!has_labels(node, stage) || !allows(stage, index))
       return fmt::format("{} does not meet the needs of stage {}", node.id, hop.stage());
     if (!gets_its_inputs(hop)) return fmt::format("stage {} does not get its inputs", hop.stage());
+    if (hop.hop->seats > 0) return seat_fault(hop, stage, node);
     if (stage.min_inputs > 0 && (hop.runs().size() != 1 || timing_of(plant_, spec_, grant_, hop).chances.size() != 1))
       return fmt::format("stage {} may lack inputs, so it must have one run of just its length", hop.stage());
+    return std::nullopt;
+  }
+
+  [[nodiscard]] Fault seat_fault(const WalkedHop& job, const Stage& stage, const Node& node) const {
+    const std::size_t seats = job.hop->seats;
+    std::vector<std::int32_t> lengths = batch_slots_on(stage, node, plant_.timing().slot_us);
+    if (seats < 2 || seats > lengths.size() || stage.program.empty())
+      return fmt::format("stage {} states no time for a batch of {} on {}", job.stage(), seats, node.id);
+    lengths.resize(seats);
+    if (job.runs().size() != 1 || job.runs().front().count != lengths.back()) {
+      return fmt::format("a batch of {} on {} has one run of just {} slots", seats, node.id, lengths.back());
+    }
+    if (std::ranges::count(grant_.seats, Seat{job.index, program_key(spec_, job.stage()), std::move(lengths)}) != 1)
+      return fmt::format("its batch on {} is for another program, or for other times", node.id);
     return std::nullopt;
   }
 

@@ -6,6 +6,7 @@
 #include "analysis/proof.h"
 #include "analysis/survival.h"
 #include "model/protection.h"
+#include "model/seats.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -42,6 +43,7 @@ std::vector<GrantPtr> if_protected(const Plant& plant, const Spec& spec, const s
 
 // Null unless the grant proves the spec.
 GrantPtr copy_for(const Plant& plant, const Spec& spec, Grant grant) {
+  bind_seats(grant, spec, plant);
   if (proof_fault(plant, spec, grant)) return nullptr;
   bind_to_chain(grant, spec);
   grant.unavoidable.clear();  // accept_suggested works it out for this spec

@@ -31,14 +31,34 @@ bool is_edge_node(const Plant& plant, std::string_view id) {
   return node && plant.nodes()[*node].kind == NodeKind::edge;
 }
 
-std::vector<LabelledTime> read_times_by_label(const Field& field) {
+// One time, or a list of those for a batch of 1, 2, ... frames. Returns the first.
+std::int32_t read_times(const Field& field, bool has_program, std::vector<std::int32_t>& batch_us) {
+  if (!field.value().is_array()) return field.integer<std::int32_t>(1, kMaxTimeUs);
+  const Items items = field.items();
+  if (items.empty()) field.fail("is empty; give one time, or the times for a batch of 1, 2, 3, ... frames");
+  if (items.size() > kMaxSeats) field.fail(fmt::format("has {} times; the limit is {}", items.size(), kMaxSeats));
+  for (const Field item : items) {
+    const auto us = item.integer<std::int32_t>(1, kMaxTimeUs);
+    if (!batch_us.empty() && us < batch_us.back()) {
+      item.fail(fmt::format("is {}, but a batch of {} cannot take less than the {} us of a batch of {}", us,
+                            batch_us.size() + 1, batch_us.back(), batch_us.size()));
+    }
+    batch_us.push_back(us);
+  }
+  if (!has_program)
+    field.fail(R"(is a list, so the stage needs a "program": only frames of one program share a batch)");
+  return batch_us.front();
+}
+
+std::vector<LabelledTime> read_times_by_label(const Field& field, bool has_program) {
   if (field.object().size() > kMaxLabels)
     field.fail(fmt::format("has {} labels; the limit is {}", field.object().size(), kMaxLabels));
   std::vector<LabelledTime> times;
   for (const auto& [label, value] : field.object()) {
     const Field time(value, field, label);
     if (const char* fault = name_fault(label)) time.fail(fmt::format("the label {} {}", quote(label), fault));
-    times.push_back({label, time.integer<std::int32_t>(1, kMaxTimeUs)});
+    LabelledTime& own = times.emplace_back(LabelledTime{label});
+    own.us = read_times(time, has_program, own.batch_us);
   }
   std::ranges::sort(times, {}, &LabelledTime::label);
   return times;
@@ -100,12 +120,13 @@ Stage read_stage(const Field& object, const Plant& plant, bool admitted, bool at
                     {"wcet_us", "out_bytes", "needs", "on", "startup_us", "wcet_us_on", "program", "memory_mb", "name",
                      "from", "min_inputs"},
                     stage.written, mistakes);
-  read.required("wcet_us", [&](const Field& field) { stage.wcet_us = field.integer<std::int32_t>(1, kMaxTimeUs); });
+  const bool has_program = read.fields().find("program").has_value();
+  read.required("wcet_us", [&](const Field& field) { stage.wcet_us = read_times(field, has_program, stage.batch_us); });
   read.required("out_bytes", [&](const Field& field) { stage.out_bytes = read_bytes(field, attached); });
   read.optional("startup_us", Written::startup,
                 [&](const Field& field) { stage.startup_us = field.integer<std::int32_t>(0, kMaxStartupUs); });
   read.optional("wcet_us_on", Written::wcet_us_on, [&](const Field& field) {
-    stage.wcet_us_on = read_times_by_label(field);
+    stage.wcet_us_on = read_times_by_label(field, has_program);
     if (const std::string slip = admitted ? "" : misspelt_label(stage, plant); !slip.empty()) field.fail(slip);
   });
   read.optional("program", [&](const Field& field) { stage.program = field.name(); });
@@ -117,7 +138,7 @@ Stage read_stage(const Field& object, const Plant& plant, bool admitted, bool at
   read.optional("min_inputs", [&](const Field& field) {
     stage.min_inputs = field.integer<std::uint8_t>(1, kMaxSources + kMaxGraphStages);
   });
-  if (attached && !read.fields().find("program")) object.fail(R"(needs a "program", since its chain is attached)");
+  if (attached && !has_program) object.fail(R"(needs a "program", since its chain is attached)");
   return stage;
 }
 

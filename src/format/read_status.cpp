@@ -7,6 +7,7 @@
 #include "model/graph.h"
 #include "model/pattern.h"
 #include "model/protection.h"
+#include "model/seats.h"
 
 namespace hollowmere::format {
 namespace {
@@ -96,6 +97,10 @@ GrantPtr read_grant(const Fields& fields, const Plant& plant, const Spec& spec) 
     const Fields hop(field);
     auto& runs = grant->hops.emplace_back(Hop{.resource = read_resource(hop, plant)}).runs;
     for (const Field run : hop.get("runs").items()) runs.push_back(read_run(run));
+    if (const auto field = hop.find("seats")) {
+      const auto seats = field->integer<std::uint8_t>(1, kMaxSeats);
+      grant->hops.back().seats = seats > 1 ? seats : 0;
+    }
     if (is_wired) grant->wiring.push_back(read_wire(hop, plant, *grant, jobs));
     jobs += is_link_resource(grant->hops.back().resource) ? 0 : 1;
   }
@@ -103,6 +108,7 @@ GrantPtr read_grant(const Fields& fields, const Plant& plant, const Spec& spec) 
     for (const Field node : without->items(kMaxSources + kMaxSinks)) grant->without.push_back(read_node(node, plant));
   }
   bind_to_chain(*grant, spec);
+  bind_seats(*grant, spec, plant);
   return grant;
 }
 

@@ -103,8 +103,13 @@ void put_sinks(std::string& out, const Spec& spec, const Plant& plant) {
   });
 }
 
+void put_times(std::string& out, std::string_view key, std::int32_t us, const std::vector<std::int32_t>& batch_us) {
+  if (batch_us.empty()) return put(out, key, us);
+  write_list(out += key, batch_us, [&](std::int32_t each) { write_number(out, each); });
+}
+
 void write_stage(std::string& out, const Stage& stage, const Spec& spec, const Plant& plant) {
-  put(out, R"({"wcet_us":)", stage.wcet_us);
+  put_times(out, R"({"wcet_us":)", stage.wcet_us, stage.batch_us);
   put(out, R"(,"out_bytes":)", stage.out_bytes);
   if (!stage.needs.empty() || stage.written.has(Written::needs)) put(out, R"(,"needs":)", stage.needs);
   put_ids(out, R"(,"on":)", stage.on, plant.nodes());
@@ -113,7 +118,7 @@ void write_stage(std::string& out, const Stage& stage, const Spec& spec, const P
     out += R"(,"wcet_us_on":{)";
     for (const LabelledTime& time : stage.wcet_us_on) {
       put(out, &time == stage.wcet_us_on.data() ? "" : ",", time.label);
-      put(out, ":", time.us);
+      put_times(out, ":", time.us, time.batch_us);
     }
     out += '}';
   }
@@ -151,6 +156,7 @@ void write_hop(std::string& out, const Grant& grant, const Hop& hop, const Plant
     put(out, ",", run.amount);
     out += ']';
   });
+  if (hop.seats > 0) put(out, R"(,"seats":)", +hop.seats);
   out += '}';
 }
 

@@ -55,7 +55,7 @@ std::vector<std::int32_t> calls_of(const Grant& grant, const Timing& timing, Nod
   auto use = grant.programs.begin();
   for (const WalkedHop& job : jobs_of(grant)) {
     if (use == grant.programs.end()) break;
-    if (const ProgramUse& here = *use++; here.node != node || here.program != program) continue;
+    if (const ProgramUse& here = *use++; here.node != node || here.program != program || job.hop->seats > 0) continue;
     for_each_in_pattern(grant.rate, job.hop->runs, [&](const Run& run) {
       for (std::int64_t start = run.first % period; start < std::ssize(calls); start += period) {
         for (std::int64_t slot = start; slot < start + run.count; ++slot) calls[slot % std::ssize(calls)] += run.amount;

@@ -58,7 +58,7 @@ struct AttachedPrograms {
 
 using AttachedProgramsPtr = std::shared_ptr<const AttachedPrograms>;
 
-// How many calls of a program on a node the grant may make in each slot of the hyperperiod.
+// How many calls of a program on a node the grant may make in each slot of the hyperperiod, apart from its seats.
 std::vector<std::int32_t> calls_of(const Grant& grant, const Timing& timing, NodeIndex node, ProgramKey program);
 
 }  // namespace hollowmere

@@ -10,6 +10,24 @@
 #include "model/sharing.h"
 
 namespace hollowmere {
+namespace {
+
+// The draw's period divides the row's length.
+void add_draw(const Draw& draw, std::int32_t sign, std::span<std::int32_t> row) {
+  for (std::size_t start = draw.first % draw.period; start < row.size(); start += draw.period) {
+    std::size_t slot = start;
+    for (std::int32_t left = draw.count; left > 0; --left, slot = slot + 1 == row.size() ? 0 : slot + 1)
+      row[slot] += sign * draw.amount;
+  }
+}
+
+absl::InlinedVector<const Grant*, 8> pointers_to(std::span<const GrantPtr> grants) {
+  absl::InlinedVector<const Grant*, 8> pointers;
+  for (const GrantPtr& grant : grants) pointers.push_back(grant.get());
+  return pointers;
+}
+
+}  // namespace
 
 Occupancy::Occupancy(PlantPtr plant, bool is_blind) : is_blind_(is_blind) { set_plant(std::move(plant)); }
 
@@ -23,14 +41,15 @@ void Occupancy::set_plant(PlantPtr plant) {
 bool Occupancy::book(const GrantPtr& grant) {
   bool within = true;
   if (grant->chain == kNoChain) {
-    CHECK(!grant->is_fallback());
+    CHECK(!grant->is_fallback() && grant->seats.empty());
     within = add(grant->hops, *grant, 1);
   } else {
     auto& booked = by_chain_[grant->chain];
     const std::vector<Draw> before = draws_of(booked);
     within = add_beside(*grant, booked, 1);
     booked.push_back(grant);
-    if (const std::vector<Draw> after = draws_of(booked); after != before) {
+    if (!grant->seats.empty()) change_seats(seats_of(std::span(booked).first(booked.size() - 1)), seats_of(booked));
+    if (const std::vector<Draw> after = draws_of(booked); after != before || !grant->seats.empty()) {
       change_draws(before, after);
       within = is_within(*grant);
     }
@@ -62,8 +81,10 @@ void Occupancy::release(const Grant& grant) {
       std::ranges::find_if(booked, [&](const GrantPtr& one) { return one.get() == &grant || *one == grant; });
   CHECK(own != booked.end());
   const std::vector<Draw> before = draws_of(booked);
+  const std::vector<TakenSeat> seated = grant.seats.empty() ? std::vector<TakenSeat>() : seats_of(booked);
   const GrantPtr kept_alive = std::move(*own);
   booked.erase(own);
+  if (!grant.seats.empty()) change_seats(seated, seats_of(booked));
   add_beside(grant, booked, -1);
   if (!before.empty() || std::ranges::any_of(booked, &Grant::is_fallback)) change_draws(before, draws_of(booked));
   if (booked.empty()) by_chain_.erase(chain);
@@ -71,9 +92,42 @@ void Occupancy::release(const Grant& grant) {
 
 std::vector<Draw> Occupancy::draws_of(std::span<const GrantPtr> siblings) const {
   if (std::ranges::none_of(siblings, &Grant::is_fallback)) return {};
-  absl::InlinedVector<const Grant*, 8> grants;
-  for (const GrantPtr& grant : siblings) grants.push_back(grant.get());
-  return hollowmere::draws_of(grants, plant_->timing().slot_us, sharing());
+  return hollowmere::draws_of(pointers_to(siblings), plant_->timing().slot_us, sharing());
+}
+
+std::vector<TakenSeat> Occupancy::seats_of(std::span<const GrantPtr> siblings) const {
+  return seats_taken_by(pointers_to(siblings), plant_->timing().slot_us);
+}
+
+void Occupancy::change_seats(const std::vector<TakenSeat>& before, const std::vector<TakenSeat>& after) {
+  for (const TakenSeat& seat : after) {
+    if (!std::ranges::binary_search(before, seat)) take_seat(seat, 1);
+  }
+  for (const TakenSeat& seat : before) {
+    if (!std::ranges::binary_search(after, seat)) take_seat(seat, -1);
+  }
+}
+
+void Occupancy::take_seat(const TakenSeat& seat, std::int32_t sign) {
+  Batches& batches = batches_[seat.node];
+  Batches::Change change;
+  batches.take(seat, sign, change);
+  Row& row = rows_[node_resource(seat.node)];
+  row.make_room_for(batches.slots());
+  if (batches.all().empty()) batches_.erase(seat.node);
+  const auto book_granted = [&](std::vector<Draw>& draws, std::int32_t way) {
+    std::ranges::sort(draws);
+    for (; !draws.empty() && draws.back().part == kGranted; draws.pop_back())
+      add_draw(draws.back(), way, {row.amounts.get(), static_cast<std::size_t>(row.slots)});
+  };
+  book_granted(change.added, 1);
+  book_granted(change.removed, -1);
+  change_draws(change.removed, change.added);
+}
+
+const Batches* Occupancy::batches(NodeIndex node) const {
+  const auto found = batches_.find(node);
+  return found == batches_.end() ? nullptr : &found->second;
 }
 
 void Occupancy::change_draws(const std::vector<Draw>& before, const std::vector<Draw>& after) {
@@ -145,14 +199,23 @@ std::vector<std::int32_t> Occupancy::calls(NodeIndex node, ProgramKey program, C
   std::vector<std::int32_t> all(plant_->timing().slots());
   const auto callers = callers_.find({node, program});
   if (callers == callers_.end()) return all;
+  Batches batches;
+  Batches::Change seated;
   for (const auto& [chain, uses] : callers->second) {
     if (chain == without) continue;
+    std::vector<TakenSeat> seats = seats_of(booked_for(chain));
+    for (TakenSeat& seat : seats) seat.part = kGranted;
+    std::ranges::sort(seats);
+    for (const TakenSeat& seat : std::span(seats.begin(), std::unique(seats.begin(), seats.end()))) {
+      if (seat.node == node && seat.seat->program == program) batches.take(seat, 1, seated);
+    }
     std::vector<std::int32_t> most(all.size());
     for (const GrantPtr& grant : booked_for(chain)) {
       std::ranges::transform(most, calls_of(*grant, plant_->timing(), node, program), most.begin(), std::ranges::max);
     }
     std::ranges::transform(all, most, all.begin(), std::plus());
   }
+  for (const Draw& draw : seated.added) add_draw(draw, 1, all);
   return all;
 }
 
@@ -160,6 +223,8 @@ bool Occupancy::finds_processes(const Grant& grant, const AttachedPrograms& atta
   return std::ranges::all_of(grant.programs, [&](const ProgramUse& use) {
     const std::int32_t processes = attached.processes(use.node, ProgramRole::stage, use.program);
     if (processes >= plant_->capacity(node_resource(use.node))) return true;
+    if (std::ranges::count(grant.seats, use.program, &Seat::program) > 0)
+      return std::ranges::max(calls(use.node, use.program)) <= processes;
     return std::ranges::equal(
         calls_of(grant, plant_->timing(), use.node, use.program), calls(use.node, use.program, grant.chain),
         [&](std::int32_t own, std::int32_t others) { return own == 0 || own + others <= processes; });
@@ -229,6 +294,7 @@ bool Occupancy::add(std::span<const Hop> hops, const Grant& grant, std::int32_t 
   const std::int32_t period = pattern_slots(grant, plant_->timing().slot_us);
   bool within = true;
   for (const Hop& hop : hops) {
+    if (hop.seats > 0) continue;
     rows_[hop.resource].make_room_for(period);
     std::int32_t* row = rows_[hop.resource].amounts.get();
     const std::int32_t slots = rows_[hop.resource].slots;

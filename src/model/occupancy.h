@@ -10,12 +10,13 @@
 #include "model/grant.h"
 #include "model/programs.h"
 #include "model/reserve.h"
+#include "model/seats.h"
 
 namespace hollowmere {
 
 // The amount booked in every slot of every resource, over one hyperperiod, and the programs in each node's memory.
-// Grants of one chain share what they can (model/sharing.h), and fallbacks share the reserve, which the amounts
-// include. The result does not depend on the order of the calls.
+// Grants of one chain share what they can (model/sharing.h), frames share batches (model/seats.h), and fallbacks share
+// the reserve, which the amounts include. The result does not depend on the order of the calls.
 class Occupancy {
  public:
   // If it `is_blind`, it books as Sharing::blind says.
@@ -40,10 +41,13 @@ class Occupancy {
   [[nodiscard]] Sharing sharing() const { return is_blind_ ? Sharing::blind() : Sharing(*plant_); }
   // Null if there is none. Valid until the next change.
   [[nodiscard]] const Reserve* reserve(ResourceIndex resource) const;
+  // Null if nobody has a seat there. Valid until the next change.
+  [[nodiscard]] const Batches* batches(NodeIndex node) const;
   [[nodiscard]] const LoadedPrograms& programs() const { return programs_; }
   // Valid until the next change.
   [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const;
-  // How many attached chains, other than one, may call a program on a node in each slot of the hyperperiod.
+  // How many calls of a program on a node the attached chains, other than one, may make in each slot of the
+  // hyperperiod. A batch is one call.
   [[nodiscard]] std::vector<std::int32_t> calls(NodeIndex node, ProgramKey program, ChainKey without = kNoChain) const;
   // Whether each call of a booked grant finds a process of its own.
   [[nodiscard]] bool has_processes(const Grant& grant, const AttachedPrograms& attached) const {
@@ -62,6 +66,9 @@ class Occupancy {
   bool add_beside(const Grant& grant, std::span<const GrantPtr> siblings, std::int32_t sign);
   bool add(std::span<const Hop> hops, const Grant& grant, std::int32_t sign);
   [[nodiscard]] std::vector<Draw> draws_of(std::span<const GrantPtr> siblings) const;
+  [[nodiscard]] std::vector<TakenSeat> seats_of(std::span<const GrantPtr> siblings) const;
+  void change_seats(const std::vector<TakenSeat>& before, const std::vector<TakenSeat>& after);
+  void take_seat(const TakenSeat& seat, std::int32_t sign);
   void change_draws(const std::vector<Draw>& before, const std::vector<Draw>& after);
   void change_reserve(std::span<const Draw> draws, bool adds);
   [[nodiscard]] bool is_within(const Grant& grant) const;
@@ -73,6 +80,7 @@ class Occupancy {
   std::vector<Row> rows_;
   absl::flat_hash_map<ChainKey, absl::InlinedVector<GrantPtr, 1>> by_chain_;
   absl::flat_hash_map<ResourceIndex, Reserve> reserves_;
+  absl::flat_hash_map<NodeIndex, Batches> batches_;
   LoadedPrograms programs_;
   // For each program on a node, the attached chains that call it, with the number of their uses of it.
   absl::flat_hash_map<std::pair<NodeIndex, ProgramKey>, absl::flat_hash_map<ChainKey, std::int32_t>> callers_;

@@ -21,7 +21,11 @@ std::vector<Grant> instances_of(const Grant& grant) {
     instance.release_us +=
         static_cast<std::int32_t>(rate.with_leaps(std::int64_t{index} * rate.period())) * rate.slot_us;
     for (Hop& hop : instance.hops) {
-      for (Run& run : hop.runs) run = run_of_instance(rate, run, index);
+      for (Run& run : hop.runs) {
+        const Run stretched = run_of_instance(rate, run, index);
+        // A batch has no use for a leap slot.
+        run = {stretched.first, hop.seats > 0 ? run.count : stretched.count, run.amount};
+      }
     }
   }
   return instances;
@@ -34,7 +38,7 @@ Grant from_first_instance(Grant first, const Rate& rate) {
     for (Run& run : hop.runs) {
       const std::int64_t end = rate.without_leaps(std::int64_t{run.first} + run.count);
       run.first = static_cast<std::int32_t>(rate.without_leaps(run.first));
-      run.count = static_cast<std::int32_t>(end - run.first);
+      if (hop.seats == 0) run.count = static_cast<std::int32_t>(end - run.first);
     }
   }
   return first;

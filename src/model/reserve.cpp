@@ -22,6 +22,7 @@ std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t sl
       std::copy_if(grants.begin(), fallback, std::back_inserter(carrying),
                    [&](const Grant* earlier) { return std::ranges::binary_search(earlier->covers, part); });
       for (const Hop& hop : sharing.budget_beyond(**fallback, carrying)) {
+        if (hop.seats > 0) continue;
         for_each_in_pattern((*fallback)->rate, hop.runs, [&](const Run& run) {
           draws.push_back({hop.resource, part, pattern_slots(**fallback, slot_us), run.first, run.count, run.amount});
         });

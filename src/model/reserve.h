@@ -22,7 +22,7 @@ struct Draw {
   auto operator<=>(const Draw&) const = default;
 };
 
-// What one chain's fallbacks need beyond its grants, for each part that they cover. Sorted.
+// What one chain's fallbacks need beyond its grants, for each part that they cover, apart from seats. Sorted.
 std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t slot_us, Sharing sharing);
 
 // The reserve of one resource: in each slot, the most that the failure of any one part would draw on it. Failures are

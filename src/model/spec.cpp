@@ -7,6 +7,11 @@
 
 namespace hollowmere {
 
+bool Stage::can_be_batched() const {
+  const auto has_list = [](const LabelledTime& time) { return time.batch_us.size() > 1; };
+  return batch_us.size() > 1 || std::ranges::any_of(wcet_us_on, has_list);
+}
+
 std::int32_t wcet_on(const Stage& stage, const Node& node) {
   std::int32_t longest = 0;
   for (const LabelledTime& time : stage.wcet_us_on) {

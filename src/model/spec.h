@@ -76,6 +76,8 @@ struct Stage {
 
   // Whether it matters that a node has its program already.
   [[nodiscard]] bool must_be_loaded() const { return startup_us > 0 || memory_mb > 0 || !program.empty(); }
+  // Whether it states the time of a batch of two or more, on any kind of node.
+  [[nodiscard]] bool can_be_batched() const;
 
   TAGS(wcet_us = 1, out_bytes = 2, startup_us = 3, written = 4, needs = 5, on = 6, wcet_us_on = 7, program = 8,
        memory_mb = 9, batch_us = 10, name = 20, from = 21, min_inputs = 22);

@@ -32,6 +32,9 @@ std::int64_t total_of(const Hop& hop) {
   return total;
 }
 
+// A frame's part of a full batch, or else the whole job.
+std::int64_t slots_for_a_frame(const Hop& job) { return ceil_div(total_of(job), std::max<std::int64_t>(job.seats, 1)); }
+
 // With one chance each, links in a row would carry the same bytes, apart from what whole slots waste.
 bool has_ladder(const Grant& grant) {
   return std::ranges::adjacent_find(grant.hops, [](const Hop& one, const Hop& next) {
@@ -130,7 +133,10 @@ void Bookings::release(const Grant& grant) {
 
 // After the grant has been booked or released.
 void Bookings::count(const Grant& grant, std::int32_t sign) {
-  if (grant.is_fallback()) return meter_reserve(grant);
+  if (grant.is_fallback() || !grant.seats.empty()) meter_reserve(grant);
+  if (grant.is_fallback()) return;
+  open_batches_.count_jobs(grant, sign);
+  if (!grant.seats.empty()) meter_seats(grant, sign);
   for (const GrantPtr& sibling : occupancy_.booked_for(grant.chain)) {
     if (sibling->is_fallback()) meter_reserve(*sibling);
   }
@@ -142,7 +148,7 @@ void Bookings::count(const Grant& grant, std::int32_t sign) {
   frames_ = {frames_.sum + total_of(grant.hops.front()) * repeats, frames_.count + sign};
   for (const Hop& hop : grant.hops) {
     if (is_link_resource(hop.resource)) continue;
-    jobs_ = {jobs_.sum + total_of(hop) * repeats, jobs_.count + sign};
+    jobs_ = {jobs_.sum + slots_for_a_frame(hop) * repeats, jobs_.count + sign};
     for (const Run& run : hop.runs) surveys_for(period, grant.rate).job_lengths.add(run.count, sign);
   }
 }
@@ -166,7 +172,7 @@ void Bookings::meter(std::span<const Hop> hops, std::int32_t period_us, std::int
   const std::int32_t period = period_us / topology_.plant().timing().slot_us;
   for (const Hop& hop : hops) {
     // A grant that is still on its way out can lie on a part that has been removed.
-    if (meters_[hop.resource].capacity == 0) continue;
+    if (meters_[hop.resource].capacity == 0 || hop.seats > 0) continue;
     const std::int64_t load = total_of(hop) * sign * (slots_ / period);
     is_link_resource(hop.resource) ? meter_link(hop.resource, load) : meter_node(hop.resource, load, period, captive);
   }
@@ -180,6 +186,22 @@ void Bookings::meter_reserve(const Grant& grant) {
     const std::int64_t load = reserve == nullptr ? 0 : reserve->total() * (slots_ / std::ssize(reserve->row()));
     const std::int64_t more = load - std::exchange(meter.reserved, load);
     is_link_resource(hop.resource) ? meter_link(hop.resource, more) : meter_node(hop.resource, more, 0, false);
+  }
+}
+
+void Bookings::meter_seats(const Grant& grant, std::int32_t sign) {
+  const std::int32_t period = grant.period_us / topology_.plant().timing().slot_us;
+  const bool captive = has_ladder(grant);
+  for (const Seat& seat : grant.seats) {
+    const Hop& hop = grant.hops[seat.hop];
+    if (meters_[hop.resource].capacity == 0) continue;
+    const NodeIndex node = index_of_resource(hop.resource);
+    const Batches* batches = occupancy_.batches(node);
+    Edge& edge = edges_[meters_[hop.resource].number];
+    open_batches_.update(seat.program, node, edge.district, batches);
+    note_kind(hop.resource, slots_for_a_frame(hop) * sign * (slots_ / period), period, captive);
+    const std::int64_t load = batches == nullptr ? 0 : batches->lane_slots() * (slots_ / batches->slots());
+    meter_lanes(hop.resource, load - std::exchange(edge.in_batches, load));
   }
 }
 
@@ -198,19 +220,27 @@ void Bookings::meter_link(ResourceIndex resource, std::int64_t load) {
 
 // The reserve has the period zero.
 void Bookings::meter_node(ResourceIndex resource, std::int64_t load, std::int32_t period, bool captive) {
-  Meter& meter = meters_[resource];
-  Edge& edge = edges_[meter.number];
-  meter.load += load;
-  node_load_ += load;
+  note_kind(resource, load, period, captive);
+  meter_lanes(resource, load);
+}
+
+void Bookings::note_kind(ResourceIndex resource, std::int64_t load, std::int32_t period, bool captive) {
+  Edge& edge = edges_[meters_[resource].number];
   auto* entry = std::ranges::find(edge.loads, period, [](const auto& known) { return known.first; });
   if (entry == edge.loads.end()) entry = &edge.loads.emplace_back(period, 0);
   entry->second += load;
   if (entry->second == 0) edge.loads.erase(entry);
+  districts_[edge.district].captive += captive ? load : 0;
+}
+
+void Bookings::meter_lanes(ResourceIndex resource, std::int64_t load) {
+  Meter& meter = meters_[resource];
+  meter.load += load;
+  node_load_ += load;
   ++versions_[meter.number];
-  District& district = districts_[edge.district];
+  District& district = districts_[edges_[meter.number].district];
   ++district.version;
   district.load += load;
-  district.captive += captive ? load : 0;
   // Where tight chains have come, more will, and they cannot go elsewhere. So their load counts twice.
   const float boost = 1 + static_cast<float>(district.captive) / static_cast<float>(district.load + 1);
   district.price =
@@ -223,24 +253,28 @@ float Bookings::link_pressure() const {
              : static_cast<float>(static_cast<double>(link_value_) / kValueUnits / static_cast<double>(link_load_));
 }
 
-float Bookings::job_pressure() const {
-  return price_at(static_cast<float>(static_cast<double>(node_load_) / std::max(lane_slots_, 1.0)));
+float Bookings::job_pressure() const { return price_at(share_of_lanes()); }
+
+float Bookings::share_of_lanes() const {
+  return static_cast<float>(static_cast<double>(node_load_) / std::max(lane_slots_, 1.0));
 }
 
 Bookings::Surveys& Bookings::surveys_for(std::int32_t period, const Rate& rate) {
   return surveys_by_period_[rate ? std::pair(rate.slots, rate.instances) : std::pair(period, 1)];
 }
 
-void Bookings::focus(const Spec& spec) {
+void Bookings::focus(const Spec& spec, bool spares_batches) {
   const std::int32_t period = spec.period_us / topology_.plant().timing().slot_us;
   if (period != period_ || spec.rate != rate_) {
     period_ = period;
     rate_ = spec.rate;
     surveys_ = &surveys_for(period, rate_);
-    surveys_->nodes.resize(edges_.size());
-    surveys_->districts.resize(districts_.size());
     scratch_.resize(period);
   }
+  spares_batches_ = spares_batches;
+  lanes_ = spares_batches ? &surveys_->lanes_beside_batches : &surveys_->lanes;
+  lanes_->nodes.resize(edges_.size());
+  lanes_->districts.resize(districts_.size());
   surveys_->job_lengths.refresh();
 }
 
@@ -288,7 +322,15 @@ void Bookings::read_free(ResourceIndex resource, std::span<std::int32_t> free, E
   if (borrowing_ != nullptr && !borrowing_->adds_compute() && !is_link_resource(resource)) {
     std::ranges::fill(free, 0);
   } else {
-    fold_free(occupancy_.row(resource), topology_.plant().capacity(resource), free);
+    std::span<const std::int32_t> row = occupancy_.row(resource);
+    if (const Batches* batches = spares_batches_ && !is_link_resource(resource)
+                                     ? occupancy_.batches(index_of_resource(resource))
+                                     : nullptr) {
+      filled_.assign(row.begin(), row.end());
+      add_room_to_fill(*batches, filled_);
+      row = filled_;
+    }
+    fold_free(row, topology_.plant().capacity(resource), free);
   }
   if (borrowing_ != nullptr) {
     borrowing_->add_to(resource, rate_, free);
@@ -354,13 +396,13 @@ void Bookings::survey(NodeIndex edge, Vacancy& vacancy) {
 }
 
 void Bookings::survey_district(std::uint32_t district) {
-  DistrictSurvey& survey = surveys_->districts[district];
+  DistrictSurvey& survey = lanes_->districts[district];
   survey.version = districts_[district].version;
   std::vector<std::int32_t>& lengths = survey.lengths;
   lengths.clear();
   for (const NodeIndex edge : topology_.members_of(district)) {
     const std::uint32_t number = topology_.number_of(node_resource(edge));
-    if (surveys_->nodes[number].version != versions_[number]) prefetch(node_resource(edge));
+    if (lanes_->nodes[number].version != versions_[number]) prefetch(node_resource(edge));
   }
   // Most gaps are short, and many are equally long, so those are sorted as a set of bits.
   std::uint64_t is_short_length = 0;

@@ -12,6 +12,7 @@
 #include "planner/borrowing.h"
 #include "planner/gaps.h"
 #include "planner/link_table.h"
+#include "planner/open_batches.h"
 #include "planner/topology.h"
 
 namespace hollowmere::planner {
@@ -47,10 +48,11 @@ class Bookings {
   void set_attached(AttachedProgramsPtr programs) { attached_ = std::move(programs); }
   [[nodiscard]] const AttachedPrograms& attached() const { return *attached_; }
 
-  // Sets the period to which everything below refers.
-  void focus(const Spec& spec);
+  // Sets the period to which everything below refers, and whether the lanes that open batches need to fill up are free.
+  void focus(const Spec& spec, bool spares_batches = false);
   // Until this is called with null, everything below counts the borrowed room as free, and nothing may be booked.
   void lend(const Borrowing* borrowing) { borrowing_ = borrowing; }
+  [[nodiscard]] const Borrowing* borrowing() const { return borrowing_; }
 
   // What a new grant can take in each slot of the period, in every repeat of it.
   void read_free(ResourceIndex resource, std::span<std::int32_t> free, Effort& effort) const;
@@ -78,14 +80,14 @@ class Bookings {
   const Vacancy& vacancy(NodeIndex edge) { return vacancy(edge, topology_.number_of(node_resource(edge))); }
   const Vacancy& vacancy(NodeIndex edge, std::uint32_t number) {
     if (borrowing_ != nullptr) return borrowed_vacancy(edge);
-    if (surveys_->nodes[number].version != versions_[number]) survey(edge, surveys_->nodes[number]);
-    return surveys_->nodes[number];
+    if (lanes_->nodes[number].version != versions_[number]) survey(edge, lanes_->nodes[number]);
+    return lanes_->nodes[number];
   }
   // The lengths of the gaps on its nodes, each once, from the longest down. Nothing while room is borrowed.
   std::optional<std::span<const std::int32_t>> gap_lengths(std::uint32_t district) {
     if (borrowing_ != nullptr) return std::nullopt;
-    if (surveys_->districts[district].version != districts_[district].version) survey_district(district);
-    return surveys_->districts[district].lengths;
+    if (lanes_->districts[district].version != districts_[district].version) survey_district(district);
+    return lanes_->districts[district].lengths;
   }
   // Whether a link's free bytes lie so that they can take a message's frames, in whatever order.
   bool has_frames(ResourceIndex resource, std::uint32_t number, std::int64_t bytes);
@@ -93,6 +95,11 @@ class Bookings {
     return surveys_->job_lengths.misfit(gap, length);
   }
   [[nodiscard]] const Occupancy& occupancy() const { return occupancy_; }
+  [[nodiscard]] const OpenBatches& open_batches() const { return open_batches_; }
+  // Whether some of the node's free lanes may be those that an open batch needs.
+  [[nodiscard]] bool may_block_a_batch(NodeIndex edge) const {
+    return !spares_batches_ && occupancy_.batches(edge) != nullptr;
+  }
   [[nodiscard]] const LoadedPrograms& programs() const { return occupancy_.programs(); }
   [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const { return occupancy_.booked_for(chain); }
   [[nodiscard]] bool is_overbooked(ResourceIndex resource) const { return occupancy_.is_overbooked(resource); }
@@ -101,6 +108,8 @@ class Bookings {
   // The price that the average booked byte pays, and that of compute if it were booked evenly.
   [[nodiscard]] float link_pressure() const;
   [[nodiscard]] float job_pressure() const;
+  // That is booked, in the whole plant.
+  [[nodiscard]] float share_of_lanes() const;
   // The bytes or lane slots that a typical chain takes in one period, counting in a new one's.
   [[nodiscard]] float typical_bytes(std::int64_t own) const { return typical(frames_, own); }
   [[nodiscard]] float typical_job(std::int64_t own) const { return typical(jobs_, own); }
@@ -118,6 +127,7 @@ class Bookings {
   };
   struct Edge {
     std::uint32_t district = 0;
+    std::int64_t in_batches = 0;                                          // part of the load
     absl::InlinedVector<std::pair<std::int32_t, std::int64_t>, 1> loads;  // by period
   };
   struct District {
@@ -135,11 +145,15 @@ class Bookings {
     std::uint32_t version = 0;
     FrameRoom room;
   };
+  struct LaneSurveys {
+    std::vector<Vacancy> nodes;
+    std::vector<DistrictSurvey> districts;
+  };
   // What has been worked out for one period. Each part holds while its version is the resource's.
   struct Surveys {
     JobLengths job_lengths;
-    std::vector<Vacancy> nodes;
-    std::vector<DistrictSurvey> districts;
+    LaneSurveys lanes;
+    LaneSurveys lanes_beside_batches;
     absl::flat_hash_map<std::uint32_t, LinkSurvey> links;  // only those that are nearly full
   };
   struct Mean {
@@ -153,6 +167,9 @@ class Bookings {
   void meter(std::span<const GrantPtr> chain, std::int32_t sign);
   void meter(std::span<const Hop> hops, std::int32_t period_us, std::int32_t sign, bool captive);
   void meter_reserve(const Grant& grant);
+  void meter_seats(const Grant& grant, std::int32_t sign);
+  void meter_lanes(ResourceIndex resource, std::int64_t load);
+  void note_kind(ResourceIndex resource, std::int64_t load, std::int32_t period, bool captive);
   void meter_link(ResourceIndex resource, std::int64_t load);
   void meter_node(ResourceIndex resource, std::int64_t load, std::int32_t period, bool captive);
   void survey(NodeIndex edge, Vacancy& vacancy);
@@ -162,6 +179,7 @@ class Bookings {
 
   const Topology& topology_;
   Occupancy occupancy_;
+  OpenBatches open_batches_;
   AttachedProgramsPtr attached_ = std::make_shared<const AttachedPrograms>(AttachedPrograms{.assumed = true});
   std::int32_t slots_;
   std::vector<Traffic> traffic_;
@@ -184,8 +202,11 @@ class Bookings {
   Rate rate_;
   std::map<std::pair<std::int32_t, std::int32_t>, Surveys> surveys_by_period_;  // by slots and instances
   Surveys* surveys_ = nullptr;
+  bool spares_batches_ = false;
+  LaneSurveys* lanes_ = nullptr;
   std::vector<std::int32_t> scratch_;
   mutable std::vector<std::int32_t> pattern_;
+  mutable std::vector<std::int32_t> filled_;
   const Borrowing* borrowing_ = nullptr;
   Vacancy borrowed_;
 };

@@ -14,7 +14,7 @@ bool Borrowing::has_any(ResourceIndex resource) const {
 void Borrowing::add_to(ResourceIndex resource, const Rate& rate, std::span<std::int32_t> free) const {
   const std::size_t period = free.size();
   for (const Hop& hop : own_) {
-    if (hop.resource != resource) continue;
+    if (hop.resource != resource || hop.seats > 0) continue;
     for (const Run& run : hop.runs) {
       for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot) free[slot % period] += run.amount;
     }
@@ -50,6 +50,18 @@ std::int64_t Borrowing::most(ResourceIndex resource, std::int32_t period) const 
   }
   const Reserve* shared = reserve(resource);
   return shared == nullptr ? total : total + ceil_div(shared->total() * period, std::ssize(shared->row()));
+}
+
+std::int32_t Borrowing::frames_in(const Batch& batch) const {
+  std::int32_t drawn = 0;
+  for (const PartIndex part : covers_) drawn = std::max(drawn, batch.frames_drawn(part));
+  return batch.frames + drawn;
+}
+
+bool Borrowing::has_seat(NodeIndex node, std::int32_t seats, std::int32_t start, std::int32_t period) const {
+  return std::ranges::any_of(own_, [&](const Hop& hop) {
+    return hop.resource == node_resource(node) && hop.seats == seats && hop.runs.front().first % period == start;
+  });
 }
 
 }  // namespace hollowmere::planner

@@ -23,6 +23,10 @@ class Borrowing {
   void add_to(ResourceIndex resource, const Rate& rate, std::span<std::int32_t> free) const;
   // No less than that, in all.
   [[nodiscard]] std::int64_t most(ResourceIndex resource, std::int32_t period) const;
+  // The frames that the batch has when the worst of the covered parts has failed.
+  [[nodiscard]] std::int32_t frames_in(const Batch& batch) const;
+  // Whether the chain sits in such a batch already.
+  [[nodiscard]] bool has_seat(NodeIndex node, std::int32_t seats, std::int32_t start, std::int32_t period) const;
 
  private:
   [[nodiscard]] const Reserve* reserve(ResourceIndex resource) const {

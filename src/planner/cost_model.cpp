@@ -91,9 +91,10 @@ void CostModel::open_layer(std::size_t layer) {
   const float detour_weight = layer == spec_->stages.size() ? kDetourWeight : 1;
   hop_cost_ = kHopCost + detour_weight * bookings_.link_pressure() * byte_share_ + kTravelWeight * job_pressure;
   distance_cost_ = hop_cost_ / topology_.link_distance();
-  likely_job_cost_ = kBargain * job_pressure * slot_share_ * least_job_;
 
   stage_ = layer < spec_->stages.size() ? &spec_->stages[layer] : nullptr;
+  takes_seat_ = filter_.takes_seats && stage_ != nullptr && stage_->can_be_batched();
+  likely_job_cost_ = kBargain * job_pressure * slot_share_ * (takes_seat_ ? least_for_a_frame() : least_job_);
   if (stage_ != nullptr) {
     kinds_.open(*stage_);
     if (stage_->must_be_loaded()) program_ = program_key(*spec_, layer);
@@ -101,6 +102,19 @@ void CostModel::open_layer(std::size_t layer) {
     std::ranges::sort(allowed_);
     effort_.spend(static_cast<std::int64_t>(20 * allowed_.size()));
   }
+}
+
+// In slots, in a full batch on the quickest kind of node.
+float CostModel::least_for_a_frame() const {
+  float least = least_job_;
+  const auto lower_to = [&](const std::vector<std::int32_t>& batch_us) {
+    if (batch_us.empty()) return;
+    least = std::min(
+        least, static_cast<float>(batch_us.back()) / static_cast<float>(batch_us.size() * plant_.timing().slot_us));
+  };
+  lower_to(stage_->batch_us);
+  for (const LabelledTime& time : stage_->wcet_us_on) lower_to(time.batch_us);
+  return least;
 }
 
 void CostModel::strike(ResourceIndex resource, Slots wait) {
@@ -168,11 +182,21 @@ float CostModel::load_cost(NodeIndex node) const {
   return filter_.prefers_loaded && !loaded_mb && stage_->startup_us > 0 ? kColdStart : 0;
 }
 
-float CostModel::node_cost(NodeIndex node, std::uint32_t number, const Job& job, std::span<const std::int32_t> own) {
+float CostModel::node_fee(NodeIndex node, float job_cost) const {
   if (!allowed_.empty() && !std::ranges::binary_search(allowed_, node)) return kUnusable;
   // A node that lacks the program is closed to this stage.
   if (spec_->attached && (filter_.barred & kClosed) != 0 && !bookings_.attached().is_ready(node, program_))
     return kUnusable;
+  float fee = 0;
+  if (!filter_.empty && stage_->must_be_loaded()) fee += load_cost(node);
+  if (!filter_.empty && filter_.away_from_zone && filter_.away_from_zone == plant_.zone_of(node))
+    fee += kZoneHops * hop_cost_ + kZoneShare * job_cost;
+  const Strike strike = strike_on(node_resource(node));
+  return fee + strike.count * (2 * job_cost + kHopCost) + strike.fee;
+}
+
+float CostModel::node_cost(NodeIndex node, std::uint32_t number, const Job& job, std::span<const std::int32_t> own) {
+  if (!allowed_.empty() && !std::ranges::binary_search(allowed_, node)) return kUnusable;
   float cost = 0;
   if (filter_.empty) {
     const std::int64_t needed = std::accumulate(own.begin(), own.end(), std::int64_t{job.slots});
@@ -188,11 +212,8 @@ float CostModel::node_cost(NodeIndex node, std::uint32_t number, const Job& job,
                                     : misfit(left_beside(vacancy.gaps, own).value_or(Gaps{}), period_, job.slots);
     if (waste == kUnusable) return kUnusable;
     cost = job.cost() * (vacancy.is_last_choice ? 1 + kLastChoice : 1) + job.price * waste;
-    if (stage_->must_be_loaded()) cost += load_cost(node);
-    if (filter_.away_from_zone == plant_.zone_of(node)) cost += kZoneHops * hop_cost_ + kZoneShare * job.cost();
   }
-  const Strike strike = strike_on(node_resource(node));
-  return cost + strike.count * (2 * job.cost() + kHopCost) + strike.fee;
+  return cost + node_fee(node, job.cost());
 }
 
 float CostModel::least_node_cost(std::uint32_t district, const Job& job) {

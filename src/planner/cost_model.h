@@ -60,7 +60,13 @@ class CostModel {
   void strike(ResourceIndex resource, Slots wait);
   // Keeps all stages and messages off a resource, except those that have no other choice.
   void penalize(ResourceIndex resource);
-  void forget_strikes() { strikes_.clear(); }
+  // Makes every batch seem longer, after a route with one has turned out to be too slow.
+  void hurry(std::int32_t slots) { haste_ += slots; }
+  [[nodiscard]] std::int32_t haste() const { return haste_; }
+  void forget_strikes() {
+    strikes_.clear();
+    haste_ = 0;
+  }
 
   [[nodiscard]] bool barred(PartIndex part) const { return (marks_[part] & filter_.barred) != 0; }
   [[nodiscard]] bool any_closed() const { return marks_.any_closed(); }
@@ -75,6 +81,8 @@ class CostModel {
   [[nodiscard]] float link_cost(const Arc& arc) const;
   [[nodiscard]] float node_cost(NodeIndex node, std::uint32_t number, const Job& job,
                                 std::span<const std::int32_t> own = {});
+  // The part of that which does not depend on the node's gaps, for a job that costs so much by itself.
+  [[nodiscard]] float node_fee(NodeIndex node, float job_cost) const;
   // How many such jobs the node has room for.
   [[nodiscard]] std::int64_t places_on(NodeIndex node, const Job& job);
   // No node of the district costs less. It is kUnusable if the job may not run there, or no node has a gap for it.
@@ -82,6 +90,16 @@ class CostModel {
   // Whether the node can load the programs of all these layers' stages together.
   [[nodiscard]] bool has_memory(NodeIndex node, std::span<const std::size_t> layers) const;
   [[nodiscard]] bool needs_memory() const { return stage_->memory_mb > 0; }
+  // Whether this layer's stage may have a seat in a batch, and whether it may find one in a batch that is there.
+  [[nodiscard]] bool takes_seat() const { return takes_seat_; }
+  [[nodiscard]] bool may_join_a_batch() const {
+    return takes_seat_ && (bookings_.borrowing() != nullptr || bookings_.open_batches().any(program_));
+  }
+  [[nodiscard]] bool has_ladders() const { return savable_ > 0; }
+  // The slots that a way is likely to take with the richest ladder.
+  [[nodiscard]] float least_time(const PathCost& path) const {
+    return path.fixed + path.spread - 0.9F * savable_ * (path.spread - path.widest);
+  }
   [[nodiscard]] float least_link_cost() const { return hop_cost_; }
 
   // These fail if a transit's jitter can never be proven.
@@ -128,6 +146,7 @@ class CostModel {
 
   [[nodiscard]] float room(const Arc& arc) const;
   [[nodiscard]] float misfit(const Gaps& gaps, std::int32_t home_period, std::int32_t job) const;
+  [[nodiscard]] float least_for_a_frame() const;
   [[nodiscard]] float load_cost(NodeIndex node) const;
   [[nodiscard]] Strike strike_on(ResourceIndex resource) const {
     return strikes_.empty() ? Strike{} : find_strike(resource);
@@ -144,6 +163,7 @@ class CostModel {
   NodeKinds kinds_;
   std::vector<Allowance> allowances_;  // by transit
   absl::flat_hash_map<ResourceIndex, Strike> strikes_;
+  std::int32_t haste_ = 0;
 
   const Spec* spec_ = nullptr;
   SearchFilter filter_;
@@ -156,6 +176,7 @@ class CostModel {
   float typical_bytes_ = 1;
 
   const Stage* stage_ = nullptr;  // null on the way to the sink
+  bool takes_seat_ = false;
   ProgramKey program_ = 0;
   std::vector<NodeIndex> allowed_;
   std::int64_t exact_bytes_ = 0;

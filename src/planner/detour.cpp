@@ -73,6 +73,13 @@ std::optional<Grant> Detours::mirrored(NodeIndex failed, NodeIndex spare) const 
     if (!resource) return std::nullopt;
     hop.resource = *resource;
   }
+  // On a quicker node the same batch ends sooner.
+  for (const WalkedHop& job : jobs_of(twin_)) {
+    if (job.resource != node_resource(failed) || job.hop->seats == 0) continue;
+    const std::vector<std::int32_t> lengths = lengths_on(spare, job);
+    if (lengths.empty()) return std::nullopt;
+    copy.hops[job.index].runs.front().count = lengths.back();
+  }
   return copy;
 }
 
@@ -86,6 +93,27 @@ std::size_t Detours::neighbours_of(NodeIndex node) const {
     if (std::ranges::count(bay.arcs, node, &Topology::Arc::to) > 0) return bay.arcs.size();
   }
   return 0;
+}
+
+std::vector<std::int32_t> Detours::lengths_on(NodeIndex spare, const WalkedHop& job) const {
+  std::vector<std::int32_t> lengths =
+      batch_slots_on(spec_.stages[job.stage()], plant_.nodes()[spare], plant_.timing().slot_us);
+  const std::size_t seats = job.hop->seats;
+  lengths.resize(lengths.size() >= seats && lengths[seats - 1] <= job.runs().front().count ? seats : 0);
+  return lengths;
+}
+
+absl::InlinedVector<Run, 3> Detours::runs_on(NodeIndex spare, const WalkedHop& job,
+                                             std::span<const std::int32_t> lengths, const Borrowing& borrowing) const {
+  if (job.hop->seats == 0) return {job.runs().begin(), job.runs().end()};
+  const std::int32_t first = job.runs().front().first;
+  const Batches* batches = search_.bookings().occupancy().batches(spare);
+  const std::int64_t start = twin_.rate.has_leap_slots() ? twin_.rate.with_leaps(first) : first;
+  const Batch* batch = batches == nullptr ? nullptr : batches->find(program_key(spec_, job.stage()), start, lengths);
+  const std::int32_t frames = batch == nullptr ? 0 : borrowing.frames_in(*batch);
+  absl::InlinedVector<Run, 3> runs = lanes_added(lengths, frames, frames + 1);
+  for (Run& run : runs) run.first += first;
+  return runs;
 }
 
 std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const PartIndex> covers,
@@ -103,6 +131,9 @@ std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const Par
   for (const Topology::Bay& bay : exits_before(failed).bays) {
     const Node& kind = plant_.nodes()[search_.topology().sample_of(bay.district)];
     if (!analysis::has_labels(kind, stage) || wcet_on(stage, kind) > wcet_us) continue;
+    const std::vector<std::int32_t> lengths =
+        job->hop->seats > 0 ? lengths_on(bay.arcs.front().to, *job) : std::vector<std::int32_t>();
+    if (lengths.size() != job->hop->seats) continue;
     for (const Topology::Arc& arc : bay.arcs) {
       const ResourceIndex lanes = node_resource(arc.to);
       const std::int64_t reserved = search_.bookings().reserved(lanes);
@@ -113,7 +144,7 @@ std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const Par
       lent.assign(period, 0);
       if (reserved > 0) borrowing.add_to(lanes, twin_.rate, lent);
       std::int32_t added = 0;
-      for (const Run& run : job->runs()) {
+      for (const Run& run : runs_on(arc.to, *job, lengths, borrowing)) {
         for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot) added += lent[slot % period]-- <= 0;
       }
       if (added > 0 && (!adds_compute || search_.bookings().unbooked(lanes) < added)) continue;
@@ -169,6 +200,7 @@ Grant Detours::as_fallback(Grant way, std::span<const PartIndex> covers, std::in
 }
 
 GrantPtr Detours::proven(Grant grant) const {
+  bind_seats(grant, spec_, plant_);
   if (analysis::proof_fault(plant_, spec_, grant)) return nullptr;
   grant.unavoidable = twin_.unavoidable;
   bind_to_chain(grant, spec_);

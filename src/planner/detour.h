@@ -39,6 +39,12 @@ class Detours {
 
  private:
   [[nodiscard]] std::vector<Hop> own_budget(std::int32_t late) const;
+  // Of the job's batch on another node. Empty if that has no such batch, or a slower one.
+  [[nodiscard]] std::vector<std::int32_t> lengths_on(NodeIndex spare, const WalkedHop& job) const;
+  // The lanes that the job would take there.
+  [[nodiscard]] absl::InlinedVector<Run, 3> runs_on(NodeIndex spare, const WalkedHop& job,
+                                                    std::span<const std::int32_t> lengths,
+                                                    const Borrowing& borrowing) const;
   [[nodiscard]] const Topology::Exits& exits_before(NodeIndex node) const;
   [[nodiscard]] std::optional<ResourceIndex> link_between(NodeIndex from, NodeIndex to) const;
 

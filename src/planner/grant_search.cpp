@@ -13,6 +13,8 @@ namespace {
 
 // From the tidiest placement to any at all.
 constexpr std::array kPasses{Pass{Aim::cheap, false, 3}, Pass{Aim::cheap, true, 4}, Pass{Aim::quick, true, 9}};
+constexpr std::array kSeatPasses{Pass{Aim::cheap, false, 4}, Pass{Aim::cheap, true, 3}, Pass{Aim::quick, true, 4}};
+constexpr Slots kStepsOfHaste = 32;  // in a deadline
 // After so many of the quickest routes, one that is too slow ends the search.
 constexpr int kSlowTries = 2;
 constexpr Pass kForAnOffer{Aim::quick, true, 1, true};
@@ -28,7 +30,7 @@ GrantSearch::GrantSearch(const PlantPtr& plant)
       bookings_(plant, topology_),
       marks_(plant->part_bound()),
       costs_(topology_, bookings_, marks_, effort_),
-      router_(topology_, costs_, effort_),
+      router_(topology_, bookings_, costs_, effort_),
       bound_search_(topology_, costs_, effort_),
       ladders_(topology_, effort_),
       placer_(bookings_, *plant, effort_) {}
@@ -50,7 +52,7 @@ void GrantSearch::allow_effort(const Spec& spec, int searches) {
 }
 
 bool GrantSearch::find_route(const Spec& spec, SearchFilter filter, Aim aim, bool thorough) {
-  bookings_.focus(spec);
+  bookings_.focus(spec, filter.spares_batches);
   costs_.open(spec, filter, aim);
   if (!filter.empty && aim != Aim::any) costs_.set_horizon();
   return (!thorough && router_.find(spec, false, route_)) || router_.find(spec, true, route_);
@@ -62,7 +64,57 @@ const Route* GrantSearch::any_route(const Spec& spec, SearchFilter filter, bool 
   return find_route(spec, filter, Aim::any, thorough) ? &route_ : nullptr;
 }
 
+// A job by itself is the quickest, so on an empty plant a batch adds nothing.
 SearchResult GrantSearch::find(const Spec& spec, SearchFilter filter) {
+  const bool takes_seats = std::ranges::any_of(spec.stages, &Stage::can_be_batched);
+  if (filter.empty || spec.stages.empty() || (!takes_seats && !bookings_.open_batches().any()))
+    return find_alone(spec, filter);
+  SearchFilter among = filter;
+  among.takes_seats = takes_seats;
+  const SearchResult seated = find_among_batches(spec, among);
+  bookings_.focus(spec);
+  if (seated.grant) return seated;
+  SearchResult alone = find_alone(spec, filter);
+  // With another phase or a later deadline, there may be a seat.
+  alone.routed |= seated.routed;
+  alone.ruled_out &= !seated.routed;
+  alone.late = std::min(alone.late, seated.late);
+  return alone;
+}
+
+// The lanes that open batches need to fill up are taken only when there are no others.
+SearchResult GrantSearch::find_among_batches(const Spec& spec, SearchFilter filter) {
+  SearchResult result;
+  bool too_far = false;
+  for (const bool spares : {true, false}) {
+    filter.spares_batches = spares;
+    router_.begin_search();
+    if (spares && (hints_.near != nullptr || hints_.shares > 1)) try_hints(spec, filter, result);
+    for (const Pass& pass : std::span(kSeatPasses).first(filter.gives_up_early ? 1 : spares ? 2 : 3)) {
+      if (result.grant || !run_seat_pass(spec, filter, pass, result)) break;
+    }
+    if (result.grant || !filter.takes_seats || filter.gives_up_early) return result;
+    too_far = costs_.reached_horizon() && !router_.has_ruled_out();
+  }
+  if (filter.wants_offer && result.late >= kForever && (too_far || result.routed)) find_offer(spec, filter, result);
+  result.routed |= too_far;
+  return result;
+}
+
+// Says whether there was a route. Most of the effort is left for the passes that follow.
+bool GrantSearch::run_seat_pass(const Spec& spec, SearchFilter filter, const Pass& pass, SearchResult& result) {
+  costs_.forget_strikes();
+  const std::int64_t kept = effort_.left() * 3 / 4;
+  for (int tried = 0; tried < pass.tries && !result.grant && effort_.left() > kept; ++tried) {
+    if (!find_route(spec, filter, pass.aim, false)) return tried > 0;
+    if (fit(spec, filter, pass, result) != Fit::too_slow) continue;
+    if (std::ranges::none_of(route_, [](const Leg& leg) { return leg.seating.seats > 0; })) break;
+    costs_.hurry(static_cast<std::int32_t>(1 + (deadline_slots(plant(), spec) << tried) / kStepsOfHaste));
+  }
+  return true;
+}
+
+SearchResult GrantSearch::find_alone(const Spec& spec, SearchFilter filter) {
   SearchResult result;
   router_.begin_search();
   if (!filter.empty && (hints_.near != nullptr || hints_.shares > 1)) try_hints(spec, filter, result);
@@ -118,7 +170,7 @@ void GrantSearch::find_offer(const Spec& spec, SearchFilter filter, SearchResult
 }
 
 void GrantSearch::try_hints(const Spec& spec, SearchFilter filter, SearchResult& result) {
-  bookings_.focus(spec);
+  bookings_.focus(spec, filter.spares_batches);
   costs_.forget_strikes();
   costs_.open(spec, filter, Aim::cheap);
   if (router_.find(spec, false, route_, hints_)) fit(spec, filter, kPasses.front(), result);
@@ -179,7 +231,7 @@ GrantSearch::Fit GrantSearch::fit(const Spec& spec, SearchFilter filter, const P
       if (ladder->rungs[miss.leg].offsets.size() == 1) break;
       thin_out(miss.leg, ladder->rungs[miss.leg]);
     } else {
-      if (ladder->span > span || (!pass.anywhere && step > 0)) break;
+      if (ladder->span > span || (!pass.anywhere && step > (filter.takes_seats ? 2 : 0))) break;
       span = ladder->span - miss.late - step;
     }
     const Ladder* next = &ladders_.cheapest_within(span);
@@ -222,14 +274,30 @@ bool GrantSearch::has_memory(const Grant& grant) const {
   return std::ranges::all_of(layers, [&](const auto& node) { return costs_.has_memory(node.first, node.second); });
 }
 
+// A seat in an open batch was weighed without the grant's other jobs and instances. What is borrowed is checked by
+// whoever borrows it.
+bool GrantSearch::fits_as_booked(const GrantPtr& grant) {
+  const auto needs_check = [&](const Leg& leg) {
+    return leg.seating.start && (std::ranges::count(route_, leg.resource, &Leg::resource) > 1 || grant->rate ||
+                                 grant->period_us != plant().timing().hyperperiod_us);
+  };
+  if (bookings_.borrowing() != nullptr || std::ranges::none_of(route_, needs_check)) return true;
+  const bool fits = bookings_.book(grant);
+  bookings_.release(*grant);
+  return fits;
+}
+
 bool GrantSearch::accept(const Spec& spec, Grant grant, SearchResult& result) {
+  bind_seats(grant, spec, plant());
   if (analysis::proof_fault(plant(), spec, grant)) {
     result.gave_up = true;
     return false;
   }
   bind_to_chain(grant, spec);
   if (!has_memory(grant)) return false;
-  result.grant = std::make_shared<const Grant>(std::move(grant));
+  GrantPtr proven = std::make_shared<const Grant>(std::move(grant));
+  if (!fits_as_booked(proven)) return false;
+  result.grant = std::move(proven);
   return true;
 }
 

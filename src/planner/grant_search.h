@@ -65,6 +65,9 @@ class GrantSearch {
 
   bool find_route(const Spec& spec, SearchFilter filter, Aim aim, bool thorough);
   void run_pass(const Spec& spec, SearchFilter filter, const Pass& pass, Progress& progress, SearchResult& result);
+  SearchResult find_among_batches(const Spec& spec, SearchFilter filter);
+  SearchResult find_alone(const Spec& spec, SearchFilter filter);
+  bool run_seat_pass(const Spec& spec, SearchFilter filter, const Pass& pass, SearchResult& result);
   void find_offer(const Spec& spec, SearchFilter filter, SearchResult& result);
   void try_hints(const Spec& spec, SearchFilter filter, SearchResult& result);
   BoundSearch::Outcome find_quickest(const Spec& spec, SearchFilter filter, BoundSearch::View view, Slots limit,
@@ -74,6 +77,7 @@ class GrantSearch {
   void thin_out(std::size_t leg, const Ladder::Rung& rung);
   void learn(const Placer::Miss& miss, Slots allowed, SearchResult& result);
   [[nodiscard]] bool has_memory(const Grant& grant) const;
+  bool fits_as_booked(const GrantPtr& grant);
   bool accept(const Spec& spec, Grant grant, SearchResult& result);
 
   Effort effort_;

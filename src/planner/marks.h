@@ -23,6 +23,8 @@ struct SearchFilter {
   bool wants_offer = false;     // a failure is to say how late it would be, which takes a search past the deadline
   bool gives_up_early = false;  // it is one of several ways to try, so only the tidiest placements are
   bool prefers_loaded = false;  // a start-up counts for more than any price
+  bool takes_seats = false;     // stages that state batch times may have seats
+  bool spares_batches = false;  // the lanes that open batches need to fill up count as booked
   std::optional<std::uint32_t> away_from_zone;  // as Plant::zone_of; heeded where that costs little
 };
 

@@ -57,8 +57,17 @@ void Placer::open(const Spec& spec, const Route& route, SearchFilter filter) {
   std::size_t stage = 0;
   for (std::size_t leg = 0; leg < route.size(); ++leg) {
     const ResourceIndex resource = route[leg].resource;
-    row_of_[leg] = std::ranges::find(route, resource, &Leg::resource) - route.begin();
+    const auto shares_row = [&](const Leg& other) { return other.resource == resource && !other.seating.start; };
+    row_of_[leg] = std::ranges::find_if(route, shares_row) - route.begin();
     runs_[leg].resize(0);
+    // An open batch has its lanes, and its start leaves no choice.
+    if (route[leg].seating.start) {
+      row_of_[leg] = leg;
+      std::ranges::fill(row(leg), plant_.capacity(resource));
+      if (!route[anchor_].seating.start) anchor_ = leg;
+      ++stage;
+      continue;
+    }
     if (filter.empty) {
       std::ranges::fill(row(leg), plant_.capacity(resource));
     } else if (row_of_[leg] == leg) {
@@ -166,6 +175,7 @@ bool Placer::place_within(Slots slack, bool anywhere) {
 Placer::Places Placer::neat_places(std::size_t leg) {
   const std::span<const std::int32_t> free = row(leg);
   Places places;
+  if (const std::optional<std::int32_t> start = (*route_)[leg].seating.start) return {{0, *start}};
   effort_.spend(40 + 2 * period_);
   if ((*route_)[leg].is_link() && paces_[leg] > 0) return {{0, emptiest_window(free, paces_[leg], scatter_)}};
   if ((*route_)[leg].is_link()) {
@@ -184,6 +194,8 @@ Placer::Places Placer::neat_places(std::size_t leg) {
   }
   Gaps gaps;
   find_gaps(free, gaps);
+  // A batch grows at its end.
+  const float at_the_end = bookings_.may_block_a_batch(index_of_resource((*route_)[leg].resource)) ? -1e-4F : 1e-4F;
   for (const Gap& gap : gaps) {
     if (gap.length < length) continue;
     const float misfit =
@@ -194,7 +206,7 @@ Placer::Places Placer::neat_places(std::size_t leg) {
     }
     places.push_back({misfit, gap.start});
     if ((gap.length - length) % period_ != 0)
-      places.push_back({misfit + 1e-4F, (gap.start + gap.length - length) % period_});
+      places.push_back({misfit + at_the_end, (gap.start + gap.length - length) % period_});
   }
   std::ranges::sort(places, {}, [](const Place& place) { return std::pair(place.misfit, place.start); });
   return places;
@@ -284,7 +296,7 @@ Grant Placer::finish() {
   grant.rate = spec_->rate;
   grant.hops.reserve(route_->size());
   for (std::size_t leg = 0; leg < route_->size(); ++leg) {
-    Hop& hop = grant.hops.emplace_back(Hop{(*route_)[leg].resource, runs_[leg]});
+    Hop& hop = grant.hops.emplace_back(Hop{(*route_)[leg].resource, runs_[leg], (*route_)[leg].seating.seats});
     for (Run& run : hop.runs) run.first -= static_cast<std::int32_t>(release_ - phase);
   }
   return grant;

@@ -32,6 +32,9 @@ bool Precheck::has_nodes(const Spec& spec, std::size_t layer) {
   const Stage& stage = spec.stages[layer];
   std::int64_t wanted = std::ranges::count_if(spec.stages, [&](const Stage& one) { return competes_with(stage, one); });
   costs_.open_layer(layer);
+  if (costs_.may_join_a_batch()) return true;
+  // In a batch, several of its stages can share a place.
+  if (costs_.takes_seat()) wanted = 1;
   const auto count_places = [&](NodeIndex node, const Job& job) {
     effort_.spend(10);
     if (!costs_.barred(node_part(node))) wanted -= costs_.places_on(node, job);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "model/frames.h"
@@ -24,6 +25,12 @@ inline Micros odd_us(const Plant& plant, const Spec& spec) {
   return deadline_slots(plant, spec) * plant.timing().slot_us - planned_deadline_us(spec);
 }
 
+// A job's seat in a batch.
+struct Seating {
+  std::uint8_t seats = 0;             // as in Hop
+  std::optional<std::int32_t> start;  // in the period, if the batch is there already
+};
+
 // One hop of a route, before it has slots.
 struct Leg {
   ResourceIndex resource = 0;
@@ -34,6 +41,7 @@ struct Leg {
   float most = 1;         // how many times the work there may be room for
 
   bool crowded = false;  // a ladder has already failed to fit here
+  Seating seating;
 
   [[nodiscard]] bool is_link() const { return is_link_resource(resource); }
   // A link on which a frame needs no slot to itself.

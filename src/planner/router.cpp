@@ -31,11 +31,12 @@ Entry pop(std::vector<Entry>& heap) {
 
 }  // namespace
 
-Router::Router(Topology& topology, CostModel& costs, Effort& effort)
+Router::Router(Topology& topology, Bookings& bookings, CostModel& costs, Effort& effort)
     : topology_(topology),
       costs_(costs),
       effort_(effort),
       precheck_(topology, costs, effort),
+      seats_(topology, bookings, costs, effort),
       visits_(topology.switch_count()) {}
 
 bool Router::find(const Spec& spec, bool thorough, Route& route, const Hints& hints) {
@@ -69,6 +70,7 @@ bool Router::is_in_vain(int switches) {
 bool Router::search(Route& route) {
   const Spec& spec = *spec_;
   clashes_.clear();
+  offers_.clear();
   PathCost path;
   if (costs_.barred(node_part(spec.source)) || costs_.barred(node_part(spec.sink)) ||
       !costs_.add_transit(path, topology_.transit_after(node_resource(spec.source)))) {
@@ -102,6 +104,7 @@ void Router::begin_layer(std::size_t layer) {
   }
   layer_ = layer;
   costs_.open_layer(layer);
+  if (costs_.takes_seat()) seats_.open_layer(*spec_, layer);
   for (LabelIndex index = best_seed_; index != 0; index = labels_[index].parent) {
     if (labels_[index].number != Topology::kNoSwitch) visits_[labels_[index].number].passed = round_;
   }
@@ -220,21 +223,27 @@ void Router::reach_sink(LabelIndex from) {
   }
 }
 
-void Router::queue_bay(LabelIndex from, const Topology::Bay& bay) {
+float Router::least_score(LabelIndex from, const Topology::Bay& bay) {
+  if (costs_.takes_seat()) return open_for_seats(from, bay) ? seats_.least_score() : kUnusable;
   PathCost path = labels_[from].path;
   const Job job = costs_.job_in(bay.district);
   const float cost = costs_.least_node_cost(bay.district, job);
   if (cost == kUnusable || !costs_.add_link(path, bay.arcs.front(), costs_.least_link_cost()) ||
       !costs_.add_job(path, job, bay.job_transit, cost)) {
-    return;
+    return kUnusable;
   }
-  const float key = costs_.score_after_job(path, distance_after_host(labels_[from].number));
+  return costs_.score_after_job(path, distance_after_host(labels_[from].number));
+}
+
+void Router::queue_bay(LabelIndex from, const Topology::Bay& bay) {
+  const float key = least_score(from, bay);
   if (key == kUnusable) return;
   push(bays_, {key, from, &bay});
   in_sight_ += size_of(bay);
 }
 
 bool Router::scan_bay(const Entry& entry, std::uint32_t shares) {
+  if (costs_.takes_seat()) return scan_for_seats(entry, shares);
   const std::size_t known = seeds_.size();
   const Job job = costs_.job_in(entry.bay->district);
   Host best;
@@ -257,28 +266,80 @@ bool Router::scan_bay(const Entry& entry, std::uint32_t shares) {
   return seeds_.size() > known;
 }
 
+bool Router::open_for_seats(LabelIndex from, const Topology::Bay& bay) {
+  PathCost arrived = labels_[from].path;
+  if (!costs_.add_link(arrived, bay.arcs.front(), costs_.least_link_cost())) return false;
+  seats_.open_district(bay.district, bay.job_transit, arrived, distance_after_host(labels_[from].number));
+  return true;
+}
+
+// Offers differ in their time as well as their cost, so they are compared by the score of the whole route. Planners
+// that race share out only the new batches: an open one has a seat for each of them.
+bool Router::scan_for_seats(const Entry& entry, std::uint32_t shares) {
+  const std::size_t known = seeds_.size();
+  if (!open_for_seats(entry.label, *entry.bay)) return false;
+  Host best;
+  SeatOffer best_offer;
+  float least = kUnusable;
+  effort_.spend(static_cast<std::int64_t>(10 * entry.bay->arcs.size()));
+  for (const Arc& arc : entry.bay->arcs) {
+    const SeatOffer offer = offer_on(entry.label, arc.to, least);
+    if (offer.score == kUnusable) continue;
+    if (shares > 1 && !offer.seating.start && arc.to_number % shares != hints_.share % shares) continue;
+    const Host host{&arc, link_cost(entry.label, arc), offer.cost, thorough_ ? &offer : &best_offer};
+    const float score = offer.score + host.link_cost - costs_.least_link_cost();
+    if (score >= least) continue;
+    if (thorough_) {
+      add_host(entry, host);
+    } else {
+      std::tie(best, best_offer, least) = std::tuple(host, offer, score);
+    }
+  }
+  if (best.arc != nullptr) add_host(entry, best);
+  return seeds_.size() > known;
+}
+
+SeatOffer Router::offer_on(LabelIndex from, NodeIndex node, float to_beat) {
+  if (layer_ == 0) return seats_.offer_on(node, to_beat);
+  return has_memory(from, node) ? seats_.offer_on(node, to_beat, own_use(from, node_resource(node))) : SeatOffer{};
+}
+
 void Router::add_host(const Entry& entry, const Host& host) {
   const NodeIndex node = host.arc->to;
   PathCost arrived = labels_[entry.label].path;
   if (!costs_.add_link(arrived, *host.arc, host.link_cost)) return;
-  PathCost done = arrived;
-  if (!costs_.add_job(done, costs_.job_in(entry.bay->district), entry.bay->job_transit, host.node_cost)) return;
   const auto arrival = static_cast<LabelIndex>(labels_.size());
   labels_.push_back({arrived, entry.label, host.arc->resource, node});
-  add_seed({done, arrival, node_resource(node), node}, distance_after_host(labels_[entry.label].number));
+  add_job(arrival, entry.bay->district, entry.bay->job_transit, host, distance_after_host(labels_[entry.label].number));
+}
+
+void Router::add_job(LabelIndex arrival, std::uint32_t district, TransitId after, const Host& host, float distance) {
+  const NodeIndex node = labels_[arrival].node;
+  Label done{labels_[arrival].path, arrival, node_resource(node), node};
+  const Job job = host.offer != nullptr ? Job{host.offer->time} : costs_.job_in(district);
+  if (!costs_.add_job(done.path, job, after, host.node_cost)) return;
+  if (host.offer != nullptr && host.offer->seating.seats > 0) {
+    offers_.push_back(*host.offer);
+    done.offer = static_cast<std::uint32_t>(offers_.size());
+  }
+  add_seed(done, distance);
 }
 
 void Router::stay_on_node(LabelIndex from) {
   const NodeIndex node = labels_[from].node;
-  const ResourceIndex resource = node_resource(node);
-  const Job job = costs_.job_in(topology_.district_of(node));
+  const std::uint32_t district = topology_.district_of(node);
+  const Job job = costs_.job_in(district);
   if (job.slots == 0) return;
-  const float cost = node_cost(from, node, job);
-  PathCost path = labels_[from].path;
-  if (cost == kUnusable || !costs_.add_job(path, job, topology_.transit_after(resource), cost)) return;
+  const TransitId after = topology_.transit_after(node_resource(node));
   const std::vector<Arc>& uplinks = topology_.exits(node).switches;
-  add_seed({path, from, resource, node},
-           distance_after_host(uplinks.empty() ? Topology::kNoSwitch : uplinks.front().to_number));
+  const float distance = distance_after_host(uplinks.empty() ? Topology::kNoSwitch : uplinks.front().to_number);
+  if (costs_.takes_seat()) {
+    seats_.open_district(district, after, labels_[from].path, distance);
+    const SeatOffer offer = offer_on(from, node, kUnusable);
+    if (offer.score != kUnusable) add_job(from, district, after, {.node_cost = offer.cost, .offer = &offer}, distance);
+  } else if (const float cost = node_cost(from, node, job); cost != kUnusable) {
+    add_job(from, district, after, {.node_cost = cost}, distance);
+  }
 }
 
 void Router::add_seed(const Label& label, float distance) {
@@ -303,10 +364,12 @@ Router::Works Router::own_use(LabelIndex index, ResourceIndex resource) const {
   Works works;
   for (std::size_t layer = layer_; index != 0; index = labels_[index].parent) {
     if (!is_link_resource(labels_[index].resource)) --layer;
-    if (labels_[index].resource == resource)
-      works.insert(works.begin(),
-                   static_cast<std::int32_t>(std::min<std::int64_t>(costs_.work_on(resource, layer), INT32_MAX)));
     effort_.spend(3);
+    if (labels_[index].resource != resource) continue;
+    const SeatOffer* offer = labels_[index].offer > 0 ? &offers_[labels_[index].offer - 1] : nullptr;
+    const std::int64_t work = offer != nullptr ? offer->length : costs_.work_on(resource, layer);
+    if (offer == nullptr || !offer->seating.start)
+      works.insert(works.begin(), static_cast<std::int32_t>(std::min<std::int64_t>(work, INT32_MAX)));
   }
   return works;
 }
@@ -348,6 +411,7 @@ void Router::trace(Route& route) {
     const Label& label = labels_[index];
     if (!is_link_resource(label.resource)) --layer_;
     route.push_back(costs_.leg(label.resource, label.node, layer_));
+    if (label.offer > 0) offers_[label.offer - 1].apply_to(route.back());
   }
   std::ranges::reverse(route);
 }

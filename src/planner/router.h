@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "planner/precheck.h"
+#include "planner/seat_finder.h"
 
 namespace hollowmere::planner {
 
@@ -20,7 +21,7 @@ struct Hints {
 class Router {
  public:
   // All must outlive this.
-  Router(Topology& topology, CostModel& costs, Effort& effort);
+  Router(Topology& topology, Bookings& bookings, CostModel& costs, Effort& effort);
 
   // Call this before the first search for a spec, and again if what it may use has changed.
   void begin_search() { precheck_outcome_.reset(); }
@@ -41,6 +42,7 @@ class Router {
     ResourceIndex resource;
     NodeIndex node;
     std::uint32_t number = Topology::kNoSwitch;
+    std::uint32_t offer = 0;  // of a job with a seat: its place in offers_, counted from 1
   };
   struct Entry {
     float key;
@@ -59,6 +61,7 @@ class Router {
     const Arc* arc = nullptr;
     float link_cost = kUnusable;
     float node_cost = kUnusable;
+    const SeatOffer* offer = nullptr;
   };
 
   void begin_layer(std::size_t layer);
@@ -67,10 +70,15 @@ class Router {
   void expand(LabelIndex index);
   void reach_switch(LabelIndex from, const Arc& arc);
   void reach_sink(LabelIndex from);
+  float least_score(LabelIndex from, const Topology::Bay& bay);
   void queue_bay(LabelIndex from, const Topology::Bay& bay);
   bool scan_bay(const Entry& entry, std::uint32_t shares);
+  bool scan_for_seats(const Entry& entry, std::uint32_t shares);
+  bool open_for_seats(LabelIndex from, const Topology::Bay& bay);
+  SeatOffer offer_on(LabelIndex from, NodeIndex node, float to_beat);
   void add_host(const Entry& entry, const Host& host);
   void stay_on_node(LabelIndex from);
+  void add_job(LabelIndex arrival, std::uint32_t district, TransitId after, const Host& host, float distance);
   void add_seed(const Label& label, float distance);
   void trace(Route& route);
 
@@ -89,6 +97,7 @@ class Router {
   CostModel& costs_;
   Effort& effort_;
   Precheck precheck_;
+  SeatFinder seats_;
   std::optional<bool> precheck_outcome_;
   std::vector<Visit> visits_;  // by switch number
   std::uint32_t round_ = 0;    // counts the layers of all searches
@@ -99,6 +108,7 @@ class Router {
   Topology::Distances to_sink_;
   float sink_to_edges_ = 0;
   std::vector<Label> labels_;
+  std::vector<SeatOffer> offers_;
   std::vector<ResourceIndex> clashes_;  // had room for the chain once, but not again
 
   std::size_t layer_ = 0;

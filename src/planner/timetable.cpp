@@ -21,6 +21,7 @@ Slots LaneTable::blocked_for(const Runs& runs) const {
 
 Slots LaneTable::compute(const Leg& leg, const Ladder::Rung& rung, Slots ready, Runs& runs) {
   const auto length = static_cast<std::int32_t>(leg.work);
+  if (leg.seating.start) ready += (*leg.seating.start + period() - ready % period()) % period();
   for (const std::int32_t offset : rung.offsets) {
     const auto first = static_cast<std::int32_t>(ready + offset);
     if (!runs.empty() && first <= runs.back().first + runs.back().count) {

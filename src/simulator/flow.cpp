@@ -59,13 +59,19 @@ std::optional<Flow::Path> Flow::trace(const GrantPtr& held) const {
     if (plant_.from(hop.resource) != at || !(is_link ? forwards : stages_done < spec_.stages.size())) return {};
     const Node& node = plant_.nodes()[at];
     const std::int64_t work = is_link ? message_bytes(spec_, grant, stages_done)
-                                      : job_slots(spec_.stages[stages_done], node, plant_.timing().slot_us);
+                                      : job_slots(spec_.stages[stages_done], node, plant_.timing().slot_us, hop.seats);
     Leg& leg = path.legs.emplace_back(Leg{&hop, work, clock_ahead_us(at), 0, &plant_.jitter(node.jitter), nullptr});
     const std::array touched{node_part(at), part_of(hop.resource), node_part(plant_.to(hop.resource))};
     leg.fails = settings_.failure && std::ranges::count(touched, settings_.failure->part) > 0;
     at = plant_.to(hop.resource);
     forwards = !is_link || plant_.nodes()[at].kind == NodeKind::network_switch;
     if (!is_link) {
+      if (hop.seats > 0) {
+        leg.stage = stages_done;
+        leg.batch.program = spec_.stages[stages_done].program;
+        for (std::size_t frames = 1; frames <= hop.seats; ++frames)
+          leg.batch.lengths.push_back(job_slots(spec_.stages[stages_done], node, plant_.timing().slot_us, frames));
+      }
       ++stages_done;
       continue;
     }
@@ -136,8 +142,12 @@ Flow::Fate Flow::travel(std::size_t copy, std::uint64_t instance) const {
     std::optional<std::int64_t> done = carry(hop, ready, leg.work, framing);
     if (leg.meter != nullptr) {
       const std::optional<std::int64_t> alone = done;
-      done =
-          leg.meter->carry(hop, origin_us / slot_us, ready, (due_us + leg.clock_ahead_us) / slot_us, leg.work, framing);
+      if (hop.seats == 0) {
+        done = leg.meter->carry(hop, origin_us / slot_us, ready, (due_us + leg.clock_ahead_us) / slot_us, leg.work,
+                                framing);
+      } else if (done && !leg.meter->seat(leg.batch, origin_us / slot_us, *done - leg.work, instance + leg.stage)) {
+        done.reset();
+      }
       if (done != alone && alone && *alone * slot_us - leg.clock_ahead_us <= due_us) miss = Fate::lost;
     }
     if (!done) return miss;

@@ -39,6 +39,9 @@ class alignas(64) Flow {
     const Jitter* jitter;
     Meter* meter;
     bool fails = false;
+    // If it has a seat.
+    Meter::BatchKind batch;
+    std::size_t stage = 0;
   };
 
   struct Path {

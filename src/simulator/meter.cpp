@@ -43,6 +43,23 @@ std::optional<std::int64_t> Meter::compute(std::span<const Run> runs, std::int64
   return std::nullopt;
 }
 
+bool Meter::seat(const BatchKind& kind, std::int64_t origin, std::int64_t first, std::uint64_t frame) {
+  origin_ = origin;
+  if (spent_.size() > forget_at_size_) forget_the_past();
+  seated_.erase(seated_.begin(), seated_.lower_bound({origin_ - std::ssize(contested_), {}}));
+  std::vector<std::uint64_t>& frames = seated_[{origin_ + first, kind}];
+  if (std::ranges::count(frames, frame) > 0) return true;
+  const std::size_t before = frames.size() % kind.lengths.size();
+  const std::int64_t from = first + (before == 0 ? 0 : kind.lengths[before - 1]);
+  const std::int64_t end = first + kind.lengths[before];
+  for (std::int64_t slot = from; slot < end; ++slot) {
+    if (left(slot) <= 0) return false;
+  }
+  for (std::int64_t slot = from; slot < end; ++slot) spend(slot, 1);
+  frames.push_back(frame);
+  return true;
+}
+
 std::int64_t Meter::left(std::int64_t slot) const {
   if (!is_contested(slot)) return capacity_;
   const auto found = spent_.find(origin_ + slot);

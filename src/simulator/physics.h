@@ -94,9 +94,11 @@ inline std::int64_t message_bytes(const Spec& spec, const Grant& grant, std::siz
   return wire_bytes(stages_done == 0 ? spec.bytes : spec.stages[stages_done - 1].out_bytes, grant);
 }
 
-// The work of an edge node.
-inline std::int64_t job_slots(const Stage& stage, const Node& node, std::int32_t slot_us) {
-  return ceil_div(wcet_on(stage, node), slot_us);
+// The work of an edge node, alone or for a batch of so many frames. One that has no stated time never ends.
+inline std::int64_t job_slots(const Stage& stage, const Node& node, std::int32_t slot_us, std::size_t frames = 1) {
+  if (frames < 2) return ceil_div(wcet_on(stage, node), slot_us);
+  const std::vector<std::int32_t> times = batch_times_on(stage, node);
+  return frames <= times.size() ? ceil_div(times[frames - 1], slot_us) : INT32_MAX;
 }
 
 }  // namespace hollowmere::simulator

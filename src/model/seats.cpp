@@ -1,0 +1,188 @@
+#include "model/seats.h"
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+
+#include "base/check.h"
+#include "model/pattern.h"
+#include "model/walk.h"
+
+namespace hollowmere {
+namespace {
+
+template <class Drawn>
+auto entry_of(Drawn& drawn, PartIndex part) {
+  return std::ranges::find(drawn, part, &std::pair<PartIndex, std::int32_t>::first);
+}
+
+bool comes_before(const Batch& batch, ProgramKey program, std::int32_t first, std::span<const std::int32_t> lengths) {
+  if (batch.program != program) return batch.program < program;
+  return batch.first != first ? batch.first < first : std::ranges::lexicographical_compare(batch.lengths, lengths);
+}
+
+}  // namespace
+
+std::vector<std::int32_t> batch_slots_on(const Stage& stage, const Node& node, std::int32_t slot_us) {
+  std::vector<std::int32_t> lengths = batch_times_on(stage, node);
+  for (std::int32_t& length : lengths) length = static_cast<std::int32_t>(ceil_div(length, slot_us));
+  return lengths;
+}
+
+void bind_seats(Grant& grant, const Spec& spec, const Plant& plant) {
+  grant.seats.clear();
+  if (std::ranges::none_of(grant.hops, &Hop::seats)) return;
+  for (const WalkedHop& job : jobs_of(grant)) {
+    if (job.hop->seats == 0 || job.stage() >= spec.stages.size()) continue;
+    std::vector<std::int32_t> lengths = batch_slots_on(
+        spec.stages[job.stage()], plant.nodes()[index_of_resource(job.resource)], plant.timing().slot_us);
+    if (lengths.size() < job.hop->seats) continue;
+    lengths.resize(job.hop->seats);
+    grant.seats.push_back({job.index, program_key(spec, job.stage()), std::move(lengths)});
+  }
+}
+
+absl::InlinedVector<Run, 3> lanes_added(std::span<const std::int32_t> lengths, std::int32_t before,
+                                        std::int32_t after) {
+  const auto seats = static_cast<std::int32_t>(lengths.size());
+  const auto last_batch = [&](std::int32_t frames) { return frames % seats == 0 ? 0 : lengths[frames % seats - 1]; };
+  const auto lanes = [&](std::int32_t frames, std::int32_t slot) {
+    return frames / seats + (slot < last_batch(frames) ? 1 : 0);
+  };
+  const auto [shorter, longer] = std::minmax({last_batch(before), last_batch(after)});
+  absl::InlinedVector<Run, 3> runs;
+  std::int32_t first = 0;
+  for (const std::int32_t end : {shorter, longer, lengths.back()}) {
+    const std::int32_t amount = lanes(after, first) - lanes(before, first);
+    if (end > first && amount > 0) runs.push_back({first, end - first, amount});
+    first = end;
+  }
+  return runs;
+}
+
+std::strong_ordering TakenSeat::operator<=>(const TakenSeat& other) const {
+  const auto key = [](const TakenSeat& one) {
+    return std::tie(one.node, one.part, one.period, one.first, one.release_us, one.rate, one.stage, one.seat->program,
+                    one.seat->lengths);
+  };
+  return key(*this) <=> key(other);
+}
+
+std::vector<TakenSeat> seats_taken_by(std::span<const Grant* const> grants, std::int32_t slot_us) {
+  std::vector<TakenSeat> taken;
+  for (const Grant* grant : grants) {
+    if (grant->seats.empty()) continue;
+    const Walk hops = walk(0, *grant);
+    for (const Seat& seat : grant->seats) {
+      const WalkedHop& job = hops[seat.hop];
+      for (const PartIndex part : grant->is_fallback() ? std::span(grant->covers) : std::span(&kGranted, 1)) {
+        for_each_start(grant->rate, job.runs().front().first, [&](std::int32_t first) {
+          taken.push_back({index_of_resource(job.resource), part, pattern_slots(*grant, slot_us), first,
+                           grant->release_us, grant->rate, job.stage(), &seat});
+        });
+      }
+    }
+  }
+  if (taken.size() < 2) return taken;
+  std::ranges::sort(taken);
+  taken.erase(std::unique(taken.begin(), taken.end()), taken.end());
+  std::vector<TakenSeat> needed;
+  for (const TakenSeat& one : taken) {
+    TakenSeat granted = one;
+    granted.part = kGranted;
+    if (one.part == kGranted || !std::ranges::binary_search(taken, granted)) needed.push_back(one);
+  }
+  return needed;
+}
+
+std::int32_t Batch::frames_drawn(PartIndex part) const {
+  const auto* entry = entry_of(drawn, part);
+  return entry == drawn.end() ? 0 : entry->second;
+}
+
+std::int64_t Batches::lane_slots() const {
+  std::int64_t total = 0;
+  for (const Batch& batch : batches_) {
+    for (const Run& run : lanes_added(batch.lengths, 0, batch.frames)) total += std::int64_t{run.count} * run.amount;
+  }
+  return total;
+}
+
+std::span<const Batch> Batches::of(ProgramKey program) const {
+  const auto range = std::ranges::equal_range(batches_, program, {}, &Batch::program);
+  return {range.begin(), range.end()};
+}
+
+std::size_t Batches::place_of(ProgramKey program, std::int32_t first, std::span<const std::int32_t> lengths) const {
+  const auto is_before = [&](const Batch& batch) { return comes_before(batch, program, first, lengths); };
+  return std::ranges::partition_point(batches_, is_before) - batches_.begin();
+}
+
+const Batch* Batches::find(ProgramKey program, std::int64_t first, std::span<const std::int32_t> lengths) const {
+  if (batches_.empty()) return nullptr;
+  const auto start = static_cast<std::int32_t>(first % slots_);
+  const std::size_t place = place_of(program, start, lengths);
+  if (place == batches_.size()) return nullptr;
+  const Batch& batch = batches_[place];
+  return batch.program == program && batch.first == start && std::ranges::equal(batch.lengths, lengths) ? &batch
+                                                                                                        : nullptr;
+}
+
+void Batches::take(const TakenSeat& taken, std::int32_t sign, Change& change) {
+  make_room_for(taken, change);
+  const Seat& seat = *taken.seat;
+  for (std::int32_t first = taken.first % taken.period; first < slots_; first += taken.period) {
+    auto batch = batches_.begin() + static_cast<std::ptrdiff_t>(place_of(seat.program, first, seat.lengths));
+    if (find(seat.program, first, seat.lengths) == nullptr) {
+      CHECK(sign > 0);
+      batch = batches_.insert(batch, {seat.program, first, seat.lengths});
+    }
+    take_in(*batch, taken, sign, change);
+    if (batch->frames == 0 && batch->drawn.empty()) batches_.erase(batch);
+  }
+}
+
+// A draw is removed just as it was added, so the reserve is listed anew with the longer period.
+void Batches::make_room_for(const TakenSeat& taken, Change& change) {
+  if (slots_ > 0 && slots_ % taken.period == 0) return;
+  const std::int32_t longer = slots_ == 0 ? taken.period : std::lcm(slots_, taken.period);
+  std::vector<Batch> repeated;
+  for (const Batch& batch : batches_) {
+    list_reserve(taken.node, batch, change.removed);
+    for (std::int32_t first = batch.first; first < longer; first += slots_) repeated.emplace_back(batch).first = first;
+  }
+  std::ranges::sort(repeated,
+                    [](const Batch& a, const Batch& b) { return comes_before(a, b.program, b.first, b.lengths); });
+  batches_ = std::move(repeated);
+  slots_ = longer;
+  for (const Batch& batch : batches_) list_reserve(taken.node, batch, change.added);
+}
+
+// A fallback's frames come on top of the grants', so a grant's seat moves what they draw.
+void Batches::take_in(Batch& batch, const TakenSeat& taken, std::int32_t sign, Change& change) const {
+  const std::int32_t frames = batch.frames;
+  if (taken.part == kGranted) {
+    list_reserve(taken.node, batch, change.removed);
+    batch.frames += sign;
+    list(taken.node, batch, kGranted, std::minmax({frames, batch.frames}), sign > 0 ? change.added : change.removed);
+    return list_reserve(taken.node, batch, change.added);
+  }
+  auto* entry = entry_of(batch.drawn, taken.part);
+  if (entry == batch.drawn.end()) entry = &batch.drawn.emplace_back(taken.part, 0);
+  list(taken.node, batch, taken.part, {frames, frames + entry->second}, change.removed);
+  entry->second += sign;
+  list(taken.node, batch, taken.part, {frames, frames + entry->second}, change.added);
+  if (entry->second == 0) batch.drawn.erase(entry);
+}
+
+void Batches::list(NodeIndex node, const Batch& batch, PartIndex part, std::pair<std::int32_t, std::int32_t> frames,
+                   std::vector<Draw>& draws) const {
+  for (const Run& run : lanes_added(batch.lengths, frames.first, frames.second))
+    draws.push_back({node_resource(node), part, slots_, batch.first + run.first, run.count, run.amount});
+}
+
+void Batches::list_reserve(NodeIndex node, const Batch& batch, std::vector<Draw>& draws) const {
+  for (const auto& [part, frames] : batch.drawn) list(node, batch, part, {batch.frames, batch.frames + frames}, draws);
+}
+
+}  // namespace hollowmere

@@ -1,0 +1,217 @@
+#include "planner/seat_finder.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace hollowmere::planner {
+namespace {
+
+// journal/batches.md has the sweeps.
+// The first frame of a batch pays this share of a job by itself, and for the rest its part of the filled batch.
+constexpr float kOpeningShare = 0.5F;
+// A later frame pays this share of its part of the full batch, since another chain could have had the seat, and for the
+// rest the slots that it adds.
+constexpr float kSeatShare = 0.5F;
+// The discount for the last seat. Filling the fullest batch first lets the emptiest ones close.
+constexpr float kFullestFirst = 0.1F;
+// A program's further frames are expected to grow with the plant's load, and by this share through changes.
+constexpr float kTurnover = 0.25F;
+// The share of them that could come to one batch.
+constexpr float kInReach = 0.5F;
+// A batch waits for nobody, so the ladder before it ends there, and loses about this share of one more guard.
+constexpr float kLostGuard = 0.7F;
+// Sizes past this are tried in steps of an eighth.
+constexpr std::int32_t kEverySize = 16;
+
+}  // namespace
+
+void SeatOffer::apply_to(Leg& leg) const {
+  leg.seating = seating;
+  leg.work = leg.service = length;
+  leg.most = 1;
+  leg.crowded = true;
+}
+
+void SeatFinder::open_layer(const Spec& spec, std::size_t layer) {
+  spec_ = &spec;
+  layer_ = layer;
+  program_ = program_key(spec, layer);
+  period_ = spec.period_us / topology_.plant().timing().slot_us;
+  kind_.reset();
+  const float used = std::max(bookings_.share_of_lanes(), 1e-4F);
+  const auto jobs = static_cast<float>(bookings_.open_batches().jobs(program_) + 1);
+  likely_frames_ = 1 + kInReach * jobs * ((1 - used) / used + kTurnover);
+}
+
+void SeatFinder::open_district(std::uint32_t district, TransitId after, const PathCost& arrived, float distance) {
+  district_ = district;
+  alone_ = costs_.job_in(district);
+  after_ = after;
+  arrived_ = arrived;
+  distance_ = distance;
+  openings_.clear();
+  if (alone_.slots == 0) return;
+  if (const NodeIndex kind = topology_.sample_of(district); std::exchange(kind_, kind) != kind) {
+    const Plant& plant = topology_.plant();
+    lengths_ = batch_slots_on(spec_->stages[layer_], plant.nodes()[kind], plant.timing().slot_us);
+  }
+  list_openings();
+}
+
+void SeatFinder::list_openings() {
+  const auto most = static_cast<std::int32_t>(lengths_.size());
+  const float paid_alone = kOpeningShare * alone_.cost();
+  for (std::int32_t seats = most; seats > 0; seats -= seats > kEverySize ? seats / 8 : 1) {
+    const std::int32_t length = lengths_[seats - 1];
+    const Job job{length, alone_.price * (1 - kOpeningShare) / std::min(static_cast<float>(seats), likely_frames_)};
+    effort_.spend(60);
+    const float least_cost = costs_.least_node_cost(district_, job);
+    if (least_cost == kUnusable) continue;
+    const std::int32_t time = seats > 1 ? time_in_batch(length, std::nullopt) : length;
+    const float score = score_of(time) + paid_alone;
+    const Seating seating{.seats = static_cast<std::uint8_t>(seats > 1 ? seats : 0)};
+    if (score != kUnusable) openings_.push_back({{seating, length, time, paid_alone, score}, job, score + least_cost});
+  }
+  std::ranges::stable_sort(openings_, {}, &Opening::least_score);
+}
+
+float SeatFinder::score_of(std::int32_t time) {
+  PathCost path = arrived_;
+  return costs_.add_job(path, {time}, after_, 0) ? costs_.score_after_job(path, distance_) : kUnusable;
+}
+
+// A free phase is chosen so that the first stage does not wait. What a later one will wait is not known yet.
+std::int32_t SeatFinder::time_in_batch(std::int32_t length, std::optional<std::int32_t> start) const {
+  const float lost = costs_.has_ladders() ? kLostGuard * arrived_.widest : 0;
+  const std::int32_t time = length + static_cast<std::int32_t>(lost) + costs_.haste();
+  if (!start) return time;
+  if (!spec_->release_us) return time + (layer_ == 0 ? 0 : period_ / 2);
+  const auto ready =
+      *spec_->release_us / topology_.plant().timing().slot_us + static_cast<std::int64_t>(costs_.least_time(arrived_));
+  return time + static_cast<std::int32_t>((*start + period_ - ready % period_) % period_);
+}
+
+float SeatFinder::least_score() {
+  if (alone_.slots == 0) return kUnusable;
+  float least = openings_.empty() ? kUnusable : openings_.front().least_score;
+  // Batches of fallbacks alone are not listed.
+  const bool borrows = bookings_.borrowing() != nullptr;
+  for (const NodeIndex node :
+       borrows ? topology_.members_of(district_) : bookings_.open_batches().nodes(program_, district_))
+    least = std::min(least, best_seat_on(node, least).score);
+  return least;
+}
+
+SeatOffer SeatFinder::offer_on(NodeIndex node, float to_beat, std::span<const std::int32_t> own) {
+  if (alone_.slots == 0) return {};
+  SeatOffer best = best_seat_on(node, to_beat);
+  const std::uint32_t number = topology_.number_of(node_resource(node));
+  for (const Opening& opening : openings_) {
+    to_beat = std::min(to_beat, best.score);
+    if (opening.least_score >= to_beat) break;
+    effort_.spend(10);
+    const float cost = costs_.node_cost(node, number, opening.job, own);
+    if (opening.offer.score + cost >= to_beat) continue;
+    best = opening.offer;
+    best.cost += cost;
+    best.score += cost;
+  }
+  return best;
+}
+
+SeatOffer SeatFinder::best_seat_on(NodeIndex node, float to_beat) {
+  SeatOffer best;
+  const Batches* batches = bookings_.occupancy().batches(node);
+  if (batches == nullptr || batches->of(program_).empty() || costs_.barred(node_part(node))) return best;
+  read_limits(node);
+  // A batch that repeats within the period is weighed once.
+  absl::InlinedVector<std::pair<std::int32_t, std::int32_t>, 8> seen;
+  for (const Batch& batch : batches->of(program_)) {
+    if (batch.lengths.size() > lengths_.size() ||
+        !std::equal(batch.lengths.begin(), batch.lengths.end(), lengths_.begin()))
+      continue;
+    const std::pair kind(start_of(batch), batch.seats());
+    if (std::ranges::count(seen, kind) > 0) continue;
+    seen.push_back(kind);
+    const std::optional<float> slots = slots_charged(node, *batches, batch);
+    if (!slots) continue;
+    const std::int32_t time = time_in_batch(batch.lengths.back(), kind.first);
+    const float cost = alone_.price * *slots + costs_.node_fee(node, alone_.cost());
+    const float score = score_of(time) + cost;
+    if (score >= std::min(to_beat, best.score)) continue;
+    best = {{static_cast<std::uint8_t>(batch.seats()), kind.first}, batch.lengths.back(), time, cost, score};
+  }
+  return best;
+}
+
+// In slots of the chain's period.
+std::int32_t SeatFinder::start_of(const Batch& batch) const {
+  const Rate& rate = spec_->rate;
+  return static_cast<std::int32_t>((rate.has_leap_slots() ? rate.without_leaps(batch.first) : batch.first) % period_);
+}
+
+void SeatFinder::read_limits(NodeIndex node) {
+  lent_.clear();
+  if (const Borrowing* borrowing = bookings_.borrowing()) {
+    lent_.resize(period_);
+    borrowing->add_to(node_resource(node), spec_->rate, lent_);
+    effort_.spend(20 + period_);
+  }
+  calls_.clear();
+  if (!spec_->attached) return;
+  processes_ = bookings_.attached().processes(node, ProgramRole::stage, program_);
+  if (processes_ >= topology_.plant().capacity(node_resource(node))) return;
+  calls_ = bookings_.occupancy().calls(node, program_, chain_key(spec_->id));
+  effort_.spend(20 + std::ssize(calls_) / 8);
+}
+
+// Where periods differ, some instances may find the batch open and others have to start one. Nothing if one of them
+// finds no lane, or all would start one.
+std::optional<float> SeatFinder::slots_charged(NodeIndex node, const Batches& batches, const Batch& batch) {
+  const Borrowing* borrowing = bookings_.borrowing();
+  const std::int32_t start = start_of(batch);
+  if (borrowing != nullptr && borrowing->has_seat(node, batch.seats(), start, period_)) return 0;
+  const std::int64_t pattern = spec_->rate ? spec_->rate.slots : period_;
+  const std::int64_t row = std::max(std::ssize(bookings_.occupancy().row(node_resource(node))), std::ssize(calls_));
+  const std::int64_t seats = batch.seats();
+  std::int64_t instances = 0, joined = 0, added = 0, seated = 0;
+  bool fits = true;
+  for (std::int64_t repeat = 0, end = std::lcm(row, pattern); repeat < end && fits; repeat += pattern) {
+    for_each_start(spec_->rate, start, [&](std::int32_t first) {
+      const Batch* met = batches.find(program_, repeat + first, batch.lengths);
+      const std::int32_t frames = met == nullptr ? 0 : borrowing != nullptr ? borrowing->frames_in(*met) : met->frames;
+      ++instances;
+      effort_.spend(40);
+      joined += frames % seats != 0 ? 1 : 0;
+      seated += frames % seats;
+      for (const Run& run : lanes_added(batch.lengths, frames, frames + 1)) {
+        fits = fits && has_lanes(node, repeat + first, start, run);
+        added += frames % seats != 0 ? run.count : 0;
+      }
+    });
+  }
+  if (!fits || joined == 0) return std::nullopt;
+  const auto each = [&](std::int64_t sum) { return static_cast<float>(sum) / static_cast<float>(instances); };
+  const float part = static_cast<float>(batch.lengths.back()) / static_cast<float>(seats);
+  return kSeatShare * part * each(joined) + (1 - kSeatShare) * each(added) +
+         static_cast<float>(batch.lengths.front()) * each(instances - joined) -
+         kFullestFirst * part * each(seated) / static_cast<float>(seats);
+}
+
+// The run counts from the batch's start, which is `first` in plant time and `in_period` in the chain's period.
+bool SeatFinder::has_lanes(NodeIndex node, std::int64_t first, std::int32_t in_period, const Run& run) const {
+  const Borrowing* borrowing = bookings_.borrowing();
+  const bool adds_compute = borrowing == nullptr || borrowing->adds_compute();
+  const std::span<const std::int32_t> row = bookings_.occupancy().row(node_resource(node));
+  const std::int32_t lanes = topology_.plant().capacity(node_resource(node));
+  effort_.spend(run.count);
+  for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot) {
+    const std::int32_t wanted = run.amount * (1 + (slot - run.first) / period_);
+    const std::int32_t free = adds_compute ? lanes - row[(first + slot) % row.size()] : 0;
+    if (free + (lent_.empty() ? 0 : lent_[(in_period + slot) % period_]) < wanted) return false;
+    if (!calls_.empty() && calls_[(first + slot) % calls_.size()] + wanted > processes_) return false;
+  }
+  return true;
+}
+
+}  // namespace hollowmere::planner
