@@ -105,7 +105,7 @@ Micros Carrier::next_step() const {
 }
 
 void Carrier::sweep() {
-  flows_.sweep(now_);
+  forwarder_.sweep(now_);
   inbox_.sweep(now_.plant);
   calls_.sweep(now_.plant);
   while (!crossings_.empty() && crossings_.front().until_us < now_.plant) crossings_.pop_front();
@@ -242,7 +242,7 @@ void Carrier::run(Depart task) {
   Frame& frame = task.message.label.frame;
   const Flow::Step& step = flow->steps[frame.hop];
   if (task.sent == 0) {
-    if (step.leaves_source && frame.release_us >= flow->stop_us) return;
+    if (step.inputs == 0 && frame.release_us >= flow->stop_us) return;
     const Passage passage = forwarder_.take_slots(*flow, task.held, now_.plant > task.until_us, frame);
     if (passage == Passage::repeated) return;
     if (passage == Passage::dropped) return pass_news(*flow, std::move(task.message));

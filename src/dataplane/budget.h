@@ -18,6 +18,11 @@ inline constexpr std::size_t kMaxHeld = 100'000;
 
 inline protocol::Frame& frame_in(protocol::Frame& frame) { return frame; }
 
+inline protocol::Frame on_hop(protocol::Frame frame, std::uint32_t hop) {
+  frame.hop = hop;
+  return frame;
+}
+
 inline bool is_stopped(const SimulatedNode* node) { return node == nullptr || node->silent; }
 
 inline simulator::Framing framing_of(const Flow& flow, const Flow::Step& link) {
@@ -67,6 +72,10 @@ inline std::optional<std::int64_t> spend(const Flow& flow, const Flow::Held& hel
       }
     };
     simulator::send(step.runs, held.ready, step.work, framing_of(flow, step), on_burst);
+  } else if (step.seat != nullptr) {
+    if (added(held.done - step.work, 1) == 0) return 0;
+    had_room = step.node->batches.seat(*step.seat, slots.in_plant_time(held.done - step.work), slot_us,
+                                       step.node->lanes, step.node->spec.lanes);
   } else {
     for (std::int64_t slot = held.done - step.work; had_room && slot < held.done; ++slot)
       had_room = step.node->lanes.spend(slots.in_plant_time(slot), added(slot, 1), step.node->spec.lanes);

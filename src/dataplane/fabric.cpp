@@ -97,7 +97,7 @@ void Fabric::set_ports(const protocol::Slice& slice, const Moment& now) {
 }
 
 void Fabric::reset_meters() {
-  for (auto& [index, node] : nodes_) node.lanes = {};
+  for (auto& [index, node] : nodes_) node.lanes = {}, node.batches = {};
   for (Port* port : port_order_) port->bytes = {};
 }
 

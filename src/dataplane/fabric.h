@@ -18,6 +18,7 @@ namespace hollowmere::dataplane {
 struct SimulatedNode {
   Node spec;
   SlotMeter lanes;
+  BatchMeter batches;
   bool silent = false;
   Micros skew_us = 0;
 };

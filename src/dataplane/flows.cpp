@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/graph.h"
 #include "model/timers.h"
 #include "simulator/physics.h"
 
@@ -23,6 +24,17 @@ bool has_slot_of(const Flow& flow, const Hop& hop) {
   return std::ranges::any_of(std::span(flow.grant().hops).subspan(first_own_hop(flow)), [&](const Hop& own) {
     return own.resource == hop.resource && std::ranges::any_of(own.runs, meets);
   });
+}
+
+// The most links that a frame crosses in a row.
+std::int64_t depth_of(const Spec& spec, const Grant& grant) {
+  absl::InlinedVector<std::int64_t, 16> depths;
+  for (const WalkedHop& hop : walk(spec, grant)) {
+    std::int64_t before = 0;
+    for (const HopIndex earlier : hop.after()) before = std::max(before, depths[earlier]);
+    depths.push_back(before + (hop.is_job() ? 0 : 1));
+  }
+  return depths.empty() ? 0 : std::ranges::max(depths);
 }
 
 }  // namespace
@@ -50,7 +62,6 @@ void Flows::install(const protocol::Install& message, Micros loaded_local, const
   }
   if (flow == nullptr) flow = &add(message, loaded_local);
   flow->holding = message.holding;
-  flow->deadline_us = message.holding.spec->deadline_us;
   resolve(*flow, now);
   relate(*flow->siblings);
 }
@@ -67,8 +78,7 @@ Flow& Flows::add(const protocol::Install& message, Micros loaded_local) {
   flow.place = all_.size();
   all_.push_back(&flow);
   flow.is_fallback = grant.is_fallback();
-  const auto links = std::ranges::count_if(grant.hops, is_link_resource, &Hop::resource);
-  flow.is_long = !grant.attached && links * timers::kTick > timers::kMaxLag;
+  flow.is_long = !grant.attached && depth_of(*message.holding.spec, grant) * timers::kTick > timers::kMaxLag;
   long_ += flow.is_long ? 1 : 0;
   std::weak_ptr<Siblings>& siblings = siblings_[{grant.chain, grant.period_us, grant.rate, grant.release_us}];
   if (grant.chain != kNoChain) flow.siblings = siblings.lock();
@@ -89,17 +99,22 @@ void Flows::relate(Siblings& siblings) {
     for (Flow::Place& place : flow->places) place.keeps = false;
     for (Flow* other : siblings.flows) {
       if (other == flow) continue;
-      const std::uint32_t kept_at = other->grant().kept_at;
-      if (other->is_fallback && other->holding.twin == flow->holding.id && kept_at < flow->hops() &&
-          other->places[kept_at].node != nullptr) {
-        flow->fallbacks.push_back(other);
-        flow->places[kept_at].keeps = true;
+      if (other->is_fallback && other->holding.twin == flow->holding.id) {
+        for (const protocol::Keeping& keeping :
+             protocol::keepings_of(other->path, other->grant(), flow->path, flow->grant())) {
+          if (other->places[keeping.place].node == nullptr) continue;
+          flow->fallbacks.emplace_back(other, keeping);
+          flow->places[keeping.twin_place].keeps = true;
+        }
       }
       for (std::size_t hop = first_own_hop(*flow); hop < flow->hops(); ++hop) {
         if (flow->steps[hop].node == nullptr || !has_slot_of(*other, flow->grant().hops[hop])) continue;
         const std::size_t instances = std::min<Micros>(2 + micros(timers::kMaxLag) / flow->period_us, kMostInstances);
-        flow->steps[hop].shared =
-            &siblings.shared.try_emplace(flow->grant().hops[hop].resource, instances).first->second;
+        Flow::Step& step = flow->steps[hop];
+        // Stored grants of a line may have been booked as if all its messages were one.
+        const Message message = flow->grant().wiring.empty() ? Message::none : flow->places[hop + 1].message;
+        const std::tuple key{flow->grant().hops[hop].resource, message, step.seat == nullptr ? 0 : kind_of(*step.seat)};
+        step.shared = &siblings.shared.try_emplace(key, instances).first->second;
       }
     }
   }
@@ -107,43 +122,73 @@ void Flows::relate(Siblings& siblings) {
 
 void Flows::resolve(Flow& flow, const Moment& now) {
   ++version_;
-  const Spec& spec = *flow.holding.spec;
-  const std::vector<Hop>& hops = flow.grant().hops;
+  const Walk hops = walk(*flow.holding.spec, flow.grant());
   flow.places.assign(flow.path.size(), {});
   flow.steps.assign(hops.size(), {});
   for (std::size_t place = 0; place < flow.path.size(); ++place)
     flow.places[place].node = fabric_.node(flow.path[place]);
-  flow.places.back().sink = 0;
+  flow.sources.clear();
+  for (const protocol::PlaceIndex place : protocol::source_places(flow.path, flow.grant())) {
+    flow.places[place].message = sent_by(flow.path[place]);
+    if (flow.places[place].node != nullptr) flow.sources.push_back(place);
+  }
+  for (const Seat& seat : flow.grant().seats) flow.steps[seat.hop].seat = &seat;
   std::size_t runs = 0;
-  for (std::size_t hop = 0; hop < hops.size(); ++hop) {
-    flow.places[hop].next.push_back(hop);
-    flow.steps[hop].node = flow.places[hop].node;
-    flow.steps[hop].leaves_source = hop == 0;
-    if (flow.steps[hop].node != nullptr) runs += hops[hop].runs.size();
+  for (const WalkedHop& hop : hops) {
+    resolve_hop(flow, hop);
+    if (flow.steps[hop.index].node != nullptr) runs += hop.runs().size();
   }
   flow.runs.clear();
   flow.runs.reserve(runs);
-
-  std::size_t stages_done = 0;
-  for (std::size_t place = 0; place < hops.size(); ++place) {
-    const Hop& hop = hops[place];
-    Flow::Step& step = flow.steps[place];
-    step.is_link = is_link_resource(hop.resource);
-    if (step.is_link) {
-      step.work = static_cast<std::int32_t>(
-          std::min<std::int64_t>(simulator::message_bytes(spec, flow.grant(), stages_done), INT32_MAX));
-      step.port = fabric_.port(hop.resource);
-      flow.places[place + 1].entry = fabric_.port(protocol::reversed(hop.resource));
-      if (step.port == nullptr) step.node = nullptr;
-    } else {
-      const Stage& stage = spec.stages[stages_done++];
-      if (step.node != nullptr)
-        step.work = static_cast<std::int32_t>(simulator::job_slots(stage, step.node->spec, fabric_.timing().slot_us));
-    }
-    if (step.node == nullptr) continue;
-    step.runs = {flow.runs.insert(flow.runs.end(), hop.runs.begin(), hop.runs.end()), hop.runs.size()};
+  for (const WalkedHop& hop : hops) {
+    Flow::Step& step = flow.steps[hop.index];
+    if (step.node != nullptr)
+      step.runs = {flow.runs.insert(flow.runs.end(), hop.runs().begin(), hop.runs().end()), hop.runs().size()};
   }
-  if (sinks_ != nullptr && flow.places.back().node != nullptr && !std::exchange(flow.ends_here, true)) {
+  resolve_sinks(flow, now);
+}
+
+void Flows::resolve_hop(Flow& flow, const WalkedHop& hop) {
+  const Spec& spec = *flow.holding.spec;
+  Flow::Step& step = flow.steps[hop.index];
+  Flow::Place& end = flow.places[hop.index + 1];
+  end.message = hop.message;
+  for (const protocol::PlaceIndex place : protocol::places_before(flow.path, flow.grant(), hop)) {
+    flow.places[place].next.push_back(hop.index);
+    step.node = flow.places[place].node;
+  }
+  step.inputs = static_cast<std::uint8_t>(hop.after().size());
+  step.is_link = !hop.is_job();
+  if (step.is_link) {
+    step.work = static_cast<std::int32_t>(
+        std::min<std::int64_t>(wire_bytes(bytes_of(spec, hop.message), flow.grant()), INT32_MAX));
+    step.port = fabric_.port(hop.resource);
+    end.entry = fabric_.port(protocol::reversed(hop.resource));
+    if (step.port == nullptr) step.node = nullptr;
+  } else if (step.node != nullptr) {
+    step.needed = static_cast<std::uint8_t>(std::min<std::size_t>(inputs_needed(spec, hop.stage()), step.inputs));
+    // A batch starts in the first slot of its run, and its results go on after the last.
+    step.work = step.seat != nullptr ? step.seat->lengths.back()
+                                     : static_cast<std::int32_t>(simulator::job_slots(
+                                           spec.stages[hop.stage()], step.node->spec, fabric_.timing().slot_us));
+  }
+}
+
+void Flows::resolve_sinks(Flow& flow, const Moment& now) {
+  const auto sinks = sinks_of(*flow.holding.spec);
+  flow.deadline_us = std::ranges::max(sinks, {}, &Sink::deadline_us).deadline_us;
+  for (std::size_t index = 0; index < sinks.size(); ++index) {
+    std::size_t at = flow.hops();
+    const auto is_it = [&] {
+      return flow.path[at] == sinks[index].node && flow.places[at].message == sinks[index].from;
+    };
+    while (sinks.size() > 1 && at > 0 && !is_it()) --at;
+    if (at == 0) continue;
+    Flow::Place& place = flow.places[at];
+    place.sink = static_cast<std::int8_t>(index);
+    place.deadline_us = sinks[index].deadline_us;
+    if (sinks_ == nullptr || place.node == nullptr || (flow.sinks_here >> index & 1) != 0) continue;
+    flow.sinks_here |= 1 << index;
     sinks_->expect(flow.holding, now.plant);
   }
 }
@@ -183,7 +228,9 @@ void Flows::erase(const Flow& flow) {
   std::erase(flow.siblings->flows, &flow);
   relate(*flow.siblings);
   if (flow.siblings->flows.empty()) siblings_.erase({flow.grant().chain, flow.period_us, flow.rate, flow.release_us});
-  if (flow.ends_here) sinks_->unexpect(flow.holding.generation);
+  for (std::size_t sink = 0; sink < kMaxSinks; ++sink) {
+    if ((flow.sinks_here >> sink & 1) != 0) sinks_->unexpect(flow.holding.generation);
+  }
   flows_.erase(GrantId{flow.holding.id});
 }
 

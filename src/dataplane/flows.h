@@ -17,6 +17,7 @@
 #include "dataplane/slot_meter.h"
 #include "model/timers.h"
 #include "protocol/grants.h"
+#include "protocol/places.h"
 
 namespace hollowmere::dataplane {
 
@@ -46,19 +47,22 @@ struct Flow;
 // The flows in this process that carry the same instances: those of one chain, with one period and phase.
 struct Siblings {
   std::vector<Flow*> flows;
-  absl::node_hash_map<ResourceIndex, SharedSlots> shared;
+  absl::node_hash_map<std::tuple<ResourceIndex, Message, std::uint64_t>, SharedSlots>
+      shared;  // and by the kind of seat
 };
 
 // A grant whose frames pass this process. What each frame needs is copied here and kept close together, since an
 // agent's time goes on cache misses.
 struct Flow {
-  // Where a message is whole: place 0 is the source, and place i + 1 the end of hop i.
+  // Where a message is whole (protocol/places.h).
   struct Place {
     SimulatedNode* node = nullptr;               // null if it is elsewhere
     Port* entry = nullptr;                       // by which it came, if that is a link to here
     absl::InlinedVector<std::uint16_t, 4> next;  // the hops that take it
-    std::int8_t sink = -1;                       // its index in the spec, if one takes it
-    bool keeps = false;                          // for a fallback
+    Message message = Message::none;
+    std::int32_t deadline_us = 0;  // of its sink
+    std::int8_t sink = -1;         // its index in the spec, if one takes it
+    bool keeps = false;            // for a fallback
 
     [[nodiscard]] bool is_sink() const { return sink >= 0; }
   };
@@ -68,11 +72,13 @@ struct Flow {
     SimulatedNode* node = nullptr;  // that serves it; null if that is elsewhere
     Port* port = nullptr;           // by which it leaves, if that is a link from here
     SharedSlots* shared = nullptr;  // if a sibling has some of the same slots
+    const Seat* seat = nullptr;     // if it is one in a batch
     std::span<const Run> runs;
     std::int32_t work = 0;  // bytes on the wire, or slots of a lane
     ReplayWindow served;
     bool is_link = false;
-    bool leaves_source = false;
+    std::uint8_t inputs = 0;  // the hops that it follows
+    std::uint8_t needed = 0;  // of those
   };
 
   // A frame at a hop, until the end of the slot that completes it. Slots count from the start of its period.
@@ -86,6 +92,7 @@ struct Flow {
   std::vector<Held> held;  // simulated ones
   std::vector<Place> places;
   std::vector<Step> steps;
+  protocol::Places sources;  // those that are here
   Micros next_release_us = kNever;
   Micros stop_us = kNever;   // nothing is released from then on
   Micros until_us = kNever;  // the budget is the grant's own until then
@@ -93,9 +100,9 @@ struct Flow {
   std::int32_t release_us = 0;
   std::int32_t period_us = 0;
   Rate rate;
-  std::int32_t deadline_us = 0;
+  std::int32_t deadline_us = 0;  // the latest of its sinks'
   std::int16_t frame_bytes = 0;
-  bool ends_here = false;
+  std::uint8_t sinks_here = 0;  // a bit for each that has been expected
   bool is_fallback = false;
   bool is_long = false;  // a tick's wait at each link would make its frames lag too far, so they wait for none
   Holding holding;
@@ -103,7 +110,7 @@ struct Flow {
   std::vector<NodeIndex> path;
   std::vector<std::string> ids;  // of its nodes, as programs are told them; empty if they are not known
   std::shared_ptr<Siblings> siblings;
-  absl::InlinedVector<Flow*, 1> fallbacks;  // whose frames are kept here
+  absl::InlinedVector<std::pair<Flow*, protocol::Keeping>, 1> fallbacks;  // whose frames are kept here
   // Of a fallback, where its twin's frames are kept.
   protocol::Defect defect{kNever, -kNever};  // the latest that it stands in for
   std::uint8_t urgency = 0;
@@ -150,6 +157,8 @@ class Flows {
  private:
   Flow& add(const protocol::Install& message, Micros loaded_local);
   void resolve(Flow& flow, const Moment& now);
+  void resolve_hop(Flow& flow, const WalkedHop& hop);
+  void resolve_sinks(Flow& flow, const Moment& now);
   void erase(const Flow& flow);
   static void relate(Siblings& siblings);
 

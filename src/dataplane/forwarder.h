@@ -1,7 +1,8 @@
 #pragma once
 
 // The rules by which a frame passes a grant's hops, for simulated and real frames alike: which hops take it from a
-// place, which slots it gets there, and when a kept copy goes on over a fallback. A driver does the waiting and moving.
+// place, when a join has its inputs, which slots it gets, and when a kept copy goes on over a fallback. A driver does
+// the waiting and the moving.
 //
 //   arrive ──► for each hop that follows ──► Driver::hold ── its slots come ──► take_slots ──► arrive at its end
 //      ├──► kept for a fallback          └─► Driver::pass_news, if it has no chance
@@ -12,9 +13,11 @@
 #include <cstdint>
 #include <deque>
 #include <utility>
+#include <vector>
 
 #include "dataplane/budget.h"
 #include "dataplane/flows.h"
+#include "dataplane/joins.h"
 #include "dataplane/reserve_arbiter.h"
 #include "model/timers.h"
 
@@ -59,7 +62,7 @@ class Forwarder {
     const Flow::Place& place = flow.places[frame_in(message).hop];
     if (is_stopped(place.node)) return;
     if (place.keeps) keep(flow, message, at_us, now);
-    for (const std::uint32_t hop : place.next) enter(flow, hop, message, at_us, now);
+    for (const std::uint32_t hop : place.next) offer(flow, hop, {message, at_us}, now);
     if (place.is_sink()) driver_.deliver(flow, std::move(message), now);
   }
 
@@ -77,6 +80,9 @@ class Forwarder {
     return Passage::dropped;
   }
 
+  // Of a real frame that holds its slots on a join: the messages that have come, each with its place.
+  std::vector<Message> take_inputs(const protocol::Frame& frame) { return joins_.take(frame); }
+
   // As Dataplane's calls of the same names.
   void switch_over(GrantId grant, const protocol::Defect& defect, bool avoids_far_node, const Moment& now) {
     Flow* fallback = flows_.find(grant);
@@ -90,24 +96,46 @@ class Forwarder {
     kept_.erase(grant);
   }
 
+  // Call it now and then, to let go of what is over.
+  void sweep(const Moment& now) {
+    if (now.local < next_sweep_) return;
+    next_sweep_ = now.local + micros(timers::kMaxLag);
+    flows_.sweep(now);
+    joins_.forget_if([&](GrantId, std::uint32_t, Micros until_us) { return until_us < now.plant; });
+  }
   // A node that falls silent loses what it keeps.
   void drop_silenced() {
-    for (auto& [grant, all] : kept_) {
+    const auto is_gone = [this](GrantId grant, std::uint32_t hop, Micros /*until_us*/ = 0) {
       const Flow* flow = flows_.find(grant);
-      std::erase_if(all, [&](Kept& kept) { return is_stopped(flow->steps[frame_in(kept.message).hop].node); });
-    }
+      return flow == nullptr || hop >= flow->hops() || is_stopped(flow->steps[hop].node);
+    };
+    joins_.forget_if(is_gone);
+    for (auto& one : kept_) std::erase_if(one.second, [&](const Kept& kept) { return is_gone(one.first, kept.hop); });
   }
   // After a step of the clock.
   void restart(const Moment& now) {
     kept_.clear();
+    joins_.forget_if([](auto...) { return true; });
     for (Flow* flow : flows_.all()) flow->restart(now.plant);
   }
 
  private:
   struct Kept {
-    Message message;
-    Micros arrived_us = 0;
+    Input<Message> input;
+    std::uint32_t hop = 0;
+    Turn turn;
   };
+
+  void offer(Flow& flow, std::uint32_t hop, Input<Message> input, const Moment& now) {
+    if (flow.steps[hop].inputs <= 1) return enter(flow, hop, std::move(input.message), input.at_us, now);
+    protocol::Frame& frame = frame_in(input.message);
+    if (frame.fate == protocol::Fate::on_time &&
+        !place_in_budget(flow, on_hop(frame, hop), input.at_us, timing_.slot_us))
+      frame.fate = protocol::Fate::jitter;
+    const Micros until_us = turn_of(flow, on_hop(frame, hop), timing_.slot_us).until_us + micros(timers::kMaxLag);
+    if (auto joined = joins_.add(flow, hop, std::move(input), until_us))
+      enter(flow, hop, std::move(joined->message), joined->at_us, now);
+  }
 
   void enter(Flow& flow, std::uint32_t hop, Message message, Micros at_us, const Moment& now) {
     protocol::Frame& frame = frame_in(message);
@@ -126,14 +154,20 @@ class Forwarder {
 
   void keep(const Flow& twin, Message message, Micros at_us, const Moment& now) {
     const Micros stale_us = now.plant - (pace_ == Pace::real ? 0 : micros(timers::kMaxLag));
-    for (Flow* fallback : twin.fallbacks) {
-      if (fallback->grant().kept_at != frame_in(message).hop || fallback->removed()) continue;
-      frame_in(message).grant = fallback->holding.id;
-      Kept kept{message, at_us};
+    protocol::Frame& frame = frame_in(message);
+    const std::uint32_t place = frame.hop;
+    for (const auto& [fallback, keeping] : twin.fallbacks) {
+      if (keeping.twin_place != place || fallback->removed()) continue;
+      frame.grant = fallback->holding.id;
+      frame.hop = keeping.place;
+      if (!keeping.needs_notice) {
+        offer(*fallback, keeping.hop, {message, at_us, false}, now);
+        continue;
+      }
+      Kept kept{{message, at_us}, keeping.hop, turn_of(*fallback, on_hop(frame, keeping.hop), timing_.slot_us)};
       if (send_on(*fallback, kept, now)) continue;
-      std::deque<Kept>& all = kept_[fallback->holding.id];
-      while (!all.empty() && turn_of(*fallback, frame_in(all.front().message), timing_.slot_us).until_us < stale_us)
-        all.pop_front();
+      std::deque<Kept>& all = kept_[frame.grant];
+      while (!all.empty() && all.front().turn.until_us < stale_us) all.pop_front();
       if (all.size() < kMaxHeld) all.push_back(std::move(kept));
     }
   }
@@ -141,18 +175,18 @@ class Forwarder {
   // Returns whether the frame has gone on. It waits for its turn, by which most false alarms are over, and it stays if
   // its last chance had passed before the node could know of the defect.
   bool send_on(Flow& fallback, Kept& kept, const Moment& now) {
-    protocol::Frame& frame = frame_in(kept.message);
+    protocol::Frame& frame = frame_in(kept.input.message);
     const protocol::Defect& defect = fallback.defect;
     // A defect that goes on is told again at each tick, and a real frame cannot wait to learn that it has.
     const Micros foresight_us = pace_ == Pace::real ? 2 * micros(timers::kTick) : 0;
-    const Micros turn_us = turn_of(fallback, frame, timing_.slot_us).from_us;
-    if ((defect.ended ? kept.arrived_us : turn_us - foresight_us) > defect.until_us) return false;
+    if ((defect.ended ? kept.input.at_us : kept.turn.from_us - foresight_us) > defect.until_us) return false;
     const Micros known_us = pace_ == Pace::real ? now.plant : defect.from_us;
-    if (is_stopped(fallback.steps[frame.hop].node) || !place_in_budget(fallback, frame, known_us, timing_.slot_us))
+    if (is_stopped(fallback.steps[kept.hop].node) ||
+        !place_in_budget(fallback, on_hop(frame, kept.hop), known_us, timing_.slot_us))
       return false;
     frame.urgency = fallback.urgency;
     ++switched_;
-    enter(fallback, frame.hop, std::move(kept.message), std::max(kept.arrived_us, known_us), now);
+    offer(fallback, kept.hop, {std::move(kept.input.message), std::max(kept.input.at_us, known_us)}, now);
     return true;
   }
 
@@ -162,6 +196,8 @@ class Forwarder {
   Driver& driver_;
   std::uint64_t& switched_;
   ReserveArbiter arbiter_{flows_, timing_};
+  Joins<Message> joins_{pace_ == Pace::real};
+  Micros next_sweep_ = -kNever;
   absl::flat_hash_map<GrantId, std::deque<Kept>> kept_;  // by fallback, oldest first
 };
 

@@ -1,5 +1,6 @@
 #include "dataplane/reserve_arbiter.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <algorithm>
 #include <span>
 
@@ -16,7 +17,8 @@ constexpr Micros kAvoidsFarNode = 64;
 
 bool is_booked(const Flow& flow) { return !flow.is_fallback && !flow.removed(); }
 
-// The flow's runs on the resource, less what its chain's grants hold there. Of two grants, the earlier holds the slot.
+// The flow's runs on the resource other than seats, less what its chain's grants hold there. Of two grants, the earlier
+// holds the slot.
 std::vector<Run> own_runs(const Flow& flow, ResourceIndex resource) {
   std::vector<const Grant*> others;
   const bool shares = flow.is_fallback ||
@@ -28,10 +30,24 @@ std::vector<Run> own_runs(const Flow& flow, ResourceIndex resource) {
   const std::vector<Hop> beyond = others.empty() ? std::vector<Hop>() : budget_beyond(flow.grant(), others);
   std::vector<Run> runs;
   for (const Hop& hop : others.empty() ? flow.grant().hops : beyond) {
-    if (hop.resource == resource)
+    if (hop.resource == resource && hop.seats == 0)
       for_each_in_pattern(flow.rate, hop.runs, [&](const Run& run) { runs.push_back(run); });
   }
   return runs;
+}
+
+// The seats on that resource of a chain's grants, or what its fallback needs besides.
+std::vector<TakenSeat> seats_on(ResourceIndex resource, const Flow& flow, const Timing& timing) {
+  if (is_link_resource(resource)) return {};
+  std::vector<const Grant*> grants;
+  for (const Flow* other : flow.siblings->flows) {
+    if (is_booked(*other) || other == &flow) grants.push_back(&other->grant());
+  }
+  std::vector<TakenSeat> seats = seats_taken_by(grants, timing.slot_us);
+  const PartIndex part = flow.is_fallback ? flow.grant().covers.front() : kGranted;
+  std::erase_if(seats,
+                [&](const TakenSeat& seat) { return node_resource(seat.node) != resource || seat.part != part; });
+  return seats;
 }
 
 // Summed over all instances. `slot` counts from the start of plant time.
@@ -49,6 +65,52 @@ std::int32_t period_of(const Flow& flow, const Timing& timing) {
 }
 
 }  // namespace
+
+// What some fallbacks need of one slot together.
+class ReserveArbiter::Demand {
+ public:
+  Demand(const Batches& granted, std::int64_t slot) : granted_(granted), slot_(slot) {}
+
+  // Returns how much more that is with this one.
+  std::int64_t add(const Claim& claim) {
+    // The fallbacks of one chain's old and new spec carry each instance once between them.
+    auto held = std::ranges::find(by_chain_, claim.siblings, [](const auto& each) { return each.first; });
+    if (held == by_chain_.end()) held = by_chain_.insert(held, {claim.siblings, 0});
+    std::int64_t more = std::max<std::int64_t>(0, amount_in(claim.need, claim.period, slot_) - held->second);
+    held->second += more;
+    for (const TakenSeat& taken : claim.seats) {
+      std::int64_t start = taken.first + (ceil_div(slot_ + 1 - taken.first, taken.period) - 1) * taken.period;
+      for (; start + taken.seat->lengths.back() > slot_; start -= taken.period)
+        more += seat({claim.siblings, &taken, start});
+    }
+    return more;
+  }
+
+ private:
+  struct Seated {
+    const Siblings* siblings;
+    const TakenSeat* taken;
+    std::int64_t start;
+  };
+
+  std::int64_t seat(const Seated& one) {
+    const Seat& kind = *one.taken->seat;
+    const Batch* batch = one.start < 0 ? nullptr : granted_.find(kind.program, one.start, kind.lengths);
+    std::int32_t frames = batch == nullptr ? 0 : batch->frames;
+    for (const auto& [siblings, taken, start] : seated_) {
+      if (start != one.start || taken->seat->program != kind.program || taken->seat->lengths != kind.lengths) continue;
+      if (siblings == one.siblings && taken->stage == one.taken->stage) return 0;
+      ++frames;
+    }
+    seated_.push_back(one);
+    return amount_in(lanes_added(kind.lengths, frames, frames + 1), kind.lengths.back(), slot_ - one.start);
+  }
+
+  const Batches& granted_;
+  std::int64_t slot_;
+  absl::InlinedVector<std::pair<const Siblings*, std::int64_t>, 8> by_chain_;
+  absl::InlinedVector<Seated, 8> seated_;
+};
 
 // A silent link may be a dead node. Then the reserve is meant for the fallbacks that avoid that node, and the others
 // are of no use.
@@ -70,6 +132,7 @@ ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow
     if (std::exchange(each.version, flows_.version()) == flows_.version()) continue;
     const Flow* flow = flows_.find(each.grant);
     each.need = flow == nullptr ? std::vector<Run>() : own_runs(*flow, index);
+    each.seats = flow == nullptr ? std::vector<TakenSeat>() : seats_on(index, *flow, timing_);
     if (flow == nullptr) continue;
     each.siblings = flow->siblings.get();
     each.priority = flow->holding.spec->priority;
@@ -108,15 +171,23 @@ const std::vector<std::int64_t>& ReserveArbiter::booked_on(ResourceIndex index) 
   Resource& resource = resources_[index];
   if (!resource.booked.empty()) return resource.booked;
   resource.booked.resize(std::clamp(timing_.hyperperiod_us / timing_.slot_us, 1, kMostSlots));
-  for (const Flow* flow : resource.grants) {
-    const std::vector<Run> runs = own_runs(*flow, index);
-    const std::int64_t period = period_of(*flow, timing_);
-    for (std::int64_t first = 0; first < std::min(period, std::ssize(resource.booked)); ++first) {
-      const std::int64_t amount = amount_in(runs, period, first);
+  const auto book = [&](std::span<const Run> runs, std::int64_t period, std::int64_t shift) {
+    for (std::int64_t first = 0; !runs.empty() && first < std::min(period, std::ssize(resource.booked)); ++first) {
+      const std::int64_t amount = amount_in(runs, period, first - shift);
       for (std::int64_t slot = first; amount > 0 && slot < std::ssize(resource.booked); slot += period)
         resource.booked[slot] += amount;
     }
+  };
+  resource.batches = {};
+  absl::flat_hash_set<const Siblings*> seated;
+  for (const Flow* flow : resource.grants) {
+    book(own_runs(*flow, index), period_of(*flow, timing_), 0);
+    if (flow->grant().seats.empty() || !seated.insert(flow->siblings.get()).second) continue;
+    Batches::Change unused;
+    for (const TakenSeat& seat : seats_on(index, *flow, timing_)) resource.batches.take(seat, 1, unused);
   }
+  for (const Batch& batch : resource.batches.all())
+    book(lanes_added(batch.lengths, 0, batch.frames), resource.batches.slots(), batch.first);
   return resource.booked;
 }
 
@@ -135,30 +206,19 @@ bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const 
   bool is_taken = false;
   own.outranked = false;
   for (std::int64_t slot = slots.in_plant_time(first); slot < end && !own.outranked; ++slot) {
-    const std::int64_t need = amount_in(own.need, own.period, slot);
-    if (need == 0) continue;
+    Demand demand(resources_[index].batches, slot);
+    const std::int64_t need = demand.add(own);
+    // A frame with a seat may lengthen its batch anywhere, depending on who else comes.
+    if (need == 0 && (step.seat == nullptr || own.seats.empty())) continue;
     const std::int64_t capacity = step.is_link ? step.port->capacity_at(slot * timing_.slot_us) : step.node->spec.lanes;
     std::int64_t room = capacity - booked[static_cast<std::uint64_t>(slot) % booked.size()] - need;
+    const auto goes_first = [&](const Claim& other) {
+      return !other.outranked && other.rank() > own.rank() && slot * timing_.slot_us < ends_at(other);
+    };
+    for (const Claim& other : claims) room -= goes_first(other) ? demand.add(other) : 0;
     // Frames are served at ticks, and not in the order of their slots, so a lower rank may have been here first.
     std::int64_t taken = 0;
-    absl::InlinedVector<std::pair<const Siblings*, std::int64_t>, 8> counted{{own.siblings, need}};
-    // The fallbacks of one chain's old and new spec carry each instance once between them.
-    const auto beyond_siblings = [&](const Claim& other) {
-      auto held = std::ranges::find(counted, other.siblings, [](const auto& each) { return each.first; });
-      if (held == counted.end()) held = counted.insert(held, {other.siblings, 0});
-      const std::int64_t more = std::max<std::int64_t>(0, amount_in(other.need, other.period, slot) - held->second);
-      held->second += more;
-      return more;
-    };
-    for (const Claim& other : claims) {
-      if (&other == &own) continue;
-      const bool goes_first = !other.outranked && other.rank() > own.rank() && slot * timing_.slot_us < ends_at(other);
-      if (goes_first) {
-        room -= beyond_siblings(other);
-      } else if (other.has_used(slot)) {
-        taken += beyond_siblings(other);
-      }
-    }
+    for (const Claim& other : claims) taken += &other != &own && other.has_used(slot) ? demand.add(other) : 0;
     own.outranked = room < 0;
     is_taken |= room < taken;
   }

@@ -8,6 +8,7 @@
 
 #include "dataplane/flows.h"
 #include "dataplane/frame_slots.h"
+#include "model/seats.h"
 
 namespace hollowmere::dataplane {
 
@@ -49,12 +50,15 @@ class ReserveArbiter {
     Micros until_us = 0;
     std::vector<Slots> used;    // by its recent frames, which need only a part of its budget
     std::uint64_t version = 0;  // of the flows, for `need`
-    std::vector<Run> need;      // beyond its own chain's grants
+    std::vector<Run> need;      // these two beyond its own chain's grants
+    std::vector<TakenSeat> seats;
   };
+  class Demand;
 
   struct Resource {
     std::vector<const Flow*> grants;
     std::vector<std::int64_t> booked;  // by them, in each slot of the hyperperiod; empty until it is needed
+    Batches batches;                   // of their seats
     std::vector<Claim> claims;
   };
 

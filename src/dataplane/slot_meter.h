@@ -1,13 +1,16 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/hash/hash.h>
 #include <algorithm>
 #include <cstdint>
 #include <utility>
 #include <vector>
 
 #include "base/prefetch.h"
-#include "model/grant.h"
+#include "model/seats.h"
+#include "model/timers.h"
 
 namespace hollowmere::dataplane {
 
@@ -44,6 +47,31 @@ class SlotMeter {
     std::int32_t used = 0;
   };
   std::vector<Slot> ring_;
+};
+
+// The same for all seats that sit together if they start together.
+inline std::uint64_t kind_of(const Seat& seat) { return absl::HashOf(seat.program, seat.lengths); }
+
+// How many frames the recent batches of one node have really held.
+class BatchMeter {
+ public:
+  // Takes from the lanes what one more frame adds to the batches that start in that slot. Whether they had that much.
+  bool seat(const Seat& seat, std::int64_t first, Micros slot_us, SlotMeter& lanes, std::int32_t capacity) {
+    const std::int64_t end = first + seat.lengths.back();
+    const std::int64_t forgotten = end - 2 * micros(timers::kMaxLag) / slot_us;
+    while (!frames_.empty() && frames_.begin()->first.first < forgotten) frames_.erase(frames_.begin());
+    std::int32_t& frames = frames_[{end, kind_of(seat)}];
+    for (const Run& run : lanes_added(seat.lengths, frames, frames + 1)) {
+      for (std::int64_t slot = first + run.first; slot < first + run.first + run.count; ++slot) {
+        if (!lanes.spend(slot, run.amount, capacity)) return false;
+      }
+    }
+    ++frames;
+    return true;
+  }
+
+ private:
+  absl::btree_map<std::pair<std::int64_t, std::uint64_t>, std::int32_t> frames_;  // by the end of the run, and the kind
 };
 
 // What the recent instances of one chain have taken of one resource, over all its grants with one period and phase.

@@ -38,12 +38,13 @@ void VirtualDriver::prefetch_after(std::size_t index) const {
     prefetch(flow->runs.data(), flow->runs.size());
     prefetch(flow->steps.data(), flow->steps.size());
     prefetch(flow->places.data(), flow->places.size());
-    if (flow->ends_here) sinks_.prefetch(flow->holding.generation);
+    if (flow->sinks_here != 0) sinks_.prefetch(flow->holding.generation);
   }
   for (const Flow* flow : ahead(2)) std::ranges::for_each(flow->steps, prefetch_parts);
 }
 
 void VirtualDriver::tick(const Moment& now) {
+  forwarder_.sweep(now);
   const std::vector<Flow*>& flows = flows_.all();
   for (std::size_t index = 0; index < flows.size(); ++index) {
     prefetch_after(index);
@@ -78,12 +79,15 @@ void VirtualDriver::serve_line(std::size_t left, const Moment& now) {
 }
 
 void VirtualDriver::release(Flow& flow, const Moment& now) {
-  const SimulatedNode* source = flow.places.front().node;
-  while (source != nullptr && flow.upcoming_release(now.plant) <= now.plant) {
-    Frame frame{.grant = flow.holding.id, .release_us = flow.take_release(), .age_us = -source->skew_us};
-    add_jitter(frame, source->spec.jitter);
-    arrive(flow, frame, now);
-    ++counters_.released;
+  while (flow.upcoming_release(now.plant) <= now.plant) {
+    const Micros release_us = flow.take_release();
+    for (const protocol::PlaceIndex place : flow.sources) {
+      const SimulatedNode& source = *flow.places[place].node;
+      Frame frame{.grant = flow.holding.id, .hop = place, .release_us = release_us, .age_us = -source.skew_us};
+      add_jitter(frame, source.spec.jitter);
+      arrive(flow, frame, now);
+      ++counters_.released;
+    }
   }
 }
 
@@ -140,7 +144,8 @@ void VirtualDriver::hold(Flow& flow, Frame /*frame*/, const Flow::Held& held) {
 }
 
 void VirtualDriver::deliver(Flow& flow, Frame frame, const Moment& now) {
-  if (frame.fate == Fate::on_time && frame.age_us > flow.deadline_us) frame.fate = Fate::jitter;
+  const Flow::Place& place = flow.places[frame.hop];
+  if (frame.fate == Fate::on_time && frame.age_us > place.deadline_us) frame.fate = Fate::jitter;
   if (frame.fate == Fate::on_time && lags(frame.release_us + frame.age_us, now)) frame.fate = Fate::host_lag;
   sinks_.arrive(flow.holding.generation, frame.release_us, frame.fate, now.plant);
 }

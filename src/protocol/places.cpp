@@ -56,4 +56,30 @@ Branches branches_of(const Install& install) {
   return branches;
 }
 
+absl::InlinedVector<Keeping, 2> keepings_of(std::span<const NodeIndex> path, const Grant& fallback,
+                                            std::span<const NodeIndex> twin_path, const Grant& twin) {
+  const Walk hops = walk(path.front(), fallback);
+  const Walk twins = walk(twin_path.front(), twin);
+  const auto is_own = [&](PlaceIndex place) { return place > fallback.kept_at && place <= hops.size(); };
+  const auto is_same = [&](PlaceIndex place, PlaceIndex twin_place) {
+    const bool is_source = place == 0 || place > hops.size();
+    if (twin_place == 0 || twin_place > twins.size()) return is_source && path[place] == twin_path[twin_place];
+    // The hops that a line shares have the same indexes in both.
+    if (fallback.wiring.empty() && twin.wiring.empty()) return place == twin_place;
+    const WalkedHop& other = twins[twin_place - 1];
+    return !is_source && hops[place - 1].resource == other.resource && hops[place - 1].message == other.message;
+  };
+  absl::InlinedVector<Keeping, 2> keepings;
+  for (const WalkedHop& hop : std::span(hops).subspan(fallback.kept_at)) {
+    const Places before = places_before(path, fallback, hop);
+    for (const PlaceIndex place : before) {
+      for (PlaceIndex twin_place = 0; !is_own(place) && twin_place < twin_path.size(); ++twin_place) {
+        if (is_same(place, twin_place))
+          keepings.push_back({twin_place, place, hop.index, std::ranges::none_of(before, is_own)});
+      }
+    }
+  }
+  return keepings;
+}
+
 }  // namespace hollowmere::protocol

@@ -35,4 +35,15 @@ using Branches = absl::InlinedVector<Branch, 1>;
 // Together they pass every hop. A line is one.
 Branches branches_of(const Install& install);
 
+// A hop of a fallback's own takes a message that the twin has brought.
+struct Keeping {
+  PlaceIndex twin_place = 0;
+  PlaceIndex place = 0;  // these two are the fallback's
+  HopIndex hop = 0;
+  bool needs_notice = true;  // false at a join that waits for another input of the fallback's own
+};
+
+absl::InlinedVector<Keeping, 2> keepings_of(std::span<const NodeIndex> path, const Grant& fallback,
+                                            std::span<const NodeIndex> twin_path, const Grant& twin);
+
 }  // namespace hollowmere::protocol
