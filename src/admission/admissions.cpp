@@ -5,6 +5,7 @@
 #include "admission/make_room.h"
 #include "base/codec.h"
 #include "base/prefetch.h"
+#include "ledger/features.h"
 #include "model/timers.h"
 
 namespace hollowmere::admission {
@@ -38,7 +39,6 @@ std::size_t count_puts(const Decide& decide) { return std::ranges::count_if(deci
 bool Admissions::Pending::is_long() const { return puts > kFewPuts || lacked_room; }
 
 void Admissions::turn_away(RequestId id, std::string why) {
-  ++counters_.turned_away;
   context_.answer(id, {make_refusal(Reason::busy, std::move(why))});
 }
 
@@ -134,6 +134,8 @@ void Admissions::plan(Iterator entry) {
   const ledger::Ledger& ledger = context_.ledger();
   Pending& pending = entry->second;
   Request& request = *pending.request;
+  if (RefusalPtr refusal = ledger::premature(ledger.tables(), request.decide))
+    return finish(entry, {std::move(refusal)});
   ++counters_.plans;
   read_ledger(ledger, request);
   request.decide.basis = pending.caught_up ? std::nullopt : std::optional(ledger.tables().openings);

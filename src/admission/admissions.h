@@ -25,7 +25,6 @@ class Admissions {
   struct Counters {
     std::uint64_t plans = 0;
     std::uint64_t lost_races = 0;
-    std::uint64_t turned_away = 0;
   };
 
   // This is controller `self` of `members`.

@@ -197,7 +197,10 @@ void Session::dial(HostTime now, Output& output) {
     if (now - line.closed_at < pause) continue;
     line = {.open = true, .connected = true};
     output.connect.push_back(controller);
-    tell(controller, protocol::Hello{.nodes = settings_.nodes, .address = settings_.address, .boot = settings_.boot});
+    tell(controller, protocol::Hello{.nodes = settings_.nodes,
+                                     .address = settings_.address,
+                                     .boot = settings_.boot,
+                                     .feature_version = ledger::supported_feature_version()});
   }
 }
 

@@ -20,17 +20,17 @@ namespace {
 void judge_controllers(std::vector<Problem>& problems, const controller::Cluster& cluster) {
   problems.push_back(
       {"cluster", "no_leader", true, "no controller leads, so nothing can be decided", cluster.role.leader ? 0U : 1U});
-  Problem unreachable{"controller", "unreachable", false, "unreachable"};
-  Problem quarantined{"controller", "quarantined", false, "catching up"};
-  for (std::size_t index = 0; index < cluster.members.size(); ++index) {
-    const health::MemberStatus& member = cluster.members[index];
-    if (!member.heard) {
-      unreachable.add(fmt::to_string(index));
-    } else if (member.quarantined) {
-      quarantined.add(fmt::to_string(index));
+  constexpr std::pair<std::string_view, std::string_view> kWords[]{{"unreachable", "unreachable"},
+                                                                   {"quarantined", "catching up"},
+                                                                   {"starved", "short of processor time"},
+                                                                   {"slow_disk", "with a slow disk"},
+                                                                   {"lagging", "lagging behind the others"}};
+  for (const auto& [kind, words] : kWords) {
+    Problem& problem = problems.emplace_back(Problem{"controller", kind, false, words});
+    for (std::size_t index = 0; index < cluster.members.size(); ++index) {
+      if (health_of(cluster.members[index]) == kind) problem.add(fmt::to_string(index));
     }
   }
-  problems.insert(problems.end(), {unreachable, quarantined});
 }
 
 // An open connection outlives its certificate, so nothing else shows the danger until one breaks.
@@ -147,6 +147,13 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, std::shared_ptr<
       {"on_draining_parts", false, "still on draining parts", is_on_draining_part(tables)},
       {"cutting_frames", false, "with an old grant that cuts frames", cuts_frames},
   };
+}
+
+std::string_view health_of(const health::MemberStatus& member) {
+  if (!member.heard) return "unreachable";
+  if (member.ailment != replica::Ailment::none) return name_of(member.ailment);
+  if (member.quarantined) return "quarantined";
+  return member.lags ? "lagging" : "healthy";
 }
 
 void Problem::add(std::string_view name) {

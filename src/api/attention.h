@@ -44,6 +44,9 @@ struct Problem {
 std::vector<Problem> find_problems(const controller::Reply& reply, std::shared_ptr<const RecentMisses> misses,
                                    std::span<const net::Certificate> certificates = {});
 
+// Of a controller, in one word.
+std::string_view health_of(const health::MemberStatus& member);
+
 // The part is not healthy, and is not merely a link of a silent node.
 bool is_at_fault(const ledger::Tables& tables, PartIndex part);
 

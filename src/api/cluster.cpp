@@ -108,7 +108,7 @@ StateCounts count_states(const ledger::Tables& tables) {
   return counts;
 }
 
-bool is_serving(const Cluster& cluster) { return cluster.role.leader && !cluster.role.quarantined; }
+bool is_serving(const Cluster& cluster) { return cluster.role.leader && !cluster.role.quarantined && !cluster.unfit; }
 
 std::span<const NamedCounter> named_counters() {
   static constexpr auto kCounters = std::to_array<NamedCounter>({
@@ -149,7 +149,7 @@ void add_cluster_summary(Object& out, const controller::Reply& reply, const Cont
   }
   out.objects("controllers", cluster.members, [&](Object& entry, const health::MemberStatus& member) {
     entry.add("index", &member - cluster.members.data())
-        .add("health", !member.heard ? "unreachable" : (member.quarantined ? "quarantined" : "healthy"))
+        .add("health", health_of(member))
         .add("applied", member.applied)
         .add("revision", member.revision)
         .add("agents", member.agents);
@@ -174,9 +174,10 @@ void get_health(Call& call) {
   if (!call.target.flag("ready")) return call.answer(R"({"alive":true})");
   call.ask(controller::ReadCluster{.with_view = false}, [](Call& call, controller::Reply& reply) {
     if (is_serving(*reply.cluster)) return call.answer(R"({"ready":true})");
-    http::Response response = error_response(
-        {Reason::no_quorum, reply.cluster->role.quarantined ? "this controller has not yet caught up with the others"
-                                                            : "this controller knows of no leader"});
+    const Refusal idle{Reason::no_quorum, reply.cluster->role.quarantined
+                                              ? "this controller has not yet caught up with the others"
+                                              : "this controller knows of no leader"};
+    http::Response response = error_response(reply.cluster->unfit ? *reply.cluster->unfit : idle);
     Object::reopen(response.body).add("ready", false);
     call.answer(std::move(response));
   });

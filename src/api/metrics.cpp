@@ -95,7 +95,7 @@ void add_controller(Exposition& out, const controller::Cluster& cluster, const r
       .sample(log.last_index - std::min(log.last_index, log.commit_index));
   out.gauge("controllers", "Controllers in the cluster.").sample(cluster.members.size());
   out.gauge("controllers_healthy", "Controllers that are heard and have caught up.")
-      .sample(std::ranges::count_if(cluster.members, [](const auto& one) { return one.heard && !one.quarantined; }));
+      .sample(std::ranges::count_if(cluster.members, [](const auto& one) { return health_of(one) == "healthy"; }));
   out.gauge("agents", "Agents that some controller hears.").sample(cluster.agents.size());
   out.gauge("waiting_requests", "Requests in progress on this controller.").sample(cluster.waiting);
   for (const NamedCounter& counter : named_counters()) {

@@ -47,6 +47,7 @@ class Controller::Parts final : private admission::Context {
     proposer.on_snapshot();
     auto loaded = std::make_unique<ledger::Ledger>(ledger::decode_tables(*snapshot.data), settings.remembered);
     if (standing.ledger && standing.tables().epoch != loaded->tables().epoch) monitor.forget_evidence();
+    agreement.forget();
     out_.garbage.emplace_back(std::exchange(standing.ledger, std::move(loaded)));
     deliveries.on_snapshot(standing.tables());
     standing.applied = snapshot.index;
@@ -66,15 +67,23 @@ class Controller::Parts final : private admission::Context {
   void on_entry(const replica::Entry& logged, std::optional<LogEntry> decoded) {
     if (std::exchange(standing.applied_term, logged.term) != logged.term) proposer.on_term(logged.term);
     standing.applied = logged.index;
+    const ledger::AccessPtr access = standing.tables().access;
     if (!logged.data->empty()) {
+      const Micros before_us = standing.tables().time_us;
       std::shared_ptr<const LogEntry> entry = proposer.read(logged.data, std::move(decoded));
       standing.ledger->advance(entry->plant_us, entry->wall_us);
       spread_changes();
       for (const Batch& batch : entry->batches) apply(batch);
+      if (standing.serving()) {
+        if (auto hashing = agreement.on_entry(*standing.ledger, logged.index, before_us))
+          out_.chores.push_back(std::move(*hashing));
+      }
       if (logged.data->size() >= kSlowToFree) out_.garbage.push_back(std::move(entry));
     }
     log_bytes_ += logged.data->size();
-    if (++log_entries_ < settings.snapshot_entries && log_bytes_ < settings.snapshot_bytes) return;
+    const bool is_due = ++log_entries_ >= settings.snapshot_entries || log_bytes_ >= settings.snapshot_bytes;
+    // Until it has caught up, a restarted controller knows tokens and revoked keys only from its snapshot.
+    if (!is_due && standing.tables().access == access) return;
     log_bytes_ = log_entries_ = 0;
     out_.compact = {logged.index, standing.ledger->view()};
     ++counters.snapshots_taken;
@@ -84,6 +93,7 @@ class Controller::Parts final : private admission::Context {
     std::visit(
         Overloaded{[&](Proposal& proposal) { proposer.on_proposal(std::move(proposal)); },
                    [&](FeatureOffer offer) { features.on_offer(from, offer, standing.now); },
+                   [&](Fingerprint fingerprint) { agreement.on_peer(from, fingerprint); },
                    [&](health::PeerMessage& message) { monitor.on_peer(situation(), from, std::move(message)); },
                    [&](const delivery::Message& message) { deliveries.on_message(from, message, standing.tables()); }},
         gossip);
@@ -91,6 +101,7 @@ class Controller::Parts final : private admission::Context {
 
   void on_request(RequestId id, Request request) {
     const std::size_t waiting = admissions.size() + reads.size() + deliveries.readers();
+    Write* write = std::get_if<Write>(&request);
     if (const auto* read = std::get_if<ReadCluster>(&request)) {
       auto cluster = std::make_shared<Cluster>(describe());
       if (read->with_view) cluster->agents = monitor.agents(situation());
@@ -99,10 +110,11 @@ class Controller::Parts final : private admission::Context {
       const bool caught_up = standing.ledger && !standing.role.quarantined;
       reply(id,
             {.view = caught_up && read->with_view ? standing.ledger->view() : nullptr, .cluster = std::move(cluster)});
+    } else if (RefusalPtr unfit = write != nullptr && write->bulk ? nullptr : standing.unfit()) {
+      reply(id, {std::move(unfit)});
     } else if (waiting >= settings.max_waiting) {
-      ++counters.turned_away;
       reply(id, {make_refusal(Reason::busy, "too many requests are waiting at this controller; try again")});
-    } else if (Write* write = std::get_if<Write>(&request); write != nullptr && !write->dry_run) {
+    } else if (write != nullptr && !write->dry_run) {
       admissions.add(id, std::move(*write));
     } else {
       reads.add({id, std::move(request), standing.now});
@@ -113,6 +125,7 @@ class Controller::Parts final : private admission::Context {
     if (standing.now >= next_chores_) do_chores();
     if (standing.ledger) {
       monitor.work(situation());
+      standing.lags = monitor.lags(situation());
       if (standing.serving()) feed.work(*standing.ledger, host_time(standing.now), plant_time(standing.plant_now()));
       repairs.work(*standing.ledger, host_time(standing.now), standing.leading());
       admissions.work();
@@ -121,10 +134,12 @@ class Controller::Parts final : private admission::Context {
       out_.notes = deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now());
       free_drained();
       out_.submit = proposer.flush();
-      out_.chores = standing.ledger->take_chores();
+      std::ranges::move(standing.ledger->take_chores(), std::back_inserter(out_.chores));
     }
     collect_output();
     counters.lost_proposals = proposer.lost();
+    counters.ledgers_compared = agreement.comparisons();
+    counters.ledgers_differed = agreement.differences();
     counters.plans = admissions.counters().plans;
     counters.lost_races = admissions.counters().lost_races;
     out_.tasks = pool.take_tasks(standing.now);
@@ -134,8 +149,8 @@ class Controller::Parts final : private admission::Context {
   [[nodiscard]] Micros next_poll() const {
     if (admissions.has_work()) return standing.now;
     const bool expecting = standing.ledger && (standing.ledger->next_expiry() != kNever || !proposer.is_idle());
-    const Micros due =
-        std::min({next_chores_, micros(monitor.next_work()), micros(repairs.next_due().value_or(host_time(kNever)))});
+    const Micros due = std::min({next_chores_, admissions.next_due(), micros(monitor.next_work()),
+                                 micros(repairs.next_due().value_or(host_time(kNever)))});
     return expecting ? std::min(standing.now + kTick, due) : due;
   }
 
@@ -147,6 +162,7 @@ class Controller::Parts final : private admission::Context {
                     [this](replica::Member to, Proposal proposal) { send(to, std::move(proposal)); }};
   FeatureGate features{settings.self, settings.members, ledger::supported_feature_version(), proposer,
                        [this](replica::Member to, FeatureOffer offer) { send(to, offer); }};
+  Agreement agreement{settings.self, settings.members, [this](Fingerprint fingerprint) { send_to_all(fingerprint); }};
   health::Monitor monitor{settings.self, settings.members, proposer, standing.clock};
   delivery::Collector deliveries;
   feed::Feed feed{proposer,
@@ -189,6 +205,7 @@ class Controller::Parts final : private admission::Context {
 
   // Adds the plant, and the revision if the reply has none.
   void reply(RequestId id, Reply reply) {
+    if (reply.refusal && reply.refusal->reason == Reason::busy) ++counters.turned_away;
     if (standing.ledger && !standing.role.quarantined) {
       reply.plant = standing.tables().plant;
       if (reply.revision == 0) reply.revision = standing.tables().revision;
@@ -203,8 +220,11 @@ class Controller::Parts final : private admission::Context {
   }
 
   [[nodiscard]] Cluster describe() const {
-    Cluster cluster{
-        .self = settings.self, .role = standing.role, .members = monitor.members(situation()), .counters = counters};
+    Cluster cluster{.self = settings.self,
+                    .role = standing.role,
+                    .unfit = standing.unfit(),
+                    .members = monitor.members(situation()),
+                    .counters = counters};
     if (const auto now = standing.clock.read(host_time(standing.now))) cluster.plant_us = micros(*now);
     if (!standing.serving()) cluster.role.leader.reset();
     return cluster;
@@ -302,7 +322,11 @@ class Controller::Parts final : private admission::Context {
 
   void do_chores() {
     next_chores_ = standing.now + kChoresEvery;
-    if (standing.serving()) features.tend(standing.tables().feature_version, *standing.role.leader, standing.now);
+    if (standing.serving()) {
+      features.tend(standing.tables().feature_version, *standing.role.leader, standing.now,
+                    [](std::uint32_t /*version*/) { return true; });
+    }
+    agreement.tend();
     admissions.tend();
     reads.expire([this](const Reads::Read& read) {
       const RefusalPtr refusal = standing.overdue(read.arrived);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <cstdint>
 #include <functional>
 #include <vector>
@@ -17,7 +18,7 @@ struct FeatureOffer {
   TAGS(version = 1);
 };
 
-// Raises the cluster's feature version to the highest that every member supports. See ledger/features.h.
+// Raises the cluster's feature version to the highest that every member and agent supports. See ledger/features.h.
 class FeatureGate {
  public:
   using Send = std::function<void(replica::Member to, FeatureOffer)>;
@@ -25,8 +26,9 @@ class FeatureGate {
   FeatureGate(replica::Member self, std::uint32_t members, std::uint32_t supported, ledger::CommandLog& log, Send send);
 
   void on_offer(replica::Member from, FeatureOffer offer, Micros now);
-  // Call it many times a second while there is a leader.
-  void tend(std::uint32_t in_use, replica::Member leader, Micros now);
+  // Call it many times a second while there is a leader. Only the leader's word on the agents counts.
+  void tend(std::uint32_t in_use, replica::Member leader, Micros now,
+            absl::FunctionRef<bool(std::uint32_t)> agents_support);
 
  private:
   struct Heard {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/tags.h"
+#include "controller/agreement.h"
 #include "controller/feature_gate.h"
 #include "controller/log_entry.h"
 #include "controller/request.h"
@@ -22,7 +23,7 @@ struct Proposal {
   TAGS(term = 1, batch = 2);
 };
 
-using Gossip = std::variant<Proposal, health::PeerMessage, delivery::Message, FeatureOffer>;
+using Gossip = std::variant<Proposal, health::PeerMessage, delivery::Message, FeatureOffer, Fingerprint>;
 
 struct Envelope {
   std::uint64_t epoch = 0;  // of the sender's ledger

@@ -51,6 +51,7 @@ using Request = std::variant<Write, ReadChain, ReadRevision, ReadLedger, ReadDel
 struct Cluster {
   replica::Member self = 0;
   replica::Role role;
+  RefusalPtr unfit;  // as Standing::unfit
   std::optional<Micros> plant_us;
   std::vector<health::MemberStatus> members;
   std::vector<health::AgentStatus> agents;  // those that some controller hears

@@ -9,7 +9,18 @@ constexpr Micros kWaitForDecision = 10 * kSecond;
 
 }  // namespace
 
+RefusalPtr Standing::unfit() const {
+  if (!serving() || leading()) return nullptr;
+  if (role.stands_aside && role.ailment == replica::Ailment::starved)
+    return make_refusal(Reason::no_quorum,
+                        "this controller gets too little processor time; ask another, with the same key");
+  return lags
+             ? make_refusal(Reason::no_quorum, "this controller lags behind the others; ask another, with the same key")
+             : nullptr;
+}
+
 RefusalPtr Standing::overdue(Micros since) const {
+  if (RefusalPtr refusal = now - since > kWaitForQuorum && lags ? unfit() : nullptr) return refusal;
   if (now - since > kWaitForQuorum && !serving()) {
     return make_refusal(Reason::no_quorum,
                         role.quarantined

@@ -17,6 +17,7 @@ struct Standing {
   replica::Role role;
   replica::Index applied = 0;
   replica::Term applied_term = 0;
+  bool lags = false;                       // as Monitor::lags
   std::unique_ptr<ledger::Ledger> ledger;  // null until the first snapshot
 
   [[nodiscard]] const ledger::Tables& tables() const { return ledger->tables(); }
@@ -29,6 +30,8 @@ struct Standing {
   [[nodiscard]] bool serving() const { return caught_up() && clock.source() != health::TimeSource::none; }
   [[nodiscard]] bool leading() const { return serving() && role.leader == self; }
 
+  // The answer to a new request, if another controller would serve it much sooner.
+  [[nodiscard]] RefusalPtr unfit() const;
   // The answer to a request that has waited for the log since then, if that is too long.
   [[nodiscard]] RefusalPtr overdue(Micros since) const;
 };

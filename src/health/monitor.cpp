@@ -76,8 +76,14 @@ void Monitor::note_news(const Situation& at, const std::vector<protocol::LinkRep
 Offer Monitor::offer(const Situation& at) {
   if (!at.caught_up) return Offer::none;
   if (leads(at)) return Offer::leader;
-  while (!marks_.empty() && at.now - marks_.front().asked >= timers::kOverdueAfter) marks_.pop_front();
+  if (at.role.stands_aside && at.role.ailment == replica::Ailment::starved) return Offer::none;
+  age_marks(at.now);
   return !marks_.empty() && at.applied >= marks_.front().applied ? Offer::follower : Offer::none;
+}
+
+void Monitor::age_marks(HostTime now) {
+  for (; !marks_.empty() && now - marks_.front().asked >= timers::kOverdueAfter; marks_.pop_front())
+    overdue_ = marks_.front().applied;
 }
 
 void Monitor::on_peer(const Situation& at, replica::Member from, PeerMessage message) {
@@ -105,6 +111,7 @@ void Monitor::take(const Situation& at, replica::Member from, const Pong& pong) 
   const bool from_leader = pong.leader_applied && at.role.leader == from;
   clock_.hear(pong.clock, pong.source, from_leader, at.now);
   if (from_leader) {
+    age_marks(at.now);
     if (marks_.size() > timers::kMissedHeartbeats) marks_.pop_front();
     marks_.push_back({asked, *pong.leader_applied});
   }
@@ -163,8 +170,9 @@ void Monitor::rule(const Situation& at, PlantTime now) {
   ruled_at_ = at.now;
 }
 
-MemberStatus Monitor::own_status(const Situation& at) {
-  return {true, at.role.quarantined, at.applied, at.tables != nullptr ? at.tables->revision : 0, at.subscribers};
+MemberStatus Monitor::own_status(const Situation& at) const {
+  return {true,     at.role.quarantined, at.applied, at.tables != nullptr ? at.tables->revision : 0, at.subscribers,
+          lags(at), at.role.ailment};
 }
 
 std::optional<PlantTime> Monitor::absent_at(NodeIndex node) const { return evidence_.absent_at(node); }

@@ -49,6 +49,8 @@ class Monitor {
   void forget_evidence() {
     evidence_ = {};
     last_work_.reset();
+    marks_.clear();
+    overdue_ = 0;
   }
   [[nodiscard]] Output take_output() { return std::exchange(out_, {}); }
 
@@ -56,6 +58,8 @@ class Monitor {
   [[nodiscard]] std::optional<PlantTime> absent_at(NodeIndex node) const;
   [[nodiscard]] bool awaits_agents(HostTime now) const;
 
+  // It has yet to apply what the leader had a while ago.
+  [[nodiscard]] bool lags(const Situation& at) const { return !leads(at) && at.applied < overdue_; }
   [[nodiscard]] std::vector<MemberStatus> members(const Situation& at) const;
   // Those whose lease holds.
   [[nodiscard]] std::vector<AgentStatus> agents(const Situation& at) const;
@@ -73,7 +77,8 @@ class Monitor {
   };
 
   [[nodiscard]] bool leads(const Situation& at) const { return at.caught_up && at.role.leader == self_; }
-  [[nodiscard]] static MemberStatus own_status(const Situation& at);
+  [[nodiscard]] MemberStatus own_status(const Situation& at) const;
+  void age_marks(HostTime now);
   [[nodiscard]] protocol::Offer offer(const Situation& at);
   void pong(const Situation& at, replica::Member to);
   void take(const Situation& at, replica::Member from, const Pong& pong);
@@ -90,7 +95,8 @@ class Monitor {
   AlarmDelay alarm_delay_;
   HostTime held_until_ = host_time(kNever);
   std::vector<Peer> peers_;
-  std::deque<Mark> marks_;  // oldest first
+  std::deque<Mark> marks_;      // oldest first
+  replica::Index overdue_ = 0;  // of the last mark that has grown old
   Relay relay_;
   HostTime next_relay_ = kLongAgo;
   Output out_;

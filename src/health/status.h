@@ -17,7 +17,9 @@ struct MemberStatus {
   replica::Index applied = 0;
   Revision revision = 0;
   std::size_t agents = 0;  // that subscribe to it
-  TAGS(heard = 1, quarantined = 2, applied = 3, revision = 4, agents = 5);
+  bool lags = false;
+  replica::Ailment ailment = replica::Ailment::none;
+  TAGS(heard = 1, quarantined = 2, applied = 3, revision = 4, agents = 5, lags = 6, ailment = 7);
 };
 
 struct AgentStatus {

@@ -35,6 +35,7 @@ enum class Reason : std::uint8_t {
   already_timed,   // 409: the chain has a change that is set for another time
   too_late,        // 409: a timed change cannot be prepared, or cancelled, in the time that is left
   no_result,       // 409: the new spec gave no good result, so the chain has gone back to the old one
+  not_upgraded,    // 409: it needs a release that some controller or agent does not run yet
 };
 
 std::string_view name_of(Reason reason);

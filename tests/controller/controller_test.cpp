@@ -214,7 +214,11 @@ TEST_F(Controllers, ARequestThatAFalseAlarmLeavesNoRoomForIsAdmittedAfterIt) {
 }
 
 TEST_F(Controllers, InAFloodANewGrantWaitsForItsAgentsNextWriteButARepairDoesNot) {
-  members[1]->on_agent(1, encode(protocol::ToController(protocol::Hello{.nodes = {"sw"}, .address = "here"})), now);
+  members[1]->on_agent(
+      1,
+      encode(protocol::ToController(
+          protocol::Hello{.nodes = {"sw"}, .address = "here", .feature_version = ledger::supported_feature_version()})),
+      now);
   members[1]->on_agent(1, encode(protocol::ToController(protocol::Subscribe{1})), now);
   pass(20 * kMillisecond);
   put(1, "c");

@@ -34,7 +34,7 @@ class FeatureGates : public ::testing::Test, public ledger::CommandLog {
   std::uint32_t pass_a_second() {
     for (const Micros end = now + kSecond; now < end; now += 50 * kMillisecond) {
       for (auto& gate : gates) {
-        if (gate) gate->tend(in_use, 0, now);
+        if (gate) gate->tend(in_use, 0, now, [&](std::uint32_t version) { return version <= of_agents; });
       }
     }
     return in_use;
@@ -42,6 +42,7 @@ class FeatureGates : public ::testing::Test, public ledger::CommandLog {
 
   std::array<std::optional<FeatureGate>, 3> gates;
   std::uint32_t in_use = 1;
+  std::uint32_t of_agents = 9;
   Micros now = 0;
 };
 
@@ -55,6 +56,14 @@ TEST_F(FeatureGates, RiseToWhatEveryMemberSupports) {
   EXPECT_EQ(pass_a_second(), 2);
   start(2, 4);
   EXPECT_EQ(pass_a_second(), 3);
+}
+
+TEST_F(FeatureGates, WaitForTheAgents) {
+  for (const replica::Member member : {0, 1, 2}) start(member, 2);
+  of_agents = 1;
+  EXPECT_EQ(pass_a_second(), 1);
+  of_agents = 2;
+  EXPECT_EQ(pass_a_second(), 2);
 }
 
 TEST_F(FeatureGates, ForgetTheOfferOfAMemberThatWentBack) {

@@ -51,7 +51,7 @@ class LoneController {
   static constexpr replica::Term kTerm = 2;
 
   feed::Outlet outlet_;
-  controller::Controller controller_{{.members = 1, .boot = 1}};
+  controller::Controller controller_{{.members = 1, .boot = 1, .feature_version = ledger::supported_feature_version()}};
   testing::InlineWorkers workers_;
   Micros now_ = kSecond;
   replica::Index index_ = 1;
@@ -88,9 +88,12 @@ std::string script() {
   std::string bytes;
   for (const Step& step : std::initializer_list<Step>{
            Said{false, Hello{.nodes = {"sw"}, .address = "a", .boot = 1}},
-           Said{true, Hello{.nodes = {"edge"}, .address = "b", .boot = 2}}, Said{false, Subscribe{1}},
-           Said{true, Subscribe{1, true}}, tick, calm, also_calm, tick, calm, also_calm, tick, PutChain{},
-           Said{false, Started{"chain", 1, 200'000}}, Said{false, Tallies{1, {{"chain", 9}}}}, tick,
+           Said{true, Hello{.nodes = {"edge"},
+                      .address = "b",
+                      .boot = 2,
+                      .feature_version = ledger::supported_feature_version()}},
+           Said{false, Subscribe{1}}, Said{true, Subscribe{1, true}}, tick, calm, also_calm, tick, calm, also_calm,
+           tick, PutChain{}, Said{false, Started{"chain", 1, 200'000}}, Said{false, Tallies{1, {{"chain", 9}}}}, tick,
            Said{false, Heartbeat{2, kSecond, {{0, 1}, {{1, 1, LinkState::silent, 900'000}}}}}, tick,
            std::string("\x01\x08\x00\x00", 4)}) {
     Encoder(bytes).put(step);

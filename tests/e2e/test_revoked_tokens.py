@@ -1,0 +1,69 @@
+"""A controller that has not heard of a revocation yet must not act on the old secret."""
+import json
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import harness
+from harness import chain, wait_for
+
+
+class RevokedTokens(harness.TestCase):
+    def setUp(self):
+        super().setUp()
+        self.cluster = self.start()
+        self.cluster.wait_ready()
+        self.follower = (self.cluster.leader() + 1) % 3
+
+    def create(self, name, role):
+        return self.cluster.cli_json("token", "create", name, "--role", role)["token"]
+
+    def ask(self, secret, method, path, body=None):
+        try:
+            return self.cluster.request(method, path, body, self.follower, {"Authorization": "Bearer " + secret}).status
+        except OSError:
+            return None
+
+    def fault(self, line):
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(self.cluster.controller(self.follower)["fault_socket"])
+            connection.sendall(line.encode() + b"\n")
+            self.assertEqual(connection.recv(100), b"ok\n")
+
+    def test_requests_that_wait_at_a_cut_off_follower_get_nothing(self):
+        old = self.create("ci", "admin")
+        wait_for(lambda: self.ask(old, "GET", "/v1/ledger") == 200, "the token to work")
+        self.fault("cut peers")
+        leader = self.cluster.leader()
+        self.assertEqual(self.cluster.request("DELETE", "/v1/tokens/ci", None, leader).status, 200)
+        again = {"role": "read", "sha256": "1" * 64}
+        self.assertEqual(self.cluster.request("PUT", "/v1/tokens/ci", again, leader).status, 200)
+        calls = [("GET", "/v1/backup"), ("GET", "/v1/ledger"), ("GET", "/v1/events"), ("GET", "/v1/tokens"),
+                 ("PUT", "/v1/chains/c?dry_run=true", chain("c")), ("PUT", "/v1/chains/c", chain("c")),
+                 ("POST", "/v1/maintenance", {"action": "cordon", "nodes": ["edge-1"]}),
+                 ("PUT", "/v1/tokens/back-door", {"role": "admin", "sha256": "2" * 64})]
+        with ThreadPoolExecutor(len(calls)) as pool:
+            answers = [pool.submit(self.ask, old, *call) for call in calls]
+            time.sleep(0.3)
+            self.fault("restore")
+        # On a slow machine the follower gives up on the quorum first.
+        self.assertLessEqual({answer.result() for answer in answers}, {401, 503})
+        self.assertEqual([token["name"] for token in self.cluster.get("/v1/tokens")["tokens"]], ["ci"])
+        self.assertEqual(self.cluster.get("/v1/ledger")["chains"], [])
+        self.assertNotIn("cordoned", json.dumps(self.cluster.get("/v1/cluster")))
+
+    def test_a_controller_that_restarts_alone_knows_which_tokens_stand(self):
+        old, new = self.create("old", "read"), self.create("new", "read")
+        self.cluster.cli("token", "revoke", "old")
+
+        def knows_after_a_restart():
+            wait_for(lambda: self.ask(old, "GET", "/metrics") == 401, "the revocation")
+            self.cluster.down()
+            self.cluster.restart(self.cluster.controller(self.follower))
+            wait_for(lambda: self.ask(self.cluster.token, "GET", "/metrics") == 200, "the controller")
+            if (self.ask(new, "GET", "/metrics"), self.ask(old, "GET", "/metrics")) == (200, 503):
+                return True
+            self.cluster.down()  # it was stopped before its snapshot was on the disk
+            self.cluster.up()
+
+        wait_for(knows_after_a_restart, "metrics for the new token alone, with no quorum")
