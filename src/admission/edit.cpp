@@ -4,6 +4,7 @@
 
 #include "analysis/proof.h"
 #include "ledger/ledger.h"
+#include "model/graph.h"
 #include "model/protection.h"
 
 namespace hollowmere::admission {
@@ -30,9 +31,15 @@ bool still_protects(const Plant& plant, const Spec& before, const Spec& spec, st
 
 }  // namespace
 
+bool changes_real_sizes(const Spec& before, const Spec& spec) {
+  return spec.attached &&
+         (!std::ranges::equal(sources_of(before), sources_of(spec), {}, &Source::bytes, &Source::bytes) ||
+          !std::ranges::equal(before.stages, spec.stages, {}, &Stage::out_bytes, &Stage::out_bytes));
+}
+
 bool plan_edit(planner::Planner& planner, const Plant& plant, const Chain& present, ledger::Put& put) {
   // Real bytes take another way through the agents, and need their programs.
-  if (put.spec->attached != present.spec->attached) return false;
+  if (put.spec->attached != present.spec->attached || changes_real_sizes(*present.spec, *put.spec)) return false;
   std::vector<GrantId> ids = ledger::present_grants(present);
   const auto grant_of = [&](GrantId id) { return std::ranges::find(present.grants, id, &Holding::id)->grant; };
   std::vector<const Grant*> grants;

@@ -197,7 +197,8 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
     const Grants suggested = std::exchange(put->suggested.value, {});
     if (put->grants.empty()) put->grants = analysis::accept_suggested(*request.plant, *put->spec, suggested);
     if (put->grants.empty() && present &&
-        (request.decide.at || present->timed || loads_anew(*present->spec, *put->spec)))
+        (request.decide.at || present->timed || loads_anew(*present->spec, *put->spec) ||
+         changes_real_sizes(*present->spec, *put->spec)))
       put->grants = analysis::copy_own_grants(*request.plant, *put->spec, *present, request.closed);
     puts.push_back(put);
   }

@@ -10,6 +10,12 @@ constexpr Micros kWaitForRunning = 30 * kSecond;
 
 bool is_starting(const Chain& chain) { return chain.state == State::admitted || chain.state == State::displaced; }
 
+void note_failure(const Chain& chain, std::size_t step, Answer& answer) {
+  Result& result = answer.results[step];
+  if (chain.failed_change && (*chain.failed_change)->spec_revision == result.status->spec_revision)
+    result.refusal = (*chain.failed_change)->why;
+}
+
 RefusalPtr why_not_running(const Answer& answer) {
   std::string why = "its status says why";
   for (const Result& result : answer.results) {
@@ -30,6 +36,7 @@ void Starts::hold(RequestId id, Answer answer, Micros arrived) {
     if (!status || !is_starting(*status)) continue;
     // The decision may be an old one, repeated for its key.
     const ChainPtr present = context_.ledger().find(status->id());
+    if (present) note_failure(*present, step, held.answer);
     if (!present || present->spec_revision != status->spec_revision) continue;
     status = present;
     if (!is_starting(*present)) continue;
@@ -51,6 +58,7 @@ void Starts::on_change(const ChainPtr& chain) {
     ChainPtr& status = answer.results[waiter.step].status;
     // A put that another has superseded gets the last status of its own spec, which is not `running`.
     if (chain->spec_revision == status->spec_revision) status = chain;
+    note_failure(*chain, waiter.step, answer);
     if (status == chain && is_starting(*chain)) return false;
     answer.revision = context_.ledger().tables().revision;
     if (--held->second.starting > 0) return true;

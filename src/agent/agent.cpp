@@ -87,6 +87,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   void on_carrier(const carrier::Report& report) {
     dataplane.count(report.outcomes, now_);
+    probe.note(report.outcomes);
     for (const auto& [program, processes] : report.presence)
       on_program(static_cast<ProgramRole>(program.role), program.node, program.name,
                  static_cast<std::int32_t>(processes));
@@ -102,7 +103,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   Output poll() {
-    grants.unload_unused();
+    grants.end_batch(now_);
     const Micros late_us = now_.local - next_tick_;
     const bool tick = late_us >= 0;
     if (tick) next_tick_ += (late_us / settings.tick_us + 1) * settings.tick_us;

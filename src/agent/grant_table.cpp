@@ -10,11 +10,15 @@ namespace {
 
 using dataplane::Moment;
 
+// Its thread hands out the turns.
+constexpr Micros kToTellCarrier = 5 * kMillisecond;
+
 void check(const protocol::Install& message) {
   const Holding& holding = message.holding;
   const Grant& grant = *holding.grant;
   bool good = grant.rate.is_valid_for(grant.period_us) && protocol::has_places(message) && is_instant(message.at_us) &&
-              is_instant(holding.start_us) && is_instant(holding.from_us) && holding.phase <= Phase::draining;
+              is_instant(holding.start_us) && is_instant(holding.from_us) && is_instant(holding.until_us) &&
+              holding.phase <= Phase::draining && holding.tenure <= Tenure::on_trial;
   for (const Hop& hop : grant.hops) {
     good &= std::ranges::all_of(hop.runs, [](const Run& run) { return run.count > 0 && run.amount > 0; });
   }
@@ -36,7 +40,7 @@ Micros GrantTable::Entry::loaded_local(HopIndex hop) const {
 }
 
 Micros GrantTable::Entry::release_from(Micros time) const {
-  return protocol::first_release(*holding.grant, std::max({time, at_us, holding.from_us}));
+  return protocol::first_release(*holding.grant, std::max({time, at_us, from_us}));
 }
 
 void GrantTable::set_nodes(const protocol::Slice& slice) {
@@ -56,8 +60,17 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
   if (is_new) {
     entry = {std::move(message)};
     entry.branches = protocol::branches_of(entry);
+    entry.from_us = entry.holding.from_us;
+    entry.until_us = entry.holding.until_us != 0 ? entry.holding.until_us : kNever;
     load_programs(entry, now.local);
   } else {
+    const bool stops = entry.holding.until_us != message.holding.until_us;
+    const bool starts = entry.holding.from_us != message.holding.from_us;
+    if ((stops || starts) && is_source(entry)) {
+      entry.is_undecided = true;
+      if (stops) stopping_.push_back(id);
+      if (starts) starting_.push_back(id);
+    }
     index(entry, false);
     entry.holding = std::move(message.holding);
   }
@@ -129,10 +142,9 @@ const GrantTable::Entry* GrantTable::update(const protocol::Update& update, cons
 
 // A new grant's source waits for its probe. A displaced chain is out anyway, so its frames cannot be too early.
 void GrantTable::follow_phase(const Entry& entry, const Moment& now) {
-  if (!is_source(entry)) return;
+  if (!is_source(entry) || !entry.may_release()) return;
   const Holding& holding = entry.holding;
-  const Micros until_us = holding.until_us != 0 ? holding.until_us : kNever;
-  dataplane_.stop(holding.id, holding.phase == Phase::draining ? std::min(holding.stop_us, until_us) : until_us);
+  dataplane_.stop(holding.id, std::min(entry.until_us, holding.phase == Phase::draining ? holding.stop_us : kNever));
   if (holding.phase != Phase::installing) {
     dataplane_.start(holding.id, entry.release_from(std::max(now.plant + 1, holding.start_us)));
   } else if (entry.rescue) {
@@ -149,7 +161,40 @@ void GrantTable::remove(GrantId grant, Micros at_us, const Moment& now) {
   dataplane_.remove(grant, at_us, now);
 }
 
-void GrantTable::unload_unused() {
+// A grant stops only at an instance that its source has not begun on, and its successor begins just there.
+void GrantTable::pass_sources(const Moment& now) {
+  absl::flat_hash_map<std::pair<ChainKey, Micros>, Micros> kept_to;  // by the instant that the ledger has named
+  std::vector<Entry*> decided;
+  const auto take = [&](GrantId id) {
+    const auto found = entries_.find(id);
+    return found == entries_.end() ? nullptr : decided.emplace_back(&found->second);
+  };
+  for (const GrantId id : std::exchange(stopping_, {})) {
+    Entry* entry = take(id);
+    if (entry == nullptr) continue;
+    const Holding& holding = entry->holding;
+    const Cycles cycles(*holding.grant);
+    const Micros begun_us = now.plant + (holding.spec->attached ? cycles.length_us() + kToTellCarrier : 0);
+    const Micros named_us = holding.until_us != 0 ? holding.until_us : kNever;
+    entry->until_us = named_us > begun_us ? named_us : std::min(entry->until_us, cycles.first_release(0, begun_us + 1));
+    Micros& latest_us = kept_to[{holding.grant->chain, named_us}];
+    latest_us = std::max(latest_us, entry->until_us);
+  }
+  for (const GrantId id : std::exchange(starting_, {})) {
+    Entry* entry = take(id);
+    if (entry == nullptr) continue;
+    const auto kept = kept_to.find({entry->holding.grant->chain, entry->holding.from_us});
+    entry->from_us = kept != kept_to.end() ? kept->second : entry->holding.from_us;
+  }
+  for (Entry* entry : decided) {
+    if (const auto kept = kept_to.find({entry->holding.grant->chain, entry->holding.until_us}); kept != kept_to.end())
+      entry->until_us = kept->second;
+    if (std::exchange(entry->is_undecided, false)) follow_phase(*entry, now);
+  }
+}
+
+void GrantTable::end_batch(const Moment& now) {
+  if (!stopping_.empty() || !starting_.empty()) pass_sources(now);
   for (const ProgramOnNode& key : std::exchange(released_, {})) {
     if (--programs_.at(key).users == 0) programs_.erase(key);
   }

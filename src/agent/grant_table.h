@@ -28,11 +28,16 @@ class GrantTable {
     [[nodiscard]] const std::vector<Hop>& hops() const { return holding.grant->hops; }
     // When the stage on that hop can run.
     [[nodiscard]] Micros loaded_local(HopIndex hop) const;
-    // The first release that is not before `time`, nor before the budget is the grant's.
+    [[nodiscard]] bool may_release() const { return holding.tenure != Tenure::in_line && !is_undecided; }
+    // The first release that is not before `time`, nor before the budget and the source are the grant's.
     [[nodiscard]] Micros release_from(Micros time) const;
 
     std::vector<Load> loads;
     protocol::Branches branches;
+    // The holding's, as a source here keeps to them: later, if it has heard of them late.
+    Micros from_us = 0;
+    Micros until_us = kNever;
+    bool is_undecided = false;  // they have changed in this batch
   };
 
   explicit GrantTable(dataplane::Dataplane& dataplane) : dataplane_(dataplane) {}
@@ -45,8 +50,8 @@ class GrantTable {
   // Null if it has no such grant.
   const Entry* update(const protocol::Update& update, const dataplane::Moment& now);
   void remove(GrantId grant, Micros at_us, const dataplane::Moment& now);
-  // Call it after each batch of changes, in which a program may have passed from one grant to another.
-  void unload_unused();
+  // Call it after each batch of changes, in which a source or a program may have passed from one grant to another.
+  void end_batch(const dataplane::Moment& now);
 
   [[nodiscard]] const Entry* find(GrantId grant) const;
   // Whether any of its sources is here.
@@ -68,6 +73,7 @@ class GrantTable {
 
   void load_programs(Entry& entry, Micros now_local);
   void index(const Entry& entry, bool is_present);
+  void pass_sources(const dataplane::Moment& now);
   void follow_phase(const Entry& entry, const dataplane::Moment& now);
 
   dataplane::Dataplane& dataplane_;
@@ -77,6 +83,8 @@ class GrantTable {
   absl::flat_hash_map<GrantId, std::vector<const Entry*>> fallbacks_;
   absl::flat_hash_map<ProgramOnNode, Program> programs_;
   std::vector<ProgramOnNode> released_;  // since the last batch
+  std::vector<GrantId> stopping_;        // likewise: those with a source here, and another `until_us`
+  std::vector<GrantId> starting_;        // or another `from_us`
 };
 
 }  // namespace hollowmere::agent

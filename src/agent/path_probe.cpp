@@ -23,15 +23,26 @@ constexpr std::uint32_t kForEachBranch = protocol::kMaxPlaces;
 
 void PathProbe::follow(const Entry& entry, const Moment& now) {
   const GrantId id = entry.holding.id;
-  if (entry.holding.phase != Phase::installing) {
-    if (const auto launch = launches_.extract(id)) repeats_.erase({launch.mapped().next_local, id});
-    return;
+  const bool is_trial = entry.holding.tenure == Tenure::on_trial && !entry.holding.grant->is_fallback();
+  const bool is_over = entry.holding.phase != Phase::installing && !is_trial;
+  if (const auto known = launches_.find(id);
+      known != launches_.end() && (is_over || is_trial != known->second.is_trial)) {
+    repeats_.erase({known->second.next_local, id});
+    launches_.erase(known);
   }
+  if (is_over) return;
   if (!entry.in_flood) {
     expected_.insert(id);
     expected_until_ = now.local + kExpectFor;
   }
-  if (grants_.is_source(entry)) repeat(entry, launches_[id], now);
+  if (grants_.is_source(entry)) {
+    Launch& launch = launches_.try_emplace(id, Launch{.is_trial = is_trial}).first->second;
+    // A simulated frame cannot fail, so for its trial it is enough that the source has heard.
+    if (is_trial && entry.holding.phase == Phase::active && !entry.holding.spec->attached)
+      launch.first_release_us = entry.release_from(now.plant);
+    // The instant of the switch is known only after the batch.
+    is_trial ? schedule(id, launch, now.local) : repeat(entry, launch, now);
+  }
   for (auto early = early_.lower_bound({id, 0}); early != early_.end() && early->first == id;) {
     const Probe probe{id, early->second};
     early = early_.erase(early);
@@ -49,11 +60,12 @@ void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
   const auto first_release_us = launch.first_release_us;
   const Micros least = entry.in_flood ? kLongestPause : kFirstPause;
   // An election can lose a report, and a displaced chain's two seconds are running.
-  const Micros report_every = entry.rescue ? kLongestPause : kReportEvery;
+  const Micros report_every = entry.rescue || launch.is_trial ? kLongestPause : kReportEvery;
   launch.pause_us = first_release_us ? report_every : std::clamp(2 * launch.pause_us, least, kLongestPause);
   schedule(entry.holding.id, launch, now.local + launch.pause_us);
   if (first_release_us) {
-    const protocol::Started started{entry.holding.spec->id, entry.holding.id, *first_release_us};
+    protocol::Started started{entry.holding.spec->id, entry.holding.id, *first_release_us};
+    if (launch.is_trial) started = {started.chain, started.grant, entry.release_from(0), entry.from_us};
     // A controller must hear from all sources, whichever controllers their agents follow.
     const bool has_all_sources = std::ranges::all_of(entry.branches, is_here, &protocol::Branch::source);
     return has_all_sources ? session_.send(started) : session_.send_to_all(started);
@@ -91,6 +103,7 @@ void PathProbe::pass(const Entry& entry, Probe probe, const Moment& now) {
     if (behind == branch.hops.size()) {
       probe.answer = true;
       probe.flowing = !branch.ends_at_sink || dataplane_.is_flowing(probe.grant);
+      if (auto report = probe.flowing ? std::nullopt : trials_.ask(entry, now.plant)) session_.send(std::move(*report));
     }
     if (probe.answer && behind == 0) return start(entry, number, probe.flowing ? Answer::flowing : Answer::ready, now);
 
@@ -119,15 +132,17 @@ void PathProbe::start(const Entry& entry, std::size_t branch, Answer answer, con
   const Answer least = std::ranges::min(launch.answers);
   if (least == Answer::none) return;
   const bool flowing = least == Answer::flowing;
-  dataplane_.start(entry.holding.id, entry.release_from(now.plant));
-  // Before its set time nothing can flow, and the report says only that the path is ready.
-  if (!flowing && entry.holding.from_us <= now.plant) return;
+  if (entry.may_release()) dataplane_.start(entry.holding.id, entry.release_from(now.plant));
+  // While it is in line, or before its set time, nothing can flow, and the report says only that the path is ready.
+  const bool is_early = entry.holding.tenure == Tenure::in_line || (!launch.is_trial && entry.from_us > now.plant);
+  if (!flowing && !is_early) return;
   launch.first_release_us = entry.release_from(now.plant);
   // The report goes out at this poll.
   schedule(entry.holding.id, launch, now.local);
 }
 
 void PathProbe::poll(const Moment& now) {
+  trials_.sweep(grants_);
   if (now.local > expected_until_ && !expected_.empty()) expected_.clear();
   while (next_poll() <= now.local) {
     const auto [at_local, grant, place] = startups_.extract(startups_.begin()).value();

@@ -5,11 +5,13 @@
 #include <absl/container/flat_hash_set.h>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <tuple>
 #include <utility>
 
 #include "agent/grant_table.h"
 #include "agent/session.h"
+#include "agent/trials.h"
 
 namespace hollowmere::agent {
 
@@ -27,6 +29,8 @@ class PathProbe {
   void follow(const Entry& entry, const Moment& now);
   void receive(const protocol::Probe& probe, const Moment& now);
 
+  void note(std::span<const carrier::Outcome> outcomes) { trials_.note(outcomes, grants_); }
+
   void poll(const Moment& now);
   [[nodiscard]] Micros next_poll() const { return startups_.empty() ? kNever : std::get<0>(*startups_.begin()); }
   [[nodiscard]] bool expects_probe() const { return !expected_.empty(); }
@@ -34,12 +38,13 @@ class PathProbe {
  private:
   enum class Answer : std::uint8_t { none, ready, flowing };
 
-  // An installing grant with a source here.
+  // A grant with a source here that is installing, or on trial.
   struct Launch {
     absl::InlinedVector<Answer, 8> answers;  // by branch
     Micros next_local = 0;                   // when to repeat the probe, or the report of the start
     Micros pause_us = 0;
     std::optional<Micros> first_release_us;
+    bool is_trial = false;
   };
 
   void schedule(GrantId grant, Launch& launch, Micros at_local);
@@ -50,6 +55,7 @@ class PathProbe {
   const GrantTable& grants_;
   dataplane::Dataplane& dataplane_;
   Session& session_;
+  Trials trials_;
   absl::btree_map<GrantId, Launch> launches_;
   // By local time. Most launches are over by then, so these wait for the next poll and cause none.
   absl::btree_set<std::pair<Micros, GrantId>> repeats_;

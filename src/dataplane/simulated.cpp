@@ -72,6 +72,7 @@ void SimulatedDataplane::install(const protocol::Install& install, Micros loaded
   take_in();
   const Spec& spec = *install.holding.spec;
   if (spec.attached || protocol::carries_frames(spec.id, traffic_)) flows_.install(install, loaded_local, now);
+  sinks_.note_terms(install.holding);
 }
 
 void SimulatedDataplane::start(GrantId grant, Micros first_release_us) { flows_.start(grant, first_release_us); }

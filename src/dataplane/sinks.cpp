@@ -39,9 +39,23 @@ void Sinks::expect(const Holding& holding, Micros now) {
 
 void Sinks::unexpect(Revision generation) { --accounts_.at(generation).grants; }
 
+void Sinks::note_terms(const Holding& holding) {
+  const auto found = accounts_.find(holding.generation);
+  if (found == accounts_.end() || holding.phase == Phase::draining) return;
+  found->second.until_us = holding.until_us != 0 ? holding.until_us : kNever;
+  if (holding.tenure != Tenure::on_trial || !holding.spec->attached) return;
+  for (const auto& [generation, account] : accounts_) {
+    if (account.log && !account.log->ended() && account.chain == holding.spec->id) found->second.tried_for = generation;
+  }
+}
+
 void Sinks::arrive(Revision generation, Micros release_us, protocol::Fate fate, Micros now) {
   Account& account = account_of(generation, now);
   if (account.log) return account.log->record(release_us, fate, now);
+  // If the trial fails, its periods stay the old spec's, and these are the causes of their misses.
+  if (const auto old = accounts_.find(account.tried_for);
+      old != accounts_.end() && old->second.log && fate != protocol::Fate::on_time)
+    old->second.log->record(release_us, fate, now);
   if (!account.early.empty()) {
     auto& [first_us, last_us, their_fate] = account.early.back();
     if (fate == their_fate && first_us <= release_us && release_us <= account.cycles.after(last_us, 1))
@@ -136,7 +150,7 @@ std::vector<Delivery> Sinks::tallies(Micros now, Micros known_us) const {
   absl::btree_map<std::string_view, Delivery> by_chain;
   for (const auto& [chain, past] : past_) by_chain[chain].add(past.delivery);
   for (const auto& [generation, account] : accounts_) {
-    if (account.log) by_chain[account.chain].add(account.log->tally(now, known_us));
+    if (account.log) by_chain[account.chain].add(account.log->tally(now, std::min(known_us, account.until_us)));
   }
   std::vector<Delivery> all;
   all.reserve(by_chain.size());

@@ -17,6 +17,8 @@ class Sinks {
   // A grant of the generation ends here, or no longer does. Its frames may come before their duty.
   void expect(const Holding& holding, Micros now);
   void unexpect(Revision generation);
+  // Call it whenever such a grant's terms may have changed.
+  void note_terms(const Holding& holding);
   void arrive(Revision generation, Micros release_us, protocol::Fate fate, Micros now);
   void prefetch(Revision generation) const { accounts_.prefetch(generation); }
 
@@ -48,6 +50,8 @@ class Sinks {
     std::vector<Arrivals> early;  // while there is no log
     std::string chain;
     std::optional<CycleLog> log;
+    Micros until_us = kNever;  // its source may have passed to another spec then, which the ledger will tell
+    Revision tried_for = 0;    // while it is on trial: the generation that has the duty
   };
 
   struct Past {

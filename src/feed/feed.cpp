@@ -7,7 +7,9 @@
 #include "base/overloaded.h"
 #include "base/prefetch.h"
 #include "feed/welcome.h"
+#include "ledger/handover.h"
 #include "ledger/prefetch.h"
+#include "model/graph.h"
 #include "model/timers.h"
 #include "protocol/agent_view.h"
 
@@ -40,6 +42,7 @@ void Feed::on_frame(SessionId id, std::string_view bytes) try {
                           [&](protocol::Started& started) {
                             starts_.push_back({id, std::move(started)});
                           },
+                          [&](protocol::NoResult& report) { failures_.emplace_back(id, std::move(report)); },
                           [&](protocol::Tallies& tallies) {
                             listeners_.tallies(found->second.hello.boot, found->second.named, std::move(tallies));
                           },
@@ -142,6 +145,7 @@ void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
     for (Start& start : wave) propose_start(ledger, std::move(start), plant_now);
   });
   starts_.clear();
+  for (auto& [id, report] : std::exchange(failures_, {})) propose_failure(ledger, id, std::move(report));
   for (const auto& [id, number] : std::exchange(admitting_, {})) {
     if (Session* session = find_subscriber(id, number)) admit(*session, ledger.tables());
   }
@@ -163,7 +167,7 @@ void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime no
   const ChainPtr chain = ledger.find(started.chain);
   if (!chain || !is_instant(started.first_release_us)) return;
   const auto holding = std::ranges::find(chain->grants, started.grant, &Holding::id);
-  if (holding == chain->grants.end() || holding->phase != Phase::installing) return;
+  if (holding == chain->grants.end() || !ledger::is_news(*holding, started.switched_us)) return;
   const Session* source = owners_[holding->spec->source];
   if (source == nullptr || source->id != start.session) return;
   // A source whose clock has jumped ahead must not put its chain's start, and the end of the old grant, into the
@@ -173,7 +177,19 @@ void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime no
   const Micros latest_us = std::max(micros(now), holding->from_us) + cycles.length_us();
   if (first_us - latest_us > micros(timers::kOverdueAfter))
     first_us = cycles.first_release(cycles.phase_of(first_us), latest_us);
-  log_.propose({ledger::Started{std::move(started.chain), started.grant, started.first_release_us}}, {});
+  log_.propose(
+      {ledger::Started{std::move(started.chain), started.grant, started.first_release_us, started.switched_us}}, {});
+}
+
+void Feed::propose_failure(const ledger::Ledger& ledger, SessionId id, protocol::NoResult report) {
+  constexpr std::size_t kLongestCause = 400;
+  const ChainPtr chain = ledger.find(report.chain);
+  const auto is_theirs = [&](const Sink& sink) {
+    return owners_[sink.node] != nullptr && owners_[sink.node]->id == id;
+  };
+  if (chain && ledger::is_on_trial(*chain) && report.cause.size() <= kLongestCause &&
+      std::ranges::any_of(sinks_of(*chain->spec), is_theirs))
+    log_.propose({ledger::FailTrial{std::move(report.chain), report.grant, std::move(report.cause)}}, {});
 }
 
 void Feed::join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {

@@ -75,6 +75,7 @@ class Feed {
   Session* find_subscriber(SessionId id, std::uint64_t number);
   void admit(Session& session, const ledger::Tables& tables);
   void propose_start(const ledger::Ledger& ledger, Start start, PlantTime now);
+  void propose_failure(const ledger::Ledger& ledger, SessionId id, protocol::NoResult report);
   void join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now);
   [[nodiscard]] bool has_devices(const Session& session) const;
   void stop_feeding(Session& session);
@@ -91,6 +92,7 @@ class Feed {
   std::vector<Session*> owners_;  // by node
   std::size_t subscribers_ = 0;
   std::vector<Start> starts_;
+  std::vector<std::pair<SessionId, protocol::NoResult>> failures_;
   std::vector<std::pair<SessionId, std::uint64_t>> admitting_;  // with the number of the subscription
   std::vector<SessionId> joining_;
   std::vector<SessionId> old_slices_;

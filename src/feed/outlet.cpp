@@ -130,7 +130,8 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
   for (const Holding& holding : after.grants) {
     const auto was = std::ranges::find(before->grants, holding.id, &Holding::id);
     if (was == before->grants.end()) continue;
-    if (was->spec != holding.spec || was->until_us != holding.until_us) install(holding);
+    const auto terms = [](const Holding& one) { return std::tie(one.spec, one.from_us, one.until_us, one.tenure); };
+    if (terms(*was) != terms(holding)) install(holding);
     if (was->phase == holding.phase) continue;
     const auto update = [&] { return protocol::Update{holding.id, holding.phase, holding.start_us, holding.stop_us}; };
     // The node that keeps frames for a fallback goes by whether that is ready.

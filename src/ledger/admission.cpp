@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "ledger/handover.h"
 #include "ledger/ledger.h"
 #include "ledger/timed.h"
 
@@ -67,6 +68,13 @@ std::vector<bool> Ledger::unchanged(const Decide& decide) const {
   return same;
 }
 
+// A trial may be over in a moment, and give back room. It is not if the source is out of reach.
+bool Ledger::awaits_trial(const Put& put) const {
+  const ChainPtr chain = find(put.spec->id);
+  return chain && is_on_trial(*chain) && *chain->spec != *put.spec &&
+         (!put.refusal || (*put.refusal)->reason != Reason::path_unhealthy);
+}
+
 // Everything but capacity that keeps a request from taking effect.
 std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector<bool>& same) const {
   const Outcome again{.again = true};
@@ -90,6 +98,7 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector
     if (put == nullptr || same[index]) continue;
     if (decide.plant_version != tables_.plant_version) return again;
     const ChainPtr chain = find(put->spec->id);
+    if (chain && is_on_trial(*chain) && !decide.at) return Outcome{.again = true, .waits = true};
     if (put->keeps.empty() ? put->grants.empty() : decide.at || !can_keep(chain, *put)) return again;
     if (decide.basis && chain && has_unseen_grant(*chain, decide.seen_below)) return again;
     if (!std::ranges::all_of(put->grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); })) {
@@ -107,8 +116,9 @@ std::vector<GrantPtr> Ledger::reusable(const Decide& decide) const {
     const ChainPtr chain = decide.changeover == (put == nullptr) ? find(id_of(step)) : nullptr;
     if (!chain || (put != nullptr && !put->keeps.empty())) continue;
     for (const Holding& holding : chain->grants) {
-      const bool goes =
-          put == nullptr || (!chain->is_upcoming(holding) && (put->interrupt || holding.phase == Phase::installing));
+      const bool goes = put == nullptr ||
+                        (!chain->is_upcoming(holding) &&
+                         (put->interrupt || holding.phase == Phase::installing || holding.tenure == Tenure::in_line));
       if (goes) grants.push_back(holding.grant);
     }
   }
@@ -135,6 +145,7 @@ ChainPtr Ledger::edit(const Put& put) {
   drop_if_overtaken(chain, *put.spec);
   chain.spec = put.spec;
   chain.spec_revision = tables_.revision + 1;
+  chain.failed_change.reset();
   for (Holding& holding : chain.grants) {
     if (std::ranges::count(put.keeps, holding.id) > 0) holding.spec = put.spec;
   }
@@ -155,6 +166,7 @@ ChainPtr Ledger::admit(const Put& put, bool interrupts) {
              .hindrance = before->hindrance};
     drop_if_overtaken(chain, *put.spec);
     if (interrupts) std::erase_if(chain.grants, [&](const Holding& holding) { return !chain.is_upcoming(holding); });
+    if (needs_handover(tables_, chain, *put.spec)) chain.handover_us = 0;
   }
   chain.spec = put.spec;
   chain.generation = chain.spec_revision = tables_.revision + 1;

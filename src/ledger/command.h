@@ -95,7 +95,22 @@ struct Started {
   std::string id;
   GrantId grant = 0;
   Micros first_release_us = 0;
-  TAGS(id = 1, grant = 2, first_release_us = 3);
+  std::optional<Micros> switched_us;  // of a grant on trial, whose results flow: where the old ones have stopped
+  TAGS(id = 1, grant = 2, first_release_us = 3, switched_us = 4);
+};
+
+// A sink has had no good result of a grant on trial.
+struct FailTrial {
+  std::string id;
+  GrantId grant = 0;
+  std::string cause;
+  TAGS(id = 1, grant = 2, cause = 3);
+};
+
+// Plant time has stood still, so the changes that are set for that wall time come at an earlier plant time.
+struct Retime {
+  Instant at;
+  TAGS(at = 1);
 };
 
 struct SetHealth {
@@ -216,7 +231,7 @@ Claim make_claim(std::string_view key, std::string_view request);
 
 struct Command {
   std::variant<Decide, Started, SetHealth, SetMode, Repair, SetPlant, Register, Refuse, RaiseFeatures, CreateToken,
-               RevokeToken, RevokeKey, NoteGaps, Cancel>
+               RevokeToken, RevokeKey, NoteGaps, Cancel, FailTrial, Retime>
       action;
   std::optional<Claim> claim;
   std::optional<AuthorPtr> author;  // if a client asked for it

@@ -143,6 +143,7 @@ void Ledger::record_revision(const Chain* before, Chain& after) {
     } else if (request != HistoryEntry::retired) {
       entry.spec = after.spec;
       if (request == HistoryEntry::changed) entry.previous = before->spec;
+      if (after.failed_change && after.failed_change != before->failed_change) entry.why = (*after.failed_change)->why;
     }
     if (!entry.spec) entry.name = after.id();
     return record(std::move(entry));

@@ -69,10 +69,13 @@ class Ledger {
   // The grants whose room the request may take if it has to: those that a changeover retires, those of a move that may
   // interrupt its chain, and those that a move supersedes before they start.
   [[nodiscard]] std::vector<GrantPtr> reusable(const Decide& decide) const;
-  // Whether the request's grants would take room that a displaced chain is waiting for. Applying it checks this again.
+  // Whether the request's grants would take room that a displaced chain is waiting for, or one of its chains is on
+  // trial. Applying it checks this again.
   [[nodiscard]] bool must_wait(const Decide& decide) const;
   // The nominations that name one of the request's ids.
   [[nodiscard]] std::vector<NominationPtr> nominations_of(const Decide& decide) const { return nominated_.of(decide); }
+  // Of all timed changes.
+  [[nodiscard]] std::vector<Instant> instants() const;
   // When advance() next has a grant to free, or kNever.
   [[nodiscard]] Micros next_drained() const { return expiries_.empty() ? kNever : expiries_.begin()->first.first; }
   // The same, or when it has a nomination to end or a timed change to make.
@@ -91,6 +94,8 @@ class Ledger {
   Outcome run(const Decide& decide);
   Outcome run(const Cancel& request);
   Outcome run(const Started& started);
+  Outcome run(const FailTrial& failure);
+  Outcome run(const Retime& retime);
   Outcome run(const SetHealth& set);
   Outcome run(const SetMode& set);
   Outcome run(const Repair& repair);
@@ -110,6 +115,9 @@ class Ledger {
   void add_grants(Chain& chain, const std::vector<GrantPtr>& grants, GrantId twin = 0);
   ChainPtr edit(const Put& put);
   ChainPtr admit(const Put& put, bool interrupts);
+  [[nodiscard]] bool awaits_trial(const Put& put) const;
+  void pass_trial(Chain& chain, const Holding& holding, Micros switched_us) const;
+  bool take_back(const ChainPtr& before, RefusalPtr why);
   [[nodiscard]] bool competes(std::span<const GrantPtr> grants) const;
   [[nodiscard]] bool yields(const std::vector<GrantPtr>& booked);
   [[nodiscard]] Instant instant_of(const Decide& decide) const;

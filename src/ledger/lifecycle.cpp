@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "ledger/handover.h"
 #include "ledger/roster.h"
 #include "ledger/timed.h"
 #include "model/protection.h"
@@ -23,21 +24,6 @@ Displacement failure_of(const Tables& tables, const Ranked& ranked) {
 bool has_taken_over(const Chain& chain) { return chain.duty && chain.duty->generation == chain.generation; }
 
 bool is_in_service(const Chain& chain) { return has_taken_over(chain) && !is_idle(chain); }
-
-// The duty passes to the new spec at its next release. The old source cannot have heard of that earlier, so it has
-// released everything before then, and no period is left without a frame. After a timed change the old source has
-// stopped by itself, so the new spec is due from that instant, however late the ledger hears of it.
-void take_over(Chain& chain, const Holding& holding, Micros now) {
-  const Spec& spec = *chain.spec;
-  const Cycles cycles(spec);
-  const Micros from_us = chain.due_us != 0 ? chain.due_us : std::max(now, holding.start_us);
-  chain.duty = {chain.generation,
-                spec.sink,
-                spec.period_us,
-                spec.deadline_us,
-                cycles.first_release(cycles.phase_of(holding.start_us), from_us),
-                spec.rate};
-}
 
 Holding drained_from(Holding holding, Micros stop_us) {
   holding.phase = Phase::draining;
@@ -83,7 +69,8 @@ bool is_left_idle(const Tables& tables, const Chain& chain, const Holding& holdi
 
 void keep_leaving_grants(const Tables& tables, const Chain& chain, std::vector<Holding>& grants) {
   for (const Holding& holding : chain.grants) {
-    if (holding.grant->is_fallback()) continue;
+    // One that was still in line has released nothing.
+    if (holding.grant->is_fallback() || holding.tenure == Tenure::in_line) continue;
     if (holding.phase == Phase::draining) {
       if (drained_at(holding) > tables.time_us) grants.push_back(holding);
     } else if (holding.phase == Phase::active && (chain.over() || is_left_idle(tables, chain, holding))) {
@@ -238,11 +225,15 @@ void settle_present(const Tables& tables, Chain& chain) {
   chain.gap_us = 0;
   if (chain.over()) {
     chain.duty.reset();
+    chain.handover_us.reset();
     chain.displacement.reset();
     chain.standby_missing = false;
   } else if (!chain.is_waiting()) {
     const Roster roster(tables, chain);
-    if (!has_taken_over(chain) && roster.complete()) take_over(chain, *roster.grants[0].holding, tables.time_us);
+    if (!has_taken_over(chain) && roster.complete()) {
+      if (!chain.handover_us) take_over(chain, *roster.grants[0].holding, tables.time_us);
+      if (chain.handover_us == 0 && !is_idle(chain)) begin_trial(tables, chain);
+    }
     chain.state = state_of(chain, roster);
     if (chain.state == State::displaced) {
       explain_displacement(tables, roster, chain);
@@ -268,6 +259,14 @@ void settle_present(const Tables& tables, Chain& chain) {
   if (has_shed) settle_present(tables, chain);
 }
 
+// The instant at which the grants of the old duty were told to stop, if that is what ends it.
+Micros instant_passed(const Chain& before, const Chain& after) {
+  if (is_on_trial(before) && after.duty && after.generation == before.generation) return after.due_us;
+  const Micros at_us =
+      std::min(is_on_trial(before) ? *before.handover_us : kNever, before.timed ? before.next().at.plant_us : kNever);
+  return at_us <= after.changed_us ? at_us : kNever;
+}
+
 }  // namespace
 
 std::string program_of(const Spec& spec, const Displacement& failure) {
@@ -287,6 +286,21 @@ bool is_carrying(const Tables& tables, const Chain& chain, const Holding& fallba
   return twin != chain.grants.end() && trigger_of(tables, *twin, fallback) != Trigger::none;
 }
 
+// The duty passes to the new spec at its next release. The old source cannot have heard of that earlier, so it has
+// released everything before then, and no period is left without a frame. After a handover or a timed change the old
+// grants have stopped at one instant, so the new spec is due from then, however late the ledger hears of it.
+void take_over(Chain& chain, const Holding& holding, Micros now) {
+  const Spec& spec = *chain.spec;
+  const Cycles cycles(spec);
+  const Micros from_us = chain.due_us != 0 ? chain.due_us : std::max(now, holding.start_us);
+  chain.duty = {chain.generation,
+                spec.sink,
+                spec.period_us,
+                spec.deadline_us,
+                cycles.first_release(cycles.phase_of(holding.start_us), from_us),
+                spec.rate};
+}
+
 void settle(const Tables& tables, Chain& chain) {
   chain.hindrance = hindrance_of(tables, chain);
   std::vector<Holding> upcoming;
@@ -296,17 +310,14 @@ void settle(const Tables& tables, Chain& chain) {
     std::erase_if(chain.grants, is_upcoming);
   }
   settle_present(tables, chain);
-  for (Holding& holding : chain.grants) {
-    if (holding.phase != Phase::draining || chain.timed) holding.until_us = chain.timed ? chain.next().at.plant_us : 0;
-  }
+  mark_instants(tables, chain);
   chain.grants.insert(std::ranges::partition_point(chain.grants, stays), upcoming.begin(), upcoming.end());
   if (chain.is_waiting()) note_exposure(tables, Roster(tables, chain), chain);
 }
 
 Micros end_of_duty(const Chain& before, const Chain& after) {
-  if (before.timed && before.next().at.plant_us <= after.changed_us) {
+  if (const Micros at_us = instant_passed(before, after); at_us != kNever) {
     // The period of the last frame is due whole.
-    const Micros at_us = before.next().at.plant_us;
     const auto last = std::ranges::find_if(before.grants, [&](const Holding& holding) {
       return holding.generation == before.duty->generation && holding.phase == Phase::active;
     });
@@ -354,8 +365,8 @@ bool same_status(const Chain& a, const Chain& b) {
   };
   return a.state == b.state && a.standby_missing == b.standby_missing && a.trouble == b.trouble && a.duty == b.duty &&
          a.displacement == b.displacement && a.degraded == b.degraded && a.unheard == b.unheard && a.timed == b.timed &&
-         a.hindrance == b.hindrance && a.exposed == b.exposed && a.gap_us == b.gap_us &&
-         a.protection_missing == b.protection_missing && a.source_missing == b.source_missing &&
+         a.handover_us == b.handover_us && a.hindrance == b.hindrance && a.exposed == b.exposed &&
+         a.gap_us == b.gap_us && a.protection_missing == b.protection_missing && a.source_missing == b.source_missing &&
          a.sink_missing == b.sink_missing && std::ranges::equal(a.grants, b.grants, {}, look, look);
 }
 

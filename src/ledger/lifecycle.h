@@ -65,6 +65,9 @@ bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, c
 // When a draining grant's last instance has passed its deadline.
 inline Micros drained_at(const Holding& holding) { return holding.stop_us + holding.spec->deadline_us; }
 
+// Gives the sink the duty of the present spec, in the phase of that grant.
+void take_over(Chain& chain, const Holding& holding, Micros now);
+
 // Works out the state, hands over from old grants to new ones that run, and lets go of the grants that are not needed.
 // Settling a chain twice changes nothing more.
 void settle(const Tables& tables, Chain& chain);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "ledger/handover.h"
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
 #include "ledger/timed.h"
@@ -40,7 +41,7 @@ bool Ledger::yields(const std::vector<GrantPtr>& booked) {
 bool Ledger::must_wait(const Decide& decide) const {
   return decide.plant_version == tables_.plant_version && std::ranges::any_of(decide.steps, [&](const Step& step) {
            const Put* put = std::get_if<Put>(&step);
-           return put != nullptr && competes(put->grants);
+           return put != nullptr && (competes(put->grants) || awaits_trial(*put));
          });
 }
 
@@ -95,6 +96,8 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
     const bool has_time =
         before->displacement && tables_.time_us < before->displacement->began_us() + micros(timers::kRecheckUntil);
     if (has_time && !is_current) return;
+    // A program that dies of its first frame must not cost the chain that the old one can still serve.
+    if (before->spec->attached && take_back(before, no_result((*before->trouble)->message))) return;
   }
   Chain chain = *before;
   chain.state = State::revoked;

@@ -27,12 +27,20 @@ std::span<const ProgramUse> called_programs(const Grant& grant) {
   return grant.attached ? grant.programs : std::span<const ProgramUse>();
 }
 
+// A real frame is not sent again, so a repair that has yet to bring a result over a degraded link may never do so.
+bool is_in_vain(const Tables& tables, const Holding& holding) {
+  return holding.repairs && holding.phase == Phase::installing && holding.grant->attached &&
+         tables.has_rules_of(kRelease030) && !tables.programs->lacks(*holding.spec, ProgramRole::source) &&
+         !tables.programs->lacks(*holding.spec, ProgramRole::sink);
+}
+
 Ranked rank_path(const Tables& tables, const Holding& holding) {
   Grade worst = holding.superseded ? Grade::evacuated : holding.grant->cuts_frames ? Grade::cuts_frames : Grade::good;
   PartIndex worst_part = 0;
   const Plant& plant = *tables.plant;
   const auto weigh = [&](PartIndex part) {
-    const Grade grade = grade_of(tables.health[part], holding.phase);
+    Grade grade = grade_of(tables.health[part], holding.phase);
+    if (grade == Grade::degraded && is_in_vain(tables, holding)) grade = Grade::failed;
     if (grade > worst ||
         (grade == worst && grade >= Grade::suspect && blame_of(plant, part) > blame_of(plant, worst_part))) {
       worst = grade;

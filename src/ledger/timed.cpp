@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <algorithm>
 
+#include "ledger/handover.h"
 #include "ledger/ledger.h"
 #include "ledger/roster.h"
 #include "model/protection.h"
@@ -200,6 +201,34 @@ Outcome Ledger::run(const Cancel& request) {
   return {};
 }
 
+std::vector<Instant> Ledger::instants() const {
+  std::vector<Instant> all;
+  for (const auto& [wall_us, each] : switches_) all.push_back({each.plant_us, wall_us});
+  return all;
+}
+
+// Plant time only ever loses on the wall clock, so a change only comes nearer.
+Outcome Ledger::run(const Retime& retime) {
+  const auto found = switches_.find(retime.at.wall_us);
+  const Micros hyperperiod_us = plant().timing().hyperperiod_us;
+  const Micros plant_us =
+      ceil_div(std::max(retime.at.plant_us, tables_.time_us + kLeastNotice), hyperperiod_us) * hyperperiod_us;
+  if (found == switches_.end() || plant_us >= found->second.plant_us) return {};
+  for (const std::string& id : absl::btree_set<std::string>(found->second.ids)) {
+    const ChainPtr before = find(id);
+    Chain chain = *before;
+    Timed timed = chain.next();
+    timed.at.plant_us = plant_us;
+    chain.timed = std::make_shared<const Timed>(std::move(timed));
+    for (Holding& holding : chain.grants) {
+      if (chain.is_upcoming(holding)) holding.from_us = plant_us;
+    }
+    publish(before, std::move(chain));
+  }
+  next_switch_ = std::min(next_switch_, plant_us);
+  return {};
+}
+
 // A revoked chain holds nothing. If its next spec has a sound place, it then gets that back, and waits for its time.
 void Ledger::publish_revoked(const ChainPtr& before, Chain revoked) {
   const std::vector<GrantPtr> grants = upcoming_grants(*before);
@@ -235,13 +264,19 @@ bool Ledger::place_upcoming(const ChainPtr& before, const Repair::Item& item) {
 void Ledger::switch_over(const ChainPtr& before) {
   const Timed& next = before->next();
   Chain chain = *before;
+  // Real programs have a trial as in any other change, so the old spec is held until then.
+  const bool is_tried = next.spec && (*next.spec)->attached && before->state == State::running &&
+                        upcoming_works(tables_, *before) && needs_handover(tables_, *before, **next.spec);
+  chain.handover_us = is_tried ? std::optional(next.at.plant_us) : std::nullopt;
   for (Holding& holding : chain.grants) {
-    if (before->is_upcoming(holding) || holding.grant->is_fallback() || holding.phase == Phase::installing) continue;
+    if (is_tried || before->is_upcoming(holding) || holding.grant->is_fallback() || holding.phase == Phase::installing)
+      continue;
     holding.stop_us = std::min(next.at.plant_us, holding.phase == Phase::draining ? holding.stop_us : kNever);
     holding.phase = Phase::draining;
   }
   chain.timed.reset();
-  chain.duty.reset();
+  if (!is_tried) chain.duty.reset();
+  chain.failed_change.reset();
   chain.trouble.reset();
   chain.displacement.reset();
   chain.state = next.spec ? State::admitted : State::retired;

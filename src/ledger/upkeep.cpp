@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/handover.h"
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
 #include "model/plant_change.h"
@@ -29,9 +30,10 @@ Outcome Ledger::run(const Started& started) {
   if (!before) return {};
   Chain chain = *before;
   const auto holding = std::ranges::find(chain.grants, started.grant, &Holding::id);
-  if (holding == chain.grants.end() || holding->phase != Phase::installing) return {};
+  if (holding == chain.grants.end() || !is_news(*holding, started.switched_us)) return {};
   holding->phase = Phase::active;
   holding->start_us = started.first_release_us;
+  if (started.switched_us && holding->tenure == Tenure::on_trial) pass_trial(chain, *holding, *started.switched_us);
   publish(before, std::move(chain));
   return {};
 }

@@ -58,7 +58,16 @@ struct Started {
   std::string chain;
   GrantId grant = 0;
   Micros first_release_us = 0;
-  TAGS(chain = 1, grant = 2, first_release_us = 3);
+  std::optional<Micros> switched_us;  // for a grant on trial, which it reports once more when results flow
+  TAGS(chain = 1, grant = 2, first_release_us = 3, switched_us = 4);
+};
+
+// Sent by a sink's agent, at each probe, once a grant on trial has had its time.
+struct NoResult {
+  std::string chain;
+  GrantId grant = 0;
+  std::string cause;  // for the client
+  TAGS(chain = 1, grant = 2, cause = 3);
 };
 
 // What this process's sinks have counted since it started, for chains that have ended too.
@@ -71,7 +80,7 @@ struct Tallies {
   TAGS(query = 1, chains = 2, from_us = 3, at_us = 4, traffic = 5);
 };
 
-using ToController = std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies, Timings>;
+using ToController = std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies, Timings, NoResult>;
 
 // The Hello is wrong, for example because it names a node that the plant lacks.
 struct Rejected {

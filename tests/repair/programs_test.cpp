@@ -268,7 +268,7 @@ class ProgramChurn : public Programs, public ::testing::WithParamInterface<int> 
     for (const ChainPtr& chain : ledger.tables().sorted_chains()) {
       for (const Holding& holding : chain->grants) {
         if (!chain->source_missing && !chain->sink_missing && ledger.tables().programs->can_run(*holding.grant))
-          leader.apply({Started{chain->id(), holding.id, ledger.tables().time_us}});
+          leader.apply({Started{chain->id(), holding.id, ledger.tables().time_us, holding.from_us}});
       }
     }
   }

@@ -1,5 +1,7 @@
 #include "simulation/dues.h"
 
+#include "ledger/handover.h"
+
 namespace hollowmere::simulation {
 
 void Dues::note(const ledger::Change& change) {
@@ -20,11 +22,14 @@ void Dues::note(const ledger::Change& change) {
     due.most += whole + 1;
     return;
   }
-  const Micros until_us = after.duty ? after.duty->from_us : after.changed_us;
+  Micros until_us = after.duty ? after.duty->from_us : after.changed_us;
+  // After a handover the old spec's cycles end where its source has stopped.
+  if (ledger::is_on_trial(*change.before))
+    until_us = after.duty ? after.due_us : std::min(until_us, *change.before->handover_us);
   // A move may cut the last period short, and a retire may give up the frames that are on their way.
   const Micros given_up = after.state == State::retired ? duty.deadline_us : 0;
   due.least += cycles_ended_by(duty, until_us - given_up);
-  due.most += cycles_ended_by(duty, until_us) + (after.duty ? 1 : 0);
+  due.most += cycles_ended_by(duty, until_us) + (after.duty || ledger::is_on_trial(*change.before) ? 1 : 0);
 }
 
 void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries) const {

@@ -1,0 +1,61 @@
+#include "agent/trials.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "model/timers.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using protocol::Fate;
+
+// A model's first calls are often slow, and one bad frame is no verdict.
+constexpr Micros kLeastTrial = 500 * kMillisecond;
+constexpr std::int64_t kLeastFrames = 3;
+
+bool is_on_trial(const GrantTable::Entry* entry) {
+  return entry != nullptr && entry->holding.tenure == Tenure::on_trial;
+}
+
+std::string describe(const Spec& spec, Fate fate, std::optional<std::uint8_t> culprit) {
+  if (fate < Fate::absent) return fate == Fate::lost ? "its frames were lost on the way" : "its frames came too late";
+  const std::string who = !culprit || *culprit > spec.stages.size() ? "its sink"
+                          : *culprit == 0
+                              ? "its source"
+                              : fmt::format("{}, of stages[{}],", spec.stages[*culprit - 1].program, *culprit - 1);
+  const char* what = fate == Fate::absent    ? "was not there for its turns"
+                     : fate == Fate::overran ? "overran its time"
+                     : fate == Fate::failed  ? "failed on its frames"
+                                             : "sent more bytes than the spec allows";
+  return fmt::format("{} {}", who, what);
+}
+
+}  // namespace
+
+void Trials::note(std::span<const carrier::Outcome> outcomes, const GrantTable& grants) {
+  for (const carrier::Outcome& outcome : outcomes) {
+    if (outcome.fate == Fate::on_time || !is_on_trial(grants.find(outcome.grant))) continue;
+    Trial& trial = trials_[outcome.grant];
+    trial.fate = outcome.fate;
+    trial.culprit = outcome.culprit;
+  }
+}
+
+std::optional<protocol::NoResult> Trials::ask(const GrantTable::Entry& entry, Micros now) {
+  if (!is_on_trial(&entry)) return std::nullopt;
+  const Holding& holding = entry.holding;
+  const Spec& spec = *holding.spec;
+  Trial& trial = trials_[holding.id];
+  if (now - std::exchange(trial.asked_us, now) > micros(timers::kOverdueAfter)) trial.began_us = now;
+  const Micros lasted_us = now - std::max(trial.began_us, holding.from_us);
+  if (lasted_us < std::max(kLeastTrial, kLeastFrames * Cycles(spec).length_us()) + spec.deadline_us)
+    return std::nullopt;
+  return protocol::NoResult{spec.id, holding.id, describe(spec, trial.fate, trial.culprit)};
+}
+
+void Trials::sweep(const GrantTable& grants) {
+  absl::erase_if(trials_, [&](const auto& trial) { return !is_on_trial(grants.find(trial.first)); });
+}
+
+}  // namespace hollowmere::agent

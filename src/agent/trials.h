@@ -1,0 +1,33 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <optional>
+#include <span>
+
+#include "agent/grant_table.h"
+#include "carrier/orders.h"
+
+namespace hollowmere::agent {
+
+// Judges, at its sink, a new spec that is on trial and has given no good result yet. Its source probes only once it has
+// switched, so the time runs while probes keep coming.
+class Trials {
+ public:
+  void note(std::span<const carrier::Outcome> outcomes, const GrantTable& grants);
+  // For each probe that finds no result. Once the grant has had its time, it gives the report for the controller.
+  std::optional<protocol::NoResult> ask(const GrantTable::Entry& entry, Micros now);
+  // Forgets those that are over.
+  void sweep(const GrantTable& grants);
+
+ private:
+  struct Trial {
+    Micros began_us = 0;
+    Micros asked_us = -kNever;
+    protocol::Fate fate = protocol::Fate::lost;  // of its last frame
+    std::optional<std::uint8_t> culprit;
+  };
+
+  absl::btree_map<GrantId, Trial> trials_;
+};
+
+}  // namespace hollowmere::agent
