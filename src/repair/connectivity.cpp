@@ -8,7 +8,8 @@
 
 namespace hollowmere::repair {
 
-Connectivity::Connectivity(ledger::View view, bool last_resort) : view_(std::move(view)), last_resort_(last_resort) {}
+Connectivity::Connectivity(ledger::View view, std::span<const PartIndex> opened)
+    : view_(std::move(view)), opened_(opened.begin(), opened.end()) {}
 
 // Walks the source's island outwards, until it has met the sink and a node for each stage. All such walks together
 // stop at a part of what the survey costs.
@@ -68,8 +69,7 @@ void Connectivity::survey() const {
 }
 
 bool Connectivity::is_open(PartIndex part) const {
-  const Health& health = view_->health[part];
-  return health.takes_grants() || (last_resort_ && health.is_last_resort());
+  return view_->health[part].takes_grants() || opened_.contains(part);
 }
 
 bool Connectivity::is_open(const Plant::Port& port) const {

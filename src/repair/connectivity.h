@@ -1,9 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <atomic>
 #include <cstdint>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -15,8 +17,8 @@ namespace hollowmere::repair {
 // failure has cut off. Most chains have a way close by, so the pass over the whole plant is made only when one has not.
 class Connectivity {
  public:
-  // With `last_resort`, parts that are held back count as open.
-  Connectivity(ledger::View view, bool last_resort);
+  // The given parts count as open too.
+  explicit Connectivity(ledger::View view, std::span<const PartIndex> opened = {});
 
   // Why the chain can have no path, whatever is booked; or nothing if it may have one. Any thread may ask.
   [[nodiscard]] std::optional<std::string> why_cut_off(const Spec& spec) const;
@@ -30,7 +32,7 @@ class Connectivity {
   [[nodiscard]] bool is_open(const Plant::Port& port) const;
 
   ledger::View view_;
-  bool last_resort_;
+  absl::flat_hash_set<PartIndex> opened_;
   mutable std::atomic<std::size_t> looked_at_ = 0;  // nodes, in the searches nearby
   mutable std::once_flag surveyed_;
   mutable std::vector<std::uint32_t> island_of_;       // by node; kNone for devices and closed nodes

@@ -1,8 +1,10 @@
 #include "repair/queue.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/check.h"
+#include "model/timers.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -24,12 +26,24 @@ constexpr std::size_t kSmallRound = 16;
 constexpr int kRestFactor = 20;
 constexpr Duration kLongestRest = std::chrono::seconds(10);
 
-std::vector<PartIndex> held_parts(const ledger::Tables& tables) {
+// It takes no grant now, but may turn out to work.
+bool is_in_doubt(const Health& health) {
+  return health.mode == Mode::open && health.condition != Condition::failed &&
+         (is_silent(health.condition) || is_out_of_touch(health.condition));
+}
+
+std::vector<PartIndex> parts_where(const ledger::Tables& tables, auto test) {
   std::vector<PartIndex> parts;
   for (PartIndex part = 0; part < tables.health.size(); ++part) {
-    if (tables.health[part].is_last_resort()) parts.push_back(part);
+    if (std::invoke(test, tables.health[part]) && tables.plant->has_part(part)) parts.push_back(part);
   }
   return parts;
+}
+
+// As long as its two seconds allow. A verdict that came late still leaves time for a false alarm to pass.
+Duration patience_with_doubt(const ledger::Tables& tables, const Chain& chain) {
+  const Duration silence(chain.displacement ? tables.time_us - chain.displacement->since_us : kNever);
+  return std::clamp(timers::kRecheckUntil - silence, timers::kDownAfter, timers::kRecheckUntil);
 }
 
 }  // namespace
@@ -39,7 +53,7 @@ Queue::Urgency Queue::urgency_of(Class rank, const Chain& chain) {
 }
 
 void Queue::reset(const ledger::Ledger& ledger) {
-  *this = Queue(explanations_left_);
+  *this = Queue(explanations_left_, time_passes_);
   ledger.tables().chains.for_each([&](const ChainPtr& chain) {
     if (chain) on_change(ledger.tables(), *chain);
   });
@@ -49,6 +63,7 @@ void Queue::remove(const std::string& id) {
   const auto entry = entries_.find(id);
   due_.erase(entry->second.urgency);
   for (Parked& parked : parked_) parked.ids.erase(id);
+  doubtful_.erase(id);
   entries_.erase(entry);
 }
 
@@ -96,6 +111,8 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
 void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts) {
   if (parts.empty()) return;
   retries_start_over_ = true;
+  if (round_) round_->parts_changed = true;
+  wake_doubtful();
   std::vector<std::string> ids;
   const absl::flat_hash_set<PartIndex> changed(parts.begin(), parts.end());
   for (const auto& [id, entry] : entries_) {
@@ -111,7 +128,7 @@ void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>&
 std::optional<HostTime> Queue::next_due(const ledger::Tables& tables) const {
   if (round_) return std::nullopt;
   if (!due_.empty()) return kLongAgo;
-  std::optional<HostTime> due;
+  std::optional<HostTime> due = doubtful_.empty() ? std::nullopt : std::optional(doubts_end_);
   for (std::size_t line = 0; line < parked_.size(); ++line) {
     const Parked& parked = parked_[line];
     if (!parked.ids.empty() && parked.seen != counts_of(tables)[line])
@@ -123,6 +140,15 @@ std::optional<HostTime> Queue::next_due(const ledger::Tables& tables) const {
 bool Queue::should_yield() const {
   return round_ && round_->rank > Class::second_try && !due_.empty() &&
          std::get<Class>(*due_.begin()) <= Class::second_try;
+}
+
+void Queue::wake_doubtful() {
+  doubts_end_ = host_time(kNever);
+  for (const std::string& id : std::exchange(doubtful_, {})) {
+    Entry& entry = entries_.at(id);
+    entry.stage = Entry::Stage::due;
+    due_.insert(entry.urgency);
+  }
 }
 
 // They are woken all together, once everything more urgent has been tried.
@@ -160,13 +186,14 @@ std::vector<Victim> Queue::provisional_grants(const ledger::Ledger& ledger, int 
   return found;
 }
 
-std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Round::Options& options) {
+std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now, Round::Options& options) {
   const ledger::Tables& tables = ledger.tables();
   const ChainPtr first = ledger.find(std::get<std::string>(*due_.begin()));
   std::vector<Victim> candidates;
   if (rank == Class::last_chance) {
     candidates = provisional_grants(ledger, first->spec->priority);
-    options.held = held_parts(tables);
+    options.held = parts_where(tables, &Health::is_last_resort);
+    if (time_passes_) options.doubted = parts_where(tables, is_in_doubt);
   }
   const auto spares = [&](const Chain& chain) {
     return [&](const Victim& victim) {
@@ -211,8 +238,10 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ro
       remove(chain->id());
       continue;
     }
-    tasks.push_back({chain, need.value_or(Need{})});
-    entries_.at(chain->id()).stage = Entry::Stage::planning;
+    Entry& entry = entries_.at(chain->id());
+    if (rank == Class::last_chance && !entry.waits_until) entry.waits_until = now + patience_with_doubt(tables, *chain);
+    tasks.push_back({chain, need.value_or(Need{}), now < entry.waits_until.value_or(now)});
+    entry.stage = Entry::Stage::planning;
     next = due_.erase(next);
   }
   return tasks;
@@ -220,6 +249,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ro
 
 std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime now) {
   if (round_) return nullptr;
+  if (now >= doubts_end_) wake_doubtful();
   wake_parked(ledger.tables(), now);
   if (due_.empty()) {
     mostly_refused_ = false;
@@ -230,7 +260,7 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
   const auto last_chances = std::ranges::distance(due_.begin(), due_.lower_bound({Class::first_try, INT32_MIN, 0, ""}));
   Round::Options options{.explains =
                              explanations_left_ > 0 && last_chances <= static_cast<std::ptrdiff_t>(kSmallRound)};
-  std::vector<Task> tasks = take_tasks(ledger, rank, options);
+  std::vector<Task> tasks = take_tasks(ledger, rank, now, options);
   round_ = {rank, now, counts_of(ledger.tables())};
   return std::make_shared<Round>(ledger.tables(), std::move(tasks), std::move(options));
 }
@@ -273,6 +303,10 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
     }
     if (task.result == Result::placed && chain != task.chain) {
       entry = {.urgency = entry.urgency};  // whatever it needs now is a new need
+    } else if (task.result == Result::in_doubt && !round_->parts_changed) {
+      entry.stage = Entry::Stage::parked;
+      doubtful_.insert(id);
+      doubts_end_ = std::min(doubts_end_, *entry.waits_until);
     } else if (!task.only_explains() && !task.need.is_final() &&
                (refused || (waits && task.result == Result::placed))) {
       park(task);

@@ -24,7 +24,9 @@ namespace hollowmere::repair {
 class Queue {
  public:
   // Revocations that are too many to explain at once get their numbers afterwards, up to so many in all.
-  explicit Queue(std::size_t explanations = SIZE_MAX) : explanations_left_(explanations) {}
+  // Where no time passes, no doubt is ever settled, and so none is waited for.
+  explicit Queue(std::size_t explanations = SIZE_MAX, bool time_passes = true)
+      : explanations_left_(explanations), time_passes_(time_passes) {}
 
   // Forgets the round under way, and takes in every chain.
   void reset(const ledger::Ledger& ledger);
@@ -69,7 +71,8 @@ class Queue {
     std::tuple<Revision, ledger::Need::Kind, Condition> need;
     std::optional<PartIndex> distant_cause;  // whose verdict it waits for, though it has given up its grant there
     Stage stage = Stage::due;
-    bool refused = false;  // at an earlier try
+    bool refused = false;                 // at an earlier try
+    std::optional<HostTime> waits_until;  // for a place that is in doubt; set at its first last chance
   };
 
   // Chains that found no place, and a count of the openings that they have seen.
@@ -87,23 +90,29 @@ class Queue {
   static Urgency urgency_of(Class rank, const Chain& chain);
   void remove(const std::string& id);
   void park(const Task& task);
+  void wake_doubtful();
   void wake_parked(const ledger::Tables& tables, HostTime now);
   [[nodiscard]] std::vector<Victim> provisional_grants(const ledger::Ledger& ledger, int below_priority);
-  [[nodiscard]] std::vector<Task> take_tasks(const ledger::Ledger& ledger, Class rank, Round::Options& options);
+  [[nodiscard]] std::vector<Task> take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now,
+                                             Round::Options& options);
 
   absl::flat_hash_map<std::string, Entry> entries_;
   absl::btree_set<Urgency> due_;
   std::array<Parked, 2> parked_;               // those that wait for a verdict, and the others
+  absl::flat_hash_set<std::string> doubtful_;  // parked until any part's health changes, or until this time
+  HostTime doubts_end_ = host_time(kNever);
   absl::flat_hash_set<std::string> repaired_;  // every chain with a provisional grant, and some that had one
 
   struct Started {
     Class rank;
     HostTime at;
     Counts counts;
+    bool parts_changed = false;
   };
   std::optional<Started> round_;
   bool retries_start_over_ = false;  // a part has changed, so those that have had their turn come first again
   std::size_t explanations_left_;
+  bool time_passes_;
   // How the last round went, which is the best guess at the next.
   bool mostly_refused_ = false;
   std::size_t useful_size_ = 0;

@@ -126,7 +126,7 @@ void Rehearsal::undo() {
   for (ledger::Change& change : journal.changes) std::swap(change.before, change.after);
   planning::follow(planner_, journal.changes);
   for (const PartIndex part : silent_) planner_.set_open(part, ledger_.tables().health[part].takes_grants());
-  queue_ = Queue(explanations_);
+  queue_ = Queue(explanations_, false);
   broken_.clear();
   silent_.clear();
 }

@@ -63,7 +63,7 @@ class Rehearsal {
   planner::Planner planner_;
   planning::Progress& progress_;
   std::size_t explanations_;
-  Queue queue_{explanations_};
+  Queue queue_{explanations_, false};
   std::optional<Journal> journal_;
   std::vector<PartIndex> broken_;
   std::vector<PartIndex> silent_;  // those, and what depends on them

@@ -70,6 +70,11 @@ bool overlap(const Grant& one, const Grant& other) {
 
 bool holds(const Chain& chain, GrantId grant) { return std::ranges::count(chain.grants, grant, &Holding::id) > 0; }
 
+void set_open(planning::Workspace& workspace, std::span<const PartIndex> parts, bool open) {
+  for (const PartIndex part : parts)
+    workspace.planner.set_open(part, open || workspace.view->health[part].takes_grants());
+}
+
 }  // namespace
 
 RefusalPtr explain(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need) {
@@ -118,12 +123,6 @@ bool Round::has_last_resort(const ledger::Tables& tables, const Task& task) cons
          (!options_.victims.empty() || !options_.held.empty() || std::ranges::any_of(task.chain->grants, is_kept));
 }
 
-void Round::open_held_parts(planning::Workspace& workspace, bool open) const {
-  for (const PartIndex part : options_.held) {
-    if (workspace.view->health[part].is_last_resort()) workspace.planner.set_open(part, open);
-  }
-}
-
 // Keeps the task's draft if it has one that fits, and otherwise searches. Its grants stay booked in the trial.
 bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means means) {
   const std::size_t before = trial.mark();
@@ -154,10 +153,12 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   return true;
 }
 
-// A chain on its last chance is drafted with all that it may use, so that one search settles a "no".
+// A chain on its last chance is drafted with all that it may use or wait for, so that one search settles a "no".
 void Round::draft(planning::Workspace& workspace) {
   if (next_group_ >= groups_.size()) return;
-  std::call_once(surveyed_, [&] { connectivity_.emplace(workspace.view, !options_.held.empty()); });
+  std::vector<PartIndex> opened = options_.held;
+  opened.insert(opened.end(), options_.doubted.begin(), options_.doubted.end());
+  std::call_once(surveyed_, [&] { connectivity_.emplace(workspace.view, opened); });
   std::optional<Trial> without_victims;
   for (std::size_t group = next_group_++; group < groups_.size(); group = next_group_++) {
     bool searches = false;
@@ -173,11 +174,11 @@ void Round::draft(planning::Workspace& workspace) {
     if (!without_victims) {
       without_victims.emplace(workspace.planner);
       for (const Victim& victim : options_.victims) without_victims->release(victim.grant);
-      open_held_parts(workspace, true);
+      set_open(workspace, opened, true);
     }
     draft_group(workspace, groups_[group]);
   }
-  if (without_victims) open_held_parts(workspace, false);
+  if (without_victims) set_open(workspace, opened, false);
 }
 
 void Round::draft_group(planning::Workspace& workspace, const std::vector<std::size_t>& group) {
@@ -235,7 +236,11 @@ std::vector<Task*> Round::merge_drafts(planning::Workspace& workspace, Trial& tr
     } else if (place(tables, trial, task, Means::usual)) {
       task.result = Result::placed;
     } else {
-      task.result = Result::no_room;
+      const auto is_doubted = [&](PartIndex part) { return std::ranges::binary_search(options_.doubted, part); };
+      const bool waits = task.may_wait && std::ranges::any_of(drafted, [&](const GrantPtr& grant) {
+                           return any_part(*tables.plant, *grant, is_doubted);
+                         });
+      task.result = waits ? Result::in_doubt : Result::no_room;
       ++refusals;
       if (has_last_resort(tables, task)) desperate.push_back(&task);
     }
@@ -246,11 +251,11 @@ std::vector<Task*> Round::merge_drafts(planning::Workspace& workspace, Trial& tr
 
 void Round::use_last_resort(planning::Workspace& workspace, Trial& trial, const std::vector<Task*>& tasks) {
   for (const Victim& victim : options_.victims) trial.release(victim.grant);
-  open_held_parts(workspace, true);
+  set_open(workspace, options_.held, true);
   for (Task* task : tasks) {
     if (place(*workspace.view, trial, *task, Means::last_resort)) task->result = Result::placed;
   }
-  open_held_parts(workspace, false);
+  set_open(workspace, options_.held, false);
   for (const Victim& victim : options_.victims) {
     const std::size_t before = trial.mark();
     if (trial.book(victim.grant)) continue;
@@ -272,6 +277,8 @@ void Round::write_command(planning::Workspace& workspace) {
       for (const Victim* victim : preempted_) {
         if (overlap(*task.grants.front(), *victim->grant)) item.preempts.push_back({victim->chain->id(), victim->id});
       }
+    } else if (task.result == Result::in_doubt) {
+      continue;
     } else if (task.result != Result::untried && (task.only_explains() || task.need.is_last_chance())) {
       if (chain.over() && workspace.progress.abandoned) task.result = Result::untried;
       if (task.result == Result::no_room && options_.explains)

@@ -21,10 +21,12 @@ struct Task {
     placed,
     no_room,
     cut_off,
+    in_doubt,  // its only place is on a part that may yet turn out to work
   };
 
   ChainPtr chain;
-  ledger::Need need;  // means nothing if the task is to explain a revocation
+  ledger::Need need;      // means nothing if the task is to explain a revocation
+  bool may_wait = false;  // for a doubt to be settled, rather than be revoked
 
   Result result = Result::untried;
   planning::Grants grants;
@@ -60,6 +62,7 @@ class Round {
     // What a chain may use rather than be revoked, apart from its own grants.
     std::vector<Victim> victims;  // the last to give way first
     std::vector<PartIndex> held;
+    std::vector<PartIndex> doubted;  // it cannot use these, but may wait for them
   };
 
   Round(const ledger::Tables& tables, std::vector<Task> tasks, Options options);
@@ -81,7 +84,6 @@ class Round {
   enum class Means : std::uint8_t { usual, last_resort };
 
   [[nodiscard]] bool has_last_resort(const ledger::Tables& tables, const Task& task) const;
-  void open_held_parts(planning::Workspace& workspace, bool open) const;
   void draft_group(planning::Workspace& workspace, const std::vector<std::size_t>& group);
   std::vector<Task*> merge_drafts(planning::Workspace& workspace, Trial& trial);
   void use_last_resort(planning::Workspace& workspace, Trial& trial, const std::vector<Task*>& tasks);

@@ -54,7 +54,7 @@ void mark_unavoidable(const PlantPtr& plant, const std::vector<PartIndex>& silen
   if (lost.empty()) return;
   const auto otherwise_sound = std::make_shared<ledger::Tables>(ledger::genesis(plant, 1, true));
   for (const PartIndex part : silent) otherwise_sound->set_health(part, {Condition::failed});
-  const Connectivity left(otherwise_sound, false);
+  const Connectivity left(otherwise_sound);
   for (Forecast::Loss& loss : lost) loss.unavoidable = left.why_cut_off(*loss.chain->spec).has_value();
 }
 

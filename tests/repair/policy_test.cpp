@@ -28,6 +28,39 @@ TEST_F(Repairs, ReportsThatComeTogetherArePlannedTogether) {
   EXPECT_EQ(grants("high").front(), std::pair(kEdgeC, Phase::installing));
 }
 
+class OnlyPlaceInDoubt : public Repairs {
+ protected:
+  OnlyPlaceInDoubt() {
+    run_on(kEdgeA, "out", 5);
+    run_on(kEdgeB, "full", 5);
+    leader.pass(900 * kMillisecond);
+    judge(kEdgeC, Condition::suspect, 850 * kMillisecond);
+    judge_and_mend(kEdgeA, Condition::failed);
+    leader.pass(500 * kMillisecond);
+    leader.mend();
+    EXPECT_EQ(state("out"), State::displaced);
+  }
+};
+
+TEST_F(OnlyPlaceInDoubt, TheChainTakesItOnceTheAlarmIsOver) {
+  judge_and_mend(kEdgeC, Condition::healthy);
+  EXPECT_EQ(grants("out").front(), std::pair(kEdgeC, Phase::installing));
+}
+
+TEST_F(OnlyPlaceInDoubt, TheChainIsRevokedOnceItHasFailed) {
+  judge_and_mend(kEdgeC, Condition::failed, 850 * kMillisecond);
+  EXPECT_EQ(state("out"), State::revoked);
+}
+
+TEST_F(OnlyPlaceInDoubt, TheChainWaitsNoLongerThanItsTwoSecondsAllow) {
+  const std::size_t jobs = leader.jobs;
+  leader.mend();
+  EXPECT_EQ(leader.jobs, jobs);
+  leader.pass(100 * kMillisecond);
+  leader.mend();
+  EXPECT_EQ(state("out"), State::revoked);
+}
+
 TEST_F(Repairs, AHigherPriorityTakesOverARepairOfTheSameFailure) {
   let_low_take_the_last_place();
   for (const NodeIndex edge : {kEdgeB, kEdgeA}) judge_and_mend(edge, Condition::down);
@@ -70,6 +103,8 @@ TEST_F(Repairs, AChainThatOnlyLeftAnAgentOutOfTouchDoesNotGiveWay) {
   leader.mend();
   start("low");
   judge_and_mend(kEdgeA, Condition::failed);
+  leader.pass(1'500 * kMillisecond);  // for the node that is out of touch
+  leader.mend();
   EXPECT_EQ(grants("low"), (Grants{{kEdgeC, Phase::active}}));
   EXPECT_EQ(state("high"), State::revoked);
 }
@@ -164,8 +199,12 @@ TEST_F(Repairs, AChainThatHasGivenUpItsGrantIsRevokedWhenTheVerdictIsFinalAndNoS
   ASSERT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
   leader.apply({SetHealth{{{node_part(kEdgeB), Condition::unreachable}}}});
   leader.mend();
+  leader.pass(1'500 * kMillisecond);
+  leader.mend();
   EXPECT_EQ(state("c"), State::displaced);
   judge_and_mend(kEdgeA, Condition::failed);
+  leader.pass(270 * kMillisecond);  // for the node that is out of touch
+  leader.mend();
   EXPECT_EQ(state("c"), State::revoked);
 }
 

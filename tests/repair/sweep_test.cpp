@@ -87,11 +87,11 @@ TEST(Connectivity, SaysTheSameFromNearbyAsFromTheWholePlant) {
   const auto tables = std::make_shared<ledger::Tables>(ledger::genesis(made.plant, 1, true));
   for (PartIndex part = 0; part < made.plant->part_bound(); part += 23) tables->set_health(part, {Condition::failed});
   // One that has been asked often has no allowance left for looking nearby.
-  const Connectivity surveyed(tables, false);
+  const Connectivity surveyed(tables);
   for (const Event& event : made.scenario) std::ignore = surveyed.why_cut_off(*event.chain);
   std::size_t cut_off = 0;
   for (const Event& event : made.scenario) {
-    const std::optional<std::string> why = Connectivity(tables, false).why_cut_off(*event.chain);
+    const std::optional<std::string> why = Connectivity(tables).why_cut_off(*event.chain);
     EXPECT_EQ(why, surveyed.why_cut_off(*event.chain));
     cut_off += why ? 1 : 0;
   }
