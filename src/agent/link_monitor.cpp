@@ -77,7 +77,17 @@ void LinkMonitor::note_stall(Micros late_us) {
   longest_stall_us_ = std::max(longest_stall_us_, late_us);
 }
 
+void LinkMonitor::note_lateness(const Moment& now) {
+  if (now.local - tick_local_ > shared_.tick_us + micros(timers::kSwitchMargin)) shared_.resumed_local = now.local;
+}
+
+void LinkMonitor::set_backlog(bool has_backlog, Micros now_local) {
+  backlog_since_ = has_backlog ? std::min(backlog_since_, now_local) : kNever;
+  shared_.has_backlog = has_backlog && now_local - backlog_since_ < micros(timers::kMostPatience);
+}
+
 void LinkMonitor::tick(Micros late_us, const Moment& now) {
+  note_lateness(now);
   note_stall(late_us);
   awake_ += shared_.tick_us;
   tick_local_ = now.local;
@@ -100,6 +110,7 @@ void LinkMonitor::send_keep_alives(const Moment& now, bool expects_table) {
 
 void LinkMonitor::receive(PortIndex port, const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,
                           const Moment& now) {
+  note_lateness(now);
   if (sessions_[port]) has_news_ |= sessions_[port]->receive(keep_alive, arrival, shared_, time_at(now, arrival.local));
 }
 
@@ -120,7 +131,8 @@ void LinkMonitor::note_late_frame(ResourceIndex link, Micros allowed_us, const M
 
 void LinkMonitor::judge(const Moment& now) {
   const MonitorTime time = time_at(now, now.local);
-  next_look_ = kNever;
+  next_look_ = shared_.has_backlog ? now.local : kNever;
+  if (shared_.has_backlog) return;
   for (const PortIndex port : active_) {
     std::optional<LinkSession>& session = sessions_[port];
     if (!session) continue;
@@ -137,6 +149,7 @@ void LinkMonitor::judge(const Moment& now) {
 
 void LinkMonitor::take_defects(const Moment& now,
                                absl::FunctionRef<void(ResourceIndex, const protocol::Defect&)> take) {
+  if (shared_.has_backlog) return;
   const MonitorTime time = time_at(now, now.local);
   for (const PortIndex port : active_) {
     const auto defect = sessions_[port] ? sessions_[port]->take_defect(shared_, time) : std::nullopt;

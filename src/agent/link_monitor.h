@@ -24,6 +24,8 @@ class LinkMonitor {
   // A link within the process cannot fail by itself, so its sessions rest once they are up. Call this before the
   // first simulated fault, and they never rest again.
   void watch_inner_links(const dataplane::Moment& now);
+  // While datagrams wait to be read, it misses nobody. That lasts no longer than its greatest patience.
+  void set_backlog(bool has_backlog, Micros now_local);
   // Call it at each tick, with how late that is.
   void tick(Micros late_us, const dataplane::Moment& now);
   // Loading a table stalls an agent, so the other ends are warned of one.
@@ -64,6 +66,7 @@ class LinkMonitor {
   void end_rest(const dataplane::Moment& now);
   // Null if there is none.
   LinkSession* session_on(ResourceIndex link);
+  void note_lateness(const dataplane::Moment& now);
   void note_stall(Micros late_us);
 
   dataplane::Dataplane& dataplane_;
@@ -78,6 +81,7 @@ class LinkMonitor {
   Micros longest_stall_us_ = 0;  // fading
   Micros awake_ = 0;             // these two at the last tick
   Micros tick_local_ = 0;
+  Micros backlog_since_ = kNever;
   Micros next_look_ = kNever;
   Micros awaited_until_ = -kNever;
   bool has_news_ = false;

@@ -28,6 +28,11 @@ Micros detection_time_after(Micros awake, const MonitorSettings& settings) {
   return (awake + settings.detect_multiplier * settings.tick_us + 5 * step / 2) / step * step;
 }
 
+// A shorter deafness is a reason to use fallbacks, but not to doubt the link.
+Micros least_deafness_ms(const MonitorSettings& settings) {
+  return std::max<Micros>(settings.detect_multiplier * settings.tick_us / kMillisecond, 1);
+}
+
 Micros missed_at(Micros heard, const MonitorSettings& settings) {
   return heard + settings.tick_us + micros(timers::kSwitchMargin);
 }
@@ -43,18 +48,23 @@ LinkSession::LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link
       confirmed_local_(now.local),
       heard_local_(now.local),
       worked_local_(now.local),
+      arrived_local_(now.local),
       received_awake_(now.awake),
       received_local_(now.local),
       link_delay_us_(link_delay_us),
       since_local_(now.local) {}
 
 protocol::KeepAlive LinkSession::keep_alive(const MonitorSettings& settings, const MonitorTime& now) const {
-  const bool hears = !refusing_ && now.awake < detection_time_after(received_awake_, settings);
-  const Micros deaf_ms = (now.local - heard_local_) / kMillisecond;
+  Micros deaf_ms = 0;
+  if (refusing_ || (!settings.has_backlog && now.awake >= detection_time_after(received_awake_, settings))) {
+    deaf_ms = std::clamp<Micros>((now.local - heard_local_) / kMillisecond, 1, UINT16_MAX);
+  } else if (!settings.has_backlog && !inner_ && echo_ && now.local > missed_at(arrived_local_, settings)) {
+    deaf_ms = std::min(ceil_div(now.local - arrived_local_, kMillisecond), least_deafness_ms(settings) - 1);
+  }
   return {.link = link_,
           .discriminator = settings.discriminator,
           .sequence = static_cast<std::uint16_t>(now.awake / settings.tick_us),
-          .deaf_ms = static_cast<std::uint16_t>(hears ? 0 : std::clamp<Micros>(deaf_ms, 1, UINT16_MAX)),
+          .deaf_ms = static_cast<std::uint16_t>(deaf_ms),
           .stalls_ms = static_cast<std::uint8_t>(settings.stalls_us / kMillisecond),
           .correction_us = now.correction_us,
           .echo = echo_};
@@ -90,9 +100,11 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   card_lead_us_ = -arrival.card_transit_us;
   refusing_ = clock_.is_off() || std::abs(card_lead_us_) > settings.clock_error_us ||
               sample.transit_us > link_delay_us_ + micros(timers::kMaxLag);
-  if (keep_alive.deaf_ms > 0)
-    worked_local_ = std::min(worked_local_, arrival.local - keep_alive.deaf_ms * kMillisecond);
-  if (refusing_ || keep_alive.deaf_ms > 0) return false;
+  arrived_local_ = arrival.local;
+  note_far_deafness(keep_alive.deaf_ms * kMillisecond, arrival.local, settings);
+  const bool is_far_deaf = keep_alive.deaf_ms >= least_deafness_ms(settings);
+  if (is_far_deaf) worked_local_ = std::min(worked_local_, arrival.local - keep_alive.deaf_ms * kMillisecond);
+  if (refusing_ || is_far_deaf) return false;
   if (state_ == LinkState::silent) come_up(settings, now);
   const Micros missed = missed_at(heard_local_, settings);
   if (arrival.local > missed && static_cast<std::uint16_t>(sequence_ - confirmed_sequence_) != 1) {
@@ -109,10 +121,22 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   return enter(stays_bad ? LinkState::degraded : working_state(now), now.local);
 }
 
+// The frames that a link loses one way are this end's to send on. What it did not send in time says nothing of the
+// link.
+void LinkSession::note_far_deafness(Micros deaf_us, Micros arrived_local, const MonitorSettings& settings) {
+  const Micros missed = missed_at(std::max(arrived_local - deaf_us, settings.resumed_local), settings);
+  if (missed < arrived_local) {
+    far_missed_local_ = std::min(far_missed_local_, missed);
+  } else if (far_missed_local_ != kNever) {
+    defect_from_ = std::min(defect_from_, std::exchange(far_missed_local_, kNever));
+    defect_until_ = arrived_local;
+  }
+}
+
 void LinkSession::skip_to(const MonitorSettings& settings, const MonitorTime& tick) {
   sequence_ = confirmed_sequence_ = static_cast<std::uint16_t>(tick.awake / settings.tick_us);
   confirmed_awake_ = received_awake_ = tick.awake;
-  confirmed_local_ = heard_local_ = worked_local_ = received_local_ = tick.local;
+  confirmed_local_ = heard_local_ = worked_local_ = arrived_local_ = received_local_ = tick.local;
 }
 
 bool LinkSession::count_losses(std::uint16_t sequence, const MonitorSettings& settings, const MonitorTime& now) {
@@ -169,7 +193,7 @@ bool LinkSession::judge(const MonitorSettings& settings, const MonitorTime& now)
 }
 
 std::optional<protocol::Defect> LinkSession::take_defect(const MonitorSettings& settings, const MonitorTime& now) {
-  const Micros missed = missed_at(heard_local_, settings);
+  const Micros missed = std::min(missed_at(heard_local_, settings), far_missed_local_);
   const bool goes_on = now.local > missed;
   if (goes_on) {
     defect_from_ = std::min(defect_from_, missed);

@@ -23,7 +23,9 @@ struct MonitorSettings {
   std::int32_t detect_multiplier = 0;  // so many keep-alives may be missed
   std::uint16_t discriminator = 0;
   Micros clock_error_us = 0;
-  Micros stalls_us = 0;  // how late this host has made the process of late
+  Micros stalls_us = 0;            // how late this host has made the process of late
+  Micros resumed_local = -kNever;  // when it last was late enough for a neighbour to miss it
+  bool has_backlog = false;        // keep-alives may have come that it has yet to read
 };
 
 // Lets errors through at a steady rate, and overflows when they come faster for long enough.
@@ -77,6 +79,7 @@ class LinkSession {
  private:
   // Returns whether it is newer than all before it.
   bool count_losses(std::uint16_t sequence, const MonitorSettings& settings, const MonitorTime& now);
+  void note_far_deafness(Micros deaf_us, Micros arrived_local, const MonitorSettings& settings);
   void count_error(const MonitorSettings& settings, const MonitorTime& now);
   void come_up(const MonitorSettings& settings, const MonitorTime& now);
   bool enter(protocol::LinkState state, Micros since_local);
@@ -94,6 +97,8 @@ class LinkSession {
   Micros confirmed_local_;                // when it was read
   Micros heard_local_;                    // when it came, by the local clock
   Micros worked_local_;                   // the same, or earlier if the other end says so
+  Micros arrived_local_;                  // of the last one, whatever it said
+  Micros far_missed_local_ = kNever;      // since when the other end says that it misses this one
   Micros defect_from_ = kNever;           // these two by the local clock, for one that has ended
   Micros defect_until_ = 0;
   Micros received_awake_;

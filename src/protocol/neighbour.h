@@ -37,8 +37,8 @@ struct KeepAlive {
   LinkIndex link = 0;
   std::uint16_t discriminator = 0;  // new at each start of the process
   std::uint16_t sequence = 0;       // counts ticks that it has run, so a stall leaves no gap and a loss does
-  // For how long the sender has heard nothing usable, once that is overdue. It may be unable to tell a controller, so
-  // the receiver must.
+  // For how long the sender has heard nothing usable, once that is overdue. The receiver turns to its fallbacks. From
+  // the detection time on it also tells the controllers, since the sender may be unable to.
   std::uint16_t deaf_ms = 0;
   std::uint8_t stalls_ms = 0;  // how late the sender's host has made it of late
   Micros sent_us = 0;          // plant time, by the sending host's clock

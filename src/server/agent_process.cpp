@@ -82,9 +82,10 @@ class AgentProcess {
     while (!loop_.stopped()) {
       // Taken before the socket is read: whatever was sent by this time is seen before anyone is accused.
       const Micros now = monotonic_now();
-      socket_.drain([&](std::string_view from, std::string_view bytes, Micros arrived) {
-        agent_.on_datagram(from, bytes, now, now - arrived);
-      });
+      socket_.drain(now + options_.settings.tick_us / 2,
+                    [&](std::string_view from, std::string_view bytes, Micros arrived) {
+                      agent_.on_datagram(from, bytes, now, now - arrived);
+                    });
       hear_carrier(now);
       if (now >= next_look_at_connections_) look_at_connections(now);
       carry_out(agent_.poll(now));

@@ -23,7 +23,6 @@ using asio::ip::udp;
 
 constexpr std::size_t kPacketBytes = 1'500;
 constexpr std::size_t kBatch = 32;
-constexpr std::size_t kMaxBatchesInDrain = 512;
 constexpr Micros kForgetAfter = 10 * kSecond;  // a neighbour that restarts comes back as another
 
 struct alignas(cmsghdr) Stamp {
@@ -108,16 +107,19 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
     }
   }
 
-  void drain(Take take) {
-    for (std::size_t batch = 0; batch < kMaxBatchesInDrain; ++batch) {
+  bool drain(Micros until, Take take) {
+    while (true) {
       const int count = recvmmsg(descriptor_, in_.data(), kBatch, MSG_DONTWAIT, nullptr);
       arrivals_.read();
       for (int i = 0; i < count; ++i) {
         open({packets_[i].data(), in_[i].msg_len}, arrivals_.arrival_of(in_[i].msg_hdr), take);
         in_[i].msg_hdr.msg_controllen = sizeof(Stamp);
       }
-      if (count < static_cast<int>(kBatch)) return arrivals_.note_empty_socket();
+      if (count < static_cast<int>(kBatch)) break;
+      if (monotonic_now() >= until) return false;
     }
+    arrivals_.note_empty_socket();
+    return true;
   }
 
   void wake_on_datagram(bool wake) {
@@ -206,7 +208,7 @@ const std::string& AgentSocket::contact() const { return state_->contact; }
 std::uint64_t AgentSocket::unopened() const { return state_->unopened; }
 std::uint64_t AgentSocket::unsent() const { return state_->unsent; }
 void AgentSocket::send(std::span<const agent::Datagram> datagrams) { state_->send(datagrams); }
-void AgentSocket::drain(Take take) { state_->drain(take); }
+bool AgentSocket::drain(Micros until, Take take) { return state_->drain(until, take); }
 void AgentSocket::wake_on_datagram(bool wake) { state_->wake_on_datagram(wake); }
 
 }  // namespace hollowmere::server

@@ -33,8 +33,9 @@ class AgentSocket {
 
   void send(std::span<const agent::Datagram> datagrams);
   // Hands over what is waiting, with the time at which it came by the monotonic clock, or a later one.
+  // Returns false if it had to leave some, since the time had reached `until`.
   using Take = absl::FunctionRef<void(std::string_view from, std::string_view bytes, Micros arrived)>;
-  void drain(Take take);
+  bool drain(Micros until, Take take);
   // Whether the next datagram ends the loop's turn. Call it before each turn.
   void wake_on_datagram(bool wake);
 

@@ -82,6 +82,39 @@ TEST_P(Fallbacks, AFallbackCarriesOnlyWhileItsPartIsSilent) {
   EXPECT_EQ(missed(rig.delivery()), 0);
 }
 
+class OneWay : public Fallbacks {};
+INSTANTIATE_TEST_SUITE_P(Processes, OneWay, testing::Values(false));
+
+TEST_P(OneWay, ALinkThatLosesOnlyTheWayOfTheFramesCostsNoMoreThanTheStatedGap) {
+  for (std::int32_t late = 0; late < 5; ++late) {
+    const Way way = protected_way(1, "c");
+    const Install fallback = fallback_for(way, late, 0, link_part(1));
+    const Micros stated = gap_us(rig.plant(), *way.install(0).holding.grant, *fallback.holding.grant, link_part(1));
+    for (int boots = 0; boots < 20; ++boots) {
+      rig = Rig();
+      for (int boot = 0; boot < boots; ++boot) rig.restart(boot % 2 == 0 ? kEdge1 : kSw1);
+      rig.run(50 * kMs + boots * 700);
+      protect(way, fallback);
+      bool is_from_sw1 = false;
+      rig.after_poll = [&](Rig::Process& process, const Output&) { is_from_sw1 = &process == &rig.at(kSw1); };
+      rig.copies = [&](Datagram& sent) { return is_from_sw1 && sent.to == Rig::address_of(rig.at(kEdge1)) ? 0 : 1; };
+      rig.run(700 * kMs);
+      EXPECT_GT(switched(), 50);
+      EXPECT_LE(missed(rig.delivery()) * kPeriod, stated) << late << " " << boots;
+    }
+  }
+}
+
+TEST_P(OneWay, ANodeThatWasOnlyLateItselfDoesNotSwitch) {
+  const Way way = protected_way(1, "c");
+  protect(way, fallback_for(way, 0));
+  rig.at(kSw1).paused = true;
+  rig.run(30 * kMs);
+  rig.at(kSw1).paused = false;
+  rig.run(500 * kMs);
+  EXPECT_EQ(switched(), 0);
+}
+
 TEST_P(Fallbacks, NoGapIsLongerThanStatedAndAFrameWhoseTurnHasPassedIsLost) {
   for (const auto& [part, fault] :
        {std::pair(node_part(kEdge1), Fault{.nodes = {"edge1"}}), std::pair(link_part(1), Fault{.links = {"l1"}}),
