@@ -118,6 +118,13 @@ class Evidence:
         return max((float(line["seconds"]) for line in self.lines["stall"]
                     if line["of"] in of and line["t"] >= start and line["t"] - line["seconds"] <= end), default=0.0)
 
+    def stall_on(self, parts: set[str], start: float, end: float) -> float:
+        """Of an agent that serves one of the parts, or of a core, which may have been running any."""
+        agents = {name for name, about in self.setup["processes"].items() if parts.intersection(about.get("nodes", []))}
+        return max((float(line["seconds"]) for line in self.lines["stall"]
+                    if line["of"] == "core" and ("process" not in line or line["process"] in agents)
+                    and line["t"] >= start and line["t"] - line["seconds"] <= end), default=0.0)
+
 
 @dataclass
 class Tally:

@@ -5,6 +5,7 @@ from evidence import LIVE, Evidence, Fault, Tally, parts_of, present
 from judge_order import statuses_in
 from tape import Json
 
+PATIENCE_S = 0.044  # the least silence that an agent reports
 NOTICED_S = 0.6  # the longest patience, and a commit
 LOSS_NOTICED_S = 2.5
 
@@ -77,11 +78,13 @@ def healthy_chains_stay(run: Evidence, tally: Tally) -> None:
             if status["state"] == "displaced" and run.was_deaf(status["t"], status["t"]) \
                     and all(grant["phase"] == "installing" for grant in present(status)):
                 continue  # it has yet to start, and an agent on its path cannot be told
-            stall = run.stall(status["t"] - 2, status["t"], ("core",))
+            path = {part for grant in before["grants"] + status["grants"] for part in parts_of(grant)}
+            when = run.decided_at(status)
+            stall = run.stall_on(path, when - (NOTICED_S if status["state"] == "displaced" else 2), when)
             tally.hold(f"6 no healthy chain is {status['state']}",
                        run.touching(status["id"], status["t"] - 0.01, status["t"]),
                        f"{status['id']} at revision {status['revision']}: {status.get('message')}",
-                       stall > (0.03 if status["state"] == "displaced" else 0.75))
+                       stall >= (PATIENCE_S if status["state"] == "displaced" else 0.75))
 
 
 def is_twin(one: Json, other: Json) -> bool:

@@ -25,25 +25,30 @@ from record import Record, load
 from recorder import Recorder
 from silences import silent_stages
 from single_failures import single_stages
+from stalls import StallMeter
 
 
-def record_run(folder, seed, seconds, controllers=3, tls=False, stages=mixed_stages, timed_changes=False):
-    """Wall clocks jump all the time, except under TLS or with timed changes, which rightly depend on them."""
+def record_run(folder, seed, seconds, controllers=3, tls=True, stages=mixed_stages, timed_changes=False):
+    """Gives the history, and the longest that an agent waited for a core.
+
+    Wall clocks jump all the time, except with timed changes, which rightly depend on them.
+    """
     plant = ring.plant() if stages is single_stages else arena.plant()
-    with LocalCluster(folder, plant, controllers, tls, restless_clocks=not (tls or timed_changes)) as cluster:
-        with (Record(folder / "record.jsonl") as record,
+    with LocalCluster(folder, plant, controllers, tls, restless_clocks=not timed_changes) as cluster:
+        with (Record(folder / "record.jsonl") as record, StallMeter(cluster.agents) as stalls,
               Recorder(cluster.access, record, seed, ballast=seed % 2, timed_changes=timed_changes)):
             inject(stages(cluster, record, seed), record, seconds)
-    return History(load(folder / "record.jsonl"))
+    return History(load(folder / "record.jsonl")), stalls.longest_s
 
 
 def _run_and_check(options, seed):
     folder = options.dir / f"seed-{seed}"
     shutil.rmtree(folder, ignore_errors=True)
-    history = record_run(folder, seed, options.seconds, options.controllers, options.tls, options.stages,
-                         options.changeovers)
+    history, stall_s = record_run(folder, seed, options.seconds, options.controllers, options.tls, options.stages,
+                                  options.changeovers)
     found = check.violations(history, options.timed)
-    print(f"seed {seed}: {len(history.entries['fault'])} faults, {check.describe(found)}", flush=True)
+    print(f"seed {seed}: {len(history.entries['fault'])} faults, longest stall {1000 * stall_s:.0f} ms, "
+          f"{check.describe(found)}", flush=True)
     if not found and not options.keep:
         shutil.rmtree(folder)
     return check.coverage(history), [seconds for _, seconds in repair_times(history)], len(found)
@@ -56,7 +61,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=60, help="of faults, for each seed")
     parser.add_argument("--parallel", type=int, default=1, help="clusters side by side; each needs about two cores")
     parser.add_argument("--controllers", type=int, default=3)
-    parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--no-tls", dest="tls", action="store_false")
     parser.add_argument("--silences", dest="stages", action="store_const", const=silent_stages, default=mixed_stages,
                         help="in place of the usual faults, those of silences.py; best with five controllers")
     parser.add_argument("--protection", dest="stages", action="store_const", const=single_stages,

@@ -17,12 +17,21 @@ from history import History, fallbacks, is_live, is_switch, mark, parts_of
 from record import load
 
 SHOWN_FOR_EACH_PROMISE = 5
+# The timed rules hold on a machine that keeps no agent waiting for longer than the manual allows: most until frames are
+# dropped, one until a link is doubted, and one until a keep-alive is missed.
+BEARABLE_STALL_S = 0.24
+LESS_BEARABLE_STALL_S = {check_service.healthy_chains_keep_their_grants: 0.034,
+                         check_protection.no_gap_is_longer_than_stated: 0.004}
 
 
-def violations(history, timed):
+def timed_rules(stall_s=0):
+    return [rule for rule in check_timed.TIMED_CHECKS + check_service.TIMED_CHECKS + check_protection.TIMED_CHECKS
+            if stall_s < LESS_BEARABLE_STALL_S.get(rule, BEARABLE_STALL_S)]
+
+
+def violations(history, timed, stall_s=0):
     checks = check_ledger.CHECKS + check_calls.CHECKS + check_service.CHECKS + check_protection.CHECKS
-    checks += check_timed.CHECKS + (check_timed.TIMED_CHECKS if timed else [])
-    checks += check_service.TIMED_CHECKS + check_protection.TIMED_CHECKS if timed else []
+    checks += check_timed.CHECKS + (timed_rules(stall_s) if timed else [])
     return [found for check in checks for found in check(history)]
 
 

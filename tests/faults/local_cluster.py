@@ -23,7 +23,8 @@ class Process:
 
     def __init__(self, entry, name, environment):
         self.entry, self.name, self._environment = entry, name, environment
-        self._handle = os.pidfd_open(entry["pid"])
+        self.pid = entry["pid"]
+        self._handle = os.pidfd_open(self.pid)
         self._child = None
 
     def has_exited(self, within=0):
@@ -48,7 +49,8 @@ class Process:
         with open(self.entry["log"], "ab") as log:
             self._child = subprocess.Popen(self.entry["argv"], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                                            env=self._environment | variables)
-        self._handle = os.pidfd_open(self._child.pid)
+        self.pid = self._child.pid
+        self._handle = os.pidfd_open(self.pid)
 
     def ask(self, line):
         """Sends one line to the process's fault socket, waiting for one that has just been started."""
@@ -70,7 +72,7 @@ class Process:
 
 
 class LocalCluster:
-    def __init__(self, folder, plant, controllers=3, tls=False, restless_clocks=False):
+    def __init__(self, folder, plant, controllers=3, tls=True, restless_clocks=False):
         self.folder = Path(folder).resolve()
         self.folder.mkdir(parents=True, exist_ok=True)
         (self.folder / "plant.json").write_text(json.dumps(plant))

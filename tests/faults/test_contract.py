@@ -85,7 +85,7 @@ class Requests(ContractTest):
                    ["chains", "chains/x", "ledger", "events?after=0", "delivery", "cluster", "plant", "backup"])]
         token = self.cluster.access.token
         for url, wrong in itertools.product(self.cluster.access.urls, [None, token[:-1], token + "0"]):
-            stranger = Endpoint(url, wrong)
+            stranger = Endpoint(url, wrong, self.cluster.access.authority)
             self.addCleanup(stranger.close)
             self.assertEqual(stranger.call("GET", "/healthz").code, 200)
             for call in calls:
@@ -268,7 +268,7 @@ class Requests(ContractTest):
         self.run_chain("seen", chain())
         before = self.ledger()
         token = (self.cluster.folder / "cluster/credentials/read-token").read_text().strip()
-        viewer = Endpoint(self.cluster.access.urls[0], token)
+        viewer = Endpoint(self.cluster.access.urls[0], token, self.cluster.access.authority)
         self.addCleanup(viewer.close)
         for call in [("PUT", "/v1/chains/x", {"id": "x", **chain()}), ("DELETE", "/v1/chains/seen"),
                      ("POST", "/v1/changeovers", {"changes": [{"op": "retire", "id": "seen"}]}),

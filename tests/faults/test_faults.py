@@ -1,4 +1,5 @@
-"""A short run of real processes under racing load and faults. campaign.py makes the long, timed ones."""
+"""A short run of real processes under racing load and faults. campaign.py makes the long ones."""
+import os
 import shutil
 import tempfile
 import unittest
@@ -7,13 +8,18 @@ from pathlib import Path
 import check
 from campaign import record_run
 
+# Such a build is slow by itself, which no stall shows.
+SANITIZED = bool(os.environ.get("HOLLOWMERE_SANITIZE"))
+
 
 class PromisesHoldUnderFaults(unittest.TestCase):
     def run_and_check(self, seed, seconds, **cluster):
         folder = Path(tempfile.mkdtemp(prefix="hollowmere-faults-"))
-        history = record_run(folder, seed, seconds, **cluster)
-        found, counts = check.violations(history, timed=False), check.coverage(history)
+        history, stall_s = record_run(folder, seed, seconds, **cluster)
+        found, counts = check.violations(history, not SANITIZED, stall_s), check.coverage(history)
         print(check.tabulate(counts))
+        print(f"The longest stall was {1000 * stall_s:.0f} ms. {0 if SANITIZED else len(check.timed_rules(stall_s))} of "
+              f"{len(check.timed_rules())} timed rules apply.")
         self.assertFalse(bool(found), f"\n{check.describe(found)}\nThe record and the logs are in {folder}")
         for happened in ["faults", "answers 200", "answers 409", "answers missing", "chains running",
                          "revisions with fallbacks"]:
@@ -23,5 +29,5 @@ class PromisesHoldUnderFaults(unittest.TestCase):
     def test_three_controllers(self):
         self.run_and_check(seed=1, seconds=40)
 
-    def test_five_controllers_with_tls(self):
-        self.run_and_check(seed=2, seconds=20, controllers=5, tls=True)
+    def test_five_controllers(self):
+        self.run_and_check(seed=2, seconds=20, controllers=5)

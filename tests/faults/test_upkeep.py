@@ -47,7 +47,7 @@ class Upkeep(unittest.TestCase):
     def test_backups_and_pages_show_one_revision_during_a_rolling_restart(self):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="hollowmere-upkeep-")))
         backups, lists = {}, []
-        with LocalCluster(folder, arena.plant(), tls=True) as cluster:
+        with LocalCluster(folder, arena.plant()) as cluster:
             with Record(folder / "record.jsonl") as record, Recorder(cluster.access, record, seed=3):
                 for turn in range(6):
                     index, backup = turn % 3, folder / f"backup-{turn}"
