@@ -24,18 +24,44 @@ void ProgramWatch::set(ProgramRole role, const std::string& node, const std::str
                        Micros local_us) {
   State& state = programs_[{node, role, name}];
   if ((state.processes > 0) != (processes > 0)) state.since_local_us = local_us;
+  if (processes > state.processes) state.streaks.restart();
   state.processes = processes;
+  state.hung_since_us.reset();
+}
+
+void ProgramWatch::set_hung(ProgramRole role, const std::string& node, const std::string& name,
+                            const dataplane::Moment& now) {
+  set(role, node, name, 0, now.local);
+  State& state = programs_.at({node, role, name});
+  state.hung_since_us = state.streaks.failing_since().value_or(now.plant - micros(timers::kHungAfter));
+}
+
+void ProgramWatch::note(const carrier::TurnEnd& turn, Micros local_us) {
+  const auto found =
+      programs_.find({turn.program.node, static_cast<ProgramRole>(turn.program.role), turn.program.name});
+  if (found != programs_.end()) found->second.streaks.add(turn, local_us);
+}
+
+bool ProgramWatch::has_just_failed(NodeIndex node, const std::string& program, ChainKey chain) const {
+  const auto found = programs_.find({ids_.at(node), ProgramRole::stage, program});
+  return found != programs_.end() && found->second.streaks.has_just_failed(chain);
 }
 
 std::vector<AttachedProgram> ProgramWatch::reports(const dataplane::Moment& now) {
   absl::erase_if(programs_, [&](const auto& entry) {
-    return entry.second.processes == 0 && now.local - entry.second.since_local_us > micros(timers::kPromise);
+    const State& state = entry.second;
+    return state.processes == 0 && !state.hung_since_us && now.local - state.since_local_us > micros(timers::kPromise);
   });
   std::vector<AttachedProgram> reports;
-  for (const auto& [key, state] : programs_) {
+  for (auto& [key, state] : programs_) {
     const auto& [node, role, name] = key;
-    if (const auto hosted = nodes_.find(node); hosted != nodes_.end())
-      reports.push_back({hosted->second, role, name, state.processes, now.plant - (now.local - state.since_local_us)});
+    const auto hosted = nodes_.find(node);
+    if (hosted == nodes_.end()) continue;
+    AttachedProgram& report = reports.emplace_back(
+        AttachedProgram{hosted->second, role, name, state.processes, now.plant - (now.local - state.since_local_us)});
+    if (const auto since_us = state.streaks.failing_since()) report.set_ailment(Ailment::fails, *since_us);
+    if (state.hung_since_us) report.set_ailment(Ailment::hangs, *state.hung_since_us);
+    if (role == ProgramRole::stage) report.streaks = state.streaks.reports(now.local);
   }
   return reports;
 }

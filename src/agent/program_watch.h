@@ -2,10 +2,12 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
 
+#include "agent/streaks.h"
 #include "dataplane/dataplane.h"
 #include "model/attached.h"
 #include "protocol/management.h"
@@ -17,9 +19,14 @@ class ProgramWatch {
  public:
   void set_nodes(const protocol::Slice& slice);
   void set(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes, Micros local_us);
+  // It has no process that is ready, but one that is overdue.
+  void set_hung(ProgramRole role, const std::string& node, const std::string& name, const dataplane::Moment& now);
+  void note(const carrier::TurnEnd& turn, Micros local_us);
 
   [[nodiscard]] const std::vector<NodeIndex>& edge_nodes() const { return edge_nodes_; }
   [[nodiscard]] bool is_ready(NodeIndex node, const std::string& program) const;
+  // On the last frame of that chain.
+  [[nodiscard]] bool has_just_failed(NodeIndex node, const std::string& program, ChainKey chain) const;
 
   // One that has gone is told of for as long as a new leader might need to know when it went.
   [[nodiscard]] std::vector<AttachedProgram> reports(const dataplane::Moment& now);
@@ -28,6 +35,8 @@ class ProgramWatch {
   struct State {
     std::int32_t processes = 0;
     Micros since_local_us = 0;
+    std::optional<Micros> hung_since_us;  // plant time
+    Streaks streaks;
   };
 
   absl::flat_hash_map<std::string, NodeIndex> nodes_;

@@ -34,10 +34,12 @@ void ProtectionSwitch::check_programs(const ProgramWatch& programs, const Moment
         if (entry->path[hop] != node) continue;
         const auto known = before.find({entry->holding.id, hop});
         const Micros since_us = known != before.end() ? known->second : now.plant;
-        const bool is_ready = programs.is_ready(node, program);
-        if (!is_ready) stopped_.emplace(std::pair(entry->holding.id, hop), since_us);
-        if (!is_ready || known != before.end())
-          pass(*entry, {entry->holding.id, link, link + 1, {since_us, now.plant, true, is_ready}}, now);
+        const bool is_gone = !programs.is_ready(node, program);
+        const bool works = !is_gone && !programs.has_just_failed(node, program, entry->holding.grant->chain);
+        if (!works) stopped_.emplace(std::pair(entry->holding.id, hop), since_us);
+        // A failure may be the frames' own fault, so it never takes the reserve from a part that is surely down.
+        if (!works || known != before.end())
+          pass(*entry, {entry->holding.id, link, link + 1, {since_us, now.plant, is_gone, works}}, now);
       }
     }
   }

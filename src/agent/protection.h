@@ -19,8 +19,8 @@ class ProtectionSwitch {
 
   // `link` is the direction that leaves the node which has missed it.
   void on_defect(ResourceIndex link, const protocol::Defect& defect, const dataplane::Moment& now);
-  // To a grant whose program is not ready on a node here, that node is as silent as a dead one. Call it at each tick,
-  // and when a program comes or goes.
+  // To a grant whose program is not ready on a node here, or has failed on its last frame, that node is as silent as a
+  // dead one. Call it at each tick, and when a program comes, goes or fails.
   void check_programs(const ProgramWatch& programs, const dataplane::Moment& now);
   void receive(const protocol::DefectNotice& notice, const dataplane::Moment& now);
 

@@ -50,7 +50,7 @@ std::optional<Micros> time_in(const Target& target, const std::string& name) {
 
 void find_entries(Story& story, const Wanted& wanted) {
   for (const History::Topic topic : {History::requests, History::refusals, History::verdicts, History::upkeep}) {
-    if (wanted.chain && topic != History::requests && topic != History::refusals) continue;
+    if (wanted.chain && topic == History::upkeep) continue;
     const auto& entries = story.view->history.topics[topic];
     for (std::size_t position = entries.begin_position(); position < entries.end_position(); ++position) {
       const History::Label& label = entries.label(position);
@@ -97,21 +97,37 @@ std::string_view kind_of(const HistoryEntry& entry) {
       return "token_revoked";
     case HistoryEntry::certificate_revoked:
       return "certificate_revoked";
+    case HistoryEntry::interrupted:
+      return "interrupted";
+    case HistoryEntry::resumed:
+      return "resumed";
     default:
       return "outage";
   }
+}
+
+// The history knows when it began only in plant time.
+void add_interruption(Object& out, const HistoryEntry& entry) {
+  const Micros lasted_us = std::max<Micros>(0, entry.plant_us - entry.since_us);
+  out.add("role", name_of(*entry.role))
+      .add("ailment", entry.ailment == Ailment::none ? "gone" : name_of(entry.ailment));
+  if (!entry.program.empty()) out.add("program", entry.program);
+  format::write_time(out.key("since"), entry.stamp.wall_us - lasted_us);
+  if (entry.kind == HistoryEntry::resumed) out.add("lasted_us", lasted_us);
 }
 
 void write_entry(std::string& text, const HistoryEntry& entry, const Plant& plant) {
   format::write_stamp(text, entry.stamp);
   Object out = Object::reopen(text);
   out.add("kind", kind_of(entry)).add("revision", entry.revision);
-  if (!entry.subject().empty()) out.add(entry.kind <= HistoryEntry::refused ? "chain" : "name", entry.subject());
+  if (!entry.subject().empty())
+    out.add(entry.kind <= HistoryEntry::refused || entry.role ? "chain" : "name", entry.subject());
   if (entry.spec) format::write_spec(out.key("spec"), **entry.spec, plant);
   if (entry.previous) format::write_spec(out.key("previous"), **entry.previous, plant);
   if (entry.due_us != 0) format::write_time(out.key("due"), entry.due_us);
   if (entry.why) write_error(out.key("error"), **entry.why, &plant);
   if (!entry.parts.empty()) format::write_parts(out.key("parts"), entry.parts, plant);
+  if (entry.role) add_interruption(out, entry);
   if (entry.kind == HistoryEntry::verdict) out.add("condition", name_of(entry.condition));
   if (entry.kind == HistoryEntry::mode_set) out.add("mode", name_of(entry.mode));
 }

@@ -38,7 +38,7 @@ struct Outage {
   bool measured = false;
 
   // Otherwise it was a planned move.
-  [[nodiscard]] bool is_failure() const { return displaced || is_silent(condition); }
+  [[nodiscard]] bool is_failure() const { return displaced || is_silent(condition) || !program.empty(); }
 };
 
 // The outages that the ledger's history still has, oldest first. Not thread-safe.

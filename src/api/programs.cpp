@@ -1,12 +1,26 @@
 #include "api/programs.h"
 
+#include <fmt/format.h>
 #include <algorithm>
 #include <memory>
 
 #include "api/parts.h"
+#include "ledger/programs.h"
 #include "model/occupancy.h"
 
 namespace hollowmere::api {
+
+namespace {
+
+std::vector<AttachedProgram> without_unwanted(const ledger::Tables& tables, std::span<const AttachedProgram> programs) {
+  std::vector<AttachedProgram> left(programs.begin(), programs.end());
+  if (std::ranges::none_of(left, &AttachedProgram::is_dead)) return left;
+  const auto is_wanted = ledger::is_wanted(tables);
+  std::erase_if(left, [&](const AttachedProgram& program) { return program.is_dead() && !is_wanted(program); });
+  return left;
+}
+
+}  // namespace
 
 void add_programs(Object& out, const Plant& plant, std::span<const AttachedProgram> programs) {
   out.objects("programs", programs, [&](Object& entry, const AttachedProgram& program) {
@@ -15,7 +29,27 @@ void add_programs(Object& out, const Plant& plant, std::span<const AttachedProgr
         .add("name", program.name)
         .add("processes", program.processes)
         .add("since_us", program.since_us);
+    if (program.ailment != Ailment::none) entry.add("ailment", name_of(program.ailment));
   });
+}
+
+void judge_programs(std::vector<Problem>& problems, const ledger::Tables& tables) {
+  Problem spoiled{"chain", "failing_frames", true, "whose frames keep failing in a stage that is not to blame"};
+  Problem hung{"program", "hung", false, "attached but not answering"};
+  Problem failing{"program", "failing", false, "that failed frame after frame"};
+  Problem gone{"program", "gone", false, "gone from a node where chains may need it"};
+  for (const AttachedProgram& program : without_unwanted(tables, tables.programs->all)) {
+    const std::string& node = tables.plant->nodes()[program.node].id;
+    const bool is_stage = program.role == ProgramRole::stage;
+    const std::string name = is_stage ? fmt::format("{} on {}", program.name, node)
+                                      : fmt::format("the {} of {} on {}", name_of(program.role), program.name, node);
+    if (program.ailment == Ailment::spoils) spoiled.add(program.name);
+    if (!tables.health[node_part(program.node)].takes_grants()) continue;
+    if (program.ailment == Ailment::hangs) hung.add(name);
+    if (program.ailment == Ailment::fails) failing.add(name);
+    if (is_stage && program.is_dead()) gone.add(name);
+  }
+  problems.insert(problems.end(), {spoiled, hung, failing, gone});
 }
 
 std::function<bool(const Chain&)> is_short_of_processes(const ledger::Tables& tables) {

@@ -5,12 +5,16 @@
 #include <functional>
 #include <span>
 
+#include "api/attention.h"
 #include "api/json.h"
 #include "ledger/tables.h"
 
 namespace hollowmere::api {
 
 void add_programs(Object& out, const Plant& plant, std::span<const AttachedProgram> programs);
+
+// Those that hang, fail or have died, if no chain's own shortfall tells of it.
+void judge_programs(std::vector<Problem>& problems, const ledger::Tables& tables);
 
 // A program has lost some of its processes, and the chain's calls of it may now find the others busy.
 std::function<bool(const Chain&)> is_short_of_processes(const ledger::Tables& tables);

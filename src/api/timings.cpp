@@ -27,7 +27,9 @@ std::optional<Micros> declared_time(const Plant& plant, const Chain& chain, cons
     return *holding.spec == *chain.spec && holding.grant->programs.at(subject.stage).node == node;
   };
   if (stage.program != subject.program || std::ranges::none_of(chain.grants, runs_there)) return std::nullopt;
-  return wcet_on(stage, plant.nodes()[node]);
+  const std::vector<std::int32_t> times = batch_times_on(stage, plant.nodes()[node]);
+  const std::size_t frames = std::max<std::size_t>(1, subject.frames);
+  return frames <= times.size() ? std::optional(times[frames - 1]) : std::nullopt;
 }
 
 // A node's jitter includes its programs' overruns. If one of them is at fault, it says nothing of the node.
@@ -82,8 +84,14 @@ std::vector<Comparison> compare_timings(const controller::Reply& reply) {
 }
 
 const Comparison* find_comparison(const std::vector<Comparison>& all, const protocol::Timed& subject) {
-  const auto found = std::ranges::lower_bound(all, subject, {}, &Comparison::subject);
-  return found != all.end() && found->subject() == subject ? &*found : nullptr;
+  const Comparison* found = nullptr;
+  for (auto one = std::ranges::lower_bound(all, subject, {}, &Comparison::subject); one != all.end(); ++one) {
+    protocol::Timed of_any_size = one->subject();
+    of_any_size.frames = 0;
+    if (of_any_size != subject || (found != nullptr && found->breach)) break;
+    found = &*one;
+  }
+  return found;
 }
 
 void add_comparison(Object& out, const Comparison& comparison) {
@@ -94,7 +102,9 @@ void add_comparison(Object& out, const Comparison& comparison) {
       .add("p999_us", recent.passed_by(1e-3))
       .add("longest_us", recent.longest_us);
   if (comparison.is_stage()) {
-    out.add("program", comparison.subject().program).add("wcet_us", comparison.wcet_us);
+    out.add("program", comparison.subject().program)
+        .add("wcet_us", comparison.wcet_us)
+        .add("frames", std::max(1, +comparison.subject().frames));
   } else {
     const Jitter& profile = *comparison.profile;
     out.add("profile", profile.name.empty() ? std::nullopt : std::optional(profile.name))

@@ -14,7 +14,7 @@ namespace hollowmere::api {
 struct Comparison {
   const protocol::Measurement* measured = nullptr;
   const Jitter* profile = nullptr;  // of the link or the node; one without a name allows no jitter
-  Micros wcet_us = 0;               // of a stage
+  Micros wcet_us = 0;               // of a stage, for that number of frames
   std::optional<analysis::Breach> breach;
 
   [[nodiscard]] const protocol::Timed& subject() const { return measured->subject; }
@@ -23,7 +23,7 @@ struct Comparison {
 
 // By subject, without the stages that no longer run there. They point into the reply to a ReadCluster.
 std::vector<Comparison> compare_timings(const controller::Reply& reply);
-// Null if nothing has been measured of it.
+// Null if nothing has been measured of it. Of a stage's sizes of batch, it is one that is too slow or else the largest.
 const Comparison* find_comparison(const std::vector<Comparison>& all, const protocol::Timed& subject);
 
 // The recent samples, what was declared, and whether they contradict it.

@@ -44,8 +44,12 @@ void Calls::call_source(const Flow& flow, Message message, Micros finish_us, con
 }
 
 void Calls::call_stage(const Flow& flow, Message message, const Window& window, const Moment& now) {
-  if (message.is_nothing()) return answered_.push_back({std::move(message)});
   const std::uint32_t hop = message.label.frame.hop;
+  if (message.is_nothing()) {
+    report_.turns.push_back(
+        {program_at(flow, hop), flow.grant().chain, message.label.taken_us, flow.period_us, TurnEnd::spared});
+    return answered_.push_back({std::move(message)});
+  }
   call(flow, program_at(flow, hop), stages_before(flow, hop) + 1, std::move(message), window, now);
 }
 
@@ -69,7 +73,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, std::size
                                : flow.siblings->flows.size() > 1 ? deadline_of(flow, message.label)
                                                                  : -kNever;
   calls_[++tags_] = {.key = key,
-                     .program = stage == 0 ? "" : program.name,
+                     .program = program,
                      .taken_us = message.label.taken_us,
                      .output_until_us = for_copies_us,
                      .was_late = window.finish_us - now.plant < window.due_us - window.start_us,
@@ -103,7 +107,7 @@ void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, con
     call.batch = batch;
     batch->run_times.push_back({.chain = turn.instance.chain,
                                 .stage = static_cast<std::uint8_t>(turn.stage - 1),
-                                .program = call.program,
+                                .program = call.program.name,
                                 .node = call.key.node,
                                 .frames = static_cast<std::uint8_t>(turns.size())});
     turn.frames_after = turns.size() - batch->run_times.size();
@@ -119,8 +123,8 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (call.fate == Fate::on_time) call.output = std::move(done.output);
   call.is_nothing = done.cause == Cause::nothing;
   if (call.fate > Fate::absent) {
-    report_.turns.push_back(
-        {call.key.node, call.program, call.key.chain, call.taken_us, call.key.period_us, call.fate == Fate::on_time});
+    report_.turns.push_back({call.program, call.key.chain, call.taken_us, call.key.period_us,
+                             call.fate == Fate::on_time ? TurnEnd::good : TurnEnd::bad});
   }
   if (done.run_time) note_run_time(call, *done.run_time);
   for (const protocol::Frame& frame : std::exchange(call.waiting, {})) answer(call, frame);

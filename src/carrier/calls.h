@@ -74,7 +74,7 @@ class Calls {
 
   struct Call {
     Key key;
-    std::string program;  // empty for the source
+    attachment::Program program;
     Micros taken_us = 0;
     std::shared_ptr<Batch> batch;
     Micros output_until_us = 0;  // for a copy that comes later

@@ -70,14 +70,15 @@ struct RunTime {
   std::uint8_t frames = 1;  // in the batch that took so long
 };
 
-// Whether a source or a stage did its work on a frame. One that was absent, or was called late, is not told of.
+// How a source or a stage did on a frame. One that was absent, or was called late, is not told of.
 struct TurnEnd {
-  NodeIndex node = 0;
-  std::string program;  // empty for the source
+  enum Kind : std::uint8_t { good, bad, spared };  // the last if there was nothing to call it with
+
+  attachment::Program program;
   ChainKey chain = kNoChain;
   Micros release_us = 0;
   Micros period_us = 0;
-  bool is_good = false;
+  Kind kind = good;
 };
 
 // Since the process started.

@@ -67,8 +67,26 @@ std::string outage_text(const json::value& entry) {
                      course_of(entry));
 }
 
+std::string interruption_text(const json::value& entry) {
+  const std::string role = text_of(entry, "role");
+  const std::string ailment = text_of(entry, "ailment");
+  const std::string node = some_of(list_of(field_of(entry, "parts"), "nodes"));
+  const std::string who = ailment == "spoils" ? "the frames from " + node
+                          : role == "stage"   ? fmt::format("the program {} on {}", text_of(entry, "program"), node)
+                                              : fmt::format("the {} on {}", role, node);
+  const std::string since = local_time(field_of(entry, "since"), true);
+  if (text_of(entry, "kind") == "resumed")
+    return fmt::format("{}, after {} from {}", who, gap_text(client::number_of(entry, "lasted_us")), since);
+  const char* what = ailment == "gone"    ? "has been gone"
+                     : ailment == "hangs" ? "has not answered"
+                     : ailment == "fails" ? "has failed or overrun on every frame"
+                                          : "have failed in a stage that is not to blame";
+  return fmt::format("{} {} since {}", who, what, since);
+}
+
 std::string detail_of(const json::value& entry) {
   const json::value& spec = field_of(entry, "spec");
+  if (field_of(entry, "ailment").is_string()) return interruption_text(entry);
   if (field_of(entry, "state").is_string()) return outage_text(entry);
   if (field_of(entry, "error").is_object()) return error_text(entry);
   if (field_of(entry, "due").is_string())

@@ -5,6 +5,7 @@
 
 #include "cli/command.h"
 #include "cli/remote.h"
+#include "cli/run_times.h"
 #include "cli/terminal.h"
 #include "format/delays.h"
 #include "format/document.h"
@@ -28,7 +29,7 @@ struct Finding {
   [[nodiscard]] std::int64_t provable_hops() const { return static_cast<std::int64_t>(kMaxMiss / unseen()); }
 };
 
-format::Delays read_file(const Arguments& arguments) {
+format::DelayHints hints_of(const Arguments& arguments) {
   format::DelayHints hints{.unit = arguments.text("--unit"),
                            .column = arguments.text("--column"),
                            .count_column = arguments.text("--count-column"),
@@ -37,6 +38,11 @@ format::Delays read_file(const Arguments& arguments) {
   if (arguments.has("--decimal-comma")) hints.mark = format::DecimalMark::comma;
   if (arguments.has("--samples")) hints.samples = arguments.integer("--samples", 1, analysis::kMaxSamples);
   if (arguments.has("--interval")) hints.interval_us = arguments.integer("--interval", 1, 3'600 * kSecond);
+  return hints;
+}
+
+format::Delays read_file(const Arguments& arguments) {
+  const format::DelayHints hints = hints_of(arguments);
   const std::string path = arguments.text("FILE");
   return format::naming(path, [&] { return format::parse_delays(format::read_text(path), hints); });
 }
@@ -123,6 +129,8 @@ void print_for_a_person(const Finding& finding, const std::string& member) {
 }
 
 int profile(const Arguments& arguments) {
+  if (arguments.has("--run-times") || arguments.has("--program"))
+    return profile_run_times(arguments, hints_of(arguments));
   const Finding finding = examine(arguments);
   std::string member;
   format::write_profile(member, finding.profile);
@@ -133,11 +141,14 @@ int profile(const Arguments& arguments) {
 const Registration kProfile({
     "Offline",
     "profile",
-    "Turn measured delays into a jitter profile that bounds them",
+    "Turn measured delays into a jitter profile, or run times into a list for wcet_us",
     with_connection(
         {{"FILE", "Samples or a histogram (CSV), cyclictest's output (-h, -v or --json), or - for standard input"},
          {"--measured", "Instead of a file, what a running cluster has measured on its links or nodes"},
-         {"--only", "With --measured: only this link or node, or those with this profile"},
+         {"--run-times", "A table (CSV) with a batch's number of frames and its run time in each row"},
+         {"--program", "Instead of that, this program's run times in a running cluster, in the last 5 to 10 minutes"},
+         {"--margin", "With either of those: add so many percent", Option::optional, "0"},
+         {"--only", "With --measured or --program: only this link or node, or the parts with this profile"},
          {"--pool", "With --measured: they are alike, so take all their samples as one series", Option::flag},
          {"--recent", "With --measured: the last 5 to 10 minutes, and not all since the agents started", Option::flag},
          {"--name", "The profile's name in the plant", Option::optional, "measured"},

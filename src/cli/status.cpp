@@ -89,6 +89,7 @@ void print_programs(const json::value& view) {
   struct Row {
     json::array ready;
     json::array gone;
+    json::array ailing;
   };
   std::map<std::string, Row> stages;
   std::map<std::string, std::size_t> ends;
@@ -99,13 +100,15 @@ void print_programs(const json::value& view) {
       continue;
     }
     Row& row = stages[text_of(program, "name")];
-    (processes > 0 ? row.ready : row.gone)
+    (field_of(program, "ailment").is_string() ? row.ailing
+     : processes > 0                          ? row.ready
+                                              : row.gone)
         .emplace_back(text_of(program, "node") + (processes > 1 ? fmt::format(" x{}", processes) : ""));
   }
   if (stages.empty() && ends.empty()) return;
   print_line("");
-  Table table({"PROGRAM", "READY ON", "GONE FROM"});
-  for (const auto& [name, row] : stages) table.add({name, some_of(row.ready), some_of(row.gone)});
+  Table table({"PROGRAM", "READY ON", "GONE FROM", "FAILING ON"});
+  for (const auto& [name, row] : stages) table.add({name, some_of(row.ready), some_of(row.gone), some_of(row.ailing)});
   if (!stages.empty()) table.print();
   say("Attached: {} and {}.", counted(ends["source"], "source"), counted(ends["sink"], "sink"));
 }

@@ -10,6 +10,7 @@
 #include "format/table.h"
 #include "format/tally.h"
 #include "format/text.h"
+#include "model/spec.h"
 
 namespace hollowmere::format {
 namespace {
@@ -95,10 +96,14 @@ void refuse_unlisted_samples(std::string_view text) {
   }
 }
 
-analysis::Series read_samples(const Table& table, std::size_t column, double unit_us) {
-  // A clock that counts whole milliseconds gives 0 for 999 us.
+// A clock that counts whole milliseconds gives 0 for 999 us.
+double unseen_in(const Table& table, std::size_t column, double unit_us) {
   const double step_us = table.precision(column).step_at(0) * unit_us;
-  const double unseen_us = step_us > 1.5 ? step_us : 0;
+  return step_us > 1.5 ? step_us : 0;
+}
+
+analysis::Series read_samples(const Table& table, std::size_t column, double unit_us) {
+  const double unseen_us = unseen_in(table, column, unit_us);
   Tally tally;
   table.for_each_row([&](const Table::Row& row) { tally.add(table.number(row, column) * unit_us + unseen_us, 1); });
   return tally.series();
@@ -136,12 +141,58 @@ Delays parse_table(std::string_view text, const DelayHints& hints) {
                       form.lower_edges ? "lower" : "upper", place)};
 }
 
-}  // namespace
-
-Delays parse_delays(std::string_view text, const DelayHints& hints) {
+void check_unit(const DelayHints& hints) {
   if (!hints.unit.empty() && !microseconds_in(hints.unit)) {
     throw InputError("--unit must be ns, us, ms or s, not " + quote(hints.unit));
   }
+}
+
+std::size_t size_column(const Table& table) {
+  const auto is_size = [](const std::string& heading) {
+    return mentions(heading, {"frames", "batch", "size"}) &&
+           !mentions(heading, {"time", "ns", "us", "ms", "s", "second", "sec"});
+  };
+  if (const auto headed = only_column(table, is_size)) return *headed;
+  if (table.columns() == 2 && table.heading(0).empty()) return 0;
+  throw InputError(fmt::format("has {}; one must be headed \"frames\" or \"batch size\"", table.describe_columns()));
+}
+
+std::size_t time_column(const Table& table, const DelayHints& hints, std::size_t sizes) {
+  if (hints.column.empty() && table.columns() != 2)
+    throw InputError(fmt::format("has {}; name the one of run times with --column", table.describe_columns()));
+  const std::size_t times = hints.column.empty() ? 1 - sizes : table.column_named(hints.column);
+  const std::string& heading = table.heading(times);
+  if (times == sizes || heading.find('/') != std::string::npos || mentions(heading, {"fps", "throughput", "per"}))
+    throw InputError(fmt::format("the column {} does not hold the time of a whole batch", quote(heading)));
+  return times;
+}
+
+}  // namespace
+
+RunTimes parse_run_times(std::string_view text, const DelayHints& hints) {
+  check_unit(hints);
+  const Table table(text, hints.mark);
+  const std::size_t sizes = size_column(table);
+  const std::size_t times = time_column(table, hints, sizes);
+  table.check_points(times);
+  const double unit_us = microseconds_in(unit_of(table, times, hints)).value();
+  const double unseen_us = unseen_in(table, times, unit_us);
+  RunTimes longest;
+  table.for_each_row([&](const Table::Row& row) {
+    const double frames = table.number(row, sizes);
+    const double us = std::ceil(table.number(row, times) * unit_us + unseen_us);
+    if (frames != std::floor(frames) || frames < 1 || frames > kMaxSeats)
+      throw InputError(fmt::format("a batch has 1 to {} frames, not {}", kMaxSeats, frames));
+    if (us > INT32_MAX) throw InputError(fmt::format("{} us is too long for a stage", us));
+    Micros& known_us = longest[static_cast<std::int64_t>(frames)];
+    known_us = std::max(known_us, static_cast<Micros>(us));
+  });
+  if (longest.empty()) throw InputError("has no run time");
+  return longest;
+}
+
+Delays parse_delays(std::string_view text, const DelayHints& hints) {
+  check_unit(hints);
   std::optional<Delays> cyclictest = parse_cyclictest(text, hints);
   if (!cyclictest) return parse_table(text, hints);
   if (!hints.column.empty() || !hints.count_column.empty() || hints.samples) {

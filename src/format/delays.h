@@ -4,6 +4,7 @@
 // is taken to be the longer one. Throws InputError; its messages name the options of the `profile` command.
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -32,5 +33,11 @@ struct Delays {
 };
 
 Delays parse_delays(std::string_view text, const DelayHints& hints);
+
+// The longest time that a batch took, by its number of frames.
+using RunTimes = std::map<std::int64_t, Micros>;
+
+// A table with a column of sizes and one of times. A size may have any number of rows.
+RunTimes parse_run_times(std::string_view text, const DelayHints& hints);
 
 }  // namespace hollowmere::format

@@ -11,6 +11,7 @@
 
 #include "base/tags.h"
 #include "ledger/archive.h"
+#include "model/attached.h"
 #include "model/chain.h"
 #include "model/health.h"
 
@@ -37,6 +38,8 @@ struct HistoryEntry {
     token_created,
     token_revoked,
     certificate_revoked,
+    interrupted,  // a source or a sink has gone, or a program of any role ails
+    resumed,
   };
 
   Kind kind = added;
@@ -55,14 +58,16 @@ struct HistoryEntry {
   Micros since_us = 0;             // the plant time at which that part fell silent
   Micros until_us = 0;             // the plant time of the first release on the grant that carries it now
   Micros gap_us = 0;
-  Micros due_us = 0;    // the wall time of a timed change
-  std::string program;  // if the chain lost only that, and not the node
+  Micros due_us = 0;                // the wall time of a timed change
+  std::string program;              // if the chain lost only that, and not the node
+  std::optional<ProgramRole> role;  // of the program that was interrupted
+  Ailment ailment = Ailment::none;
 
   [[nodiscard]] const std::string& subject() const { return spec ? (*spec)->id : name; }
 
   TAGS(kind = 1, condition = 2, mode = 3, stamp = 4, plant_us = 5, revision = 6, name = 7, spec = 8, previous = 9,
        why = 10, parts = 11, was_on = 12, went_to = 13, since_us = 14, until_us = 15, gap_us = 16, due_us = 17,
-       program = 25);
+       program = 25, role = 40, ailment = 41);
 };
 
 // Each topic forgets its own oldest entries, so a flood of requests pushes out no failure.

@@ -11,6 +11,13 @@ std::string_view name_of(ProgramRole role) {
   return role == ProgramRole::source ? "source" : role == ProgramRole::sink ? "sink" : "stage";
 }
 
+std::string_view name_of(Ailment ailment) {
+  return ailment == Ailment::hangs    ? "hangs"
+         : ailment == Ailment::fails  ? "fails"
+         : ailment == Ailment::spoils ? "spoils"
+                                      : "none";
+}
+
 const AttachedProgram* AttachedPrograms::find(NodeIndex node, ProgramRole role, ProgramKey program) const {
   const std::span<const AttachedProgram> here = on(node);
   const std::tuple key(node, role, program);

@@ -20,19 +20,56 @@ enum class ProgramRole : std::uint8_t { source = 1, stage, sink };
 
 std::string_view name_of(ProgramRole role);
 
+// What is wrong with a program that is attached.
+enum class Ailment : std::uint8_t {
+  none,
+  hangs,   // it does not answer
+  fails,   // it gives up on frame after frame, or overruns
+  spoils,  // it is a source, and its frames do that to a stage that is not to blame
+};
+
+std::string_view name_of(Ailment ailment);
+
+// Frames of one chain, one after another, on all of which a stage did well or failed.
+struct Streak {
+  ChainKey chain = kNoChain;
+  Micros from_us = 0;  // the releases of the first and the last
+  Micros until_us = 0;
+  bool is_good = false;
+  bool goes_on = false;
+  bool operator==(const Streak&) const = default;
+
+  [[nodiscard]] Micros length_us() const { return until_us - from_us; }
+
+  TAGS(chain = 1, from_us = 2, until_us = 3, is_good = 4, goes_on = 5);
+};
+
+// Of one program on one node.
+inline constexpr std::size_t kMostStreaks = 64;
+
 struct AttachedProgram {
   NodeIndex node = 0;
   ProgramRole role = ProgramRole::stage;
   std::string name;            // a stage's `program`, and otherwise the chain's id
-  std::int32_t processes = 0;  // that are ready; each takes one frame at a time
+  std::int32_t processes = 0;  // that are ready; each takes one frame or batch at a time
   Micros since_us = 0;         // when the first came, or the last went
-  // With no process it is suspect, then down, and then failed, at the same ages as a silent node.
+  // With no process it is suspect, then down, and then failed, at the same ages as a silent node. One that fails
+  // has none that counts while it is degraded or failed (health/judge_programs.h).
   Condition condition = Condition::healthy;
+  Ailment ailment = Ailment::none;
+  Micros ailing_since_us = 0;
+  std::vector<Streak> streaks;  // only in its agent's reports
   bool operator==(const AttachedProgram&) const = default;
 
+  void set_ailment(Ailment what, Micros from_us) {
+    ailment = what;
+    ailing_since_us = from_us;
+  }
+  [[nodiscard]] bool is_dead() const { return condition == Condition::failed && ailment == Ailment::none; }
   [[nodiscard]] std::tuple<NodeIndex, ProgramRole, ProgramKey> key() const { return {node, role, key_of_name(name)}; }
 
-  TAGS(node = 1, role = 2, name = 3, processes = 4, since_us = 5, condition = 6);
+  TAGS(node = 1, role = 2, name = 3, processes = 4, since_us = 5, condition = 6, ailment = 7, ailing_since_us = 8,
+       streaks = 9);
 };
 
 struct AttachedPrograms {

@@ -18,8 +18,9 @@ struct Timed {
   std::string chain;  // empty for jitter
   std::uint8_t stage = 0;
   std::string program;
+  std::uint8_t frames = 0;  // in the batches that were timed; 0 for single ones
   auto operator<=>(const Timed&) const = default;
-  TAGS(resource = 1, chain = 2, stage = 3, program = 4);
+  TAGS(resource = 1, chain = 2, stage = 3, program = 4, frames = 5);
 };
 
 struct Measurement {

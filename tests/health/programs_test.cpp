@@ -96,5 +96,125 @@ TEST_F(ProgramVerdicts, AnAgentSpeaksOnlyOfWhatItsOwnNodesCanHave) {
   EXPECT_THAT(rule(), IsEmpty());
 }
 
+// Two nodes with one program, the source of the chain "c", and frames every 100 ms.
+class SickPrograms : public ::testing::Test {
+ protected:
+  using Kind = carrier::TurnEnd::Kind;
+  struct Call {
+    NodeIndex node;
+    Kind kind;
+    std::string chain = "c";
+  };
+  static constexpr Micros kPeriod = 100 * kMillisecond;
+
+  SickPrograms() {
+    protocol::Slice slice;
+    for (const NodeIndex node : nodes) slice.nodes.push_back({node, plant->nodes()[node]});
+    watch.set_nodes(slice);
+    for (const NodeIndex node : {kEdgeA, kEdgeB}) set(node, 1);
+    watch.set(ProgramRole::source, id_of(kCamera), "c", 1, now);
+    run(1, {});
+  }
+
+  [[nodiscard]] std::string id_of(NodeIndex node) const { return plant->nodes()[node].id; }
+  void set(NodeIndex node, std::int32_t processes) {
+    watch.set(ProgramRole::stage, id_of(node), "find", processes, now);
+  }
+  // Returns how many verdicts there were.
+  std::size_t run(int periods, const std::vector<Call>& calls) {
+    std::size_t count = 0;
+    for (; periods > 0; --periods) {
+      now += kPeriod;
+      for (const auto& [node, kind, chain] : calls)
+        watch.note({{attachment::Role::stage, id_of(node), "find"}, chain_key(chain), now, kPeriod, kind}, now);
+      evidence.hear(*plant, 1, {now, now, {nodes, {}, watch.reports({now, now})}}, plant_time(now));
+      for (const AttachedProgram& verdict : judge_programs(*plant, evidence, present, plant_time(now))) {
+        present.set(verdict);
+        ++count;
+      }
+    }
+    return count;
+  }
+  [[nodiscard]] auto word_on(NodeIndex node) const {
+    const AttachedProgram& known = present.on(node).front();
+    return std::tuple(known.condition, known.ailment, known.processes);
+  }
+
+  static constexpr std::tuple kWell{Condition::healthy, Ailment::none, 1};
+  static constexpr std::tuple kFlagged{Condition::healthy, Ailment::fails, 1};
+  static constexpr std::tuple kOnTrial{Condition::degraded, Ailment::fails, 0};
+  static constexpr std::tuple kFailed{Condition::failed, Ailment::fails, 0};
+  static constexpr std::tuple kSpoils{Condition::healthy, Ailment::spoils, 1};
+
+  PlantPtr plant = small_plant();
+  std::vector<NodeIndex> nodes{kCamera, kEdgeA, kEdgeB};
+  agent::ProgramWatch watch;
+  Evidence evidence;
+  AttachedPrograms present;
+  Micros now = 10 * kSecond;
+};
+
+TEST_F(SickPrograms, ABadFrameNowAndThenIsNoNews) {
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_EQ(run(2, {{kEdgeA, Kind::bad}}), 0);
+    EXPECT_TRUE(watch.has_just_failed(kEdgeA, "find", chain_key("c")));
+    EXPECT_EQ(run(1, {{kEdgeA, Kind::good}}), 0);
+    EXPECT_FALSE(watch.has_just_failed(kEdgeA, "find", chain_key("c")));
+  }
+}
+
+TEST_F(SickPrograms, OneThatFailsWhereAnotherNodeSucceedsHasFailedUntilItRestarts) {
+  run(5, {{kEdgeA, Kind::bad}});
+  EXPECT_EQ(word_on(kEdgeA), kOnTrial);
+  run(5, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::good}});
+  EXPECT_EQ(word_on(kEdgeA), kFailed);
+  EXPECT_EQ(run(100, {{kEdgeB, Kind::good}}), 0);
+  set(kEdgeA, 0);
+  set(kEdgeA, 1);
+  run(1, {});
+  EXPECT_EQ(word_on(kEdgeA), kWell);
+}
+
+TEST_F(SickPrograms, WithoutAnotherNodesWordNoneHasFailed) {
+  run(100, {{kEdgeA, Kind::bad}});
+  EXPECT_EQ(word_on(kEdgeA), kOnTrial);
+  set(kEdgeB, 0);
+  run(1, {{kEdgeA, Kind::bad}});
+  EXPECT_EQ(word_on(kEdgeA), kFlagged);
+}
+
+TEST_F(SickPrograms, OneThatWasLeftGetsChainsAgainButIsFlaggedUntilItDoesWell) {
+  run(5, {{kEdgeA, Kind::bad}});
+  run(301, {{kEdgeB, Kind::good}});
+  EXPECT_EQ(word_on(kEdgeA), kFlagged);
+  run(1, {{kEdgeA, Kind::good}});
+  EXPECT_EQ(word_on(kEdgeA), kWell);
+}
+
+TEST_F(SickPrograms, FramesThatFailOnTwoNodesAreAtFaultAlsoAfterTheyMend) {
+  run(6, {{kEdgeA, Kind::bad}});
+  run(6, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::bad}});
+  EXPECT_EQ(run(200, {{kEdgeA, Kind::bad}}), 0);
+  EXPECT_EQ(word_on(kCamera), kSpoils);
+  EXPECT_EQ(run(1, {{kEdgeA, Kind::good}}), 1);
+  EXPECT_EQ(run(700, {{kEdgeA, Kind::good}}), 0);
+  for (const NodeIndex node : nodes) EXPECT_EQ(word_on(node), kWell);
+}
+
+TEST_F(SickPrograms, OneThatServesAnotherChainWellIsNotToBlame) {
+  EXPECT_EQ(run(50, {{kEdgeA, Kind::good, "d"}, {kEdgeA, Kind::bad}}), 1);
+  EXPECT_EQ(word_on(kEdgeA), kWell);
+  EXPECT_EQ(word_on(kCamera), kSpoils);
+}
+
+TEST_F(SickPrograms, AnEventCamerasFramesFollowEachOther) {
+  for (int event = 0; event < 3; ++event) {
+    EXPECT_EQ(word_on(kEdgeA), kWell);
+    run(1, {{kEdgeA, Kind::bad}});
+    run(30, {{kEdgeA, Kind::spared}});
+  }
+  EXPECT_EQ(word_on(kEdgeA), kOnTrial);
+}
+
 }  // namespace
 }  // namespace hollowmere::health

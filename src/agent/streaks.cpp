@@ -1,0 +1,78 @@
+#include "agent/streaks.h"
+
+#include <algorithm>
+
+#include "model/timers.h"
+
+namespace hollowmere::agent {
+namespace {
+
+constexpr Micros kFailingAfter = micros(timers::kFailingAfter);
+constexpr std::uint64_t kFewestFailures = 3;
+
+}  // namespace
+
+bool Streaks::Record::is_long_failure() const {
+  return !streak.is_good && frames >= kFewestFailures && streak.length_us() >= kFailingAfter;
+}
+
+// A frame or two may be lost on the way here.
+bool Streaks::Record::goes_on(Micros now) const { return now - last_local_us <= 3 * period_us + kFailingAfter / 2; }
+
+void Streaks::add(const carrier::TurnEnd& turn, Micros now) {
+  Record& record = latest_[turn.chain];
+  const bool goes_on = record.frames > 0 && record.goes_on(now);
+  if (turn.kind == carrier::TurnEnd::spared) {
+    // An event camera's frames follow each other, however long it has nothing in between.
+    if (goes_on && !record.streak.is_good) record.last_local_us = now;
+    return;
+  }
+  const bool is_good = turn.kind == carrier::TurnEnd::good;
+  if (!goes_on || record.streak.is_good != is_good) {
+    keep_if_long(record);
+    record = {{turn.chain, turn.release_us, turn.release_us, is_good}};
+  }
+  record.streak.until_us = std::max(record.streak.until_us, turn.release_us);
+  ++record.frames;
+  record.period_us = turn.period_us;
+  record.last_local_us = now;
+  if (is_good) return failing_since_.reset();
+  const auto does_well = [&](const auto& other) { return other.second.streak.is_good && other.second.goes_on(now); };
+  // By twice that time a fallback's node has told whether the same frames fail there too.
+  if (!failing_since_ && record.is_long_failure() && record.streak.length_us() >= 2 * kFailingAfter &&
+      std::ranges::none_of(latest_, does_well))
+    failing_since_ = record.streak.from_us;
+}
+
+void Streaks::keep_if_long(const Record& record) {
+  if (record.is_long_failure()) ended_.push_back(record);
+  if (ended_.size() > kMostStreaks / 2) ended_.pop_front();
+}
+
+void Streaks::restart() {
+  for (const auto& [chain, record] : std::exchange(latest_, {})) keep_if_long(record);
+  failing_since_.reset();
+}
+
+bool Streaks::has_just_failed(ChainKey chain) const {
+  const auto found = latest_.find(chain);
+  return found != latest_.end() && found->second.frames > 0 && !found->second.streak.is_good;
+}
+
+std::vector<Streak> Streaks::reports(Micros now) {
+  const auto is_old = [&](const Record& record) {
+    return now - record.last_local_us > micros(timers::kFailuresCountFor) && !record.goes_on(now);
+  };
+  absl::erase_if(latest_, [&](const auto& entry) { return is_old(entry.second); });
+  std::erase_if(ended_, is_old);
+  std::vector<Streak> reports;
+  for (const Record& record : ended_) reports.push_back(record.streak);
+  for (const auto& [chain, record] : latest_) {
+    const bool is_new = record.streak.length_us() <= micros(timers::kPromise) + 2 * record.period_us;
+    const bool matters = record.streak.is_good ? is_new && record.goes_on(now) : record.is_long_failure();
+    if (matters && reports.size() < kMostStreaks) reports.emplace_back(record.streak).goes_on = record.goes_on(now);
+  }
+  return reports;
+}
+
+}  // namespace hollowmere::agent

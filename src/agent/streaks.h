@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "carrier/orders.h"
+#include "model/attached.h"
+
+namespace hollowmere::agent {
+
+// How one program on one node has done on each chain's latest frames. `now` is the agent's own clock.
+class Streaks {
+ public:
+  void add(const carrier::TurnEnd& turn, Micros now);
+  // A new process is not to blame for the old one's failures.
+  void restart();
+
+  [[nodiscard]] bool has_just_failed(ChainKey chain) const;
+  // Since when it has failed on every frame of every chain, if that is long. Only a good frame or a restart ends that.
+  [[nodiscard]] std::optional<Micros> failing_since() const { return failing_since_; }
+
+  // The long streaks of failures, and the good ones that have just begun and may show another node to be at fault.
+  [[nodiscard]] std::vector<Streak> reports(Micros now);
+
+ private:
+  struct Record {
+    Streak streak;
+    std::uint64_t frames = 0;
+    Micros period_us = 0;
+    Micros last_local_us = 0;
+
+    [[nodiscard]] bool goes_on(Micros now) const;
+    [[nodiscard]] bool is_long_failure() const;
+  };
+
+  void keep_if_long(const Record& record);
+
+  absl::btree_map<ChainKey, Record> latest_;
+  std::deque<Record> ended_;  // long failures, oldest first
+  std::optional<Micros> failing_since_;
+};
+
+}  // namespace hollowmere::agent
