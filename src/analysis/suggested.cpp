@@ -21,7 +21,7 @@ bool goes_with(const Plant& plant, const Spec& spec, const Grant& grant, const G
   if (grant.release_us != first.release_us) return false;
   if (!grant.is_fallback()) return !spec.standby || !shares_an_edge_node(grant, first);
   const auto is_bypassed = [&](PartIndex part) { return uses(plant, first, part) && !uses(plant, grant, part); };
-  return spec.protection != Protection::none && common_hops(grant, first) >= grant.kept_at &&
+  return spec.protection != Protection::none && common_hops(first, grant) >= grant.kept_at &&
          std::ranges::is_sorted(grant.covers) && std::ranges::adjacent_find(grant.covers) == grant.covers.end() &&
          std::ranges::all_of(grant.covers, is_bypassed);
 }

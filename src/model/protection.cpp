@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "model/timers.h"
+#include "model/walk.h"
 
 namespace hollowmere {
 namespace {
@@ -13,6 +15,25 @@ bool contains(const std::vector<PartIndex>& parts, PartIndex part) { return std:
 bool touches(const Plant& plant, const Hop& hop, PartIndex part) {
   return part_of(hop.resource) == part || node_part(plant.from(hop.resource)) == part ||
          node_part(plant.to(hop.resource)) == part;
+}
+
+// The first slot of the hops that a grant does not share, where they begin.
+template <class IsShared>
+std::int64_t first_own_slot(const Walk& hops, IsShared is_shared) {
+  std::int64_t first = INT32_MAX;
+  for (const WalkedHop& hop : hops) {
+    const auto is_kept = [&](HopIndex before) { return is_shared(hops[before]); };
+    if (!is_shared(hop) && std::ranges::all_of(hop.after(), is_kept))
+      first = std::min<std::int64_t>(first, hop.runs().front().first);
+  }
+  return first;
+}
+
+bool has_hop_before(const Grant& grant, std::size_t end, const Hop& hop, Message message) {
+  for (std::size_t index = 0; index < std::min(end, grant.wiring.size()); ++index) {
+    if (grant.wiring[index].message == message && grant.hops[index] == hop) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -31,44 +52,69 @@ bool is_named_by(Protection protection, const Plant& plant, PartIndex part) {
   return !is_link_part(part) && plant.nodes()[index_of_part(part)].kind == NodeKind::edge;
 }
 
-std::uint32_t common_hops(const Grant& a, const Grant& b) {
-  return a.release_us == b.release_us ? std::ranges::mismatch(a.hops, b.hops).in1 - a.hops.begin() : 0;
+bool has_hop(const Grant& twin, const Hop& hop, Message message) {
+  return has_hop_before(twin, twin.hops.size(), hop, message);
+}
+
+std::uint32_t common_hops(const Grant& twin, const Grant& fallback) {
+  if (twin.release_us != fallback.release_us) return 0;
+  if (twin.wiring.empty() || fallback.wiring.empty())
+    return std::ranges::mismatch(twin.hops, fallback.hops).in1 - twin.hops.begin();
+  std::uint32_t count = 0;
+  while (count < fallback.wiring.size() && has_hop(twin, fallback.hops[count], fallback.wiring[count].message)) ++count;
+  return count;
 }
 
 // An instance is lost if it has yet to clear the part when that fails, and its turn on the fallback comes before the
-// keeping node has heard of the failure.
+// keeping node has heard of the failure. In a graph, each of the three times is that of the worst branch.
 SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
-  const auto is_hit = [&](const Hop& hop) { return touches(plant, hop, part); };
-  const auto first = std::ranges::find_if(twin.hops, is_hit);
-  if (first == twin.hops.end()) return {};
-  const auto last = std::find_if(twin.hops.rbegin(), twin.hops.rend(), is_hit).base() - 1;
   const Micros slot_us = plant.timing().slot_us;
   const Micros tick_us = micros(timers::kTick + timers::kTickSlack);
-
-  // A frame leaves each agent at the first tick after its slots. A node's last tick is also its last keep-alive, from
-  // which the time to notice is counted.
-  Micros cleared_us = 0;
-  for (auto hop = twin.hops.begin(); hop <= last; ++hop) {
-    cleared_us = std::max(cleared_us, (hop->runs.back().first + hop->runs.back().count) * slot_us);
-    const bool leaves_agent = plant.home(plant.from(hop->resource)) != plant.home(plant.to(hop->resource));
-    if (hop == last ? is_link_part(part) : leaves_agent) cleared_us += tick_us;
+  const auto is_shared = [&](const WalkedHop& hop) {
+    return fallback.wiring.empty() ? hop.index < fallback.kept_at
+                                   : has_hop_before(fallback, fallback.kept_at, *hop.hop, hop.message);
+  };
+  struct Passing {
+    Micros left_us = 0;    // when a frame has left the hop's agent
+    Micros notice_us = 0;  // that a notice takes from the hop's end back to the keeping node
+    bool is_hit = false;   // it, or one before it
+  };
+  const Walk hops = walk(plant, twin);
+  absl::InlinedVector<Passing, 16> passings;
+  std::optional<Micros> cleared;
+  Micros notice_us = 0;
+  for (const WalkedHop& hop : hops) {
+    Passing here{.left_us = (hop.runs().back().first + hop.runs().back().count) * slot_us};
+    for (const HopIndex before : hop.after()) {
+      const Passing& earlier = passings[before];
+      here = {std::max(here.left_us, earlier.left_us), std::max(here.notice_us, earlier.notice_us),
+              here.is_hit || earlier.is_hit};
+    }
+    const Micros delay_us = hop.is_job() ? 0 : plant.links()[index_of_resource(hop.resource)].delay_us;
+    // A frame leaves each agent at the first tick after its slots. A node's last tick is also its last keep-alive,
+    // from which the time to notice is counted.
+    if (touches(plant, *hop.hop, part)) {
+      cleared = std::max(cleared.value_or(0), here.left_us + (is_link_part(part) ? tick_us : 0));
+      if (!std::exchange(here.is_hit, true)) notice_us = std::max(notice_us, here.notice_us + delay_us);
+    }
+    if (plant.home(plant.from(hop.resource)) != plant.home(plant.to(hop.resource))) here.left_us += tick_us;
+    if (!hop.is_job() && !is_shared(hop)) here.notice_us += delay_us + micros(timers::kNoticePerHop);
+    passings.push_back(here);
   }
-
-  Micros known_us = micros(timers::kTick + timers::kSwitchMargin);
-  for (auto hop = twin.hops.begin() + std::min<std::ptrdiff_t>(fallback.kept_at, first - twin.hops.begin());
-       hop <= first; ++hop) {
-    if (!is_link_resource(hop->resource)) continue;
-    known_us +=
-        plant.links()[index_of_resource(hop->resource)].delay_us + (hop < first ? micros(timers::kNoticePerHop) : 0);
-  }
-  const auto turn_us = [&](const Grant& grant) { return grant.hops.at(fallback.kept_at).runs.front().first * slot_us; };
-  const Micros late_us = cleared_us + known_us - turn_us(fallback);
+  if (!cleared) return {};
+  const Micros cleared_us = *cleared;
+  const Micros known_us = micros(timers::kTick + timers::kSwitchMargin) + notice_us;
+  const Micros twin_turn_us = first_own_slot(hops, is_shared) * slot_us;
+  const Micros turn_us =
+      first_own_slot(walk(plant, fallback), [&](const WalkedHop& hop) { return hop.index < fallback.kept_at; }) *
+      slot_us;
+  const Micros late_us = cleared_us + known_us - turn_us;
   // A frame whose instance is lost may have waited for it.
   const Cycles cycles(twin);
   const std::int64_t lost = late_us <= 0 ? 0 : cycles.containing(late_us + twin.rate.wait_us(late_us) - 1) + 1;
-  return {.on_the_way_us = cleared_us - turn_us(twin),
+  return {.on_the_way_us = cleared_us - twin_turn_us,
           .detection_us = known_us,
-          .kept_us = turn_us(fallback) - turn_us(twin),
+          .kept_us = turn_us - twin_turn_us,
           .gap_us = cycles.start_of(lost)};
 }
 

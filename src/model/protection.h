@@ -16,8 +16,11 @@ std::vector<PartIndex> parts_on(const Plant& plant, const Grant& grant);
 // Whether the level of protection names parts of this kind.
 bool is_named_by(Protection protection, const Plant& plant, PartIndex part);
 
-// How many hops at the start are the same, slot for slot.
-std::uint32_t common_hops(const Grant& a, const Grant& b);
+// Whether the twin has this hop of a graph too, slot for slot.
+bool has_hop(const Grant& twin, const Hop& hop, Message message);
+
+// How many hops at the start of a fallback are its twin's. In a graph, the twin may list them in another order.
+std::uint32_t common_hops(const Grant& twin, const Grant& fallback);
 
 // Where a gap comes from. The times count from the twin's turn at the node that keeps the frames.
 struct SwitchOver {

@@ -211,4 +211,16 @@ class Bookings {
   Vacancy borrowed_;
 };
 
+// For as long as it lives, searches see the borrowed room as free.
+class Lent {
+ public:
+  Lent(Bookings& bookings, const Borrowing& borrowing) : bookings_(bookings) { bookings_.lend(&borrowing); }
+  ~Lent() { bookings_.lend(nullptr); }
+  Lent(const Lent&) = delete;
+  Lent& operator=(const Lent&) = delete;
+
+ private:
+  Bookings& bookings_;
+};
+
 }  // namespace hollowmere::planner

@@ -94,7 +94,7 @@ void BoundSearch::expand(LabelIndex index) {
   }
   if (layer_ == spec_->stages.size()) return reach_sink(index);
   const NodeIndex taken = view_ == apart ? last_host(index) : spec_->source;
-  if (layer_ > 0 && view_ != apart && !topology_.is_switch(node) && may_host(node)) run_stage(index);
+  if (view_ != apart && topology_.plant().capacity(node_resource(node)) > 0 && may_host(node)) run_stage(index);
   for (const Topology::Bay& bay : exits.bays) {
     if (costs_.least_node_cost(bay.district, costs_.job_in(bay.district)) == kUnusable) continue;
     for (const Arc& arc : bay.arcs) {
@@ -124,17 +124,23 @@ void BoundSearch::run_stage(LabelIndex from) {
 }
 
 void BoundSearch::reach_sink(LabelIndex from) {
+  // A branch of a graph may end on the node of its last job.
+  if (const Label& here = labels_[from]; from > 0 && here.resource == node_resource(spec_->sink))
+    return arrive(Label(here));
   for (const Plant::Port& port : topology_.plant().ports(spec_->sink)) {
     effort_.spend(1);
     if (port.to != labels_[from].node) continue;
     const Arc arc = topology_.arc(spec_->sink, port.in);
     if (costs_.link_cost(arc) == kUnusable) continue;
-    const Label label = after_link(from, arc, true);
-    if (label.service + shapes_[label.shape].safe >= least_) continue;
-    least_ = label.service + shapes_[label.shape].safe;
-    best_ = static_cast<LabelIndex>(labels_.size());
-    labels_.push_back(label);
+    arrive(after_link(from, arc, true));
   }
+}
+
+void BoundSearch::arrive(const Label& label) {
+  if (label.service + shapes_[label.shape].safe >= least_) return;
+  least_ = label.service + shapes_[label.shape].safe;
+  best_ = static_cast<LabelIndex>(labels_.size());
+  labels_.push_back(label);
 }
 
 BoundSearch::Label BoundSearch::after_link(LabelIndex from, const Arc& arc, bool to_sink) {

@@ -63,6 +63,7 @@ class BoundSearch {
   [[nodiscard]] NodeIndex last_host(LabelIndex index) const;
   void run_stage(LabelIndex from);
   void reach_sink(LabelIndex from);
+  void arrive(const Label& label);
   Label after_link(LabelIndex from, const Arc& arc, bool to_sink);
   void queue(const Label& label, Layer& layer);
   [[nodiscard]] bool no_later(const Label& one, const Label& other);

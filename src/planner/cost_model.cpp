@@ -316,6 +316,8 @@ Leg CostModel::leg(ResourceIndex resource, NodeIndex to, std::size_t layer) {
   leg.most = room / work;
   // Even on an idle resource, a large share of what is left is worth something.
   leg.cost += 0.1F / leg.most;
+  // A join that may lack inputs cannot wait for a late one.
+  if (!leg.is_link() && spec_->stages[layer].min_inputs > 0) std::tie(leg.most, leg.crowded) = std::pair(1.0F, true);
   return leg;
 }
 

@@ -3,29 +3,39 @@
 #include <algorithm>
 #include <iterator>
 #include <tuple>
+#include <utility>
 
 #include "analysis/proof.h"
 #include "model/protection.h"
 #include "model/sharing.h"
 #include "model/walk.h"
 #include "planner/borrowing.h"
+#include "planner/graph_search.h"
 
 namespace hollowmere::planner {
 namespace {
 
 constexpr std::size_t kMostSpares = 3;
 
-// For as long as it lives, searches see the borrowed room as free.
-class Lent {
- public:
-  Lent(Bookings& bookings, const Borrowing& borrowing) : bookings_(bookings) { bookings_.lend(&borrowing); }
-  ~Lent() { bookings_.lend(nullptr); }
-  Lent(const Lent&) = delete;
-  Lent& operator=(const Lent&) = delete;
-
- private:
-  Bookings& bookings_;
-};
+// A hop of a graph is the twin's only if all that lead to it are.
+void put_shared_hops_first(Grant& way, const Grant& twin) {
+  std::vector<bool> is_shared(way.hops.size());
+  std::vector<HopIndex> order(way.hops.size());
+  for (HopIndex hop = 0; hop < way.hops.size(); ++hop) {
+    is_shared[hop] = has_hop(twin, way.hops[hop], way.wiring[hop].message) &&
+                     std::ranges::all_of(way.wiring[hop].after, [&](HopIndex before) { return is_shared[before]; });
+    order[hop] = hop;
+  }
+  way.kept_at =
+      std::ranges::stable_partition(order, [&](HopIndex hop) { return is_shared[hop]; }).begin() - order.begin();
+  const std::vector<Hop> hops = std::exchange(way.hops, {});
+  const std::vector<Wire> wiring = std::exchange(way.wiring, {});
+  for (const HopIndex hop : order) {
+    way.hops.push_back(hops[hop]);
+    for (HopIndex& before : way.wiring.emplace_back(wiring[hop]).after)
+      before = std::ranges::find(order, before) - order.begin();
+  }
+}
 
 }  // namespace
 
@@ -161,18 +171,39 @@ std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const Par
 
 std::optional<Grant> Detours::searched(const Spec& pinned, std::span<const PartIndex> covers, std::int32_t late,
                                        bool adds_compute) const {
-  Spec sooner = pinned;
+  Spec sooner = sooner_by(pinned, Micros{late} * longest_period_us(spec_));
   sooner.release_us = twin_.release_us;
-  sooner.deadline_us -= late * longest_period_us(spec_);
-  if (sooner.deadline_us <= 0) return std::nullopt;
-  const std::vector<Hop> own = own_budget(late);
-  const Borrowing borrowing(search_.bookings().occupancy(), own, covers, adds_compute);
-  const Lent lent(search_.bookings(), borrowing);
   SearchFilter filter{.gives_up_early = !adds_compute};
   if (const auto node = std::ranges::find_if_not(covers, is_link_part); node != covers.end())
     filter.away_from_zone = plant_.zone_of(index_of_part(*node));
-  const GrantPtr found = search_.find(sooner, filter).grant;
+  const GrantPtr found = is_line(spec_)
+                             ? find_line(sooner, filter, covers, late, adds_compute)
+                             : find_graph_around(search_, sooner, twin_, {filter, true, covers, adds_compute});
   return found ? std::optional(*found) : std::nullopt;
+}
+
+// The search is lent the chain's slots whatever message it puts there. Where it has put another one and there is no
+// room for both, it has to do without them.
+GrantPtr Detours::find_line(const Spec& sooner, SearchFilter filter, std::span<const PartIndex> covers,
+                            std::int32_t late, bool adds_compute) const {
+  std::vector<Hop> own = own_budget(late);
+  for (;;) {
+    GrantPtr found = [&] {
+      const Borrowing borrowing(search_.bookings().occupancy(), own, covers, adds_compute);
+      const Lent lent(search_.bookings(), borrowing);
+      return search_.find(sooner, filter).grant;
+    }();
+    if (!found || late > 0) return found;
+    Grant trial = *found;
+    trial.covers.assign(covers.begin(), covers.end());
+    const auto booked = std::make_shared<const Grant>(std::move(trial));
+    const bool fits = search_.bookings().book(booked);
+    const auto is_crowded = [&](const Hop& hop) { return !fits && search_.bookings().is_overbooked(hop.resource); };
+    const std::size_t withdrawn = std::erase_if(own, is_crowded);
+    search_.bookings().release(*booked);
+    if (withdrawn == 0) return found;
+    search_.allow_effort(spec_);
+  }
 }
 
 const Route* Detours::route_beside(const Spec& pinned) const {
@@ -188,9 +219,13 @@ const Route* Detours::route_beside(const Spec& pinned) const {
 }
 
 Grant Detours::as_fallback(Grant way, std::span<const PartIndex> covers, std::int32_t late) const {
-  // The source sends each frame once. A way that leaves it by another link starts with that link.
-  if (way.hops.front().resource == twin_.hops.front().resource) way.hops.front() = twin_.hops.front();
-  way.kept_at = common_hops(way, twin_);
+  if (way.wiring.empty()) {
+    // The source sends each frame once. A way that leaves it by another link starts with that link.
+    if (way.hops.front().resource == twin_.hops.front().resource) way.hops.front() = twin_.hops.front();
+    way.kept_at = common_hops(twin_, way);
+  } else {
+    put_shared_hops_first(way, twin_);
+  }
   way.covers.assign(covers.begin(), covers.end());
   const std::int32_t shift = late * (way.period_us / plant_.timing().slot_us);
   for (Hop& hop : std::span(way.hops).subspan(way.kept_at)) {

@@ -38,6 +38,8 @@ class Detours {
   [[nodiscard]] GrantPtr proven(Grant grant) const;
 
  private:
+  [[nodiscard]] GrantPtr find_line(const Spec& sooner, SearchFilter filter, std::span<const PartIndex> covers,
+                                   std::int32_t late, bool adds_compute) const;
   [[nodiscard]] std::vector<Hop> own_budget(std::int32_t late) const;
   // Of the job's batch on another node. Empty if that has no such batch, or a slower one.
   [[nodiscard]] std::vector<std::int32_t> lengths_on(NodeIndex spare, const WalkedHop& job) const;

@@ -6,6 +6,7 @@
 
 #include "analysis/proof.h"
 #include "model/frames.h"
+#include "model/remnant.h"
 #include "model/walk.h"
 #include "planner/link_table.h"
 #include "planner/missing_programs.h"
@@ -32,8 +33,9 @@ std::string describe(const Plant& plant, const Shortage& shortage) {
 
 class Diagnosis {
  public:
-  Diagnosis(GrantSearch& search, const Spec& spec, const SearchResult& failure)
-      : search_(search), plant_(search.plant()), spec_(spec), failure_(failure) {}
+  Diagnosis(GrantSearch& search, const Spec& spec, const SearchResult& failure,
+            std::span<const std::size_t> numbers = {})
+      : search_(search), plant_(search.plant()), spec_(spec), failure_(failure), numbers_(numbers) {}
 
   Refusal run() {
     const SearchResult on_empty = ask(spec_, kEmpty);
@@ -49,6 +51,8 @@ class Diagnosis {
   }
 
  private:
+  [[nodiscard]] std::size_t number_of(std::size_t stage) const { return numbers_.empty() ? stage : numbers_[stage]; }
+
   SearchResult ask(const Spec& spec, SearchFilter filter) {
     search_.allow_effort(spec);
     return search_.find(spec, filter);
@@ -125,13 +129,17 @@ class Diagnosis {
       const std::optional<Shortage> shortage = short_of_nodes(stage, true);
       if (!shortage) continue;
       const bool no_node = shortage->needed == 0;
-      refusal.field = fmt::format("stages[{}].{}", index, !no_node ? "wcet_us" : stage.on.empty() ? "needs" : "on");
+      refusal.field = fmt::format("stages[{}].{}", number_of(index),
+                                  !no_node           ? "wcet_us"
+                                  : stage.on.empty() ? "needs"
+                                                     : "on");
       if (no_node) {
-        refusal.message = fmt::format("no edge node may run stage {}, which needs the labels [{}]", index,
+        refusal.message = fmt::format("no edge node may run stage {}, which needs the labels [{}]", number_of(index),
                                       fmt::join(stage.needs, ", "));
       } else {
         refusal.shortage = shortage;
-        refusal.message = fmt::format("stage {} is too long for any node: {}", index, describe(plant_, *shortage));
+        refusal.message =
+            fmt::format("stage {} is too long for any node: {}", number_of(index), describe(plant_, *shortage));
       }
       return refusal;
     }
@@ -200,9 +208,9 @@ class Diagnosis {
           .message = fmt::format(
               "{}: edge node {} has {} of the {} MB that stage {} needs, and no node with the time for it has more",
               empty ? "its program is too large" : "there is no room now", plant_.nodes()[most->second].id, most->first,
-              stage.memory_mb, index),
+              stage.memory_mb, number_of(index)),
           .part = node_part(most->second),
-          .field = fmt::format("stages[{}].memory_mb", index)};
+          .field = fmt::format("stages[{}].memory_mb", number_of(index))};
     }
     return std::nullopt;
   }
@@ -285,13 +293,50 @@ class Diagnosis {
   const Plant& plant_;
   const Spec& spec_;
   const SearchResult& failure_;
+  std::span<const std::size_t> numbers_;  // of the stages, if the spec is one path of a graph
 };
+
+// The field of a graph that a path's own field stands for.
+std::string field_in_graph(const Spec& graph, const Spec& path, const std::string& field) {
+  const Sinks sinks = sinks_of(graph);
+  const auto sink = std::ranges::find(sinks, path.sink, &Sink::node) - sinks.begin();
+  if (field == "sink" && graph.written.has(Written::sinks)) return fmt::format("sinks[{}].node", sink);
+  if (field == "deadline_us" && path.deadline_us != graph.deadline_us)
+    return fmt::format("sinks[{}].deadline_us", sink);
+  return field;
+}
+
+// Mostly one of its paths has no place even by itself.
+Refusal diagnose_graph(GrantSearch& search, const Spec& spec, const SearchResult& failure) {
+  const Plant& plant = search.plant();
+  for (const Line& line : lines_of(spec)) {
+    const OwnSlotsFreed freed(search.bookings(), spec, spec.release_us);
+    search.allow_effort(line.spec);
+    const SearchResult alone = search.find(line.spec, {.wants_offer = true});
+    if (alone.grant) continue;
+    Refusal refusal = Diagnosis(search, line.spec, alone, line.stages).run();
+    refusal.message = fmt::format("on the path from {} to {}, {}", plant.nodes()[line.spec.source].id,
+                                  plant.nodes()[line.spec.sink].id, refusal.message);
+    refusal.field = field_in_graph(spec, line.spec, refusal.field);
+    if (line.spec.deadline_us != spec.deadline_us) refusal.best_deadline_us.reset();
+    return refusal;
+  }
+  if (failure.gave_up)
+    return {Reason::search_gave_up, "the search reached its limit before it found a place; there may be one"};
+  Refusal refusal{Reason::no_room, "each of its paths has a place by itself, but not all of them together in time"};
+  refusal.shortage = failure.shortage;
+  if (failure.shortage)
+    refusal.message += fmt::format(": {} at the time when it needs them", describe(plant, *failure.shortage));
+  if (spec.deadline_us + spec.deadline_us / 8 < kLongestOfferUs)
+    refusal.best_deadline_us = spec.deadline_us + spec.deadline_us / 8;
+  return refusal;
+}
 
 }  // namespace
 
 Refusal diagnose(GrantSearch& search, const Spec& spec, const SearchResult& failure, Detail detail) {
   if (detail == Detail::none) return {.reason = Reason::no_room, .message = "there is no room now"};
-  return Diagnosis(search, spec, failure).run();
+  return is_line(spec) ? Diagnosis(search, spec, failure).run() : diagnose_graph(search, spec, failure);
 }
 
 }  // namespace hollowmere::planner

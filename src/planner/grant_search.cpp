@@ -222,7 +222,7 @@ GrantSearch::Fit GrantSearch::fit(const Spec& spec, SearchFilter filter, const P
   Slots span = allowed;
   for (int step = 0; step < kLaddersPerRoute && ladder->span < kForever; ++step) {
     if (std::optional<Grant> grant = placer_.place(*ladder, pass.anywhere)) {
-      if (accept(spec, std::move(*grant), result)) return Fit::done;
+      if (accept(spec, filter, std::move(*grant), result)) return Fit::done;
       break;
     }
     const Placer::Miss& miss = placer_.miss();
@@ -287,9 +287,9 @@ bool GrantSearch::fits_as_booked(const GrantPtr& grant) {
   return fits;
 }
 
-bool GrantSearch::accept(const Spec& spec, Grant grant, SearchResult& result) {
+bool GrantSearch::accept(const Spec& spec, SearchFilter filter, Grant grant, SearchResult& result) {
   bind_seats(grant, spec, plant());
-  if (analysis::proof_fault(plant(), spec, grant)) {
+  if (!filter.is_branch && analysis::proof_fault(plant(), spec, grant)) {
     result.gave_up = true;
     return false;
   }

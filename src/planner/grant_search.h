@@ -78,7 +78,7 @@ class GrantSearch {
   void learn(const Placer::Miss& miss, Slots allowed, SearchResult& result);
   [[nodiscard]] bool has_memory(const Grant& grant) const;
   bool fits_as_booked(const GrantPtr& grant);
-  bool accept(const Spec& spec, Grant grant, SearchResult& result);
+  bool accept(const Spec& spec, SearchFilter filter, Grant grant, SearchResult& result);
 
   Effort effort_;
   Topology topology_;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -16,6 +17,8 @@ enum Mark : std::uint8_t {
   kClashing = 16,  // with the chain's own budget for another instance
 };
 
+struct Mending;
+
 // How a search sees the plant.
 struct SearchFilter {
   bool empty = false;  // as if nothing were booked
@@ -26,6 +29,10 @@ struct SearchFilter {
   bool takes_seats = false;     // stages that state batch times may have seats
   bool spares_batches = false;  // the lanes that open batches need to fill up count as booked
   std::optional<std::uint32_t> away_from_zone;  // as Plant::zone_of; heeded where that costs little
+  const Mending* mending = nullptr;             // for a graph
+  // The line is a branch of a graph. It may start on any node and end on an edge node, and is proven with the others.
+  bool is_branch = false;
+  std::span<const std::int64_t> waits;  // of a branch: slots before each stage, which come on top of its deadline
 };
 
 // The marks on each part.

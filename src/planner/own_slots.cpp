@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "planner/graph_search.h"
+
 namespace hollowmere::planner {
 namespace {
 
@@ -62,6 +64,7 @@ OwnSlotsFreed::~OwnSlotsFreed() {
 }
 
 SearchResult find_beside_own(GrantSearch& search, const Spec& spec, SearchFilter filter) {
+  if (!is_line(spec)) return find_graph(search, spec, filter);
   const std::vector<GrantPtr> own = own_grants(search.bookings(), spec, spec.release_us);
   if (own.empty()) return search.find(spec, filter);
   if (spec.release_us) return find_in_own_phase(search, spec, filter);

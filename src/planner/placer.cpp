@@ -1,6 +1,7 @@
 #include "planner/placer.h"
 
 #include <algorithm>
+#include <numeric>
 #include <string_view>
 
 #include "model/frames.h"
@@ -45,7 +46,9 @@ void Placer::open(const Spec& spec, const Route& route, SearchFilter filter) {
   spec_ = &spec;
   route_ = &route;
   period_ = spec.period_us / plant_.timing().slot_us;
-  deadline_ = std::min(deadline_slots(plant_, spec), kLongestDeadline);
+  stage_waits_ = filter.waits;
+  deadline_ = std::min(std::accumulate(stage_waits_.begin(), stage_waits_.end(), deadline_slots(plant_, spec)),
+                       kLongestDeadline);
   origin_ = (2 * kLongestDeadline / period_) * period_;
   scatter_ = static_cast<Slots>(std::hash<std::string_view>{}(spec.id) % period_);
   row_of_.resize(route.size());
@@ -80,10 +83,21 @@ void Placer::open(const Spec& spec, const Route& route, SearchFilter filter) {
   }
 }
 
+const Ladder& Placer::add_stage_waits(const Ladder& ladder) {
+  with_waits_ = ladder;
+  auto wait = stage_waits_.begin();
+  for (std::size_t leg = 0; leg < route_->size(); ++leg) {
+    if ((*route_)[leg].is_link()) continue;
+    with_waits_.rungs[leg].lead += *wait;
+    with_waits_.span += *wait++;
+  }
+  return with_waits_;
+}
+
 std::optional<Grant> Placer::place(const Ladder& ladder, bool anywhere) {
-  ladder_ = &ladder;
+  ladder_ = stage_waits_.empty() ? &ladder : &add_stage_waits(ladder);
   miss_ = {};
-  Slots slack = deadline_ - ladder.span;
+  Slots slack = deadline_ - ladder_->span;
   for (const Leg& leg : *route_) slack -= leg.service;
   if (slack < -kLongestDeadline / 2) return std::nullopt;
   const auto takes_whole_slots = [](const Leg& leg) { return leg.is_link() && !leg.shares_slots(); };

@@ -46,6 +46,7 @@ class Placer {
   [[nodiscard]] LaneTable lanes(std::size_t leg) { return {row(leg), effort_}; }
   [[nodiscard]] LinkTable link(std::size_t leg) { return {row(leg), (*route_)[leg].capacity, effort_}; }
   [[nodiscard]] Slots slots_to_spread(std::size_t index) const;
+  const Ladder& add_stage_waits(const Ladder& ladder);
   Slots set_paces(Slots slack);
   bool try_aligned(Slots slack);
   bool place_within(Slots slack, bool anywhere);
@@ -68,6 +69,8 @@ class Placer {
   const Spec* spec_ = nullptr;
   const Route* route_ = nullptr;
   const Ladder* ladder_ = nullptr;
+  std::span<const Slots> stage_waits_;
+  Ladder with_waits_;
   Slots period_ = 0;
   Slots deadline_ = 0;
   Slots origin_ = 0;   // a start of a period that is late enough for any phase to be counted back from it

@@ -5,8 +5,8 @@
 
 #include "analysis/proof.h"
 #include "analysis/rate_advice.h"
-#include "model/graph.h"
 #include "planner/diagnosis.h"
+#include "planner/graph_search.h"
 #include "planner/missing_programs.h"
 #include "planner/own_slots.h"
 #include "planner/protection.h"
@@ -16,7 +16,7 @@ namespace hollowmere::planner {
 
 class Planner::Impl {
  public:
-  explicit Impl(const PlantPtr& plant) : search_(plant) {}
+  explicit Impl(const PlantPtr& plant) : plant_(plant), search_(plant) {}
 
   [[nodiscard]] GrantSearch& search() { return search_; }
 
@@ -36,6 +36,34 @@ class Planner::Impl {
 
  private:
   using Grants = std::vector<GrantPtr>;
+
+  // A refusal for room says that the chain would fit on the empty plant. For one path the diagnosis has shown that.
+  // Several grants or branches can be in each other's way, which shows only by planning them all.
+  Refusal checked_on_empty_plant(const Spec& spec, Refusal refusal) {
+    if (!empty_) empty_ = std::make_unique<Impl>(plant_);
+    empty_->allow_effort(spec, {});
+    Plan healthy = empty_->plan_as(spec, {}, Detail::full);
+    if (Refusal* cause = std::get_if<Refusal>(&healthy)) {
+      // What is on offer is so beside the other chains.
+      if (refusal.best_survival_us || cause->best_survival_us) *cause = refusal;
+      cause->best_deadline_us = std::max(cause->best_deadline_us, refusal.best_deadline_us);
+      if (cause->reason != Reason::no_room) return std::move(*cause);
+      cause->reason = Reason::impossible;
+      cause->message = "even on an empty plant, " + cause->message;
+      return std::move(*cause);
+    }
+    if (!search_.marks().any_closed()) return refusal;
+    std::vector<PartIndex> closed;
+    for (PartIndex part = 0; part < plant_->part_bound(); ++part) {
+      if ((search_.marks()[part] & kClosed) != 0) closed.push_back(part);
+    }
+    const Marking marking(empty_->search_.marks(), std::move(closed), kClosed);
+    if (!empty_->try_as(spec, {})) {
+      refusal.reason = Reason::path_unhealthy;
+      refusal.message += "; it needs parts that are failed, doubted or cordoned";
+    }
+    return refusal;
+  }
 
   std::optional<Grants> try_as(const Spec& spec, const PlanOptions& options, std::int64_t effort_divisor = 1) {
     allow_effort(spec, options);
@@ -86,6 +114,11 @@ class Planner::Impl {
       return diagnose(search_, spec, {}, Detail::none);
     allow_effort(spec, options);
     Plan plan = plan_as(spec, options, options.explain ? Detail::full : Detail::none);
+    const bool is_one_path = is_line(spec) && !spec.standby && spec.protection == Protection::none;
+    if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && refusal->reason == Reason::no_room &&
+                                                        options.explain && !is_one_path && !options.twin &&
+                                                        options.may_lack.empty())
+      *refusal = checked_on_empty_plant(spec, std::move(*refusal));
     if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && refusal->best_deadline_us) {
       refusal->best_deadline_us = confirm_offer(spec, options, *refusal->best_deadline_us);
       if (refusal->best_deadline_us)
@@ -139,7 +172,9 @@ class Planner::Impl {
   }
 
   Plan plan_as(const Spec& spec, const PlanOptions& options, Detail detail) {
-    const SearchFilter filter{.wants_offer = detail == Detail::full, .prefers_loaded = options.replaces != nullptr};
+    const Mending mending{.grant = options.mends.get(), .may_lack = options.may_lack, .must_gain = options.must_gain};
+    const SearchFilter filter{
+        .wants_offer = detail == Detail::full, .prefers_loaded = options.replaces != nullptr, .mending = &mending};
     if (options.twin) return plan_standby(search_, spec, *options.twin, filter, detail);
     if (spec.protection != Protection::none) return plan_protected(search_, spec, filter, detail);
     if (spec.standby) return plan_pair(search_, spec, filter, detail);
@@ -149,7 +184,9 @@ class Planner::Impl {
     return diagnose(search_, spec, result, detail);
   }
 
+  PlantPtr plant_;
   GrantSearch search_;
+  std::unique_ptr<Impl> empty_;  // books nothing; made when it is first asked
   bool no_phase_helps_ = false;  // the last search for one grant failed before it came to slots
 };
 
@@ -178,7 +215,6 @@ void Planner::set_attached(AttachedProgramsPtr programs) {
 }
 
 Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
-  if (!is_line(spec)) return Refusal{Reason::impossible, "chains with several sources or sinks cannot be planned yet"};
   Plan plan = impl_->plan(spec, options);
   Refusal* refusal = std::get_if<Refusal>(&plan);
   if (refusal != nullptr && options.explain && refusal->reason != Reason::impossible)

@@ -23,6 +23,11 @@ struct PlanOptions {
   GrantPtr replaces;
   // The booked grants and fallbacks that a protected chain keeps, its best grant first. Only what they lack is planned.
   std::vector<GrantPtr> protects;
+  // For a graph: the sources and sinks that it may go without if they find no way, and the grant whose hops it keeps
+  // where it can. With `must_gain`, a grant that lacks all of them is of no use.
+  std::vector<NodeIndex> may_lack;
+  GrantPtr mends;
+  bool must_gain = false;
   bool explain = true;  // false: every refusal is a plain no_room, which is much quicker
 
   // Hints for planners that race. They change where the search looks first, never whether a chain is admitted.

@@ -59,6 +59,8 @@ bool Precheck::has_nodes(const Spec& spec, std::size_t layer) {
 bool Precheck::is_cut_off(const Spec& spec, Way way) {
   const Plant& plant = topology_.plant();
   const bool from_edge = way == Way::last_message && !spec.stages.empty();
+  // A branch of a graph may end on the node of its last job.
+  if (!spec.stages.empty() && plant.capacity(node_resource(spec.sink)) > 0) return false;
   bool may_arrive = false;
   reached_.assign(1, spec.sink);
   for (std::size_t next = 0; next < reached_.size() && !may_arrive; ++next) {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "model/protection.h"
+#include "model/remnant.h"
 #include "model/walk.h"
 #include "planner/detour.h"
 #include "planner/own_slots.h"
@@ -44,8 +45,9 @@ Exposure exposure_with(const Plant& plant, const Spec& spec, const Grants& grant
 }
 
 std::int32_t periods_to_spare(const Spec& spec) {
+  const std::int32_t deadline_us = std::ranges::min(sinks_of(spec), {}, &Sink::deadline_us).deadline_us;
   const auto periods =
-      static_cast<std::int32_t>(std::min<Micros>(spec.deadline_us * kMostSpared, kWantedLateness) / spec.period_us);
+      static_cast<std::int32_t>(std::min<Micros>(deadline_us * kMostSpared, kWantedLateness) / spec.period_us);
   return Micros{periods} * spec.period_us < kWantedLateness / 2 ? 0 : periods;
 }
 
@@ -67,7 +69,7 @@ class Protector {
   // Gives the part for whose loss there is no room, if any.
   std::optional<PartIndex> run() {
     const bool is_alone = std::ranges::count_if(grants_, std::not_fn(&Grant::is_fallback)) == 1;
-    if (is_alone && spec_.protection == Protection::full) add_second_copy();
+    if (is_alone && spec_.protection == Protection::full && is_line(spec_)) add_second_copy();
     for (Parts parts = missing(); !parts.empty(); parts = missing()) {
       // A fallback for an edge node often avoids more, and one for a switch avoids its links.
       const PartIndex part = std::ranges::min(
@@ -135,7 +137,7 @@ class Protector {
 
   bool add_fallback(PartIndex part, const Parts& missing) {
     Parts covers;
-    if (!is_edge(plant_, part)) {
+    if (!is_edge(plant_, part) && is_line(spec_)) {
       search_.allow_effort(spec_);
       covers = with_links_into(avoided_by(detours().route_beside(pinned_to(spec_, twin())), missing));
       if (contains(covers, part) && add_fallback_for(part, covers)) return true;
@@ -179,8 +181,9 @@ class Protector {
   bool take_latest(const Grant& way, const Parts& covers, std::int32_t least) {
     const auto periods = [&](Micros us) { return static_cast<std::int32_t>(us / spec_.period_us); };
     const Run& last = way.hops.back().runs.front();
-    const std::int32_t most =
-        periods(time_allowed_us(spec_) + way.release_us - Micros{last.first} * plant_.timing().slot_us);
+    const Micros allowed_us =
+        time_allowed_us(spec_, std::ranges::max(sinks_of(spec_), {}, &Sink::deadline_us).deadline_us);
+    const std::int32_t most = periods(allowed_us + way.release_us - Micros{last.first} * plant_.timing().slot_us);
     const Grant prompt = detours().as_fallback(way, covers, 0);
     const std::int32_t wanted = pays_for_short_gaps_ || !reuses_a_job(prompt) ? periods(gap_of(prompt)) : least;
     for (std::int32_t late = std::min(wanted, most); late >= std::min(least, wanted); --late) {
@@ -250,8 +253,7 @@ Plan plan_first(GrantSearch& search, const Spec& spec, SearchFilter filter, Deta
 // The first grant leaves `spared` periods of the deadline for its fallbacks to start late. It can stand in the way of
 // its own protection, and then the next one keeps off the part that was not survived.
 Plan plan_sparing(GrantSearch& search, const Spec& spec, std::int32_t spared, SearchFilter filter, Detail detail) {
-  Spec sooner = spec;
-  sooner.deadline_us -= spared * longest_period_us(spec);
+  const Spec sooner = sooner_by(spec, Micros{spared} * longest_period_us(spec));
   std::optional<Refusal> refusal;
   Parts penalized;
   for (int round = 0; round < kMostFirstGrants; ++round) {
@@ -273,7 +275,7 @@ Plan plan_sparing(GrantSearch& search, const Spec& spec, std::int32_t spared, Se
 }  // namespace
 
 Grants with_unavoidable(GrantSearch& search, const Spec& spec, const Grants& grants) {
-  search.allow_effort(spec, 2);
+  search.allow_effort(spec, 1 + static_cast<int>(ends_of(spec).size()) / 2);
   const Parts unavoidable = unavoidable_parts(search, spec, *grants.front());
   Grants marked;
   for (const GrantPtr& grant : grants) {

@@ -77,11 +77,11 @@ bool Router::search(Route& route) {
     return false;
   }
   to_sink_ = topology_.distances_to(spec.sink);
-  sink_to_edges_ = topology_.exits(spec.sink).bays.empty() ? Topology::kNoWay : 0;
+  sink_to_edges_ = topology_.exits(spec.sink).bays.empty() && !is_edge(spec.sink) ? Topology::kNoWay : 0;
   for (const Arc& arc : topology_.exits(spec.sink).switches) {
     sink_to_edges_ = std::min<float>(sink_to_edges_, topology_.distances_to_edges()[arc.to_number]);
   }
-  sink_to_edges_ += topology_.link_distance();
+  if (!is_edge(spec.sink)) sink_to_edges_ += topology_.link_distance();
 
   labels_.assign(1, {path, 0, node_resource(spec.source), spec.source});
   seeds_.assign(1, 0);
@@ -122,7 +122,10 @@ void Router::begin_layer(std::size_t layer) {
   seeds_.clear();
   for (const LabelIndex start : starts_) {
     if (effort_.spent()) break;
-    if (layer > 0 && !last_layer()) stay_on_node(start);
+    // A branch of a graph may start on an edge node, and end on that of its last job.
+    const NodeIndex node = labels_[start].node;
+    if (!last_layer() && is_edge(node)) stay_on_node(start);
+    if (last_layer() && layer > 0 && node == spec_->sink) add_seed(Label(labels_[start]), 0);
     expand(start);
   }
 }
@@ -343,7 +346,7 @@ void Router::stay_on_node(LabelIndex from) {
 }
 
 void Router::add_seed(const Label& label, float distance) {
-  const float key = costs_.score_after_job(label.path, distance);
+  const float key = costs_.score_after_job(label.path, label.node == spec_->sink ? 0 : distance);
   if (key == kUnusable) return;
   seeds_.push_back(static_cast<LabelIndex>(labels_.size()));
   labels_.push_back(label);

@@ -83,6 +83,7 @@ class Router {
   void trace(Route& route);
 
   [[nodiscard]] bool last_layer() const { return layer_ == spec_->stages.size(); }
+  [[nodiscard]] bool is_edge(NodeIndex node) const { return topology_.plant().capacity(node_resource(node)) > 0; }
   bool search(Route& route);
   bool ruled_out();
   bool is_in_vain(int switches);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "model/protection.h"
+#include "planner/graph_search.h"
 #include "planner/own_slots.h"
 
 namespace hollowmere::planner {
@@ -51,8 +52,9 @@ Spec shape_of(Spec spec) {
 // Tells what a standby has to share with a twin.
 class Overlap {
  public:
-  Overlap(GrantSearch& search, const Spec& spec) : search_(search), plant_(search.plant()), shape_(shape_of(spec)) {
-    for (const NodeIndex device : {spec.source, spec.sink}) {
+  Overlap(GrantSearch& search, const Spec& spec) : search_(search), plant_(search.plant()) {
+    for (Line& line : lines_of(spec)) shapes_.push_back(shape_of(std::move(line.spec)));
+    for (const NodeIndex device : ends_of(spec)) {
       if (plant_.ports(device).size() != 1) continue;
       unavoidable_.push_back(link_part(plant_.ports(device).front().link));
       unavoidable_.push_back(node_part(plant_.ports(device).front().to));
@@ -62,6 +64,16 @@ class Overlap {
   // The fewest links and switches that a route on other edge nodes shares with the twin. None if there is no such
   // route.
   std::optional<Parts> least_with(const Parts& twin) {
+    Parts all;
+    for (const Spec& shape : shapes_) {
+      const std::optional<Parts> shared = least_with(twin, shape);
+      if (!shared) return std::nullopt;
+      std::ranges::copy(only(*shared, [&](PartIndex part) { return !contains(all, part); }), std::back_inserter(all));
+    }
+    return all;
+  }
+
+  std::optional<Parts> least_with(const Parts& twin, const Spec& shape) {
     const auto edge = [&](PartIndex part) { return is_edge(plant_, part); };
     std::optional<Parts> shared;
     for (const bool thorough : {false, true}) {
@@ -69,7 +81,7 @@ class Overlap {
         const Marking banned(search_.marks(), only(twin, edge), kBanned);
         const Marking penalized(search_.marks(),
                                 only(twin, [&](PartIndex part) { return !contains(unavoidable_, part); }), kPenalized);
-        const Route* route = search_.any_route(shape_, kTopology, thorough);
+        const Route* route = search_.any_route(shape, kTopology, thorough);
         if (route == nullptr) return std::nullopt;
         shared = only(parts_of(plant_, *route), [&](PartIndex part) { return contains(twin, part); });
       }
@@ -85,7 +97,9 @@ class Overlap {
       if (contains(avoidable_, part)) return true;
       const Marking banned(search_.marks(), {part}, kBanned);
       // In doubt a part counts as avoidable.
-      const bool avoidable = search_.any_route(shape_, kTopology) != nullptr || search_.effort().spent();
+      const bool avoidable = std::ranges::all_of(shapes_, [&](const Spec& shape) {
+        return search_.any_route(shape, kTopology) != nullptr || search_.effort().spent();
+      });
       (avoidable ? avoidable_ : unavoidable_).push_back(part);
       return avoidable;
     });
@@ -94,7 +108,7 @@ class Overlap {
  private:
   GrantSearch& search_;
   const Plant& plant_;
-  Spec shape_;
+  std::vector<Spec> shapes_;  // of its paths
   Parts unavoidable_;
   Parts avoidable_;
 };
@@ -117,6 +131,8 @@ Pairing find_second(GrantSearch& search, const Spec& spec, const Grant& twin, co
   if (const auto edge = std::ranges::find_if(pairing.apart, std::bind_front(is_edge, std::cref(search.plant())));
       edge != pairing.apart.end())
     filter.away_from_zone = search.plant().zone_of(index_of_part(*edge));
+  const Mending alike{.lacks = twin.without};
+  filter.mending = &alike;
   pairing.second = find_beside_own(search, pairing.second_spec, filter);
   return pairing;
 }
@@ -165,7 +181,7 @@ std::vector<PartIndex> unavoidable_parts(GrantSearch& search, const Spec& spec, 
   if (const std::optional<Parts> shared = overlap.least_with(parts)) parts = *shared;
   const Parts needless = overlap.needless(parts);
   parts = only(std::move(parts), [&](PartIndex part) { return !contains(needless, part); });
-  parts.insert(parts.end(), {node_part(spec.source), node_part(spec.sink)});
+  std::ranges::transform(ends_of(spec), std::back_inserter(parts), node_part);
   std::ranges::sort(parts);
   parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
   return parts;

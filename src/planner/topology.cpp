@@ -285,11 +285,9 @@ void Topology::find_approaches() {
   for (NodeIndex node = 0; node < exits_.size(); ++node) {
     if (is_switch(node)) continue;
     std::vector<Reach> approach = approach_to(node);
-    if (plant_->nodes()[node].kind == NodeKind::edge) {
+    if (plant_->nodes()[node].kind == NodeKind::edge)
       beside_edges.insert(beside_edges.end(), approach.begin(), approach.end());
-    } else {
-      approach_of_[node] = known.try_emplace(std::move(approach), known.size()).first->second;
-    }
+    approach_of_[node] = known.try_emplace(std::move(approach), known.size()).first->second;
   }
   to_approach_.resize(known.size());
   to_edges_ = spread(beside_edges);

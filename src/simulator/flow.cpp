@@ -3,6 +3,7 @@
 #include <xxhash.h>
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "model/pattern.h"
 #include "simulator/physics.h"
@@ -13,10 +14,9 @@ Flow::Flow(const Plant& plant, const Chain& chain, const Settings& settings)
     : plant_(plant),
       spec_(*chain.spec),
       settings_(settings),
-      source_jitter_(plant.jitter(plant.nodes()[spec_.source].jitter)),
-      source_ahead_us_(clock_ahead_us(spec_.source)),
+      sinks_(sinks_of(spec_)),
       key_(XXH64(spec_.id.data(), spec_.id.size(), mix(settings.seed))),
-      delivery_{.id = spec_.id} {
+      tallies_(sinks_.size()) {
   std::size_t copies = spec_.standby || spec_.protection == Protection::full ? 2 : 1;
   for (const Holding& holding : chain.grants) {
     if (holding.phase == Phase::draining || *holding.spec != spec_) continue;
@@ -47,40 +47,63 @@ void Flow::add_fallback(const Grant& fallback, const Failure& failure) {
   paths_.push_back(std::move(*path));
 }
 
+// Only switches forward, and a job takes only what is on its node.
+bool Flow::continues(const Walk& hops, const WalkedHop& hop) const {
+  const NodeIndex at = plant_.from(hop.resource);
+  if (hop.after().empty()) return at == source_of(hop.message);
+  return std::ranges::all_of(hop.after(), [&](HopIndex before) {
+    if (plant_.to(hops[before].resource) != at) return false;
+    if (hop.is_job()) return std::ranges::count(inputs_of(spec_, hop.stage()), hops[before].message) > 0;
+    return hops[before].is_job() || plant_.nodes()[at].kind == NodeKind::network_switch;
+  });
+}
+
+Flow::Leg Flow::leg_of(const Grant& grant, const WalkedHop& hop) const {
+  const NodeIndex at = plant_.from(hop.resource);
+  const NodeIndex to = plant_.to(hop.resource);
+  const Node& node = plant_.nodes()[at];
+  const std::int32_t slot_us = plant_.timing().slot_us;
+  Leg leg{.hop = hop.hop, .clock_ahead_us = clock_ahead_us(at), .message = hop.message};
+  leg.after.assign(hop.after().begin(), hop.after().end());
+  const std::array touched{node_part(at), part_of(hop.resource), node_part(to)};
+  leg.fails = settings_.failure && std::ranges::count(touched, settings_.failure->part) > 0;
+  if (hop.is_job()) {
+    const Stage& stage = spec_.stages[hop.stage()];
+    leg.work = job_slots(stage, node, slot_us, hop.hop->seats);
+    leg.jitter = &plant_.jitter(node.jitter);
+    leg.inputs_needed = inputs_needed(spec_, hop.stage());
+    leg.batch.program = stage.program;
+    for (std::size_t frames = 1; frames <= hop.hop->seats; ++frames)
+      leg.batch.lengths.push_back(job_slots(stage, node, slot_us, frames));
+  } else {
+    const Link& link = plant_.links()[index_of_resource(hop.resource)];
+    leg.work = wire_bytes(bytes_of(spec_, hop.message), grant);
+    leg.jitter = &plant_.jitter(link.jitter);
+    // Unless a skew says how the two clocks differ, they are as far apart as the plant allows.
+    leg.delay_us = link.delay_us + (clock_ahead_us(to) == leg.clock_ahead_us ? plant_.timing().clock_error_us : 0);
+  }
+  return leg;
+}
+
 // Nothing if a message would be left standing on the way.
 std::optional<Flow::Path> Flow::trace(const GrantPtr& held) const {
   const Grant& grant = *held;
+  if (!is_wired_for(spec_, grant)) return {};
   Path path{held, {}, grant.rate ? instances_of(grant) : std::vector<Grant>()};
-  NodeIndex at = spec_.source;
-  std::size_t stages_done = 0;
-  bool forwards = true;
-  for (const Hop& hop : grant.hops) {
-    const bool is_link = is_link_resource(hop.resource);
-    if (plant_.from(hop.resource) != at || !(is_link ? forwards : stages_done < spec_.stages.size())) return {};
-    const Node& node = plant_.nodes()[at];
-    const std::int64_t work = is_link ? message_bytes(spec_, grant, stages_done)
-                                      : job_slots(spec_.stages[stages_done], node, plant_.timing().slot_us, hop.seats);
-    Leg& leg = path.legs.emplace_back(Leg{&hop, work, clock_ahead_us(at), 0, &plant_.jitter(node.jitter), nullptr});
-    const std::array touched{node_part(at), part_of(hop.resource), node_part(plant_.to(hop.resource))};
-    leg.fails = settings_.failure && std::ranges::count(touched, settings_.failure->part) > 0;
-    at = plant_.to(hop.resource);
-    forwards = !is_link || plant_.nodes()[at].kind == NodeKind::network_switch;
-    if (!is_link) {
-      if (hop.seats > 0) {
-        leg.stage = stages_done;
-        leg.batch.program = spec_.stages[stages_done].program;
-        for (std::size_t frames = 1; frames <= hop.seats; ++frames)
-          leg.batch.lengths.push_back(job_slots(spec_.stages[stages_done], node, plant_.timing().slot_us, frames));
-      }
-      ++stages_done;
-      continue;
-    }
-    const Link& link = plant_.links()[index_of_resource(hop.resource)];
-    leg.jitter = &plant_.jitter(link.jitter);
-    // Unless a skew says how the two clocks differ, they are as far apart as the plant allows.
-    leg.delay_us = link.delay_us + (clock_ahead_us(at) == leg.clock_ahead_us ? plant_.timing().clock_error_us : 0);
+  const Walk hops = walk(spec_, grant);
+  for (const WalkedHop& hop : hops) {
+    if (!continues(hops, hop)) return {};
+    path.legs.push_back(leg_of(grant, hop));
   }
-  if (at != spec_.sink || stages_done != spec_.stages.size() || path.legs.empty()) return {};
+  for (const Sink& sink : sinks_) {
+    const std::optional<HopIndex> arrival = path.arrivals.emplace_back(arrival_at(plant_, hops, sink));
+    if (arrival) path.legs[*arrival].deadline_us = sink.deadline_us;
+  }
+  if (std::ranges::none_of(path.arrivals, &std::optional<HopIndex>::has_value)) return {};
+  for (auto leg = path.legs.rbegin(); leg != path.legs.rend(); ++leg) {
+    for (const HopIndex before : leg->after)
+      path.legs[before].deadline_us = std::max(path.legs[before].deadline_us, leg->deadline_us);
+  }
   return path;
 }
 
@@ -117,59 +140,109 @@ double Flow::draw(std::uint64_t instance, std::size_t copy, std::size_t place, s
   return uniform(instance + turn);
 }
 
-// Times are true times from the start of the instance's period; each node reads its slots off its own clock.
-Flow::Fate Flow::travel(std::size_t copy, std::uint64_t instance) const {
+// A job waits for its last input. One that may lack some starts on time, if enough have come by then.
+Flow::Arrival Flow::gather(const Journey& journey, HopIndex hop) const {
+  const Leg& leg = journey.path.legs[hop];
+  if (leg.after.empty()) {
+    const NodeIndex source = source_of(leg.message);
+    const std::uint64_t own = source == spec_.source ? journey.instance : mix(journey.instance ^ source);
+    const double u = draw(settings_.correlated ? journey.instance : own, journey.copy, 0, journey.path.legs.size() + 1);
+    return {journey.release_us + clock_ahead_us(spec_.source) - clock_ahead_us(source) +
+            draw_jitter(plant_.jitter(plant_.nodes()[source].jitter), u)};
+  }
+  const bool can_spare = leg.inputs_needed < leg.after.size();
+  const auto& runs = journey.grant.hops[hop].runs;
+  const Micros start_us = !can_spare || runs.empty()
+                              ? kNever - 1
+                              : runs.front().first * Micros{plant_.timing().slot_us} - leg.clock_ahead_us;
+  Arrival last{-kNever};
+  std::size_t inputs = 0;
+  for (const HopIndex before : leg.after) {
+    const Arrival& input = arrivals_[before];
+    last.miss = std::max(last.miss, input.miss);
+    if (input.at_us > start_us) continue;
+    last.at_us = std::max(last.at_us, input.at_us);
+    ++inputs;
+  }
+  if (inputs < leg.inputs_needed) last.at_us = kNever;
+  return last;
+}
+
+// Each node reads its slots off its own clock.
+Flow::Arrival Flow::pass(const Journey& journey, HopIndex place, Arrival arrival) const {
+  const Leg& leg = journey.path.legs[place];
+  const Micros slot_us = plant_.timing().slot_us;
+  const Micros due_us = journey.release_us + leg.deadline_us;
+  Fate miss = arrival.miss;
+  if (arrival.at_us > due_us) return {kNever, miss};
+  const Hop& hop = journey.grant.hops[place];
+  const std::int64_t ready = ceil_div(arrival.at_us + leg.clock_ahead_us, slot_us);
+  const Framing framing{plant_.capacity(leg.hop->resource), frame_bytes(*journey.path.grant)};
+  std::optional<std::int64_t> done = carry(hop, ready, leg.work, framing);
+  if (leg.meter != nullptr) {
+    const std::optional<std::int64_t> alone = done;
+    const std::int64_t origin = journey.origin_us / slot_us;
+    if (hop.seats == 0) {
+      done = leg.meter->carry(hop, origin, ready, (due_us + leg.clock_ahead_us) / slot_us, leg.work, framing);
+    } else if (done &&
+               !leg.meter->seat(leg.batch, origin, *done - leg.work, journey.instance + stage_of(leg.message))) {
+      done.reset();
+    }
+    if (done != alone && alone && *alone * slot_us - leg.clock_ahead_us <= due_us) miss = Fate::lost;
+  }
+  if (!done) return {kNever, miss};
+  const double u = draw(journey.instance, journey.copy, place + 1, journey.path.legs.size() + 1);
+  const Micros left_us = *done * slot_us - leg.clock_ahead_us + leg.delay_us + draw_jitter(*leg.jitter, u);
+  if (leg.fails && journey.origin_us + left_us >= settings_.failure->at_us) return {kNever, Fate::lost};
+  return {left_us, miss};
+}
+
+void Flow::travel(std::size_t copy, std::uint64_t instance) {
   const Path& path = paths_[copy];
   const Rate& rate = spec_.rate;
   const auto cycle = static_cast<std::int64_t>(cycle_);
   const std::int64_t taken = rate ? rate.instance_of(cycle) : cycle;
   const Grant& grant = rate ? path.instances[taken % rate.instances] : *path.grant;
   const Micros origin_us = (rate ? taken / rate.instances : taken) * grant.period_us;
-  const Micros slot_us = plant_.timing().slot_us;
-  if (path.from_us > -kNever && origin_us + grant.hops[path.kept_at].runs.front().first * slot_us < path.from_us)
-    return Fate::no_path;
-  const std::size_t places = path.legs.size() + 1;
-  const Micros release_us = Cycles(spec_).start_of(cycle) - origin_us + path.grant->release_us - source_ahead_us_;
-  const Micros due_us = release_us + spec_.deadline_us;
-  Micros now_us = release_us + draw_jitter(source_jitter_, draw(instance, copy, 0, places));
-  Fate miss = Fate::late;
-  std::size_t place = 0;
-  for (const Leg& leg : path.legs) {
-    if (now_us > due_us) return miss;
-    const Hop& hop = grant.hops[place];
-    const std::int64_t ready = ceil_div(now_us + leg.clock_ahead_us, slot_us);
-    const Framing framing{plant_.capacity(leg.hop->resource), frame_bytes(*path.grant)};
-    std::optional<std::int64_t> done = carry(hop, ready, leg.work, framing);
-    if (leg.meter != nullptr) {
-      const std::optional<std::int64_t> alone = done;
-      if (hop.seats == 0) {
-        done = leg.meter->carry(hop, origin_us / slot_us, ready, (due_us + leg.clock_ahead_us) / slot_us, leg.work,
-                                framing);
-      } else if (done && !leg.meter->seat(leg.batch, origin_us / slot_us, *done - leg.work, instance + leg.stage)) {
-        done.reset();
-      }
-      if (done != alone && alone && *alone * slot_us - leg.clock_ahead_us <= due_us) miss = Fate::lost;
-    }
-    if (!done) return miss;
-    now_us = *done * slot_us - leg.clock_ahead_us + leg.delay_us;
-    now_us += draw_jitter(*leg.jitter, draw(instance, copy, ++place, places));
-    if (leg.fails && origin_us + now_us >= settings_.failure->at_us) return Fate::lost;
+  const auto is_too_soon = [&](const Hop& hop) {
+    return !hop.runs.empty() && origin_us + hop.runs.front().first * Micros{plant_.timing().slot_us} < path.from_us;
+  };
+  if (path.from_us > -kNever && std::any_of(grant.hops.begin() + path.kept_at, grant.hops.end(), is_too_soon)) return;
+  const Micros release_us =
+      Cycles(spec_).start_of(cycle) - origin_us + path.grant->release_us - clock_ahead_us(spec_.source);
+  const Journey journey{path, grant, copy, instance, origin_us, release_us};
+  arrivals_.resize(path.legs.size());
+  for (HopIndex hop = 0; hop < path.legs.size(); ++hop) arrivals_[hop] = pass(journey, hop, gather(journey, hop));
+  for (std::size_t sink = 0; sink < sinks_.size(); ++sink) {
+    const std::optional<HopIndex> last = path.arrivals[sink];
+    if (!last) continue;
+    const bool is_on_time = arrivals_[*last].at_us <= release_us + sinks_[sink].deadline_us;
+    tallies_[sink].fate = std::min(tallies_[sink].fate, is_on_time ? Fate::on_time : arrivals_[*last].miss);
   }
-  return now_us <= due_us ? Fate::on_time : miss;
 }
 
 void Flow::run_cycle() {
   const std::uint64_t instance = mix(key_ + cycle_);
-  Fate fate = Fate::no_path;
-  for (std::size_t copy = 0; copy < paths_.size(); ++copy) fate = std::min(fate, travel(copy, instance));
+  for (std::size_t copy = 0; copy < paths_.size(); ++copy) travel(copy, instance);
   ++cycle_;
-  if (fate == Fate::on_time) {
-    ++delivery_.on_time;
-    missed_in_a_row_ = 0;
-    return;
+  for (Tally& tally : tallies_) {
+    const Fate fate = std::exchange(tally.fate, Fate::no_path);
+    Delivery& seen = tally.delivery;
+    ++(fate == Fate::on_time ? seen.on_time
+       : fate == Fate::late  ? seen.jitter
+       : fate == Fate::lost  ? seen.lost
+                             : seen.no_grant);
+    tally.missed_in_a_row = fate == Fate::on_time ? 0 : tally.missed_in_a_row + 1;
+    seen.longest_gap_cycles = std::max(seen.longest_gap_cycles, tally.missed_in_a_row);
   }
-  ++(fate == Fate::late ? delivery_.jitter : fate == Fate::lost ? delivery_.lost : delivery_.no_grant);
-  delivery_.longest_gap_cycles = std::max(delivery_.longest_gap_cycles, ++missed_in_a_row_);
+}
+
+Delivery Flow::delivery() const {
+  Delivery all = tallies_.front().delivery;
+  all.id = spec_.id;
+  for (std::size_t sink = 0; has_graph_form(spec_) && sink < sinks_.size(); ++sink)
+    all.sinks.value.push_back(tallies_[sink].delivery);
+  return all;
 }
 
 }  // namespace hollowmere::simulator

@@ -5,6 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "model/graph.h"
+#include "model/walk.h"
 #include "simulator/meter.h"
 #include "simulator/simulate.h"
 
@@ -25,7 +27,7 @@ class alignas(64) Flow {
   [[nodiscard]] Micros next_release_us() const;
   // Takes the next instance from its release to its end.
   void run_cycle();
-  [[nodiscard]] const Delivery& delivery() const { return delivery_; }
+  [[nodiscard]] Delivery delivery() const;
 
  private:
   // Best first: a chain's cycle ends as the best of its copies does.
@@ -39,35 +41,63 @@ class alignas(64) Flow {
     const Jitter* jitter;
     Meter* meter;
     bool fails = false;
+    Message message = Message::none;
+    absl::InlinedVector<HopIndex, 2> after;
+    std::size_t inputs_needed = 1;
+    Micros deadline_us = 0;  // the latest of the sinks that it leads to
     // If it has a seat.
     Meter::BatchKind batch;
-    std::size_t stage = 0;
   };
 
   struct Path {
     GrantPtr grant;
     std::vector<Leg> legs;
     std::vector<Grant> instances;  // if it has a rate
-    Micros from_us = -kNever;      // it carries only the instances whose turn on hop `kept_at` comes then or later
+    Micros from_us = -kNever;      // it carries only the instances whose turn on their own hops comes then or later
     std::uint32_t kept_at = 0;
+    absl::InlinedVector<std::optional<HopIndex>, 1> arrivals;  // by sink
+  };
+
+  // A message that has left a hop, or why there is none.
+  struct Arrival {
+    Micros at_us = kNever;
+    Fate miss = Fate::late;
+  };
+  // One instance on one path. Times are true times from the start of its period.
+  struct Journey {
+    const Path& path;
+    const Grant& grant;
+    std::size_t copy;
+    std::uint64_t instance;
+    Micros origin_us;
+    Micros release_us;
+  };
+
+  struct Tally {
+    Delivery delivery;
+    std::uint64_t missed_in_a_row = 0;
+    Fate fate = Fate::no_path;  // of this cycle
   };
 
   [[nodiscard]] std::optional<Path> trace(const GrantPtr& grant) const;
+  [[nodiscard]] bool continues(const Walk& hops, const WalkedHop& hop) const;
+  [[nodiscard]] Leg leg_of(const Grant& grant, const WalkedHop& hop) const;
   void add_fallback(const Grant& fallback, const Failure& failure);
   [[nodiscard]] Micros clock_ahead_us(NodeIndex node) const;
   [[nodiscard]] double draw(std::uint64_t instance, std::size_t copy, std::size_t place, std::size_t places) const;
-  [[nodiscard]] Fate travel(std::size_t copy, std::uint64_t instance) const;
+  void travel(std::size_t copy, std::uint64_t instance);
+  [[nodiscard]] Arrival gather(const Journey& journey, HopIndex hop) const;
+  [[nodiscard]] Arrival pass(const Journey& journey, HopIndex hop, Arrival ready) const;
 
   const Plant& plant_;
   const Spec& spec_;
   const Settings& settings_;
-  const Jitter& source_jitter_;
-  Micros source_ahead_us_;
+  Sinks sinks_;
   std::uint64_t key_;
   std::vector<Path> paths_;
   std::uint64_t cycle_ = 0;
-  std::uint64_t missed_in_a_row_ = 0;
-  Delivery delivery_;
+  std::vector<Tally> tallies_;     // by sink
+  std::vector<Arrival> arrivals_;  // by hop, of the journey that is under way
 };
 
 }  // namespace hollowmere::simulator

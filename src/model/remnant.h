@@ -1,0 +1,42 @@
+#pragma once
+
+// What is left of a graph that has lost some of its sources and sinks.
+
+#include <absl/functional/function_ref.h>
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "model/graph.h"
+#include "model/walk.h"
+
+namespace hollowmere {
+
+struct Remnant {
+  Sinks sinks;        // that still get a result
+  Messages messages;  // that lead to one of those
+  // The lost nodes, the sinks that get no result, and the sources of which a served sink has to do without. Ascending.
+  std::vector<NodeIndex> without;
+
+  [[nodiscard]] bool has(Message message) const { return std::ranges::count(messages, message) > 0; }
+};
+
+Remnant remnant_of(const Spec& spec, std::span<const NodeIndex> lost = {});
+
+// What a grant still delivers while the parts that `is_dead` names carry nothing.
+Remnant remnant_of(const Plant& plant, const Spec& spec, const Grant& grant,
+                   absl::FunctionRef<bool(PartIndex)> is_dead);
+
+// One path of a graph, as a chain by itself.
+struct Line {
+  Spec spec;
+  absl::InlinedVector<std::size_t, 4> stages;  // their indexes in the graph
+};
+
+// Paths that together pass every source, stage and sink, and every way from one to the next. A line is its own.
+std::vector<Line> lines_of(const Spec& spec);
+
+// The same chain, with every sink's deadline so much sooner. None falls below a microsecond.
+Spec sooner_by(Spec spec, Micros us);
+
+}  // namespace hollowmere

@@ -1,0 +1,298 @@
+#include "planner/graph_search.h"
+
+#include <algorithm>
+#include <array>
+
+#include "analysis/proof.h"
+
+namespace hollowmere::planner {
+namespace {
+
+constexpr int kMostTries = 10;
+constexpr int kMostTriesToMend = 3;
+constexpr std::int64_t kMostEffort = 40'000'000;
+// A join is first given at most this share of the deadline to wait.
+constexpr double kMostWaiting = 0.4;
+constexpr Slots kFirstSparing = 8;  // of the deadline
+
+// Closes in on a value that is neither too small for the later branches nor too large for the earlier ones.
+class Bracket {
+ public:
+  explicit Bracket(double first) : value_(first) {}
+
+  [[nodiscard]] double value() const { return value_; }
+  void raise(double least_step) {
+    too_small_ = value_;
+    value_ = too_large_ ? (value_ + *too_large_) / 2 : std::max(2 * value_, value_ + least_step);
+  }
+  void lower() {
+    too_large_ = value_;
+    value_ = too_small_ ? (value_ + *too_small_) / 2 : value_ / 3;
+  }
+
+ private:
+  double value_;
+  std::optional<double> too_small_;
+  std::optional<double> too_large_;
+};
+
+struct Outcome {
+  SearchResult result;
+  std::optional<Branch> failed;
+};
+
+// Completes a draft. A try that fails tells the next one how to divide the deadline better.
+class GraphSearch {
+ public:
+  GraphSearch(GrantSearch& search, const Spec& spec, const Remnant& remnant, const Terms& terms)
+      : search_(search), plant_(search.plant()), spec_(spec), remnant_(remnant), terms_(terms) {}
+
+  Outcome complete(const GraphDraft& start, int tries) {
+    const std::int64_t allowed = search_.effort().left();
+    for (int tried = 0; tried < tries && !outcome_.result.grant && !is_hopeless_; ++tried) {
+      outcome_.result.gave_up = effort_used_ > kMostEffort;
+      if (outcome_.result.gave_up) break;
+      try_once(start, tried);
+    }
+    search_.effort().allow(allowed - std::min(effort_used_, allowed / 4));
+    return std::move(outcome_);
+  }
+
+ private:
+  void try_once(GraphDraft draft, int tried) {
+    const Branches branches = branches_of(search_.topology(), spec_, remnant_, draft, urgent_);
+    Slots waits = 0;
+    for (const Branch& branch : std::span(branches.all).first(branches.all.empty() ? 0 : 1)) {
+      for (const Branch::Job& job : branch.jobs) waits += job.wait;
+    }
+    const double most =
+        kMostWaiting * static_cast<double>(tightest_deadline()) / static_cast<double>(std::max<Slots>(waits, 1));
+    const Division division{.risk = spec_.max_miss * std::min(1.0, risk_ / static_cast<double>(branches.shares)),
+                            .waits = std::min(1.0, most) * waits_.value(),
+                            .spared = static_cast<Slots>(spared_.value()),
+                            .salt = static_cast<std::size_t>(tried)};
+    if (graft_all(branches, division, draft)) accept(draft.finished(spec_, remnant_));
+  }
+
+  [[nodiscard]] Slots tightest_deadline() const {
+    return std::ranges::min(remnant_.sinks, {}, &Sink::deadline_us).deadline_us / plant_.timing().slot_us;
+  }
+
+  bool graft_all(const Branches& branches, const Division& division, GraphDraft& draft) {
+    Grafter grafter(search_, spec_, terms_, division, draft);
+    const auto failed = std::ranges::find_if_not(branches.all, [&](const Branch& branch) {
+      // Only the branch that places a join keeps off the nodes whose other inputs found no way.
+      const Marking marking(search_.marks(), branch.join ? std::vector<PartIndex>() : crowded_, kPenalized);
+      return grafter.graft(branch, &branch != branches.all.data() || branches.all.size() == 1);
+    });
+    effort_used_ += grafter.effort_used();
+    if (failed == branches.all.end()) return true;
+    const SearchResult& failure = grafter.failure();
+    outcome_.failed = *failed;
+    outcome_.result.routed = true;
+    if (failure.shortage) outcome_.result.shortage = failure.shortage;
+    failed == branches.all.begin() ? learn_from_first(*failed, failure, division) : learn(*failed, failure, draft);
+    return false;
+  }
+
+  // No other branch is in its way. So it has given up too much for them, or there is no place for it.
+  void learn_from_first(const Branch& branch, const SearchResult& failure, const Division& division) {
+    const bool waits = std::ranges::any_of(
+        branch.jobs, [&](const Branch::Job& job) { return division.waits * static_cast<double>(job.wait) >= 1; });
+    if (waits) waits_.lower();
+    if (division.spared > 0) spared_.lower();
+    if (waits || division.spared > 0) {
+      is_hopeless_ = !failure.routed && ++unrouted_ > 2;
+    } else {
+      is_hopeless_ = !take_more_risk(division);
+    }
+  }
+
+  // The shares of the risk are cautious, and the proof has the last word.
+  bool take_more_risk(const Division& division) {
+    if (division.risk >= spec_.max_miss || has_risked_too_much_) return false;
+    risk_ *= 2;
+    return true;
+  }
+
+  void learn(const Branch& branch, const SearchResult& failure, const GraphDraft& draft) {
+    const std::optional<HopIndex> join = branch.join ? draft.job_of(*branch.join) : std::nullopt;
+    const bool is_again = ++failures_ > 1;
+    if (!failure.routed) is_hopeless_ = ++unrouted_ > 3;
+    if (join) {
+      waits_.raise(1);
+      const PartIndex node = node_part(draft.node_after(*join));
+      const bool is_known = std::ranges::count(crowded_, node) > 0 || (search_.marks()[node] & kPenalized) != 0;
+      if ((is_again || !failure.routed) && !is_known) crowded_.push_back(node);
+      return;
+    }
+    // It may be enough that this sink chooses the phase and the nodes.
+    if (failures_ % 2 == 1) urgent_ = branch.sink.node;
+    if (!is_again) return;
+    spared_.raise(static_cast<double>(ceil_div(tightest_deadline(), kFirstSparing)));
+    // A branch with a join of its own may be waiting too long.
+    if (std::ranges::any_of(branch.jobs, &Branch::Job::wait)) waits_.lower();
+  }
+
+  void accept(Grant grant) {
+    if (analysis::proof_fault(plant_, spec_, grant)) {
+      has_risked_too_much_ = true;
+      risk_ /= 3;
+      waits_.raise(1);
+      return;
+    }
+    // Branches that have borrowed room can have taken the same.
+    Grant booked = grant;
+    booked.covers.assign(terms_.covers.begin(), terms_.covers.end());
+    const auto trial = std::make_shared<const Grant>(std::move(booked));
+    const bool fits = search_.bookings().book(trial);
+    search_.bookings().release(*trial);
+    if (fits) outcome_.result.grant = std::make_shared<const Grant>(std::move(grant));
+    if (!fits) is_hopeless_ = !std::exchange(terms_.shares, false);
+  }
+
+  GrantSearch& search_;
+  const Plant& plant_;
+  const Spec& spec_;
+  const Remnant& remnant_;
+  Terms terms_;
+  Outcome outcome_;
+
+  Bracket waits_{1};
+  Bracket spared_{0};
+  double risk_ = 1;  // times a branch's share
+  bool has_risked_too_much_ = false;
+  std::optional<NodeIndex> urgent_;
+  std::vector<PartIndex> crowded_;
+  int failures_ = 0;
+  int unrouted_ = 0;
+  bool is_hopeless_ = false;
+  std::int64_t effort_used_ = 0;
+};
+
+bool is_barred(GrantSearch& search, SearchFilter filter, PartIndex part) {
+  return (search.marks()[part] & filter.barred) != 0;
+}
+
+// Keeps the grant's hops that are open, and at first also the jobs behind those that are not. Then those jobs get
+// other slots, but stay on their nodes.
+Outcome mend(GrantSearch& search, const Spec& spec, const Remnant& remnant, const Grant& grant, const Terms& terms) {
+  const Plant& plant = search.plant();
+  const auto stays = [&](const WalkedHop& hop) {
+    const std::array parts{part_of(hop.resource), node_part(plant.from(hop.resource)),
+                           node_part(plant.to(hop.resource))};
+    const bool can_run =
+        !hop.is_job() || !spec.attached ||
+        search.bookings().attached().is_ready(index_of_resource(hop.resource), program_key(spec, hop.stage()));
+    return remnant.has(hop.message) && can_run &&
+           std::ranges::none_of(parts, [&](PartIndex part) { return is_barred(search, terms.filter, part); });
+  };
+  const GraphDraft whole(plant, grant, stays, true);
+  Outcome outcome = GraphSearch(search, spec, remnant, terms).complete(whole, 1);
+  if (outcome.result.grant) return outcome;
+
+  Spec pinned = spec;
+  for (const WalkedHop& job : jobs_of(grant)) {
+    if (stays(job)) pinned.stages[job.stage()].on = {index_of_resource(job.resource)};
+  }
+  // A join that gets an input back has to wait for it.
+  const auto has_its_inputs = [&](const WalkedHop& hop) {
+    const auto is_wanted = [&](Message input) { return remnant.has(input); };
+    return stays(hop) &&
+           (!hop.is_job() || std::ranges::count_if(inputs_of(spec, hop.stage()), is_wanted) <= std::ssize(hop.after()));
+  };
+  return GraphSearch(search, pinned, remnant, terms)
+      .complete(GraphDraft(plant, grant, has_its_inputs, false), kMostTriesToMend);
+}
+
+// A free choice of phase packs better, so the chain's own slots come second.
+Outcome find_whole(GrantSearch& search, const Spec& spec, const Remnant& remnant, SearchFilter filter) {
+  GraphDraft start(search.plant());
+  start.release_us = spec.release_us;
+  Outcome outcome = GraphSearch(search, spec, remnant, {filter}).complete(start, kMostTries);
+  if (outcome.result.grant) return outcome;
+  for (const GrantPtr& own : search.bookings().booked_for(chain_key(spec.id))) {
+    if (own->period_us != spec.period_us || spec.release_us.value_or(own->release_us) != own->release_us) continue;
+    start.release_us = own->release_us;
+    Outcome shared = GraphSearch(search, spec, remnant, {filter, true}).complete(start, kMostTries);
+    return shared.result.grant ? std::move(shared) : std::move(outcome);
+  }
+  return outcome;
+}
+
+bool has_cable(GrantSearch& search, SearchFilter filter, NodeIndex end) {
+  const auto is_open = [&](const Plant::Port& port) {
+    return !is_barred(search, filter, link_part(port.link)) && !is_barred(search, filter, node_part(port.to));
+  };
+  return !is_barred(search, filter, node_part(end)) && std::ranges::any_of(search.plant().ports(end), is_open);
+}
+
+// Whether open parts lead from it to another of the graph's ends, and to an edge node if it needs one.
+bool is_connected(GrantSearch& search, const Spec& spec, const Remnant& remnant, SearchFilter filter, NodeIndex end) {
+  Spec probe{.source = end, .deadline_us = 1, .period_us = spec.period_us, .max_miss = 1};
+  if (!spec.stages.empty()) probe.stages = {{.wcet_us = 1}};
+  const bool is_source = remnant.has(sent_by(end));
+  return std::ranges::any_of(ends_of(spec), [&](NodeIndex other) {
+    if (is_source ? std::ranges::count(remnant.sinks, other, &Sink::node) == 0 : !remnant.has(sent_by(other)))
+      return false;
+    probe.sink = other;
+    search.allow_effort(probe);
+    return search.any_route(probe, {.empty = true, .barred = filter.barred}) != nullptr;
+  });
+}
+
+bool is_needed(const Branch& branch, const Remnant& remnant) {
+  return remnant.has(branch.from) && remnant.has(branch.last_message()) &&
+         (branch.join ? remnant.has(made_by(*branch.join)) : std::ranges::count(remnant.sinks, branch.sink) > 0);
+}
+
+// An end without which the failed branch is not needed. One that is cut off comes first, and then the one that costs
+// the fewest sinks.
+std::optional<NodeIndex> end_to_spare(GrantSearch& search, const Spec& spec, const Remnant& remnant,
+                                      SearchFilter filter, const Branch& failed) {
+  std::optional<std::tuple<bool, std::size_t, NodeIndex>> best;
+  for (const NodeIndex end : filter.mending->may_lack) {
+    std::vector<NodeIndex> lost = remnant.without;
+    lost.push_back(end);
+    const Remnant rest = remnant_of(spec, lost);
+    if (is_needed(failed, rest) || !filter.mending->allows(rest)) continue;
+    best = std::max(
+        best, std::optional(std::tuple(!is_connected(search, spec, remnant, filter, end), rest.sinks.size(), end)));
+  }
+  return best ? std::optional(std::get<2>(*best)) : std::nullopt;
+}
+
+}  // namespace
+
+bool Mending::allows(const Remnant& remnant) const {
+  return !remnant.sinks.empty() && std::ranges::all_of(remnant.without, [&](NodeIndex node) {
+    return std::ranges::count(lacks, node) > 0 || std::ranges::count(may_lack, node) > 0;
+  });
+}
+
+SearchResult find_graph(GrantSearch& search, const Spec& spec, SearchFilter filter) {
+  const Mending whole;
+  if (filter.mending == nullptr) filter.mending = &whole;
+  const Mending& mending = *filter.mending;
+  std::vector<NodeIndex> lost(mending.lacks.begin(), mending.lacks.end());
+  std::ranges::copy_if(mending.may_lack, std::back_inserter(lost),
+                       [&](NodeIndex end) { return !has_cable(search, filter, end); });
+  for (;;) {
+    const Remnant remnant = remnant_of(spec, lost);
+    if (!mending.allows(remnant) || (mending.must_gain && remnant.without.size() >= mending.may_lack.size())) return {};
+    Outcome outcome;
+    if (mending.grant != nullptr && spec.release_us.value_or(mending.grant->release_us) == mending.grant->release_us)
+      outcome = mend(search, spec, remnant, *mending.grant, {filter, true});
+    if (!outcome.result.grant) outcome = find_whole(search, spec, remnant, filter);
+    if (outcome.result.grant || !outcome.failed) return outcome.result;
+    const std::optional<NodeIndex> spared = end_to_spare(search, spec, remnant, filter, *outcome.failed);
+    if (!spared) return outcome.result;
+    lost.push_back(*spared);
+  }
+}
+
+GrantPtr find_graph_around(GrantSearch& search, const Spec& spec, const Grant& twin, const Terms& terms) {
+  return mend(search, spec, remnant_of(spec, twin.without), twin, terms).result.grant;
+}
+
+}  // namespace hollowmere::planner
