@@ -25,6 +25,9 @@ class ProtectionSwitch {
   void receive(const protocol::DefectNotice& notice, const dataplane::Moment& now);
 
  private:
+  // Over each link that leads to the node.
+  void pass_from(const GrantTable::Entry& entry, NodeIndex node, const protocol::Defect& defect,
+                 const dataplane::Moment& now);
   void pass(const GrantTable::Entry& entry, protocol::DefectNotice notice, const dataplane::Moment& now);
   // Returns whether that settles it, so that the notice need go no further.
   bool switch_over(const GrantTable::Entry& entry, const protocol::DefectNotice& notice, const dataplane::Moment& now);
