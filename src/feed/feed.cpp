@@ -58,7 +58,31 @@ void Feed::greet(SessionId id, protocol::Hello hello) {
     return reject(
         id, fmt::format("the agent speaks version {}, and this controller {}", hello.version, protocol::kVersion));
   }
-  look_up_nodes(sessions_.emplace(id, Session{id, std::move(hello)}).first->second);
+  Session& session = sessions_.emplace(id, Session{id, std::move(hello)}).first->second;
+  look_up_nodes(session);
+  reject_if_old(session);
+}
+
+void Feed::reject_if_old(const Session& session) {
+  if (session.hello.feature_version >= feature_version_) return;
+  reject(session.id, fmt::format("the cluster uses feature version {}, and this agent supports up to {}; install a "
+                                 "newer release of Hollowmere",
+                                 feature_version_, session.hello.feature_version));
+}
+
+std::vector<NodeIndex> Feed::nodes_below(std::uint32_t version, const ledger::Tables& tables) const {
+  std::vector<std::optional<std::uint32_t>> least(tables.addresses.size());
+  for (const auto& [id, session] : sessions_) {
+    for (const NodeIndex node : session.named)
+      least[node] = std::min(least[node].value_or(version), session.hello.feature_version);
+  }
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < least.size(); ++node) {
+    const bool may_run = !tables.addresses[node].empty() && tables.plant->has_part(node_part(node)) &&
+                         tables.health[node_part(node)].condition != Condition::failed;
+    if (least[node] ? *least[node] < version : may_run) nodes.push_back(node);
+  }
+  return nodes;
 }
 
 void Feed::look_up_nodes(Session& session) const {
@@ -138,6 +162,9 @@ void Feed::admit(Session& session, const ledger::Tables& tables) {
 }
 
 void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
+  if (std::exchange(feature_version_, ledger.tables().feature_version) != feature_version_) {
+    for (auto next = sessions_.begin(); next != sessions_.end();) reject_if_old((next++)->second);
+  }
   in_waves(starts_, [&](std::span<Start> wave) {
     ledger::Wave::List<std::string_view> ids;
     for (const Start& start : wave) ids.push_back(start.started.chain);

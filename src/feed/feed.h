@@ -45,6 +45,8 @@ class Feed {
 
   // The latest from each agent that has measured anything, and has not been replaced by another.
   [[nodiscard]] std::vector<protocol::TimingsPtr> timings(const ledger::Tables& tables) const;
+  // Those whose agents may not support that feature version: they say so, or they are unheard and have not failed.
+  [[nodiscard]] std::vector<NodeIndex> nodes_below(std::uint32_t version, const ledger::Tables& tables) const;
   [[nodiscard]] std::size_t subscribers() const { return subscribers_; }
 
  private:
@@ -67,6 +69,7 @@ class Feed {
   };
 
   void greet(SessionId id, protocol::Hello hello);
+  void reject_if_old(const Session& session);
   void look_up_nodes(Session& session) const;
   void hear(Session& session, protocol::Heartbeat heartbeat);
   void keep(Session& session, protocol::Timings timings) const;
@@ -88,6 +91,7 @@ class Feed {
   const delivery::Store& counts_;
   Listeners listeners_;
   PlantPtr plant_;
+  std::uint32_t feature_version_ = 0;  // the cluster's
   std::map<SessionId, Session> sessions_;
   std::vector<Session*> owners_;  // by node
   std::size_t subscribers_ = 0;

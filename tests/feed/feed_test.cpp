@@ -18,7 +18,7 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
  protected:
   Feeds() {
     feed.start_over(ledger.tables());
-    say(Hello{.nodes = {"sw"}, .address = "here"});
+    say(Hello{.nodes = {"sw"}, .address = "here", .feature_version = ledger::supported_feature_version()});
   }
 
   void propose(ledger::Command command, Done done) override {
@@ -61,6 +61,21 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
   Outlet outlet;
   HostTime now;
 };
+
+TEST_F(Feeds, AnAgentOfAnEarlierFeatureVersionIsRejected) {
+  say(Heartbeat{});
+  feed.on_frame(2, encode(ToController(Hello{.nodes = {"edge-a"}, .address = "there"})));
+  EXPECT_EQ(told<Rejected>(), 1);
+}
+
+TEST_F(Feeds, AnAgentHoldsTheNextVersionBackUntilItSaysSoOrHasFailed) {
+  const std::uint32_t present = ledger::supported_feature_version();
+  ledger.apply({ledger::Register{{kEdgeA}, "there"}});
+  EXPECT_THAT(feed.nodes_below(present, ledger.tables()), ElementsAre(kEdgeA));
+  ledger.apply({ledger::SetHealth{{{node_part(kEdgeA), Condition::failed}}}});
+  EXPECT_THAT(feed.nodes_below(present, ledger.tables()), ElementsAre());
+  EXPECT_THAT(feed.nodes_below(present + 1, ledger.tables()), ElementsAre(kSwitch));
+}
 
 TEST_F(Feeds, AHeartbeatNeedsNoSubscriptionAndCountsOnlyForTheAgentsOwnNodes) {
   say(Heartbeat{.links = {{kSwitch, kCamera, kEdgeA, 99}}});
