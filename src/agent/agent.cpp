@@ -88,9 +88,15 @@ class Agent::Parts final : private dataplane::Listener {
   void on_carrier(const carrier::Report& report) {
     dataplane.count(report.outcomes, now_);
     probe.note(report.outcomes);
-    for (const auto& [program, processes] : report.presence)
-      on_program(static_cast<ProgramRole>(program.role), program.node, program.name,
-                 static_cast<std::int32_t>(processes));
+    for (const carrier::TurnEnd& turn : report.turns) {
+      programs_.note(turn, now_.local);
+      if (turn.kind == carrier::TurnEnd::bad) next_defect_ = now_.local;
+    }
+    for (const auto& [program, processes, hangs] : report.presence) {
+      const auto role = static_cast<ProgramRole>(program.role);
+      on_program(role, program.node, program.name, static_cast<std::int32_t>(processes));
+      if (hangs) programs_.set_hung(role, program.node, program.name, now_);
+    }
     for (const ResourceIndex port : report.lossy_ports) monitor.degrade(port, now_);
     for (const auto& [link, jitter_us, allowed_us] : report.delays) {
       stopwatch_.add({link}, jitter_us, now_.local);
@@ -98,7 +104,8 @@ class Agent::Parts final : private dataplane::Listener {
     }
     for (const carrier::RunTime& run : report.run_times) {
       stopwatch_.add({node_resource(run.node)}, run.jitter_us, now_.local);
-      stopwatch_.add({node_resource(run.node), run.chain, run.stage, run.program}, run.us, now_.local);
+      const std::uint8_t frames = run.frames > 1 ? run.frames : 0;
+      stopwatch_.add({node_resource(run.node), run.chain, run.stage, run.program, frames}, run.us, now_.local);
     }
   }
 

@@ -119,7 +119,7 @@ class Attachments::State {
     auto& [crew, announced, announced_hang, next_expiry] = entry->second;
     const std::size_t ready = crew->ready();
     const bool hangs = crew->hangs();
-    if (ready != announced || hangs != announced_hang) events.presence.push_back({entry->first, ready});
+    if (ready != announced || hangs != announced_hang) events.presence.push_back({entry->first, ready, hangs});
     announced = ready;
     announced_hang = hangs;
     const bool was_first = next_expiry == next_expiry_ && next_expiry != kNoTime;

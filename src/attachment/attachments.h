@@ -100,6 +100,7 @@ struct Taken {
 struct Presence {
   Program program;
   std::size_t processes = 0;
+  bool hangs = false;  // those that are attached have been overdue for timers::kHungAfter
 };
 
 struct Events {

@@ -5,25 +5,10 @@
 #include "ledger/handover.h"
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
+#include "ledger/programs.h"
 #include "model/plant_change.h"
 
 namespace hollowmere::ledger {
-namespace {
-
-// Long enough for the repairs that it causes, and for an operator to see what happened.
-constexpr Micros kRememberGonePrograms = 60 * kSecond;
-
-AttachedProgramsPtr with_programs(const Tables& tables, const std::vector<AttachedProgram>& verdicts) {
-  AttachedPrograms programs = *tables.programs;
-  for (const AttachedProgram& program : verdicts) programs.set(program);
-  std::erase_if(programs.all, [&](const AttachedProgram& program) {
-    return !tables.plant->has_part(node_part(program.node)) ||
-           (program.condition == Condition::failed && tables.time_us - program.since_us > kRememberGonePrograms);
-  });
-  return std::make_shared<const AttachedPrograms>(std::move(programs));
-}
-
-}  // namespace
 
 Outcome Ledger::run(const Started& started) {
   const ChainPtr before = find(started.id);
@@ -65,6 +50,8 @@ Outcome Ledger::run(const SetHealth& set) {
     if (!plant().has_part(node_part(program.node))) continue;
     if (program.processes > 0 && program.role == ProgramRole::stage) count_opening();
     changed.push_back(node_part(program.node));
+    for (HistoryEntry& entry : story_of(tables_, program, [&] { return chains_on({changed.back()}); }))
+      record(std::move(entry));
   }
   if (!set.programs.empty()) tables_.programs = with_programs(tables_, set.programs);
   resettle(changed);

@@ -333,6 +333,32 @@ TEST(RealFallbacks, OneCarriesForAsLongAsItsTwinsProgramIsGone) {
   }
 }
 
+TEST(RealFallbacks, AStageThatFailsOrOverrunsCostsNoMoreThanTheStatedGap) {
+  for (const Carriers::Answer sick : {Carriers::Answer{0, Cause::failed}, {0, Cause::too_large}, {kSecond}}) {
+    for (std::int32_t late = 0; late < 5; ++late) {
+      SCOPED_TRACE(testing::Message() << static_cast<int>(sick.cause) << " " << late);
+      Works works;
+      const Way way = attached({.deadline_us = 10 * kPeriod, .protection = Protection::edge});
+      const Install fallback = fallback_for(way, late);
+      works.admit(way);
+      works.start(fallback);
+      works.rig.run(100 * kMs);
+      works.carriers.answer = [=](const auto& call) {
+        return call.program.node == "edge1" ? sick : Carriers::Answer{};
+      };
+      works.rig.run(kSecond);
+      works.carriers.answer = [](const auto&) { return Carriers::Answer{}; };
+      works.rig.run(200 * kMs);
+      works.carriers.calls.clear();
+      works.rig.run(400 * kMs);
+      EXPECT_TRUE(std::ranges::none_of(works.carriers.calls, [](auto& call) { return call.program.node == "edge2"; }));
+      works.misses();
+      EXPECT_LE(static_cast<Micros>(works.counted_misses()) * kPeriod,
+                gap_us(works.rig.plant(), *way.install(0).holding.grant, *fallback.holding.grant, node_part(kEdge1)));
+    }
+  }
+}
+
 TEST(LargeMessages, LeaveInTheirOwnSlotsAndSurviveReorderingAndRepeats) {
   constexpr std::int32_t kBytes = 4 << 20;
   constexpr std::int32_t kLongPeriod = 2 * kSecond;

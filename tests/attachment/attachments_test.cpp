@@ -98,7 +98,7 @@ TEST_F(Attached, AStageGetsItsInputAndGivesItsOutput) {
   EXPECT_EQ(done.run_time, 300us);
   EXPECT_EQ(agent->next_poll(), host_time(kNever));
   hm_close(&stage);
-  EXPECT_THAT(poll().presence, ElementsAre(FieldsAre(kStage, 0)));
+  EXPECT_THAT(poll().presence, ElementsAre(FieldsAre(kStage, 0, false)));
   EXPECT_EQ(text(done.output.data(), done.output.size()), "good");
 }
 
@@ -131,12 +131,12 @@ TEST_F(Attached, AnOverrunEndsOnTimeAndKeepsItsBuffers) {
   EXPECT_EQ(ends(poll()), (Ends{{2, Cause::none}}));
   EXPECT_EQ(text(first.input, first.input_length), "frame");
 
-  EXPECT_THAT(poll(1s).presence, ElementsAre(FieldsAre(kStage, 1)));
+  EXPECT_THAT(poll(1s).presence, ElementsAre(FieldsAre(kStage, 1, false)));
   hm_done(&slow, 0);
   const Events events = poll();
   EXPECT_THAT(events.done, IsEmpty());
   EXPECT_THAT(events.overruns, ElementsAre(FieldsAre(1, 1001ms)));
-  EXPECT_THAT(events.presence, ElementsAre(FieldsAre(kStage, 2)));
+  EXPECT_THAT(events.presence, ElementsAre(FieldsAre(kStage, 2, false)));
 }
 
 TEST_F(Attached, WaitingTurnsGoByTheirEndAndNeverStartLate) {
@@ -281,7 +281,7 @@ TEST_F(Attached, ASinkThatStopsReadingMissesItsResultsHangsAndIsToldSo) {
   for (std::uint64_t tag = 0; tag < 500; ++tag) deliver(tag);
   EXPECT_THAT(poll(2ms).taken,
               testing::AllOf(testing::SizeIs(500), testing::Each(FieldsAre(testing::_, Cause::overran))));
-  EXPECT_THAT(poll(1s).presence, ElementsAre(FieldsAre(kSink, 0)));
+  EXPECT_THAT(poll(1s).presence, ElementsAre(FieldsAre(kSink, 0, true)));
   EXPECT_EQ(agent->next_poll(), host_time(kNever));
   take(sink);
   for (Micros instance = 1; instance <= 128; ++instance) {
@@ -331,7 +331,7 @@ TEST_F(Attached, AProcessIsGoneThoughAnotherStillHasItsSocket) {
   kill(owner, SIGKILL);
   waitpid(owner, nullptr, 0);
   poll();
-  EXPECT_THAT(poll().presence, ElementsAre(FieldsAre(kSink, 0)));
+  EXPECT_THAT(poll().presence, ElementsAre(FieldsAre(kSink, 0, false)));
 }
 
 TEST_F(Attached, ASecondSourceWaitsForTheFirstToGo) {
@@ -351,7 +351,7 @@ TEST_F(Attached, AProgramComesBackAfterItsAgentsRestart) {
   EXPECT_EQ(agent->ready(kStage), 1);
   agent->set_nodes({"plc"});
   EXPECT_THAT(refusal(stage), HasSubstr("does not serve"));
-  EXPECT_THAT(poll().presence, ElementsAre(FieldsAre(kStage, 0)));
+  EXPECT_THAT(poll().presence, ElementsAre(FieldsAre(kStage, 0, false)));
 }
 
 TEST_F(Attached, TheSocketIsItsOwnersAlone) {
