@@ -6,18 +6,23 @@ namespace hollowmere::simulation {
 
 Havoc::Havoc(World& world, Group& group)
     : world_(world), group_(group), old_disks_(group.size()), tampering_(world.any_of(std::array{0U, 30U, 90U})) {
-  constexpr std::array kStrikes = {&Havoc::crash_one, &Havoc::crash_in_turn, &Havoc::crash_all,
-                                   &Havoc::pause,     &Havoc::isolate,       &Havoc::cut_one_way,
-                                   &Havoc::split,     &Havoc::foul_weather,  &Havoc::slow_disk};
-  strikes_.push_back(&Havoc::crash_one);
-  if (world.percent(20)) strikes_.push_back(&Havoc::step_clock);  // rare, since no promise of timing survives it
-  for (const Strike strike : kStrikes) strikes_.insert(strikes_.end(), world.any_of(std::array{0, 1, 1, 3}), strike);
+  harms_.push_back(Harm::crash_one);
+  if (world.percent(20)) harms_.push_back(Harm::step_clock);  // rare, since no promise of timing survives it
+  for (std::uint8_t harm = 0; Harm{harm} < Harm::step_clock; ++harm)
+    harms_.insert(harms_.end(), world.any_of(std::array{0, 1, 1, 3}), Harm{harm});
+}
+
+void Havoc::strike(Harm harm) {
+  constexpr std::array kByHarm = {&Havoc::crash_one, &Havoc::crash_in_turn, &Havoc::crash_all, &Havoc::pause,
+                                  &Havoc::isolate,   &Havoc::cut_one_way,   &Havoc::split,     &Havoc::foul_weather,
+                                  &Havoc::slow_disk, &Havoc::step_clock,    &Havoc::pause_all, &Havoc::lose_disk};
+  for (Member member = 0; member < group_.size(); ++member) old_disks_[member].push_back(group_[member].disk);
+  (this->*kByHarm[static_cast<std::size_t>(harm)])();
 }
 
 void Havoc::rage(Micros mean_gap) {
   later(world_.between(0, 2 * mean_gap), [this, mean_gap] {
-    for (Member member = 0; member < group_.size(); ++member) old_disks_[member].push_back(group_[member].disk);
-    (this->*world_.any_of(strikes_))();
+    strike(world_.any_of(harms_));
     rage(mean_gap);
   });
 }
@@ -98,6 +103,22 @@ void Havoc::pause() {
     world_.trace("{} resumes", member);
     group_[member].process.resume();
   });
+}
+
+void Havoc::pause_all() {
+  world_.count("fault: all pause at once");
+  world_.trace("all pause");
+  for (Member member = 0; member < group_.size(); ++member) group_[member].process.pause();
+  later(world_.spread(200 * kMillisecond, 4 * kSecond), [this] {
+    world_.trace("all resume");
+    for (Member member = 0; member < group_.size(); ++member) group_[member].process.resume();
+  });
+}
+
+void Havoc::lose_disk() {
+  const unsigned usual = std::exchange(tampering_, 100);
+  crash_one();
+  tampering_ = usual;
 }
 
 void Havoc::isolate() {

@@ -10,8 +10,24 @@ namespace hollowmere::simulation {
 // of the members has lost data and not yet caught up. Each run favours some kinds of fault, and leaves out others.
 class Havoc {
  public:
+  enum class Harm : std::uint8_t {
+    crash_one,
+    crash_in_turn,
+    crash_all,
+    pause,
+    isolate,
+    cut_one_way,
+    split,
+    foul_weather,
+    slow_disk,
+    step_clock,
+    pause_all,
+    lose_disk
+  };
+
   Havoc(World& world, Group& group);
 
+  void strike(Harm harm);
   // Strikes again and again, `mean_gap` apart, until it is told to heal.
   void rage(Micros mean_gap);
   // For a new epoch, whose seed is the only copy at first.
@@ -20,8 +36,6 @@ class Havoc {
   void heal();
 
  private:
-  using Strike = void (Havoc::*)();
-
   Member victim();
   Micros duration() { return world_.spread(2 * kMillisecond, 1500 * kMillisecond); }
   void later(Micros delay, World::Action action);
@@ -32,6 +46,8 @@ class Havoc {
   void crash_in_turn();
   void crash_all();
   void pause();
+  void pause_all();
+  void lose_disk();
   void isolate();
   void cut_one_way();
   void split();
@@ -41,7 +57,7 @@ class Havoc {
 
   World& world_;
   Group& group_;
-  std::vector<Strike> strikes_;
+  std::vector<Harm> harms_;
   std::vector<std::vector<Disk>> old_disks_;  // by member
   unsigned tampering_;                        // the percentage of restarts
   bool healed_ = false;

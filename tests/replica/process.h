@@ -44,6 +44,9 @@ class Process {
     wake(0);
   }
 
+  // Its processor is taken for so long, so its next turn waits.
+  void occupy(Micros span) { busy_until_ = std::max(busy_until_, world_.now()) + span; }
+
   // An input for whichever life is there now. It is lost if there is none.
   template <class Input>
   void give(Input input) {
@@ -62,7 +65,7 @@ class Process {
 
   // Has a turn after that long at the latest. Each turn must ask for the next.
   void wake(Micros delay) {
-    const Micros time = world_.now() + std::max<Micros>(delay, 1);
+    const Micros time = std::max(busy_until_, world_.now() + std::max<Micros>(delay, 1));
     if (time >= wake_at_ || !running()) return;
     wake_at_ = time;
     world_.at(time, [this] {
@@ -80,6 +83,7 @@ class Process {
   std::uint64_t life_ = 0;
   Micros offset_ = 0;
   Micros wake_at_ = kNever;
+  Micros busy_until_ = 0;
   std::vector<World::Action> backlog_;
 };
 

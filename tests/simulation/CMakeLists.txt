@@ -16,19 +16,13 @@ else()
   set(drills 1000)
   set(scenes 200)
 endif()
-add_test(NAME simulation.promises
-         COMMAND simulation --runs ${runs} --threads 8 --reach "races lost in the log" "snapshots installed"
-                 "retries across a change of leader" "decisions repeated for a key" "cold starts" "chains revoked"
-                 "chains checked two seconds after their path failed" "cycles checked on healthy paths"
-                 "unsynced writes dropped" "fault: old disk" "fault: empty disk" "atomic changeovers"
-                 "requests that room was made for" "rebalancings"
-                 "edits that kept their grants" "fault: bad link" "grants that avoided a dead node"
-                 "delivery counts held against earlier ones"
-                 "chains whose count was held against their history")
-set_tests_properties(simulation.promises PROPERTIES PROCESSORS 8)
+set(mended --without attached timed_change slow_handshakes protection)
+add_test(NAME simulation.storms
+         COMMAND simulation --runs ${scenes} --threads 8 ${mended})
+set_tests_properties(simulation.storms PROPERTIES PROCESSORS 8)
 add_test(NAME simulation.two_seconds
          COMMAND simulation --drills --runs ${drills} --threads 2 --reach "fault: agents' machine stalled"
-                 "fault: agents starved" "fault: agent deaf" "fault: controller cut off from agents" "fault: one-way partition"
+                 "fault: agents starved" "fault: agent_deaf" "fault: controller cut off from agents" "fault: one-way partition"
                  "chains revoked" "chains checked two seconds after their path failed")
 set_tests_properties(simulation.two_seconds PROPERTIES PROCESSORS 2)
 add_test(NAME simulation.rolling_faults
@@ -49,19 +43,11 @@ add_test(NAME simulation.clocks
          COMMAND simulation --clocks --runs ${scenes} --reach "steps of a follower's clock"
                  "steps of an agent's clock around a restart of all controllers"
                  "steps of an agent's clock around a restart of one controller")
-add_test(NAME simulation.protection
-         COMMAND simulation --protection --runs ${scenes} --reach "gaps held against gap_us"
-                 "failures with no controller" "stalls that looked like failures"
-                 "chains protected again when there was room")
-add_test(NAME simulation.changeovers
-         COMMAND simulation --changeovers --runs ${scenes} --reach "frames held against their set times"
-                 "switches with no controller" "timed changes that outlived a failure" "timed changes cancelled"
-                 "chains admitted again by themselves" "revoked chains that had no room to come back")
-add_test(NAME simulation.timed_storms
-         COMMAND simulation --timed-storms --runs ${scenes} --reach "timed changes made" "refusals: too_late"
-                 "refusals: already_timed")
-add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1)
-add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice)
+add_test(NAME simulation.shifts
+         COMMAND simulation --shifts --runs ${scenes} --reach "frames held against their set times"
+                 "switches with no controller")
+add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1 ${mended})
+add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice ${mended})
 
 # The simulation again, with one source file of the product replaced by a copy that has a bug. It must report `symptom`.
 # The linker takes the copy's symbols first, and so never loads the library's own object.
@@ -84,7 +70,7 @@ if(NOT SANITIZE)
             "if (std::ranges::count_if(grants, [&](const GrantPtr& grant) { return occupancy_.book(grant); }) >= 0)"
             "overbooks")
   plant_bug(thin_reserve model/reserve.cpp "std::int64_t{sums[slot]} + draw.amount" "std::max(sums[slot], draw.amount)"
-            "overbooks the reserve" --protection)
+            "overbooks the reserve" --with protection full_plant)
   plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale")
   plant_bug(no_quarantine replica/core.cpp "damaged_(stored.hard_state.damaged)"
             "quarantined_(false), damaged_(stored.hard_state.damaged)" "replicas disagree")

@@ -7,12 +7,21 @@ constexpr std::size_t kSocketDatagrams = 200;
 
 }  // namespace
 
-Agents::Agents(World& world, PlantPtr plant, Controllers& controllers)
-    : world_(world), plant_(std::move(plant)), controllers_(controllers) {
+Agents::Agents(World& world, const Mix& mix, PlantPtr plant, Controllers& controllers)
+    : programs(world),
+      world_(world),
+      mix_(mix),
+      time_for_a_datagram_(mix.has(Feature::busy_agents) ? world.spread(50, 800) : 0),
+      plant_(std::move(plant)),
+      controllers_(controllers) {
   for (NodeIndex node = 0; node < plant_->nodes().size(); ++node) {
     if (plant_->home(node) == node)
       start(hosts_.emplace_back(world, node, [this, number = hosts_.size()] { turn(number); }));
   }
+  programs.on_change = [this](const attachment::Program& program) {
+    if (const Host& host = host_of(*plant_->find_node(program.node)); host.machine) host.machine->on_program(program);
+  };
+  if (mix.has(Feature::attached)) programs.start_models(*plant_);
 }
 
 Agents::Host& Agents::host_of(NodeIndex node) { return *std::ranges::find(hosts_, plant_->home(node), &Host::node); }
@@ -27,6 +36,27 @@ void Agents::start(Host& host) {
                                                              .boot = world_.bits(),
                                                              .tick_us = 10 * kMillisecond},
                                              host.process.now());
+  if (!mix_.has(Feature::attached)) return;
+  const auto send = [this, number](const std::string& to, std::string parcel) {
+    carry(number, to, [number, parcel = std::move(parcel)](Host& neighbour) mutable {
+      neighbour.machine->on_parcel(std::to_string(number), std::move(parcel));
+    });
+  };
+  host.machine = std::make_unique<Machine>(world_, host.process, programs, plant_->nodes()[host.node].lanes, send);
+  for (const auto& [program, state] : programs.all()) {
+    if (plant_->home(*plant_->find_node(program.node)) == host.node) host.machine->on_program(program);
+  }
+}
+
+template <class Arrive>
+void Agents::carry(std::size_t from, const std::string& to, Arrive arrive) {
+  Host& neighbour = hosts_.at(std::stoul(to));
+  auto reach = [&neighbour, arrive = std::move(arrive)]() mutable {
+    if (neighbour.process.up() && !neighbour.deaf) arrive(neighbour);
+  };
+  const auto found = impairments_.find({hosts_[from].node, neighbour.node});
+  if (found == impairments_.end()) return reach();
+  if (world_.below(1'000'000) >= found->second.loss * 1e6) world_.after(found->second.delay_us, std::move(reach));
 }
 
 void Agents::kill(Host& host, bool closes_socket) {
@@ -36,6 +66,7 @@ void Agents::kill(Host& host, bool closes_socket) {
   host.socket.clear();
   host.process.kill();
   host.core.reset();
+  host.machine.reset();
 }
 
 bool Agents::inject(Host& host, const agent::Fault& fault) {
@@ -62,32 +93,33 @@ void Agents::turn(std::size_t number) {
   const Micros now = host.process.now();
   for (const auto& [from, came, bytes] : host.socket)
     host.core->on_datagram(std::to_string(from), bytes, now, world_.now() - came);
+  host.process.occupy(time_for_a_datagram_ * std::ssize(host.socket));
   host.socket.clear();
+  for (const auto& [member, session] : host.sessions) {
+    if (controllers_.is_confirmed(*session)) host.core->on_controller_confirmed(member);
+  }
+  if (host.machine) host.core->on_carrier(host.machine->take_report(), now);
   agent::Output output = host.core->poll(now);
+  if (host.machine) host.machine->obey(output.for_carrier);
   for (const std::string& remark : output.remarks) world_.trace("{}: {}", plant_->nodes()[host.node].id, remark);
   world_.require(!output.rejected, "an agent is rejected: {}", output.rejected.value_or(""));
   for (const Member member : output.hang_up) controllers_.hang_up(*host.sessions.extract(member).mapped());
   for (const Member member : output.connect) connect(host, member);
   for (auto& [member, frame] : output.to_controllers) controllers_.send(*host.sessions.at(member), std::move(frame));
-  for (agent::Datagram& datagram : output.datagrams) carry(number, std::move(datagram));
+  for (agent::Datagram& datagram : output.datagrams) {
+    carry(number, datagram.to, [this, number, bytes = std::move(datagram.bytes)](Host& neighbour) mutable {
+      arrive(neighbour, number, std::move(bytes));
+    });
+  }
   host.process.wake(host.core->next_poll() - now);
 }
 
-void Agents::impair(const Host& one, const Host& other, const Impairment& impairment) {
-  impairments_[std::minmax(one.node, other.node)] = impairment;
-}
-
-void Agents::carry(std::size_t from, agent::Datagram datagram) {
-  Host& neighbour = hosts_.at(std::stoul(datagram.to));
-  const auto found = impairments_.find(std::minmax(hosts_[from].node, neighbour.node));
-  if (found == impairments_.end()) return arrive(neighbour, from, std::move(datagram.bytes));
-  if (world_.below(1'000'000) < found->second.loss * 1e6) return;
-  world_.after(found->second.delay_us,
-               [this, &neighbour, from, bytes = std::move(datagram.bytes)] { arrive(neighbour, from, bytes); });
+void Agents::impair(const Host& from, const Host& to, const Impairment& impairment) {
+  impairments_[{from.node, to.node}] = impairment;
 }
 
 void Agents::arrive(Host& host, std::size_t from, std::string bytes) {
-  if (!host.process.up() || host.deaf || host.socket.size() == kSocketDatagrams) return;
+  if (host.socket.size() == kSocketDatagrams) return;
   host.socket.emplace_back(from, world_.now(), std::move(bytes));
   if (host.core->listens()) host.process.wake(world_.between(50, 300));
 }

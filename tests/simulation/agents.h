@@ -8,6 +8,7 @@
 
 #include "agent/agent.h"
 #include "simulation/controllers.h"
+#include "simulation/machine.h"
 
 namespace hollowmere::simulation {
 
@@ -20,19 +21,20 @@ class Agents {
     NodeIndex node;
     Process process;
     std::unique_ptr<agent::Agent> core;
+    std::unique_ptr<Machine> machine;  // if the run has attached chains
     std::map<Member, std::shared_ptr<Controllers::Session>> sessions;
     bool deaf = false;                                                 // it sends, and no datagram reaches it
     std::vector<std::tuple<std::size_t, Micros, std::string>> socket;  // datagrams that wait: from whom, since when
   };
 
-  // What the network between two agents does to their datagrams, both ways.
+  // What the network does to the datagrams from one agent to another.
   struct Impairment {
     double loss = 0;  // a share
     Micros delay_us = 0;
   };
 
   // All are started.
-  Agents(World& world, PlantPtr plant, Controllers& controllers);
+  Agents(World& world, const Mix& mix, PlantPtr plant, Controllers& controllers);
 
   [[nodiscard]] Host& host_of(NodeIndex node);
   [[nodiscard]] std::deque<Host>& hosts() { return hosts_; }
@@ -41,20 +43,25 @@ class Agents {
   void kill(Host& host, bool closes_socket);
   // Lost if the process is down or has no plant yet. Returns whether it was done.
   bool inject(Host& host, const agent::Fault& fault);
-  void impair(const Host& one, const Host& other, const Impairment& impairment);
+  void impair(const Host& from, const Host& to, const Impairment& impairment);
 
   // What is wrong with some agent's table, or nothing.
   [[nodiscard]] std::string mismatch(const ledger::Tables& tables) const;
   // At the sinks of the agents that run.
   [[nodiscard]] std::vector<Delivery> deliveries();
 
+  Programs programs;
+
  private:
   void turn(std::size_t number);
   void connect(Host& host, Member member);
-  void carry(std::size_t from, agent::Datagram datagram);
+  template <class Arrive>
+  void carry(std::size_t from, const std::string& to, Arrive arrive);
   void arrive(Host& host, std::size_t from, std::string bytes);
 
   World& world_;
+  const Mix& mix_;
+  Micros time_for_a_datagram_;
   PlantPtr plant_;
   Controllers& controllers_;
   std::deque<Host> hosts_;

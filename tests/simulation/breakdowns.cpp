@@ -2,96 +2,157 @@
 
 #include <array>
 
+#include "model/protection.h"
 #include "model/timers.h"
-#include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
 namespace {
 
 using agent::Fault;
+using attachment::Program;
+using attachment::Role;
+using Kind = Breakdowns::Kind;
 
-constexpr std::array<std::string_view, 9> kNames = {  // by Kind
-    "agent killed",         "agent paused",
-    "node silent",          "link silent",
-    "node's clock skewed",  "agent cut off from controllers",
-    "agent deaf",           "bad link",
-    "agent's clock stepped"};
 constexpr Micros kPromise = 2 * kSecond;
-// A silence dates from the last keep-alive, which on a starved host may be well before the fault.
-constexpr Micros kSoonestRevocation = 750 * kMillisecond;
 constexpr Micros kWatchEvery = 10 * kMillisecond;
 // A mended part may still be blamed for this long: evidence, and the frames that it held, are on their way.
 constexpr Micros kAftermath = 500 * kMillisecond;
+// Until an agent has found a controller again, and has its table.
+constexpr Micros kCatchUp = 700 * kMillisecond;
+// It looks like a failure for a while, but loses no simulated frame.
+constexpr Micros kLongestBriefStall = 150 * kMillisecond;
 
-// A changeover may take the budget of a chain that it retires at once, with frames of an earlier spec still on it.
-bool cuts_a_drain_short(const ledger::Change& change) {
-  const Chain& after = *change.after;
-  return after.state == State::retired && std::ranges::any_of(change.before->grants, [&](const Holding& holding) {
-           return holding.phase == Phase::draining && holding.stop_us + holding.spec->deadline_us > after.changed_us &&
-                  std::ranges::find(after.grants, holding.id, &Holding::id) == after.grants.end();
-         });
+Feature feature_of(Kind kind) {
+  return static_cast<Feature>(static_cast<int>(Feature::agent_killed) + static_cast<int>(kind));
+}
+
+bool is_of_a_program(Kind kind) { return kind >= Kind::program_dies && kind <= Kind::process_dies; }
+
+bool hides_the_ledger(Kind kind) {
+  return kind <= Kind::pause || kind == Kind::deaf || kind == Kind::cut_management || kind >= Kind::clock_step;
+}
+
+bool calls(const Plant& plant, const Holding& holding, const Program& program) {
+  if (!holding.spec->attached) return false;
+  const NodeIndex node = *plant.find_node(program.node);
+  if (program.role != Role::stage)
+    return program.name == holding.spec->id && uses(plant, *holding.grant, node_part(node));
+  return std::ranges::any_of(holding.grant->programs, [&](const ProgramUse& use) {
+    return use.node == node && use.program == key_of_name(program.name);
+  });
 }
 
 }  // namespace
 
-Breakdowns::Breakdowns(World& world, Record& record, Controllers& controllers, Agents& agents)
-    : world_(world), record_(record), controllers_(controllers), agents_(agents), plant_(record.tables().plant) {
-  record.on_change.emplace_back([this](const ledger::Change& change) { note(change); });
+Kind Breakdowns::kind_of(Feature feature) {
+  return static_cast<Kind>(static_cast<int>(feature) - static_cast<int>(Feature::agent_killed));
+}
+
+Breakdowns::Breakdowns(World& world, Mix& mix, Record& record, Controllers& controllers, Agents& agents)
+    : world_(world),
+      mix_(mix),
+      record_(record),
+      controllers_(controllers),
+      agents_(agents),
+      plant_(record.tables().plant) {
+  record.on_change.emplace_back([this](const ledger::Change& change) {
+    require_no_grant_on_the_dead(change);
+    dues_.note(change);
+  });
   watch();
 }
 
-void Breakdowns::rage(Micros mean_gap) {
-  world_.after(world_.between(0, 2 * mean_gap), [this, mean_gap] {
-    if (healed_) return;
-    strike(false);
-    rage(mean_gap);
-  });
-}
-
 void Breakdowns::heal() {
-  healed_ = true;
-  for (Breakdown& breakdown : breakdowns_) mend(breakdown);
+  for (Breakdown* breakdown : present_) mend(*breakdown);
 }
 
-void Breakdowns::stall(Agents::Host& host, Micros duration, bool harmless) {
-  stalled_ |= !harmless;
-  host.process.pause();
-  world_.after(duration, [this, &host] {
-    const auto is_paused = [&](const Breakdown& each) {
-      return each.host == &host && !each.mended && each.kind == Kind::pause;
-    };
-    if (std::ranges::none_of(breakdowns_, is_paused)) host.process.resume();
-  });
+void Breakdowns::strike_for_good(std::optional<NodeIndex> edge) {
+  constexpr std::array kKinds{Kind::kill, Kind::pause,        Kind::silence_node,   Kind::skew,
+                              Kind::deaf, Kind::silence_link, Kind::cut_management, Kind::one_way};
+  constexpr std::size_t kOfANode = 5;
+  if (!edge) return strike(world_.any_of(kKinds), nullptr, kPromise + kWatchEvery);
+  if (Breakdown* breakdown = inflict(kKinds[world_.below(kOfANode)], *edge))
+    world_.after(kPromise + kWatchEvery, [this, breakdown] { mend(*breakdown); });
 }
 
-void Breakdowns::strike(bool lasting, std::optional<NodeIndex> edge) {
-  const auto kind =
-      edge ? world_.any_of(std::array{Kind::kill, Kind::pause, Kind::silence_node, Kind::skew, Kind::deaf})
-           : static_cast<Kind>(world_.below(lasting ? static_cast<std::size_t>(Kind::bad_link) : kNames.size()));
-  const LinkIndex link = world_.below(plant_->links().size());
-  const NodeIndex cell = world_.below(cells_of(*plant_));
+void Breakdowns::strike(Kind kind, const Holding* aim, Micros lasts) {
+  Breakdown* breakdown = is_of_a_program(kind) ? sicken(kind, aim) : strike_part(kind, aim);
+  if (breakdown != nullptr) world_.after(lasts, [this, breakdown] { mend(*breakdown); });
+}
+
+Breakdowns::Breakdown* Breakdowns::strike_part(Kind kind, const Holding* aim) {
+  const bool of_a_link = kind == Kind::silence_link || kind == Kind::one_way || kind == Kind::bad_link;
   // A deaf switch still serves the chains between its own devices, so only edge nodes go deaf.
-  const NodeIndex node = edge                                       ? *edge
-                         : kind == Kind::silence_link               ? plant_->links()[link].a
-                         : world_.percent(70) || kind == Kind::deaf ? edge_of(cell)
-                                                                    : switch_of(cell);
-  Breakdown* breakdown = nullptr;
-  if (kind == Kind::bad_link) {
-    const double loss = world_.percent(60) ? static_cast<double>(world_.spread(1, 80)) / 100 : 0;
-    const Micros delay_us = loss == 0 || world_.percent(30) ? world_.spread(kMillisecond, 600 * kMillisecond) : 0;
-    breakdown = impair(link, {loss, delay_us}, world_.percent(50));
-  } else {
-    breakdown = kind == Kind::clock_step ? step_clock(node) : inflict(kind, node, link);
+  const bool of_an_edge = kind == Kind::deaf || world_.percent(kind == Kind::cut_management ? 30 : 70);
+  std::vector<PartIndex> parts = aim != nullptr ? parts_on(*plant_, *aim->grant) : std::vector<PartIndex>();
+  std::erase_if(parts, [&](PartIndex part) {
+    if (of_a_link || is_link_part(part)) return of_a_link != is_link_part(part);
+    return plant_->nodes()[index_of_part(part)].kind != (of_an_edge ? NodeKind::edge : NodeKind::network_switch);
+  });
+  const NodeIndex cell = world_.below(cells_of(*plant_));
+  const std::uint32_t index = !parts.empty() ? index_of_part(world_.any_of(parts))
+                              : of_a_link    ? world_.below(plant_->links().size())
+                              : of_an_edge   ? edge_of(cell)
+                                             : switch_of(cell);
+  switch (kind) {
+    case Kind::silence_link:
+      return inflict(kind, plant_->links()[index].a, index);
+    case Kind::one_way:
+      return cut_one_way(index);
+    case Kind::bad_link: {
+      const double loss = world_.percent(60) ? static_cast<double>(world_.spread(1, 80)) / 100 : 0;
+      const Micros delay_us = loss == 0 || world_.percent(30) ? world_.spread(kMillisecond, 600 * kMillisecond) : 0;
+      return impair(index, {loss, delay_us}, world_.percent(50));
+    }
+    case Kind::clock_step:
+      return step_clock(index);
+    case Kind::stall:
+      stall(agents_.host_of(index), world_.spread(20 * kMillisecond, 300 * kMillisecond));
+      return nullptr;
+    default:
+      return inflict(kind, index);
   }
-  if (breakdown == nullptr) return;
-  const Micros lasts =
-      lasting || world_.percent(50) ? kPromise + kWatchEvery : world_.spread(10 * kMillisecond, kPromise);
-  world_.after(lasts, [this, breakdown] { mend(*breakdown); });
+}
+
+// Mostly a stage. A source or a sink can only die.
+Breakdowns::Breakdown* Breakdowns::sicken(Kind kind, const Holding* aim) {
+  const bool of_an_end = kind == Kind::program_dies && world_.percent(25);
+  std::vector<Program> programs;
+  for (const auto& [program, state] : agents_.programs.all()) {
+    const bool is_well = state.mood == Mood::well && state.processes > (kind == Kind::process_dies ? 1U : 0U);
+    if (is_well && (program.role != Role::stage) == of_an_end) programs.push_back(program);
+  }
+  const auto is_aside = [&](const Program& program) { return aim != nullptr && !calls(*plant_, *aim, program); };
+  if (!std::ranges::all_of(programs, is_aside)) std::erase_if(programs, is_aside);
+  if (programs.empty()) return nullptr;
+  const Program program = world_.any_of(programs);
+  const NodeIndex node = *plant_->find_node(program.node);
+  if (std::ranges::any_of(present_, [&](const Breakdown* each) { return !each->mended && each->program == program; }))
+    return nullptr;
+  const Programs::State was = agents_.programs.state_of(program);
+  const Mood mood = kind == Kind::program_hangs      ? Mood::hung
+                    : kind == Kind::program_fails    ? Mood::failing
+                    : kind == Kind::program_overruns ? Mood::overrunning
+                                                     : Mood::well;
+  agents_.programs.set(program,
+                       {kind == Kind::program_dies ? 0 : was.processes - (kind == Kind::process_dies ? 1 : 0), mood});
+  return &begin({kind, &agents_.host_of(node), {}, {node_part(node)}, nullptr, program, was});
+}
+
+void Breakdowns::stall(Agents::Host& host, Micros duration) {
+  host.process.pause();
+  Breakdown& breakdown = begin({.kind = Kind::stall,
+                                .host = &host,
+                                .parts = parts_in(host),
+                                .is_brief = present_.empty() && duration <= kLongestBriefStall});
+  world_.after(duration, [this, &breakdown] { mend(breakdown); });
 }
 
 bool Breakdowns::is_broken(const Agents::Host& host) const {
-  return std::ranges::any_of(
-      breakdowns_, [&](const Breakdown& each) { return (each.host == &host || each.other == &host) && !each.mended; });
+  return std::ranges::any_of(present_, [&](const Breakdown* each) {
+    return (each->host == &host || each->other == &host) && !each->mended && each->kind != Kind::stall &&
+           !each->program;
+  });
 }
 
 std::vector<PartIndex> Breakdowns::parts_in(const Agents::Host& host) const {
@@ -100,6 +161,16 @@ std::vector<PartIndex> Breakdowns::parts_in(const Agents::Host& host) const {
     if (plant_->home(node) == host.node) parts.push_back(node_part(node));
   }
   return parts;
+}
+
+std::vector<PartIndex> Breakdowns::links_between(const Agents::Host& one, const Agents::Host& other) const {
+  std::vector<PartIndex> links;
+  for (LinkIndex link = 0; link < plant_->links().size(); ++link) {
+    const NodeIndex a = plant_->home(plant_->links()[link].a);
+    const NodeIndex b = plant_->home(plant_->links()[link].b);
+    if (std::minmax(a, b) == std::minmax(one.node, other.node)) links.push_back(link_part(link));
+  }
+  return links;
 }
 
 Breakdowns::Breakdown* Breakdowns::inflict(Kind kind, NodeIndex node, LinkIndex link) {
@@ -123,34 +194,33 @@ Breakdowns::Breakdown* Breakdowns::inflict(Kind kind, NodeIndex node, LinkIndex 
     if (!agents_.inject(host, breakdown.fault)) return nullptr;
     host.deaf = kind == Kind::deaf;
   }
-  Breakdown& kept = begin(std::move(breakdown));
-  std::vector<ChainPtr> hit = record_.tables().sorted_chains();
-  std::erase_if(hit, [&](const ChainPtr& chain) {
-    return chain->state != State::running || !crosses(chain->grants.front(), kept.parts);
-  });
-  check_two_seconds(kept, std::move(hit));
-  return &kept;
+  return &begin(std::move(breakdown));
+}
+
+Breakdowns::Breakdown* Breakdowns::cut_one_way(LinkIndex link) {
+  Agents::Host* from = &agents_.host_of(plant_->links()[link].a);
+  Agents::Host* to = &agents_.host_of(plant_->links()[link].b);
+  if (from == to || is_broken(*from) || is_broken(*to)) return nullptr;
+  if (world_.percent(50)) std::swap(from, to);
+  agents_.impair(*from, *to, {.loss = 1});
+  return &begin({Kind::one_way, from, {}, links_between(*from, *to), to});
 }
 
 Breakdowns::Breakdown* Breakdowns::impair(LinkIndex link, const Agents::Impairment& impairment, bool injected) {
-  const auto homes = [&](LinkIndex each) {
-    return std::pair<NodeIndex, NodeIndex>(
-        std::minmax({plant_->home(plant_->links()[each].a), plant_->home(plant_->links()[each].b)}));
-  };
-  const auto [near, far] = homes(link);
+  Agents::Host& near = agents_.host_of(plant_->links()[link].a);
+  Agents::Host& far = agents_.host_of(plant_->links()[link].b);
   Breakdown breakdown{Kind::bad_link,
-                      &agents_.host_of(near),
+                      &near,
                       {Fault::Kind::impair, {}, {plant_->links()[link].id}, 0, impairment.loss, impairment.delay_us},
                       {link_part(link)}};
-  if (is_broken(*breakdown.host) || is_broken(agents_.host_of(far))) return nullptr;
-  if (injected || near == far) {
-    if (!agents_.inject(*breakdown.host, breakdown.fault)) return nullptr;
+  if (is_broken(near) || is_broken(far)) return nullptr;
+  if (injected || &near == &far) {
+    if (!agents_.inject(near, breakdown.fault)) return nullptr;
   } else {
-    breakdown.other = &agents_.host_of(far);
-    agents_.impair(*breakdown.host, *breakdown.other, impairment);
-    for (LinkIndex each = 0; each < plant_->links().size(); ++each) {
-      if (each != link && homes(each) == homes(link)) breakdown.parts.push_back(link_part(each));
-    }
+    breakdown.other = &far;
+    breakdown.parts = links_between(near, far);
+    agents_.impair(near, far, impairment);
+    agents_.impair(far, near, impairment);
   }
   world_.trace("loss {} and a delay of {} us, {}", impairment.loss, impairment.delay_us,
                breakdown.other != nullptr ? "in the network" : "injected");
@@ -168,45 +238,77 @@ Breakdowns::Breakdown* Breakdowns::step_clock(NodeIndex node) {
 }
 
 Breakdowns::Breakdown& Breakdowns::begin(Breakdown breakdown) {
-  const std::string_view name = kNames[static_cast<std::size_t>(breakdown.kind)];
-  world_.count(fmt::format("fault: {}", name));
-  world_.trace("{}: {} {} {}", name, plant_->nodes()[breakdown.host->node].id, fmt::join(breakdown.fault.links, ""),
-               breakdown.fault.offset_us);
+  const Feature feature = feature_of(breakdown.kind);
+  world_.count(fmt::format("fault: {}", name_of(feature)));
+  world_.trace("{}: {} {}{}{} {}", name_of(feature), plant_->nodes()[breakdown.host->node].id,
+               fmt::join(breakdown.fault.links, ""), breakdown.other ? plant_->nodes()[breakdown.other->node].id : "",
+               breakdown.program ? breakdown.program->name : "", breakdown.fault.offset_us);
+  for (Breakdown* earlier : present_) earlier->is_brief = false;
   Breakdown& kept = breakdowns_.emplace_back(std::move(breakdown));
   kept.struck_at = world_.now();
-  // An agent that hears no controller runs on with grants that the ledger has ended, and its sinks go on counting.
-  for (const Agents::Host& each : agents_.hosts()) {
-    for (const GrantId grant : each.core ? each.core->grants() : std::vector<GrantId>()) {
-      if (crosses(holdings_.at(grant), kept.parts)) excuse(holdings_.at(grant).spec->id);
-    }
+  present_.push_back(&kept);
+  on_begin(kept);
+  std::vector<ChainPtr> hit;
+  for (const ChainPtr& chain : record_.tables().sorted_chains()) {
+    if (std::ranges::any_of(chain->grants, [&](const Holding& holding) { return touches(kept, holding); }))
+      mix_.note(feature, chain->id());
+    if (chain->state == State::running && harms(kept, chain->grants.front())) hit.push_back(chain);
   }
-  for (const ChainPtr& chain : record_.tables().sorted_chains()) excuse_if_hit(*chain);
+  const bool is_of_an_end = kept.program && kept.program->role != Role::stage;
+  if (kept.kind < Kind::process_dies && !is_of_an_end) check_two_seconds(kept, std::move(hit));
   return kept;
 }
 
 void Breakdowns::mend(Breakdown& breakdown) {
   if (std::exchange(breakdown.mended, true)) return;
-  world_.trace("mended: {}", plant_->nodes()[breakdown.host->node].id);
-  if (breakdown.other != nullptr) return agents_.impair(*breakdown.host, *breakdown.other, {});
+  Agents::Host& host = *breakdown.host;
+  world_.trace("mended: {} {}", name_of(feature_of(breakdown.kind)), plant_->nodes()[host.node].id);
+  if (breakdown.program) return agents_.programs.set(*breakdown.program, breakdown.program_was);
+  if (breakdown.other != nullptr) {
+    agents_.impair(host, *breakdown.other, {});
+    return agents_.impair(*breakdown.other, host, {});
+  }
   if (breakdown.kind == Kind::clock_step) return;
-  agents_.start(*breakdown.host);
-  breakdown.host->process.resume();
-  breakdown.host->deaf = false;
+  if (breakdown.kind == Kind::kill) return agents_.start(host);
+  const bool stays_paused = std::ranges::any_of(present_, [&](const Breakdown* each) {
+    return each->host == &host && !each->mended && each->kind == Kind::pause;
+  });
+  if (!stays_paused) host.process.resume();
+  if (breakdown.kind == Kind::pause || breakdown.kind == Kind::stall) return;
+  host.deaf = false;
   breakdown.fault.kind = Fault::Kind::restore;
-  if (breakdown.kind != Kind::kill && breakdown.kind != Kind::pause) agents_.inject(*breakdown.host, breakdown.fault);
+  agents_.inject(host, breakdown.fault);
+}
+
+// Without a majority the ledger cannot hear that the part is back, and may yet act on what it heard before.
+bool Breakdowns::is_cleared(const Breakdown& breakdown) const {
+  if (!breakdown.mended || !breakdown.host->core || !breakdown.host->core->serving() ||
+      world_.now() - no_majority_at_ <= kAftermath)
+    return false;
+  const auto is_well = [&](PartIndex part) {
+    const bool of_a_stage = breakdown.program && breakdown.program->role == Role::stage;
+    const auto program = of_a_stage ? std::optional(key_of_name(breakdown.program->name)) : std::nullopt;
+    return record_.tables().health_of(part, program).condition < Condition::unreachable;
+  };
+  // Its links are in doubt for as long as their agents say so.
+  const auto is_link_well = [&](const Plant::Port& port) { return is_well(link_part(port.link)); };
+  return is_well(node_part(breakdown.host->node)) && std::ranges::all_of(breakdown.parts, is_well) &&
+         (breakdown.program || std::ranges::all_of(plant_->ports(breakdown.host->node), is_link_well));
 }
 
 void Breakdowns::watch() {
-  if (!controllers_.majority_works()) no_majority_at_ = world_.now();
-  for (Breakdown& breakdown : breakdowns_) {
-    if (!breakdown.mended || breakdown.over_at != kNever || !breakdown.host->core) continue;
-    // Without a majority the ledger cannot hear that the part is back, and may yet act on what it heard before.
-    const bool cleared = std::ranges::all_of(breakdown.parts, [&](PartIndex part) {
-      return record_.tables().health[part].condition < Condition::unreachable;
-    });
-    if (breakdown.host->core->serving() && cleared && world_.now() - no_majority_at_ > kAftermath) {
-      breakdown.over_at = world_.now() + kAftermath;
-    }
+  const Micros now = world_.now();
+  if (!controllers_.majority_works()) no_majority_at_ = now;
+  std::erase_if(present_, [&](const Breakdown* breakdown) { return breakdown->over_at < now; });
+  for (Breakdown* breakdown : present_) {
+    if (breakdown->over_at == kNever && is_cleared(*breakdown)) breakdown->over_at = now + kAftermath;
+  }
+  for (const Agents::Host& host : agents_.hosts()) {
+    const auto hides = [&](const Breakdown* each) { return each->host == &host && hides_the_ledger(each->kind); };
+    if (no_majority_at_ != now && std::ranges::none_of(present_, hides)) continue;
+    std::vector<Span>& spans = out_of_touch_[host.node];
+    if (spans.empty() || spans.back().until < now) spans.push_back({now - kWatchEvery});
+    spans.back().until = now + kCatchUp;
   }
   world_.after(kWatchEvery, [this] { watch(); });
 }
@@ -215,57 +317,53 @@ bool Breakdowns::crosses(const Holding& holding, const std::vector<PartIndex>& p
   return any_part(*plant_, *holding.grant, [&](PartIndex part) { return std::ranges::count(parts, part) > 0; });
 }
 
-void Breakdowns::excuse_if_hit(const Chain& chain) {
-  for (const Breakdown& breakdown : breakdowns_) {
-    if (world_.now() > breakdown.over_at) continue;
-    for (const Holding& holding : chain.grants) {
-      if (crosses(holding, breakdown.parts)) excuse(chain.id());
-    }
-  }
+bool Breakdowns::harms(const Breakdown& breakdown, const Holding& holding) const {
+  return breakdown.program ? calls(*plant_, holding, *breakdown.program) : crosses(holding, breakdown.parts);
 }
 
-void Breakdowns::note(const ledger::Change& change) {
-  const Chain& after = *change.after;
-  excuse_if_hit(after);
-  require_no_grant_on_the_dead(change);
-  dues_.note(change);
-  for (const Holding& holding : after.grants) holdings_.try_emplace(holding.id, holding);
-  if (change.before && cuts_a_drain_short(change)) excuse(after.id());
-  // Its status has said so. The old spec stops all the same.
-  if (change.before && change.before->timed && change.before->next().at.plant_us <= after.changed_us &&
-      !is_ready_to_switch(*change.before)) {
-    excuse(after.id());
+bool Breakdowns::touches(const Breakdown& breakdown, const Holding& holding) const {
+  if (breakdown.kind != Kind::cut_management) return harms(breakdown, holding);
+  return crosses(holding, parts_in(*breakdown.host));
+}
+
+bool Breakdowns::is_one_part(const Breakdown& breakdown) {
+  return breakdown.kind < Kind::process_dies && (breakdown.kind != Kind::one_way || breakdown.parts.size() == 1);
+}
+
+bool Breakdowns::explains(PartIndex part) const {
+  const std::uint32_t index = index_of_part(part);
+  const auto is_near = [&](NodeIndex node, const Agents::Host* host) {
+    const NodeIndex home = plant_->home(node);
+    return host != nullptr && (home == host->node || !links_between(agents_.host_of(home), *host).empty());
+  };
+  return std::ranges::any_of(present_, [&](const Breakdown* each) {
+    const NodeIndex a = is_link_part(part) ? plant_->links()[index].a : index;
+    const NodeIndex b = is_link_part(part) ? plant_->links()[index].b : index;
+    // An edge node's neighbours do not depend on it.
+    if (plant_->nodes()[each->host->node].kind == NodeKind::edge && each->other == nullptr)
+      return plant_->home(a) == each->host->node || plant_->home(b) == each->host->node;
+    return is_near(a, each->host) || is_near(b, each->host) || is_near(a, each->other) || is_near(b, each->other);
+  });
+}
+
+bool Breakdowns::was_broken(NodeIndex node, Micros from, Micros until) const {
+  return std::ranges::any_of(breakdowns_, [&](const Breakdown& each) {
+    return each.host->node == plant_->home(node) && each.struck_at <= until && from <= each.over_at;
+  });
+}
+
+Micros Breakdowns::last_in_touch(NodeIndex node, Micros at) const {
+  for (const Span& span : out_of_touch_.at(plant_->home(node))) {
+    if (span.from <= at && at <= span.until) return span.from;
   }
-  if (world_.tracing()) {
-    std::string grants;
-    for (const Holding& holding : after.grants) {
-      grants += fmt::format(" [{} {} {}..{}", holding.id, name_of(holding.phase), holding.start_us, holding.stop_us);
-      for (const PartIndex part : holding.grant->covers) grants += " !" + plant_->part_id(part);
-      any_part(*plant_, *holding.grant, [&](PartIndex part) { return grants += " " + plant_->part_id(part), false; });
-      grants += "]";
-    }
-    if (after.timed) grants += fmt::format(" until {}", after.next().at.plant_us);
-    world_.trace("  revision {} at {}: {} {}{}", after.revision, after.changed_us, after.id(), name_of(after.state),
-                 grants);
-  }
-  // A chain that has yet to start needs its agents to hear a controller, and may be given up if they do not.
-  const bool was_running = change.before && change.before->duty && change.before->duty->generation == after.generation;
-  if (!was_running) {
-    if (after.state == State::revoked) excuse(after.id());
-    return;
-  }
-  world_.require(after.state != State::revoked || excused_.contains(after.id()) || time_was_bent(),
-                 "{} is revoked, though its path is healthy", after.id());
-  if (after.state != State::revoked || change.before->state == State::revoked || time_was_bent()) return;
-  world_.require(!breakdowns_.empty() && world_.now() - breakdowns_.front().struck_at > kSoonestRevocation,
-                 "{} is revoked before its path has had time to come back", after.id());
+  return at;
 }
 
 // Its devices' links say nothing, so a dead switch must be in doubt as soon as its links to other agents are.
 void Breakdowns::require_no_grant_on_the_dead(const ledger::Change& change) const {
-  for (const Breakdown& breakdown : breakdowns_) {
-    if (breakdown.kind > Kind::silence_node || !is_promised(breakdown)) continue;
-    const NodeIndex node = breakdown.host->node;
+  for (const Breakdown* breakdown : present_) {
+    if (breakdown->kind > Kind::silence_node || !is_promised(*breakdown)) continue;
+    const NodeIndex node = breakdown->host->node;
     const bool in_doubt = std::ranges::all_of(plant_->ports(node), [&](const Plant::Port& port) {
       return plant_->home(port.to) == node || is_silent(record_.tables().health[link_part(port.link)].condition);
     });
@@ -280,17 +378,22 @@ void Breakdowns::require_no_grant_on_the_dead(const ledger::Change& change) cons
 
 // Only for a breakdown that stands alone: with a second one, a replacement may fail in turn, or no witness be left.
 bool Breakdowns::is_promised(const Breakdown& breakdown) const {
-  const bool alone = std::ranges::all_of(
-      breakdowns_, [&](const Breakdown& other) { return &other == &breakdown || other.over_at < breakdown.struck_at; });
+  const bool alone = std::ranges::all_of(breakdowns_, [&](const Breakdown& other) {
+    return &other == &breakdown || other.kind == Kind::stall || other.over_at < breakdown.struck_at;
+  });
   return !breakdown.mended && alone && no_majority_at_ < breakdown.struck_at && !time_was_bent();
 }
 
+// A stage's time to load comes on top of the two seconds.
 bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) const {
   const ChainPtr chain = record_.status_at(before.id(), record_.revision());
   if (chain->generation != before.generation || chain->over()) return true;
-  return chain->state == State::running && std::ranges::any_of(chain->grants, [&](const Holding& holding) {
-           return holding.phase == Phase::active && !chain->is_upcoming(holding) && !crosses(holding, breakdown.parts);
-         });
+  return std::ranges::any_of(chain->grants, [&](const Holding& holding) {
+    const bool runs = chain->state == State::running && holding.phase == Phase::active;
+    const bool loads =
+        holding.phase == Phase::installing && !holding.grant->is_fallback() && startup_of(*chain->spec) > 0;
+    return (runs || loads) && !chain->is_upcoming(holding) && !harms(breakdown, holding);
+  });
 }
 
 void Breakdowns::check_two_seconds(const Breakdown& breakdown, std::vector<ChainPtr> hit) {
@@ -299,7 +402,8 @@ void Breakdowns::check_two_seconds(const Breakdown& breakdown, std::vector<Chain
   const auto waiting =
       std::ranges::find_if(hit, [&](const ChainPtr& chain) { return !is_dealt_with(*chain, breakdown); });
   if (waiting != hit.end()) {
-    world_.require(age < kPromise, "{} is on a failed path after two seconds", (*waiting)->id());
+    world_.require(age < kPromise, "{} is on a failed path after two seconds: {}", (*waiting)->id(),
+                   name_of(feature_of(breakdown.kind)));
     took_ = age + kWatchEvery;
   }
   if (age >= kPromise) return world_.count("chains checked two seconds after their path failed", hit.size());
@@ -307,20 +411,8 @@ void Breakdowns::check_two_seconds(const Breakdown& breakdown, std::vector<Chain
 }
 
 void Breakdowns::require_each_cycle_counted_once() {
-  if (time_was_bent()) return;
   world_.run_for(micros(timers::kMaxLag) + 150 * kMillisecond);  // until the last misses count
-  dues_.require_counted(world_, agents_.deliveries());
-}
-
-void Breakdowns::require_no_lost_cycle() {
-  if (time_was_bent() || stalled_) return;
-  for (const Delivery& delivery : agents_.deliveries()) {
-    if (excused_.contains(delivery.id)) continue;
-    world_.require(delivery.on_time == delivery.cycles(),
-                   "{} lost cycles on a healthy path: {} without a grant, {} to lag, {} to jitter, {} unexplained",
-                   delivery.id, delivery.no_grant, delivery.host_lag, delivery.jitter, delivery.lost);
-    world_.count("cycles checked on healthy paths", delivery.on_time);
-  }
+  if (!time_was_bent()) dues_.require_counted(world_, agents_.deliveries(), has_stepped_a_clock());
 }
 
 }  // namespace hollowmere::simulation

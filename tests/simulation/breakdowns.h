@@ -1,32 +1,40 @@
 #pragma once
 
+#include <functional>
 #include <list>
-#include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "simulation/agents.h"
 #include "simulation/dues.h"
+#include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
 
 // Breaks parts of the plant, and knows the truth that controllers have to work out. So it can check that a chain on a
-// failed path is dealt with in two seconds, and that no other chain suffers.
+// failed path is dealt with in two seconds.
 class Breakdowns {
  public:
+  // In the order of their features.
   enum class Kind : std::uint8_t {
     kill,
     pause,
     silence_node,
     silence_link,
     skew,
-    cut_management,
     deaf,
-    // These two need not stop a chain, so the two seconds say nothing of them.
+    one_way,
+    program_dies,
+    program_hangs,
+    program_fails,
+    program_overruns,
+    // The rest need not stop a chain, so the two seconds say nothing of them.
+    process_dies,
+    cut_management,
     bad_link,
-    clock_step
+    clock_step,
+    stall,
   };
   struct Breakdown {
     Kind kind = Kind::kill;
@@ -34,64 +42,89 @@ class Breakdowns {
     agent::Fault fault;
     std::vector<PartIndex> parts;   // that may lose frames
     Agents::Host* other = nullptr;  // beyond a network that is really bad
+    std::optional<attachment::Program> program;
+    Programs::State program_was;
+    bool is_brief = false;  // a lone stall that loses no simulated frame
     Micros struck_at = 0;
     bool mended = false;
     Micros over_at = kNever;  // a little after its agent serves again
   };
 
-  Breakdowns(World& world, Record& record, Controllers& controllers, Agents& agents);
+  static Kind kind_of(Feature feature);
 
-  void rage(Micros mean_gap);
+  Breakdowns(World& world, Mix& mix, Record& record, Controllers& controllers, Agents& agents);
+
   // One breakdown, which outlasts the two seconds. Given an edge node, it is that one's as a whole.
-  void strike_for_good(std::optional<NodeIndex> edge = {}) { strike(true, edge); }
+  void strike_for_good(std::optional<NodeIndex> edge = {});
+  // A part on that grant's path if there is one of the right kind, and otherwise any.
+  void strike(Kind kind, const Holding* aim, Micros lasts);
   // These three last until healing, and give null if the agent is broken already. A link is silenced at `node`.
   Breakdown* inflict(Kind kind, NodeIndex node, LinkIndex link = 0);
   // By the fault socket, or else to all that passes between the link's two agents.
   Breakdown* impair(LinkIndex link, const Agents::Impairment& impairment, bool injected);
   // Only one agent's clock in a run: several could outvote the others.
   Breakdown* step_clock(NodeIndex node);
+  void stall(Agents::Host& host, Micros duration);
+  void heal();
+
+  // Those that are not yet over.
+  [[nodiscard]] const std::vector<Breakdown*>& present() const { return present_; }
   [[nodiscard]] bool crosses(const Holding& holding, const std::vector<PartIndex>& parts) const;
+  // Whether the grant may lose frames by it.
+  [[nodiscard]] bool harms(const Breakdown& breakdown, const Holding& holding) const;
+  // Or may not get to all its agents.
+  [[nodiscard]] bool touches(const Breakdown& breakdown, const Holding& holding) const;
+  // Whether protection is meant for it. A device fails with its switch.
+  [[nodiscard]] static bool is_one_part(const Breakdown& breakdown);
+  // Whether something is wrong with the part's agents or their neighbours.
+  [[nodiscard]] bool explains(PartIndex part) const;
+  [[nodiscard]] bool was_broken(NodeIndex node, Micros from, Micros until) const;
+  // The last time, up to `at`, at which the node's agent surely followed the ledger.
+  [[nodiscard]] Micros last_in_touch(NodeIndex node, Micros at) const;
+  [[nodiscard]] Micros first_struck_at() const { return breakdowns_.empty() ? 0 : breakdowns_.front().struck_at; }
+  [[nodiscard]] bool has_stepped_a_clock() const { return stepped_ != nullptr; }
+  [[nodiscard]] bool time_was_bent() const { return world_.counts().contains("fault: clock step"); }
   // Until the last breakdown that was checked had been dealt with.
   [[nodiscard]] Micros took() const { return took_; }
-  [[nodiscard]] bool stalled() const { return stalled_; }
-  void heal();
-  // Stops an agent for a while. Its chains are healthy, but may lose cycles unless the stall is `harmless`.
-  void stall(Agents::Host& host, Micros duration, bool harmless = false);
 
-  // The client has accepted a gap in this chain's frames.
-  void excuse(const std::string& id) { excused_.insert(id); }
-  void require_no_lost_cycle();
   void require_each_cycle_counted_once();
 
+  std::function<void(const Breakdown&)> on_begin;
+
  private:
-  void strike(bool lasting, std::optional<NodeIndex> edge = {});
+  struct Span {
+    Micros from = 0;
+    Micros until = 0;
+  };
+
+  Breakdown* strike_part(Kind kind, const Holding* aim);
+  Breakdown* sicken(Kind kind, const Holding* aim);
+  Breakdown* cut_one_way(LinkIndex link);
   Breakdown& begin(Breakdown breakdown);
   [[nodiscard]] bool is_broken(const Agents::Host& host) const;
   [[nodiscard]] std::vector<PartIndex> parts_in(const Agents::Host& host) const;
+  [[nodiscard]] std::vector<PartIndex> links_between(const Agents::Host& one, const Agents::Host& other) const;
   void require_no_grant_on_the_dead(const ledger::Change& change) const;
   void mend(Breakdown& breakdown);
   void watch();
-  void note(const ledger::Change& change);
-  void excuse_if_hit(const Chain& chain);
+  [[nodiscard]] bool is_cleared(const Breakdown& breakdown) const;
   [[nodiscard]] bool is_promised(const Breakdown& breakdown) const;
   [[nodiscard]] bool is_dealt_with(const Chain& before, const Breakdown& breakdown) const;
   void check_two_seconds(const Breakdown& breakdown, std::vector<ChainPtr> hit);
-  [[nodiscard]] bool time_was_bent() const { return world_.counts().contains("fault: clock step"); }
 
   World& world_;
+  Mix& mix_;
   Record& record_;
   Controllers& controllers_;
   Agents& agents_;
   PlantPtr plant_;
   std::list<Breakdown> breakdowns_;
-  std::map<GrantId, Holding> holdings_;  // all that there ever were
-  std::set<std::string> excused_;
+  std::vector<Breakdown*> present_;
+  std::map<NodeIndex, std::vector<Span>> out_of_touch_;  // by agent
   Dues dues_;
   Micros no_majority_at_ = 0;  // the last time
   Micros took_ = 0;
   const Agents::Host* stepped_ = nullptr;
-  bool healed_ = false;
-  bool stalled_ = false;
 };
 
 }  // namespace hollowmere::simulation

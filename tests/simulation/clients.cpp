@@ -23,7 +23,7 @@ const ledger::Decide* decide_of(const controller::Request& request) {
 
 void Clients::admit_steady_chains(int count, const std::function<void(Spec&)>& adapt) {
   for (int number = 0; number < count; ++number) {
-    Spec spec = random_spec(world_, cells(), fmt::format("steady{}", number), next_serial());
+    Spec spec = random_spec(fmt::format("steady{}", number));
     if (adapt) adapt(spec);
     attempt(begin(Write{{ledger::Decide{{ledger::Put{std::make_shared<const Spec>(std::move(spec))}}}}}));
   }
@@ -48,6 +48,12 @@ Clients::Call& Clients::begin(controller::Request request) {
   call.has_key = decide_of(call.request) != nullptr && decide_of(call.request)->moves.empty() && !write->dry_run &&
                  (stopped_ || world_.percent(75));
   if (call.has_key) write->command.claim = ledger::make_claim(std::to_string(calls_.size()), "request");
+  if (const ledger::Decide* decide = decide_of(call.request)) {
+    for (const ledger::Step& step : decide->steps) {
+      const auto* put = std::get_if<ledger::Put>(&step);
+      if (put != nullptr && put->spec->attached) programs_.start_ends(*record_.tables().plant, *put->spec);
+    }
+  }
   world_.count("requests");
   return call;
 }
@@ -65,11 +71,13 @@ void Clients::attempt(Call& call) {
   if (!call.has_key) return;
   world_.after(world_.percent(5) ? world_.spread(10, 1000) : world_.between(200 * kMillisecond, kSecond),
                [this, &call] {
-                 if (!call.answer) attempt(call);
+                 if (!call.answer && !call.given_up) attempt(call);
                });
 }
 
 void Clients::hear(Call& call, const Reply& reply) {
+  // An earlier attempt may have been decided while the token was good.
+  if (reply.refusal && reply.refusal->reason == Reason::unauthorized) return void(call.given_up = true);
   if (is_undecided(reply)) {
     if (reply.refusal->reason == Reason::busy && !call.has_key)
       call.answer = reply;  // it promises that nothing changed

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "simulation/breakdowns.h"
+#include "simulation/outages.h"
 #include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
@@ -13,14 +13,17 @@ namespace hollowmere::simulation {
 // Clients that race each other on every controller, retry with their keys, and hold each reply against the record.
 class Clients {
  public:
-  Clients(World& world, Record& record, Controllers& controllers, Breakdowns& breakdowns)
-      : world_(world), record_(record), controllers_(controllers), breakdowns_(breakdowns) {}
+  Clients(World& world, Mix& mix, Record& record, Controllers& controllers, Programs& programs, Outages& outages)
+      : world_(world), mix_(mix), record_(record), controllers_(controllers), programs_(programs), outages_(outages) {}
 
   // Chains that no client touches again, so that whatever happens to them is the cluster's doing.
   void admit_steady_chains(int count = 8, const std::function<void(Spec&)>& adapt = nullptr);
   void rage(Micros mean_gap);
   void change_plant();
-  void use_timed_changes() { timed_ = true; }
+  // Those that are set for long after the end of the run.
+  void cancel_distant_changes();
+  Spec random_spec(std::string id);
+  SpecPtr edited_spec(const Spec& spec);
   // A time of day of its own, at the start of a hyperperiod that is at least so far ahead.
   Instant instant_in(Micros delay);
   // Asks any controller, and does not wait for the answer.
@@ -51,10 +54,12 @@ class Clients {
   ledger::Put put(const std::string& id);
   ledger::Command changeover();
   ledger::Command timed_change();
+  ledger::Command token_change();
   ledger::Command maintenance();
   ledger::Command rebalance();
   std::optional<ledger::Command> plant_change();
   controller::Request random_request();
+  std::optional<ledger::Command> rare_command();
 
   Call& begin(controller::Request request);
   void attempt(Call& call);
@@ -64,14 +69,16 @@ class Clients {
   void check_step(const controller::Write& write, std::size_t step, const Chain& status) const;
 
   World& world_;
+  Mix& mix_;
   Record& record_;
   Controllers& controllers_;
-  Breakdowns& breakdowns_;
+  Programs& programs_;
+  Outages& outages_;
   std::deque<Call> calls_;
   std::vector<std::string> ids_;
   std::uint32_t serials_ = 0;
   std::vector<Instant> instants_;
-  bool timed_ = false;
+  std::vector<ledger::Token> tokens_;  // all of one name, oldest first
   bool stopped_ = false;
 };
 

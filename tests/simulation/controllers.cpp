@@ -12,7 +12,7 @@ constexpr Micros kRetransmit = 200 * kMillisecond;
 
 }  // namespace
 
-Controllers::Controllers(World& world, std::uint32_t members, const PlantPtr& plant, Record& record)
+Controllers::Controllers(World& world, const Mix& mix, std::uint32_t members, const PlantPtr& plant, Record& record)
     : group(world, cramped_options(world, members), *this),
       world_(world),
       record_(record),
@@ -22,6 +22,9 @@ Controllers::Controllers(World& world, std::uint32_t members, const PlantPtr& pl
                 .snapshot_entries = static_cast<std::size_t>(world.spread(40, 400))},
       least_hold_(world.percent(25) ? 60 * kMillisecond : 0),
       slowest_plan_(world.spread(100, 10 * kMillisecond)),
+      handshake_time_(mix.has(Feature::slow_handshakes) ? world.spread(3 * kMillisecond, 400 * kMillisecond) : 0),
+      time_for_a_frame_(mix.has(Feature::busy_controllers) ? world.spread(100, 2 * kMillisecond) : 0),
+      time_for_an_entry_(mix.has(Feature::busy_controllers) ? world.spread(100, 2 * kMillisecond) : 0),
       shells_(members),
       notes_(members) {
   group.seed(0, Tally::kLineage, bytes_of(ledger::encode_tables(ledger::genesis(plant, Tally::kLineage.epoch))));
@@ -57,7 +60,10 @@ void Controllers::crash(Member member) {
 }
 
 void Controllers::notice(Member member, const replica::Notice& notice) {
-  if (const auto* entry = std::get_if<replica::Entry>(&notice)) record_.apply(*entry);
+  if (const auto* entry = std::get_if<replica::Entry>(&notice)) {
+    record_.apply(*entry);
+    group[member].process.occupy(time_for_an_entry_);
+  }
   shells_[member].core->on_notice(notice, group[member].process.now());
 }
 
@@ -74,6 +80,8 @@ Controllers::Session Controllers::connect(Member member, OnFrame on_frame) {
   const Process& process = group[member].process;
   if (process.up()) {
     shells_[member].sessions.emplace(numbers_ + 1, std::move(on_frame));
+    if (handshake_time_ > 0) shells_[member].handshakes.push_back(numbers_ + 1);
+    shake_hands(member);
   } else {
     world_.after(shells_[member].powered ? kHop : kConnectTimeout,
                  [on_frame = std::move(on_frame)] { on_frame(std::nullopt); });
@@ -83,28 +91,61 @@ Controllers::Session Controllers::connect(Member member, OnFrame on_frame) {
 
 bool Controllers::passes(Member member, controller::SessionId session) {
   Shell& shell = shells_[member];
-  if (shell.cut) shell.broken.insert(session);
+  if (shell.cuts > 0) shell.broken.insert(session);
   return !shell.broken.contains(session);
 }
 
-void Controllers::cut_from_agents(Member member, bool cut) {
+void Controllers::cut_from_agents_for(Member member, Micros duration) {
+  world_.count("fault: controller cut off from agents");
+  world_.trace("{} is cut off from agents", member);
+  ++shells_[member].cuts;
+  world_.after(duration, [this, member] {
+    Shell& shell = shells_[member];
+    if (shell.cuts == 0 || --shell.cuts > 0) return;
+    for (const controller::SessionId id : std::exchange(shell.broken, {})) {
+      if (!shell.sessions.contains(id)) continue;
+      world_.after(kHop, [on_frame = shell.sessions.at(id)] { on_frame(std::nullopt); });
+      hang_up({member, group[member].process.life(), id});
+    }
+  });
+}
+
+void Controllers::to_session(const Session& session, Input input) {
+  world_.after(kHop, [this, session, input = std::move(input)]() mutable {
+    if (group[session.member].process.life() != session.life || !passes(session.member, session.id)) return;
+    shells_[session.member].unread[session.id].push_back(std::move(input));
+    read_sockets(session.member);
+  });
+}
+
+// One socket after another, in no order. So after a pause it has heard some agents, and not yet the others.
+void Controllers::read_sockets(Member member) {
   Shell& shell = shells_[member];
-  shell.cut = cut;
-  if (cut) return;
-  for (const controller::SessionId id : std::exchange(shell.broken, {})) {
-    if (!shell.sessions.contains(id)) continue;
-    world_.after(kHop, [on_frame = shell.sessions.at(id)] { on_frame(std::nullopt); });
-    hang_up({member, group[member].process.life(), id});
+  Process& process = group[member].process;
+  while (process.running() && !shell.is_reading) {
+    std::vector<controller::SessionId> readable;
+    for (const auto& [id, inputs] : shell.unread) {
+      if (std::ranges::count(shell.handshakes, id) == 0) readable.push_back(id);
+    }
+    if (readable.empty()) return;
+    const auto socket = shell.unread.extract(world_.any_of(readable));
+    for (const Input& input : socket.mapped()) {
+      if (shell.sessions.contains(socket.key())) process.give([&] { input(shell, process.now()); });
+    }
+    if (time_for_a_frame_ == 0) continue;
+    shell.is_reading = true;
+    process.give_after(time_for_a_frame_ * std::ssize(socket.mapped()), [&shell] { shell.is_reading = false; });
   }
 }
 
-template <class Input>
-void Controllers::to_session(const Session& session, Input input) {
-  Process& process = group[session.member].process;
-  if (process.life() != session.life) return;
-  process.give_after(kHop, [this, session, &process, input = std::move(input)] {
-    Shell& shell = shells_[session.member];
-    if (shell.sessions.contains(session.id) && passes(session.member, session.id)) input(shell, process.now());
+void Controllers::shake_hands(Member member) {
+  Shell& shell = shells_[member];
+  Process& process = group[member].process;
+  if (shell.handshakes.empty() || !process.running() || std::exchange(shell.is_shaking_hands, true)) return;
+  process.give_after(handshake_time_, [this, &shell] {
+    world_.count("slow handshakes");
+    shell.is_shaking_hands = false;
+    shell.handshakes.erase(shell.handshakes.begin());
   });
 }
 
@@ -121,8 +162,15 @@ void Controllers::hang_up(const Session& session) {
   });
 }
 
+bool Controllers::is_confirmed(const Session& session) const {
+  const Shell& shell = shells_[session.member];
+  return shell.sessions.contains(session.id) && shell.cuts == 0 && !shell.broken.contains(session.id);
+}
+
 void Controllers::turn(Member member) {
   Group::Host& host = group[member];
+  shake_hands(member);
+  read_sockets(member);
   // Wall clocks lie years apart and run backwards, which must change nothing but the stamps.
   const Micros wall_us = 100'000'000 * kSecond * (member + 1) - host.process.now();
   controller::Outbox outbox = shells_[member].core->poll(host.process.now(), wall_us);
@@ -202,8 +250,8 @@ bool Controllers::majority_works() const {
     for (Member member = 0; works && member < group.size(); ++member) {
       if ((set >> member & 1) == 0) continue;
       const Group::Host& host = group[member];
-      works =
-          host.process.running() && !host.role.quarantined && !host.disk_is_slow(world_.now()) && !shells_[member].cut;
+      works = host.process.running() && !host.role.quarantined && !host.disk_is_slow(world_.now()) &&
+              shells_[member].cuts == 0 && shells_[member].handshakes.empty();
       for (Member other = 0; other < group.size(); ++other)
         works &= (set >> other & 1) == 0 || other == member || !host.cut_to[other];
     }

@@ -9,6 +9,7 @@
 
 #include "controller/controller.h"
 #include "replica/group.h"
+#include "simulation/mix.h"
 #include "simulation/record.h"
 
 namespace hollowmere::simulation {
@@ -27,17 +28,19 @@ class Controllers final : public Tenant {
   };
 
   // Seeds member 0.
-  Controllers(World& world, std::uint32_t members, const PlantPtr& plant, Record& record);
+  Controllers(World& world, const Mix& mix, std::uint32_t members, const PlantPtr& plant, Record& record);
 
   void call(Member member, controller::Request request, OnReply on_reply);
   Session connect(Member member, OnFrame on_frame);
   void send(const Session& session, std::string frame);
   void hang_up(const Session& session);
+  // A host acknowledges what it gets, even while its controller is paused.
+  [[nodiscard]] bool is_confirmed(const Session& session) const;
 
   // While it lasts nothing passes, not even a close. A session that has missed something ends afterwards.
-  void cut_from_agents(Member member, bool cut);
+  void cut_from_agents_for(Member member, Micros duration);
 
-  // Whether a majority is up, caught up, connected in fair weather and on good disks.
+  // Whether a majority is up, caught up and past its handshakes, connected in fair weather and on good disks.
   [[nodiscard]] bool majority_works() const;
   [[nodiscard]] bool all_answered() const;
   void require_equal_ledgers() const;
@@ -57,13 +60,19 @@ class Controllers final : public Tenant {
     planning::Lane lane;
     Micros busy_until = 0;
   };
+  struct Shell;
+  using Input = std::function<void(Shell&, Micros now)>;
   struct Shell {
     std::unique_ptr<controller::Controller> core;
     feed::Outlet outlet{};
     std::vector<Planner> planners;
     std::map<controller::RequestId, OnReply> calls;
     std::map<controller::SessionId, OnFrame> sessions;
-    bool cut = false;
+    std::map<controller::SessionId, std::vector<Input>> unread;
+    std::vector<controller::SessionId> handshakes;  // that wait, oldest first; their sessions are not read yet
+    bool is_reading = false;
+    bool is_shaking_hands = false;
+    int cuts = 0;
     std::set<controller::SessionId> broken;
     bool powered = true;             // otherwise no socket closes, and no connection is refused
     std::vector<OnFrame> half_open;  // since the power went; the next heartbeat after it is back gets a reset
@@ -71,8 +80,9 @@ class Controllers final : public Tenant {
   };
 
   bool passes(Member member, controller::SessionId session);
-  template <class Input>
   void to_session(const Session& session, Input input);
+  void read_sockets(Member member);
+  void shake_hands(Member member);
   void publish(Member member, controller::Outbox& outbox);
   void plan(Member member, std::uint32_t planner, std::vector<planning::Task> tasks);
   void count(const controller::Counters& counters);
@@ -82,6 +92,10 @@ class Controllers final : public Tenant {
   controller::Settings settings_;
   Duration least_hold_;
   Micros slowest_plan_;  // of a repair or admission job
+  // Each of the few agents stands for many, so these are long.
+  Micros handshake_time_;
+  Micros time_for_a_frame_;
+  Micros time_for_an_entry_;
   std::vector<Shell> shells_;
   std::vector<delivery::Checkpoint> notes_;  // on each one's disk
   std::uint64_t numbers_ = 0;

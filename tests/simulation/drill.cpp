@@ -117,12 +117,7 @@ void Drill::pause(Member member, Micros duration) {
   world_.after(duration, [this, member] { controllers_.group[member].process.resume(); });
 }
 
-void Drill::cut_from_agents(Member member, Micros duration) {
-  world_.count("fault: controller cut off from agents");
-  world_.trace("{} is cut off from agents", member);
-  controllers_.cut_from_agents(member, true);
-  world_.after(duration, [this, member] { controllers_.cut_from_agents(member, false); });
-}
+void Drill::cut_from_agents(Member member, Micros duration) { controllers_.cut_from_agents_for(member, duration); }
 
 // From all the others or from the leader alone, and one way or both.
 void Drill::cut(Member member, Micros duration) {

@@ -32,7 +32,7 @@ void Dues::note(const ledger::Change& change) {
   due.most += cycles_ended_by(duty, until_us) + (after.duty || ledger::is_on_trial(*change.before) ? 1 : 0);
 }
 
-void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries) const {
+void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries, bool a_clock_stepped) const {
   std::map<std::string, std::int64_t> counted;
   for (const Delivery& delivery : deliveries) counted[delivery.id] += static_cast<std::int64_t>(delivery.cycles());
   for (const auto& [id, due] : dues_) {
@@ -40,7 +40,7 @@ void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries
     const bool whole = std::ranges::none_of(due.sinks, [&](NodeIndex sink) { return forgetful_.contains(sink); });
     world.require(counted[id] <= due.most, "{} has counted {} cycles, and only {} were due", id, counted[id], due.most);
     // A sink counts from when it has a grant, and if its clock steps it forgets the frames that it has no duty for yet.
-    const bool may_begin_late = due.switched_unready || world.counts().contains("fault: agent's clock stepped");
+    const bool may_begin_late = due.switched_unready || a_clock_stepped;
     const std::int64_t least = due.least - (may_begin_late ? due.backdated : 0);
     world.require(!whole || counted[id] >= least, "{} has counted only {} cycles, and {} were due", id, counted[id],
                   due.least);

@@ -18,7 +18,7 @@ class Dues {
   // A process that is killed takes its counts with it.
   void forget_counts_at(NodeIndex node) { forgetful_.insert(node); }
   // For chains that are over.
-  void require_counted(World& world, const std::vector<Delivery>& deliveries) const;
+  void require_counted(World& world, const std::vector<Delivery>& deliveries, bool a_clock_stepped) const;
 
  private:
   struct Due {

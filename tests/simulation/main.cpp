@@ -25,17 +25,15 @@ struct Flag {
 };
 
 // By Kind.
-constexpr std::array<Flag, 10> kFlags{{
-    {"--storms", "Requests and faults of every kind at once; the default"},
+constexpr std::array<Flag, 8> kFlags{{
+    {"--mix", "A random subset of all features and faults; the default"},
     {"--drills", "One breakdown, with other faults timed around it"},
     {"--rolling", "One breakdown, while controllers fall silent one after another"},
     {"--contests", "A drill that leaves too little room for several priorities"},
     {"--bad-links", "One link loses or delays what it carries"},
     {"--regions", "Most of the plant falls silent, at once or region by region"},
     {"--clocks", "The clock of an agent or a follower steps, around restarts of controllers"},
-    {"--protection", "One part fails in a plant that is full of protected chains"},
-    {"--changeovers", "Changes are set for a time, or revoked chains come back, around a failure"},
-    {"--timed-storms", "A storm whose clients also set and cancel timed changes, and ask for readmission"},
+    {"--shifts", "Every chain begins, changes and ends at a set time"},
 }};
 
 struct Plan {
@@ -43,7 +41,9 @@ struct Plan {
   std::uint64_t runs = 1;
   std::vector<std::uint32_t> controllers{3, 5};
   unsigned threads = 1;
-  Kind kind = Kind::storm;
+  Kind kind = Kind::mix;
+  Choice choice;
+  bool all_pairs = false;
   bool trace = false;
   bool twice = false;
   std::string expect;
@@ -63,21 +63,44 @@ class Campaign {
     fmt::print("{:>14} violations\n", violations_);
     const auto missed = std::ranges::find_if(plan_.reach, [&](const std::string& path) { return counts_[path] == 0; });
     if (missed != plan_.reach.end()) fmt::print("no run reached: {}\n", *missed);
-    return violations_ == 0 && missed == plan_.reach.end();
+    const bool all_met = plan_.kind != Kind::mix || report_pairs();
+    return violations_ == 0 && missed == plan_.reach.end() && (all_met || !plan_.all_pairs);
   }
 
  private:
+  // Returns whether every pair has met that can.
+  bool report_pairs() const {
+    std::vector<std::tuple<std::uint64_t, Feature, Feature>> pairs;
+    for (std::uint8_t a = 0; a < kFeatures; ++a) {
+      for (std::uint8_t b = a + 1; b < kFeatures; ++b) {
+        const Features both = bit_of(Feature{a}) | bit_of(Feature{b});
+        if ((both & ~kShapes) != 0 && (both & plan_.choice.without) == 0)
+          pairs.emplace_back(met_[a][b], Feature{a}, Feature{b});
+      }
+    }
+    std::ranges::sort(pairs);
+    const auto unmet = std::ranges::count_if(pairs, [](const auto& pair) { return std::get<0>(pair) == 0; });
+    fmt::print("{:>14} pairs of features met, of {}. The rarest, in runs:\n", std::ssize(pairs) - unmet, pairs.size());
+    for (const auto& [runs, a, b] : std::span(pairs).first(std::min<std::size_t>(pairs.size(), 5)))
+      fmt::print("{:>14} {} and {}\n", runs, name_of(a), name_of(b));
+    return unmet == 0;
+  }
+
   void work() {
     for (std::uint64_t run = next_++; run < plan_.runs && !caught_; run = next_++) {
       const std::uint64_t seed = plan_.first + run;
       const std::uint32_t members = plan_.controllers[seed % plan_.controllers.size()];
       World world(seed, plan_.trace);
-      const std::string violation = attempt(world, seed, members);
+      Meetings meetings{};
+      const std::string violation = attempt(world, seed, members, meetings);
       world.count(fmt::format("runs on {} controllers", members));
       world.count("simulated milliseconds", world.now() / kMillisecond);
       const std::lock_guard lock(mutex_);
       for (const auto& [what, number] : world.counts())
         counts_[what] = what.starts_with("longest") ? std::max(counts_[what], number) : counts_[what] + number;
+      for (std::size_t a = 0; a < kFeatures; ++a) {
+        for (std::size_t b = 0; b < kFeatures; ++b) met_[a][b] += meetings[a] >> b & 1;
+      }
       if (violation.empty()) continue;
       ++violations_;
       fmt::print("--seed {} --controllers {} {}: {}\n", seed, members,
@@ -86,12 +109,12 @@ class Campaign {
     }
   }
 
-  std::string attempt(World& world, std::uint64_t seed, std::uint32_t members) const {
+  std::string attempt(World& world, std::uint64_t seed, std::uint32_t members, Meetings& meetings) const {
     try {
-      run_cluster(world, members, plan_.kind);
+      meetings = run_cluster(world, members, plan_.kind, plan_.choice);
       if (!plan_.twice) return {};
       World again(seed);
-      run_cluster(again, members, plan_.kind);
+      run_cluster(again, members, plan_.kind, plan_.choice);
       return again.counts() == world.counts() && again.bits() == world.bits() ? ""
                                                                               : "the seed gives two different runs";
     } catch (const std::exception& error) {
@@ -104,8 +127,20 @@ class Campaign {
   std::atomic<bool> caught_ = false;
   std::mutex mutex_;
   Counts counts_;
+  std::array<std::array<std::uint64_t, kFeatures>, kFeatures> met_{};  // in so many runs
   std::uint64_t violations_ = 0;
 };
+
+// The plant's shape cannot be chosen.
+void add_features(CLI::App& app, const std::string& option, Features& chosen, const std::string& help) {
+  std::map<std::string, Features> by_name;
+  for (auto number = static_cast<std::uint8_t>(std::bit_width(kShapes)); number < kFeatures; ++number)
+    by_name.emplace(name_of(Feature{number}), bit_of(Feature{number}));
+  const auto choose = [&chosen, by_name](const std::vector<std::string>& names) {
+    for (const std::string& name : names) chosen |= by_name.at(name);
+  };
+  app.add_option_function<std::vector<std::string>>(option, choose, help)->check(CLI::IsMember(by_name));
+}
 
 }  // namespace
 }  // namespace simulation
@@ -125,6 +160,9 @@ int main(int count, char** arguments) {
   app.add_flag("--twice", plan.twice, "Require each seed to repeat its run");
   app.add_option("--reach", plan.reach, "Counts that must not be zero");
   app.add_option("--expect", plan.expect, "Succeed only on a violation with this text, for a planted bug");
+  hollowmere::simulation::add_features(app, "--with", plan.choice.with, "Features that every mix has");
+  hollowmere::simulation::add_features(app, "--without", plan.choice.without, "Features that no mix has");
+  app.add_flag("--all-pairs", plan.all_pairs, "Require every pair of features to have met");
   CLI11_PARSE(app, count, arguments);
   return hollowmere::simulation::Campaign(plan).run() ? 0 : 1;
 }

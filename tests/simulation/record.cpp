@@ -1,37 +1,20 @@
 #include "simulation/record.h"
 
-#include <absl/container/btree_map.h>
-
 #include "analysis/audit.h"
 #include "base/codec.h"
 #include "controller/log_entry.h"
-#include "model/pattern.h"
 #include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
 namespace {
+
+constexpr std::size_t kMostRevisions = 1'000;  // of one chain
 
 bool retires(const ledger::Command* command, const std::string& id) {
   const auto* decide = command != nullptr ? std::get_if<ledger::Decide>(&command->action) : nullptr;
   return decide != nullptr && std::ranges::any_of(decide->steps, [&](const ledger::Step& step) {
            return std::holds_alternative<ledger::Retire>(step) && ledger::id_of(step) == id;
          });
-}
-
-// By resource, period, phase and slot. Grants that agree on all four carry the instance there once.
-using Amounts = absl::btree_map<std::tuple<ResourceIndex, std::int32_t, std::int32_t, std::int32_t>, std::int64_t>;
-
-void include(Amounts& most, const Holding& holding, const Timing& timing) {
-  Amounts own;
-  for (const Grant& grant : instances_of(*holding.grant)) {
-    for (const Hop& hop : grant.hops) {
-      for (const Run& run : hop.runs) {
-        for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot)
-          own[{hop.resource, grant.period_us / timing.slot_us, grant.release_us, slot}] += run.amount;
-      }
-    }
-  }
-  for (const auto& [key, amount] : own) most[key] = std::max(most[key], amount);
 }
 
 }  // namespace
@@ -44,11 +27,8 @@ std::vector<Holding> new_holdings(const ledger::Change& change) {
   return holdings;
 }
 
-Record::Record(World& world, const PlantPtr& plant)
-    : world_(world),
-      ledger_(ledger::genesis(plant, 1)),
-      booked_(plant->resource_bound() * plant->timing().slots()),
-      drawn_(booked_.size()) {}
+Record::Record(World& world, Mix& mix, const PlantPtr& plant)
+    : world_(world), mix_(mix), ledger_(ledger::genesis(plant, 1)) {}
 
 void Record::apply(const replica::Entry& entry) {
   if (entry.index <= applied_) return;
@@ -58,19 +38,33 @@ void Record::apply(const replica::Entry& entry) {
   // It began after the world did, and only a leader's clock may move it.
   world_.require(logged.plant_us <= world_.now() || world_.counts().contains("fault: clock step"),
                  "plant time has jumped to {}", logged.plant_us);
+  // An entry may be old when it is first applied, so the least lag is the true one.
+  if (plant_began_at_ == 0 || plant_now() < logged.plant_us) plant_began_at_ = world_.now() - logged.plant_us;
   ledger_.advance(logged.plant_us, logged.wall_us);
   take_changes(nullptr);
   for (const controller::Batch& batch : logged.batches) {
-    for (const ledger::Command& command : batch.commands) {
-      if (ledger_.apply(command).again) world_.count("races lost in the log");
-      if (const auto* set = std::get_if<ledger::SetHealth>(&command.action); set != nullptr && world_.tracing()) {
-        for (const auto& verdict : set->verdicts) {
-          world_.trace("  {} is {}", ledger_.plant().part_id(verdict.part), name_of(verdict.condition));
-        }
-      }
-      take_changes(&command);
+    for (const ledger::Command& command : batch.commands) apply(command);
+  }
+}
+
+void Record::apply(const ledger::Command& command) {
+  // The clients put their secret where a message would be.
+  const bool is_authorized = !command.author || std::ranges::count(tables().access->tokens, (*command.author)->message,
+                                                                   &ledger::Token::sha256) > 0;
+  const ledger::Outcome outcome = ledger_.apply(command);
+  world_.require(is_authorized || outcome.refusal, "a revoked token has made a change");
+  if (!is_authorized) mix_.note(Feature::token);
+  if (outcome.again) world_.count("races lost in the log");
+  if (std::holds_alternative<ledger::SetPlant>(command.action) && !outcome.refusal) mix_.note(Feature::plant_change);
+  if (const auto* set = std::get_if<ledger::SetHealth>(&command.action); set != nullptr && world_.tracing()) {
+    for (const auto& verdict : set->verdicts)
+      world_.trace("  {} is {}", ledger_.plant().part_id(verdict.part), name_of(verdict.condition));
+    for (const AttachedProgram& program : set->programs) {
+      world_.trace("  {} {} on {} is {}, with {} processes", name_of(program.role), program.name,
+                   ledger_.plant().nodes()[program.node].id, name_of(program.condition), program.processes);
     }
   }
+  take_changes(&command);
 }
 
 void Record::restore(const ledger::Tables& tables) {
@@ -79,13 +73,11 @@ void Record::restore(const ledger::Tables& tables) {
   last_ = revision();
   boundaries_ = {last_};
   statuses_.clear();
-  std::ranges::fill(booked_, 0);
-  drawn_.assign(drawn_.size(), {});
-  loaded_.clear();
+  bookings_.clear();
   const auto keep = [this](const ChainPtr& status) {
     if (!status) return;
     note(status);
-    book(*status, 1);
+    bookings_.book(ledger_.plant(), *status);
   };
   std::ranges::for_each(ledger_.tables().retired_chains(), keep);
   ledger_.tables().chains.for_each(keep);
@@ -93,7 +85,54 @@ void Record::restore(const ledger::Tables& tables) {
 
 void Record::note(const ChainPtr& status) {
   encoded_[status->revision] = encode(*status);
-  statuses_[status->id()].push_back(status);
+  statuses_[status->id()].push_back({status, world_.now()});
+  if (status->state == State::retired) in_force_.erase(status->id());
+  if (status->state != State::retired && !status->is_waiting() && !status->over())
+    in_force_[status->id()] = status->spec;
+}
+
+SpecPtr Record::spec_in_force(const std::string& id) const {
+  const auto found = in_force_.find(id);
+  return found == in_force_.end() ? nullptr : found->second;
+}
+
+void Record::note_features(const ledger::Change& change, const ledger::Command* cause) {
+  const Chain& after = *change.after;
+  const auto note_if = [&](bool holds, Feature feature) { holds ? mix_.note(feature, after.id()) : void(); };
+  const auto* decide = cause != nullptr ? std::get_if<ledger::Decide>(&cause->action) : nullptr;
+  const bool moves = change.before && change.before->duty && change.before->generation != after.generation;
+  mix_.note(after);
+  note_if(moves, Feature::move);
+  note_if(moves && change.before->spec->source != after.spec->source, Feature::other_camera);
+  note_if(after.timed || (change.before && change.before->timed), Feature::timed_change);
+  note_if(cause != nullptr && std::holds_alternative<ledger::Cancel>(cause->action), Feature::cancel);
+  note_if(decide != nullptr && decide->changeover, Feature::changeover);
+  note_if(decide != nullptr && !decide->moves.empty(),
+          decide != nullptr && decide->steps.empty() ? Feature::rebalance : Feature::make_room);
+  const auto is_drained = [&](PartIndex part) { return tables().health[part].mode == Mode::draining; };
+  for (const Holding& holding : after.grants)
+    note_if(any_part(ledger_.plant(), *holding.grant, is_drained), Feature::drain);
+}
+
+void Record::trace(const Chain& chain) const {
+  const Plant& plant = ledger_.plant();
+  const Spec& spec = *chain.spec;
+  std::string text = fmt::format("spec {} ({}/{}{}{}{}{})", serial_of(spec), spec.period_us, spec.deadline_us,
+                                 spec.attached ? " attached" : "", spec.standby ? " standby" : "",
+                                 spec.protection != Protection::none ? fmt::format(" gap {}", chain.gap_us) : "",
+                                 startup_of(spec) > 0 ? fmt::format(" loads {}", startup_of(spec)) : "");
+  if (chain.duty) text += fmt::format(" duty {} from {}", chain.duty->generation, chain.duty->from_us);
+  if (chain.timed) text += fmt::format(" until {}", chain.next().at.plant_us);
+  if (chain.trouble) text += ": " + (*chain.trouble)->message;
+  for (const PartIndex part : chain.exposed) text += " ~" + plant.part_id(part);
+  for (const Holding& holding : chain.grants) {
+    text += fmt::format("\n{:16}{} of {} {} {}..{} +{}", "", holding.id, holding.generation, name_of(holding.phase),
+                        holding.start_us, holding.stop_us, holding.grant->release_us);
+    for (const PartIndex part : holding.grant->covers) text += " !" + plant.part_id(part);
+    any_part(plant, *holding.grant, [&](PartIndex part) { return text += " " + plant.part_id(part), false; });
+  }
+  world_.trace("  revision {} at {}: {} {} {}", chain.revision, chain.changed_us, chain.id(), name_of(chain.state),
+               text);
 }
 
 void Record::take_changes(const ledger::Command* cause) {
@@ -101,10 +140,14 @@ void Record::take_changes(const ledger::Command* cause) {
   for (const ledger::Change& change : ledger_.take_changes()) {
     const Chain& after = *change.after;
     world_.require(after.revision == ++last_, "revision {} is out of order", after.revision);
-    if (change.before) book(*change.before, -1);
-    book(after, 1);
+    if (world_.tracing()) trace(after);
+    if (statuses_[after.id()].size() > kMostRevisions)
+      throw Violation(fmt::format("{} never comes to rest", after.id()));
+    if (change.before) bookings_.release(ledger_.plant(), *change.before);
+    bookings_.book(ledger_.plant(), after);
     check_transition(change, cause);
     note(change.after);
+    note_features(change, cause);
     for (const auto& observer : on_change) observer(change);
   }
   world_.count("revisions checked", revision() - first);
@@ -140,6 +183,8 @@ bool Record::check_timed(const ledger::Change& change, const ledger::Command* ca
   }
   const bool is_cancelled = std::holds_alternative<ledger::Cancel>(cause->action);
   world_.require(is_cancelled || decide != nullptr, "{} has lost its timed change unasked", after.id());
+  world_.require(!is_cancelled || after.state != State::retired || !spec_in_force(after.id()),
+                 "{} is retired by a cancel", after.id());
   return is_cancelled && change.before->is_waiting();
 }
 
@@ -173,69 +218,12 @@ void Record::check_transition(const ledger::Change& change, const ledger::Comman
                  fmt::join(audit.faults, "; "));
 }
 
-// By the programs' names, and not by the keys that the grants carry.
-void Record::load_programs(const Chain& chain, std::int64_t sign) {
-  for (const Holding& holding : chain.grants) {
-    std::size_t index = 0;
-    for (const Hop& hop : holding.grant->hops) {
-      if (is_link_resource(hop.resource)) continue;
-      const Stage& stage = holding.spec->stages[index++];
-      const Node& node = ledger_.plant().nodes()[index_of_resource(hop.resource)];
-      auto& programs = loaded_[node.id];
-      auto& sizes = programs[stage.program.empty() ? fmt::format("{} {}", chain.id(), index) : stage.program];
-      sign > 0 ? sizes.insert(stage.memory_mb) : sizes.erase(sizes.find(stage.memory_mb));
-      if (sign < 0 || !node.memory_mb) continue;
-      std::int64_t used_mb = 0;
-      for (const auto& [name, stated] : programs) used_mb += stated.empty() ? 0 : *stated.rbegin();
-      world_.require(used_mb <= *node.memory_mb, "revision {} overbooks the memory of {}", chain.revision, node.id);
-    }
-  }
-}
-
-// The rules of capacity and the reserve in docs/model.md, written out again so that a mistake in the ledger's sums
-// cannot hide.
-void Record::book(const Chain& chain, std::int64_t sign) {
-  const Timing& timing = ledger_.plant().timing();
-  Amounts granted;
-  std::map<PartIndex, Amounts> wanted;
-  for (const Holding& holding : chain.grants) {
-    if (holding.grant->covers.empty()) include(granted, holding, timing);
-    for (const PartIndex part : holding.grant->covers) include(wanted[part], holding, timing);
-  }
-  load_programs(chain, sign);
-  const auto add = [&](const Amounts::key_type& key, std::int64_t amount, std::optional<PartIndex> failed) {
-    const auto [resource, period, release_us, slot] = key;
-    for (std::int32_t shift = 0; shift < timing.slots(); shift += period) {
-      const std::size_t cell = resource * timing.slots() + (slot + shift) % timing.slots();
-      (failed ? drawn_[cell][*failed] : booked_[cell]) += sign * amount;
-      if (sign > 0) require_room(cell, chain.revision);
-    }
-  };
-  for (const auto& [key, amount] : granted) add(key, amount, std::nullopt);
-  for (const auto& [part, amounts] : wanted) {
-    for (const auto& [key, amount] : amounts) {
-      if (amount > granted[key]) add(key, amount - granted[key], part);
-    }
-  }
-}
-
-void Record::require_room(std::size_t cell, Revision revision) const {
-  const Plant& plant = ledger_.plant();
-  const auto resource = static_cast<ResourceIndex>(cell / plant.timing().slots());
-  const std::int64_t free = plant.capacity(resource) - booked_[cell];
-  if (free < 0) world_.require(false, "revision {} overbooks {}", revision, plant.part_id(part_of(resource)));
-  for (const auto& [part, amount] : drawn_[cell]) {
-    if (amount <= free) continue;
-    world_.require(false, "revision {} overbooks the reserve of {} for a failure of {}", revision,
-                   plant.part_id(part_of(resource)), plant.part_id(part));
-  }
-}
-
 ChainPtr Record::status_at(const std::string& id, Revision revision) const {
   const auto found = statuses_.find(id);
   if (found == statuses_.end()) return nullptr;
-  const auto after = std::ranges::upper_bound(found->second, revision, {}, &Chain::revision);
-  return after == found->second.begin() ? nullptr : *std::prev(after);
+  const auto after = std::ranges::upper_bound(found->second, revision, {},
+                                              [](const Status& status) { return status.chain->revision; });
+  return after == found->second.begin() ? nullptr : std::prev(after)->chain;
 }
 
 std::vector<ChainPtr> Record::statuses_at(Revision revision) const {

@@ -8,7 +8,8 @@
 
 #include "ledger/ledger.h"
 #include "replica/types.h"
-#include "replica/world.h"
+#include "simulation/bookings.h"
+#include "simulation/mix.h"
 
 namespace hollowmere::simulation {
 
@@ -19,7 +20,12 @@ std::vector<Holding> new_holdings(const ledger::Change& change);
 // with sums of its own, and is what the controllers' replies, events and tables are held against.
 class Record {
  public:
-  Record(World& world, const PlantPtr& plant);
+  struct Status {
+    ChainPtr chain;
+    Micros at = 0;  // in the world's time
+  };
+
+  Record(World& world, Mix& mix, const PlantPtr& plant);
 
   // Entries that it has seen before are ignored.
   void apply(const replica::Entry& entry);
@@ -30,11 +36,15 @@ class Record {
   [[nodiscard]] const ledger::Tables& tables() const { return ledger_.tables(); }
   [[nodiscard]] replica::Index applied() const { return applied_; }
   [[nodiscard]] Revision revision() const { return tables().revision; }
+  [[nodiscard]] Micros plant_now() const { return world_.now() - plant_began_at_; }
   // Whether no command is half done at that revision.
   [[nodiscard]] bool is_boundary(Revision revision) const { return boundaries_.contains(revision); }
   // Null if the id was unknown then.
   [[nodiscard]] ChainPtr status_at(const std::string& id, Revision revision) const;
   [[nodiscard]] std::vector<ChainPtr> statuses_at(Revision revision) const;
+  [[nodiscard]] const std::vector<Status>& history(const std::string& id) const { return statuses_.at(id); }
+  // The spec that it runs, or would if it had room. Null if it is retired, or has had only a timed change.
+  [[nodiscard]] SpecPtr spec_in_force(const std::string& id) const;
   [[nodiscard]] bool was_admitted(std::uint32_t serial) const { return admitted_.contains(serial); }
 
   // Requires that this status is the history's at its revision.
@@ -48,21 +58,22 @@ class Record {
   void take_changes(const ledger::Command* cause);
   void check_transition(const ledger::Change& change, const ledger::Command* cause);
   [[nodiscard]] bool check_timed(const ledger::Change& change, const ledger::Command* cause);
-  void load_programs(const Chain& chain, std::int64_t sign);
-  void book(const Chain& chain, std::int64_t sign);
-  void require_room(std::size_t cell, Revision revision) const;
+  void apply(const ledger::Command& command);
+  void note_features(const ledger::Change& change, const ledger::Command* cause);
+  void trace(const Chain& chain) const;
 
   World& world_;
+  Mix& mix_;
   ledger::Ledger ledger_;
+  Micros plant_began_at_ = 0;
   replica::Index applied_ = replica::kGenesisIndex;
   Revision last_ = 0;
   std::map<Revision, std::string> encoded_;
   std::set<Revision> boundaries_{0};
-  std::map<std::string, std::vector<ChainPtr>> statuses_;  // by id, oldest first
+  std::map<std::string, std::vector<Status>> statuses_;  // by id, oldest first
   std::set<std::uint32_t> admitted_;
-  std::vector<std::int64_t> booked_;                                                  // by resource and slot
-  std::vector<std::map<PartIndex, std::int64_t>> drawn_;                              // likewise, if that part failed
-  std::map<std::string, std::map<std::string, std::multiset<std::int32_t>>> loaded_;  // by node and program
+  std::map<std::string, SpecPtr> in_force_;
+  Bookings bookings_{world_};
 };
 
 }  // namespace hollowmere::simulation

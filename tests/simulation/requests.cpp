@@ -11,8 +11,27 @@
 
 namespace hollowmere::simulation {
 
+namespace {
+
+constexpr Micros kDistant = 3'600 * kSecond;
+constexpr std::string_view kTokenName = "ci";
+
+}  // namespace
+
+Spec Clients::random_spec(std::string id) {
+  return simulation::random_spec(world_, mix_, cells(), std::move(id), next_serial());
+}
+
+SpecPtr Clients::edited_spec(const Spec& spec) {
+  return simulation::edited_spec(world_, mix_, cells(), spec, next_serial());
+}
+
 // Two ids are hot. The others are mostly recent ones, and so alive.
 std::string Clients::some_id() {
+  // A scene keeps its steady chains to itself.
+  if (const std::vector<ChainPtr> chains = record_.tables().sorted_chains();
+      mix_.has_any(kShapes) && !chains.empty() && world_.percent(50))
+    return world_.any_of(chains)->id();
   if (ids_.empty() || world_.percent(25)) return fmt::format("hot{}", world_.below(2));
   return ids_[ids_.size() - 1 - world_.below(std::min<std::size_t>(ids_.size(), 25))];
 }
@@ -25,17 +44,10 @@ std::optional<Revision> Clients::some_condition(const std::string& id) {
 }
 
 ledger::Put Clients::put(const std::string& id) {
-  const ChainPtr known = world_.percent(25) ? record_.status_at(id, record_.revision()) : nullptr;
-  const std::uint32_t serial = next_serial();
-  ledger::Put put{known ? edited_spec(world_, *known->spec, serial)
-                        : std::make_shared<const Spec>(random_spec(world_, cells(), id, serial)),
-                  some_condition(id), world_.percent(5)};
-  if (timed_ && world_.percent(50)) {
-    Spec spec = *put.spec;
-    spec.readmit = true;
-    put.spec = std::make_shared<const Spec>(std::move(spec));
-  }
-  if (put.interrupt) breakdowns_.excuse(id);
+  const ChainPtr known = world_.percent(65) ? record_.status_at(id, record_.revision()) : nullptr;
+  const ledger::Put put{known ? edited_spec(*known->spec) : std::make_shared<const Spec>(random_spec(id)),
+                        some_condition(id), mix_.percent(Feature::interrupt, 15)};
+  if (put.interrupt) outages_.allow_gap(*put.spec);
   return put;
 }
 
@@ -56,18 +68,31 @@ ledger::Command Clients::changeover() {
 
 Instant Clients::instant_in(Micros delay) {
   const Micros hyperperiod_us = record_.tables().plant->timing().hyperperiod_us;
-  const Micros plant_us = ceil_div(world_.now() + delay, hyperperiod_us) * hyperperiod_us;
+  const Micros plant_us = ceil_div(record_.plant_now() + delay, hyperperiod_us) * hyperperiod_us;
   return instants_.emplace_back(Instant{plant_us, std::ssize(instants_) + 1});
 }
 
 ledger::Command Clients::timed_change() {
-  if (!instants_.empty() && world_.percent(15)) return {ledger::Cancel{world_.any_of(instants_).wall_us}};
-  ledger::Command command = changeover();
+  if (!instants_.empty() && mix_.percent(Feature::cancel, 20))
+    return {ledger::Cancel{(world_.percent(60) ? instants_.back() : world_.any_of(instants_)).wall_us}};
+  ledger::Command command = world_.percent(30) ? changeover() : ledger::Command{ledger::Decide{{put(some_id())}, true}};
   auto& decide = std::get<ledger::Decide>(command.action);
-  if (world_.percent(50)) decide.steps.resize(1);
-  decide.at = instants_.empty() || world_.percent(30) ? instant_in(world_.between(500 * kMillisecond, 3 * kSecond))
-                                                      : instants_.back();
+  const Micros delay = mix_.percent(Feature::cancel, 20) ? kDistant : world_.between(800 * kMillisecond, 3 * kSecond);
+  decide.at = instants_.empty() || world_.percent(50) ? instant_in(delay) : instants_.back();
   return command;
+}
+
+void Clients::cancel_distant_changes() {
+  for (const Instant& instant : instants_) {
+    if (instant.plant_us >= kDistant) ask({ledger::Cancel{instant.wall_us}});
+  }
+}
+
+// The name is used again and again, each time with a new secret.
+ledger::Command Clients::token_change() {
+  if (!record_.tables().access->tokens.empty()) return {ledger::RevokeToken{std::string(kTokenName)}};
+  tokens_.push_back({std::string(kTokenName), fmt::format("{:064x}", tokens_.size()), ledger::Role::write});
+  return {ledger::CreateToken{tokens_.back()}};
 }
 
 ledger::Command Clients::maintenance() {
@@ -99,29 +124,40 @@ ledger::Command Clients::rebalance() {
                          .moves = admission::plan_rebalance(planner, tables, progress)}};
 }
 
+std::optional<ledger::Command> Clients::rare_command() {
+  if (mix_.percent(Feature::drain, 6)) return maintenance();
+  if (mix_.percent(Feature::token, 6)) return token_change();
+  if (mix_.percent(Feature::rebalance, 3)) return rebalance();
+  return mix_.percent(Feature::plant_change, 2) ? plant_change() : std::nullopt;
+}
+
 controller::Request Clients::random_request() {
-  if (timed_ && world_.percent(30))
-    return controller::Write{.command = timed_change(), .make_room = world_.percent(20)};
+  if (const auto command = rare_command()) return controller::Write{*command};
   const std::uint32_t draw = world_.below(100);
-  if (draw < 20) return controller::ReadChain{some_id()};
-  if (draw < 23) return controller::ReadLedger{};
-  if (draw < 24) return controller::ReadDelivery{};
-  if (draw < 27) return controller::Write{maintenance()};
-  if (draw < 28) {
-    if (const auto command = plant_change()) return controller::Write{*command};
-  }
-  if (draw < 29) return controller::Write{rebalance()};
-  if (draw < 36)
-    return controller::Write{.command = changeover(), .dry_run = world_.percent(10), .make_room = world_.percent(30)};
-  if (draw < 55) {
+  if (draw < 10) return controller::ReadChain{some_id()};
+  if (draw < 13) return controller::ReadLedger{};
+  controller::Write write{.make_room = mix_.percent(Feature::make_room, 40)};
+  if (mix_.percent(Feature::timed_change, 30)) {
+    write.command = timed_change();
+  } else if (mix_.percent(Feature::changeover, 10)) {
+    write.command = changeover();
+    write.dry_run = world_.percent(10);
+  } else if (draw < 28) {
     const std::string id = some_id();
-    return controller::Write{{ledger::Decide{{ledger::Retire{id, some_condition(id)}}}}};
+    write.command = {ledger::Decide{{ledger::Retire{id, some_condition(id)}}}};
+  } else {
+    const bool moves = mix_.percent(Feature::move, 70);
+    write.command = {ledger::Decide{{put(moves ? some_id() : ids_.emplace_back(fmt::format("c{}", ids_.size())))}}};
+    write.dry_run = world_.percent(3);
+    write.wait_running = world_.percent(10);
   }
-  const std::string id = draw < 80 ? some_id() : ids_.emplace_back(fmt::format("c{}", ids_.size()));
-  return controller::Write{.command = {ledger::Decide{{put(id)}}},
-                           .dry_run = world_.percent(3),
-                           .wait_running = world_.percent(10),
-                           .make_room = world_.percent(30)};
+  // A controller that has not heard of its revocation lets any of them in.
+  if (!tokens_.empty() && world_.percent(25)) {
+    const ledger::Token& token = world_.percent(60) ? tokens_.back() : world_.any_of(tokens_);
+    write.command.author = std::make_shared<const Author>(Author{token.name, token.sha256});
+    write.command.token = token.key();
+  }
+  return write;
 }
 
 }  // namespace hollowmere::simulation

@@ -1,37 +1,49 @@
 #include "simulation/run.h"
 
-#include "replica/havoc.h"
+#include "planning/mirror.h"
 #include "replica/tally.h"
-#include "simulation/clients.h"
+#include "simulation/accounting.h"
 #include "simulation/contest.h"
 #include "simulation/delivery_reader.h"
 #include "simulation/scenes.h"
-#include "simulation/small_plant.h"
+#include "simulation/storm.h"
 
 namespace hollowmere::simulation {
 namespace {
 
 constexpr Micros kStorm = 5 * kSecond;
+// A part is held back for a while after its return, and retries rest.
+constexpr Micros kReadmittedWithin = 3 * kSecond;
+constexpr Micros kProtectedAgainWithin = 1'100 * kMillisecond;
+// What the drills and scenes have.
+constexpr Features kPlain = range_of(Feature::protection, Feature::frame_rate) |
+                            range_of(Feature::move, Feature::changeover) |
+                            range_of(Feature::make_room, Feature::plant_change);
+
+bool fits(planner::Planner& planner, const Spec& spec) {
+  return !std::holds_alternative<Refusal>(planner.plan(spec, {.explain = false}));
+}
 
 class Run {
  public:
-  Run(World& world, std::uint32_t members, Layout layout)
-      : world_(world), members_(members), plant_(std::make_shared<const Plant>(std::move(layout))) {}
+  Run(World& world, Mix& mix, std::uint32_t members, Layout layout)
+      : world_(world), mix_(mix), members_(members), plant_(std::make_shared<const Plant>(std::move(layout))) {}
 
   void start() {
     controllers_.group.start_all();
-    await(3 * kSecond, "the first start");
+    await(6 * kSecond, "the first start");
     world_.run_for(100 * kMillisecond);  // agents give a new neighbour time, until they have heard it
   }
 
-  // Some runs spare the plant or the controllers, since more can be promised then.
-  void storm(bool timed) {
-    if (timed) clients_.use_timed_changes();
-    clients_.admit_steady_chains();
-    clients_.rage(world_.spread(60 * kMillisecond, 240 * kMillisecond));
-    if (world_.percent(90)) havoc_.rage(world_.spread(100 * kMillisecond, 1600 * kMillisecond));
-    if (world_.percent(70)) breakdowns_.rage(world_.spread(500 * kMillisecond, 2 * kSecond));
-    world_.after(world_.between(0, kStorm), [this] { backup_ = ledger::encode_tables(record_.tables()); });
+  void storm() {
+    for (const Feature feature : {Feature::ring, Feature::daisy_chain, Feature::tree, Feature::full_plant,
+                                  Feature::slow_handshakes, Feature::busy_controllers, Feature::busy_agents}) {
+      if (mix_.has(feature)) mix_.note_lasting(feature);
+    }
+    clients_.admit_steady_chains(mix_.has(Feature::full_plant) ? kChainsToFill : 6);
+    clients_.rage(world_.spread(80 * kMillisecond, 600 * kMillisecond));
+    storm_.rage();
+    if (mix_.has(Feature::restore)) world_.after(world_.between(0, kStorm), [this] { back_up(); });
     world_.run_for(kStorm);
   }
 
@@ -41,8 +53,7 @@ class Run {
     if (kind == Kind::bad_link) return play_bad_link(scene);
     if (kind == Kind::regions) return play_regions(scene);
     if (kind == Kind::clocks) return play_clock_step(scene);
-    if (kind == Kind::protection) return play_protection(scene);
-    if (kind == Kind::changeovers) return play_changeovers(scene);
+    if (kind == Kind::shifts) return play_three_shifts(scene);
     clients_.admit_steady_chains(world_.percent(30) ? kChainsToFill : 8);
     if (world_.percent(30)) clients_.rage(world_.spread(60 * kMillisecond, 240 * kMillisecond));
     kind == Kind::rolling ? drill_.run_rolling() : drill_.run([this] { breakdowns_.strike_for_good(); });
@@ -51,10 +62,13 @@ class Run {
   void heal() {
     clients_.stop();
     delivery_reader_.stop();
+    storm_.end();
     havoc_.heal();
     breakdowns_.heal();
     await(15 * kSecond, "healing");
     controllers_.require_equal_ledgers();
+    require_readmitted();
+    clients_.cancel_distant_changes();
   }
 
   // With everything retired, the plant must be as good as new.
@@ -64,10 +78,8 @@ class Run {
       if (plant_->has_part(part)) open.parts.push_back(part);
     }
     clients_.ask({open});
-    ledger::Decide retire{.changeover = true};
-    for (const ChainPtr& chain : record_.tables().sorted_chains())
-      retire.steps.emplace_back(ledger::Retire{chain->id()});
-    world_.require(!clients_.ask({retire}).refusal, "a retire is refused after healing");
+    require_protected_again();
+    retire_all_but("");
     await(10 * kSecond, "the last retire");
     const controller::Reply reply =
         clients_.ask({ledger::Decide{{ledger::Put{modest_spec("last", clients_.next_serial())}}}}, true);
@@ -81,8 +93,9 @@ class Run {
   void check_whole_history() {
     controllers_.require_equal_ledgers();
     clients_.require_refusals_stood();
-    breakdowns_.require_no_lost_cycle();
     breakdowns_.require_each_cycle_counted_once();
+    outages_.require_no_lost_cycle();
+    require_frames_accounted_for(world_, record_, agents_.programs, breakdowns_);
   }
 
   // The agents run on with the old history's grants, and the other controllers return with its data.
@@ -94,16 +107,65 @@ class Run {
     ledger::Tables tables = ledger::decode_tables(backup_);
     ledger::begin_epoch(tables, 2, 1'000'000);
     record_.restore(tables);
-    for (const ChainPtr& chain : tables.sorted_chains()) breakdowns_.excuse(chain->id());  // it recalls old failures
     group.seed(world_.below(members_), {Tally::kLineage.cluster, 2, 2}, bytes_of(ledger::encode_tables(tables)));
     group.start_all();
-    await(5 * kSecond, "a restore");
+    await(10 * kSecond, "a restore");
     controllers_.require_equal_ledgers();
   }
 
   void count() { controllers_.count_all(); }
 
  private:
+  void back_up() {
+    mix_.note(Feature::restore);
+    backup_ = ledger::encode_tables(record_.tables());
+  }
+
+  void retire_all_but(const std::string& spared) {
+    ledger::Decide retire{.changeover = true};
+    for (const ChainPtr& chain : record_.tables().sorted_chains()) {
+      if (chain->id() != spared) retire.steps.emplace_back(ledger::Retire{chain->id()});
+    }
+    world_.require(!clients_.ask({retire}).refusal, "a retire is refused after healing");
+  }
+
+  // The id of a chain that has asked to come back, is out, and has room. Empty if there is none.
+  [[nodiscard]] std::string left_out() const {
+    std::optional<planner::Planner> planner;
+    for (const ChainPtr& chain : record_.tables().sorted_chains()) {
+      const SpecPtr spec = record_.spec_in_force(chain->id());
+      if (!spec || !spec->readmit || (chain->state != State::revoked && !chain->is_waiting())) continue;
+      if (!planner) planner = planning::planner_for(record_.tables());
+      if (fits(*planner, *spec)) return chain->id();
+      world_.count("revoked chains that had no room to come back");
+    }
+    return {};
+  }
+
+  void require_readmitted() {
+    const Micros end = world_.now() + kReadmittedWithin;
+    for (std::string id = left_out(); !id.empty(); id = left_out()) {
+      world_.require(world_.now() < end, "{} is not admitted again, though there is room", id);
+      world_.run_for(250 * kMillisecond);
+    }
+  }
+
+  // One that lacks some of its protection gets the plant to itself.
+  void require_protected_again() {
+    const std::vector<ChainPtr> chains = record_.tables().sorted_chains();
+    const auto lacking = std::ranges::find_if(chains, &Chain::protection_missing);
+    if (lacking == chains.end() || record_.tables().closed_parts > 0) return;
+    const Spec& spec = *(*lacking)->spec;
+    planner::Planner alone(record_.tables().plant);
+    alone.set_attached(record_.tables().programs);
+    if (!fits(alone, spec)) return;
+    retire_all_but(spec.id);
+    const auto is_protected = [&] { return !record_.status_at(spec.id, record_.revision())->protection_missing; };
+    world_.require(world_.run_until(kProtectedAgainWithin + startup_of(spec), is_protected),
+                   "{} is not protected again, though the plant is empty", spec.id);
+    world_.count("chains protected again when there was room");
+  }
+
   // What keeps the cluster from being at rest, or nothing.
   std::string unrest() {
     const Group& group = controllers_.group;
@@ -121,7 +183,8 @@ class Run {
     for (const ChainPtr& chain : tables.sorted_chains()) {
       const bool changing =
           std::ranges::any_of(chain->grants, [](const Holding& holding) { return holding.phase != Phase::active; });
-      if (changing || chain->timed || (!chain->over() && chain->state != State::running))
+      const bool switches_soon = chain->timed && chain->next().at.plant_us < record_.plant_now() + 60 * kSecond;
+      if (changing || switches_soon || (!chain->over() && !chain->is_waiting() && chain->state != State::running))
         return fmt::format("{} has not settled", chain->id());
     }
     return agents_.mismatch(tables);
@@ -136,42 +199,48 @@ class Run {
   }
 
   World& world_;
+  Mix& mix_;
   std::uint32_t members_;
   std::string backup_;
   PlantPtr plant_;
-  Record record_{world_, plant_};
-  Controllers controllers_{world_, members_, plant_, record_};
-  Agents agents_{world_, plant_, controllers_};
+  Record record_{world_, mix_, plant_};
+  Controllers controllers_{world_, mix_, members_, plant_, record_};
+  Agents agents_{world_, mix_, plant_, controllers_};
   Havoc havoc_{world_, controllers_.group};
-  Breakdowns breakdowns_{world_, record_, controllers_, agents_};
-  Clients clients_{world_, record_, controllers_, breakdowns_};
+  Breakdowns breakdowns_{world_, mix_, record_, controllers_, agents_};
+  Outages outages_{world_, mix_, record_, agents_, breakdowns_};
+  Clients clients_{world_, mix_, record_, controllers_, agents_.programs, outages_};
+  Storm storm_{world_, mix_, record_, controllers_, breakdowns_, havoc_};
   Drill drill_{world_, controllers_, agents_, breakdowns_, clients_};
   DeliveryReader delivery_reader_{world_, controllers_};
 };
 
-Layout plant_for(World& world, Kind kind) {
+Layout plant_for(World& world, const Mix& mix, Kind kind) {
   if (kind == Kind::contest) return Contest::plant(world);
   // A node with one link has one witness, whose word must get through.
-  const unsigned second_links = kind != Kind::storm && kind != Kind::timed_storm && world.percent(50) ? 10 : 70;
-  const bool ring = world.percent(70);
-  return small_plant(world, {kind == Kind::regions ? 6U : 3U, ring, second_links});
+  const unsigned second_links = world.percent(kind == Kind::mix ? 25 : 50) ? 10 : 70;
+  const Feature topology = kind == Kind::mix   ? mix.any_of(kShapes)
+                           : world.percent(70) ? Feature::ring
+                                               : Feature::daisy_chain;
+  return small_plant(world, {kind == Kind::regions ? 6U : topology == Feature::tree ? 4U : 3U, topology, second_links});
 }
 
 }  // namespace
 
-void run_cluster(World& world, std::uint32_t members, Kind kind) {
-  const bool drill = kind != Kind::storm && kind != Kind::timed_storm;
-  Run run(world, members, plant_for(world, kind));
+Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choice& choice) {
+  Mix mix(world, kind == Kind::mix ? (draw_features(world) | choice.with) & ~choice.without : kPlain);
+  Run run(world, mix, members, plant_for(world, mix, kind));
   run.start();
-  drill ? run.drill(kind) : run.storm(kind == Kind::timed_storm);
+  kind == Kind::mix ? run.storm() : run.drill(kind);
   run.heal();
   run.make_progress();
   run.check_whole_history();
-  if (!drill && world.percent(15)) {
+  if (mix.has(Feature::restore)) {
     run.restore();
     run.make_progress();
   }
   run.count();
+  return mix.meetings();
 }
 
 }  // namespace hollowmere::simulation

@@ -2,25 +2,20 @@
 
 #include <cstdint>
 
-#include "replica/world.h"
+#include "simulation/mix.h"
 
 namespace hollowmere::simulation {
 
 // In all but the first, a Drill or a scene takes the place of the storm.
-enum class Kind : std::uint8_t {
-  storm,
-  drill,
-  rolling,
-  contest,
-  bad_link,
-  regions,
-  clocks,
-  protection,
-  changeovers,
-  timed_storm
+enum class Kind : std::uint8_t { mix, drill, rolling, contest, bad_link, regions, clocks, shifts };
+
+// Features that every mix has, and that none has.
+struct Choice {
+  Features with = 0;
+  Features without = 0;
 };
 
 // One life of a whole cluster: a start, a storm of requests and faults, healing, and progress. Throws Violation.
-void run_cluster(World& world, std::uint32_t members, Kind kind);
+Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choice& choice);
 
 }  // namespace hollowmere::simulation

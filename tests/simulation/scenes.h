@@ -42,10 +42,7 @@ void play_bad_link(const Scene& scene);
 void play_regions(const Scene& scene);
 // Only a leader's clock moves plant time, and a step elsewhere costs other chains nothing.
 void play_clock_step(const Scene& scene);
-// A protected chain outlives the failure of one part, within its gap and with no controller, and is protected again.
-void play_protection(const Scene& scene);
-// Timed changes switch on one cycle, also with no controller and after a failure. Revoked chains that ask for it come
-// back by priority.
-void play_changeovers(const Scene& scene);
+// Timed changes switch on one cycle, also with no controller.
+void play_three_shifts(const Scene& scene);
 
 }  // namespace hollowmere::simulation

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "format/read.h"
+#include "simulation/programs.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -11,6 +12,23 @@ namespace {
 constexpr std::int32_t kCycle = 20'000;
 constexpr std::int32_t kSlot = 1'000;
 constexpr double kSerialStep = 1e-10;
+
+void choose_model(World& world, Stage& stage) {
+  stage.program = model_name(world.below(kModels));
+  stage.wcet_us = static_cast<std::int32_t>(run_time_of(stage.program) + world.between(200, 1'000));
+}
+
+Stage random_stage(World& world, const Mix& mix, NodeIndex cells, const Spec& spec) {
+  Stage stage{static_cast<std::int32_t>(world.spread(500, spec.stages.size() > 2 ? 2'000 : 6'000)),
+              static_cast<std::int32_t>(world.spread(50, 3'000))};
+  if (spec.attached || world.percent(20)) choose_model(world, stage);
+  if (mix.percent(Feature::loading, 40))
+    stage.startup_us = static_cast<std::int32_t>(world.spread(30 * kMillisecond, 2 * kSecond / spec.stages.size()));
+  if (mix.percent(Feature::memory, 40)) stage.memory_mb = static_cast<std::int32_t>(world.between(500, 3'000));
+  if (!spec.attached && world.percent(20)) stage.wcet_us_on = {{"quick", stage.wcet_us / 2}};
+  if (world.percent(15)) stage.on = {edge_of(world.below(cells))};
+  return stage;
+}
 
 }  // namespace
 
@@ -28,8 +46,9 @@ Layout small_plant(World& world, const Shape& shape) {
     if (world.percent(50)) layout.nodes.back().memory_mb = 4'000;
     layout.nodes.push_back({fmt::format("cam{}", cell), NodeKind::device, fmt::format("cell{}", cell)});
     layout.nodes.push_back({fmt::format("plc{}", cell), NodeKind::device});
-    const NodeIndex next = switch_of((cell + 1) % shape.cells);
-    const bool has_next = shape.ring || next != 0;
+    const bool is_tree = shape.topology == Feature::tree;
+    const NodeIndex next = is_tree ? switch_of(0) : switch_of((cell + 1) % shape.cells);
+    const bool has_next = is_tree ? cell != 0 : shape.topology == Feature::ring || next != 0;
     if (has_next) connect(switch_of(cell), next, 20);
     for (const NodeIndex node : {edge_of(cell), camera_of(cell), plc_of(cell)}) {
       connect(switch_of(cell), node, 100);
@@ -50,14 +69,14 @@ SpecPtr modest_spec(std::string id, std::uint32_t serial) {
                                            .stages = {{.wcet_us = kSlot, .out_bytes = 100}}});
 }
 
-Spec random_spec(World& world, NodeIndex cells, std::string id, std::uint32_t serial) {
+Spec random_spec(World& world, const Mix& mix, NodeIndex cells, std::string id, std::uint32_t serial) {
   Spec spec = *modest_spec(std::move(id), serial);
   spec.source = camera_of(world.below(cells));
   spec.sink = plc_of(world.below(cells));
   spec.deadline_us = static_cast<std::int32_t>(world.between(8'000, 80'000));
   spec.bytes = static_cast<std::int32_t>(world.spread(500, 30'000));
   spec.period_us = world.any_of(std::array{kCycle / 2, kCycle, 2 * kCycle, 2 * kCycle});
-  if (world.percent(25)) {
+  if (mix.percent(Feature::frame_rate, 40)) {
     // With and without leap slots, and with and without a wait for the next instance.
     spec.rate = Rate::best(world.any_of(std::array{24'000, 29'970, 30'000, 60'000, 75'000}), 2 * kCycle / kSlot, kSlot);
     spec.period_us = spec.rate.period() * kSlot;
@@ -65,27 +84,31 @@ Spec random_spec(World& world, NodeIndex cells, std::string id, std::uint32_t se
   }
   if (world.percent(15)) spec.release_us = static_cast<std::int32_t>(world.below(spec.period_us / kSlot)) * kSlot;
   spec.priority = static_cast<std::uint8_t>(world.below(10));
-  spec.standby = world.percent(20);
-  if (world.percent(20)) spec.protection = world.percent(50) ? Protection::edge : Protection::full;
-  spec.stages.resize(world.any_of(std::array{0, 1, 1, 1, 1, 2, 2, 3, 5}));
-  for (Stage& stage : spec.stages) {
-    stage = {static_cast<std::int32_t>(world.spread(500, spec.stages.size() > 2 ? 2'000 : 6'000)),
-             static_cast<std::int32_t>(world.spread(50, 3'000)), world.percent(10) ? 30'000 : 0};
-    if (world.percent(30)) stage.memory_mb = static_cast<std::int32_t>(world.between(500, 3'000));
-    if (world.percent(20)) stage.program = fmt::format("model{}", world.below(3));
-    if (world.percent(20)) stage.wcet_us_on = {{"quick", stage.wcet_us / 2}};
-    if (world.percent(15)) stage.on = {edge_of(world.below(cells))};
+  spec.standby = mix.percent(Feature::standby, 30);
+  if (mix.percent(Feature::protection, 55)) {
+    spec.protection = world.percent(50) ? Protection::edge : Protection::full;
+    if (world.percent(20)) spec.survival_us = static_cast<std::int32_t>(world.between(20, 60) * kMillisecond);
   }
+  spec.attached = mix.percent(Feature::attached, 50);
+  spec.readmit = mix.percent(Feature::readmit, 60);
+  spec.stages.resize(mix.percent(Feature::several_stages, 60) ? world.any_of(std::array{2, 2, 2, 3, 3, 5})
+                                                              : (world.percent(10) ? 0 : 1));
+  for (Stage& stage : spec.stages) stage = random_stage(world, mix, cells, spec);
   return spec;
 }
 
-SpecPtr edited_spec(World& world, Spec spec, std::uint32_t serial) {
+SpecPtr edited_spec(World& world, const Mix& mix, NodeIndex cells, Spec spec, std::uint32_t serial) {
   spec.max_miss = serial * kSerialStep;
   spec.priority = static_cast<std::uint8_t>(world.below(10));
-  if (world.percent(30)) spec.deadline_us = static_cast<std::int32_t>(world.between(8'000, 80'000));
-  if (world.percent(30)) spec.bytes = static_cast<std::int32_t>(world.between(spec.bytes / 2, 3 * spec.bytes / 2));
-  if (world.percent(20)) spec.standby = !spec.standby;
-  if (world.percent(10)) spec.protection = static_cast<Protection>(world.below(3));
+  if (world.percent(20)) spec.deadline_us = static_cast<std::int32_t>(world.between(8'000, 80'000));
+  if (world.percent(30)) spec.bytes = static_cast<std::int32_t>(world.between(spec.bytes / 2 + 50, 3 * spec.bytes / 2));
+  if (mix.percent(Feature::other_camera, 30)) spec.source = camera_of(world.below(cells));
+  if (world.percent(5)) spec.sink = plc_of(world.below(cells));
+  if (!spec.stages.empty() && world.percent(40))
+    spec.stages[world.below(spec.stages.size())] = random_stage(world, mix, cells, spec);
+  if (mix.percent(Feature::standby, 15)) spec.standby = !spec.standby;
+  if (mix.percent(Feature::protection, 10)) spec.protection = static_cast<Protection>(world.below(3));
+  if (spec.protection == Protection::none) spec.survival_us.reset();
   return std::make_shared<const Spec>(std::move(spec));
 }
 

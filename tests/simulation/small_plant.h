@@ -1,12 +1,13 @@
 #pragma once
 
-// A plant so small that chains compete for every slot, and a failure hits most of them. A few switches form a ring or a
-// daisy chain of narrow links. Each has an edge node, a camera and a PLC, which may have a second link to the next.
+// A plant so small that chains compete for every slot, and a failure hits most of them. A few switches form a ring, a
+// daisy chain or a tree of narrow links. Each has an edge node, a camera and a PLC, which may have a second link to the
+// next.
 
 #include <string>
 
 #include "model/spec.h"
-#include "replica/world.h"
+#include "simulation/mix.h"
 
 namespace hollowmere::simulation {
 
@@ -20,7 +21,7 @@ inline NodeIndex cells_of(const Plant& plant) { return static_cast<NodeIndex>(pl
 
 struct Shape {
   NodeIndex cells = 3;
-  bool ring = true;
+  Feature topology = Feature::ring;
   unsigned second_link_percent = 70;
 };
 
@@ -28,9 +29,9 @@ struct Shape {
 Layout small_plant(World& world, const Shape& shape);
 
 // The serial number goes into max_miss, which changes nothing here and tells each request's spec from all others.
-Spec random_spec(World& world, NodeIndex cells, std::string id, std::uint32_t serial);
+Spec random_spec(World& world, const Mix& mix, NodeIndex cells, std::string id, std::uint32_t serial);
 // Much like the given one, so that its grants often prove it too.
-SpecPtr edited_spec(World& world, Spec spec, std::uint32_t serial);
+SpecPtr edited_spec(World& world, const Mix& mix, NodeIndex cells, Spec spec, std::uint32_t serial);
 std::uint32_t serial_of(const Spec& spec);
 
 // A chain that fits the empty plant.

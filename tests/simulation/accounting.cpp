@@ -1,0 +1,116 @@
+#include "simulation/accounting.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+using Frame = Programs::Frame;
+
+// From a source's turn until the sink must have heard of it.
+constexpr Micros kLongestWait = 500 * kMillisecond;
+
+class Accounting {
+ public:
+  Accounting(World& world, const Record& record, const Breakdowns& breakdowns, const std::string& id)
+      : world_(world), plant_(*record.tables().plant), breakdowns_(breakdowns), id_(id), history_(record.history(id)) {
+    for (const Record::Status& status : history_) {
+      if (specs_.empty() || specs_.back() != status.chain->spec) specs_.push_back(status.chain->spec);
+    }
+  }
+
+  void require_one_for_each_period(const std::vector<Frame>& frames, std::string_view whose) const {
+    std::map<std::string, Frame> last;
+    for (const Frame& frame : frames) {
+      const auto [entry, is_first] = last.try_emplace(frame.node, frame);
+      const Frame before = std::exchange(entry->second, frame);
+      if (is_first || was_over(before.at, frame.at)) continue;
+      world_.require(before.instance_us < frame.instance_us && !are_of_one_period(before, frame),
+                     "the {} of {} had instance {} at {}, after {}", whose, id_, frame.instance_us, frame.at,
+                     before.instance_us);
+    }
+  }
+
+  void require_specs_in_order(std::vector<Frame> heard) const {
+    std::ranges::stable_sort(heard, {}, &Frame::instance_us);
+    auto spec = specs_.begin();
+    for (const Frame& frame : heard) {
+      if (frame.trail == 0) continue;
+      spec =
+          std::find_if(spec, specs_.end(), [&](const SpecPtr& one) { return trail_of(plant_, *one) == frame.trail; });
+      world_.require(spec != specs_.end(), "the result {} of {} at {} is not of its present spec", frame.instance_us,
+                     id_, frame.at);
+    }
+  }
+
+  void require_heard(const Programs::Log& log) const {
+    std::map<Micros, const Frame*> heard;
+    for (const Frame& frame : log.heard) heard[frame.instance_us] = &frame;
+    for (const Frame& sent : log.sent) {
+      if (heard.contains(sent.instance_us)) continue;
+      // With no news of a frame, the sink knows only its period.
+      const bool has_cause =
+          std::any_of(heard.upper_bound(sent.instance_us - 2 * sent.period_us),
+                      heard.lower_bound(sent.instance_us + 2 * sent.period_us), [&](const auto& entry) {
+                        return entry.second->trail == 0 && std::abs(entry.first - sent.instance_us) <
+                                                               std::max(sent.period_us, entry.second->period_us);
+                      });
+      world_.require(has_cause || may_go_unheard(sent), "the sink of {} never heard of frame {}, sent at {}", id_,
+                     sent.instance_us, sent.at);
+    }
+    world_.count("frames of attached sources accounted for", log.sent.size());
+  }
+
+ private:
+  template <class Test>
+  [[nodiscard]] bool had_status(Micros from, Micros until, const Test& test) const {
+    for (auto status = history_.begin(); status != history_.end() && status->at <= until; ++status) {
+      const bool lasted = status + 1 == history_.end() || (status + 1)->at >= from;
+      if (lasted && test(*status->chain)) return true;
+    }
+    return false;
+  }
+
+  [[nodiscard]] bool was_over(Micros from, Micros until) const {
+    return had_status(from, until, [](const Chain& chain) { return chain.over(); });
+  }
+
+  [[nodiscard]] bool are_of_one_period(const Frame& a, const Frame& b) const {
+    return a.period_us == b.period_us && std::ranges::all_of(specs_, [&](const SpecPtr& spec) {
+             const Cycles cycles(*spec);
+             return spec->period_us != a.period_us ||
+                    cycles.containing(a.instance_us) == cycles.containing(b.instance_us);
+           });
+  }
+
+  // The chain has ended, its sink is broken, or the source's agent may have missed the news of either.
+  [[nodiscard]] bool may_go_unheard(const Frame& sent) const {
+    const Micros from = breakdowns_.last_in_touch(*plant_.find_node(sent.node), sent.at) - kLongestWait;
+    const Micros until = sent.at + kLongestWait;
+    return was_over(from, until) || had_status(from, until, [&](const Chain& chain) {
+             return breakdowns_.was_broken(chain.spec->sink, sent.at - kLongestWait, until);
+           });
+  }
+
+  World& world_;
+  const Plant& plant_;
+  const Breakdowns& breakdowns_;
+  const std::string& id_;
+  const std::vector<Record::Status>& history_;
+  std::vector<SpecPtr> specs_;  // in the order in which they took effect
+};
+
+}  // namespace
+
+void require_frames_accounted_for(World& world, const Record& record, const Programs& programs,
+                                  const Breakdowns& breakdowns) {
+  // An instance is named by its agent's clock.
+  if (breakdowns.time_was_bent() || breakdowns.has_stepped_a_clock()) return;
+  for (const auto& [id, log] : programs.logs()) {
+    const Accounting accounting(world, record, breakdowns, id);
+    accounting.require_one_for_each_period(log.sent, "source");
+    accounting.require_one_for_each_period(log.heard, "sink");
+    accounting.require_specs_in_order(log.heard);
+    accounting.require_heard(log);
+  }
+}
+
+}  // namespace hollowmere::simulation

@@ -1,0 +1,128 @@
+#include "simulation/machine.h"
+
+#include "model/timers.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+using attachment::Cause;
+using attachment::Program;
+using attachment::Role;
+
+constexpr std::size_t kSocketParcels = 400;
+
+}  // namespace
+
+Machine::Machine(World& world, Process& process, Programs& programs, std::int32_t lanes, Send send)
+    : world_(world),
+      process_(process),
+      programs_(programs),
+      send_(std::move(send)),
+      core_({world.bits()}, *this),
+      lane_free_at_(lanes) {}
+
+void Machine::obey(const std::vector<carrier::Order>& orders) {
+  for (const carrier::Order& order : orders) core_.obey(order, process_.now());
+  run();
+}
+
+void Machine::on_parcel(std::string from, std::string parcel) {
+  if (parcels_.size() < kSocketParcels) parcels_.emplace_back(std::move(from), process_.now(), std::move(parcel));
+  wake(process_.now() + world_.between(20, 100));
+}
+
+void Machine::on_program(const Program& program) {
+  const Programs::State state = programs_.state_of(program);
+  crews_[program].has_hung = false;
+  std::erase_if(stuck_at_, [&](const auto& entry) { return entry.second == program; });
+  set_ready(program, state.processes);
+  for (auto& [at, answer] : answers_) {
+    if (answer.program == program && state.processes == 0) answer.done = {answer.done.tag, Cause::absent};
+  }
+}
+
+void Machine::set_ready(const Program& program, std::size_t processes) {
+  if (ready(program) == processes) return;
+  crews_[program].free_at.resize(processes);
+  events_.presence.push_back({program, processes});
+  wake(process_.now());
+}
+
+carrier::Report Machine::take_report() { return std::exchange(core_.report(), {.counters = core_.report().counters}); }
+
+void Machine::send(const std::string& to, std::string_view head, std::span<const std::byte> payload) {
+  send_(to, std::string(head).append(reinterpret_cast<const char*>(payload.data()), payload.size()));
+}
+
+std::size_t Machine::ready(const Program& program) const {
+  const auto found = crews_.find(program);
+  return found == crews_.end() ? 0 : found->second.free_at.size();
+}
+
+attachment::Buffer Machine::buffer_for(const Program& /*program*/, std::size_t size) {
+  return attachment::Buffer(size);
+}
+
+// A job waits for a free process and a free lane, so one that was not booked makes another late. Gives its end.
+Micros Machine::take_lane(Crew& crew, Micros run_time, Micros finish_by) {
+  Micros& process = *std::ranges::min_element(crew.free_at);
+  Micros& lane = *std::ranges::min_element(lane_free_at_);
+  const Micros start = std::max({process_.now(), process, lane});
+  return start >= finish_by ? kNever : process = lane = start + run_time;
+}
+
+void Machine::call(const Program& program, attachment::Turn turn) {
+  const Micros now = process_.now();
+  const Micros finish_by = micros(turn.finish_by);
+  const auto end = [&](Micros at, attachment::Done done) { answers_.emplace(at, Answer{program, std::move(done)}); };
+  const Mood mood = programs_.state_of(program).mood;
+  if (ready(program) == 0) return end(now, {turn.tag, mood == Mood::hung ? Cause::overran : Cause::absent});
+  Crew& crew = crews_.at(program);
+  if (mood == Mood::hung && !std::exchange(crew.has_hung, true))
+    stuck_at_.emplace(finish_by + micros(timers::kHungAfter), program);
+  if (mood == Mood::hung || mood == Mood::overrunning) return end(finish_by, {turn.tag, Cause::overran});
+
+  const bool is_source = program.role == Role::source;
+  const Micros run_time = is_source ? world_.between(0, std::max<Micros>(0, micros(turn.instance.release) - now) / 2)
+                                    : run_time_of(program.name);
+  const Micros at = is_source ? now + run_time : take_lane(crew, run_time, finish_by);
+  if (at > finish_by) return end(finish_by, {turn.tag, Cause::overran});
+  if (mood == Mood::failing) return end(at, {turn.tag, Cause::failed, {}, Duration(run_time)});
+  end(at, {turn.tag, Cause::none, programs_.work(program, turn), Duration(run_time)});
+}
+
+void Machine::deliver(const Program& sink, attachment::Result result) {
+  const bool is_late = process_.now() > micros(result.deadline);
+  events_.taken.push_back({result.tag, ready(sink) == 0 ? Cause::absent : is_late ? Cause::overran : Cause::none});
+  if (ready(sink) > 0) programs_.hear(sink, result);
+}
+
+void Machine::wake(Micros at) {
+  if (at == kNever) return;
+  const Micros time = world_.now() + std::max<Micros>(1, at - process_.now());
+  if (time >= wake_at_) return;
+  wake_at_ = time;
+  world_.at(time, [this, &process = process_, life = process_.life()] {
+    if (process.life() != life || wake_at_ != world_.now()) return;
+    wake_at_ = kNever;
+    if (process.running()) run();
+  });
+}
+
+void Machine::run() {
+  const Micros now = process_.now();
+  for (const auto& [from, came, parcel] : std::exchange(parcels_, {})) core_.on_parcel(from, parcel, now, now - came);
+  for (; !stuck_at_.empty() && stuck_at_.begin()->first <= now; stuck_at_.erase(stuck_at_.begin()))
+    set_ready(stuck_at_.begin()->second, 0);
+  do {
+    for (; !answers_.empty() && answers_.begin()->first <= now; answers_.erase(answers_.begin()))
+      events_.done.push_back(std::move(answers_.begin()->second.done));
+    if (!events_.done.empty() || !events_.presence.empty() || !events_.taken.empty())
+      core_.on_programs(std::exchange(events_, {}), now);
+  } while (core_.step(now) || !events_.taken.empty());
+  if (!core_.report().presence.empty()) process_.wake(0);
+  wake(std::min({core_.next_step(), answers_.empty() ? kNever : answers_.begin()->first,
+                 stuck_at_.empty() ? kNever : stuck_at_.begin()->first}));
+}
+
+}  // namespace hollowmere::simulation

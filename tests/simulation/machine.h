@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "carrier/carrier.h"
+#include "replica/process.h"
+#include "simulation/programs.h"
+
+namespace hollowmere::simulation {
+
+// What runs beside one agent for attached chains: its real carrier core, as on a thread of its own, and the calls of
+// the users' programs. It lives, pauses and dies with the agent's process.
+class Machine final : private carrier::Host {
+ public:
+  using Send = std::function<void(const std::string& to, std::string parcel)>;
+
+  Machine(World& world, Process& process, Programs& programs, std::int32_t lanes, Send send);
+  ~Machine() = default;
+  Machine(const Machine&) = delete;
+  Machine& operator=(const Machine&) = delete;
+
+  void obey(const std::vector<carrier::Order>& orders);
+  void on_parcel(std::string from, std::string parcel);
+  // Its processes have come, gone, fallen sick or recovered.
+  void on_program(const attachment::Program& program);
+  [[nodiscard]] carrier::Report take_report();
+
+ private:
+  struct Crew {
+    std::vector<Micros> free_at;  // by process that is ready
+    bool has_hung = false;
+  };
+  struct Answer {
+    attachment::Program program;
+    attachment::Done done;
+  };
+
+  void send(const std::string& to, std::string_view head, std::span<const std::byte> payload) override;
+  attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) override;
+  void call(const attachment::Program& program, attachment::Turn turn) override;
+  void deliver(const attachment::Program& sink, attachment::Result result) override;
+
+  [[nodiscard]] std::size_t ready(const attachment::Program& program) const;
+  Micros take_lane(Crew& crew, Micros run_time, Micros finish_by);
+  void set_ready(const attachment::Program& program, std::size_t processes);
+  void wake(Micros at);
+  void run();
+
+  World& world_;
+  Process& process_;
+  Programs& programs_;
+  Send send_;
+  carrier::Carrier core_;
+  std::map<attachment::Program, Crew> crews_;
+  std::vector<Micros> lane_free_at_;
+  // All times are the host's.
+  std::multimap<Micros, Answer> answers_;
+  std::multimap<Micros, attachment::Program> stuck_at_;
+  attachment::Events events_;                                          // but for the answers
+  std::vector<std::tuple<std::string, Micros, std::string>> parcels_;  // from whom, and since when
+  Micros wake_at_ = kNever;                                            // in the world's time
+};
+
+}  // namespace hollowmere::simulation

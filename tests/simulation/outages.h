@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "simulation/breakdowns.h"
+
+namespace hollowmere::simulation {
+
+// Knows at each moment what each chain is promised, from the true breakdowns and the chain's status. A chain may be
+// displaced, revoked or short of a cycle only while it has a reason, and a protected one only within its gap.
+class Outages {
+ public:
+  Outages(World& world, Mix& mix, Record& record, Agents& agents, Breakdowns& breakdowns);
+
+  // The client has accepted a gap when that spec is admitted.
+  void allow_gap(const Spec& spec) { interrupting_.insert(serial_of(spec)); }
+  // Ends the checks.
+  void require_no_lost_cycle();
+
+ private:
+  static constexpr std::int64_t kAnyNumber = INT64_MAX;
+
+  // Cycles that were released in a time, by the world's clock.
+  struct Cycles {
+    Micros from = 0;
+    Micros until = 0;
+    std::int64_t count = 0;
+  };
+  // What a chain was promised about a breakdown that stands alone.
+  struct Cover {
+    const Breakdowns::Breakdown* breakdown = nullptr;
+    std::optional<std::int64_t> most_lost;
+  };
+  struct Account {
+    ChainPtr status;
+    bool is_out = false;  // it may be losing cycles now
+    Micros touched_at = -kNever;
+    Micros duty_changed_at = 0;
+    std::optional<Cover> cover;
+    std::vector<Cycles> allowed;
+    std::vector<Cycles> missed;
+  };
+  // One chain's count in one life of an agent.
+  struct Reading {
+    std::int64_t missed = 0;
+    Micros at = 0;
+    std::vector<std::size_t> entries;  // of Account::missed
+  };
+  struct Sink {
+    std::uint64_t life = 0;
+    Micros in_touch_at = 0;
+    Micros read_at = 0;
+    std::map<std::string, Reading> readings;
+  };
+
+  void watch();
+  void on_breakdown(const Breakdowns::Breakdown& breakdown);
+  void on_change(const ledger::Change& change);
+  void review(Account& account);
+  void allow(Account& account);
+  [[nodiscard]] bool has_switched(const Chain& chain) const;
+  [[nodiscard]] bool is_harmed(const Holding& holding) const;
+  [[nodiscard]] bool is_safe(const Chain& chain) const;
+  [[nodiscard]] std::optional<Cover> cover_of(const Chain& chain, const Breakdowns::Breakdown& breakdown) const;
+  void update_cover(Account& account, const ledger::Change& change) const;
+  void require_reason(const Account& account, const ledger::Change& change) const;
+  void require_no_doubted_place(const Chain& before) const;
+  void read(Agents::Host& host, Sink& sink);
+
+  World& world_;
+  Mix& mix_;
+  Record& record_;
+  Agents& agents_;
+  Breakdowns& breakdowns_;
+  std::map<std::string, Account> accounts_;
+  std::vector<Sink> sinks_;  // by agent
+  std::set<std::uint32_t> interrupting_;
+  bool ended_ = false;
+};
+
+}  // namespace hollowmere::simulation

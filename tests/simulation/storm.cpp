@@ -1,0 +1,117 @@
+#include "simulation/storm.h"
+
+#include <array>
+
+namespace hollowmere::simulation {
+namespace {
+
+using Harm = Havoc::Harm;
+
+constexpr Micros kOutlastsThePromise = 2'010 * kMillisecond;
+constexpr Micros kFurthestSwitch = 3 * kSecond;
+
+Harm harm_of(World& world, Feature feature) {
+  switch (feature) {
+    case Feature::crash:
+      return world.percent(70) ? Harm::crash_one : Harm::crash_in_turn;
+    case Feature::all_crash:
+      return Harm::crash_all;
+    case Feature::pause:
+      return Harm::pause;
+    case Feature::all_paused:
+      return Harm::pause_all;
+    case Feature::partition:
+      return world.any_of(std::array{Harm::isolate, Harm::cut_one_way, Harm::split});
+    case Feature::foul_weather:
+      return Harm::foul_weather;
+    case Feature::slow_disk:
+      return Harm::slow_disk;
+    case Feature::lost_disk:
+      return Harm::lose_disk;
+    default:
+      return Harm::step_clock;
+  }
+}
+
+}  // namespace
+
+Storm::Storm(World& world, Mix& mix, Record& record, Controllers& controllers, Breakdowns& breakdowns, Havoc& havoc)
+    : world_(world),
+      mix_(mix),
+      record_(record),
+      controllers_(controllers),
+      breakdowns_(breakdowns),
+      havoc_(havoc),
+      one_at_a_time_(world.percent(60)) {
+  record.on_change.emplace_back(std::bind_front(&Storm::on_change, this));
+}
+
+void Storm::rage() {
+  if (!mix_.has(Feature::lost_disk)) havoc_.spare_disks();
+  if (mix_.has_any(kBreakdowns))
+    again_and_again(one_at_a_time_ ? 200 * kMillisecond : world_.spread(300 * kMillisecond, kSecond),
+                    &Storm::plan_breakdown);
+  if (mix_.has_any(kControllerFaults))
+    again_and_again(world_.spread(150 * kMillisecond, 4 * kSecond), &Storm::harm_controllers);
+}
+
+void Storm::later(Micros delay, World::Action action) {
+  world_.after(delay, [this, action = std::move(action)] {
+    if (!ended_) action();
+  });
+}
+
+void Storm::again_and_again(Micros mean_gap, void (Storm::*strike)()) {
+  later(world_.between(0, 2 * mean_gap), [=, this] {
+    (this->*strike)();
+    again_and_again(mean_gap, strike);
+  });
+}
+
+void Storm::plan_breakdown() {
+  if (one_at_a_time_ && !breakdowns_.present().empty()) return;
+  if (!lies_in_wait_ && world_.percent(60)) return void(lies_in_wait_ = true);
+  lies_in_wait_ = false;
+  std::vector<ChainPtr> chains = record_.tables().sorted_chains();
+  std::erase_if(chains, [&](const ChainPtr& chain) { return !is_worth_a_strike(*chain); });
+  break_down(chains.empty() ? "" : world_.any_of(chains)->id());
+}
+
+// Most is promised to a protected chain.
+bool Storm::is_worth_a_strike(const Chain& chain) {
+  return chain.duty && (chain.spec->protection != Protection::none || !mix_.percent(Feature::protection, 80));
+}
+
+void Storm::on_change(const ledger::Change& change) {
+  const Chain& chain = *change.after;
+  if (!lies_in_wait_ || new_holdings(change).empty() || !is_worth_a_strike(chain)) return;
+  lies_in_wait_ = false;
+  const Micros until_switch = chain.timed ? chain.next().at.plant_us - record_.plant_now() : 0;
+  const Micros lead = world_.spread(5 * kMillisecond, kSecond);
+  const bool awaits_switch = until_switch > lead && until_switch < kFurthestSwitch && world_.percent(60);
+  const Micros delay = awaits_switch ? until_switch - lead : world_.between(0, lead / 4 + startup_of(*chain.spec));
+  waits_until_ = world_.now() + delay;
+  later(delay, [this, id = chain.id()] { break_down(id); });
+}
+
+void Storm::break_down(const std::string& id) {
+  if (one_at_a_time_ && (!breakdowns_.present().empty() || world_.now() < waits_until_)) return;
+  const ChainPtr chain = record_.status_at(id, record_.revision());
+  const Holding* aim = !chain || chain->grants.empty() ? nullptr
+                       : world_.percent(50)            ? &chain->grants.front()
+                                                       : &world_.any_of(chain->grants);
+  breakdowns_.strike(Breakdowns::kind_of(mix_.any_of(kBreakdowns)), aim,
+                     world_.percent(50) ? kOutlastsThePromise : world_.spread(20 * kMillisecond, 4 * kSecond));
+  if (mix_.has_any(kControllerFaults) && world_.percent(25))
+    later(world_.spread(100, kSecond), [this] { harm_controllers(); });
+}
+
+void Storm::harm_controllers() {
+  const Feature feature = mix_.any_of(kControllerFaults);
+  mix_.note(feature);
+  if (feature != Feature::cut_from_agents) return havoc_.strike(harm_of(world_, feature));
+  // Only one, since a leader that hears of no agent has reason to doubt them.
+  controllers_.cut_from_agents_for(0, world_.spread(10 * kMillisecond, 2 * kSecond));
+}
+
+}  // namespace hollowmere::simulation
