@@ -86,7 +86,7 @@ HopTiming timing_of(const Plant& plant, const Spec& spec, const Grant& grant, co
     const Link& link = plant.links()[index_of_resource(hop.resource)];
     timing.delay_us = Micros{link.delay_us} + plant.timing().clock_error_us;
     timing.jitter = &plant.jitter(link.jitter);
-    add_link_chances(plant, grant, *hop.hop, wire_bytes(bytes_of(spec, hop.message), grant), timing);
+    add_link_chances(plant, grant, *hop.hop, wire_bytes(spec, hop.message, grant), timing);
   }
   return timing;
 }

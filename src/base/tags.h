@@ -25,10 +25,11 @@
 
 namespace hollowmere {
 
-// A field that needs no number, takes no bytes, and is decoded as its default.
+// A field that needs no number, takes no bytes, and is decoded as its default. Comparisons ignore it.
 template <class T>
 struct Unstored {
   T value{};
+  bool operator==(const Unstored& /*other*/) const { return true; }
 };
 
 namespace codec {

@@ -65,6 +65,7 @@ struct ParcelHead {
 // So that a parcel, with all that is put around it, is one write to the kernel.
 inline constexpr std::size_t kMostParcelPayload = 41 * kFramePayload;
 inline constexpr std::size_t kMostParcelHead = 106;
+inline constexpr std::size_t kUsualParcelHead = 64;  // the most with any numbers that a plant reaches
 
 inline HostTime on_host(Micros plant_us, const Moment& now) { return host_time(plant_us - now.plant + now.local); }
 

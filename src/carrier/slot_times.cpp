@@ -31,11 +31,12 @@ Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_b
   if (!step.is_link) return {{start_of(held.done - step.work)}};
 
   constexpr std::int64_t kMostOnWire = wire_bytes(kMostParcelPayload);
+  const std::int64_t in_a_frame = kFramePayload - (flow.grant().books_headers ? kPacketHeaders : 0);
   Pieces pieces;
   std::int64_t on_wire = 0;
   const auto add = [&](std::int64_t slot, std::int64_t bytes) {
     on_wire += bytes;
-    const std::size_t in_whole_frames = on_wire / kFullFrame * kFramePayload;
+    const std::size_t in_whole_frames = on_wire / kFullFrame * in_a_frame;
     const std::size_t end = on_wire >= step.work ? payload_bytes : std::min(payload_bytes, in_whole_frames);
     if (pieces.empty() || end > pieces.back().end) pieces.push_back({start_of(slot), end});
   };

@@ -7,6 +7,7 @@ namespace hollowmere {
 void bind_to_chain(Grant& grant, const Spec& spec) {
   grant.chain = chain_key(spec.id);
   grant.attached = spec.attached;
+  grant.books_headers = spec.books_headers.value;
   grant.programs.clear();
   for (const WalkedHop& job : jobs_of(grant)) {
     if (job.stage() >= spec.stages.size() || !spec.stages[job.stage()].must_be_loaded()) continue;

@@ -86,12 +86,13 @@ struct Grant {
   // One for each hop. A line needs none: each hop follows the one before. Read it through model/walk.h.
   std::vector<Wire> wiring;
   std::vector<NodeIndex> without;  // the sources and sinks of the spec that it leaves out
+  bool books_headers = false;      // its links have room for what agents put around real bytes (model/frames.h)
   bool operator==(const Grant&) const = default;
 
   [[nodiscard]] bool is_fallback() const { return !covers.empty(); }
 
   TAGS(release_us = 1, period_us = 2, hops = 3, cuts_frames = 4, chain = 5, programs = 6, unavoidable = 7, covers = 8,
-       kept_at = 9, rate = 10, attached = 11, seats = 12, wiring = 20, without = 21);
+       kept_at = 9, rate = 10, attached = 11, seats = 12, books_headers = 15, wiring = 20, without = 21);
 };
 
 using GrantPtr = std::shared_ptr<const Grant>;

@@ -141,6 +141,7 @@ struct Spec {
   Message sink_from = Message::none;  // of the first sink, as in Sink
   std::int32_t sink_deadline_us = 0;
   std::vector<Sink> other_sinks;
+  Unstored<bool> books_headers;  // set only inside the planner, for the grants that it makes
   bool operator==(const Spec&) const = default;
 
   TAGS(id = 1, source = 2, sink = 3, deadline_us = 4, bytes = 5, period_us = 6, release_us = 7, priority = 8,

@@ -63,7 +63,7 @@ class Decomposition {
     std::int32_t capacity = 1;
     for (const Plant::Port& port : plant_.ports(sender)) capacity = std::max(capacity, plant_.capacity(port.out));
     const auto hops = static_cast<Slots>(kLinksBetweenJobs * topology_.link_distance());
-    edge.sending = ceil_div(wire_bytes(bytes_of(spec_, edge.message)), capacity);
+    edge.sending = ceil_div(wire_bytes(spec_, bytes_of(spec_, edge.message)), capacity);
     edge.time = hops;
     if (!edge.stage || leaves_source)
       edge.time = std::max(hops, distance_between(topology_, sender, edge.stage ? first_sink : edge.sink.node));

@@ -57,13 +57,14 @@ void CostModel::open(const Spec& spec, SearchFilter filter, Aim aim) {
   horizon_ = kUnusable;
   reached_horizon_ = false;
   savable_ = analysis::treats_as_independent(plant_, spec) ? 0.85F : 0;
-  typical_bytes_ = bookings_.typical_bytes(wire_bytes(spec.bytes));
+  typical_bytes_ = bookings_.typical_bytes(wire_bytes(spec, spec.bytes));
 }
 
 void CostModel::set_horizon() { horizon_ = static_cast<float>(deadline_slots(plant_, *spec_)); }
 
 std::int64_t CostModel::work_on(ResourceIndex resource, std::size_t layer) const {
-  if (is_link_resource(resource)) return wire_bytes(layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes);
+  if (is_link_resource(resource))
+    return wire_bytes(*spec_, layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes);
   return ceil_div(wcet_on(spec_->stages[layer], plant_.nodes()[index_of_resource(resource)]), plant_.timing().slot_us);
 }
 

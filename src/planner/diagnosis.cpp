@@ -266,7 +266,7 @@ class Diagnosis {
     std::size_t stage = 0;
     for (const auto& hop : hops) {
       const std::int64_t needed = is_link_resource(hop.resource)
-                                      ? wire_bytes(stage == 0 ? spec_.bytes : spec_.stages[stage - 1].out_bytes)
+                                      ? wire_bytes(spec_, stage == 0 ? spec_.bytes : spec_.stages[stage - 1].out_bytes)
                                       : slots_of(spec_.stages[stage++], index_of_resource(hop.resource));
       const auto known = std::ranges::find(demands, hop.resource, &Shortage::resource);
       if (known == demands.end()) {

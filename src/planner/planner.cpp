@@ -215,6 +215,14 @@ void Planner::set_attached(AttachedProgramsPtr programs) {
 }
 
 Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
+  // What is added to a chain's grants shares their hops, so it books headers only if they do.
+  const auto books = [](const GrantPtr& grant) { return !grant || grant->books_headers; };
+  if (spec.attached && books_headers_ && !spec.books_headers.value && books(options.twin) &&
+      std::ranges::all_of(options.protects, books)) {
+    Spec with_headers = spec;
+    with_headers.books_headers.value = true;
+    return plan(with_headers, options);
+  }
   Plan plan = impl_->plan(spec, options);
   Refusal* refusal = std::get_if<Refusal>(&plan);
   if (refusal != nullptr && options.explain && refusal->reason != Reason::impossible)

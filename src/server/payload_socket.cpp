@@ -31,6 +31,8 @@ constexpr Micros kRetryAfter = 100;
 // As for a host that does not answer. No frame that is so late is still of use.
 constexpr Micros kLongestWait = micros(timers::kMaxLag);
 
+static_assert(kFramePayload - carrier::kSegmentBodyBytes + net::kSealBytes + carrier::kUsualParcelHead ==
+              kPacketHeaders);
 static_assert(carrier::kMostParcelHead + carrier::kMostParcelPayload + net::kSealBytes <= carrier::kMostSealedBytes);
 
 struct alignas(cmsghdr) Control {

@@ -77,7 +77,7 @@ Flow::Leg Flow::leg_of(const Grant& grant, const WalkedHop& hop) const {
       leg.batch.lengths.push_back(job_slots(stage, node, slot_us, frames));
   } else {
     const Link& link = plant_.links()[index_of_resource(hop.resource)];
-    leg.work = wire_bytes(bytes_of(spec_, hop.message), grant);
+    leg.work = wire_bytes(spec_, hop.message, grant);
     leg.jitter = &plant_.jitter(link.jitter);
     // Unless a skew says how the two clocks differ, they are as far apart as the plant allows.
     leg.delay_us = link.delay_us + (clock_ahead_us(to) == leg.clock_ahead_us ? plant_.timing().clock_error_us : 0);

@@ -89,11 +89,6 @@ inline std::optional<std::int64_t> carry(const Hop& hop, std::int64_t ready, std
   return is_link_resource(hop.resource) ? send(hop.runs, ready, work, framing) : compute(hop.runs, ready, work);
 }
 
-// The work of a link that comes after `stages_done` stages.
-inline std::int64_t message_bytes(const Spec& spec, const Grant& grant, std::size_t stages_done) {
-  return wire_bytes(stages_done == 0 ? spec.bytes : spec.stages[stages_done - 1].out_bytes, grant);
-}
-
 // The work of an edge node, alone or for a batch of so many frames. One that has no stated time never ends.
 inline std::int64_t job_slots(const Stage& stage, const Node& node, std::int32_t slot_us, std::size_t frames = 1) {
   if (frames < 2) return ceil_div(wcet_on(stage, node), slot_us);

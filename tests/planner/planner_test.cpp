@@ -54,6 +54,26 @@ TEST(Planner, FillsALinkToItsLastByte) {
   EXPECT_EQ(desk.refuse(chain(cell.camera, cell.plc, 10'000)).reason, Reason::no_room);
 }
 
+TEST(Planner, AnAttachedChainGetsRoomForItsPacketsHeaders) {
+  const Cell cell;
+  const PlantPtr plant = cell.sketch.plant();
+  Planner planner(plant);
+  Spec spec = chain(cell.camera, cell.plc, 10'000);
+  spec.attached = true;
+  spec.bytes = 17'453;  // in 13 frames, one more than the period's 20,000 on the wire
+  EXPECT_EQ(std::get<Refusal>(planner.plan(spec)).shortage->needed, 20'001);
+  --spec.bytes;
+  Grant grant = *std::get<std::vector<GrantPtr>>(planner.plan(spec)).front();
+  EXPECT_FALSE(analysis::proof_fault(*plant, spec, grant));
+  // A ledger's reader knows of no headers.
+  EXPECT_TRUE(std::exchange(grant.books_headers, false));
+  EXPECT_FALSE(analysis::proof_fault(*plant, spec, grant));
+
+  planner.set_books_headers(false);
+  spec.bytes = 19'454;
+  EXPECT_FALSE(std::get<std::vector<GrantPtr>>(planner.plan(spec)).front()->books_headers);
+}
+
 TEST(Planner, FillsALinkWithWholeFramesWhateverASlotHolds) {
   for (const std::int32_t slot_bytes : {125, 1'406, 2'500, 14'062}) {
     Sketch sketch({.cycle_us = 40'000, .slot_us = 100, .hyperperiod_us = 40'000});
