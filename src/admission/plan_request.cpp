@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <fmt/core.h>
 #include <algorithm>
 #include <random>
 
@@ -112,6 +113,25 @@ bool loads_anew(const Spec& before, const Spec& spec) {
   return before.stages.size() == spec.stages.size() && !std::ranges::equal(before.stages, spec.stages, {}, load, load);
 }
 
+// A node may have no memory for both the program that a chain has there and its successor.
+RefusalPtr with_way_to_swap(const Refusal& refusal, const Chain& present) {
+  if (refusal.reason != Reason::no_room || !refusal.field.ends_with(".memory_mb")) return nullptr;
+  for (const Holding& holding : present.grants) {
+    for (const ProgramUse& use : holding.grant->programs) {
+      if (use.memory_mb == 0 || refusal.part != node_part(use.node)) continue;
+      const auto stage = std::ranges::find(holding.spec->stages, use.program,
+                                           [](const Stage& one) { return key_of_name(one.program); });
+      Refusal advised = refusal;
+      advised.message += fmt::format(
+          "; {} takes {} MB there. To swap it, change all the chains that use it there in one atomic changeover that "
+          "may interrupt them (apply --atomic --interrupt). They are then out until the new program has started",
+          stage != holding.spec->stages.end() ? stage->program : "its present program", use.memory_mb);
+      return std::make_shared<const Refusal>(std::move(advised));
+    }
+  }
+  return nullptr;
+}
+
 void note_exposure(const Plant& plant, Chain& chain) {
   std::vector<const Grant*> grants;
   grants.reserve(chain.grants.size());
@@ -203,6 +223,11 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
     puts.push_back(put);
   }
   const bool placed = puts.size() == 1 ? attempt.place(*puts.front()) : attempt.place_together(puts);
+  for (std::size_t index = 0; !placed && index < steps.size(); ++index) {
+    ledger::Put* put = std::get_if<ledger::Put>(&steps[index]);
+    if (put == nullptr || !put->refusal || !request.present[index]) continue;
+    if (RefusalPtr advised = with_way_to_swap(**put->refusal, *request.present[index])) put->refusal = advised;
+  }
   progress.done = steps.size();
   return attempt.finish(placed && !request.dry_run && !progress.abandoned);
 }

@@ -37,16 +37,13 @@ std::optional<SpecPtr> read_if_spec(const Fields& change, const Plant& plant, st
   return field ? std::optional(std::make_shared<const Spec>(format::read_spec(*field, plant, id))) : std::nullopt;
 }
 
-ledger::Step read_step(const Field& field, const Plant& plant, bool atomic) {
+ledger::Step read_step(const Field& field, const Plant& plant) {
   if (Fields(field).get("op").one_of({"put", "retire"}) == 1) {
     const Fields retire(field, {"op", "id", "if_match", "if_spec"});
     const std::string_view id = retire.get("id").name();
     return ledger::Retire{std::string(id), read_if_match(retire), read_if_spec(retire, plant, id)};
   }
   const Fields put(field, {"op", "chain", "if_match", "if_spec", "interrupt", "grants", "fallbacks"});
-  if (atomic && put.flag("interrupt")) {
-    put.get("interrupt").fail("is not allowed in an atomic changeover; retire the chain and then put it instead");
-  }
   auto spec = std::make_shared<const Spec>(format::read_spec(put.get("chain"), plant));
   require_reachable(spec->id, "chain.id");
   ledger::Put step{std::move(spec), read_if_match(put), put.flag("interrupt")};
@@ -56,10 +53,16 @@ ledger::Step read_step(const Field& field, const Plant& plant, bool atomic) {
 }
 
 // Steps that are decided as one may name an id once, or retire it and then put it.
-void check_ids(const std::vector<ledger::Step>& steps, const format::Items& changes) {
+void check_ids(const std::vector<ledger::Step>& steps, const format::Items& changes, bool atomic) {
   absl::flat_hash_map<std::string_view, std::size_t> last_of;
   for (std::size_t index = 0; index < steps.size(); ++index) {
     const auto [last, first] = last_of.try_emplace(id_of(steps[index]), index);
+    const auto* put = std::get_if<ledger::Put>(&steps[index]);
+    if (first && atomic && put != nullptr && put->interrupt) {
+      Fields(changes[index])
+          .get("interrupt")
+          .fail("is allowed in an atomic changeover only after a retire of the same chain");
+    }
     if (first) continue;
     if (std::holds_alternative<ledger::Put>(steps[last->second]) ||
         std::holds_alternative<ledger::Retire>(steps[index])) {
@@ -82,8 +85,8 @@ Changeover read_changeover(const boost::json::value& value, const Plant& plant, 
   const format::Items changes =
       body.get("changes").items(changeover.atomic ? controller::kMaxAtomicSteps : kMaxChanges);
   changeover.steps.reserve(changes.size());
-  for (const Field change : changes) changeover.steps.push_back(read_step(change, plant, changeover.atomic));
-  if (changeover.atomic || dry_run) check_ids(changeover.steps, changes);
+  for (const Field change : changes) changeover.steps.push_back(read_step(change, plant));
+  if (changeover.atomic || dry_run) check_ids(changeover.steps, changes, changeover.atomic);
   return changeover;
 }
 

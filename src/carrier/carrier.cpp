@@ -69,7 +69,16 @@ void Carrier::take(const protocol::Install& install) {
 }
 
 void Carrier::take(const Start& start) {
-  if (Flow* flow = flows_.start(start.grant, start.first_release_us)) schedule_source(*flow);
+  Flow* flow = flows_.start(start.grant, start.first_release_us);
+  const Micros release_us = flow != nullptr ? flow->upcoming_release(now_.plant) : kNever;
+  if (release_us == kNever) return;
+  // A spec with a longer period gets its first turn only after the last turn of the one before it.
+  Micros turn_us = Cycles(*flow).after(release_us, -1);
+  for (const Flow* other : flows_.all()) {
+    if (other->grant().chain == flow->grant().chain && other->stop_us <= release_us)
+      turn_us = std::max(turn_us, other->stop_us - Cycles(*other).length_us());
+  }
+  schedule(turn_us, CallSource{flow->holding.id, release_us});
 }
 
 void Carrier::take(const SwitchOver& order) {

@@ -34,6 +34,8 @@ std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& mess
 Outlets::Timing Outlets::timing_of(const Flow& flow) const {
   Timing timing{flow.holding.generation, flow.period_us,   flow.rate,
                 flow.release_us,         flow.deadline_us, flow.deadline_us};
+  timing.from_us = flow.holding.from_us;
+  if (flow.holding.until_us != 0) timing.until_us = flow.holding.until_us;
   const dataplane::Port* entry = flow.places.back().entry;
   if (entry == nullptr || flow.grant().hops.back().runs.empty()) return timing;
   const Run& last = flow.grant().hops.back().runs.back();
@@ -71,7 +73,7 @@ void Outlets::begin(const protocol::BeginDuty& begin, const Moment& now) {
   follow(
       outlet,
       {duty.generation, duty.period_us, duty.rate, cycles.phase_of(duty.from_us), duty.deadline_us, duty.deadline_us},
-      cycles.containing(std::max(duty.from_us, now.plant - duty.deadline_us)));
+      std::max(duty.from_us, now.plant - duty.deadline_us));
   outlet.duty = duty.generation;
   outlet.until_us = kNever;
   advance(outlet, now);
@@ -88,18 +90,55 @@ void Outlets::end(const protocol::EndDuty& end, const Moment& now) {
 }
 
 // A newer generation goes on where the older one is, unless it has another period.
-void Outlets::follow(Outlet& outlet, const Timing& timing, std::int64_t first) {
-  const bool has_begun = outlet.next != kNever;
-  if (has_begun && timing.generation <= outlet.timing.generation) return;
-  if (!has_begun || !timing.has_cycles_of(outlet.timing)) {
-    if (has_begun)
-      first = std::max(first, Cycles(timing).containing(Cycles(outlet.timing).start_of(outlet.next) - 1) + 1);
-    outlet.next = first;
-    outlet.receipts.clear();
-    outlet.waiting.clear();
+void Outlets::follow(Outlet& outlet, const Timing& timing, Micros release_us) {
+  const bool is_newer = timing.generation > outlet.timing.generation;
+  if (outlet.next == kNever) {
+    outlet.next = Cycles(timing).containing(release_us);
+  } else if (!timing.has_cycles_of(outlet.timing)) {
+    // An older one comes back after a failed trial.
+    const bool is_back =
+        (timing.from_us != 0 || timing.until_us != kNever) && release_us >= Cycles(outlet.timing).start_of(outlet.next);
+    if (!outlet.successor && (is_newer || is_back)) outlet.successor = {timing, release_us};
+    if (outlet.successor && timing.has_cycles_of(outlet.successor->timing))
+      outlet.successor->release_us = std::min(outlet.successor->release_us, release_us);
+    return;
+  } else if (!is_newer) {
+    return;
   }
   outlet.timing = timing;
   outlet.until_us = kNever;
+}
+
+// Whether the next cycle, of which nothing has come, belongs to a spec with other cycles.
+bool Outlets::has_ended(Outlet& outlet, bool is_overdue) {
+  const Micros start_us = Cycles(outlet.timing).start_of(outlet.next);
+  const Timing* other = nullptr;
+  bool has_stopped = true;
+  for (const auto& [id, grant] : outlet.grants) {
+    const bool has_begun = grant.from_us <= start_us;
+    if (grant.has_cycles_of(outlet.timing)) {
+      has_stopped &= grant.until_us == kNever ? outlet.successor || !has_begun : grant.until_us <= start_us;
+    } else if (grant.from_us != 0 && has_begun && grant.until_us > start_us) {
+      other = &grant;
+    }
+  }
+  if (!outlet.successor && other != nullptr && has_stopped && is_overdue)
+    outlet.successor = {*other, Cycles(*other).first_release(other->phase_us, start_us)};
+  if (!outlet.successor || !outlet.waiting.empty()) return false;
+  const Micros first_us = outlet.successor->release_us;
+  return start_us > first_us || (has_stopped && start_us > Cycles(outlet.successor->timing).after(first_us, -1));
+}
+
+void Outlets::pass_to_successor(Outlet& outlet) {
+  Successor successor = *std::exchange(outlet.successor, std::nullopt);
+  const Cycles cycles(successor.timing);
+  const Micros untold_us = Cycles(outlet.timing).start_of(outlet.next);
+  outlet.next = std::max(cycles.containing(successor.release_us),
+                         cycles.containing(cycles.first_release(successor.timing.phase_us, untold_us)));
+  outlet.timing = successor.timing;
+  outlet.until_us = kNever;
+  outlet.receipts.clear();
+  for (Arrival& arrival : successor.arrivals) take(outlet, std::move(arrival));
 }
 
 void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
@@ -114,8 +153,20 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
 
   Outlet& outlet = found->second;
   const Timing timing = timing_of(flow);
-  const std::int64_t cycle = Cycles(flow).containing(frame.release_us);
-  if (message.is_alive()) follow(outlet, timing, cycle);
+  if (message.is_alive() || (timing.from_us != 0 && outlet.next != kNever)) follow(outlet, timing, frame.release_us);
+  Arrival arrival{timing, {message, deadline_us, origins_of(flow, message)}, outcome};
+  if (outlet.successor && timing.has_cycles_of(outlet.successor->timing)) {
+    outlet.successor->arrivals.push_back(std::move(arrival));
+  } else {
+    take(outlet, std::move(arrival));
+  }
+  advance(outlet, now);
+}
+
+void Outlets::take(Outlet& outlet, Arrival arrival) {
+  auto& [timing, heard, outcome] = arrival;
+  const Message& message = heard.message;
+  const std::int64_t cycle = Cycles(timing).containing(outcome.release_us);
   const bool is_followed = timing.has_cycles_of(outlet.timing);
   const bool is_news = is_followed && cycle >= outlet.next;
   if (message.is_alive() && (is_news || (is_followed && outlet.receipts.contains(cycle)))) {
@@ -126,9 +177,8 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
     report_.outcomes.push_back(outcome);
   }
   const auto known = outlet.waiting.find(cycle);
-  if (is_news && (known == outlet.waiting.end() || frame.fate > known->second.message.label.frame.fate))
-    outlet.waiting[cycle] = {message, deadline_us, origins_of(flow, message)};
-  advance(outlet, now);
+  if (is_news && (known == outlet.waiting.end() || outcome.fate > known->second.message.label.frame.fate))
+    outlet.waiting[cycle] = std::move(heard);
 }
 
 void Outlets::on_taken(const attachment::Taken& taken) {
@@ -185,7 +235,12 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
                                        : release_us + timing.period_us <= outlet.until_us;
     const auto heard = outlet.waiting.find(outlet.next);
     const bool has_news = heard != outlet.waiting.end();
-    if (now.plant <= release_us + timing.patience_us && !(has_news && is_final(outlet, heard->second.message))) {
+    const bool is_overdue = now.plant > release_us + timing.patience_us;
+    if (!has_news && has_ended(outlet, is_overdue)) {
+      pass_to_successor(outlet);
+      return advance(outlet, now);
+    }
+    if (!is_overdue && !(has_news && is_final(outlet, heard->second.message))) {
       timer_us = release_us + timing.patience_us + 1;
       break;
     }
@@ -236,6 +291,7 @@ void Outlets::restart(const Moment& now) {
     if (outlet.next != kNever) outlet.next = Cycles(outlet.timing).containing(now.plant) + 1;
     outlet.waiting.clear();
     outlet.receipts.clear();
+    if (outlet.successor) outlet.successor->arrivals.clear();
     advance(outlet, now);
   }
 }

@@ -47,6 +47,9 @@ class Outlets {
     Micros phase_us = 0;
     Micros deadline_us = 0;
     Micros patience_us = 0;  // from the release, and no longer than the deadline
+    // Of a grant in a change of spec. A source that hears of it late switches later.
+    Micros from_us = 0;
+    Micros until_us = kNever;
 
     [[nodiscard]] bool has_cycles_of(const Timing& other) const {
       return period_us == other.period_us && rate == other.rate;
@@ -66,6 +69,19 @@ class Outlets {
   };
   using ReceiptPtr = std::shared_ptr<Receipt>;
 
+  struct Arrival {
+    Timing timing;
+    Heard heard;
+    Outcome outcome;
+  };
+
+  // A spec with other cycles, which is told of once the present ones have ended.
+  struct Successor {
+    Timing timing;
+    Micros release_us = 0;  // its first
+    std::vector<Arrival> arrivals;
+  };
+
   struct Outlet {
     const Key* key = nullptr;
     absl::btree_map<GrantId, Timing> grants;
@@ -75,12 +91,16 @@ class Outlets {
     std::int64_t next = kNever;  // the first cycle that has not been told, once it has begun
     absl::btree_map<std::int64_t, Heard> waiting;
     absl::btree_map<std::int64_t, ReceiptPtr> receipts;  // by cycle, while its deadline has not passed
+    std::optional<Successor> successor;
     Micros timer_us = kNever;
   };
 
   [[nodiscard]] Timing timing_of(const Flow& flow) const;
   Outlet& outlet_of(Key key);
-  static void follow(Outlet& outlet, const Timing& timing, std::int64_t first);
+  static void follow(Outlet& outlet, const Timing& timing, Micros release_us);
+  void take(Outlet& outlet, Arrival arrival);
+  static bool has_ended(Outlet& outlet, bool is_overdue);
+  void pass_to_successor(Outlet& outlet);
   static Timing slowest(const Outlet& outlet);
   static bool is_final(const Outlet& outlet, const Message& message);
   void advance(Outlet& outlet, const Moment& now);

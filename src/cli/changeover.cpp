@@ -153,7 +153,7 @@ client::Changes Changeover::changes_for(std::span<Item* const> items, bool atomi
   client::Changes changes{.atomic = atomic, .make_room = make_room_, .at = at_};
   for (const Item* item : items) {
     client::Change change = item->change;
-    change.interrupt &= may_interrupt && !atomic;
+    change.interrupt &= atomic ? item->interrupts : may_interrupt;
     if (atomic && item->interrupts)
       changes.list.push_back(
           {change.id, nullptr, std::exchange(change.if_match, {}), std::exchange(change.if_spec, {})});
@@ -298,7 +298,11 @@ bool Changeover::await_none(Test test, const char* aim) {
                            some_of(json::array(ids.begin(), ids.end()), 3)));
     const std::vector<json::value> statuses = client::fetch_statuses(client_, ids);
     for (std::size_t i = 0; i < waiting.size(); ++i) {
-      if (!statuses[i].is_null()) waiting[i]->result = statuses[i];
+      if (statuses[i].is_null()) continue;
+      // A put that has been taken back has ended like a refused one.
+      const json::value& failure = field_of(statuses[i], "failed_change");
+      const bool has_failed = !failure.is_null() && field_of(waiting[i]->result, "failed_change").is_null();
+      waiting[i]->result = has_failed ? failure : statuses[i];
     }
   }
   return true;

@@ -21,6 +21,7 @@ namespace {
 
 constexpr Micros kTick = 10 * kMillisecond;
 constexpr std::size_t kSlowToFree = 2'048;  // bytes of an entry
+constexpr Micros kRetimeWithin = 10 * kSecond;
 constexpr Micros kChoresEvery = 50 * kMillisecond;
 
 }  // namespace
@@ -320,6 +321,16 @@ class Controller::Parts final : private admission::Context {
     proposer.barrier([this] { freeing_ = false; });
   }
 
+  // Only just after an outage does the wall clock count, so one that jumps later cannot move a changeover.
+  void retime_changes() {
+    const std::optional<HostTime> resumed_at = standing.clock.resumed_at();
+    if (!resumed_at || standing.now > micros(*resumed_at) + kRetimeWithin || standing.wall_us == 0 ||
+        !standing.tables().has_rules_of(ledger::kRelease030) || std::exchange(has_retimed_, true))
+      return;
+    for (const Instant& at : standing.ledger->instants())
+      proposer.propose({ledger::Retime{{standing.plant_now() + at.wall_us - standing.wall_us, at.wall_us}}}, {});
+  }
+
   void do_chores() {
     next_chores_ = standing.now + kChoresEvery;
     if (standing.serving()) {
@@ -327,6 +338,7 @@ class Controller::Parts final : private admission::Context {
                     [](std::uint32_t /*version*/) { return true; });
     }
     agreement.tend();
+    if (standing.leading()) retime_changes();
     admissions.tend();
     reads.expire([this](const Reads::Read& read) {
       const RefusalPtr refusal = standing.overdue(read.arrived);
@@ -342,6 +354,7 @@ class Controller::Parts final : private admission::Context {
   std::size_t log_entries_ = 0;
   Micros next_chores_ = 0;
   bool freeing_ = false;
+  bool has_retimed_ = false;
 };
 
 Controller::Controller(const Settings& settings, delivery::Checkpoint notes)

@@ -195,7 +195,10 @@ void Flows::resolve_sinks(Flow& flow, const Moment& now) {
 
 Flow* Flows::start(GrantId grant, Micros first_release_us) {
   Flow* flow = find(grant);
-  if (flow == nullptr || flow->is_fallback || flow->next_release_us != kNever) return nullptr;
+  if (flow == nullptr || flow->is_fallback) return nullptr;
+  // A timed change may have come nearer.
+  if (flow->next_release_us != kNever && (flow->has_released || flow->next_release_us <= first_release_us))
+    return nullptr;
   flow->next_release_us = first_release_us;
   return flow;
 }

@@ -104,6 +104,7 @@ struct Flow {
   std::int16_t frame_bytes = 0;
   std::uint8_t sinks_here = 0;  // a bit for each that has been expected
   bool is_fallback = false;
+  bool has_released = false;
   bool is_long = false;  // a tick's wait at each link would make its frames lag too far, so they wait for none
   Holding holding;
   std::vector<Run> runs;  // of the steps that are here
@@ -120,7 +121,10 @@ struct Flow {
   void restart(Micros now_plant);
   // The next release, or kNever if the source has stopped. After a long stall it leaves out the oldest.
   Micros upcoming_release(Micros now_plant);
-  Micros take_release() { return std::exchange(next_release_us, Cycles(*this).after(next_release_us, 1)); }
+  Micros take_release() {
+    has_released = true;
+    return std::exchange(next_release_us, Cycles(*this).after(next_release_us, 1));
+  }
 
   [[nodiscard]] std::size_t hops() const { return steps.size(); }
   [[nodiscard]] const Grant& grant() const { return *holding.grant; }

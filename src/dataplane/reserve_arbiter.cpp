@@ -73,11 +73,15 @@ class ReserveArbiter::Demand {
 
   // Returns how much more that is with this one.
   std::int64_t add(const Claim& claim) {
-    // The fallbacks of one chain's old and new spec carry each instance once between them.
-    auto held = std::ranges::find(by_chain_, claim.siblings, [](const auto& each) { return each.first; });
-    if (held == by_chain_.end()) held = by_chain_.insert(held, {claim.siblings, 0});
-    std::int64_t more = std::max<std::int64_t>(0, amount_in(claim.need, claim.period, slot_) - held->second);
-    held->second += more;
+    const std::int64_t amount = amount_in(claim.need, claim.period, slot_);
+    std::int64_t held = 0;
+    for (const auto& [other, theirs] : added_) {
+      // The fallbacks of one chain's old and new spec carry each instance once between them.
+      if (other == &claim || (other->siblings == claim.siblings && other->generation != claim.generation))
+        held = std::max(held, theirs);
+    }
+    added_.emplace_back(&claim, amount);
+    std::int64_t more = std::max<std::int64_t>(0, amount - held);
     for (const TakenSeat& taken : claim.seats) {
       std::int64_t start = taken.first + (ceil_div(slot_ + 1 - taken.first, taken.period) - 1) * taken.period;
       for (; start + taken.seat->lengths.back() > slot_; start -= taken.period)
@@ -108,7 +112,7 @@ class ReserveArbiter::Demand {
 
   const Batches& granted_;
   std::int64_t slot_;
-  absl::InlinedVector<std::pair<const Siblings*, std::int64_t>, 8> by_chain_;
+  absl::InlinedVector<std::pair<const Claim*, std::int64_t>, 8> added_;  // with their amounts
   absl::InlinedVector<Seated, 8> seated_;
 };
 
@@ -135,6 +139,7 @@ ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow
     each.seats = flow == nullptr ? std::vector<TakenSeat>() : seats_on(index, *flow, timing_);
     if (flow == nullptr) continue;
     each.siblings = flow->siblings.get();
+    each.generation = flow->holding.generation;
     each.priority = flow->holding.spec->priority;
     each.period = period_of(*flow, timing_);
   }

@@ -41,6 +41,7 @@ class ReserveArbiter {
     [[nodiscard]] auto rank() const { return std::tuple(urgency, priority, -since_us, grant); }
 
     GrantId grant = 0;
+    Revision generation = 0;
     const Siblings* siblings = nullptr;  // only to compare
     std::uint8_t urgency = 0;
     bool outranked = false;  // at its last frame

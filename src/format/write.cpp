@@ -431,6 +431,12 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant) {
     put(out, R"(,"reason":)", name_of((*chain.trouble)->reason));
     put_details(out, **chain.trouble, plant);
   }
+  if (chain.failed_change) {
+    const Refusal& why = *(*chain.failed_change)->why;
+    put(out, R"(,"failed_change":{"reason":)", name_of(why.reason));
+    put(out, R"(,"message":)", why.message);
+    out += '}';
+  }
   if (chain.standby_missing) out += R"(,"standby_missing":true)";
   if (chain.degraded) put(out, R"(,"degraded":)", plant.links()[*chain.degraded].id);
   if (chain.unheard) out += R"(,"unheard":true)";

@@ -67,7 +67,11 @@ void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now)
   }
   std::ranges::sort(offsets);
   // One clock alone counts only if the plant has no other agent. Of two, the slower wins.
-  if (offsets.size() >= std::clamp<std::size_t>(agents, 1, 2)) raise(offsets[(offsets.size() - 1) / 2]);
+  if (offsets.size() >= std::clamp<std::size_t>(agents, 1, 2)) {
+    raise(offsets[(offsets.size() - 1) / 2]);
+  } else {
+    resumed_at_ = now;
+  }
   source_ = TimeSource::agents;
 }
 

@@ -28,6 +28,9 @@ class PlantClock {
   // Whether agents may go by it.
   [[nodiscard]] bool is_sure() const { return source_ >= TimeSource::agents; }
 
+  // When it went on from the log because no agent knew the time, if it has. Plant time has then stood still.
+  [[nodiscard]] std::optional<HostTime> resumed_at() const { return resumed_at_; }
+
   // From another controller.
   void hear(const protocol::Clock& clock, TimeSource source, bool from_leader, HostTime now);
   // Never behind the log. A log that has no time yet is a new cluster's.
@@ -48,6 +51,7 @@ class PlantClock {
   std::size_t clocks_ = 0;                                // how many of them have a value
   std::optional<HostTime> closes_at_;                     // once an agent has called
   HostTime last_voter_at_;
+  std::optional<HostTime> resumed_at_;
   std::optional<HostTime> waiting_since_;  // as the leader
 };
 

@@ -166,6 +166,8 @@ ChainPtr Ledger::admit(const Put& put, bool interrupts) {
              .hindrance = before->hindrance};
     drop_if_overtaken(chain, *put.spec);
     if (interrupts) std::erase_if(chain.grants, [&](const Holding& holding) { return !chain.is_upcoming(holding); });
+    if (put.interrupt && before->state == State::retired && before->due_us == tables_.time_us)
+      chain.due_us = before->due_us;
     if (needs_handover(tables_, chain, *put.spec)) chain.handover_us = 0;
   }
   chain.spec = put.spec;
@@ -197,6 +199,13 @@ Outcome Ledger::run(const Decide& decide) {
   end_nominations_of(decide);
   if (decide.at) return set_time(decide, same);
 
+  // A chain that is retired only to make way for its own next spec stays due, so that its gap is counted.
+  absl::flat_hash_set<std::string_view> interrupted;
+  for (const Step& step : decide.steps) {
+    const Put* put = std::get_if<Put>(&step);
+    if (put != nullptr && put->interrupt && decide.changeover && tables_.has_rules_of(kRelease030))
+      interrupted.insert(put->spec->id);
+  }
   // Those that free come first, so that no revision is overbooked.
   Outcome outcome{.statuses = std::vector<ChainPtr>(decide.steps.size())};
   std::ranges::transform(decide.steps, outcome.statuses.begin(), [&](const Step& step) {
@@ -209,6 +218,7 @@ Outcome Ledger::run(const Decide& decide) {
     Chain chain = *before;
     chain.state = State::retired;
     chain.trouble.reset();
+    if (chain.duty && interrupted.contains(chain.id())) chain.due_us = tables_.time_us;
     drop_timed(chain);
     if (!contested->empty()) std::erase_if(chain.grants, in_the_way);
     outcome.statuses[index] = publish(before, std::move(chain));

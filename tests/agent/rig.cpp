@@ -17,12 +17,12 @@ constexpr Micros kStep = 100;
 constexpr std::int32_t kSlot = 125;
 constexpr std::int32_t kSlotBytes = 1500;
 
-Layout small_plant(Jitter link_jitter) {
+Layout small_plant(Jitter link_jitter, std::int32_t lanes) {
   Layout layout{.timing = {kPeriod, kSlot, 2 * kPeriod, 1, true}, .profiles = {std::move(link_jitter)}};
   layout.nodes = {{"cam"},
                   {"sw1", NodeKind::network_switch},
-                  {"edge1", NodeKind::edge, "", 2},
-                  {"edge2", NodeKind::edge, "", 2},
+                  {"edge1", NodeKind::edge, "", lanes},
+                  {"edge2", NodeKind::edge, "", lanes},
                   {"sw2", NodeKind::network_switch},
                   {"plc"}};
   for (const auto& [a, b] : std::vector<std::pair<NodeIndex, NodeIndex>>{
@@ -68,8 +68,8 @@ BeginDuty Way::duty(Micros from_us) const {
   return {chain, {generation, kPlc, period_us, deadline_us, from_us}, attached};
 }
 
-Rig::Rig(bool one_process, double traffic, Jitter link_jitter)
-    : layout_(small_plant(std::move(link_jitter))), traffic_(traffic) {
+Rig::Rig(bool one_process, double traffic, Jitter link_jitter, std::int32_t lanes)
+    : layout_(small_plant(std::move(link_jitter), lanes)), traffic_(traffic) {
   using Groups = std::vector<std::vector<NodeIndex>>;
   for (const auto& nodes : one_process ? Groups{{kSw1, kCam, kEdge1, kEdge2, kSw2, kPlc}}
                                        : Groups{{kSw1, kCam}, {kEdge1}, {kEdge2}, {kSw2, kPlc}}) {
@@ -153,7 +153,8 @@ void Rig::serve(Process& process, const ToController& message, std::uint32_t con
   const auto answer = [&](const Heartbeat& heartbeat) {
     if (heartbeat.wants_ack) reply(Ack{Offer::follower, Clock{heartbeat.local_us, plant_time()}});
   };
-  std::visit(Overloaded{greet, answer, [&](const Started& report) { started.push_back(report); }, [](const auto&) {}},
+  std::visit(Overloaded{greet, answer, [&](const Started& report) { started.push_back(report); },
+                        [&](const NoResult& report) { failed_trials.push_back(report); }, [](const auto&) {}},
              message);
 }
 

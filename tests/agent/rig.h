@@ -55,7 +55,7 @@ class Rig {
   };
 
   // By default each switch and edge node has a process.
-  explicit Rig(bool one_process = false, double traffic = 1, Jitter link_jitter = {});
+  explicit Rig(bool one_process = false, double traffic = 1, Jitter link_jitter = {}, std::int32_t lanes = 2);
 
   [[nodiscard]] Micros plant_time() const { return now_ + plant_offset; }
   [[nodiscard]] Micros now() const { return now_; }
@@ -89,6 +89,7 @@ class Rig {
   std::map<Revision, protocol::BeginDuty> duties;
   std::vector<protocol::EndDuty> ended;
   std::vector<protocol::Started> started;
+  std::vector<protocol::NoResult> failed_trials;
 
  private:
   void boot(Process& process);

@@ -1,0 +1,269 @@
+// Changes of attached chains, from the planner and the ledger to the programs' turns. CHANGES=1000 makes a longer run.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <cstdlib>
+#include <deque>
+#include <map>
+#include <random>
+
+#include "admission/plan_put.h"
+#include "base/codec.h"
+#include "carriers.h"
+#include "feed/outlet.h"
+#include "planning/mirror.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using attachment::Cause;
+using attachment::Role;
+
+constexpr Micros kMs = kMillisecond;
+constexpr std::array kPrograms{"v1", "v2", "v3", "broken"};
+
+// A controller's ledger, planner and feed, for a rig whose two edge nodes have one lane each.
+class Changes : public testing::Test {
+ protected:
+  Changes() {
+    ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(rig.plant().layout()), 1, true);
+    tables.programs = std::make_shared<const AttachedPrograms>();
+    ledger = ledger::Ledger(std::move(tables));
+    const std::array<feed::Order, 2> orders{ledger.tables().plant,
+                                            feed::order::Attach{1, {kCam, kSw1, kEdge1, kEdge2, kSw2, kPlc}}};
+    outlet_.take(orders, {});
+    carriers.answer = [this](const Carriers::Called& call) {
+      if (call.program.role != Role::stage) return Carriers::Answer{};
+      return Carriers::Answer{run_us, call.program.name == "broken" ? Cause::failed : Cause::none};
+    };
+    run(50 * kMs);
+    for (const NodeIndex edge : {kEdge1, kEdge2}) {
+      for (const char* program : kPrograms) attach(edge, ProgramRole::stage, program);
+    }
+  }
+
+  void attach(NodeIndex node, ProgramRole role, const std::string& name) {
+    rig.at(node).agent->on_program(role, ledger.plant().nodes()[node].id, name, 1, rig.now());
+    ledger.apply({ledger::SetHealth{.programs = {{node, role, name, 1}}}});
+  }
+
+  [[nodiscard]] Spec spec_of(const std::string& id) const {
+    Spec spec{.id = id, .source = kCam, .sink = kPlc, .deadline_us = 8 * kPeriod, .bytes = 500, .period_us = kPeriod};
+    spec.stages = {{.wcet_us = static_cast<std::int32_t>(run_us) + 200, .out_bytes = 64, .program = "v1"}};
+    spec.attached = true;
+    return spec;
+  }
+
+  // False if it is refused, or has to wait.
+  bool put(const Spec& spec) {
+    if (!ledger.find(spec.id)) {
+      attach(kCam, ProgramRole::source, spec.id);
+      attach(kPlc, ProgramRole::sink, spec.id);
+    }
+    planner::Planner planner = planning::planner_for(ledger.tables());
+    const ledger::Outcome outcome =
+        ledger.apply({admission::plan_put(ledger, planner, std::make_shared<const Spec>(spec))});
+    return !outcome.again && !outcome.refusal;
+  }
+
+  void run(Micros duration) {
+    for (Micros left = duration; left > 0; left -= kMs) {
+      ledger.advance(rig.plant_time());
+      for (const protocol::Started& one : std::exchange(rig.started, {}))
+        ledger.apply({ledger::Started{one.chain, one.grant, one.first_release_us, one.switched_us}});
+      for (const protocol::NoResult& one : std::exchange(rig.failed_trials, {}))
+        ledger.apply({ledger::FailTrial{one.chain, one.grant, one.cause}});
+      feed_agents();
+      rig.run(kMs);
+    }
+  }
+
+  // Of one chain: the instances that its source had a turn for, and those that its sink has heard of.
+  [[nodiscard]] std::vector<Micros> sent(const std::string& id) const {
+    std::vector<Micros> instances;
+    for (const Carriers::Called& call : carriers.calls) {
+      if (call.program.role == Role::source && call.chain == id) instances.push_back(call.instance_us);
+    }
+    return instances;
+  }
+  [[nodiscard]] std::vector<Carriers::Heard> heard(const std::string& id) const {
+    std::vector<Carriers::Heard> all = carriers.heard;
+    std::erase_if(all, [&](const Carriers::Heard& one) { return one.chain != id; });
+    return all;
+  }
+
+  // Each frame is heard of once and in order, but for those still on their way. Only a broken program spoils one.
+  void expect_every_frame(const std::string& id) {
+    SCOPED_TRACE(id);
+    const std::vector<Micros> turns = sent(id);
+    const std::vector<Carriers::Heard> results = heard(id);
+    ASSERT_LE(results.size(), turns.size());
+    EXPECT_GT(turns.at(results.size() - 1), rig.plant_time() - 12 * kPeriod);
+    std::uint64_t spoilt = 0;
+    for (std::size_t index = 0; index < results.size(); ++index) {
+      const Carriers::Heard& result = results[index];
+      ASSERT_EQ(result.instance_us, turns[index]) << index;
+      ASSERT_EQ(result.cause, result.programs == std::vector<std::string>{"broken"} ? Cause::failed : Cause::none)
+          << result.instance_us;
+      ASSERT_EQ(result.is_intact, result.cause == Cause::none);
+      spoilt += result.cause == Cause::none ? 0 : 1;
+      if (index == 0) continue;
+      ASSERT_GT(turns[index], turns[index - 1]);
+      ASSERT_LE(turns[index] - turns[index - 1], 4 * kPeriod) << turns[index];
+    }
+    const Delivery delivery = rig.delivery(id);
+    EXPECT_EQ(delivery.on_time<delivery.cycles(), spoilt> 0);
+  }
+
+  void expect_one_turn_on_a_lane() const {
+    std::map<std::string, Micros> busy_until;
+    for (const Carriers::Called& call : carriers.calls) {
+      if (call.program.role != Role::stage) continue;
+      ASSERT_GE(call.at_us, std::exchange(busy_until[call.program.node], call.at_us + run_us)) << call.chain;
+    }
+  }
+
+  // The programs that its results came from, each once for as long as it had the chain.
+  [[nodiscard]] std::vector<std::string> programs_of(const std::string& id) const {
+    std::vector<std::string> programs;
+    for (const Carriers::Heard& result : heard(id)) {
+      if (programs.empty() || programs.back() != result.programs.at(0)) programs.push_back(result.programs.at(0));
+    }
+    return programs;
+  }
+
+  Rig rig{false, 0, {}, 1};
+  Carriers carriers{rig};
+  ledger::Ledger ledger{ledger::genesis(std::make_shared<const Plant>(rig.plant().layout()), 1)};
+  Micros run_us = 1'800;
+  Micros news_takes_us = 0;  // from the ledger to the agents
+
+ private:
+  void feed_agents() {
+    std::vector<feed::Order> orders;
+    for (ledger::Change& change : ledger.take_changes()) orders.emplace_back(std::move(change));
+    outlet_.take(orders, {});
+    for (auto& [session, bytes] : outlet_.take_output({}).frames)
+      news_.emplace_back(rig.now() + news_takes_us, std::move(bytes));
+    for (; !news_.empty() && news_.front().first <= rig.now(); news_.pop_front()) {
+      for (Decoder in(news_.front().second); !in.done();) rig.send(in.get<protocol::ToAgent>());
+    }
+  }
+
+  feed::Outlet outlet_;
+  std::deque<std::pair<Micros, std::string>> news_;
+};
+
+class FullLane : public Changes {
+ protected:
+  FullLane() {
+    run_us = 9'000;
+    spec = spec_of("c");
+    spec.stages[0].on = {kEdge1};
+    EXPECT_TRUE(put(spec));
+    run(300 * kMs);
+  }
+  void change_to(const char* program, Micros wait_us) {
+    spec.stages[0].program = program;
+    EXPECT_TRUE(put(spec));
+    run(wait_us);
+    EXPECT_EQ(ledger.find("c")->state, State::running);
+    EXPECT_EQ(ledger.find("c")->grants.size(), 1);
+  }
+
+  Spec spec;
+};
+
+TEST_F(FullLane, AnUpgradeSwitchesAtOneInstanceHoweverLateTheSourceHears) {
+  change_to("v2", 500 * kMs);
+  news_takes_us = 400 * kMs;
+  change_to("v3", 2 * kSecond);
+  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "v2", "v3"));
+  expect_every_frame("c");
+  expect_one_turn_on_a_lane();
+}
+
+TEST_F(FullLane, TheOldProgramKeepsTheChainIfTheNewOneGivesNoResult) {
+  change_to("broken", 2 * kSecond);
+  const ChainPtr chain = ledger.find("c");
+  EXPECT_EQ(chain->spec->stages[0].program, "v1");
+  EXPECT_THAT(chain->failed_change.value()->why->message,
+              testing::EndsWith("broken, of stages[0], failed on its frames"));
+  const Delivery delivery = rig.delivery();
+  EXPECT_EQ(delivery.cycles() - delivery.on_time,
+            std::ranges::count(heard("c"), Cause::failed, &Carriers::Heard::cause));
+  EXPECT_EQ(delivery.lost, 0);
+  change_to("v2", 500 * kMs);
+  EXPECT_FALSE(ledger.find("c")->failed_change);
+  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "broken", "v1", "v2"));
+  expect_every_frame("c");
+  expect_one_turn_on_a_lane();
+}
+
+TEST_F(FullLane, ATimedUpgradeIsTriedToo) {
+  spec.stages[0].program = "broken";
+  planner::Planner planner = planning::planner_for(ledger.tables());
+  ledger::Decide decide = admission::plan_put(ledger, planner, std::make_shared<const Spec>(spec));
+  decide.at = {(rig.plant_time() / kSecond + 2) * kSecond, 1};
+  ASSERT_FALSE(ledger.apply({decide}).refusal);
+  run(4 * kSecond);
+  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "broken", "v1"));
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+  expect_every_frame("c");
+}
+
+TEST_F(Changes, RandomOnesLoseNoFrameAndNeverShareALane) {
+  enum Kind : std::uint8_t { program, size, phase, period, node, protection, kinds };
+  const char* wanted = std::getenv("CHANGES");
+  const int count = wanted != nullptr ? std::stoi(wanted) : 150;
+  std::mt19937 random(testing::UnitTest::GetInstance()->random_seed() * (wanted != nullptr ? 1 : 0));
+  const auto below = [&](int limit) { return static_cast<std::int32_t>(random() % limit); };
+
+  // Eight of the ten turns that the two lanes have in a period. A move's second grant, or a reserve, takes the rest.
+  std::vector<std::string> ids;
+  while (ids.size() < 8) ASSERT_TRUE(put(spec_of(ids.emplace_back("c" + std::to_string(ids.size())))));
+  run(300 * kMs);
+  std::array<int, kinds> made{};
+  std::map<std::string, std::size_t> switches;  // the most that its programs may make
+  int refused = 0;
+  for (int left = count; left > 0; run(below(20) * kMs)) {
+    ASSERT_LT(refused, 50 * count);
+    const Spec before = *ledger.find(ids[below(8)])->spec;
+    Spec spec = before;
+    const auto kind = static_cast<Kind>(below(kinds));
+    if (kind == program) spec.stages[0].program = kPrograms.at(below(10) == 0 ? 3 : below(3));
+    if (kind == size) spec.bytes = 200 * (1 + below(10));
+    if (kind == period) spec.period_us = kPeriod * (1 + below(2));
+    if (kind == period) spec.release_us.reset();
+    if (kind == phase) spec.release_us = 125 * below(spec.period_us / 125);
+    if (kind == node) spec.stages[0].on = std::array<std::vector<NodeIndex>, 3>{{{}, {kEdge1}, {kEdge2}}}.at(below(3));
+    if (kind == protection)
+      spec.protection = before.protection == Protection::none ? Protection::edge : Protection::none;
+    news_takes_us = below(8) == 0 ? below(120) * kMs : below(3) * kMs;
+    if (spec == before) continue;
+    if (!put(spec)) {
+      ++refused;
+      continue;
+    }
+    --left;
+    ++made.at(kind);
+    if (kind == program) switches[spec.id] += spec.stages[0].program == "broken" ? 2 : 1;
+  }
+  run(2 * kSecond);
+  std::size_t frames = 0;
+  for (const std::string& id : ids) {
+    expect_every_frame(id);
+    EXPECT_EQ(ledger.find(id)->state, State::running) << id;
+    EXPECT_LE(programs_of(id).size(), 1 + switches[id]) << id;
+    frames += heard(id).size();
+  }
+  expect_one_turn_on_a_lane();
+  EXPECT_THAT(made, testing::Each(testing::Gt(0)));
+  std::cout << frames << " frames; changes of each kind: " << testing::PrintToString(made) << "; " << refused
+            << " refused or put off\n";
+}
+
+}  // namespace
+}  // namespace hollowmere::agent
