@@ -1,10 +1,10 @@
 // Failovers, refusals and recent decisions.
 
 import { get } from "./api.js";
-import { badge, byId, heading, html, limitOf, link, more, note, partLink, show, table } from "./dom.js";
+import { badge, byId, heading, html, limitOf, link, listed, more, note, partLink, show, table } from "./dom.js";
 import { ago, clock, count, duration, plural } from "./words.js";
 
-// How many refusals, and chains of the last failover, the side column has.
+// How many refusals, and chains of the last failover, the overview has.
 export const PREVIEWED = 4;
 const SHOWN_FAILOVERS = 3;
 const SHOWN_DECISIONS = 14;
@@ -13,18 +13,27 @@ const OUTCOMES = { displaced: "being re-placed", admitted: "changed", running: "
 
 const since = (us, plantUs) => (plantUs === null ? "" : ago(plantUs - us));
 const dated = ({ age_us: age, ...rest }) => ({ ...rest, when: `${clock(rest.at)}, ${ago(age)}` });
-const nodesOf = (ids) => (ids.length > 0 ? [...new Set(ids)].map((id, index) => [index > 0 && ", ", link("node", id)]) : "–");
+const nodesOf = (ids) => (ids.length > 0 ? listed([...new Set(ids)].map((id) => link("node", id))) : "–");
 
-function gapOf({ state, gap_us: gap, measured }) {
-  if (gap === 0) return "none";
-  if (gap !== null) return `${measured ? "" : "≈ "}${duration(gap)}`;
-  return state === "running" ? "kept its path" : "–";
+const gapText = (us, measured) => `${measured ? "" : "≈ "}${duration(us)}`;
+
+function gapOf({ state, gap_us: gap, measured, switched, out_us: out, still_out: stillOut }) {
+  if (state === "revoked") return stillOut ? `${gapText(out)} so far` : gapText(out);
+  if (gap !== null) return gap === 0 && measured ? "none" : gapText(gap, measured);
+  if (state !== "running") return "–";
+  return switched ? "not measured" : "kept its path";
 }
 
-const wentTo = (outage) => (outage.state === "running" ? nodesOf(outage.went_to) : badge(outage.state));
+function wentTo({ state, went_to: nodes, carried_by: carrier, via, error }, withReason) {
+  if (state !== "running") {
+    return [badge(state), error && (withReason ? note(`${error.reason}: ${error.message}`) : [" ", html("small", { title: error.message }, error.reason)])];
+  }
+  const name = carrier?.replace("_", " ");
+  return [nodesOf(nodes), carrier && [" ", html("small", {}, via ? [`by way of its ${name} on `, nodesOf(via)] : `on its ${name}`)]];
+}
 
 const drawOutages = (outages) => table(["Chain", "Was on", "Went to", "Gap"],
-  outages.map((one) => [one.id, link("chain", one.id), nodesOf(one.was_on), wentTo(one), gapOf(one)]));
+  outages.map((one) => [one.id, link("chain", one.id), nodesOf(one.was_on), wentTo(one, true), gapOf(one)]));
 
 const previewOutages = (outages) =>
   table(["Chain", "Went to", "Gap"], outages.map((one) => [one.id, link("chain", one.id), wentTo(one), gapOf(one)]));
@@ -39,11 +48,11 @@ const drawOutcomes = (failover) => Object.entries(OUTCOMES)
   .map(([state, words]) => html("span", { class: `badge ${state}` }, `${count(failover[state])} ${words}`));
 
 const drawFailover = (failover, withChains) => html("div", { class: "failover", "data-key": failover.began_us },
-  html("div", { class: "row" }, drawCause(failover, 2), html("time", {}, failover.when)),
+  html("div", { class: "row" }, html("span", { class: "chips" }, drawCause(failover, 2)), html("time", {}, failover.when)),
   html("div", { class: "chips" }, drawOutcomes(failover)),
   withChains && previewOutages(failover.longest),
   note(link("failover", String(failover.began_us), `Table of ${plural(failover.chains, "chain")}`),
-    failover.longest_gap_us > 0 && ` · longest gap ${duration(failover.longest_gap_us)}`));
+    failover.longest_gap_us > 0 && ` · longest gap${failover.revoked > 0 ? " of the others" : ""} ${gapText(failover.longest_gap_us, failover.measured)}`));
 
 export const failoverView = {
   async load(began) {
@@ -55,7 +64,8 @@ export const failoverView = {
     heading("Failover", failover ? failover.when : "unknown"),
     failover ? [
       html("div", { class: "chips" }, drawCause(failover, Infinity), drawOutcomes(failover)),
-      note("A gap is the cycles that the sink missed. One with ≈ has not been measured, and is estimated from the ledger."),
+      note("A gap is the cycles that the sink missed. One with ≈ has not been measured, and is estimated from the ledger. " +
+        "A revoked chain's lasts until it is applied again or retired."),
       drawOutages(failover.longest),
       more("outages", failover.chains - failover.longest.length),
     ] : note("It is not among the last ones. The command history tells of older failovers."),
@@ -76,6 +86,7 @@ export const refusalsView = {
   },
   draw: ({ refusals, total = 0 }) => [
     heading("Refusals", count(total)),
+    note("Those of chains that were admitted afterwards are left out. The command history has them all."),
     refusals.map(drawRefusal),
     more("refusals", total - refusals.length),
   ],

@@ -1,103 +1,98 @@
-// One chain: where its deadline goes, and the chances that each hop has.
+// One chain: what is wrong with it, what is proven, and what has been measured.
 
 import { get } from "./api.js";
-import { address, badge, facts, heading, html, key, link, note, partLink, svg, table } from "./dom.js";
-import { clock, count, duration, odds, plural, ticks } from "./words.js";
-
-const WIDTH = 900;
-const LEFT = 235;
-const RIGHT = 815;
-const ROW = 22;
-const LABEL_LETTERS = 36;
-
-const shorten = (text) => (text.length > LABEL_LETTERS ? `${text.slice(0, LABEL_LETTERS - 1)}…` : text);
-const serviceOf = (hop) => ("link" in hop ? "send" : "compute");
-
-// Each row's stretches, one after another from the release: [kind, from, length].
-function stretchesOf(grant) {
-  let now = 0;
-  const take = (kind, us) => [kind, (now += us) - us, us];
-  const source = [take("wait", grant.wait_us), take("jitter", grant.source_jitter_us)];
-  const hops = grant.hops.map((hop) =>
-    [take("wait", hop.wait_us), take(serviceOf(hop), hop.service_us + hop.delay_us), take("jitter", hop.jitter_us)]);
-  return [source, ...hops, [take("slack", grant.slack_us)]];
-}
-
-function drawHop(hop, bar, grant, slotUs) {
-  const [kind, id, name] = "link" in hop
-    ? ["link", hop.link, `${hop.from} → ${hop.to}`] : ["node", hop.node, `compute on ${hop.node}`];
-  return [
-    svg("a", { href: address(kind, id) }, svg("text", { y: 15 }, shorten(name)), svg("title", {}, `${kind} ${id}: ${name}`)),
-    hop.runs.map(([first, slots, amount]) => bar("chance", first * slotUs - grant.release_us, slots * slotUs,
-      `Reserved: ${plural(amount, kind === "link" ? "byte" : "lane")} in each of ${plural(slots, "slot")}`)),
-    svg("text", { class: "end faint", x: WIDTH, y: 15 }, plural(hop.chances, "chance")),
-  ];
-}
-
-function drawTimeline(chain, grant) {
-  const x = (us) => LEFT + ((RIGHT - LEFT) * Math.min(us, grant.deadline_us)) / grant.deadline_us;
-  const bar = (kind, from, us, title = `${kind}: ${duration(us)}`) => {
-    const height = { wait: 2, jitter: 6, slack: 6 }[kind] ?? 14;
-    const shape = { class: kind, x: x(from), y: (ROW - height) / 2, width: Math.max(2.5, x(from + us) - x(from)), height };
-    return us > 0 && svg("rect", shape, svg("title", {}, title));
-  };
-  const end = (word, node) =>
-    svg("a", { href: address("node", node) }, svg("text", { y: 15 }, shorten(`${word} ${node}`)));
-  const rows = stretchesOf(grant);
-  const labels = [
-    end("release at", grant.hops[0]?.from ?? chain.source),
-    ...grant.hops.map((hop) => drawHop(hop, bar, grant, chain.slot_us)),
-    end("arrive at", grant.hops.at(-1)?.to ?? chain.sink),
-  ];
-  const bottom = ROW * rows.length;
-  return svg("svg", { class: "chart", viewBox: `0 -16 ${WIDTH} ${bottom + 36}`, "aria-label": "The chain's timeline" },
-    ticks(grant.deadline_us, 8).map((us) => [
-      svg("line", { class: "grid", x1: x(us), x2: x(us), y2: bottom }),
-      svg("text", { class: "middle faint", x: x(us), y: bottom + 15 }, us === 0 ? "0" : duration(us)),
-    ]),
-    rows.map((stretches, row) => svg("g", { transform: `translate(0 ${ROW * row})` },
-      labels[row], stretches.map((stretch) => bar(...stretch)))),
-    svg("line", { class: "limit", x1: RIGHT, x2: RIGHT, y2: bottom }),
-    svg("text", { class: "middle", x: RIGHT, y: -5 }, "deadline"));
-}
-
-function drawTimes(grant) {
-  const row = (hop, index) => [index,
-    "link" in hop ? link("link", hop.link, `${hop.from} → ${hop.to}`) : link("node", hop.node, `compute on ${hop.node}`),
-    ...[hop.wait_us, hop.service_us, hop.delay_us, hop.jitter_us].map(duration), count(hop.chances)];
-  return html("details", {}, html("summary", {}, "Each hop's times"),
-    table(["Hop", "Wait", "Send or compute", "Delay", "Jitter", "Chances"], grant.hops.map(row)));
-}
+import { badge, facts, heading, html, link, listed, note, partLink, table } from "./dom.js";
+import { drawGraph } from "./graph.js";
+import { drawPath, hopLink } from "./timeline.js";
+import { clock, count, duration, odds, plural } from "./words.js";
 
 const ROLES = { first: "Grant", standby: "Standby", second_copy: "Second copy" };
+const SHOWN_SHARERS = 12;
 
-const partsOf = ({ nodes, links }) => [...nodes.map((id) => link("node", id)), ...links.map((id) => link("link", id))]
-  .map((part, index) => [index > 0 && ", ", part]);
+const nodeLink = (id) => link("node", id);
+const partsOf = ({ nodes, links }) => listed([...nodes.map(nodeLink), ...links.map((id) => link("link", id))]);
+const warning = (...children) => html("p", { class: "bad" }, children);
 
-function drawGrant(chain, grant, title) {
-  const all = stretchesOf(grant).flat();
-  const total = (wanted) => duration(all.reduce((sum, [kind, , us]) => sum + (kind === wanted ? us : 0), 0));
-  return [
-    html("h3", {}, title, badge(grant.phase),
-      html("small", {}, "the latest frame that is still on time")),
-    drawTimeline(chain, grant),
-    key([
-      ...["send", "compute", "jitter", "wait", "slack"].map((kind) => [kind, `${kind} ${total(kind)}`]),
-      ["chance", "other reserved chances"],
-    ]),
-    drawTimes(grant),
-  ];
+// A hop is on the slowest path of several sinks, but is told once.
+const hopsOf = (grant) =>
+  [...new Map((grant.sinks ?? [grant]).flatMap(({ hops }) => hops ?? []).map((hop, index) => [hop.hop ?? index, hop])).values()];
+
+const timingsOf = (grant) => (grant.graph ?? hopsOf(grant)).flatMap((hop) =>
+  [["run time", hop.run_time], ["jitter", hop.jitter]].filter(([, timing]) => timing).map(([kind, timing]) => ({ hop, kind, timing })));
+
+const breachesOf = (grant) => timingsOf(grant).filter(({ timing }) => timing.broken);
+
+function declaredOf(timing) {
+  if ("wcet_us" in timing) return `at most ${duration(timing.wcet_us)}`;
+  if (timing.profile === null) return "no jitter";
+  return timing.declared_p99_us === null ? timing.profile : `${timing.profile}: p99 ${duration(timing.declared_p99_us)}`;
+}
+
+function drawTimings(grant) {
+  const row = ({ hop, kind, timing }, index) => [index, [`${kind} of `, hopLink(hop)], count(timing.samples),
+    ...[timing.median_us, timing.p99_us, timing.longest_us].map(duration),
+    html("span", { class: timing.broken ? "broken" : "" }, declaredOf(timing))];
+  const timings = timingsOf(grant);
+  return timings.length > 0 && table(["Measured", "Samples", "Median", "p99", "Longest", "Declared"], timings.map(row));
+}
+
+const drawBreach = ({ hop, kind, timing: { broken, samples } }) =>
+  warning(`The proof does not hold: the ${kind} of `, hopLink(hop),
+    ` was above ${duration(broken.above_us)} in ${count(broken.samples)} of ${plural(samples, "sample")}.`);
+
+function drawBatch(hop) {
+  const { frames, seats, others } = hop.batch;
+  const named = others.slice(0, SHOWN_SHARERS).map((id) => link("chain", id));
+  return html("p", { class: "batch" }, hopLink(hop), ` runs in batches of up to ${count(seats)}. `,
+    `${plural(frames, "frame")} ${frames === 1 ? "has a seat" : "have seats"} at this time`,
+    named.length > 0 && [", shared with ", listed(named)],
+    others.length > named.length && ` and ${count(others.length - named.length)} more`, ".");
+}
+
+const drawSink = (chain, grant) => (sink) => [
+  html("h4", {}, "To ", nodeLink(sink.sink),
+    html("small", {}, "on its slowest path, from ", nodeLink(sink.source), `; misses by the proof: at most ${odds(sink.miss_bound)}`)),
+  drawPath(chain, sink, grant.release_us),
+];
+
+const drawGrant = (chain, grant, title, state) => [
+  html("h3", {}, title, state, html("small", {}, "the latest frame that is still on time")),
+  grant.without && note("It runs without ", listed(grant.without.map(nodeLink)), "."),
+  grant.graph ? [drawGraph(grant), grant.sinks.map(drawSink(chain, grant))] : drawPath(chain, grant, grant.release_us),
+  (grant.graph ?? grant.hops).filter((hop) => hop.batch).map(drawBatch),
+  drawTimings(grant),
+];
+
+// A grant stays "active" in the ledger while it carries nothing.
+function stateOf(grant) {
+  if (grant.cut_off) return html("span", { class: "badge failed" }, "cut off");
+  if (grant.phase !== "active" || !(grant.upcoming || (grant.covers && !grant.in_use))) return badge(grant.phase);
+  return html("span", { class: "badge idle" }, grant.upcoming ? "ready" : "ready, not in use");
+}
+
+function provenOf(chain) {
+  const present = chain.grants.filter((grant) => !grant.upcoming && !grant.cut_off && grant.phase !== "draining");
+  const carriers = [...present, ...(chain.fallbacks ?? []).filter((fallback) => fallback.in_use)];
+  if (carriers.length === 0) return "–";
+  const isDegraded = chain.problems.some(({ kind }) => kind === "on_degraded_links");
+  if (isDegraded || breachesOf(carriers[0]).length > 0) return html("span", { class: "broken" }, "the proof does not hold");
+  return odds(Math.max(...(carriers[0].sinks ?? [carriers[0]]).map((sink) => sink.miss_bound)));
+}
+
+function missesOf({ cycles, on_time: onTime, missed }) {
+  const causes = Object.entries(missed).filter(([, some]) => some > 0)
+    .map(([cause, some]) => `${count(some)} ${cause.replace("_", " ")}`);
+  return `${count(cycles - onTime)} in ${plural(cycles, "cycle")}` + (causes.length > 0 ? ` (${causes.join(", ")})` : "");
 }
 
 function measuredOf({ measured }) {
   if (measured === null) return "no frames counted";
-  const causes = Object.entries(measured.missed).filter(([, cycles]) => cycles > 0)
-    .map(([cause, cycles]) => `${count(cycles)} ${cause.replace("_", " ")}`);
-  return `${count(measured.cycles - measured.on_time)} in ${plural(measured.cycles, "cycle")}` +
-    (causes.length > 0 ? ` (${causes.join(", ")})` : "");
+  return measured.sinks?.map((one) => html("div", {}, nodeLink(one.sink), `: ${missesOf(one)}`)) ?? missesOf(measured);
 }
 
-const drawLabel = ([name, value], index) => [index > 0 && ", ", link("search", `${name}=${value}`)];
+// A selector takes a sign as part of a label only after a backslash.
+const escaped = (text) => text.replace(/[^\p{L}\p{N}_.:/-]/gu, "\\$&");
+const drawLabel = ([name, value]) => link("search", `${escaped(name)}=${escaped(value)}`, `${name}=${value}`);
 
 const nextOf = ({ change, at, ready, hindrance }) => [
   `${{ add: "starts", move: "moves", retire: "retires" }[change]} at ${clock(at)}, ${ready ? "ready" : "not ready"}`,
@@ -106,25 +101,42 @@ const nextOf = ({ change, at, ready, hindrance }) => [
 
 const appliedOf = ({ at, by, message }) => [`${clock(at)} by `, html("bdi", {}, by), message && [": ", html("bdi", {}, message)]];
 
+// The controller judges, as for the header. The badge and the message tell the first two.
+function drawProblem(chain, { kind, message }) {
+  if (kind === "revoked" || kind === "displaced") return null;
+  if (kind === "without_protection") return warning("It lacks the protection that it asked for.");
+  if (kind === "without_standby") return warning("It lacks the standby that it asked for.");
+  const end = { without_source: "source", without_sink: "sink" }[kind];
+  if (!end) return warning("Needs attention: ", link("problem", kind, message), ".");
+  const nodes = chain[`${end}s`];
+  return warning(`No program is attached as its ${end} on ${nodes.length > 1 ? "one or more of " : ""}`, listed(nodes.map(nodeLink)), ".");
+}
+
+const isRunning = ({ state }) => state === "running";
+
 export const chainView = {
   load: (id) => get(`chains/${encodeURIComponent(id)}/explain`),
   draw: (chain) => [
     heading("Chain", chain.id, badge(chain.state)),
-    chain.message && html("p", { class: "bad" }, chain.message),
-    chain.protection_missing && html("p", { class: "bad" }, "It lacks the protection that it asked for."),
+    chain.message && warning(chain.message),
+    chain.failed_change && warning("Its last change was taken back: ", chain.failed_change.message),
+    chain.problems.map((problem) => drawProblem(chain, problem)),
+    chain.grants.flatMap(breachesOf).map(drawBreach),
     facts([
-      ["From and to", [link("node", chain.source), " → ", link("node", chain.sink)]],
+      ["From and to", [listed(chain.sources.map(nodeLink)), " → ", listed(chain.sinks.map(nodeLink))]],
+      chain.programs.length > 0 && ["Programs", listed(chain.programs.map((name) => html("bdi", {}, name)))],
       ["Deadline", duration(chain.deadline_us)],
       ["Period", duration(chain.period_us)],
-      ["Misses, proven at most", chain.grants.length > 0 ? odds(chain.grants[0].miss_bound) : "–"],
+      ["Misses, proven at most", provenOf(chain)],
       ["Misses, measured", measuredOf(chain)],
-      ...(chain.labels ? [["Labels", Object.entries(chain.labels).map(drawLabel)]] : []),
-      ...(chain.next ? [["Next", nextOf(chain.next)]] : []),
-      ...(chain.applied ? [["Applied", appliedOf(chain.applied)]] : []),
-      ...(chain.exposed ? [["Exposed to", partsOf(chain.exposed)], ["Longest gap otherwise", duration(chain.gap_us)]] : []),
-    ]),
-    chain.grants.map((grant) => drawGrant(chain, grant, [ROLES[grant.role], grant.upcoming && " for the next change"])),
-    chain.fallbacks?.map((fallback) => drawGrant(chain, fallback, ["Fallback for ", partsOf(fallback.covers)])),
+      chain.labels && ["Labels", listed(Object.entries(chain.labels).map(drawLabel))],
+      chain.next && ["Next", nextOf(chain.next)],
+      chain.applied && ["Applied", appliedOf(chain.applied)],
+      ...(chain.exposed && isRunning(chain)
+        ? [["Exposed to", partsOf(chain.exposed)], ["Longest gap otherwise", duration(chain.gap_us)]] : []),
+    ].filter(Boolean)),
+    chain.grants.map((grant) => drawGrant(chain, grant, [ROLES[grant.role], grant.upcoming && " for the next change"], stateOf(grant))),
+    chain.fallbacks?.map((fallback) => drawGrant(chain, fallback, html("span", {}, "Fallback for ", partsOf(fallback.covers)), stateOf(fallback))),
     chain.grants.length === 0 && note("It holds no grant."),
   ],
 };

@@ -35,6 +35,18 @@ export const partLink = (part) => ("link" in part ? link("link", part.link) : li
 export const badge = (word) => html("span", { class: `badge ${word}` }, word);
 export const note = (...children) => html("p", { class: "note" }, children);
 
+export const listed = (items) => items.map((item, index) => [index > 0 && ", ", item]);
+
+// Charts are drawn at the panel's own width, so that their text keeps its size on a small screen.
+export const chartWidth = () => Math.max(320, Math.min(1100, byId("detail").clientWidth - 30));
+
+// For a chart. Names often differ only at their ends, so the middle goes.
+export function shorten(text, pixels) {
+  const letters = [...text];
+  const room = Math.floor(pixels / 7);
+  return letters.length <= room ? text : `${letters.slice(0, room / 2).join("")}…${letters.slice(1 - Math.ceil(room / 2)).join("")}`;
+}
+
 export const key = (entries) =>
   html("div", { class: "key" }, entries.map(([name, text]) => html("span", {}, html("i", { class: name }), text)));
 
@@ -57,10 +69,16 @@ export function meter(share) {
 
 // A long list is cut short, with a button that lengthens it.
 const GROWTH = 4;
-const growths = new Map();
+let growths = new Map();
 
 export const limitOf = (list, first) => first * (growths.get(list) ?? 1);
-export const forgetLimits = () => growths.clear();
+
+// Gives the lengths that the lists had until now.
+export function swapLimits(others = new Map()) {
+  const old = growths;
+  growths = others;
+  return old;
+}
 
 export function lengthen(list) {
   growths.set(list, limitOf(list, GROWTH));

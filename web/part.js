@@ -1,19 +1,19 @@
 // One node or link: its slots, and the chains that use it.
 
 import { get } from "./api.js";
-import { heading, html, key, link, note, some, svg } from "./dom.js";
+import { chartWidth, heading, html, key, link, note, some, svg, table } from "./dom.js";
 import { healthBadges } from "./status.js";
 import { count, duration, percent, plural, ticks } from "./words.js";
 
-const WIDTH = 900;
 const HEIGHT = 90;
 const MARGIN = 44;
 const MOST_BARS = 400;
 
 function drawSlots({ slots, reserve_slots: reserve, capacity }, slotUs, unit) {
+  const full = chartWidth();
   // Where slots share a bar it shows the fullest, since that is the one that refuses a chain.
   const perBar = Math.ceil(slots.length / MOST_BARS);
-  const x = (slot) => MARGIN + ((WIDTH - 2 * MARGIN) * slot) / slots.length;
+  const x = (slot) => MARGIN + ((full - 2 * MARGIN) * slot) / slots.length;
   const bars = [];
   for (let slot = 0; slot < slots.length; slot += perBar) {
     const used = Math.max(...slots.slice(slot, slot + perBar));
@@ -24,12 +24,12 @@ function drawSlots({ slots, reserve_slots: reserve, capacity }, slotUs, unit) {
     const kept = (HEIGHT * reserve[slots.indexOf(used, slot)]) / (capacity || 1);
     if (kept > 0) bars.push(svg("rect", { class: "reserve", x: x(slot), y: HEIGHT - height, width, height: kept }));
   }
-  return svg("svg", { class: "chart", viewBox: `0 -6 ${WIDTH} ${HEIGHT + 26}`, role: "img", "aria-label": "Booked slots" },
-    svg("rect", { class: "load0", x: MARGIN, width: WIDTH - 2 * MARGIN, height: HEIGHT }),
+  return svg("svg", { class: "chart", width: full, viewBox: `0 -6 ${full} ${HEIGHT + 26}`, role: "img", "aria-label": "Booked slots" },
+    svg("rect", { class: "load0", x: MARGIN, width: full - 2 * MARGIN, height: HEIGHT }),
     bars,
     svg("text", { class: "end faint", x: MARGIN - 6, y: 6 }, "100%"),
     svg("text", { class: "end faint", x: MARGIN - 6, y: HEIGHT }, "0"),
-    ticks(slots.length * slotUs, 10).map((us) =>
+    ticks(slots.length * slotUs, full / 90).map((us) =>
       svg("text", { class: "middle faint", x: x(us / slotUs), y: HEIGHT + 16 }, us === 0 ? "0" : duration(us))));
 }
 
@@ -46,14 +46,19 @@ function drawResource(resource, slotUs) {
   ];
 }
 
+const AILMENTS = { hangs: "not answering", fails: "failing" };
 const KINDS = { edge: "Edge node", switch: "Switch", device: "Device", link: "Link" };
 
 const draw = (part) => [
   heading(KINDS[part.kind], part.id, healthBadges(part), part.zone ? link("zone", part.zone, `zone ${part.zone}`) : null),
+  part.description && html("p", { class: "description" }, part.description),
   part.resources.map((resource) => drawResource(resource, part.slot_us)),
   part.resources.length === 0 && note("It has no slots of its own: its links do."),
+  part.programs?.length > 0 && table(["Attached program", "As", "Processes"], part.programs.map(({ role, name, processes, ailment }) =>
+    [`${role} ${name}`, html("bdi", {}, name), role, AILMENTS[ailment] ?? (processes > 0 ? count(processes) : "gone")])),
   html("h3", {}, `${plural(part.chains.length, "chain")} on it`),
   html("div", { class: "chips" }, some("chains", part.chains, 120, (id) => link("chain", id))),
+  part.mode === "draining" && part.chains.length > 0 && note(link("problem", "on_draining_parts", "Why chains have not left")),
 ];
 
 const viewOf = (path) => ({

@@ -1,7 +1,8 @@
 // The header, the row of figures, and what needs attention.
 
+import { showChangeovers } from "./changeovers.js";
 import { address, badge, byId, html, link, note, partLink, show } from "./dom.js";
-import { clock, count, plural } from "./words.js";
+import { count, plural } from "./words.js";
 
 const RATE_WINDOW_MS = 5000;
 const SHOWN_PARTS = 5;
@@ -33,30 +34,20 @@ function showVerdict([level, text]) {
 }
 
 function drawController({ index, health, leads, here }) {
-  const words = [health !== "healthy" ? health : leads ? "leader" : "follower", here && "this one"].filter(Boolean);
+  const words = [health !== "healthy" ? health.replace("_", " ") : leads ? "leader" : "follower", here && "this one"].filter(Boolean);
   return html("span", { class: `controller ${health}`, title: `Controller ${index}` }, `${index} ${words.join(", ")}`);
 }
 
 // Nothing that the controller last said is known to hold still.
-export function showSilence(ageMs) {
+export function showSilence(ageMs, refusal) {
   const age = ageMs === null ? "" : `: what you see is ${count(Math.round(ageMs / 1000))} s old`;
-  showVerdict(["bad", `This controller does not answer${age}`]);
+  showVerdict(["bad", `${refusal ? `This controller says “${refusal}”` : "This controller does not answer"}${age}`]);
   show(byId("controllers"), null, () => null);
 }
 
 const drawFigure = ([name, value, level, href]) =>
   html(href ? "a" : "div", { class: `card figure ${value > 0 ? (level ?? "") : ""}`, ...(href && { href }) },
     html("b", {}, count(value)), name);
-
-function drawChangeover(changeover) {
-  const counts = ["add", "move", "retire"].filter((kind) => changeover[`${kind}_count`] > 0)
-    .map((kind) => `${count(changeover[`${kind}_count`])} to ${kind}`);
-  const late = changeover.not_ready_count;
-  return html("div", { "data-key": changeover.at },
-    html("div", { class: "row" }, html("span", {}, counts.join(", ")), html("time", {}, clock(changeover.at))),
-    late > 0 ? note(`${count(late)} not ready: `, changeover.not_ready.map((id, index) => [index > 0 && ", ", link("chain", id)]))
-      : note("All are ready."));
-}
 
 export function showStatus(cluster) {
   showVerdict(verdictOn(cluster));
@@ -66,17 +57,18 @@ export function showStatus(cluster) {
   byId("problems").hidden = cluster.attention.length === 0;
   show(byId("problems"), cluster.attention, (all) => [html("h2", {}, "Needs attention"), html("ul", {}, all.map(drawProblem))]);
   if (cluster.plant === null) return;
-  byId("changeovers").hidden = cluster.changeovers.length === 0;
-  show(byId("changeovers"), cluster.changeovers, (all) => [html("h2", {}, "Timed changeovers"), all.map(drawChangeover)]);
-  const { name, nodes, links } = cluster.plant;
-  show(byId("plant-name"), `${name} · ${plural(nodes, "node")} · ${plural(links, "link")}`, (text) => text);
+  showChangeovers(cluster);
+  const { name, description = "", nodes, links } = cluster.plant;
+  show(byId("plant-name"), [name, plural(nodes, "node"), plural(links, "link")].filter(Boolean).join(" · "), (text) => text);
+  show(byId("plant-description"), description, (text) => text);
+  const rate = revisionsPerSecond(cluster.revision);
   const figures = [
-    ["chains running", cluster.chains.running, "", "#state=running"],
+    [`${cluster.chains.running === 1 ? "chain" : "chains"} running`, cluster.chains.running, "", "#state=running"],
     ["protected", cluster.protected_chains],
     ["being installed", cluster.chains.admitted, "", "#state=admitted"],
     ["displaced", cluster.chains.displaced, "bad", "#state=displaced"],
     ["revoked", cluster.chains.revoked, "bad", "#state=revoked"],
-    ["revisions a second", revisionsPerSecond(cluster.revision)],
+    [`${rate === 1 ? "revision" : "revisions"} a second`, rate],
     ["ledger revision", cluster.revision],
   ];
   show(byId("figures"), figures, () => figures.map(drawFigure));

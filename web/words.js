@@ -6,6 +6,7 @@ export const percent = (share) => `${Math.round(100 * share)}%`;
 
 export function duration(us) {
   if (Math.abs(us) < 1000) return `${Math.round(us)} µs`;
+  if (us >= 120e6) return us < 7200e6 ? `${Math.round(us / 60e6)} min` : `${Math.round(us / 3600e6)} h`;
   return us < 1e6 ? `${Number((us / 1e3).toPrecision(3))} ms` : `${Number((us / 1e6).toPrecision(3))} s`;
 }
 

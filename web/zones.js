@@ -28,13 +28,20 @@ const gauge = (name, share) => html("div", { class: "gauge" }, html("span", {}, 
 
 const fullnessOf = (zone) => Math.max(zone.lanes, zone.fullest_link);
 
+// The worst that its parts are in. Only a silent one is down: the others still carry their chains.
+function troubleOf({ conditions, cordoned }) {
+  const { failed = 0, down = 0, ...others } = conditions;
+  const worst = failed + down > 0 ? ["down", failed + down] : Object.entries(others).at(-1);
+  return worst ? `${count(worst[1])} ${worst[0]}` : cordoned > 0 && `${count(cordoned)} closed`;
+}
+
 function drawZone(zone) {
   const level = zone.at_fault > 0 ? "alarm" : zone.cordoned > 0 ? "caution" : "";
-  const trouble = zone.at_fault > 0 ? `${count(zone.at_fault)} down` : zone.cordoned > 0 && `${zone.cordoned} closed`;
+  const trouble = troubleOf(zone);
   const hasEdges = zone.edge_percent.length > 0;
   return html("a", { class: `zone ${level} ${zone.fullest ? "fullest" : ""}`, href: address("zone", zone.name) },
     html("h3", {}, html("bdi", {}, zone.name || "no zone"), html("small", {}, trouble || plural(zone.chains, "chain"))),
-    zone.fullest && html("span", { class: "badge admitted" }, "fullest"),
+    zone.fullest && html("span", { class: "badge admitted" }, zone.lanes >= zone.fullest_link ? "fullest lanes" : "fullest link"),
     hasEdges ? drawEdges(zone) : note("No edge nodes"),
     hasEdges && gauge("lanes", zone.lanes),
     zone.reserve > 0 && gauge("reserve", zone.reserve),
@@ -59,11 +66,12 @@ const inService = (part) => part.condition === "healthy" && part.mode === "open"
 
 function drawParts(title, parts) {
   const ordered = parts.toSorted((a, b) => inService(a) - inService(b) || b.mean - a.mean);
-  const drawPart = (part) => html("div", { class: "row", "data-key": part.link ?? part.node },
+  const drawPart = (part) => html("div", { "data-key": part.link ?? part.node }, html("div", { class: "row" },
     partLink(part),
     part.kind === "link" && html("span", { class: "note" }, `${part.a} – ${part.b}`),
     !inService(part) && healthBadges(part),
-    ["edge", "link"].includes(part.kind) && gauge("", part.mean));
+    ["edge", "link"].includes(part.kind) && gauge("", part.mean)),
+  part.description && html("p", { class: "note description" }, part.description));
   return html("div", {}, html("h3", {}, title, html("small", {}, count(parts.length))),
     html("div", { class: "scroll" }, some(title, ordered, SHOWN_PARTS, drawPart)));
 }

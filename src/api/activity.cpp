@@ -2,7 +2,6 @@
 
 #include "api/activity.h"
 
-#include <absl/time/clock.h>
 #include <algorithm>
 #include <ranges>
 #include <set>
@@ -10,6 +9,7 @@
 
 #include "api/cluster.h"
 #include "api/routes.h"
+#include "api/timed.h"
 #include "format/write.h"
 
 namespace hollowmere::api {
@@ -38,9 +38,9 @@ std::vector<Failover> last_failovers(const Outages& outages) {
   return failovers;
 }
 
-void add_when(Object& out, const Stamp& stamp) {
+void add_when(Object& out, const Stamp& stamp, const Instant& now) {
   format::write_time(out.key("at"), stamp.wall_us);
-  out.add("age_us", std::max<Micros>(0, absl::ToUnixMicros(absl::Now()) - stamp.wall_us));
+  out.add("age_us", std::max<Micros>(0, now.wall_us - stamp.wall_us));
 }
 
 void add_causes(Object& out, const Failover& failover, const Plant& plant) {
@@ -57,40 +57,48 @@ void add_causes(Object& out, const Failover& failover, const Plant& plant) {
   });
 }
 
-void add_failover(Object& out, Failover failover, const Plant& plant, std::size_t limit) {
+void add_outage(Object& out, const Outage& outage, const Plant& plant, const Instant& now) {
+  out.add("id", outage.spec->id)
+      .add("state", name_of(outage.outcome))
+      .add("switched", !outage.displaced)
+      .add("from_us", outage.from_us)
+      .add("to_us", outage.to_us == kNever ? std::nullopt : std::optional(outage.to_us));
+  add_course(out, outage, plant);
+  if (outage.why) write_error(out.key("error"), *outage.why, &plant);
+  if (outage.outcome != State::revoked) return;
+  out.add("out_us", std::min(outage.back_us, std::max(now.plant_us, outage.to_us)) - outage.silent_us)
+      .add("still_out", outage.back_us == kNever);
+}
+
+void add_failover(Object& out, Failover failover, const Plant& plant, std::size_t limit, const Instant& now) {
   out.add("began_us", failover.front()->from_us).add("chains", failover.size());
-  add_when(out, failover.front()->stamp);
+  add_when(out, failover.front()->stamp, now);
   for (const State state : {State::displaced, State::admitted, State::running, State::revoked, State::retired}) {
     out.add(name_of(state), std::ranges::count(failover, state, &Outage::outcome));
   }
-  out.add("longest_gap_us", std::ranges::max(failover, {}, &Outage::gap_us)->gap_us);
+  const Outage& longest = *std::ranges::max(failover, {}, &Outage::gap_us);
+  out.add("longest_gap_us", longest.gap_us).add("measured", longest.measured);
   add_causes(out, failover, plant);
   const auto shown = std::span(failover).first(std::min(limit, failover.size()));
   std::ranges::partial_sort(failover, failover.begin() + std::ssize(shown), std::greater(), [](const Outage* outage) {
     return std::tuple(outage->outcome != State::running, outage->gap_us, outage->to_us - outage->from_us,
                       outage->number);
   });
-  out.objects("longest", shown, [&](Object& entry, const Outage* outage) {
-    entry.add("id", outage->spec->id)
-        .add("state", name_of(outage->outcome))
-        .add("from_us", outage->from_us)
-        .add("to_us", outage->to_us == kNever ? std::nullopt : std::optional(outage->to_us));
-    add_course(entry, *outage, plant);
-  });
+  out.objects("longest", shown, [&](Object& entry, const Outage* outage) { add_outage(entry, *outage, plant, now); });
 }
 
-void add_refusals(Object& out, const ledger::Tables& tables, std::size_t limit) {
-  const auto& refusals = tables.history.topics[ledger::History::refusals];
-  out.add("refusal_count", refusals.size());
-  const auto ages = std::views::iota(std::size_t{0}, std::min(limit, refusals.size()));
-  out.objects("refusals", ages, [&](Object& entry, std::size_t age) {
-    const ledger::HistoryEntry refused = refusals.item(refusals.end_position() - 1 - age);
-    entry.add("id", refused.name)
-        .add("revision", refused.revision)
-        .add("by", format::author_of(refused.stamp))
-        .add("reason", name_of((*refused.why)->reason))
-        .add("message", (*refused.why)->message);
-    add_when(entry, refused.stamp);
+void add_refusals(Object& out, const Refusals& refusals, std::size_t limit, const Instant& now) {
+  std::vector<const ledger::HistoryEntry*> newest;
+  for (auto next = refusals.all().rbegin(); next != refusals.all().rend() && newest.size() < limit; ++next)
+    newest.push_back(&next->second);
+  out.add("refusal_count", refusals.all().size());
+  out.objects("refusals", newest, [&](Object& entry, const ledger::HistoryEntry* refused) {
+    entry.add("id", refused->name)
+        .add("revision", refused->revision)
+        .add("by", format::author_of(refused->stamp))
+        .add("reason", name_of((*refused->why)->reason))
+        .add("message", (*refused->why)->message);
+    add_when(entry, refused->stamp, now);
   });
 }
 
@@ -122,13 +130,17 @@ void get_activity(Call& call) {
     call.answer(json([&](Object& out) {
       add_cluster_summary(out, reply, call.context);
       if (!reply.view) return;
-      add_refusals(out, *reply.view, limit);
+      const Instant now = present_of(*reply.view, reply.cluster->plant_us);
+      format::write_time(out.key("now"), now.wall_us);
+      call.context.activity.with_refusals(*reply.view,
+                                          [&](const Refusals& all) { add_refusals(out, all, limit, now); });
       add_events(out, call.context.service, reply.view->revision);
       call.context.activity.with_outages(*reply.view, [&](const Outages& outages) {
         std::vector<Failover> failovers = last_failovers(outages);
         std::erase_if(failovers, [&](const Failover& one) { return began_us && began_us != one.front()->from_us; });
-        out.objects("failovers", failovers,
-                    [&](Object& entry, const Failover& one) { add_failover(entry, one, *reply.view->plant, limit); });
+        out.objects("failovers", failovers, [&](Object& entry, const Failover& one) {
+          add_failover(entry, one, *reply.view->plant, limit, now);
+        });
       });
     }));
   });

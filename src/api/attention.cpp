@@ -46,14 +46,15 @@ void judge_certificates(std::vector<Problem>& problems, std::span<const net::Cer
   problems.insert(problems.end(), {expired, expiring});
 }
 
-void judge_chains(std::vector<Problem>& problems, const ledger::Tables& tables, const std::vector<Shortfall>& all) {
+void judge_chains(std::vector<Problem>& problems, const ledger::Tables& tables, const Census& census) {
+  const std::vector<Shortfall> all = shortfalls(tables, census);
   const std::size_t first = problems.size();
   for (const Shortfall& one : all) problems.push_back({"chain", one.kind, one.urgent, one.words});
-  for_each_chain(tables, [&](const Chain& chain) {
+  for (const ChainPtr& chain : census.of_note) {
     for (std::size_t index = 0; index < all.size(); ++index) {
-      if (all[index].applies(chain)) problems[first + index].add(chain.id());
+      if (all[index].applies(*chain)) problems[first + index].add(chain->id());
     }
-  });
+  }
 }
 
 void judge_upgrade(std::vector<Problem>& problems, const controller::Cluster& cluster, const ledger::Tables& tables) {
@@ -66,13 +67,15 @@ void judge_upgrade(std::vector<Problem>& problems, const controller::Cluster& cl
   problems.push_back(std::move(old));
 }
 
-void judge_set_times(std::vector<Problem>& problems, const ledger::Tables& tables, std::optional<Micros> plant_us) {
+void judge_set_times(std::vector<Problem>& problems, const ledger::Tables& tables, const Census& census,
+                     std::optional<Micros> plant_us) {
   Problem off_time{"changeover", "off_time", false, "that would miss its time of day; cancel it and apply it again"};
   std::set<Micros> times;
-  for_each_chain(tables, [&](const Chain& chain) {
-    if (chain.timed && plant_us && is_off_time(chain.next().at, *tables.plant, *plant_us))
-      times.insert(chain.next().at.wall_us);
-  });
+  const Instant now = present_of(tables, plant_us);
+  for (const ChainPtr& chain : census.of_note) {
+    if (chain->timed && plant_us && is_off_time(chain->next().at, *tables.plant, now))
+      times.insert(chain->next().at.wall_us);
+  }
   for (const Micros wall_us : times)
     off_time.add(absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMicros(wall_us), absl::UTCTimeZone()));
   problems.push_back(std::move(off_time));
@@ -92,12 +95,12 @@ void judge_parts(std::vector<Problem>& problems, const ledger::Tables& tables) {
   }
 }
 
-void judge_timings(std::vector<Problem>& problems, const controller::Reply& reply) {
+void judge_timings(std::vector<Problem>& problems, const controller::Reply& reply, const Census& census) {
   Problem stages{"stage", "over_wcet", false, "slower than wcet_us and the node's profile allow"};
   Problem nodes{"node", "broken_profile", false, "with more jitter than declared"};
   Problem links{"link", nodes.kind, false, nodes.words};
   std::optional<PartIndex> last;  // a link's two directions are neighbours
-  for (const Comparison& one : compare_timings(reply)) {
+  for (const Comparison& one : compare_timings(reply, census)) {
     if (!one.breach) continue;
     const PartIndex part = part_of(one.subject().resource);
     const std::string& id = reply.view->plant->part_id(part);
@@ -111,8 +114,7 @@ void judge_timings(std::vector<Problem>& problems, const controller::Reply& repl
 }
 
 std::function<bool(const Chain&)> is_on_draining_part(const ledger::Tables& tables) {
-  std::vector<PartIndex> parts = parts_of_note(tables);
-  std::erase_if(parts, [&](PartIndex part) { return tables.health[part].mode != Mode::draining; });
+  const std::vector<PartIndex> parts = draining_parts(tables);
   if (parts.empty()) return [](const Chain& /*chain*/) { return false; };
   return [&plant = *tables.plant, set = PartSet(*tables.plant, parts)](const Chain& chain) {
     return set.carries(plant, chain);
@@ -127,7 +129,7 @@ bool cuts_frames(const Chain& chain) {
 
 }  // namespace
 
-std::vector<Shortfall> shortfalls(const ledger::Tables& tables, std::shared_ptr<const RecentMisses> misses) {
+std::vector<Shortfall> shortfalls(const ledger::Tables& tables, const Census& census) {
   return {
       {"revoked", true, "revoked",
        [](const Chain& chain) { return chain.state == State::revoked || (chain.is_waiting() && chain.trouble); }},
@@ -136,13 +138,17 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, std::shared_ptr<
       {"without_source", true, "without a program as the source",
        [](const Chain& chain) { return chain.source_missing; }},
       {"without_sink", true, "without a program as the sink", [](const Chain& chain) { return chain.sink_missing; }},
+      {"failing_frames", true, "whose frames keep failing in a stage that is not to blame", has_failing_frames(tables)},
       {"below_promise", true, "below 99.9% in the last 5 minutes",
-       [misses = std::move(misses)](const Chain& chain) { return misses->is_below_promise(chain); }},
+       [&tables](const Chain& chain) {
+         return !chain.over() && tables.below_promise && (*tables.below_promise)->until(chain.id()) > tables.time_us;
+       }},
       {"timed_change_at_risk", false, "whose timed change has lost its place",
        [](const Chain& chain) { return chain.hindrance.has_value(); }},
       {"without_protection", false, "without protection", [](const Chain& chain) { return chain.protection_missing; }},
       {"without_standby", false, "without standby", [](const Chain& chain) { return chain.standby_missing; }},
-      {"short_of_processes", false, "with too few processes of a program", is_short_of_processes(tables)},
+      {"short_of_processes", false, "with too few processes of a program",
+       is_short_of_processes(tables, census.of_note)},
       {"on_degraded_links", false, "on degraded links", [](const Chain& chain) { return chain.degraded.has_value(); }},
       {"on_draining_parts", false, "still on draining parts", is_on_draining_part(tables)},
       {"cutting_frames", false, "with an old grant that cuts frames", cuts_frames},
@@ -172,17 +178,18 @@ std::string Problem::message() const {
                      fmt::join(std::span(names).first(std::min(kSpoken, names.size())), ", "));
 }
 
-std::vector<Problem> find_problems(const controller::Reply& reply, std::shared_ptr<const RecentMisses> misses,
+std::vector<Problem> find_problems(const controller::Reply& reply, const Census& census,
                                    std::span<const net::Certificate> certificates) {
   std::vector<Problem> problems;
   judge_controllers(problems, *reply.cluster);
   judge_certificates(problems, certificates);
   if (reply.view) {
-    judge_chains(problems, *reply.view, shortfalls(*reply.view, std::move(misses)));
+    judge_chains(problems, *reply.view, census);
     judge_parts(problems, *reply.view);
+    judge_programs(problems, *reply.view);
     judge_upgrade(problems, *reply.cluster, *reply.view);
-    judge_set_times(problems, *reply.view, reply.cluster->plant_us);
-    judge_timings(problems, reply);
+    judge_set_times(problems, *reply.view, census, reply.cluster->plant_us);
+    judge_timings(problems, reply, census);
   }
   std::ranges::stable_partition(problems, &Problem::urgent);
   return problems;

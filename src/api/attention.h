@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "api/misses.h"
+#include "api/census.h"
 #include "controller/request.h"
 #include "net/credentials.h"
 
@@ -22,8 +22,9 @@ struct Shortfall {
   std::function<bool(const Chain&)> applies;
 };
 
-// The tests refer to the tables, and must not outlive them.
-std::vector<Shortfall> shortfalls(const ledger::Tables& tables, std::shared_ptr<const RecentMisses> misses);
+// The tests refer to the tables, and must not outlive them. One that needs more than the chain itself must be for
+// attached chains only, or else be known to the census.
+std::vector<Shortfall> shortfalls(const ledger::Tables& tables, const Census& census);
 
 // All that is wrong in one way.
 struct Problem {
@@ -41,7 +42,7 @@ struct Problem {
 };
 
 // Every kind that this controller can judge, also with a count of 0. Urgent ones come first.
-std::vector<Problem> find_problems(const controller::Reply& reply, std::shared_ptr<const RecentMisses> misses,
+std::vector<Problem> find_problems(const controller::Reply& reply, const Census& census,
                                    std::span<const net::Certificate> certificates = {});
 
 // Of a controller, in one word.

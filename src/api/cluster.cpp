@@ -6,10 +6,10 @@
 #include <map>
 
 #include "api/attention.h"
-#include "api/counts.h"
 #include "api/parts.h"
 #include "api/programs.h"
 #include "api/routes.h"
+#include "api/survey.h"
 #include "api/timed.h"
 
 namespace hollowmere::api {
@@ -64,26 +64,19 @@ void add_lists(Object& out, const Cluster& cluster, const ledger::Tables& tables
   add_programs(out, *tables.plant, tables.programs->all);
 }
 
-void add_ledger(Object& out, const ledger::Tables& tables) {
+void add_ledger(Object& out, const ledger::Tables& tables, const Census& census) {
   const Plant& plant = *tables.plant;
   out.add("revision", tables.revision).add("epoch", tables.epoch).add("feature_version", tables.feature_version);
   Object(out.key("plant"))
       .add("name", plant.layout().name)
+      .add("description", plant.layout().description)
       .add("version", tables.plant_version)
       .add("cycle_us", plant.timing().cycle_us)
       .add("nodes", std::ranges::count(plant.nodes(), false, &Node::removed))
       .add("links", std::ranges::count(plant.links(), false, &Link::removed));
-  std::size_t protected_chains = 0;
-  for_each_chain(tables, [&](const Chain& chain) {
-    protected_chains +=
-        chain.spec->protection != Protection::none && !chain.over() && !chain.protection_missing ? 1 : 0;
-  });
-  out.add("protected_chains", protected_chains);
-  const StateCounts counts = count_states(tables);
+  out.add("protected_chains", census.protected_chains);
   Object chains(out.key("chains"));
-  for (std::size_t state = 0; state < counts.size(); ++state) {
-    chains.add(name_of(static_cast<State>(state)), counts[state]);
-  }
+  for (const State state : kListedStates) chains.add(name_of(state), census.count(state));
 }
 
 void add_attention(Object& out, std::vector<Problem> problems) {
@@ -100,12 +93,8 @@ void add_attention(Object& out, std::vector<Problem> problems) {
 
 }  // namespace
 
-StateCounts count_states(const ledger::Tables& tables) {
-  StateCounts counts{};
-  for_each_chain(tables, [&](const Chain& chain) {
-    if (chain.state != State::retired) ++counts[static_cast<std::size_t>(chain.state)];
-  });
-  return counts;
+Census census_of(const controller::Reply& reply, const Context& context) {
+  return reply.view ? context.surveys.census(*reply.view) : Census();
 }
 
 bool is_serving(const Cluster& cluster) { return cluster.role.leader && !cluster.role.quarantined && !cluster.unfit; }
@@ -140,10 +129,11 @@ void add_cluster_summary(Object& out, const controller::Reply& reply, const Cont
       .add("plant_us", cluster.plant_us)
       .add("waiting", cluster.waiting);
   if (cluster.role.quarantined) out.add("waiting_for", context.service.status().waiting_for);
-  add_attention(out, find_problems(reply, context.counts.misses(), context.settings.certificates()));
+  const Census census = census_of(reply, context);
+  add_attention(out, find_problems(reply, census, context.settings.certificates()));
   if (reply.view) {
-    add_ledger(out, *reply.view);
-    add_timed_changeovers(out, *reply.view, Problem::kMostNames);
+    add_ledger(out, *reply.view, census);
+    add_timed_changeovers(out, *reply.view, census, cluster.plant_us, Problem::kMostNames);
   } else {
     for (const char* name : {"revision", "epoch", "feature_version", "plant", "chains"}) out.add(name, std::nullopt);
   }

@@ -7,12 +7,16 @@
 #include <utility>
 
 #include "api/call.h"
+#include "api/census.h"
 #include "api/json.h"
 
 namespace hollowmere::api {
 
-using StateCounts = std::array<std::size_t, 4>;  // by state, without the retired
-StateCounts count_states(const ledger::Tables& tables);
+// The states that are counted; the retired are not.
+inline constexpr std::array kListedStates{State::admitted, State::running, State::displaced, State::revoked};
+
+// Empty while this controller has no ledger.
+Census census_of(const controller::Reply& reply, const Context& context);
 
 // This controller can answer reads and decide.
 bool is_serving(const controller::Cluster& cluster);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "api/activity.h"
+#include "api/parts.h"
 
 namespace hollowmere::api {
 namespace {
@@ -23,9 +24,25 @@ void ask(const Context& context, controller::Request question, std::function<voi
   });
 }
 
-// Puts the gaps that the sinks saw in the history. A follower does only what the leader could not, for lack of
+// A chain that goes on missing is named again only when its entry is about to end. Plant time is `offset_us` behind the
+// misses' clock.
+std::vector<ledger::BelowPromise::Entry> unnoted_below_promise(const RecentMisses& misses, const ledger::Tables& tables,
+                                                               Micros offset_us) {
+  std::vector<ledger::BelowPromise::Entry> news;
+  if (misses.empty()) return news;
+  for_each_chain(tables, [&](const Chain& chain) {
+    const Micros noted_us = tables.below_promise ? (*tables.below_promise)->until(chain.id()) : 0;
+    if (noted_us > tables.time_us + 2 * kMostWatchPause) return;
+    const std::optional<Micros> until_us = misses.below_promise_until(chain);
+    if (until_us && *until_us - offset_us > noted_us + kLeastWatchPause)
+      news.push_back({chain.id(), *until_us - offset_us});
+  });
+  return news;
+}
+
+// Puts what the sinks saw in the ledger. A follower measures only the gaps that the leader could not, for lack of
 // readings.
-void measure_outages(const Context& context, const controller::Reply& reply) {
+void note_misses(const Context& context, const controller::Reply& reply) {
   if (!reply.view || !reply.cluster->plant_us) return;
   const Micros now_us = *reply.cluster->plant_us;
   const bool leads = reply.cluster->role.leader == reply.cluster->self;
@@ -34,7 +51,9 @@ void measure_outages(const Context& context, const controller::Reply& reply) {
                            leads ? now_us : now_us - 2 * kMostWatchPause,
                            [&](const std::string& id) { return context.counts.has_counted(id); });
   });
-  if (!note.gaps.empty()) context.service.call(controller::Write{{std::move(note)}}, [](const controller::Reply&) {});
+  note.below_promise = unnoted_below_promise(*context.counts.misses(), *reply.view, monotonic_now() - now_us);
+  if (note.gaps.empty() && note.below_promise.empty()) return;
+  context.service.call(controller::Write{{std::move(note)}}, [](const controller::Reply&) {});
 }
 
 }  // namespace
@@ -77,7 +96,7 @@ void watch_counts(const Context& context, std::size_t chains) {
       const std::size_t counted = deliveries.size();
       context.counts.note(std::move(deliveries));
       ask(context, controller::ReadCluster{}, [&context, counted](const controller::Reply& cluster) {
-        measure_outages(context, cluster);
+        note_misses(context, cluster);
         watch_counts(context, counted);
       });
     });

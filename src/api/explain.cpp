@@ -4,12 +4,16 @@
 
 #include "analysis/proof.h"
 #include "analysis/rate_advice.h"
+#include "api/attention.h"
+#include "api/cluster.h"
 #include "api/counts.h"
 #include "api/parts.h"
 #include "api/routes.h"
+#include "api/sharers.h"
 #include "api/timings.h"
 #include "api/writes.h"
 #include "format/write.h"
+#include "ledger/roster.h"
 #include "model/graph.h"
 #include "model/protection.h"
 #include "model/walk.h"
@@ -33,6 +37,14 @@ void add_hop(Object& out, const Plant& plant, const Hop& hop, const analysis::Br
 
 using Timings = std::vector<Comparison>;
 
+// What a chain is told against.
+struct Surroundings {
+  const ledger::Tables& tables;
+  const Plant& plant;
+  Timings timings;
+  Sharers sharers;
+};
+
 void add_timing(Object& out, std::string_view key, const Timings& timings, const protocol::Timed& subject) {
   const Comparison* found = find_comparison(timings, subject);
   if (found == nullptr || found->measured->recent.bins.empty()) return;
@@ -40,9 +52,19 @@ void add_timing(Object& out, std::string_view key, const Timings& timings, const
   add_comparison(timing, *found);
 }
 
+// What has been measured on a hop, and what a job runs with whom.
+void add_work(Object& out, const Surroundings& around, const Holding& holding, const WalkedHop& hop) {
+  add_timing(out, "jitter", around.timings, {hop.resource});
+  if (!hop.is_job()) return;
+  const std::string& program = holding.spec->stages[hop.stage()].program;
+  if (!program.empty()) out.add("program", program);
+  add_timing(out, "run_time", around.timings,
+             {hop.resource, holding.spec->id, static_cast<std::uint8_t>(hop.stage()), program});
+  around.sharers.add_batch(out, *holding.grant, hop.index);
+}
+
 // Where a sink's deadline goes on its slowest path.
-void add_path(Object& out, const Plant& plant, const Holding& holding, const analysis::Breakdown& breakdown,
-              const Timings& timings) {
+void add_path(Object& out, const Surroundings& around, const Holding& holding, const analysis::Breakdown& breakdown) {
   const Spec& spec = *holding.spec;
   const Walk hops = walk(spec, *holding.grant);
   out.add("deadline_us", breakdown.sink.deadline_us)
@@ -52,15 +74,13 @@ void add_path(Object& out, const Plant& plant, const Holding& holding, const ana
       .add("slack_us", breakdown.slack_us);
   out.objects("hops", breakdown.steps, [&](Object& entry, const analysis::Breakdown::Share& share) {
     const WalkedHop& hop = hops[share.hop];
-    add_hop(entry, plant, *hop.hop, share);
-    add_timing(entry, "jitter", timings, {hop.resource});
+    add_hop(entry, around.plant, *hop.hop, share);
+    add_work(entry, around, holding, hop);
     if (has_graph_form(spec)) entry.add("hop", hop.index);
     if (!hop.is_job()) return;
     const Stage& stage = spec.stages[hop.stage()];
     entry.add("stage", hop.stage());
     if (!stage.name.empty()) entry.add("name", stage.name);
-    add_timing(entry, "run_time", timings,
-               {hop.resource, spec.id, static_cast<std::uint8_t>(hop.stage()), stage.program});
   });
 }
 
@@ -71,9 +91,12 @@ void add_nodes(Object& out, std::string_view key, const Plant& plant, const std:
 }
 
 // Every hop, with what it follows.
-void add_graph(Object& out, const Plant& plant, const Spec& spec, const Grant& grant) {
-  out.objects("graph", walk(spec, grant), [&](Object& entry, const WalkedHop& hop) {
+void add_graph(Object& out, const Surroundings& around, const Holding& holding) {
+  const Plant& plant = around.plant;
+  const Spec& spec = *holding.spec;
+  out.objects("graph", walk(spec, *holding.grant), [&](Object& entry, const WalkedHop& hop) {
     add_resource(entry, plant, hop.resource);
+    add_work(entry, around, holding, hop);
     std::string& text = entry.key("after");
     format::write_list(text, hop.after(), [&](HopIndex before) { format::write_number(text, before); });
     if (is_from_source(hop.message)) {
@@ -88,27 +111,32 @@ void add_graph(Object& out, const Plant& plant, const Spec& spec, const Grant& g
 }
 
 // A graph shows the first sink that it serves as its own.
-void add_grant(Object& out, const Plant& plant, const Holding& holding, const Timings& timings) {
+void add_grant(Object& out, const Surroundings& around, const Chain& chain, const Holding& holding) {
+  const Plant& plant = around.plant;
   const Grant& grant = *holding.grant;
   const std::vector<analysis::Breakdown> sinks = analysis::explain(plant, *holding.spec, grant);
   out.add("phase", name_of(holding.phase)).add("release_us", grant.release_us);
-  if (!sinks.empty()) add_path(out, plant, holding, sinks.front(), timings);
+  if (ledger::rank(around.tables, chain, holding).own_grade >= ledger::Grade::suspect) out.add("cut_off", true);
+  if (!sinks.empty()) add_path(out, around, holding, sinks.front());
   if (!has_graph_form(*holding.spec)) return;
   add_nodes(out, "without", plant, grant.without);
-  add_graph(out, plant, *holding.spec, grant);
+  add_graph(out, around, holding);
   out.objects("sinks", sinks, [&](Object& entry, const analysis::Breakdown& breakdown) {
     entry.add("sink", plant.nodes()[breakdown.sink.node].id).add("source", plant.nodes()[breakdown.source].id);
-    add_path(entry, plant, holding, breakdown, timings);
+    add_path(entry, around, holding, breakdown);
   });
 }
 
-void add_fallback(Object& out, const Plant& plant, const Chain& chain, const Holding& holding, const Timings& timings) {
+void add_fallback(Object& out, const Surroundings& around, const Chain& chain, const Holding& holding) {
+  const Plant& plant = around.plant;
   const Grant& fallback = *holding.grant;
-  add_grant(out, plant, holding, timings);
+  add_grant(out, around, chain, holding);
   format::write_parts(out.key("covers"), fallback.covers, plant);
   out.add("kept_on", plant.nodes()[plant.from(fallback.hops.at(fallback.kept_at).resource)].id);
   const auto twin = std::ranges::find(chain.grants, holding.twin, &Holding::id);
   if (twin == chain.grants.end()) return;
+  const Holding* carrier = ledger::rank(around.tables, chain, *twin).fallback;
+  out.add("in_use", carrier != nullptr && carrier->id == holding.id);
   const auto gap_for = [&](PartIndex part) { return switch_over(plant, *twin->grant, fallback, part); };
   const SwitchOver gap =
       gap_for(std::ranges::max(fallback.covers, {}, [&](PartIndex part) { return gap_for(part).gap_us; }));
@@ -119,21 +147,55 @@ void add_fallback(Object& out, const Plant& plant, const Chain& chain, const Hol
       .add("gap_us", gap.gap_us);
 }
 
-void add_measured(Object& out, const std::vector<Delivery>& deliveries, const std::string& id) {
-  const auto seen = std::ranges::lower_bound(deliveries, id, {}, &Delivery::id);
-  if (seen == deliveries.end() || seen->id != id || seen->cycles() == 0) {
+void add_counts(Object& out, const Delivery& seen) {
+  const auto missed_cycles = static_cast<double>(seen.cycles() - seen.on_time);
+  out.add("cycles", seen.cycles())
+      .add("on_time", seen.on_time)
+      .add("longest_gap_cycles", seen.longest_gap_cycles)
+      .add("miss_rate", missed_cycles / std::max(1.0, static_cast<double>(seen.cycles())));
+  Object missed(out.key("missed"));
+  for (const MissCause& cause : kMissCauses) {
+    if (cause.is_shown(seen)) missed.add(cause.name, seen.*cause.count);
+  }
+}
+
+void add_measured(Object& out, const std::vector<Delivery>& deliveries, const Spec& spec, const Plant& plant) {
+  const auto seen = std::ranges::lower_bound(deliveries, spec.id, {}, &Delivery::id);
+  if (seen == deliveries.end() || seen->id != spec.id || (seen->cycles() == 0 && seen->sinks.value.empty())) {
     out.add("measured", std::nullopt);
     return;
   }
   Object measured(out.key("measured"));
-  measured.add("cycles", seen->cycles())
-      .add("on_time", seen->on_time)
-      .add("longest_gap_cycles", seen->longest_gap_cycles)
-      .add("miss_rate", static_cast<double>(seen->cycles() - seen->on_time) / static_cast<double>(seen->cycles()));
-  Object missed(measured.key("missed"));
-  for (const MissCause& cause : kMissCauses) {
-    if (cause.is_shown(*seen)) missed.add(cause.name, (*seen).*cause.count);
+  add_counts(measured, *seen);
+  const Sinks sinks = sinks_of(spec);
+  if (sinks.size() == 1) return;
+  measured.objects("sinks", sinks, [&](Object& entry, const Sink& sink) {
+    const std::size_t index = &sink - sinks.data();
+    add_counts(entry.add("sink", plant.nodes()[sink.node].id), index == 0 ? *seen
+                                                               : index < seen->sinks.value.size()
+                                                                   ? seen->sinks.value[index]
+                                                                   : Delivery());
+  });
+}
+
+void add_cast(Object& out, const Plant& plant, const Spec& spec) {
+  const auto id_of = [&](const auto& end) -> const std::string& { return plant.nodes()[end.node].id; };
+  out.list("sources", sources_of(spec), id_of).list("sinks", sinks_of(spec), id_of);
+  std::vector<std::string_view> programs;
+  for (const Stage& stage : spec.stages) {
+    if (!stage.program.empty() && std::ranges::count(programs, stage.program) == 0)
+      programs.emplace_back(stage.program);
   }
+  out.list("programs", programs);
+}
+
+void add_problems(Object& out, const ledger::Tables& tables, const Census& census, const Chain& chain) {
+  std::vector<Shortfall> own = shortfalls(tables, census);
+  std::erase_if(own, [&](const Shortfall& one) { return !one.applies(chain); });
+  out.objects("problems", own, [](Object& entry, const Shortfall& one) {
+    entry.add("kind", one.kind).add("urgent", one.urgent).add("message", one.words);
+  });
+  if (chain.failed_change) write_error(out.key("failed_change"), *(*chain.failed_change)->why, tables.plant.get());
 }
 
 void add_rate(Object& out, const Plant& plant, const Spec& spec) {
@@ -141,7 +203,8 @@ void add_rate(Object& out, const Plant& plant, const Spec& spec) {
   if (const std::string waste = analysis::waste_of_rate(plant.timing(), spec); !waste.empty()) out.add("advice", waste);
 }
 
-void add_chain(Object& out, const Plant& plant, const Chain& chain, const Timings& timings) {
+void add_chain(Object& out, const Surroundings& around, const Chain& chain) {
+  const Plant& plant = around.plant;
   const Spec& spec = *chain.spec;
   out.add("id", spec.id)
       .add("state", name_of(chain.state))
@@ -152,6 +215,7 @@ void add_chain(Object& out, const Plant& plant, const Chain& chain, const Timing
       .add("period_us", Cycles(spec).length_us())
       .add("max_miss", spec.max_miss)
       .add("slot_us", plant.timing().slot_us);
+  add_cast(out, plant, spec);
   if (spec.attached) out.add("source_missing", chain.source_missing).add("sink_missing", chain.sink_missing);
   if (spec.rate) add_rate(out, plant, spec);
   if (chain.timed) format::write_next(out.key("next"), chain, plant);
@@ -165,35 +229,42 @@ void add_chain(Object& out, const Plant& plant, const Chain& chain, const Timing
   const auto fallbacks =
       std::ranges::stable_partition(grants, [](const Holding& one) { return !one.grant->is_fallback(); });
   out.objects("grants", std::span(grants.begin(), fallbacks.begin()), [&](Object& entry, const Holding& holding) {
-    add_grant(entry, plant, holding, timings);
+    add_grant(entry, around, chain, holding);
     if (chain.is_upcoming(holding)) entry.add("upcoming", true);
     const bool is_second = holding.twin != 0 && holding.twin == grants.front().id;
     entry.add("role", !is_second ? "first" : holding.spec->standby ? "standby" : "second_copy");
   });
   if (spec.protection == Protection::none) return;
   out.objects("fallbacks", fallbacks,
-              [&](Object& entry, const Holding& holding) { add_fallback(entry, plant, chain, holding, timings); });
+              [&](Object& entry, const Holding& holding) { add_fallback(entry, around, chain, holding); });
   format::write_parts(out.key("exposed"), chain.exposed, plant);
   out.add("gap_us", chain.gap_us).add("protection_missing", chain.protection_missing);
 }
 
-void answer(Call& call, const controller::Reply& read, const controller::Reply& cluster) {
-  with_recent_counts(
-      call, [chain = read.results.at(0).status, plant = read.plant, cluster](Call& call, const Counts& counts) {
-        call.answer(json([&](Object& out) {
-          add_chain(out, *plant, *chain, compare_timings(cluster));
-          add_measured(out, counts.deliveries, chain->id());
-        }));
-      });
+// The cluster's view is a little newer than the status, so its plant has all of the chain's parts.
+void answer(Call& call, const ChainPtr& chain, const controller::Reply& cluster) {
+  if (!cluster.view) return call.refuse(Reason::no_quorum, "this controller has not yet caught up with the others");
+  with_recent_counts(call, [chain, cluster](Call& call, const Counts& counts) {
+    const ledger::Tables& tables = *cluster.view;
+    const Census census = census_of(cluster, call.context);
+    const Surroundings around{tables, *tables.plant,
+                              chain->spec->attached ? compare_timings(cluster, census) : Timings(),
+                              Sharers(tables, *chain)};
+    call.answer(json([&](Object& out) {
+      add_chain(out, around, *chain);
+      add_problems(out, tables, census, *chain);
+      add_measured(out, counts.deliveries, *chain->spec, around.plant);
+    }));
+  });
 }
 
 }  // namespace
 
 void explain_chain(Call& call) {
   call.ask(controller::ReadChain{chain_id(call)}, [](Call& call, controller::Reply& read) {
-    if (!read.results.at(0).status->spec->attached) return answer(call, read, {});
-    call.ask(controller::ReadCluster{},
-             [read](Call& call, controller::Reply& cluster) { answer(call, read, cluster); });
+    call.ask(controller::ReadCluster{}, [chain = read.results.at(0).status](Call& call, controller::Reply& cluster) {
+      answer(call, chain, cluster);
+    });
   });
 }
 

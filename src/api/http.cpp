@@ -4,6 +4,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/resource.h>
 
 #include <atomic>
@@ -173,6 +174,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (!parser_->is_done()) return read();
     allow(kIdleTimeouts);
     progress_ = welcome_->progress;
+    changes_ = welcome_->changes;
     if (progress_) report_later();
     std::exchange(welcome_, {})->run(std::move(parser_->get().body()));
   }
@@ -184,8 +186,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
     });
   }
 
+  bool has_closed_its_end() {
+    pollfd watched{socket_.native_handle(), POLLRDHUP, 0};
+    return poll(&watched, 1, 0) > 0;
+  }
+
+  // A client that has closed its end may still be reading. Only a write tells, and HTTP/1.0 has nothing to write.
   void report() {
     allow(kIdleTimeouts);
+    if (!wants_reports_ && !changes_ && has_closed_its_end()) {
+      if (!chunked_) return close();
+      wants_reports_ = true;
+    }
     if (!wants_reports_) return report_later();
     head_ = fmt::format("HTTP/1.1 102 Processing\r\nProgress: {}/{}\r\n\r\n", progress_->done.load(),
                         progress_->total.load());
@@ -334,6 +346,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool head_only_ = false;
 
   planning::ProgressPtr progress_;  // until the answer of a call that may take long begins
+  bool changes_ = false;
   bool wants_reports_ = false;
   bool reporting_ = false;  // a report is being written, so the answer has to wait
   Executor::Task after_report_;

@@ -44,6 +44,7 @@ struct Welcome {
   // Set for a call that may take long. It then has no time limit, and a client that sent "Prefer: processing" is told
   // every second how far it has got. It is abandoned when that client turns out to have gone.
   planning::ProgressPtr progress;
+  bool changes = false;  // it goes on for a client that has merely closed its end, which may be about to retry
 };
 
 using Verdict = std::variant<Welcome, Response>;

@@ -5,11 +5,11 @@
 #include <algorithm>
 
 #include "api/attention.h"
-#include "api/counts.h"
 #include "api/json.h"
 #include "api/pages.h"
 #include "api/parts.h"
 #include "api/routes.h"
+#include "api/survey.h"
 #include "base/error.h"
 #include "format/selector.h"
 #include "format/write.h"
@@ -95,11 +95,13 @@ RollPtr roll_of(const ledger::Tables& tables, bool with_retired = false) {
 
 // Whether a chain has the problem also depends on the parts' health and the sinks' counts, which no roll keeps.
 RollPtr roll_with_problem(const Call& call, const ledger::Tables& tables, std::string_view kind) {
-  const std::vector<Shortfall> all = shortfalls(tables, call.context.counts.misses());
+  Census census = call.context.surveys.census(tables);
+  const std::vector<Shortfall> all = shortfalls(tables, census);
   const auto wanted = std::ranges::find(all, kind, &Shortfall::kind);
   if (wanted == all.end()) throw InputError("problem: no chain can have the problem " + format::quote(kind), "problem");
-  Roll roll{tables.revision, false, tables.plant, tables.sorted_chains()};
+  Roll roll{tables.revision, false, tables.plant, std::move(census.of_note)};
   std::erase_if(roll.chains, [&](const ChainPtr& chain) { return !wanted->applies(*chain); });
+  std::ranges::sort(roll.chains, {}, &Chain::id);
   return std::make_shared<const Roll>(std::move(roll));
 }
 

@@ -46,6 +46,7 @@ struct Zone {
   std::size_t chains = 0;
   std::size_t unhealthy = 0;
   std::size_t at_fault = 0;
+  std::map<Condition, std::size_t> conditions;  // of those
   std::size_t cordoned = 0;
   double lanes = 0;
   double booked_lanes = 0;
@@ -54,7 +55,10 @@ struct Zone {
 
   void count(const ledger::Tables& tables, const Survey& survey, PartIndex part) {
     unhealthy += tables.health[part].condition != Condition::healthy ? 1 : 0;
-    at_fault += is_at_fault(tables, part) ? 1 : 0;
+    if (is_at_fault(tables, part)) {
+      ++at_fault;
+      ++conditions[tables.health[part].condition];
+    }
     cordoned += tables.health[part].mode != Mode::open ? 1 : 0;
     if (is_link_part(part)) {
       ++links;
@@ -82,6 +86,9 @@ void add_zone(Object& out, const Zone& zone, const ledger::Tables& tables, const
       .add("reserve", rounded(zone.lanes > 0 ? zone.reserve_lanes / zone.lanes : 0))
       .add("fullest_link", rounded(zone.fullest_link))
       .list("edge_percent", zone.edges, [&](PartIndex part) { return std::lround(100 * survey.loads[part].mean); });
+  out.key("conditions") += json([&](Object& counts) {
+    for (const auto& [condition, count] : zone.conditions) counts.add(name_of(condition), count);
+  });
   Object troubled(out.key("edge_trouble"));
   for (std::size_t index = 0; index < zone.edges.size(); ++index) {
     const Health& health = tables.health[zone.edges[index]];

@@ -105,13 +105,10 @@ void add_controller(Exposition& out, const controller::Cluster& cluster, const r
                 cluster.counters.replacement_buckets, cluster.counters.replacement_sum_us);
 }
 
-void add_chains(Exposition& out, const ledger::Tables& tables) {
+void add_chains(Exposition& out, const ledger::Tables& tables, const Census& census) {
   out.gauge("revision", "The ledger's revision on this controller.").sample(tables.revision);
   out.gauge("chains", "Chains by state.");
-  const StateCounts counts = count_states(tables);
-  for (std::size_t state = 0; state < counts.size(); ++state) {
-    out.sample(counts[state], label("state", name_of(static_cast<State>(state))));
-  }
+  for (const State state : kListedStates) out.sample(census.count(state), label("state", name_of(state)));
 }
 
 void add_attention(Exposition& out, const std::vector<Problem>& problems) {
@@ -238,15 +235,16 @@ void get_metrics(Call& call) {
     add_api(out, call.context.tally);
     add_controller(out, *reply.cluster, call.context.service.status());
     const std::vector<net::Certificate> certificates = call.context.settings.certificates();
-    add_attention(out, find_problems(reply, call.context.counts.misses(), certificates));
+    const Census census = census_of(reply, call.context);
+    add_attention(out, find_problems(reply, census, certificates));
     if (!certificates.empty()) {
       out.gauge("certificate_expiry_timestamp_seconds", "When the first of the certificates in use expires.")
           .sample(seconds(std::ranges::min(certificates, {}, &net::Certificate::not_after_us).not_after_us));
     }
     if (reply.view) {
-      add_chains(out, *reply.view);
+      add_chains(out, *reply.view, census);
       add_processes(out, *reply.view->programs);
-      add_timings(out, compare_timings(reply));
+      add_timings(out, compare_timings(reply, census));
       add_parts(out, *reply.view, *call.context.surveys.recent(*reply.view));
     }
     if (!is_serving(*reply.cluster)) return call.answer(std::move(out).response());

@@ -3,10 +3,17 @@
 #include <algorithm>
 #include <ranges>
 
+#include "model/graph.h"
+
 namespace hollowmere::api {
 namespace {
 
 std::uint64_t missed_by(const Delivery& delivery) { return delivery.cycles() - delivery.on_time; }
+
+// The first sink of a graph goes by the chain's id, as its counts do.
+std::string key_of(const std::string& id, std::size_t sink) {
+  return sink == 0 ? id : row_id(id, static_cast<std::uint8_t>(sink));
+}
 
 }  // namespace
 
@@ -19,21 +26,27 @@ void RecentMisses::Trail::take_back(std::uint64_t missed) {
   }
 }
 
+void RecentMisses::add(const std::string& row, const Delivery& was, const Delivery& is, Micros now) {
+  if (missed_by(is) == 0 && trails_.empty()) return;
+  if (missed_by(is) > missed_by(was)) {
+    trails_[row].stretches.push_back(
+        {last_read_us_, now, is.cycles() - std::min(is.cycles(), was.cycles()), missed_by(is) - missed_by(was)});
+  }
+  const auto trail = trails_.find(row);
+  if (trail == trails_.end()) return;
+  trail->second.cycles = is.cycles();
+  if (missed_by(is) < missed_by(was)) trail->second.take_back(missed_by(was) - missed_by(is));
+}
+
 void RecentMisses::add(std::span<const Delivery> before, std::span<const Delivery> after, Micros now) {
   const Delivery none;
   auto earlier = before.begin();
   for (const Delivery& is : after) {
-    if (missed_by(is) == 0 && trails_.empty()) continue;
     while (earlier != before.end() && earlier->id < is.id) ++earlier;
     const Delivery& was = earlier != before.end() && earlier->id == is.id ? *earlier : none;
-    if (missed_by(is) > missed_by(was)) {
-      trails_[is.id].stretches.push_back(
-          {last_read_us_, now, is.cycles() - std::min(is.cycles(), was.cycles()), missed_by(is) - missed_by(was)});
-    }
-    const auto trail = trails_.find(is.id);
-    if (trail == trails_.end()) continue;
-    trail->second.cycles = is.cycles();
-    if (missed_by(is) < missed_by(was)) trail->second.take_back(missed_by(was) - missed_by(is));
+    add(is.id, was, is, now);
+    for (std::size_t sink = 1; sink < is.sinks.value.size(); ++sink)
+      add(key_of(is.id, sink), sink < was.sinks.value.size() ? was.sinks.value[sink] : none, is.sinks.value[sink], now);
   }
   for (auto& [id, trail] : trails_) {
     std::erase_if(trail.stretches, [&](const Stretch& stretch) { return now - stretch.read_us >= kWindow; });
@@ -56,19 +69,33 @@ std::optional<RecentMisses::Missed> RecentMisses::missed_around(const std::strin
   return missed;
 }
 
-bool RecentMisses::is_below_promise(const Chain& chain) const {
-  if (trails_.empty() || chain.over()) return false;
-  const auto trail = trails_.find(chain.id());
-  if (trail == trails_.end()) return false;
-  const auto in_window = static_cast<std::uint64_t>(kWindow / Cycles(*chain.spec).length_us());
+bool RecentMisses::Trail::is_below_promise(Micros cycle_us, Micros read_us, Micros later_us) const {
+  const auto in_window = static_cast<std::uint64_t>(kWindow / cycle_us);
   std::uint64_t missed = 0;
-  for (const Stretch& stretch : trail->second.stretches) {
-    // The misses of a longer one, such as all before this controller started, may be of any age.
-    if (stretch.cycles <= in_window) missed += stretch.missed;
+  for (const Stretch& stretch : stretches) {
+    // The misses before this controller's first reading may be as old as the chain.
+    const Micros at_us =
+        stretch.read_us - (stretch.since_us == -kNever ? static_cast<Micros>(stretch.cycles) * cycle_us : 0);
+    if (stretch.cycles <= in_window && read_us + later_us - at_us < kWindow) missed += stretch.missed;
   }
   // A young or slow chain is taken to be on time in the rest of the cycles that a judgement needs.
-  const std::uint64_t cycles = std::max({std::min(trail->second.cycles, in_window), kCyclesToJudgeAlone, missed});
-  return !Delivery{.on_time = cycles - missed, .lost = missed}.keeps_promise();
+  const std::uint64_t judged =
+      std::max({std::min(cycles + later_us / cycle_us, in_window), kCyclesToJudgeAlone, missed});
+  return !Delivery{.on_time = judged - missed, .lost = missed}.keeps_promise();
+}
+
+std::optional<Micros> RecentMisses::below_promise_until(const Chain& chain) const {
+  int longest_s = 0;
+  for (std::size_t sink = 0; !chain.over() && sink < sinks_of(*chain.spec).size(); ++sink) {
+    const auto trail = trails_.find(key_of(chain.id(), sink));
+    if (trail == trails_.end()) continue;
+    const auto is_below = [&](int seconds) {
+      return trail->second.is_below_promise(Cycles(*chain.spec).length_us(), last_read_us_, seconds * kSecond);
+    };
+    longest_s =
+        std::max(longest_s, *std::ranges::partition_point(std::views::iota(0, int{kWindow / kSecond}), is_below));
+  }
+  return longest_s > 0 ? std::optional(last_read_us_ + longest_s * kSecond) : std::nullopt;
 }
 
 }  // namespace hollowmere::api

@@ -21,7 +21,9 @@ class RecentMisses {
   // Both readings are sorted by id. There is none before the first.
   void add(std::span<const Delivery> before, std::span<const Delivery> after, Micros now);
 
-  [[nodiscard]] bool is_below_promise(const Chain& chain) const;
+  // Until when the chain is below its promise at some sink, if it misses no more. Nothing if it is not.
+  [[nodiscard]] std::optional<Micros> below_promise_until(const Chain& chain) const;
+  [[nodiscard]] bool empty() const { return trails_.empty(); }
 
   struct Missed {
     std::uint64_t cycles = 0;
@@ -44,11 +46,15 @@ class RecentMisses {
     std::vector<Stretch> stretches;
 
     void take_back(std::uint64_t missed);
+    // `later_us` after the last reading.
+    [[nodiscard]] bool is_below_promise(Micros cycle_us, Micros read_us, Micros later_us) const;
   };
+
+  void add(const std::string& row, const Delivery& was, const Delivery& is, Micros now);
 
   Micros first_read_us_ = kNever;
   Micros last_read_us_ = -kNever;
-  absl::flat_hash_map<std::string, Trail> trails_;  // only of chains that have missed some
+  absl::flat_hash_map<std::string, Trail> trails_;  // only of sinks that have missed some
 };
 
 }  // namespace hollowmere::api

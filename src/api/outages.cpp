@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "api/cursor.h"
 #include "model/timers.h"
 
 namespace hollowmere::api {
@@ -13,10 +14,38 @@ using ledger::HistoryEntry;
 
 constexpr Micros kCountedWithin = 500 * kMillisecond;  // of a cycle's deadline
 
+bool is_end_of(PartIndex node, PartIndex link, const Plant& plant) {
+  if (is_link_part(node) || !is_link_part(link) || !can_name(plant, link)) return false;
+  const Link& ends = plant.links()[index_of_part(link)];
+  return node == node_part(ends.a) || node == node_part(ends.b);
+}
+
+// The first to be missed need not be what failed. A dead node's links are reported one by one, and a switch behind a
+// cut link is suspect until it is heard. So the later word counts, but for that of a false alarm's end.
+bool is_better_cause(const Outage& outage, const HistoryEntry& entry, const Plant& plant) {
+  if (!outage.cause || entry.parts.empty()) return !outage.cause;
+  if (is_link_part(*outage.cause)) return is_silent(entry.condition);
+  return outage.program.empty() && outage.condition != Condition::failed &&
+         is_end_of(*outage.cause, entry.parts.front(), plant);
+}
+
+// A chain with several paths may change twice for one failure: from a link's second copy to its node's fallback.
+bool is_same_failure(const Outage& last, const HistoryEntry& entry, const Plant& plant) {
+  return entry.kind == HistoryEntry::moved && is_silent(entry.condition) && !last.displaced && last.is_failure() &&
+         !last.measured && last.cause && entry.plant_us - last.from_us < micros(timers::kPromise) &&
+         (last.cause == entry.parts.front() || is_end_of(entry.parts.front(), *last.cause, plant));
+}
+
+bool leaves_fallback(const Outage& last, const HistoryEntry& entry) {
+  return entry.kind == HistoryEntry::moved && entry.parts.empty() && last.on_fallback && !last.via &&
+         entry.was_on == last.went_to && entry.plant_us - last.to_us < micros(timers::kPromise);
+}
+
 void note_cause(Outage& outage, const HistoryEntry& entry) {
   if (entry.parts.empty()) return;
   outage.cause = entry.parts.front();
   outage.program = entry.program;
+  if (is_silent(outage.condition) && !is_silent(entry.condition)) return;
   outage.condition = entry.condition;
   outage.mode = entry.mode;
 }
@@ -31,6 +60,7 @@ void note_end(Outage& outage, HistoryEntry& entry) {
   } else {
     outage.outcome = State::running;
     outage.went_to = std::move(entry.went_to);
+    outage.on_fallback = entry.on_fallback;
     if (outage.displaced && entry.until_us >= outage.silent_us) outage.gap_us = entry.until_us - outage.silent_us;
   }
 }
@@ -41,47 +71,57 @@ void Outages::catch_up(const ledger::Tables& tables) {
   if (tables.epoch < epoch_) return;
   if (tables.epoch > epoch_) *this = {};
   epoch_ = tables.epoch;
-  const auto& entries = tables.history.topics[ledger::History::outages];
-  const auto& verdicts = tables.history.topics[ledger::History::verdicts];
-  if (entries.size() == 0) return;
-  const std::uint64_t oldest = entries.label(entries.begin_position()).number;
+  if (tables.history.count <= taken_) return;
+  const std::uint64_t oldest = Cursor(tables.history, ledger::History::outages, 0).number();
   for (; !outages_.empty() && outages_.front().number < oldest; outages_.pop_front()) {
-    const auto last = last_of_.find(outages_.front().spec->id);
-    if (last->second == &outages_.front()) last_of_.erase(last);
+    for (auto* index : {&last_of_, &revoked_}) {
+      const auto last = index->find(outages_.front().spec->id);
+      if (last != index->end() && last->second == &outages_.front()) index->erase(last);
+    }
   }
-  // Positions differ from snapshot to snapshot; numbers do not.
-  const auto first_new = [&](const auto& topic) {
-    return *std::ranges::partition_point(std::views::iota(topic.begin_position(), topic.end_position()),
-                                         [&](std::size_t position) { return topic.label(position).number <= taken_; });
-  };
-  std::size_t verdict = first_new(verdicts);
-  const auto take_verdicts_before = [&](std::uint64_t number) {
-    for (; verdict < verdicts.end_position() && verdicts.label(verdict).number < number; ++verdict)
-      blame_nodes(verdicts.item(verdict), *tables.plant);
-  };
-  for (std::size_t position = first_new(entries); position < entries.end_position(); ++position) {
-    take_verdicts_before(entries.label(position).number);
-    take(entries.label(position).number, entries.item(position));
+  Cursor entries(tables.history, ledger::History::outages, taken_);
+  Cursor verdicts(tables.history, ledger::History::verdicts, taken_);
+  Cursor requests(tables.history, ledger::History::requests, taken_);
+  for (std::uint64_t next = 0;
+       (next = std::min({entries.number(), verdicts.number(), requests.number()})) != Cursor::kEnd;) {
+    if (next == entries.number()) {
+      take(next, entries.take(), *tables.plant);
+    } else if (next == verdicts.number()) {
+      take_verdict(verdicts.take(), *tables.plant);
+    } else {
+      revoked_.empty() ? requests.skip() : take_request(requests.take());
+    }
   }
-  take_verdicts_before(UINT64_MAX);
-  taken_ = std::max(taken_, tables.history.count);
+  taken_ = tables.history.count;
 }
 
-// A node's death is first seen as the silence of one of its links.
-void Outages::blame_nodes(const HistoryEntry& verdict, const Plant& plant) {
+// What has failed for good was the cause: a node rather than its links, and a link rather than an end that lives.
+void Outages::take_verdict(const HistoryEntry& verdict, const Plant& plant) {
   if (verdict.condition != Condition::failed) return;
   const absl::flat_hash_set<PartIndex> failed(verdict.parts.begin(), verdict.parts.end());
   for (Outage& outage : std::views::reverse(outages_)) {
     if (outage.from_us < verdict.plant_us - micros(timers::kPromise)) return;
-    if (!outage.cause || !is_link_part(*outage.cause) || !is_silent(outage.condition)) continue;
-    const Link& link = plant.links()[index_of_part(*outage.cause)];
-    for (const PartIndex end : {node_part(link.a), node_part(link.b)}) {
-      if (failed.contains(end)) outage.cause = end;
+    if (!outage.cause || !is_silent(outage.condition) || !outage.program.empty()) continue;
+    const std::uint32_t index = index_of_part(*outage.cause);
+    if (is_link_part(*outage.cause)) {
+      for (const PartIndex end : {node_part(plant.links()[index].a), node_part(plant.links()[index].b)}) {
+        if (failed.contains(end)) outage.cause = end;
+      }
+    } else if (outage.condition != Condition::failed && !failed.contains(*outage.cause)) {
+      for (const Plant::Port& port : plant.ports(index)) {
+        if (failed.contains(link_part(port.link))) outage.cause = link_part(port.link);
+      }
     }
+    if (failed.contains(*outage.cause)) outage.condition = Condition::failed;
   }
 }
 
-void Outages::take(std::uint64_t number, HistoryEntry entry) {
+void Outages::take_request(const HistoryEntry& request) {
+  if (request.kind == HistoryEntry::timed || request.kind == HistoryEntry::cancelled) return;
+  if (const auto ended = revoked_.extract(request.subject())) ended.mapped()->back_us = request.plant_us;
+}
+
+void Outages::take(std::uint64_t number, HistoryEntry entry, const Plant& plant) {
   if (entry.kind == HistoryEntry::measured) {
     const auto outage = std::ranges::lower_bound(outages_, entry.revision, {}, &Outage::revision);
     if (outage == outages_.end() || outage->revision != entry.revision || outage->measured) return;
@@ -91,14 +131,19 @@ void Outages::take(std::uint64_t number, HistoryEntry entry) {
   }
   const auto found = last_of_.find(entry.subject());
   Outage* outage = found == last_of_.end() ? nullptr : found->second;
+  if (outage != nullptr && leaves_fallback(*outage, entry)) {
+    outage->via = std::exchange(outage->went_to, std::move(entry.went_to));
+    return;
+  }
   const bool begins = entry.kind == HistoryEntry::displaced || entry.kind == HistoryEntry::moved;
-  if (begins || outage == nullptr || outage->outcome != State::displaced) {
+  if (outage == nullptr ||
+      ((begins || outage->outcome != State::displaced) && !is_same_failure(*outage, entry, plant))) {
     if (!entry.spec || entry.kind == HistoryEntry::overtaken) return;
     outage = &begin(number, entry, outage);
   }
-  // A false alarm may have hidden the real failure.
-  if (!outage->cause || (is_silent(entry.condition) && is_link_part(*outage->cause))) note_cause(*outage, entry);
+  if (is_better_cause(*outage, entry, plant)) note_cause(*outage, entry);
   if (entry.kind != HistoryEntry::displaced) note_end(*outage, entry);
+  if (entry.kind == HistoryEntry::revoked) revoked_[outage->spec->id] = outage;
 }
 
 Outage& Outages::begin(std::uint64_t number, const HistoryEntry& entry, Outage* last) {
@@ -143,11 +188,19 @@ bool can_name(const Plant& plant, PartIndex part) {
 
 void add_course(Object& out, const Outage& outage, const Plant& plant) {
   const auto known = std::views::filter([&](NodeIndex node) { return can_name(plant, node_part(node)); });
-  for (const auto& [name, nodes] : {std::pair("was_on", &outage.was_on), std::pair("went_to", &outage.went_to)}) {
+  const auto add_nodes = [&](std::string_view name, const std::vector<NodeIndex>& nodes) {
     std::string& text = out.key(name);
-    format::write_list(text, *nodes | known,
+    format::write_list(text, nodes | known,
                        [&](NodeIndex node) { format::write_string(text, plant.nodes()[node].id); });
+  };
+  add_nodes("was_on", outage.was_on);
+  add_nodes("went_to", outage.went_to);
+  if (outage.on_fallback) {
+    out.add("carried_by", "fallback");
+  } else if (outage.is_failure() && !outage.displaced && outage.spec->standby) {
+    out.add("carried_by", "standby");
   }
+  if (outage.via) add_nodes("via", *outage.via);
   out.add("gap_us", outage.gap_us).add("measured", outage.measured);
 }
 

@@ -28,10 +28,13 @@ struct Outage {
   RefusalPtr why;  // it was revoked
   std::vector<NodeIndex> was_on;
   std::vector<NodeIndex> went_to;
+  bool on_fallback = false;                   // a fallback carried it at first
+  std::optional<std::vector<NodeIndex>> via;  // the fallback's nodes, if it has taken a grant on others right after
   // In plant time.
   Micros silent_us = 0;  // when the part that failed was last heard
   Micros from_us = 0;
   Micros to_us = kNever;
+  Micros back_us = kNever;       // when it was admitted again or retired, if it was revoked
   Micros previous_us = -kNever;  // when the chain's outage before this one ended
   Micros next_us = kNever;       // when the one after it began
   std::optional<Micros> gap_us;  // from the silence until the first release on a new grant, unless it is measured
@@ -54,17 +57,19 @@ class Outages {
                                          absl::FunctionRef<bool(const std::string&)> is_counted) const;
 
  private:
-  void take(std::uint64_t number, ledger::HistoryEntry entry);
-  void blame_nodes(const ledger::HistoryEntry& verdict, const Plant& plant);
+  void take(std::uint64_t number, ledger::HistoryEntry entry, const Plant& plant);
+  void take_verdict(const ledger::HistoryEntry& verdict, const Plant& plant);
+  void take_request(const ledger::HistoryEntry& request);
   Outage& begin(std::uint64_t number, const ledger::HistoryEntry& entry, Outage* last);
 
   std::uint64_t epoch_ = 0;
   std::uint64_t taken_ = 0;  // the number of the last entry
   std::deque<Outage> outages_;
   absl::flat_hash_map<std::string, Outage*> last_of_;
+  absl::flat_hash_map<std::string, Outage*> revoked_;  // and not back yet
 };
 
-// "was_on", "went_to", "gap_us" and "measured".
+// "was_on", "went_to", "carried_by", "via", "gap_us" and "measured".
 void add_course(Object& out, const Outage& outage, const Plant& plant);
 // A plant that is older than the entry may lack the part. One that is removed keeps its id.
 bool can_name(const Plant& plant, PartIndex part);

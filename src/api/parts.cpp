@@ -54,9 +54,15 @@ bool PartSet::carries(const Plant& plant, const Chain& chain) const {
 
 std::vector<PartIndex> parts_of_note(const ledger::Tables& tables) {
   std::vector<PartIndex> parts;
-  for (PartIndex part = 0; part < tables.health.size(); ++part) {
+  for (PartIndex part = 0; tables.closed_parts > 0 && part < tables.health.size(); ++part) {
     if (!tables.health[part].takes_grants() && tables.plant->has_part(part)) parts.push_back(part);
   }
+  return parts;
+}
+
+std::vector<PartIndex> draining_parts(const ledger::Tables& tables) {
+  std::vector<PartIndex> parts = parts_of_note(tables);
+  std::erase_if(parts, [&](PartIndex part) { return tables.health[part].mode != Mode::draining; });
   return parts;
 }
 

@@ -33,6 +33,7 @@ class PartSet {
 
 // The parts that are not healthy, or not open.
 std::vector<PartIndex> parts_of_note(const ledger::Tables& tables);
+std::vector<PartIndex> draining_parts(const ledger::Tables& tables);
 
 // Adds "node" or "link", and the part's health.
 void add_part(Object& out, const ledger::Tables& tables, PartIndex part);

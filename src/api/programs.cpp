@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <algorithm>
 #include <memory>
+#include <set>
 
-#include "api/parts.h"
 #include "ledger/programs.h"
 #include "model/occupancy.h"
 
@@ -34,7 +34,6 @@ void add_programs(Object& out, const Plant& plant, std::span<const AttachedProgr
 }
 
 void judge_programs(std::vector<Problem>& problems, const ledger::Tables& tables) {
-  Problem spoiled{"chain", "failing_frames", true, "whose frames keep failing in a stage that is not to blame"};
   Problem hung{"program", "hung", false, "attached but not answering"};
   Problem failing{"program", "failing", false, "that failed frame after frame"};
   Problem gone{"program", "gone", false, "gone from a node where chains may need it"};
@@ -43,29 +42,37 @@ void judge_programs(std::vector<Problem>& problems, const ledger::Tables& tables
     const bool is_stage = program.role == ProgramRole::stage;
     const std::string name = is_stage ? fmt::format("{} on {}", program.name, node)
                                       : fmt::format("the {} of {} on {}", name_of(program.role), program.name, node);
-    if (program.ailment == Ailment::spoils) spoiled.add(program.name);
     if (!tables.health[node_part(program.node)].takes_grants()) continue;
     if (program.ailment == Ailment::hangs) hung.add(name);
     if (program.ailment == Ailment::fails) failing.add(name);
     if (is_stage && program.is_dead()) gone.add(name);
   }
-  problems.insert(problems.end(), {spoiled, hung, failing, gone});
+  problems.insert(problems.end(), {hung, failing, gone});
 }
 
-std::function<bool(const Chain&)> is_short_of_processes(const ledger::Tables& tables) {
-  if (tables.programs->all.empty()) return [](const Chain& /*chain*/) { return false; };
+std::function<bool(const Chain&)> is_short_of_processes(const ledger::Tables& tables,
+                                                        std::span<const ChainPtr> attached) {
+  if (tables.programs->all.empty() || attached.empty()) return [](const Chain& /*chain*/) { return false; };
   const auto booked = std::make_shared<Occupancy>(tables.plant);
-  for_each_chain(tables, [&](const Chain& chain) {
-    for (const Holding& holding : chain.grants) {
+  for (const ChainPtr& chain : attached) {
+    for (const Holding& holding : chain->grants) {
       if (holding.grant->attached && holding.phase != Phase::draining) booked->book(holding.grant);
     }
-  });
+  }
   return [booked, programs = tables.programs](const Chain& chain) {
     return std::ranges::any_of(chain.grants, [&](const Holding& holding) {
       return holding.phase != Phase::draining && programs->can_run(*holding.grant) &&
              !booked->has_processes(*holding.grant, *programs);
     });
   };
+}
+
+std::function<bool(const Chain&)> has_failing_frames(const ledger::Tables& tables) {
+  std::set<std::string_view> ids;
+  for (const AttachedProgram& program : tables.programs->all) {
+    if (program.ailment == Ailment::spoils) ids.insert(program.name);
+  }
+  return [ids](const Chain& chain) { return chain.spec->attached && ids.contains(chain.id()); };
 }
 
 }  // namespace hollowmere::api

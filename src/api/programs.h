@@ -17,6 +17,10 @@ void add_programs(Object& out, const Plant& plant, std::span<const AttachedProgr
 void judge_programs(std::vector<Problem>& problems, const ledger::Tables& tables);
 
 // A program has lost some of its processes, and the chain's calls of it may now find the others busy.
-std::function<bool(const Chain&)> is_short_of_processes(const ledger::Tables& tables);
+// `attached` has at least all attached chains.
+std::function<bool(const Chain&)> is_short_of_processes(const ledger::Tables& tables,
+                                                        std::span<const ChainPtr> attached);
+// Its frames fail wherever its stages run.
+std::function<bool(const Chain&)> has_failing_frames(const ledger::Tables& tables);
 
 }  // namespace hollowmere::api

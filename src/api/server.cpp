@@ -235,7 +235,7 @@ class Server::Parts : public http::Handler {
                            call->executor = lane_of(route.weight);
                            call->post(route.handle);
                          },
-                         call->progress};
+                         call->progress, call->changes};
   }
 
   // A token that may only read can ask large questions, which must not keep changes and metrics out.

@@ -94,6 +94,7 @@ std::shared_ptr<const Survey> Surveys::recent(const ledger::Tables& tables) {
 }
 
 void Surveys::forget(Micros unused_since) {
+  censuses_.forget(unused_since);
   const std::lock_guard updating(books_mutex_);
   const std::lock_guard lock(mutex_);
   if (used_us_ >= unused_since) return;

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <vector>
 
+#include "api/census.h"
 #include "ledger/tables.h"
 
 namespace hollowmere::api {
@@ -45,10 +46,14 @@ class Surveys {
 
   // Of the same plant as the tables. While much is changing, it may be of an earlier revision.
   std::shared_ptr<const Survey> recent(const ledger::Tables& tables);
+  // Of just these tables.
+  Census census(const ledger::Tables& tables) { return censuses_.of(tables); }
   void forget(Micros unused_since);
 
  private:
   class Books;
+
+  Censuses censuses_;
 
   std::mutex books_mutex_;  // held for a whole update; taken before the other
   std::unique_ptr<Books> books_;

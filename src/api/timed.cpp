@@ -8,10 +8,11 @@
 #include <array>
 #include <map>
 
-#include "api/parts.h"
 #include "api/routes.h"
+#include "api/survey.h"
 #include "api/writes.h"
 #include "base/error.h"
+#include "format/write.h"
 
 namespace hollowmere::api {
 namespace {
@@ -25,7 +26,7 @@ constexpr Micros kMostDrift = 3 * kSecond;
 constexpr std::array<std::string_view, 4> kLists{"add", "move", "retire", "not_ready"};
 
 struct Changeover {
-  Micros plant_us = 0;
+  const Timed* last = nullptr;  // of the changes that were set for it
   std::array<std::vector<std::string_view>, kLists.size()> ids;
 };
 
@@ -58,23 +59,35 @@ void with_instant(Call& call, Micros wall_us, std::function<void(Call&, const In
   });
 }
 
-bool is_off_time(const Instant& at, const Plant& plant, Micros plant_now_us) {
-  const Micros late_us = (at.plant_us - plant_now_us) - (at.wall_us - absl::ToUnixMicros(absl::Now()));
+Instant present_of(const ledger::Tables& tables, std::optional<Micros> plant_us) {
+  const Micros now_us = plant_us.value_or(tables.time_us);
+  const bool is_known = plant_us && tables.wall_us != 0;
+  return {now_us, is_known ? tables.wall_us + (now_us - tables.time_us) : absl::ToUnixMicros(absl::Now())};
+}
+
+bool is_off_time(const Instant& at, const Plant& plant, const Instant& now) {
+  const Micros late_us = (at.plant_us - now.plant_us) - (at.wall_us - now.wall_us);
   return late_us < -kMostDrift || late_us > kMostDrift + plant.timing().hyperperiod_us;
 }
 
-void add_timed_changeovers(Object& out, const ledger::Tables& tables, std::size_t most_ids) {
+void add_timed_changeovers(Object& out, const ledger::Tables& tables, const Census& census,
+                           std::optional<Micros> plant_us, std::size_t most_ids) {
   std::map<Micros, Changeover> by_time;
-  for_each_chain(tables, [&](const Chain& chain) {
-    if (!chain.timed) return;
+  for (const ChainPtr& noted : census.of_note) {
+    const Chain& chain = *noted;
+    if (!chain.timed) continue;
     Changeover& changeover = by_time[chain.next().at.wall_us];
-    changeover.plant_us = chain.next().at.plant_us;
+    if (changeover.last == nullptr || changeover.last->generation < chain.next().generation)
+      changeover.last = &chain.next();
     changeover.ids[chain.is_waiting() ? 0 : chain.next().spec ? 1 : 2].push_back(chain.id());
     if (!is_ready_to_switch(chain)) changeover.ids[3].push_back(chain.id());
-  });
+  }
   out.objects("changeovers", by_time, [&](Object& one, const auto& entry) {
     format::write_time(one.key("at"), entry.first);
-    one.add("at_us", entry.second.plant_us);
+    const Timed& last = *entry.second.last;
+    one.add("at_us", last.at.plant_us).add("by", format::author_of({.author = last.author}));
+    if (last.author && !(*last.author)->message.empty()) one.add("message", (*last.author)->message);
+    one.add("off_time", plant_us && is_off_time(last.at, *tables.plant, present_of(tables, plant_us)));
     for (std::size_t kind = 0; kind < kLists.size(); ++kind) {
       std::vector<std::string_view> ids = entry.second.ids[kind];
       one.add(fmt::format("{}_count", kLists[kind]), ids.size());
@@ -87,7 +100,10 @@ void add_timed_changeovers(Object& out, const ledger::Tables& tables, std::size_
 
 void list_changeovers(Call& call) {
   call.with_ledger([](Call& call, const ledger::View& view) {
-    call.answer(json([&](Object& out) { add_timed_changeovers(out.add("revision", view->revision), *view); }));
+    call.answer(json([&](Object& out) {
+      add_timed_changeovers(out.add("revision", view->revision), *view, call.context.surveys.census(*view),
+                            view->time_us);
+    }));
   });
 }
 

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "api/call.h"
+#include "api/census.h"
 #include "api/json.h"
 
 namespace hollowmere::api {
@@ -16,11 +17,16 @@ Micros parse_wall_time(std::string_view text);
 // Goes on with the instant of plant time for it: the first start of a hyperperiod that is not earlier.
 void with_instant(Call& call, Micros wall_us, std::function<void(Call&, const Instant&)> then);
 
-// Whether plant time and this machine's wall clock have drifted so far apart since it was set that the switch would
-// miss its time of day by seconds. Plant time stands still while everything is down.
-bool is_off_time(const Instant& at, const Plant& plant, Micros plant_now_us);
+// Plant time, and the leader's wall clock, which stamps the history. So all controllers judge times alike, whatever
+// their own clocks say. Without plant time, that of the last entry and this machine's clock have to do.
+Instant present_of(const ledger::Tables& tables, std::optional<Micros> plant_us);
+
+// Whether plant time and the wall clock have drifted so far apart since it was set that the switch would miss its time
+// of day by seconds. Plant time stands still while everything is down.
+bool is_off_time(const Instant& at, const Plant& plant, const Instant& now);
 
 // The member "changeovers". Each names at most so many chains of each kind.
-void add_timed_changeovers(Object& out, const ledger::Tables& tables, std::size_t most_ids = SIZE_MAX);
+void add_timed_changeovers(Object& out, const ledger::Tables& tables, const Census& census,
+                           std::optional<Micros> plant_us, std::size_t most_ids = SIZE_MAX);
 
 }  // namespace hollowmere::api

@@ -7,6 +7,7 @@
 
 #include "api/parts.h"
 #include "api/routes.h"
+#include "api/survey.h"
 
 namespace hollowmere::api {
 namespace {
@@ -52,14 +53,14 @@ void add_bins(std::string& text, const analysis::Histogram& histogram) {
 
 }  // namespace
 
-std::vector<Comparison> compare_timings(const controller::Reply& reply) {
+std::vector<Comparison> compare_timings(const controller::Reply& reply, const Census& census) {
   std::vector<Comparison> all;
   if (!reply.view || reply.cluster->timings.empty()) return all;
   const Plant& plant = *reply.view->plant;
   absl::flat_hash_map<std::string, const Chain*> attached;
-  for_each_chain(*reply.view, [&](const Chain& chain) {
-    if (chain.spec->attached) attached.emplace(chain.id(), &chain);
-  });
+  for (const ChainPtr& chain : census.of_note) {
+    if (chain->spec->attached) attached.emplace(chain->id(), chain.get());
+  }
   for (const protocol::TimingsPtr& timings : reply.cluster->timings) {
     for (const protocol::Measurement& measured : timings->all) {
       const ResourceIndex resource = measured.subject.resource;
@@ -118,7 +119,7 @@ void add_comparison(Object& out, const Comparison& comparison) {
 void get_timings(Call& call) {
   call.ask(controller::ReadCluster{}, [](Call& call, controller::Reply& reply) {
     if (!reply.view) return call.refuse(Reason::no_quorum, "this controller has not yet caught up with the others");
-    std::vector<Comparison> all = compare_timings(reply);
+    std::vector<Comparison> all = compare_timings(reply, call.context.surveys.census(*reply.view));
     const auto stages = std::ranges::stable_partition(all, [](const Comparison& one) { return !one.is_stage(); });
     const auto add = [&](Object& entry, const Comparison& one) {
       add_resource(entry, *reply.view->plant, one.subject().resource);

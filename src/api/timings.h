@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "api/census.h"
 #include "api/json.h"
 #include "controller/request.h"
 
@@ -22,7 +23,7 @@ struct Comparison {
 };
 
 // By subject, without the stages that no longer run there. They point into the reply to a ReadCluster.
-std::vector<Comparison> compare_timings(const controller::Reply& reply);
+std::vector<Comparison> compare_timings(const controller::Reply& reply, const Census& census);
 // Null if nothing has been measured of it. Of a stage's sizes of batch, it is one that is too slow or else the largest.
 const Comparison* find_comparison(const std::vector<Comparison>& all, const protocol::Timed& subject);
 

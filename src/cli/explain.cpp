@@ -27,7 +27,13 @@ std::string parts_text(const json::value& parts) {
 std::string hop_name(const json::value& hop) {
   return field_of(hop, "link").is_string()
              ? fmt::format("{} -> {} ({})", text_of(hop, "from"), text_of(hop, "to"), text_of(hop, "link"))
-             : "on " + text_of(hop, "node");
+             : fmt::format("{}{}on {}", text_of(hop, "name"), text_of(hop, "name").empty() ? "" : " ",
+                           text_of(hop, "node"));
+}
+
+// A graph's own "hops" are only those of one path.
+const json::array& all_hops_of(const json::value& grant) {
+  return client::list_of(grant, field_of(grant, "graph").is_array() ? "graph" : "hops");
 }
 
 std::string declared_text(const json::value& timing) {
@@ -53,7 +59,7 @@ void print_timings(const json::value& grant) {
                                    text_of(broken, "samples"), text_of(timing, "samples"), text_of(broken, "above_us"),
                                    number_of(broken, "allowed") * number_of(timing, "samples")));
   };
-  for (const json::value& hop : client::list_of(grant, "hops")) {
+  for (const json::value& hop : all_hops_of(grant)) {
     const json::value& run_time = field_of(hop, "run_time");
     add(fmt::format("run time of {} {}", text_of(run_time, "program"), hop_name(hop)), run_time);
     add("jitter " + hop_name(hop), field_of(hop, "jitter"));
@@ -65,16 +71,13 @@ void print_timings(const json::value& grant) {
 }
 
 // Every column is in microseconds, and the last runs up to the deadline.
-void print_grant(const json::value& grant, const std::string& title, const std::string& source) {
-  print_line("");
-  say("{} ({}), released {} us into each period. Proven chance of a miss: at most {}.", title, text_of(grant, "phase"),
-      text_of(grant, "release_us"), rate_text(number_of(grant, "miss_bound")));
+void print_path(const json::value& path, const std::string& source) {
   Table table({"HOP", "WAIT", "SEND", "COMPUTE", "DELAY", "JITTER", "CHANCES", "ELAPSED us"});
-  std::array<std::int64_t, 5> totals{integer_of(grant, "wait_us"), 0, 0, 0, integer_of(grant, "source_jitter_us")};
+  std::array<std::int64_t, 5> totals{integer_of(path, "wait_us"), 0, 0, 0, integer_of(path, "source_jitter_us")};
   std::int64_t elapsed = totals[0] + totals[4];
   const auto cell = [](std::int64_t us) { return us > 0 ? std::to_string(us) : ""; };
   if (elapsed > 0) table.add({"at " + source, cell(totals[0]), "", "", "", cell(totals[4]), "", cell(elapsed)});
-  for (const json::value& hop : client::list_of(grant, "hops")) {
+  for (const json::value& hop : client::list_of(path, "hops")) {
     const bool link = field_of(hop, "link").is_string();
     const std::int64_t service = integer_of(hop, "service_us");
     const std::array times{integer_of(hop, "wait_us"), link ? service : 0, link ? 0 : service,
@@ -92,9 +95,42 @@ void print_grant(const json::value& grant, const std::string& title, const std::
   for (const std::int64_t total : totals) sums.push_back(std::to_string(total));
   sums.insert(sums.end(), {"", std::to_string(elapsed)});
   table.add(sums);
-  table.add({"slack", "", "", "", "", "", "", text_of(grant, "slack_us")});
-  table.add({"deadline", "", "", "", "", "", "", text_of(grant, "deadline_us")});
+  table.add({"slack", "", "", "", "", "", "", text_of(path, "slack_us")});
+  table.add({"deadline", "", "", "", "", "", "", text_of(path, "deadline_us")});
   table.print("  ");
+}
+
+void print_batches(const json::value& grant) {
+  for (const json::value& hop : all_hops_of(grant)) {
+    const json::value& batch = field_of(hop, "batch");
+    if (batch.is_null()) continue;
+    const json::array& others = client::list_of(batch, "others");
+    say("  {} on {} runs in batches of up to {}. Seated at this time: {}{}.", text_of(hop, "program"),
+        text_of(hop, "node"), text_of(batch, "seats"), counted(integer_of(batch, "frames"), "frame"),
+        others.empty() ? "" : ", shared with " + some_of(others));
+  }
+}
+
+void print_grant(const json::value& grant, const std::string& title, const std::string& source) {
+  const auto proof = [](const json::value& path) {
+    return fmt::format("Proven chance of a miss: at most {}.", rate_text(number_of(path, "miss_bound")));
+  };
+  const json::array& sinks = client::list_of(grant, "sinks");
+  const char* use = client::flag_of(grant, "cut_off")  ? ", cut off"
+                    : client::flag_of(grant, "in_use") ? ", in use"
+                                                       : "";
+  print_line("");
+  say("{} ({}{}), released {} us into each period.{}", title, text_of(grant, "phase"), use,
+      text_of(grant, "release_us"), sinks.empty() ? " " + proof(grant) : "");
+  if (const json::array& without = client::list_of(grant, "without"); !without.empty())
+    say("It runs without {}.", some_of(without));
+  if (sinks.empty()) print_path(grant, source);
+  for (const json::value& sink : sinks) {
+    print_line("");
+    say("  To {}, on its slowest path, from {}. {}", text_of(sink, "sink"), text_of(sink, "source"), proof(sink));
+    print_path(sink, text_of(sink, "source"));
+  }
+  print_batches(grant);
   print_timings(grant);
 }
 
@@ -111,15 +147,14 @@ void print_protection(const json::value& chain) {
   }
   print_line("");
   if (field_of(chain, "protection_missing") == true) say("It lacks the protection that it asked for.");
+  if (text_of(chain, "state") != "running") return;
   say("It would stop with the loss of: {}.", parts_text(field_of(chain, "exposed")));
   say("Any other single loss leaves a gap of at most {}.", duration_text(number_of(chain, "gap_us")));
 }
 
-void print_measured(const json::value& measured) {
-  print_line("");
-  if (measured.is_null()) return say("Measured: no cycle has been counted at the sink.");
+void print_counts(const json::value& measured, const std::string& where) {
   const json::value& missed = field_of(measured, "missed");
-  say("Measured: {} of {} cycles missed, a rate of {}.",
+  say("Measured{}: {} of {} cycles missed, a rate of {}.", where,
       integer_of(measured, "cycles") - integer_of(measured, "on_time"), text_of(measured, "cycles"),
       rate_text(number_of(measured, "miss_rate")));
   if (number_of(measured, "miss_rate") == 0) return;
@@ -132,6 +167,14 @@ void print_measured(const json::value& measured) {
   say("  By cause: {}. The longest gap was {}.", causes, counted(integer_of(measured, "longest_gap_cycles"), "cycle"));
 }
 
+void print_measured(const json::value& measured) {
+  print_line("");
+  if (measured.is_null()) return say("Measured: no cycle has been counted at the sink.");
+  const json::array& sinks = client::list_of(measured, "sinks");
+  if (sinks.empty()) print_counts(measured, "");
+  for (const json::value& sink : sinks) print_counts(sink, " at " + text_of(sink, "sink"));
+}
+
 int explain(const Arguments& arguments) {
   client::Client client(settings_of(arguments));
   const std::string path = client::chain_path(arguments.text("CHAIN"));
@@ -140,14 +183,21 @@ int explain(const Arguments& arguments) {
     print_json(chain);
     return kOk;
   }
+  const auto ends = [&](const std::string& end) {
+    const json::array& all = client::list_of(chain, end + "s");
+    return all.size() > 1 ? some_of(all) : text_of(chain, end);
+  };
   say("{} is {} (revision {}): from {} to {} every {}, within {}, missing at most {:g}.", text_of(chain, "id"),
-      text_of(chain, "state"), text_of(chain, "revision"), text_of(chain, "source"), text_of(chain, "sink"),
+      text_of(chain, "state"), text_of(chain, "revision"), ends("source"), ends("sink"),
       duration_text(number_of(chain, "period_us")), duration_text(number_of(chain, "deadline_us")),
       number_of(chain, "max_miss"));
   for (const char* end : {"source", "sink"}) {
     if (client::flag_of(chain, fmt::format("{}_missing", end)))
-      say("No program is attached as its {} on {}.", end, text_of(chain, end));
+      say("No program is attached as its {} on {}{}.", end, ends(end) == text_of(chain, end) ? "" : "one or more of ",
+          ends(end));
   }
+  if (field_of(chain, "failed_change").is_object())
+    print_refusal("Its last change was taken back", field_of(chain, "failed_change"));
   if (field_of(chain, "advice").is_string()) say("{}.", text_of(chain, "advice"));
   if (field_of(chain, "reason").is_string()) {
     const json::value status = client::get(client, path);

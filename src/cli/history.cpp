@@ -49,6 +49,11 @@ std::string course_of(const json::value& entry) {
   const json::array& went_to = list_of(entry, "went_to");
   std::string text = went_to.empty() ? "runs on" : (was_on == went_to ? "stayed on " : "to ") + some_of(went_to);
   if (!was_on.empty() && was_on != went_to) text = fmt::format("from {} {}", some_of(was_on), text);
+  if (const std::string carrier = text_of(entry, "carried_by"); !carrier.empty()) {
+    text += field_of(entry, "via").is_null()
+                ? " on its " + carrier
+                : fmt::format(" by way of its {} on {}", carrier, some_of(list_of(entry, "via")));
+  }
   if (field_of(entry, "gap_us").is_null()) return text;
   const double gap_us = client::number_of(entry, "gap_us");
   if (gap_us == 0) return fmt::format("{}; no gap at {}", text, text_of(entry, "sink"));

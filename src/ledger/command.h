@@ -10,6 +10,7 @@
 
 #include "base/tags.h"
 #include "ledger/access.h"
+#include "ledger/below_promise.h"
 #include "model/attached.h"
 #include "model/chain.h"
 #include "model/health.h"
@@ -207,7 +208,7 @@ struct RevokeKey {
   TAGS(key = 1);
 };
 
-// What the sinks saw of outages that are over, for the history.
+// What the sinks saw, for people to read: the gaps of outages that are over, and who has missed too many cycles.
 struct NoteGaps {
   struct Gap {
     std::string id;
@@ -216,7 +217,8 @@ struct NoteGaps {
     TAGS(id = 1, began = 2, gap_us = 3);
   };
   std::vector<Gap> gaps;
-  TAGS(gaps = 1);
+  std::vector<BelowPromise::Entry> below_promise;
+  TAGS(gaps = 1, below_promise = 60);
 };
 
 // An Idempotency-Key and the request that it came with, both hashed.

@@ -17,7 +17,9 @@ History::Topic topic_of(HistoryEntry::Kind kind) {
   if (kind < HistoryEntry::refused) return History::requests;
   if (kind == HistoryEntry::refused) return History::refusals;
   if (kind < HistoryEntry::verdict) return History::outages;
-  return kind == HistoryEntry::verdict ? History::verdicts : History::upkeep;
+  const bool is_verdict =
+      kind == HistoryEntry::verdict || kind == HistoryEntry::interrupted || kind == HistoryEntry::resumed;
+  return is_verdict ? History::verdicts : History::upkeep;
 }
 
 // The best grant on which it releases, or else the one that is about to start. Null if it has none.
@@ -170,6 +172,7 @@ void Ledger::record_revision(const Chain* before, Chain& after) {
   if (carrier != nullptr) {
     const Holding* stand_in = stand_in_of(tables_, after);
     entry.went_to = edge_nodes_of(stand_in != nullptr ? stand_in : carrier);
+    entry.on_fallback = stand_in != nullptr;
     entry.until_us = carrier->start_us;
   }
   record(std::move(entry));
@@ -206,6 +209,9 @@ void Ledger::record_verdicts(const SetHealth& set) {
 Outcome Ledger::run(const NoteGaps& note) {
   for (const auto& [id, began, gap_us] : note.gaps)
     record({.kind = HistoryEntry::measured, .revision = began, .name = id, .gap_us = gap_us});
+  if (note.below_promise.empty()) return {};
+  const BelowPromisePtr before = tables_.below_promise.value_or(std::make_shared<const BelowPromise>());
+  tables_.below_promise = std::make_shared<const BelowPromise>(before->with(note.below_promise, tables_.time_us));
   return {};
 }
 

@@ -66,7 +66,7 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
 }
 
 void Ledger::advance(Micros now, Micros wall_us) {
-  stamp_.wall_us = wall_us;
+  stamp_.wall_us = tables_.wall_us = wall_us;
   tables_.time_us = std::max(tables_.time_us, now);
   if (nominated_.first_end() <= tables_.time_us)
     end_nominations([&](const Nomination& nomination) { return nomination.until_us <= tables_.time_us; });
@@ -200,7 +200,9 @@ View Ledger::view() {
                                                tables_.nominations,
                                                tables_.access,
                                                tables_.history.freeze(),
-                                               tables_.programs});
+                                               tables_.programs,
+                                               tables_.below_promise,
+                                               tables_.wall_us});
 }
 
 std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) const {

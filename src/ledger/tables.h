@@ -10,6 +10,7 @@
 #include "base/shared_vector.h"
 #include "base/tags.h"
 #include "ledger/archive.h"
+#include "ledger/below_promise.h"
 #include "ledger/command.h"
 #include "ledger/features.h"
 #include "ledger/history.h"
@@ -57,6 +58,8 @@ struct Tables {
   AccessPtr access = std::make_shared<const Access>();
   History history;
   AttachedProgramsPtr programs = std::make_shared<const AttachedPrograms>();
+  std::optional<BelowPromisePtr> below_promise;
+  Micros wall_us = 0;  // the leader's wall clock at `time_us`; not stored, so 0 until the next entry
 
   [[nodiscard]] bool has_rules_of(std::uint32_t release) const { return feature_version >= release; }
 

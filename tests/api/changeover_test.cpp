@@ -98,6 +98,18 @@ TEST_F(Changeover, StopsAtAnUnknownOutcomeAndSaysHowFarItGot) {
   EXPECT_TRUE(service.take_writes(0).empty());
 }
 
+TEST_F(Changeover, ThatOnlyAsksIsAbandonedWhenItsClientHangsUp) {
+  const auto hang_up_after = [&](std::string_view target) {
+    const Client leaving(server);
+    leaving.request("POST", target, R"({"atomic": true, "changes": [{"op": "retire", "id": "c"}]})");
+    return service.take_writes().at(0);
+  };
+  const ScriptedService::Write change = hang_up_after("/v1/changeovers");
+  const ScriptedService::Write question = hang_up_after("/v1/changeovers?dry_run=true");
+  EXPECT_TRUE(eventually([&] { return question.write.progress->abandoned.load(); }));
+  EXPECT_FALSE(change.write.progress->abandoned);
+}
+
 TEST_F(Changeover, GivesEachChangeAKeyOfItsOwnThatIsTheSameOnARetry) {
   std::array<std::set<std::uint64_t>, 2> keys;
   for (auto& seen : keys) {

@@ -82,6 +82,33 @@ TEST_F(Joined, ASilentLinkIsBlamedOnItsNodeOnceThatHasFailed) {
   EXPECT_EQ(outages().at(0).cause, node_part(kEdgeA));
 }
 
+TEST_F(Joined, ACutLinkIsNotBlamedOnAnEndThatWasSuspectForAMoment) {
+  const PartIndex link = link_part(link_to(kEdgeA));
+  const PartIndex node = node_part(kEdgeA);
+  for (const Condition end : {Condition::healthy, Condition::failed}) {
+    const std::string id(name_of(end));
+    run(id, kEdgeA);
+    apply({ledger::SetHealth{{{link, Condition::suspect, 1}, {node, Condition::suspect, 1}}}});
+    EXPECT_EQ(outages().back().cause, node);
+    apply({ledger::SetHealth{{{node, Condition::healthy, 1}}}});
+    apply({ledger::SetHealth{{{link, end, 1}}}});
+    EXPECT_EQ(outages().back().cause, link) << id;
+    apply(request(ledger::Retire{id}));
+    at(10 * kSecond);
+  }
+}
+
+TEST_F(Joined, ARevokedChainIsOutUntilItIsAdmittedAgain) {
+  run("c", kEdgeA);
+  judge(kEdgeA, Condition::failed);
+  repair("c", {.revocation = make_refusal(Reason::no_room, "full")});
+  EXPECT_EQ(outages().at(0).back_us, kNever);
+  at(5 * kSecond);
+  run("c", kEdgeB);
+  EXPECT_EQ(outages().at(0).back_us, 5 * kSecond);
+  EXPECT_EQ(outages().at(0).why->message, "full");
+}
+
 TEST_F(Joined, TwoOutagesBetweenTheSameReadingsAreNotEachGivenAllTheMisses) {
   run("c", kEdgeA);
   fail_over(kEdgeA, kEdgeB, kSecond);
@@ -144,6 +171,7 @@ TEST_F(Joined, TheActivityTellsEachFailoverApartHoweverSeldomItIsAsked) {
   const Plant& plant = *ledger.tables().plant;
   EXPECT_EQ(seen[0].at("longest").at(1), (boost::json::value{{"id", "c"},
                                                              {"state", "running"},
+                                                             {"switched", false},
                                                              {"from_us", 1'020'000},
                                                              {"to_us", 1'030'000},
                                                              {"was_on", boost::json::array{plant.nodes()[kEdgeA].id}},

@@ -1,4 +1,5 @@
 #include <random>
+#include <set>
 
 #include "api/attention.h"
 #include "api/misses.h"
@@ -41,6 +42,30 @@ TEST(Survey, KeptUpByDifferencesEqualsOneMadeAfresh) {
   EXPECT_GT(kept.recent(tables)->loads[link_part(0)].mean, 0);
 }
 
+TEST(Census, KeptUpByDifferencesEqualsOneMadeAfresh) {
+  std::mt19937 random(7);
+  ledger::Tables tables = ledger::genesis(small_plant(), 1, true);
+  tables.chains.grow(20);
+  Censuses kept;
+  std::set<std::size_t> sizes;
+  for (int round = 0; round < 300; ++round) {
+    Chain chain = *with_random_grants(make_status(std::to_string(random() % 20), 1), random);
+    chain.state = static_cast<State>(random() % 5);
+    tables.chains.edit(random() % 20) = random() % 4 == 0 ? nullptr : std::make_shared<const Chain>(std::move(chain));
+    if (round % 7 == 0) tables.set_health(link_part(0), {.mode = round % 2 == 0 ? Mode::draining : Mode::open});
+    if (round % 11 == 0) {
+      tables.below_promise = std::make_shared<const ledger::BelowPromise>(
+          ledger::BelowPromise().with({{std::to_string(random() % 20), 1}}, 0));
+    }
+    const Census fresh = Censuses().of(tables);
+    const Census updated = kept.of(tables);
+    ASSERT_EQ(updated.by_state, fresh.by_state);
+    ASSERT_EQ(updated.of_note, fresh.of_note);
+    sizes.insert(fresh.of_note.size());
+  }
+  EXPECT_GT(sizes.size(), 5U);
+}
+
 TEST(Attention, CountsTheChainsThatStillReleaseOnAGrantThatCutsFrames) {
   ledger::Tables tables = ledger::genesis(small_plant(), 1, true);
   tables.chains.grow(2);
@@ -49,10 +74,11 @@ TEST(Attention, CountsTheChainsThatStillReleaseOnAGrantThatCutsFrames) {
     chain.grants = {{.grant = std::make_shared<const Grant>(Grant{.cuts_frames = true}), .phase = phase}};
     tables.chains.edit(phase == Phase::active ? 0 : 1) = std::make_shared<const Chain>(chain);
   }
+  const Census census = Censuses().of(tables);
   const std::vector<Problem> problems =
       find_problems({.view = std::make_shared<const ledger::Tables>(std::move(tables)),
                      .cluster = std::make_shared<const controller::Cluster>()},
-                    std::make_shared<const RecentMisses>());
+                    census);
   const auto cutting = std::ranges::find(problems, "cutting_frames", &Problem::kind);
   ASSERT_NE(cutting, problems.end());
   EXPECT_EQ(cutting->message(), "1 chain with an old grant that cuts frames (active)");
@@ -66,10 +92,14 @@ class Misses : public testing::Test {
     misses_.add(std::exchange(last_, reading), reading, now);
     Spec spec = *make_status("a", 1)->spec;
     spec.period_us = 1'000;
-    return misses_.is_below_promise({.spec = std::make_shared<const Spec>(spec)});
+    until_ = misses_.below_promise_until({.spec = std::make_shared<const Spec>(spec)});
+    return until_.has_value();
   }
 
+  [[nodiscard]] std::optional<Micros> until() const { return until_; }
+
  private:
+  std::optional<Micros> until_;
   RecentMisses misses_;
   std::vector<Delivery> last_;
 };
@@ -78,6 +108,7 @@ TEST_F(Misses, CountForMinutesHoweverLongTheChainHasRunWell) {
   EXPECT_FALSE(is_below_after(0, 9'000'000, 5'000)) << "those before the first reading may be old";
   EXPECT_FALSE(is_below_after(2 * kSecond, 9'002'000, 5'300));
   EXPECT_TRUE(is_below_after(4 * kSecond, 9'004'000, 5'301));
+  EXPECT_EQ(until(), 302 * kSecond);
   EXPECT_TRUE(is_below_after(301 * kSecond, 9'301'000, 5'301));
   EXPECT_FALSE(is_below_after(303 * kSecond, 9'303'000, 5'301));
 }
@@ -85,6 +116,11 @@ TEST_F(Misses, CountForMinutesHoweverLongTheChainHasRunWell) {
 TEST_F(Misses, CondemnAYoungChainOnceItsFirstTenThousandCyclesCannotMakeUpForThem) {
   EXPECT_FALSE(is_below_after(0, 100, 10));
   EXPECT_TRUE(is_below_after(kSecond, 1'100, 11));
+}
+
+TEST_F(Misses, GrowNoYoungerWhenAControllerStarts) {
+  EXPECT_TRUE(is_below_after(0, 200'000, 1'000));
+  EXPECT_EQ(until(), 100 * kSecond);
 }
 
 TEST_F(Misses, AreTakenBackWhenASinkReportsThatItGotTheFrames) {

@@ -9,7 +9,7 @@ import re
 import shutil
 import subprocess
 from pathlib import Path
-from typing import Any
+from typing import Any, Sequence
 
 from harness import PATIENCE_S, wait_for
 
@@ -21,10 +21,10 @@ FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--d
 
 
 class Browser:
-    def __init__(self, folder: Path, width: int = 1400, height: int = 1000):
+    def __init__(self, folder: Path, width: int = 1400, height: int = 1000, flags: Sequence[str] = ()):
         self._folder = folder
         # Chromium will not start as root with its sandbox.
-        self._flags = [*FLAGS, f"--user-data-dir={folder / 'profile'}", f"--window-size={width},{height}",
+        self._flags = [*FLAGS, *flags, f"--user-data-dir={folder / 'profile'}", f"--window-size={width},{height}",
                        *(["--no-sandbox"] if os.geteuid() == 0 else [])]
         self._session = ""
 
@@ -66,6 +66,9 @@ class Browser:
     def open(self, url: str) -> None:
         self._call("POST", "/url", {"url": url})
 
+    def back(self) -> None:
+        self._call("POST", "/back", {})
+
     def run(self, script: str, *arguments: Any) -> Any:
         return self._call("POST", "/execute/sync", {"script": script, "args": arguments})
 
@@ -90,7 +93,10 @@ class Browser:
                                   "return found !== null", selector), selector)
 
     def type(self, selector: str, keys: str) -> None:
+        """In place of what the field has."""
+        wait_for(lambda: self.run("return document.querySelector(arguments[0])?.checkVisibility()", selector), selector)
         (element,) = self._call("POST", "/element", {"using": "css selector", "value": selector}).values()
+        self._call("POST", f"/element/{element}/clear", {})
         self._call("POST", f"/element/{element}/value", {"text": keys})
 
     def press(self, key: str) -> None:

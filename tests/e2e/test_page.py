@@ -30,7 +30,7 @@ class PageTest(harness.TestCase):
         browser.open(f"{cluster.urls[0]}/#token={cluster.read_token}")
         browser.wait_text("#verdict", "All is well")
         self.assertNotIn(cluster.read_token, browser.run("return location.href"))
-        browser.wait_text("#figures", "1chains running")
+        browser.wait_text("#figures", "1chain running")
         browser.wait_text("#refusals", "tightimpossible")
 
         browser.click("#zones > :nth-child(2) a")
@@ -165,3 +165,43 @@ class PageTest(harness.TestCase):
         browser.wait_text("#detail table", "compute on")
         self.assertTrue(browser.run("return document.querySelector('.limit').getBoundingClientRect().x < innerWidth"))
         self.assertEqual(browser.errors(), [])
+
+    def test_it_stays_readable_and_keeps_the_readers_place(self):
+        long_id = "a-chain-with-a-very-long-name-" * 6
+        self.layout["description"] = "Hot strip mill"
+        self.layout["nodes"][3]["description"] = "Rack 7, upper half"
+        cluster, browser = self.begin()
+        names = [long_id, *(f"c{index:03}" for index in range(130))]
+        cluster.cli("apply", "-f", self.write("many.json", [chain(name, stages=[], bytes=1) for name in names]))
+        cluster.put(chain("pinned", on=["edge-1"]), wait="running")
+        cluster.put(chain("tight", deadline_us=500), expect=409)
+        cluster.cli("drain", "edge-1", expect=3)
+        browser.open(f"{cluster.urls[0]}/#token={cluster.read_token}")
+        browser.wait_text("#plant", "Hot strip mill")
+        browser.wait_text("#zones", "fullest lanes")
+        browser.wait_text("#refusals", "tight")
+        self.assertTrue(browser.run("return refusals.getBoundingClientRect().bottom < innerHeight"))
+        browser.click("#problems a[href*=draining]")
+        browser.wait_text("#detail table", "pinnedrunningIt is stuck: ")
+        browser.type("#search input", "edge-1" + ENTER)
+        browser.wait_text("#detail", "Rack 7, upper half")
+        self.assertEqual(browser.run("return search.elements[0].value"), "edge-1")
+
+        browser.resize(700, 900)
+        browser.click("#figures a")
+        browser.wait_text("#detail table", long_id)
+        self.assertEqual(browser.run("return detail.scrollWidth - detail.clientWidth"), 0)
+        browser.point("#detail button.more", hold_ms=None)
+        place = browser.run("return scrollY")
+        browser.point("#detail button.more")
+        browser.wait_text("#detail table", "c129")
+        self.assertEqual(browser.run("return scrollY"), place)
+        browser.click("#detail a[title=c110]")
+        browser.wait_text("#detail .chart", "deadline")
+        self.assertEqual(browser.run("return document.querySelector('.chart').getScreenCTM().a"), 1, "unscaled text")
+        browser.back()
+        browser.wait_text("#detail table", "c129")
+        wait_for(lambda: browser.run("return scrollY") == place, "the same place")
+        browser.click("#sign-out")
+        browser.wait_text("#sign-in", "Enter a token")
+        self.assertEqual(browser.run("return sessionStorage.length"), 0)

@@ -1,0 +1,47 @@
+#include "api/census.h"
+
+#include <algorithm>
+
+#include "api/attention.h"
+#include "api/parts.h"
+
+namespace hollowmere::api {
+
+void Censuses::Books::count(const Chain& chain, int sign) {
+  counts.by_state[static_cast<std::size_t>(chain.state)] += sign;
+  if (chain.spec->protection != Protection::none && !chain.over() && !chain.protection_missing)
+    counts.protected_chains += sign;
+}
+
+Census Censuses::of(const ledger::Tables& tables) {
+  const Setting setting{tables.plant, tables.below_promise, draining_parts(tables)};
+  const std::vector<Shortfall> all = shortfalls(tables, {});
+  const auto is_of_note = [&](const Chain& chain) {
+    return chain.spec->attached || chain.timed ||
+           std::ranges::any_of(all, [&](const Shortfall& one) { return one.applies(chain); });
+  };
+  const std::lock_guard lock(mutex_);
+  used_us_ = monotonic_now();
+  if (books_.setting != setting) books_ = {setting};
+  const ChainPtr none;
+  books_.seen.resize(std::max(books_.seen.size(), tables.chains.end_position()));
+  for (std::size_t place = 0; place < books_.seen.size(); ++place) {
+    const ChainPtr& chain = place < tables.chains.end_position() ? tables.chains[place] : none;
+    if (chain == books_.seen[place]) continue;
+    if (books_.seen[place]) books_.count(*books_.seen[place], -1);
+    if (chain) books_.count(*chain, 1);
+    books_.seen[place] = chain;
+    books_.of_note.erase(place);
+    if (chain && is_of_note(*chain)) books_.of_note.insert(place);
+  }
+  Census census = books_.counts;
+  for (const std::size_t place : books_.of_note) census.of_note.push_back(books_.seen[place]);
+  return census;
+}
+
+void Censuses::forget(Micros unused_since) {
+  const std::lock_guard lock(mutex_);
+  if (used_us_ < unused_since) books_ = {};
+}
+
+}  // namespace hollowmere::api

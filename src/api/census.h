@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <array>
+#include <mutex>
+#include <tuple>
+#include <vector>
+
+#include "ledger/tables.h"
+
+namespace hollowmere::api {
+
+// What the summaries of health need to know of the ledger's chains.
+struct Census {
+  std::array<std::size_t, 5> by_state{};
+  std::size_t protected_chains = 0;
+  std::vector<ChainPtr> of_note;  // all that are attached, have a timed change or may fall short, and maybe others
+
+  [[nodiscard]] std::size_t count(State state) const { return by_state[static_cast<std::size_t>(state)]; }
+};
+
+// Makes each census from the last, by looking only at the chains that differ. Every open page asks several times a
+// second, and a look at all chains of a large site would take a core. For any thread.
+class Censuses {
+ public:
+  Census of(const ledger::Tables& tables);
+  void forget(Micros unused_since);
+
+ private:
+  // All besides a chain itself that can make it one of note.
+  using Setting = std::tuple<PlantPtr, std::optional<ledger::BelowPromisePtr>, std::vector<PartIndex>>;
+
+  struct Books {
+    Setting setting;
+    std::vector<ChainPtr> seen;  // as in the ledger's table
+    absl::btree_set<std::size_t> of_note;
+    Census counts;
+
+    void count(const Chain& chain, int sign);
+  };
+
+  std::mutex mutex_;
+  Books books_;
+  Micros used_us_ = 0;
+};
+
+}  // namespace hollowmere::api

@@ -1,0 +1,62 @@
+// The changeovers that are set for a time, and what became of those that were.
+
+import { get } from "./api.js";
+import { byId, html, link, listed, note, show } from "./dom.js";
+import { clock, count } from "./words.js";
+
+const KINDS = ["add", "move", "retire"];
+const SHOWN_CHAINS = 6;
+const KEPT_MS = 600_000;
+// The controller itself calls a switch on time within this.
+const ON_TIME_MS = 3000;
+
+const known = new Map(); // by their times
+
+// Only the history can tell: this page may not have been looking.
+async function findEnd(changeover) {
+  const [chain] = KINDS.flatMap((kind) => changeover[kind]);
+  const { entries } = await get(`history?${new URLSearchParams({ chain, since: changeover.seen })}`);
+  const later = entries.filter(({ revision }) => revision > changeover.revision);
+  const cancelled = later.find(({ kind, due }) => kind === "cancelled" && due === changeover.at);
+  if (cancelled) return `Cancelled by ${cancelled.by} at ${clock(cancelled.at)}${cancelled.message ? `: ${cancelled.message}` : "."}`;
+  const made = later.find(({ kind }) => ["added", "changed", "retired"].includes(kind));
+  if (made && Date.parse(made.at) >= Date.parse(changeover.at) - ON_TIME_MS) return `Switched at ${clock(made.at)}.`;
+  return "It is no longer set. The command history tells why.";
+}
+
+function drawChains(changeover, kind) {
+  const named = changeover[kind].slice(0, SHOWN_CHAINS);
+  const total = changeover[`${kind}_count`];
+  return [listed(named.map((id) => link("chain", id))), total > named.length && ` and ${count(total - named.length)} more`];
+}
+
+function drawProspect(changeover) {
+  if (changeover.end) return html("p", { class: "end" }, changeover.end);
+  return [
+    changeover.off_time && html("p", { class: "bad" }, "It would miss its time of day. Cancel it and apply it again."),
+    changeover.not_ready_count > 0 ? note(`${count(changeover.not_ready_count)} not ready: `, drawChains(changeover, "not_ready"))
+      : !changeover.off_time && note("All are ready."),
+  ];
+}
+
+const drawChangeover = (changeover) => html("div", { class: "changeover", "data-key": changeover.at },
+  html("div", { class: "row" }, html("b", {}, clock(changeover.at)),
+    html("span", { class: "note" }, "set by ", html("bdi", {}, changeover.by), changeover.message && [": ", html("bdi", {}, changeover.message)])),
+  KINDS.filter((kind) => changeover[`${kind}_count`] > 0)
+    .map((kind) => html("p", {}, `${count(changeover[`${kind}_count`])} to ${kind}: `, drawChains(changeover, kind))),
+  drawProspect(changeover));
+
+export function showChangeovers({ changeovers, revision, now }) {
+  const seen = new Date(Math.min(Date.parse(now), ...changeovers.map(({ at }) => Date.parse(at))) - 60_000).toISOString();
+  for (const changeover of changeovers) known.set(changeover.at, { ...changeover, revision, seen });
+  for (const [at, one] of known) {
+    if (one.revision < revision && !one.endedMs) {
+      Object.assign(one, { endedMs: performance.now(), end: "It is no longer set." });
+      findEnd(one).then((end) => (one.end = end), () => null);
+    }
+    if (performance.now() - one.endedMs > KEPT_MS) known.delete(at);
+  }
+  const all = [...known.values()].map((one) => ({ ...one, revision: null, seen: null })).sort((a, b) => a.at.localeCompare(b.at));
+  byId("changeovers").hidden = all.length === 0;
+  show(byId("changeovers"), all, () => [html("h2", {}, "Timed changeovers"), all.map(drawChangeover)]);
+}
