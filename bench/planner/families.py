@@ -130,6 +130,23 @@ def pipeline(site: Site) -> Json:
     return site.chain(stages=stages, deadline_us=(count + 1) * site.rng.choice([16, 25, 40]) * MS)
 
 
+def station(site: Site, deadlines_ms: tuple[int, ...] = (70, 90, 120, 200), slack: int = 2, **more: Any) -> Json:
+    """Half fuse their pictures in one job. The others look at each by itself, and can spare one of those views."""
+    rng, deadline_us = site.rng, site.rng.choice(deadlines_ms) * MS
+    at = int(len(site.cells) * rng.random() ** 1.5)
+    devices = rng.sample(site.cells[at] + site.cells[at ^ 1], 11)
+    cameras, sinks = devices[:rng.choice([2, 2, 3, 4, 6, 8])], devices[8:rng.randint(9, 11)]
+    stages = [site.stage(6_500)]
+    if rng.random() < 0.5:
+        view = site.stage(2_500)
+        stages = [{**view, "name": f"view-{i}", "from": [camera]} for i, camera in enumerate(cameras)]
+        stages.append({**site.stage(400), "from": [one["name"] for one in stages], "min_inputs": len(cameras) - 1})
+    size = rng.randint(1_000, 24_000)
+    return {"deadline_us": deadline_us, "sources": [{"node": camera, "bytes": size} for camera in cameras],
+            "stages": stages, "sinks": [{"node": sink, "deadline_us": deadline_us * slack ** i}
+                                        for i, sink in enumerate(sinks)], **more}
+
+
 def puts(count: int, make: Callable[[], Json]) -> list[Json]:
     return [{"at_ms": 0, "op": "put", "chain": {"id": f"c{i}", **make()}} for i in range(count)]
 
@@ -192,6 +209,15 @@ def build(name: str, rng: random.Random) -> tuple[Site, list[Json]]:
         case "standby":
             tree(site)
             make, count = lambda: site.chain(standby=True), 1_600
+        case "protected-pipelines" | "protected-pipelines-ring":
+            daisy_chain(site, closed=True) if "ring" in name else tree(site)
+            make, count = lambda: {**pipeline(site), "protection": rng.choice(["edge", "full"])}, 1_200
+        case "stations" | "stations-protected" | "stations-ring":
+            daisy_chain(site, closed=True) if "ring" in name else tree(site)
+            make, count = lambda: station(site, protection="edge" if "protected" in name else "none"), 2_000
+        case "stations-tight":
+            tree(site)
+            make, count = lambda: station(site, (40, 50, 60), slack=1), 2_000
         case "worn":
             return tree(site), worn(site)
         case _:
@@ -201,7 +227,8 @@ def build(name: str, rng: random.Random) -> tuple[Site, list[Json]]:
 
 NAMES = ("tree", "thin-core", "leaf-spine", "ring", "daisy-chain", "uneven-links", "fine-slots", "mixed-periods",
          "mixed-periods-fine", "pipelines", "fixed-phases", "megabyte-frames", "heavy-tails", "standby", "worn",
-         "slow-cells", "slow-cells-busy")
+         "slow-cells", "slow-cells-busy", "protected-pipelines", "protected-pipelines-ring", "stations",
+         "stations-protected", "stations-ring", "stations-tight")
 
 
 def save(folder: Path, plant: Json, events: list[Json]) -> None:

@@ -7,6 +7,7 @@
 #include "admission/together.h"
 #include "base/error.h"
 #include "format/limits.h"
+#include "model/graph.h"
 #include "planning/mirror.h"
 #include "repair/rehearsal.h"
 
@@ -38,6 +39,21 @@ PlantPtr with_more_devices(const Plant& plant, const std::vector<NodeIndex>& dev
   return std::make_shared<const Plant>(std::move(layout));
 }
 
+// Wherever the spec names the source, as a sink too.
+void replace_source(Spec& spec, NodeIndex old, NodeIndex fresh) {
+  const auto replace = [&](NodeIndex& node) { node = node == old ? fresh : node; };
+  const auto replace_message = [&](Message& message) { message = message == sent_by(old) ? sent_by(fresh) : message; };
+  replace(spec.source);
+  replace(spec.sink);
+  replace_message(spec.sink_from);
+  for (Source& source : spec.other_sources) replace(source.node);
+  for (Stage& stage : spec.stages) std::ranges::for_each(stage.from, replace_message);
+  for (Sink& sink : spec.other_sinks) {
+    replace(sink.node);
+    replace_message(sink.from);
+  }
+}
+
 }  // namespace
 
 Capacity capacity_for(const ledger::Tables& tables, std::span<const SpecPtr> set, CapacityOptions options,
@@ -45,7 +61,8 @@ Capacity capacity_for(const ledger::Tables& tables, std::span<const SpecPtr> set
   std::vector<NodeIndex> devices;
   ledger::Tables grown = repair::scratch_copy(tables, true);
   if (options.new_sources) {
-    for (const SpecPtr& spec : set) devices.push_back(spec->source);
+    for (const SpecPtr& spec : set)
+      std::ranges::transform(sources_of(*spec), std::back_inserter(devices), &Source::node);
     std::ranges::sort(devices);
     devices.erase(std::unique(devices.begin(), devices.end()), devices.end());
     grown.plant = with_more_devices(*tables.plant, devices, options.limit);
@@ -54,11 +71,10 @@ Capacity capacity_for(const ledger::Tables& tables, std::span<const SpecPtr> set
   Capacity capacity{.plant = grown.plant};
   const auto next_copy_of = [&](Spec spec) {
     spec.id = name_of_copy(spec.id, capacity.copies);
-    if (options.new_sources) {
-      const NodeIndex device = tables.plant->nodes().size() + capacity.copies * devices.size() +
-                               (std::ranges::lower_bound(devices, spec.source) - devices.begin());
-      if (spec.sink == spec.source) spec.sink = device;
-      spec.source = device;
+    for (const Source& source : options.new_sources ? sources_of(spec) : Sources()) {
+      replace_source(spec, source.node,
+                     tables.plant->nodes().size() + capacity.copies * devices.size() +
+                         (std::ranges::lower_bound(devices, source.node) - devices.begin()));
     }
     return Applicant{std::make_shared<const Spec>(std::move(spec))};
   };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ledger/lifecycle.h"
+#include "model/graph.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -44,7 +45,7 @@ bool Deferrals::is_in_doubt(PartIndex part) const {
 std::optional<PartIndex> Deferrals::silent_link_near(const Spec& spec) const {
   const Plant& plant = context_.ledger().plant();
   const auto is_near = [&](NodeIndex node) {
-    return plant.zone_of(node) == plant.zone_of(spec.source) || plant.zone_of(node) == plant.zone_of(spec.sink);
+    return std::ranges::any_of(ends_of(spec), [&](NodeIndex end) { return plant.zone_of(end) == plant.zone_of(node); });
   };
   for (const PartIndex part : silent_links_) {
     const Link& link = plant.links()[index_of_part(part)];

@@ -29,6 +29,22 @@ bool still_protects(const Plant& plant, const Spec& before, const Spec& spec, st
   return exposure_of(plant, spec, grants).missing.size() <= exposure_of(plant, before, grants).missing.size();
 }
 
+// A graph's grant would also prove a spec with fewer ends or inputs, but goes on serving them. Counts go by a sink's
+// place in the list.
+bool has_same_shape(const Spec& before, const Spec& spec) {
+  const auto end_of = [](const Sink& sink) { return std::pair(sink.node, sink.from); };
+  if (is_line(before) != is_line(spec) || before.stages.size() != spec.stages.size() ||
+      !std::ranges::equal(sources_of(before), sources_of(spec), {}, &Source::node, &Source::node) ||
+      !std::ranges::equal(sinks_of(before), sinks_of(spec), {}, end_of, end_of))
+    return false;
+  for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+    if (inputs_of(before, stage) != inputs_of(spec, stage) ||
+        inputs_needed(before, stage) != inputs_needed(spec, stage))
+      return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 bool changes_real_sizes(const Spec& before, const Spec& spec) {
@@ -40,6 +56,7 @@ bool changes_real_sizes(const Spec& before, const Spec& spec) {
 bool plan_edit(planner::Planner& planner, const Plant& plant, const Chain& present, ledger::Put& put) {
   // Real bytes take another way through the agents, and need their programs.
   if (put.spec->attached != present.spec->attached || changes_real_sizes(*present.spec, *put.spec)) return false;
+  if (!has_same_shape(*present.spec, *put.spec)) return false;
   std::vector<GrantId> ids = ledger::present_grants(present);
   const auto grant_of = [&](GrantId id) { return std::ranges::find(present.grants, id, &Holding::id)->grant; };
   std::vector<const Grant*> grants;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/proof.h"
+#include "model/graph.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -33,7 +34,7 @@ double rate_of(const Hop& hop, const Grant& grant) {
 bool may_visit(const Plant& plant, const Spec& spec, NodeIndex index) {
   const Node& node = plant.nodes()[index];
   if (node.kind != NodeKind::edge)
-    return node.kind == NodeKind::network_switch || index == spec.source || index == spec.sink;
+    return node.kind == NodeKind::network_switch || std::ranges::count(ends_of(spec), index) > 0;
   return std::ranges::any_of(spec.stages, [&](const Stage& stage) {
     return analysis::has_labels(node, stage) && analysis::allows(stage, index);
   });

@@ -23,7 +23,9 @@ std::vector<PartIndex> sorted_alterations(const Plant& present, const Plant& nex
 }
 
 bool touches(const Plant& present, const Holding& holding, const std::vector<PartIndex>& altered) {
-  return any_part(present, *holding.grant, [&](PartIndex part) { return std::ranges::binary_search(altered, part); });
+  const auto is_altered = [&](PartIndex part) { return std::ranges::binary_search(altered, part); };
+  return any_part(present, *holding.grant, is_altered) ||
+         std::ranges::any_of(holding.grant->without, is_altered, node_part);
 }
 
 // Why a grant would not hold in the next plant. `booked` has at least every grant on an altered part.

@@ -6,6 +6,7 @@
 
 #include "analysis/survival.h"
 #include "model/protection.h"
+#include "model/remnant.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -15,7 +16,15 @@ class Ways {
  public:
   explicit Ways(const Plant& plant) : plant_(plant) {}
 
+  // As the planner has it, a graph has a way around if each of its paths has.
   bool exist(const Spec& spec, PartIndex part) {
+    if (!is_line(spec))
+      return std::ranges::all_of(lines_of(spec), [&](const Line& line) { return exist_for_path(line.spec, part); });
+    return exist_for_path(spec, part);
+  }
+
+ private:
+  bool exist_for_path(const Spec& spec, PartIndex part) {
     Key key{part, {}, {}};
     for (const NodeIndex end : {spec.source, spec.sink}) {
       const auto ports = plant_.ports(end);
@@ -29,7 +38,6 @@ class Ways {
     return known->second;
   }
 
- private:
   using Key = std::tuple<PartIndex, std::vector<NodeIndex>,
                          std::vector<std::pair<std::vector<std::string>, std::vector<NodeIndex>>>>;
 

@@ -83,6 +83,7 @@ void add_failure(Object& out, const Plant& plant, const repair::SingleFailure& f
   out.add("at_an_end", failure.at_an_end).add("gap_us", failure.gap_us);
   add_ids(out, "covered", failure.covered);
   add_ids(out, "replaced", failure.replaced);
+  add_ids(out, "reduced", failure.reduced);
   add_ids(out, "lost", failure.lost);
   add_ids(out, "unavoidable", failure.unavoidable);
 }
@@ -107,6 +108,10 @@ void post_what_if(Call& call) {
       subject.describe(out);
       add_ids(out, "covered", forecast.covered);
       add_ids(out, "replaced", forecast.replaced);
+      out.objects("reduced", forecast.reduced, [&](Object& entry, const repair::Forecast::Reduced& graph) {
+        entry.add("id", graph.chain->id());
+        entry.list("without", graph.without, [&](NodeIndex node) { return subject.plant().nodes()[node].id; });
+      });
       add_losses(out, "lost", forecast.lost, subject.plant());
       out.objects("gaps", forecast.gaps, [](Object& entry, const repair::Forecast::Gap& gap) {
         entry.add("id", gap.chain->id()).add("gap_us", gap.us);

@@ -55,6 +55,13 @@ double percent_on_time(const Delivery& chain) {
 
 void print_for_a_person(std::vector<Delivery> chains) {
   if (chains.empty()) return say("The ledger has no live chain.");
+  // A graph is as good as its worst sink.
+  for (Delivery& chain : chains) {
+    if (chain.sinks.value.empty()) continue;
+    Delivery worst = std::ranges::min(chain.sinks.value, {}, &Delivery::on_time);
+    worst.id = chain.id;
+    chain = std::move(worst);
+  }
   Delivery all;
   for (const Delivery& chain : chains) all.add(chain);
   std::ranges::stable_sort(chains, {}, &Delivery::on_time);
@@ -83,7 +90,8 @@ void print_failure(const Plant& plant, const simulator::Failure& failure, std::s
   auto delivery = deliveries.begin();
   for (const ChainPtr& chain : chains) {
     if (chain->over()) continue;
-    const std::uint64_t lost = (delivery++)->lost;
+    std::uint64_t lost = delivery->lost;
+    for (const Delivery& sink : (delivery++)->sinks.value) lost = std::max(lost, sink.lost);
     const auto is_hit = [&](const Holding& one) {
       return !one.grant->is_fallback() && uses(plant, *one.grant, failure.part);
     };

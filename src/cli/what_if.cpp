@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <algorithm>
+#include <map>
 #include <span>
 
 #include "base/error.h"
@@ -45,6 +46,11 @@ void print_forecast(const json::value& outlook, bool drain) {
   Table table;
   add_survivors(table, outlook, "covered", "would be carried by a standby or a fallback");
   add_survivors(table, outlook, "replaced", drain ? "would move" : "would be re-placed");
+  std::map<std::string, json::array> reduced;  // by what they would lack
+  for (const json::value& graph : list_of(outlook, "reduced"))
+    reduced[some_of(list_of(graph, "without"))].push_back(graph.at("id"));
+  for (const auto& [nodes, ids] : reduced)
+    table.add({counted(ids.size(), "chain"), "would run on without " + nodes, some_of(ids, 5)});
   table.add({counted(lost.size(), "chain"), drain ? "would be stuck" : "would be revoked"});
   table.print();
   if (!lost.empty()) print_line("");
@@ -74,22 +80,25 @@ void print_failures(const Failures& failures, std::string_view title, const char
 }
 
 void print_sweep(const json::value& sweep) {
-  Failures lacking_room, cutting_off, interrupting, at_ends;
+  Failures lacking_room, cutting_off, reducing, interrupting, at_ends;
   for (const json::value& failure : list_of(sweep, "failures")) {
     (client::flag_of(failure, "at_an_end")      ? at_ends
      : !list_of(failure, "lost").empty()        ? lacking_room
      : !list_of(failure, "unavoidable").empty() ? cutting_off
+     : !list_of(failure, "reduced").empty()     ? reducing
                                                 : interrupting)
         .push_back(&failure);
   }
   print_failures(lacking_room, "These would cost chains that have another way, but no room or no time on it", "lost");
   print_failures(interrupting, "These would stop chains until they are re-placed", "replaced");
+  print_failures(reducing, "These would leave graphs without a source or a sink", "reduced");
   print_failures(cutting_off, "Unavoidable as the plant is wired: some chains have no way around these", "unavoidable");
   say("{} failed in turn:", counted(client::integer_of(sweep, "parts"), "part"));
   Table table;
   const auto add = [&](std::size_t parts, const char* effect) { table.add({std::to_string(parts), effect}); };
   add(lacking_room.size(), "would cost chains for lack of room or time; `what-if PART` says what is short");
   add(interrupting.size(), "would only cause a gap");
+  if (!reducing.empty()) add(reducing.size(), "would cost graphs only a source or a sink");
   add(cutting_off.size(), "have no way around");
   add(at_ends.size(), "are chains' own devices, or the only links of those");
   add(client::integer_of(sweep, "parts") - list_of(sweep, "failures").size(),

@@ -60,6 +60,14 @@ std::vector<PartIndex> read_parts(const Field& field, const Plant& plant) {
   return parts;
 }
 
+std::vector<NodeIndex> read_without(const Fields& fields, const Plant& plant) {
+  std::vector<NodeIndex> nodes;
+  if (const auto without = fields.find("without")) {
+    for (const Field node : without->items(kMaxSources + kMaxSinks)) nodes.push_back(read_node(node, plant));
+  }
+  return nodes;
+}
+
 // Of the hop that the grant has just got.
 Wire read_wire(const Fields& hop, const Plant& plant, const Grant& grant, std::size_t jobs_before) {
   const auto index = static_cast<HopIndex>(grant.hops.size() - 1);
@@ -104,9 +112,7 @@ GrantPtr read_grant(const Fields& fields, const Plant& plant, const Spec& spec) 
     if (is_wired) grant->wiring.push_back(read_wire(hop, plant, *grant, jobs));
     jobs += is_link_resource(grant->hops.back().resource) ? 0 : 1;
   }
-  if (const auto without = fields.find("without")) {
-    for (const Field node : without->items(kMaxSources + kMaxSinks)) grant->without.push_back(read_node(node, plant));
-  }
+  grant->without = read_without(fields, plant);
   bind_to_chain(*grant, spec);
   bind_seats(*grant, spec, plant);
   return grant;
@@ -211,6 +217,7 @@ Chain read_status(const Field& field, const Plant& plant) {
   }
   chain.standby_missing = fields.flag("standby_missing");
   if (const auto link = fields.find("degraded")) chain.degraded = read_link(*link, plant);
+  chain.without = read_without(fields, plant);
   chain.unheard = fields.flag("unheard");
   chain.source_missing = fields.flag("source_missing");
   chain.sink_missing = fields.flag("sink_missing");

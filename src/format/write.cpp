@@ -437,6 +437,7 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant) {
     put(out, R"(,"message":)", why.message);
     out += '}';
   }
+  put_ids(out, R"(,"without":)", chain.without, plant.nodes());
   if (chain.standby_missing) out += R"(,"standby_missing":true)";
   if (chain.degraded) put(out, R"(,"degraded":)", plant.links()[*chain.degraded].id);
   if (chain.unheard) out += R"(,"unheard":true)";

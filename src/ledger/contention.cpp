@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "ledger/lifecycle.h"
 #include "model/frames.h"
+#include "model/graph.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -100,7 +101,7 @@ void Contention::on_new_plant(const Plant& plant) {
 void Contention::count(const Plant& plant, const Spec& spec, std::int64_t sign) {
   const std::int64_t instances = plant.timing().hyperperiod_us / spec.period_us;
   const NodeIndex home = plant.home(spec.source);
-  std::int32_t bytes = spec.bytes;
+  std::int32_t bytes = std::ranges::max(sources_of(spec), {}, &Source::bytes).bytes;
   for (const Stage& stage : spec.stages) {
     bytes = std::max(bytes, stage.out_bytes);
     const std::int64_t slots = instances * std::max<Micros>(ceil_div(stage.wcet_us, plant.timing().slot_us), 1);
@@ -111,8 +112,11 @@ void Contention::count(const Plant& plant, const Spec& spec, std::int64_t sign) 
   }
   const std::int64_t size = instances * wire_bytes(bytes);
   add_to(sizes_, size, sign);
-  for (const NodeIndex node : {spec.source, spec.sink, home, plant.home(spec.sink)})
-    add_to(bytes_at_, node, sign * size);
+  const auto count_end = [&](NodeIndex end) {
+    for (const NodeIndex node : {end, plant.home(end)}) add_to(bytes_at_, node, sign * size);
+  };
+  for (const Source& source : sources_of(spec)) count_end(source.node);
+  for (const Sink& sink : sinks_of(spec)) count_end(sink.node);
 }
 
 bool Contention::is_contested(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const {

@@ -9,6 +9,7 @@
 #include "ledger/authors.h"
 #include "ledger/features.h"
 #include "ledger/lifecycle.h"
+#include "ledger/overlaps.h"
 #include "ledger/prefetch.h"
 #include "model/chain_diff.h"
 
@@ -175,6 +176,10 @@ Outcome Ledger::run(const RaiseFeatures& raise) {
   if (raise.version <= tables_.feature_version) return {};
   tables_.feature_version = raise.version;
   occupancy_ = occupancy_of(tables_);
+  for (const ChainPtr& before : tables_.sorted_chains()) {
+    if (before->grants.size() < 2) continue;
+    if (Chain chain = *before; mark_overlaps(occupancy_, chain)) publish(before, std::move(chain));
+  }
   return {};
 }
 

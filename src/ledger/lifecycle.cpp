@@ -173,10 +173,12 @@ State state_of(const Chain& chain, const Roster& roster) {
 }
 
 void note_health(const Tables& tables, const Roster& roster, Chain& chain) {
-  if (tables.closed_parts == 0 || roster.grants.empty()) return;
-  // It suffers from the link for as long as no better grant runs.
+  if (roster.grants.empty()) return;
+  // It suffers from the link, or lacks its ends, for as long as no better grant runs.
   const auto carrier = std::ranges::find_if(roster.grants, &Ranked::delivers);
   const Ranked& best = carrier != roster.grants.end() ? *carrier : roster.grants[0];
+  chain.without = best.grade == Grade::torn ? remnant_of(tables, *best.holding).without : best.holding->grant->without;
+  if (tables.closed_parts == 0) return;
   if (best.grade == Grade::degraded && !best.worst_program) chain.degraded = index_of_part(best.worst_part);
   const Holding& in_use = best.fallback != nullptr ? *best.fallback : *best.holding;
   chain.unheard = !any_part(*tables.plant, *in_use.grant, [&](PartIndex part) {
@@ -217,6 +219,7 @@ void settle_present(const Tables& tables, Chain& chain) {
   std::vector<Holding> grants;
   grants.reserve(chain.grants.size());
   chain.degraded.reset();
+  chain.without.clear();
   const bool was_protected = !std::exchange(chain.protection_missing, false);
   chain.unheard = false;
   chain.source_missing = !chain.over() && tables.programs->lacks(*chain.spec, ProgramRole::source);
@@ -299,6 +302,10 @@ void take_over(Chain& chain, const Holding& holding, Micros now) {
                 spec.deadline_us,
                 cycles.first_release(cycles.phase_of(holding.start_us), from_us),
                 spec.rate};
+  if (!has_graph_form(spec)) return;
+  const Sinks sinks = sinks_of(spec);
+  chain.duty->sinks.assign(sinks.begin(), sinks.end());
+  chain.duty->deadline_us = sinks.front().deadline_us;
 }
 
 void settle(const Tables& tables, Chain& chain) {
@@ -361,13 +368,14 @@ bool is_consistent(const Chain& chain) {
 
 bool same_status(const Chain& a, const Chain& b) {
   const auto look = [](const Holding& holding) {
-    return std::tie(holding.id, holding.phase, holding.repairs, holding.avoidable);
+    return std::tie(holding.id, holding.phase, holding.repairs, holding.avoidable, holding.overbooks);
   };
   return a.state == b.state && a.standby_missing == b.standby_missing && a.trouble == b.trouble && a.duty == b.duty &&
          a.displacement == b.displacement && a.degraded == b.degraded && a.unheard == b.unheard && a.timed == b.timed &&
          a.handover_us == b.handover_us && a.hindrance == b.hindrance && a.exposed == b.exposed &&
          a.gap_us == b.gap_us && a.protection_missing == b.protection_missing && a.source_missing == b.source_missing &&
-         a.sink_missing == b.sink_missing && std::ranges::equal(a.grants, b.grants, {}, look, look);
+         a.sink_missing == b.sink_missing && a.without == b.without &&
+         std::ranges::equal(a.grants, b.grants, {}, look, look);
 }
 
 }  // namespace hollowmere::ledger

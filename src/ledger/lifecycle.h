@@ -6,6 +6,7 @@
 #include <string>
 
 #include "ledger/tables.h"
+#include "model/remnant.h"
 
 namespace hollowmere::ledger {
 
@@ -14,10 +15,12 @@ struct Need {
   enum Kind : std::uint8_t {
     path,         // it has no grant on a path that works
     carried,      // the same, but a fallback carries it
+    branch,       // it is a graph that runs on, but has lost the way to some of its parts
     escape,       // it works, but over a degraded link
     standby,      // it has one, and asks for two
     protection,   // it would not survive all that it asks to
-    retreat,      // it works, but on a part that is being drained, or on a grant that cuts frames
+    retreat,      // it works, but on a part that is being drained, or on an outdated grant
+    regrowth,     // it is a graph that runs without some sources or sinks
     upcoming,     // the grants for its timed change have to leave a part
     readmission,  // it is revoked, and has asked to come back
   };
@@ -39,6 +42,9 @@ struct Need {
 std::optional<Need> need_of(const Tables& tables, const Chain& chain);
 // The spec that its new grants are to prove.
 const Spec& spec_for(const Chain& chain, const Need& need);
+
+// The sources and sinks that the new grants of a graph may leave out: those that it does without already.
+std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Chain& chain, const Need& need);
 
 // Empty if it was a whole part that failed.
 std::string program_of(const Spec& spec, const Displacement& failure);
@@ -63,7 +69,7 @@ bool is_provisional(const Tables& tables, const Holding& holding);
 bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, const Holding& holding);
 
 // When a draining grant's last instance has passed its deadline.
-inline Micros drained_at(const Holding& holding) { return holding.stop_us + holding.spec->deadline_us; }
+inline Micros drained_at(const Holding& holding) { return holding.stop_us + latest_deadline_us(*holding.spec); }
 
 // Gives the sink the duty of the present spec, in the phase of that grant.
 void take_over(Chain& chain, const Holding& holding, Micros now);

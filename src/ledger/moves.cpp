@@ -21,7 +21,8 @@ bool is_movable(const Tables& tables, const Chain& chain) {
 // A new grant is installed as quickly as a repair. It then starts within a period or two, and overlaps the old one by
 // two more.
 Micros longest_move(const Spec& spec) {
-  return micros(timers::kPromise) + startup_of(spec) + 4 * Cycles(spec).length_us() + 2 * Micros{spec.deadline_us};
+  return micros(timers::kPromise) + startup_of(spec) + 4 * Cycles(spec).length_us() +
+         2 * Micros{latest_deadline_us(spec)};
 }
 
 std::vector<GrantPtr> grants_of(std::span<const NominationPtr> nominations) {

@@ -59,7 +59,8 @@ bool came_no_later(const Tables& tables, const Displacement& first, const Displa
 
 std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
   if (tables.closed_parts == 0 && chain.state != State::displaced && !chain.spec->standby && !chain.spec->attached &&
-      !chain.protection_missing && !chain.grants.front().grant->cuts_frames) {
+      !chain.protection_missing && !chain.grants.front().grant->cuts_frames && chain.without.empty() &&
+      std::ranges::none_of(chain.grants, &Holding::overbooks)) {
     return std::nullopt;
   }
   const Roster roster(tables, chain);
@@ -72,6 +73,7 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
                                                                : Condition::suspect;
     return Need{Need::carried, verdict, best, first.fallback};
   }
+  if (first.grade == Grade::torn) return Need{.kind = Need::branch, .best = best};
   if (first.should_move())
     return Need{.kind = first.grade == Grade::degraded ? Need::escape : Need::retreat, .best = best};
   // Until a grant is down the alarm may be false, and other chains of the same failure may be unreported.
@@ -85,7 +87,8 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
       (is_protected(chain) &&
        !exposure_of(tables, chain, family_of(tables, chain, roster.kept_grants(), std::mem_fn(&Ranked::is_sound)))
             .missing.empty());
-  if (!lacks || std::ranges::any_of(chain.grants, is_suspect)) return std::nullopt;
+  if (!lacks || std::ranges::any_of(chain.grants, is_suspect))
+    return first.lacks > 0 ? std::optional(Need{.kind = Need::regrowth, .best = best}) : std::nullopt;
   return Need{.kind = lacks_standby ? Need::standby : Need::protection, .best = best};
 }
 
@@ -103,6 +106,17 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
 const Spec& spec_for(const Chain& chain, const Need& need) {
   if (need.kind == Need::readmission) return *revoked_spec(chain);
   return need.kind == Need::upcoming ? **chain.next().spec : *chain.spec;
+}
+
+std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Chain& chain, const Need& need) {
+  const Spec& spec = spec_for(chain, need);
+  if (is_line(spec)) return {};
+  if (const Holding* in_use = need.fallback != nullptr ? need.fallback : need.best;
+      in_use != nullptr && need.kind != Need::path) {
+    if (Remnant remnant = remnant_of(tables, *in_use); !remnant.sinks.empty()) return std::move(remnant.without);
+  }
+  const Ends ends = ends_of(spec);
+  return {ends.begin(), ends.end()};
 }
 
 std::vector<GrantPtr> sound_grants(const Tables& tables, const Chain& chain) {

@@ -35,7 +35,8 @@ bool is_in_vain(const Tables& tables, const Holding& holding) {
 }
 
 Ranked rank_path(const Tables& tables, const Holding& holding) {
-  Grade worst = holding.superseded ? Grade::evacuated : holding.grant->cuts_frames ? Grade::cuts_frames : Grade::good;
+  const bool is_outdated = holding.grant->cuts_frames || holding.overbooks;
+  Grade worst = holding.superseded ? Grade::evacuated : is_outdated ? Grade::outdated : Grade::good;
   PartIndex worst_part = 0;
   const Plant& plant = *tables.plant;
   const auto weigh = [&](PartIndex part) {
@@ -105,11 +106,23 @@ Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fa
   return covers(near_end) ? Trigger::near_end : Trigger::none;
 }
 
+Remnant remnant_of(const Tables& tables, const Holding& holding) {
+  return remnant_of(*tables.plant, *holding.spec, *holding.grant,
+                    [&](PartIndex part) { return is_silent_to(tables, *holding.grant, part); });
+}
+
 Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding) {
   Ranked ranked = rank_path(tables, holding);
+  ranked.lacks = holding.grant->without.size();
   if (ranked.works() || !counts_for_protection(tables, holding)) return ranked;
   ranked.fallback = fallback_of(tables, chain, holding);
-  if (ranked.fallback != nullptr) ranked.grade = Grade::carried;
+  if (ranked.fallback != nullptr) {
+    ranked.grade = Grade::carried;
+  } else if (holding.phase != Phase::installing && !is_line(*holding.spec)) {
+    // One that has yet to start never will, since it waits for an answer from each branch.
+    const Remnant remnant = remnant_of(tables, holding);
+    if (!remnant.sinks.empty()) std::tie(ranked.grade, ranked.lacks) = std::pair(Grade::torn, remnant.without.size());
+  }
   return ranked;
 }
 
@@ -119,7 +132,9 @@ Roster::Roster(const Tables& tables, const Chain& chain, Revision generation) {
       grants.push_back(rank(tables, chain, holding));
   }
   if (grants.empty()) return;
-  std::ranges::sort(grants, {}, [](const Ranked& r) { return std::tuple(r.grade, !r.active(), r.holding->id); });
+  std::ranges::sort(grants, {}, [](const Ranked& r) {
+    return std::tuple(r.works() ? r.lacks : SIZE_MAX, r.grade, !r.active(), r.holding->id);
+  });
   kept = 1;
   const Holding& best = *grants[0].holding;
   if (best.spec->standby || best.spec->protection == Protection::full) {

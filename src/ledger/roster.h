@@ -10,17 +10,19 @@
 
 #include "ledger/tables.h"
 #include "model/protection.h"
+#include "model/remnant.h"
 
 namespace hollowmere::ledger {
 
 // A path is as bad as its worst part, or its worst program if its chain is attached.
 enum class Grade : std::uint8_t {
   good,
-  cuts_frames,
+  outdated,  // it cuts frames, or shares a slot between two messages
   held,
   evacuated,
   degraded,
   carried,  // it is silent, and a fallback has taken over, or will once it is ready
+  torn,     // it is a graph with silent parts, and some sink still gets its result
   suspect,
   stranded,  // it has yet to start, and no controller can reach an agent on it
   down,
@@ -34,6 +36,7 @@ struct Ranked {
   PartIndex worst_part = 0;
   std::optional<ProgramKey> worst_program;  // if it is only that program on the node
   const Holding* fallback = nullptr;        // that carries it
+  std::size_t lacks = 0;                    // sources and sinks of a graph that works
 
   [[nodiscard]] bool works() const { return grade < Grade::suspect; }
   [[nodiscard]] bool active() const { return holding->phase == Phase::active; }
@@ -54,11 +57,14 @@ struct Ranked {
 enum class Trigger : std::uint8_t { none, near_end, far_end, link, silent_end };
 Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fallback);
 
+// What a graph's grant delivers while the silent parts carry nothing.
+Remnant remnant_of(const Tables& tables, const Holding& holding);
+
 Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding);
 
 // The grants for the present spec that are neither draining nor fallbacks. The first `kept` are the ones that the chain
-// should end up with: the best, and its best standby or second copy. Among equals the older wins, so a chain goes back
-// to its own grant after a false alarm.
+// should end up with: the best, and its best standby or second copy. A graph that lacks fewer ends is better. Among
+// equals the older wins, so a chain goes back to its own grant after a false alarm.
 struct Roster {
   absl::InlinedVector<Ranked, 4> grants;
   std::size_t kept = 0;

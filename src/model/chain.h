@@ -69,8 +69,9 @@ struct Holding {
   Micros from_us = 0;
   Micros until_us = 0;  // 0 for no end
   Tenure tenure = Tenure::own;
+  bool overbooks = false;  // it is to be replaced, see ledger/overlaps.h
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9,
-       superseded = 10, avoidable = 11, from_us = 18, until_us = 19, tenure = 50);
+       superseded = 10, avoidable = 11, from_us = 18, until_us = 19, tenure = 50, overbooks = 60);
 };
 
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.
@@ -156,6 +157,7 @@ struct Chain {
   // While its spec is taking over from another: the instant, or 0 until the new grants are ready.
   std::optional<Micros> handover_us;
   std::optional<std::shared_ptr<const FailedChange>> failed_change;  // until the next put
+  std::vector<NodeIndex> without;  // of a graph that runs on: the sources and sinks that it lacks now
 
   [[nodiscard]] const Timed& next() const { return **timed; }
   [[nodiscard]] bool is_upcoming(const Holding& holding) const {
@@ -169,7 +171,8 @@ struct Chain {
   TAGS(spec = 1, state = 2, revision = 3, generation = 4, changed_us = 5, grants = 6, duty = 7, trouble = 8,
        standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13, exposed = 14,
        gap_us = 15, protection_missing = 16, timed = 18, hindrance = 19, due_us = 20, source_missing = 25,
-       sink_missing = 26, changed = 30, applied = 31, former_grants = 40, handover_us = 50, failed_change = 51);
+       sink_missing = 26, changed = 30, applied = 31, former_grants = 40, handover_us = 50, failed_change = 51,
+       without = 60);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;

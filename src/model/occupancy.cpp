@@ -52,6 +52,9 @@ bool Occupancy::book(const GrantPtr& grant) {
     if (const std::vector<Draw> after = draws_of(booked); after != before || !grant->seats.empty()) {
       change_draws(before, after);
       within = is_within(*grant);
+    } else if (booked.size() > 1 && !is_blind_) {
+      // It must not inherit a slot that its chain overbooks.
+      within = within && is_within(*grant);
     }
   }
   for (const ProgramUse& use : grant->programs) {

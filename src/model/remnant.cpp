@@ -131,6 +131,10 @@ std::vector<Line> lines_of(const Spec& spec) {
   return lines;
 }
 
+std::int32_t latest_deadline_us(const Spec& spec) {
+  return std::ranges::max(sinks_of(spec), {}, &Sink::deadline_us).deadline_us;
+}
+
 Spec sooner_by(Spec spec, Micros us) {
   const auto advance = [&](std::int32_t& deadline_us) {
     if (deadline_us > 0) deadline_us = static_cast<std::int32_t>(std::max<Micros>(deadline_us - us, 1));

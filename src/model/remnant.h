@@ -36,6 +36,9 @@ struct Line {
 // Paths that together pass every source, stage and sink, and every way from one to the next. A line is its own.
 std::vector<Line> lines_of(const Spec& spec);
 
+// Of any sink.
+std::int32_t latest_deadline_us(const Spec& spec);
+
 // The same chain, with every sink's deadline so much sooner. None falls below a microsecond.
 Spec sooner_by(Spec spec, Micros us);
 

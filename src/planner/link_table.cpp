@@ -31,13 +31,31 @@ LinkTable::Progress LinkTable::dry_run(std::int64_t bytes, Slots ready, Slots mo
   return {slots, bytes - burst_in(room, bytes)};
 }
 
+// Frames leave in order, so the place that has room for the last one beside full ones must come last. Gives the first
+// start from `ready` on with which it does, or else `ready`.
+Slots LinkTable::start_for_last_frame(std::int64_t bytes, Slots ready, Slots most) const {
+  constexpr int kMostStarts = 4;
+  const std::int64_t last_frame = (bytes - 1) % kFullFrame + 1;
+  int tried = 0;
+  for (Slots slot = ready; slot < ready + period() && tried < kMostStarts; ++slot) {
+    if (free_[index(slot)] % kFullFrame < last_frame) continue;
+    if (dry_run(bytes, slot + 1, most).unsent == 0) return slot + 1;
+    ++tried;
+  }
+  return ready;
+}
+
 Slots LinkTable::send(const Leg& leg, const Ladder::Rung& rung, Slots ready, Slots pace,
                       std::vector<std::int32_t>& scratch, Runs& runs) {
   // The only series with room for a frame may be the one in which the message gets ready, a period later.
   const Slots longest = period() + std::min(leg.work - 1, kFullFrame) / capacity_;
   Slots window = pace;
   for (const std::int32_t offset : rung.offsets) {
-    const Progress progress = dry_run(leg.work, ready + offset, longest);
+    Progress progress = dry_run(leg.work, ready + offset, longest);
+    if (progress.unsent > 0 && progress.unsent < kFullFrame && rung.offsets.size() == 1) {
+      ready = start_for_last_frame(leg.work, ready, longest);
+      progress = dry_run(leg.work, ready, longest);
+    }
     if (progress.unsent > 0 || effort_.spent()) return kForever;
     window = std::max(window, progress.slots);
   }

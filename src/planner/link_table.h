@@ -49,6 +49,7 @@ class LinkTable : public Timetable {
   };
 
   [[nodiscard]] Progress dry_run(std::int64_t bytes, Slots ready, Slots most) const;
+  [[nodiscard]] Slots start_for_last_frame(std::int64_t bytes, Slots ready, Slots most) const;
   bool take_chances(std::int64_t bytes, const Ladder::Rung& rung, Slots ready, Slots window, bool evenly,
                     std::vector<std::int32_t>& own);
   [[nodiscard]] Slots slot_for_last_frame(std::int64_t bytes, const Window& window, Fill fill) const;

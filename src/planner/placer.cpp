@@ -50,7 +50,9 @@ void Placer::open(const Spec& spec, const Route& route, SearchFilter filter) {
   deadline_ = std::min(std::accumulate(stage_waits_.begin(), stage_waits_.end(), deadline_slots(plant_, spec)),
                        kLongestDeadline);
   origin_ = (2 * kLongestDeadline / period_) * period_;
-  scatter_ = static_cast<Slots>(std::hash<std::string_view>{}(spec.id) % period_);
+  // One spare can stand in for full nodes only if their jobs lie alike.
+  const bool has_spare = spec.protection != Protection::none && !spec.stages.empty();
+  scatter_ = has_spare ? 0 : static_cast<Slots>(std::hash<std::string_view>{}(spec.id) % period_);
   row_of_.resize(route.size());
   ready_.resize(route.size());
   waits_.resize(route.size());

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "analysis/proof.h"
+#include "model/remnant.h"
 
 namespace hollowmere::repair {
 
@@ -76,7 +77,27 @@ bool Connectivity::is_open(const Plant::Port& port) const {
   return is_open(link_part(port.link)) && is_open(node_part(port.to));
 }
 
+// It has no result left if the ends that are cut off from all others are too many.
+std::optional<std::string> Connectivity::why_graph_is_cut_off(const Spec& spec) const {
+  Ends lost = ends_of(spec);
+  Spec path{.stages = spec.stages.empty() ? std::vector<Stage>() : std::vector<Stage>(1)};
+  const bool has_direct_sink = std::ranges::any_of(sinks_of(spec), is_from_source, &Sink::from);
+  if (has_direct_sink) path.stages.clear();
+  for (const Source& source : sources_of(spec)) {
+    for (const Sink& sink : sinks_of(spec)) {
+      const auto is_either = [&](NodeIndex end) { return end == source.node || end == sink.node; };
+      std::tie(path.source, path.sink) = std::pair(source.node, sink.node);
+      if (std::ranges::any_of(lost, is_either) && !why_cut_off(path))
+        lost.erase(std::remove_if(lost.begin(), lost.end(), is_either), lost.end());
+    }
+  }
+  if (!remnant_of(spec, lost).sinks.empty()) return std::nullopt;
+  return fmt::format("only parts that are failed, doubted or cordoned lead to {}, so no sink can get a result",
+                     view_->plant->nodes()[lost.front()].id);
+}
+
 std::optional<std::string> Connectivity::why_cut_off(const Spec& spec) const {
+  if (!is_line(spec)) return why_graph_is_cut_off(spec);
   if (has_way_nearby(spec)) return std::nullopt;
   std::call_once(surveyed_, [this] { survey(); });
   const Plant& plant = *view_->plant;

@@ -26,6 +26,7 @@ class Connectivity {
  private:
   static constexpr std::uint32_t kNone = UINT32_MAX;
 
+  [[nodiscard]] std::optional<std::string> why_graph_is_cut_off(const Spec& spec) const;
   [[nodiscard]] bool has_way_nearby(const Spec& spec) const;
   void survey() const;
   [[nodiscard]] bool is_open(PartIndex part) const;

@@ -58,7 +58,8 @@ planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& plan
   if (added != nullptr && added->empty()) added = nullptr;
   const Exposure left = added != nullptr ? exposure_with(*tables.plant, spec, kept, *added) : Exposure{};
   if (added == nullptr || !left.missing.empty()) {
-    planner::Plan moved = planner.plan(spec, {.release_us = need.best->grant->release_us, .explain = explain});
+    planner::Plan moved = planner.plan(
+        spec, {.release_us = need.best->grant->release_us, .may_lack = need.best->grant->without, .explain = explain});
     if (std::holds_alternative<Grants>(moved)) return moved;
     if (Grants grants = by_example(tables, planner, chain); !grants.empty()) return grants;
     // Fallbacks that are too slow are better than none.

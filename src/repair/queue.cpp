@@ -89,8 +89,8 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
     remove(chain.id());
   }
   if (!need) return;
-  constexpr std::array kClassOfKind{Class::first_try,  Class::carried, Class::escape,   Class::standby,
-                                    Class::protection, Class::retreat, Class::upcoming, Class::retry};
+  constexpr std::array kClassOfKind{Class::first_try,  Class::carried, Class::carried, Class::escape,   Class::standby,
+                                    Class::protection, Class::retreat, Class::retreat, Class::upcoming, Class::retry};
   Class rank = kClassOfKind.at(need->kind);
   if (need->is_last_chance()) {
     rank = Class::last_chance;

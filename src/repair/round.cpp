@@ -18,17 +18,28 @@ using Result = Task::Result;
 // A "no" costs the longest search. After so many in a row of work, the rest are left to a round that sifts in parallel.
 constexpr std::size_t kMostRefusals = 16;
 
-planner::Plan plan_path(planner::Planner& planner, const Chain& chain, const Need& need, bool explain) {
-  planner::PlanOptions options{.explain = explain};
+planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chain, const Need& need, bool explain) {
+  planner::PlanOptions options{.may_lack = ends_to_spare(tables, chain, need), .explain = explain};
   if (need.best != nullptr) {
+    options.mends = need.best->grant;
     options.release_us = need.best->grant->release_us;
-    if (need.kind <= Need::carried) options.replaces = need.best->grant;
+    if (need.kind <= Need::branch) options.replaces = need.best->grant;
   } else if (chain.duty && chain.duty->generation == chain.generation) {
     options.release_us = static_cast<std::int32_t>(Cycles(*chain.duty).phase_of(chain.duty->from_us));
   }
   // One path for each displaced chain comes before a second for any.
   options.alone = need.kind <= Need::carried;
-  return planner.plan(spec_for(chain, need), options);
+  return options;
+}
+
+// A graph that runs keeps its protection while it changes, unless that would cost it a source or a sink.
+planner::Plan plan_branches(planner::Planner& planner, const Spec& spec, planner::PlanOptions options, bool is_torn) {
+  options.must_gain = !is_torn;
+  planner::Plan plan = planner.plan(spec, options);
+  if (std::holds_alternative<planning::Grants>(plan) || (!spec.standby && spec.protection == Protection::none))
+    return plan;
+  options.alone = options.must_gain = true;
+  return planner.plan(spec, options);
 }
 
 // Sets `twin` if the grants are to stand beside the chain's best one.
@@ -39,15 +50,22 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
     twin = need.best->id;
     return planner.plan(*chain.spec, {.twin = need.best->grant, .explain = explain});
   }
-  if (need.kind == Need::protection) return protect_again(tables, planner, chain, need, explain, twin);
-  planner::Plan plan = plan_path(planner, chain, need, explain);
   const Spec& spec = spec_for(chain, need);
+  planner::PlanOptions options = options_for(tables, chain, need, explain);
+  if (need.kind == Need::branch || need.kind == Need::regrowth)
+    return plan_branches(planner, spec, std::move(options), need.kind == Need::branch);
+  if (need.kind == Need::protection) {
+    if (!options.may_lack.empty()) {
+      planner::Plan regrown = plan_branches(planner, spec, std::move(options), false);
+      if (std::holds_alternative<planning::Grants>(regrown)) return regrown;
+    }
+    return protect_again(tables, planner, chain, need, explain, twin);
+  }
+  planner::Plan plan = planner.plan(spec, options);
   // A timed change that has lost its path takes one alone rather than none, and goes on looking for the rest.
   if (need.kind == Need::upcoming && std::holds_alternative<Refusal>(plan) &&
       (spec.standby || spec.protection != Protection::none) && !ledger::upcoming_works(tables, chain)) {
-    planner::PlanOptions options{.explain = explain};
-    options.alone = true;
-    return planner.plan(spec, options);
+    return planner.plan(spec, {.alone = true, .may_lack = options.may_lack, .explain = explain});
   }
   return plan;
 }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <tuple>
 
+#include "model/remnant.h"
 #include "repair/rehearsal.h"
 #include "repair/what_if.h"
 
@@ -16,7 +17,7 @@ namespace {
 constexpr std::size_t kCasesForAThread = 32;
 constexpr std::size_t kMostBytes = std::size_t{1} << 30;
 
-// Only switches forward, so such a part carries the chains that begin or end at the device, and ends them all.
+// Only switches forward, so such a part carries the chains that begin or end at the device, and no others.
 std::optional<NodeIndex> device_behind(const Plant& plant, PartIndex part) {
   const auto is_device = [&](NodeIndex node) { return plant.nodes()[node].kind == NodeKind::device; };
   const std::uint32_t index = index_of_part(part);
@@ -33,6 +34,17 @@ SingleFailure without_reasons(Forecast forecast) {
                         .gap_us = forecast.longest_gap_us()};
   for (const Forecast::Loss& loss : forecast.lost)
     (loss.unavoidable ? failure.unavoidable : failure.lost).push_back(loss.chain);
+  for (const Forecast::Reduced& graph : forecast.reduced) failure.reduced.push_back(graph.chain);
+  return failure;
+}
+
+SingleFailure failure_of_end(PartIndex part, NodeIndex device, const std::vector<ChainPtr>& chains) {
+  SingleFailure failure{.part = part, .at_an_end = true};
+  for (const ChainPtr& chain : chains) {
+    std::vector<NodeIndex> lost = chain->without;
+    lost.push_back(device);
+    (remnant_of(*chain->spec, lost).sinks.empty() ? failure.unavoidable : failure.reduced).push_back(chain);
+  }
   return failure;
 }
 
@@ -44,8 +56,7 @@ Sweep::Sweep(const ledger::Tables& tables, planning::Progress& progress) : table
   std::vector<std::vector<ChainPtr>> by_end(plant.nodes().size());
   tables.chains.for_each([&](const ChainPtr& chain) {
     if (!chain || chain->over() || chain->is_waiting()) return;
-    by_end[chain->spec->source].push_back(chain);
-    if (chain->spec->sink != chain->spec->source) by_end[chain->spec->sink].push_back(chain);
+    for (const NodeIndex end : ends_of(*chain->spec)) by_end[end].push_back(chain);
     for (const Holding& holding : chain->grants)
       any_part(plant, *holding.grant, [&](PartIndex part) { return ++riders[part], false; });
   });
@@ -54,7 +65,7 @@ Sweep::Sweep(const ledger::Tables& tables, planning::Progress& progress) : table
   for (PartIndex part = 0; part < plant.part_bound(); ++part) {
     if (!plant.has_part(part)) continue;
     if (const auto device = device_behind(plant, part)) {
-      if (!by_end[*device].empty()) ends_.push_back({.part = part, .at_an_end = true, .unavoidable = by_end[*device]});
+      if (!by_end[*device].empty()) ends_.push_back(failure_of_end(part, *device, by_end[*device]));
       continue;
     }
     std::vector<PartIndex> silent = silenced_by(plant, {part});
@@ -88,7 +99,8 @@ void Sweep::work() {
 std::vector<SingleFailure> Sweep::finish() && {
   std::vector<SingleFailure> failures = std::move(ends_);
   for (const auto& [parts, result] : cases_) {
-    if (result.replaced.empty() && result.lost.empty() && result.unavoidable.empty()) continue;
+    if (result.replaced.empty() && result.reduced.empty() && result.lost.empty() && result.unavoidable.empty())
+      continue;
     for (const PartIndex part : parts) failures.emplace_back(result).part = part;
   }
   std::ranges::sort(failures, std::greater(), [](const SingleFailure& one) {

@@ -15,6 +15,7 @@ struct SingleFailure {
   bool at_an_end = false;  // it is a device, or a device's only link
   std::vector<ChainPtr> covered;
   std::vector<ChainPtr> replaced;
+  std::vector<ChainPtr> reduced;
   std::vector<ChainPtr> lost;         // for lack of room or time
   std::vector<ChainPtr> unavoidable;  // lost, since the topology has no way around the part
   Micros gap_us = 0;                  // the longest of the covered and the replaced

@@ -111,7 +111,9 @@ Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& pa
     const Spec& spec = *chain->spec;
     if (at_end->state == State::revoked || (at_end->is_waiting() && !chain->is_waiting())) {
       forecast.lost.push_back({chain, *at_end->trouble});
-    } else if (at_alarm->state == State::displaced) {
+    } else if (at_end->without.size() > chain->without.size()) {
+      forecast.reduced.push_back({chain, at_end->without});
+    } else if (at_alarm->state == State::displaced || at_alarm->without != chain->without) {
       forecast.replaced.push_back(chain);
       if (at_end->grants.empty()) continue;  // it was waiting for the verdict on another part
       const Holding& best = at_end->grants.front();

@@ -19,8 +19,13 @@ struct Forecast {
     ChainPtr chain;
     Micros us = 0;
   };
+  struct Reduced {
+    ChainPtr chain;
+    std::vector<NodeIndex> without;
+  };
   std::vector<ChainPtr> covered;   // their standby, second copy or fallback carries them
   std::vector<ChainPtr> replaced;  // they would find another place
+  std::vector<Reduced> reduced;    // graphs that would run on without more of their sources and sinks
   std::vector<Loss> lost;
   std::vector<Gap> gaps;  // in results, after a failure: of the covered and the replaced
 

@@ -1,0 +1,147 @@
+#include <gmock/gmock.h>
+
+#include "fixture.h"
+#include "model/protection.h"
+#include "model/remnant.h"
+#include "repair/what_if.h"
+
+namespace hollowmere::repair {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr NodeIndex kLowCamera = 6, kDisplay = 7, kEdgeD = 8;
+
+PlantPtr station_plant() {
+  Layout layout = small_layout();
+  layout.nodes.insert(layout.nodes.end(), {{"low"}, {"hmi"}, {"edge-d", NodeKind::edge, "", 1}});
+  for (const NodeIndex node : {kLowCamera, kDisplay, kEdgeD})
+    layout.links.push_back({"to-" + layout.nodes[node].id, node, kSwitch, 1'000, 1, 125'000});
+  return std::make_shared<const Plant>(std::move(layout));
+}
+
+// Each view takes an edge node, and the verdict can spare one of them.
+class GraphTest : public ::testing::TestWithParam<Protection> {
+ protected:
+  GraphTest() {
+    Spec spec = chain_spec("strip");
+    spec.deadline_us = 80'000;
+    spec.protection = GetParam();
+    spec.other_sources = {{kLowCamera, 1'000}};
+    spec.stages = {{.wcet_us = 6'000, .out_bytes = 64, .from = {sent_by(kCamera)}},
+                   {.wcet_us = 6'000, .out_bytes = 64, .from = {sent_by(kLowCamera)}},
+                   {.wcet_us = 1'000, .out_bytes = 64, .from = {made_by(0), made_by(1)}, .min_inputs = 1}};
+    spec.other_sinks = {{kDisplay, Message::none, 200'000}};
+    const auto grants = std::get<planning::Grants>(planning::planner_for(ledger.tables()).plan(spec));
+    leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = grants}}, .plant_version = 1}});
+    settle();
+  }
+
+  [[nodiscard]] ChainPtr chain() const { return ledger.find("strip"); }
+  [[nodiscard]] const Grant& grant() const { return *chain()->grants.front().grant; }
+
+  void judge(NodeIndex node, Condition condition) {
+    leader.apply({SetHealth{{{link_part(link_to(node)), condition, ledger.tables().time_us}}}});
+  }
+
+  // Makes the repairs, starts their grants, and lets the old ones drain.
+  void settle() {
+    for (int round = 0; round < 3; ++round) {
+      leader.now += std::chrono::seconds(1);
+      leader.mend();
+      const ChainPtr before = chain();
+      for (const Holding& holding : before->grants)
+        leader.apply({Started{"strip", holding.id, ledger.tables().time_us}});
+      leader.pass(300 * kMillisecond);
+    }
+  }
+
+  [[nodiscard]] NodeIndex host_of(std::size_t stage) const {
+    const Walk jobs = jobs_of(grant());
+    return index_of_resource(std::ranges::find(jobs, made_by(stage), &WalkedHop::message)->resource);
+  }
+
+  Ledger ledger{genesis(station_plant(), 1, true)};
+  Leader leader{ledger, 1};
+};
+
+INSTANTIATE_TEST_SUITE_P(, GraphTest, ::testing::Values(Protection::none, Protection::edge));
+
+TEST_P(GraphTest, RunsOnWithoutAnyOneEndInTheSameSlotsAndTakesItBack) {
+  for (const NodeIndex end : {kDisplay, kPlc, kCamera, kLowCamera}) {
+    const GrantPtr whole = chain()->grants.front().grant;
+    for (const Condition condition : {Condition::suspect, Condition::down, Condition::failed}) {
+      judge(end, condition);
+      EXPECT_EQ(chain()->state, State::running);
+      EXPECT_THAT(chain()->without, ElementsAre(end));
+      settle();
+    }
+    EXPECT_EQ(chain()->state, State::running);
+    EXPECT_FALSE(chain()->protection_missing);
+    EXPECT_THAT(grant().without, ElementsAre(end));
+    for (const WalkedHop& hop : walk(ledger.plant(), grant())) EXPECT_TRUE(has_hop(*whole, *hop.hop, hop.message));
+
+    judge(end, Condition::healthy);
+    settle();
+    EXPECT_THAT(chain()->without, IsEmpty());
+    EXPECT_THAT(grant().without, IsEmpty());
+    EXPECT_FALSE(chain()->protection_missing);
+    EXPECT_FALSE(need_of(ledger.tables(), *chain()));
+  }
+}
+
+TEST_P(GraphTest, GoesBackToItsGrantAfterAFalseAlarm) {
+  const GrantId whole = chain()->grants.front().id;
+  judge(kDisplay, Condition::suspect);
+  settle();
+  judge(kDisplay, Condition::healthy);
+  EXPECT_THAT(chain()->without, IsEmpty());
+  settle();
+  EXPECT_EQ(chain()->grants.front().id, whole);
+}
+
+TEST_P(GraphTest, IsRevokedOnlyWhenNoSinkCanGetAResult) {
+  for (const NodeIndex end : {kCamera, kPlc}) judge(end, Condition::failed);
+  settle();
+  EXPECT_EQ(chain()->state, State::running);
+  EXPECT_THAT(chain()->without, ElementsAre(kCamera, kPlc));
+  judge(kLowCamera, Condition::failed);
+  settle();
+  EXPECT_EQ(chain()->state, State::revoked);
+}
+
+TEST_P(GraphTest, GetsEachStageBackOnAnotherNode) {
+  for (const std::size_t stage : {0, 1, 2}) {
+    const NodeIndex failed = host_of(stage);
+    judge(failed, Condition::failed);
+    settle();
+    EXPECT_EQ(chain()->state, State::running);
+    EXPECT_THAT(chain()->without, IsEmpty());
+    EXPECT_NE(host_of(stage), failed);
+    judge(failed, Condition::healthy);
+    settle();
+  }
+}
+
+TEST_P(GraphTest, ShedsNothingForADrain) {
+  leader.apply({SetMode{{link_part(link_to(kDisplay))}, Mode::draining}});
+  settle();
+  EXPECT_THAT(chain()->without, IsEmpty());
+}
+
+TEST_P(GraphTest, OldGrantDrainsUntilItsLatestSinksDeadline) {
+  leader.apply({Decide{.steps = {Retire{"strip"}}}});
+  leader.pass(150 * kMillisecond);
+  EXPECT_FALSE(chain()->grants.empty());
+}
+
+TEST_P(GraphTest, WhatIfSaysWhatItWouldLack) {
+  const Forecast forecast = what_if(ledger.tables(), {link_part(link_to(kDisplay))}, false);
+  ASSERT_EQ(forecast.reduced.size(), 1);
+  EXPECT_THAT(forecast.reduced.front().without, ElementsAre(kDisplay));
+  EXPECT_THAT(forecast.lost, IsEmpty());
+}
+
+}  // namespace
+}  // namespace hollowmere::repair
