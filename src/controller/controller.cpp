@@ -107,6 +107,9 @@ class Controller::Parts final : private admission::Context {
       auto cluster = std::make_shared<Cluster>(describe());
       if (read->with_view) cluster->agents = monitor.agents(situation());
       if (read->with_view && standing.ledger) cluster->timings = feed.timings(standing.tables());
+      if (const std::uint32_t version = ledger::supported_feature_version();
+          standing.ledger && standing.tables().feature_version < version)
+        cluster->not_upgraded = feed.nodes_below(version, standing.tables());
       cluster->waiting = waiting;
       const bool caught_up = standing.ledger && !standing.role.quarantined;
       reply(id,
@@ -335,7 +338,7 @@ class Controller::Parts final : private admission::Context {
     next_chores_ = standing.now + kChoresEvery;
     if (standing.serving()) {
       features.tend(standing.tables().feature_version, *standing.role.leader, standing.now,
-                    [](std::uint32_t /*version*/) { return true; });
+                    [&](std::uint32_t version) { return feed.nodes_below(version, standing.tables()).empty(); });
     }
     agreement.tend();
     if (standing.leading()) retime_changes();

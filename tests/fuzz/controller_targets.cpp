@@ -51,7 +51,7 @@ class LoneController {
   static constexpr replica::Term kTerm = 2;
 
   feed::Outlet outlet_;
-  controller::Controller controller_{{.members = 1, .boot = 1, .feature_version = ledger::supported_feature_version()}};
+  controller::Controller controller_{{.members = 1, .boot = 1}};
   testing::InlineWorkers workers_;
   Micros now_ = kSecond;
   replica::Index index_ = 1;
@@ -87,7 +87,10 @@ std::string script() {
   const std::uint8_t tick = 6;
   std::string bytes;
   for (const Step& step : std::initializer_list<Step>{
-           Said{false, Hello{.nodes = {"sw"}, .address = "a", .boot = 1}},
+           Said{
+               false,
+               Hello{
+                   .nodes = {"sw"}, .address = "a", .boot = 1, .feature_version = ledger::supported_feature_version()}},
            Said{true, Hello{.nodes = {"edge"},
                       .address = "b",
                       .boot = 2,
