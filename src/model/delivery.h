@@ -30,7 +30,7 @@ struct Delivery {
   std::uint64_t failed = 0;
   std::uint64_t too_large = 0;
   // Of a graph, as users see it: in the spec's order, and the counts above are the first's.
-  Unstored<std::vector<Delivery>> sinks;
+  Unstored<std::vector<Delivery>> sinks = {};
 
   [[nodiscard]] std::uint64_t cycles() const;
   // On time in at least 99.9% of its cycles.
