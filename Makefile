@@ -2,7 +2,7 @@
 #
 #   make            build/bin/hollowmere
 #   make demo       the steelworks, through a changeover and crashes
-#   make demo-real  real pictures through OpenCV to a Modbus register, through a drain and crashes
+#   make demo-real  real pictures through OpenCV to a Modbus register, through a drain and crashes; then batches
 #   make test       every test; TESTS=REGEX picks some
 #   make lint       formatters and linters
 #   make package    a .deb and a tarball in build/package
@@ -18,6 +18,8 @@ TESTS ?= .
 # CMake refuses a build folder that was copied along with the sources.
 FRESH = $(shell grep -qsxF 'CMAKE_HOME_DIRECTORY:INTERNAL=$(CURDIR)' $(BUILD)/CMakeCache.txt || echo --fresh)
 COMPILE = cmake --build $(BUILD) --parallel $(JOBS) --target
+# Debian's own Python is the one that has its OpenCV.
+WITH_SDK = PATH="$(abspath $(BUILD))/bin:$$PATH" PYTHONPATH="$(CURDIR)/sdk" CPATH="$(CURDIR)/sdk" /usr/bin/python3 -B
 
 .PHONY: all configure demo demo-real test test-programs lint package clean
 .NOTPARALLEL:
@@ -32,11 +34,9 @@ configure:
 demo: all
 	$(BUILD)/bin/hollowmere demo
 
-# Debian's own Python is the one that has its OpenCV.
 demo-real: all
 	@scripts/setup.sh demo-real
-	PATH="$(abspath $(BUILD))/bin:$$PATH" PYTHONPATH="$(CURDIR)/sdk" CPATH="$(CURDIR)/sdk" \
-	  /usr/bin/python3 -B examples/strip/demo.py $(BUILD)/strip.png
+	$(WITH_SDK) examples/strip/demo.py $(BUILD)/strip.png; strip=$$?; $(WITH_SDK) examples/batches/demo.py && exit $$strip
 
 test-programs: configure
 	@scripts/setup.sh test

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/pattern.h"
+#include "model/remnant.h"
 #include "model/walk.h"
 
 namespace hollowmere {
@@ -42,8 +43,26 @@ bool AttachedPrograms::can_run(const Grant& grant) const {
 }
 
 bool AttachedPrograms::lacks(const Spec& spec, ProgramRole end) const {
-  return spec.attached &&
-         processes(end == ProgramRole::source ? spec.source : spec.sink, end, key_of_name(spec.id)) == 0;
+  if (!spec.attached) return false;
+  std::vector<NodeIndex> lost = ends_without(spec, end);
+  if (lost.empty() || is_line(spec)) return !lost.empty();
+  // One device may be both a source and a sink, so the sinks are taken out afterwards.
+  const Remnant left = remnant_of(spec, ends_without(spec, ProgramRole::source));
+  lost = ends_without(spec, ProgramRole::sink);
+  if (left.sinks.empty()) return end == ProgramRole::source || lost.size() == sinks_of(spec).size();
+  return end == ProgramRole::sink &&
+         std::ranges::all_of(left.sinks, [&](const Sink& sink) { return std::ranges::count(lost, sink.node) > 0; });
+}
+
+std::vector<NodeIndex> AttachedPrograms::ends_without(const Spec& spec, ProgramRole end) const {
+  std::vector<NodeIndex> nodes;
+  const auto check = [&](const auto& ends) {
+    for (const auto& one : ends) {
+      if (processes(one.node, end, key_of_name(spec.id)) == 0) nodes.push_back(one.node);
+    }
+  };
+  end == ProgramRole::source ? check(sources_of(spec)) : check(sinks_of(spec));
+  return nodes;
 }
 
 void AttachedPrograms::set(const AttachedProgram& program) {

@@ -85,8 +85,10 @@ struct AttachedPrograms {
   }
   // Whether each stage of an attached grant has its program. Other grants need none.
   [[nodiscard]] bool can_run(const Grant& grant) const;
-  // Whether the chain needs a program as its source or its sink, and has none.
+  // Whether an attached chain has too few programs as its sources, or as its sinks, for any result to be taken.
   [[nodiscard]] bool lacks(const Spec& spec, ProgramRole end) const;
+  // The nodes of its sources, or of its sinks, that have none.
+  [[nodiscard]] std::vector<NodeIndex> ends_without(const Spec& spec, ProgramRole end) const;
 
   void set(const AttachedProgram& program);
 
