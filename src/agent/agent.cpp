@@ -7,6 +7,7 @@
 
 #include "agent/clocks.h"
 #include "agent/link_monitor.h"
+#include "agent/link_notices.h"
 #include "agent/path_probe.h"
 #include "agent/program_watch.h"
 #include "agent/protection.h"
@@ -115,12 +116,14 @@ class Agent::Parts final : private dataplane::Listener {
     const bool tick = late_us >= 0;
     if (tick) next_tick_ += (late_us / settings.tick_us + 1) * settings.tick_us;
     if (tick) monitor.tick(late_us, now_);
+    if (tick) notices.tick(now_);
+    notices.on_changes(grants.take_changed_twins());
     if (serving()) {
       probe.poll(now_);
       if (tick) monitor.send_keep_alives(now_, session.expects_table());
       if (tick || now_.local >= next_defect_) {
         monitor.take_defects(now_, [this](ResourceIndex link, const protocol::Defect& defect) {
-          protection.on_defect(link, defect, now_);
+          all_know_link_notices_ ? notices.on_defect(link, defect, now_) : protection.on_defect(link, defect, now_);
         });
         if (dataplane.protects_real_frames()) protection.check_programs(programs_, now_);
         next_defect_ = dataplane.protects_real_frames() ? monitor.next_defect(now_) : kNever;
@@ -157,20 +160,24 @@ class Agent::Parts final : private dataplane::Listener {
   const Settings settings;
   Session session{settings};
   carrier::MixedDataplane dataplane{settings.boot, settings.traffic, *this};
-  GrantTable grants{dataplane};
+  GrantTable grants{dataplane, settings.traffic};
   PathProbe probe{grants, dataplane, session};
   ProtectionSwitch protection{grants, dataplane};
+  LinkNotices notices{grants, dataplane};
   LinkMonitor monitor{settings, dataplane};
 
  private:
   void on_keep_alive(dataplane::PortIndex port, const protocol::KeepAlive& keep_alive,
                      const dataplane::Arrival& arrival) override {
     monitor.receive(port, keep_alive, arrival, now_);
+    if (keep_alive.deaf_ms > 0 && dataplane.protects_real_frames()) next_defect_ = now_.local;
   }
 
   void on_probe(const protocol::Probe& message) override { probe.receive(message, now_); }
 
   void on_notice(const protocol::DefectNotice& notice) override { protection.receive(notice, now_); }
+
+  void on_notice(const protocol::LinkNotice& notice) override { notices.receive(notice, now_); }
 
   protocol::LinkReports reports() {
     if (!has_table_) return {};
@@ -195,7 +202,9 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void take(const protocol::Ack& ack) {
-    if (ack.clock) take(*ack.clock);
+    if (!ack.clock) return;
+    take(*ack.clock);
+    all_know_link_notices_ = ack.feature_version >= ledger::kRelease030;
   }
 
   void take(const protocol::Welcome& welcome) { take(welcome.clock); }
@@ -278,6 +287,7 @@ class Agent::Parts final : private dataplane::Listener {
   Output output_;
   std::uint32_t speaker_ = 0;  // the controller whose frame is being read
 
+  bool all_know_link_notices_ = false;
   bool has_slice_ = false;
   bool has_table_ = false;
   Micros table_local_ = 0;
@@ -323,8 +333,8 @@ void Agent::on_program(ProgramRole role, const std::string& node, const std::str
   parts_->on_program(role, node, name, processes);
 }
 
-Output Agent::poll(Micros now) {
-  parts_->advance(now);
+Output Agent::poll(Micros now, bool has_backlog) {
+  parts_->monitor.set_backlog(has_backlog, parts_->advance(now).local);
   return parts_->poll();
 }
 

@@ -57,7 +57,7 @@ class Agent {
   void on_controller_closed(std::uint32_t controller, Micros now);
   // The controller's host has acknowledged all that was sent to it. Without this, a silent connection is soon given up.
   void on_controller_confirmed(std::uint32_t controller);
-  // `from` is the sender's Settings::address. Hand over all that are waiting before each poll.
+  // `from` is the sender's Settings::address. Hand over those that are waiting before each poll.
   // `waited_us` is how long before `now` it came. That may be too little, or negative, but never too much.
   void on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us = 0);
   void on_carrier(const carrier::Report& report, Micros now);
@@ -67,7 +67,8 @@ class Agent {
   void on_program(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes,
                   Micros now);
 
-  [[nodiscard]] Output poll(Micros now);
+  // `has_backlog` says that datagrams are still waiting. It then sends its keep-alives, and misses nobody's.
+  [[nodiscard]] Output poll(Micros now, bool has_backlog = false);
   // When to poll again if nothing happens.
   [[nodiscard]] Micros next_poll() const;
   // Whether a datagram is worth a poll of its own. Otherwise datagrams may wait in the socket until the next poll.

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "protocol/grants.h"
+#include "protocol/traffic.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -105,22 +106,28 @@ bool GrantTable::is_source(const Entry& entry) const {
 }
 
 void GrantTable::index(const Entry& entry, bool is_present) {
-  const auto list = [&](auto& lists, auto key) {
-    std::vector<const Entry*>& entries = lists[key];
-    if (is_present) return entries.push_back(&entry);
-    std::erase(entries, &entry);
-    if (entries.empty()) lists.erase(key);
-  };
-  if (entry.holding.grant->is_fallback()) return list(fallbacks_, entry.holding.twin);
-  if (entry.holding.spec->protection == Protection::none) return;
-  for (const Hop& hop : entry.hops()) {
-    if (is_link_resource(hop.resource) || entry.holding.spec->attached) list(protected_, hop.resource);
+  const Holding& holding = entry.holding;
+  const Spec& spec = *holding.spec;
+  if (!spec.attached && !protocol::carries_frames(spec.id, traffic_)) return;
+  if (holding.grant->is_fallback()) {
+    changed_twins_.push_back(holding.twin);
+    std::vector<const Entry*>& fallbacks = fallbacks_[holding.twin];
+    is_present ? fallbacks.push_back(&entry) : void(std::erase(fallbacks, &entry));
+    if (fallbacks.empty()) fallbacks_.erase(holding.twin);
+  } else if (spec.protection != Protection::none) {
+    changed_twins_.push_back(holding.id);
+    for (const Hop& hop : entry.hops()) {
+      if (!is_link_resource(hop.resource) && !spec.attached) continue;
+      Entries& entries = protected_[hop.resource];
+      is_present ? void(entries.emplace(holding.id, &entry)) : void(entries.erase(holding.id));
+    }
   }
 }
 
-std::span<const GrantTable::Entry* const> GrantTable::protected_on(ResourceIndex resource) const {
+const GrantTable::Entries& GrantTable::protected_on(ResourceIndex resource) const {
+  static const Entries kNone;
   const auto found = protected_.find(resource);
-  return found == protected_.end() ? std::span<const Entry* const>() : found->second;
+  return found == protected_.end() ? kNone : found->second;
 }
 
 std::span<const GrantTable::Entry* const> GrantTable::fallbacks_of(GrantId twin) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
@@ -40,7 +41,10 @@ class GrantTable {
     bool is_undecided = false;  // they have changed in this batch
   };
 
-  explicit GrantTable(dataplane::Dataplane& dataplane) : dataplane_(dataplane) {}
+  using Entries = absl::btree_map<GrantId, const Entry*>;
+
+  // `traffic` is the share of simulated chains that carry frames.
+  GrantTable(dataplane::Dataplane& dataplane, double traffic) : dataplane_(dataplane), traffic_(traffic) {}
 
   // Call it with each Slice.
   void set_nodes(const protocol::Slice& slice);
@@ -57,9 +61,11 @@ class GrantTable {
   // Whether any of its sources is here.
   [[nodiscard]] bool is_source(const Entry& entry) const;
   [[nodiscard]] bool has_node(NodeIndex node) const { return nodes_.contains(node); }
-  // The grants of protected chains that cross the link in that direction, without their fallbacks. For an edge
-  // node, those of attached chains.
-  [[nodiscard]] std::span<const Entry* const> protected_on(ResourceIndex resource) const;
+  // The grants of protected chains with frames that cross the link in that direction, without their fallbacks. For an
+  // edge node, those of attached chains.
+  [[nodiscard]] const Entries& protected_on(ResourceIndex resource) const;
+  // Those of them that have changed since the last call, or whose fallbacks have.
+  [[nodiscard]] std::vector<GrantId> take_changed_twins() { return std::exchange(changed_twins_, {}); }
   [[nodiscard]] std::span<const Entry* const> fallbacks_of(GrantId twin) const;
   // Ascending.
   [[nodiscard]] std::vector<GrantId> ids() const;
@@ -77,9 +83,11 @@ class GrantTable {
   void follow_phase(const Entry& entry, const dataplane::Moment& now);
 
   dataplane::Dataplane& dataplane_;
+  double traffic_;
   absl::flat_hash_set<NodeIndex> nodes_;
   absl::node_hash_map<GrantId, Entry> entries_;
-  absl::flat_hash_map<ResourceIndex, std::vector<const Entry*>> protected_;
+  absl::flat_hash_map<ResourceIndex, Entries> protected_;
+  std::vector<GrantId> changed_twins_;
   absl::flat_hash_map<GrantId, std::vector<const Entry*>> fallbacks_;
   absl::flat_hash_map<ProgramOnNode, Program> programs_;
   std::vector<ProgramOnNode> released_;  // since the last batch

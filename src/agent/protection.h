@@ -8,16 +8,16 @@
 
 namespace hollowmere::agent {
 
-// Turns protected chains to their fallbacks, with no controller.
+// Turns single protected grants to their fallbacks, with no controller.
 //
-// A node that misses a neighbour sends a notice upstream along each protected grant that leads there. A node that
-// keeps frames for that case sends them on. Switching ends when the notices do.
+// A node whose program fails a grant sends a notice upstream along it. A node that keeps frames for that case sends
+// them on. Switching ends when the notices do.
 class ProtectionSwitch {
  public:
   ProtectionSwitch(const GrantTable& grants, dataplane::Dataplane& dataplane)
       : grants_(grants), dataplane_(dataplane) {}
 
-  // `link` is the direction that leaves the node which has missed it.
+  // In place of LinkNotices::on_defect, while the cluster may have agents that know no such notice.
   void on_defect(ResourceIndex link, const protocol::Defect& defect, const dataplane::Moment& now);
   // To a grant whose program is not ready on a node here, or has failed on its last frame, that node is as silent as a
   // dead one. Call it at each tick, and when a program comes, goes or fails.
@@ -29,8 +29,6 @@ class ProtectionSwitch {
   void pass_from(const GrantTable::Entry& entry, NodeIndex node, const protocol::Defect& defect,
                  const dataplane::Moment& now);
   void pass(const GrantTable::Entry& entry, protocol::DefectNotice notice, const dataplane::Moment& now);
-  // Returns whether that settles it, so that the notice need go no further.
-  bool switch_over(const GrantTable::Entry& entry, const protocol::DefectNotice& notice, const dataplane::Moment& now);
 
   const GrantTable& grants_;
   dataplane::Dataplane& dataplane_;

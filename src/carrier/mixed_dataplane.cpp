@@ -20,6 +20,12 @@ void MixedDataplane::send(ResourceIndex link, protocol::DefectNotice notice, con
   SimulatedDataplane::send(link, notice, now);
 }
 
+void MixedDataplane::send(ResourceIndex link, protocol::LinkNotice notice, const Moment& now) {
+  const dataplane::Port* port = protects_real_frames() ? fabric().port(link) : nullptr;
+  if (port != nullptr && port->channel != nullptr) port->channel->hurry();
+  SimulatedDataplane::send(link, notice, now);
+}
+
 // The simulated side has the grant too, so that its sinks expect it and its fallbacks keep off its slots.
 void MixedDataplane::install(const protocol::Install& install, Micros loaded_local, const Moment& now) {
   SimulatedDataplane::install(install, loaded_local, now);

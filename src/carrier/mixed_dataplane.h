@@ -20,6 +20,7 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   void configure(const protocol::Slice& slice, const Moment& now) override;
   [[nodiscard]] bool is_flowing(GrantId grant) const override;
   void send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) override;
+  void send(ResourceIndex link, protocol::LinkNotice notice, const Moment& now) override;
 
   void install(const protocol::Install& install, Micros loaded_local, const Moment& now) override;
   void start(GrantId grant, Micros first_release_us) override;

@@ -53,6 +53,7 @@ class Listener {
   virtual void on_keep_alive(PortIndex port, const protocol::KeepAlive& keep_alive, const Arrival& arrival) = 0;
   virtual void on_probe(const protocol::Probe& probe) = 0;
   virtual void on_notice(const protocol::DefectNotice& notice) = 0;
+  virtual void on_notice(const protocol::LinkNotice& notice) = 0;
 
  protected:
   ~Listener() = default;
@@ -73,8 +74,9 @@ class Dataplane {
   virtual bool send(PortIndex port, protocol::KeepAlive keep_alive, const Moment& now) = 0;
   // Over the link in that direction. One that is not urgent waits for the tick.
   virtual void send(ResourceIndex link, const protocol::Probe& probe, bool urgent, const Moment& now) = 0;
-  // Adds the time that it takes to the start of the defect.
+  // These two add the time that it takes to the start of the defect.
   virtual void send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) = 0;
+  virtual void send(ResourceIndex link, protocol::LinkNotice notice, const Moment& now) = 0;
 
   // Gives a grant its slots here, or a known one a new spec. Its stages here run nothing before `loaded_local`.
   virtual void install(const protocol::Install& install, Micros loaded_local, const Moment& now) = 0;

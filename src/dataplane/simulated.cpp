@@ -45,6 +45,15 @@ void SimulatedDataplane::send(ResourceIndex link, const protocol::Probe& probe, 
 }
 
 void SimulatedDataplane::send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) {
+  send_notice(link, notice, now);
+}
+
+void SimulatedDataplane::send(ResourceIndex link, protocol::LinkNotice notice, const Moment& now) {
+  send_notice(link, notice, now);
+}
+
+template <class Notice>
+void SimulatedDataplane::send_notice(ResourceIndex link, Notice notice, const Moment& now) {
   Port* end = fabric_.port(link);
   if (end == nullptr) return;
   notice.defect.from_us += micros(timers::kNoticePerHop) + end->link.delay_us;
@@ -63,7 +72,8 @@ void SimulatedDataplane::hand_over(const Port& port, const protocol::Probe& prob
   if (!port.node->silent) listener_.on_probe(probe);
 }
 
-void SimulatedDataplane::hand_over(const Port& port, const protocol::DefectNotice& notice, Micros /*arrived_local*/,
+template <class Notice>
+void SimulatedDataplane::hand_over(const Port& port, const Notice& notice, Micros /*arrived_local*/,
                                    const Moment& /*now*/) {
   if (!port.node->silent) listener_.on_notice(notice);
 }

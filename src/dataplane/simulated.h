@@ -20,6 +20,7 @@ class SimulatedDataplane : public Dataplane {
   bool send(PortIndex port, protocol::KeepAlive keep_alive, const Moment& now) override;
   void send(ResourceIndex link, const protocol::Probe& probe, bool urgent, const Moment& now) override;
   void send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) override;
+  void send(ResourceIndex link, protocol::LinkNotice notice, const Moment& now) override;
 
   void install(const protocol::Install& install, Micros loaded_local, const Moment& now) override;
   void start(GrantId grant, Micros first_release_us) override;
@@ -50,7 +51,10 @@ class SimulatedDataplane : public Dataplane {
   // The record has crossed the link to this port.
   void hand_over(const Port& port, const protocol::KeepAlive& keep_alive, Micros arrived_local, const Moment& now);
   void hand_over(const Port& port, const protocol::Probe& probe, Micros arrived_local, const Moment& now);
-  void hand_over(const Port& port, const protocol::DefectNotice& notice, Micros arrived_local, const Moment& now);
+  template <class Notice>
+  void hand_over(const Port& port, const Notice& notice, Micros arrived_local, const Moment& now);
+  template <class Notice>
+  void send_notice(ResourceIndex link, Notice notice, const Moment& now);
   // Frames that were read wait to be taken in together, but only until anything else happens.
   void take_in() { driver_.take_in(read_at_); }
 

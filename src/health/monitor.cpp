@@ -39,8 +39,9 @@ protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, con
   if (heartbeat.controller == self_) relay_.items.push_back({boot, heartbeat});
   // Out of touch with the leader, it would not notice a step of its own clock.
   const Offer service = offer(at);
-  return service == Offer::none ? protocol::Ack{}
-                                : protocol::Ack{service, protocol::Clock{heartbeat.local_us, micros(now)}};
+  return service == Offer::none
+             ? protocol::Ack{}
+             : protocol::Ack{service, protocol::Clock{heartbeat.local_us, micros(now)}, at.tables->feature_version};
 }
 
 void Monitor::hear(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat) {

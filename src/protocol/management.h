@@ -97,8 +97,9 @@ enum class Offer : std::uint8_t {
 
 struct Ack {
   Offer offer = Offer::none;
-  std::optional<Clock> clock;  // with any offer
-  TAGS(offer = 1, clock = 2);
+  std::optional<Clock> clock;                           // with any offer
+  std::uint32_t feature_version = ledger::kRelease020;  // the cluster's, with any offer
+  TAGS(offer = 1, clock = 2, feature_version = 3);
 };
 
 // What came before it on this connection, other than an Ack, belongs to an earlier subscription.

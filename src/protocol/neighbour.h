@@ -89,6 +89,15 @@ struct DefectNotice {
   PACKED_FIELDS;
 };
 
+// The same for all the protected grants that cross a link.
+struct LinkNotice {
+  ResourceIndex failed = 0;
+  ResourceIndex towards = 0;  // the direction in which those grants cross `link`
+  Defect defect;
+  LinkIndex link = 0;  // that it is crossing
+  PACKED_FIELDS;
+};
+
 // The datagrams with these numbers have not come.
 struct Resend {
   std::uint64_t first = 0;
@@ -96,6 +105,6 @@ struct Resend {
   PACKED_FIELDS;
 };
 
-using Record = std::variant<KeepAlive, Frame, Probe, DefectNotice, Resend>;
+using Record = std::variant<KeepAlive, Frame, Probe, DefectNotice, Resend, LinkNotice>;
 
 }  // namespace hollowmere::protocol

@@ -82,15 +82,15 @@ class AgentProcess {
     while (!loop_.stopped()) {
       // Taken before the socket is read: whatever was sent by this time is seen before anyone is accused.
       const Micros now = monotonic_now();
-      socket_.drain(now + options_.settings.tick_us / 2,
-                    [&](std::string_view from, std::string_view bytes, Micros arrived) {
-                      agent_.on_datagram(from, bytes, now, now - arrived);
-                    });
+      const bool is_read = socket_.drain(now + options_.settings.tick_us / 2,
+                                         [&](std::string_view from, std::string_view bytes, Micros arrived) {
+                                           agent_.on_datagram(from, bytes, now, now - arrived);
+                                         });
       hear_carrier(now);
       if (now >= next_look_at_connections_) look_at_connections(now);
-      carry_out(agent_.poll(now));
+      carry_out(agent_.poll(now, !is_read));
       socket_.wake_on_datagram(agent_.listens());
-      loop_.turn(agent_.next_poll());
+      loop_.turn(is_read ? agent_.next_poll() : now);
     }
     log(Level::info, "agent_stopped", counters());
   }

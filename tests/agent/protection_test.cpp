@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "rig.h"
 
 namespace hollowmere::agent {
@@ -80,6 +81,47 @@ TEST_P(Fallbacks, AFallbackCarriesOnlyWhileItsPartIsSilent) {
   EXPECT_EQ(switched(), frames);
   EXPECT_GT(rig.delivery().on_time, 340);
   EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
+TEST_P(Fallbacks, TheyAlsoCarryInAClusterThatMayHaveOlderAgents) {
+  rig.feature_version = ledger::kRelease020;
+  const Way way = protected_way(1, "c");
+  protect(way, fallback_for(way, 4, 0, link_part(2)));
+  rig.run(200 * kMs);
+  rig.fault(kEdge1, {.links = {"l2"}});
+  rig.run(kSecond);
+  EXPECT_NEAR(switched(), 100, 5);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
+TEST_P(Fallbacks, OneThatIsInstalledWhileItsPartIsSilentCarriesAtOnce) {
+  const Way way = protected_way(1, "c");
+  rig.admit(way);
+  rig.fault(kEdge1, {.links = {"l2"}});
+  rig.run(200 * kMs);
+  rig.send(fallback_for(way, 4, 0, link_part(2)));
+  rig.run(500 * kMs);
+  EXPECT_NEAR(switched(), 48, 4);
+}
+
+TEST(LinkNotices, OneAtEachTickServesAllTheGrantsThatCrossASilentLink) {
+  Rig rig;
+  rig.run(200 * kMs);
+  for (GrantId id = 1; id <= 5'000; ++id) rig.send(protected_way(id, std::to_string(id)).install(0));
+  rig.run(100 * kMs);
+  rig.at(kSw2).paused = true;
+  std::size_t notices = 0;
+  rig.after_poll = [&](Rig::Process&, const Output& output) {
+    for (const Datagram& datagram : output.datagrams) {
+      Decoder decoder(datagram.bytes);
+      for (decoder.get<Header>(); !decoder.done();) {
+        const auto record = decoder.get<Record>();
+        notices += std::holds_alternative<LinkNotice>(record) || std::holds_alternative<DefectNotice>(record) ? 1 : 0;
+      }
+    }
+  };
+  rig.run(200 * kMs);
+  EXPECT_NEAR(notices, 19, 1);
 }
 
 class OneWay : public Fallbacks {};

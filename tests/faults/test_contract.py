@@ -267,7 +267,7 @@ class Requests(ContractTest):
     def test_the_read_only_token_changes_nothing(self):
         self.run_chain("seen", chain())
         before = self.ledger()
-        token = (self.cluster.folder / "cluster/credentials/read-token").read_text().strip()
+        token = (self.cluster.folder / "cluster/credentials/client/read-token").read_text().strip()
         viewer = Endpoint(self.cluster.access.urls[0], token, self.cluster.access.authority)
         self.addCleanup(viewer.close)
         for call in [("PUT", "/v1/chains/x", {"id": "x", **chain()}), ("DELETE", "/v1/chains/seen"),

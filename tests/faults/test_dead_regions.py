@@ -32,7 +32,8 @@ class DeadRegions(ManualTest):
         self.run_chain("local", between_its_devices)
         with self.stopped("west"):
             first = self.until(lambda: "backbone" in (seen := self.conditions()) and seen)
-            self.assertEqual((first.get("west"), first.get("cam-0")), (first["backbone"],) * 2)
+            # A leader that has only just heard the last agent doubts it, but does not blame it yet.
+            self.assertIn((first.get("west"), first.get("cam-0")), [(first["backbone"],) * 2, ("unreachable",) * 2])
             self.assertEqual(self.put("new", between_its_devices, code=409)["reason"], "path_unhealthy")
             self.until(lambda: self.get("local")["state"] == "revoked")
 

@@ -1,0 +1,98 @@
+#include "agent/link_notices.h"
+
+#include <algorithm>
+
+#include "model/timers.h"
+#include "protocol/grants.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using dataplane::Moment;
+using protocol::Defect;
+
+// A few milliseconds of work. A simulated frame can still be switched 25 ticks later.
+constexpr std::size_t kLooksInATick = 2'000;
+
+// Notices of one defect can come by several ways, and the grants' paths together may form a ring.
+bool is_repeat(const Defect& defect, const Defect& last) {
+  const auto order = [](const Defect& each) { return each.until_us + (each.ended ? micros(timers::kTick) : 0); };
+  const Micros older_us = order(last) - order(defect);
+  // Anything much older has been dated by a clock that has stepped since.
+  return older_us == 0 ? defect.from_us >= last.from_us : older_us > 0 && older_us < micros(timers::kMaxLag);
+}
+
+}  // namespace
+
+void LinkNotices::on_defect(ResourceIndex link, const Defect& defect, const Moment& now) {
+  receive({link, link, defect}, now);
+}
+
+void LinkNotices::receive(const protocol::LinkNotice& notice, const Moment& now) {
+  if (grants_.protected_on(notice.failed).empty() || !is_instant(notice.defect.from_us) ||
+      !is_instant(notice.defect.until_us))
+    return;
+  Failure& failure = failure_of(notice.failed);
+  failure.told_local = now.local;
+  const auto found = failure.responses.find(notice.towards);
+  if (found == failure.responses.end() || is_repeat(notice.defect, found->second.last)) return;
+  Response& response = found->second;
+  response.last = notice.defect;
+  absl::erase_if(response.switches,
+                 [&](const auto& each) { return !each.second.apply(grants_, dataplane_, notice.defect, now); });
+  // A copy, since a notice to a node in this process comes back here before `send` returns.
+  for (const ResourceIndex link : std::vector(response.upstream.begin(), response.upstream.end())) {
+    dataplane_.send(protocol::reversed(link),
+                    protocol::LinkNotice{notice.failed, link, notice.defect, index_of_resource(link)}, now);
+  }
+}
+
+LinkNotices::Failure& LinkNotices::failure_of(ResourceIndex link) {
+  const auto [found, is_new] = failures_.try_emplace(link);
+  Failure& failure = found->second;
+  if (is_new) {
+    // A real frame cannot be switched late.
+    for (const bool attached : {false, true}) {
+      for (const auto& [id, entry] : grants_.protected_on(link)) {
+        if (entry->holding.spec->attached == attached) failure.unseen.push_back(id);
+      }
+    }
+  }
+  for (; !failure.unseen.empty() && looks_ < kLooksInATick; failure.unseen.pop_back(), ++looks_) {
+    const GrantTable::Entry* entry = grants_.find(failure.unseen.back());
+    for (HopIndex hop = 0; entry != nullptr && hop < entry->hops().size(); ++hop) {
+      if (entry->hops()[hop].resource == link) learn(failure, *entry, hop, {link, place_before(*entry, hop)});
+    }
+  }
+  return failure;
+}
+
+// Follows the news along one grant, from the failure to wherever it is settled.
+void LinkNotices::learn(Failure& failure, const GrantTable::Entry& entry, HopIndex failed, Switching::Upstream at) {
+  const Switching switching = switching_at(grants_, entry, failed, at.place);
+  if (grants_.has_node(entry.path[at.place])) {
+    Response& response = failure.responses[at.link];
+    for (const Switch& each : switching.switches) response.switches.insert_or_assign(each.fallback, each);
+    for (const Switching::Upstream& next : switching.upstream) response.upstream.insert(next.link);
+  }
+  for (const Switching::Upstream& next : switching.upstream) learn(failure, entry, failed, next);
+}
+
+void LinkNotices::on_changes(const std::vector<GrantId>& twins) {
+  if (failures_.empty()) return;
+  for (const GrantId twin : twins) {
+    const GrantTable::Entry* entry = grants_.find(twin);
+    if (entry == nullptr) continue;
+    for (const Hop& hop : entry->hops()) {
+      if (const auto found = failures_.find(hop.resource); found != failures_.end())
+        found->second.unseen.push_back(twin);
+    }
+  }
+}
+
+void LinkNotices::tick(const Moment& now) {
+  looks_ = 0;
+  std::erase_if(failures_, [&](const auto& each) { return now.local - each.second.told_local > kSecond; });
+}
+
+}  // namespace hollowmere::agent
