@@ -74,7 +74,7 @@ void Evidence::note_return(const Testimony& last, PlantTime now) {
   };
   if (is_informed() && 2 * std::ranges::count_if(nodes_, is_absent) > std::ranges::count_if(nodes_, &Testimony::exists))
     call_roll(now);
-  if (!is_informed() && last.sent() < roll_called_) last_answer_ = now;
+  if (last.sent() < roll_called_ && (!is_informed() || now - last_answer_ < timers::kLease)) last_answer_ = now;
 }
 
 bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now) {

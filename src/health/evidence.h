@@ -48,11 +48,15 @@ class Evidence {
   // once, so it ends. One also begins when an agent returns while most are absent.
   void call_roll(PlantTime now) { roll_called_ = last_answer_ = now; }
   [[nodiscard]] PlantTime roll_called() const { return roll_called_; }
-  // The roll call is over: it has read what was said well after the last answer. Only then is an absence evidence.
+  // The roll call is over: it has read what was said well after the last answer.
   [[nodiscard]] bool is_informed() const { return newest_word_ - last_answer_ >= timers::kOverdueAfter; }
   // It is not, and answers may still come.
   [[nodiscard]] bool awaits_answers(PlantTime now) const {
     return !is_informed() && now - last_answer_ < timers::kLease;
+  }
+  // The node's absence is no evidence yet. For one that has not answered, the lease runs from the last who did.
+  [[nodiscard]] bool awaits(NodeIndex node, PlantTime now) const {
+    return now - last_answer_ < timers::kLease && (!is_informed() || of(node).sent() < roll_called_);
   }
   // The node's agent was surely still absent then, for no fault of this controller's.
   [[nodiscard]] std::optional<PlantTime> absent_at(NodeIndex node) const;

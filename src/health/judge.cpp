@@ -150,7 +150,8 @@ class Evaluation {
         if (share_heartbeat(node, port.to)) continue;
         const Verdict& link = links_[port.link];
         // With no heartbeat to go by, every link must say so.
-        if (!(is_informed() && evidence_.of(node).exists()) && !is_silent(link.condition)) return Condition::healthy;
+        const bool is_awaited = evidence_.awaits(node, now_);
+        if ((is_awaited || !evidence_.of(node).exists()) && !is_silent(link.condition)) return Condition::healthy;
         if (!has_lease(port.to) || is_starting(port.to, port.link)) continue;
         if (!is_silent(link.condition)) {
           if (is_heard(port.to)) return Condition::healthy;
@@ -159,9 +160,9 @@ class Evaluation {
         best = std::min(best, link.condition);
         const Testimony& own = evidence_.of(node);
         const LinkReport* report = own.report_on(port.link);
-        const bool outlived_it = report != nullptr && report->state == LinkState::silent;
-        together |=
-            !outlived_it && (!is_informed() || std::chrono::abs(own.sent() - link.since) < timers::kOverdueAfter);
+        const bool outlived_it = (report != nullptr && report->state == LinkState::silent) ||
+                                 own.sent() > link.since + timers::kHeartbeatEvery;
+        together |= !outlived_it && (is_awaited || link.since - own.sent() < timers::kOverdueAfter);
       }
     }
     return together ? best : Condition::healthy;
@@ -253,7 +254,7 @@ class Evaluation {
     const PlantTime since = last.exists() ? last.sent() : evidence_.roll_called();
     const Duration silence = now_ - since;
     // Its word may be waiting to be read. If all its neighbours miss it, it takes no grant, but its chains stay.
-    if (evidence_.awaits_answers(now_))
+    if (evidence_.awaits(node, now_))
       return is_silent(missed_[node]) && !is_silent(was.condition) ? Verdict{Condition::unreachable, since} : was;
 
     const bool island = fell_silent_with_most_of_the_plant(node);

@@ -1,7 +1,7 @@
 #include "health/plant_clock.h"
 
 #include <algorithm>
-#include <vector>
+#include <utility>
 
 #include "model/timers.h"
 
@@ -10,7 +10,9 @@ namespace {
 
 // So many clocks outvote any one of them.
 constexpr std::size_t kQuorum = 3;
-// A heartbeat is late by its journey, so the latest of an agent's readings is its best. Each gets time for another.
+// Two readings of one clock differ by no more, unless one has been held up.
+constexpr Duration kAgreement = std::chrono::milliseconds(20);
+// Each voter gets time for a second reading.
 constexpr Duration kToImprove = timers::kHeartbeatEvery * 3 / 2;
 
 }  // namespace
@@ -51,21 +53,36 @@ void PlantClock::take_vote(std::uint64_t boot, std::optional<PlantTime> vote, Ho
   const auto [entry, is_new] = votes_.try_emplace(boot);
   if (is_new) last_voter_at_ = now;
   if (!vote) return;
-  std::optional<Micros>& best = entry->second;
-  if (!best && ++clocks_ == kQuorum) closes_at_ = std::min(*closes_at_, now + kToImprove);
-  best = std::max(best.value_or(-kNever), micros(*vote) - micros(now));
+  Vote& known = entry->second;
+  const Micros offset_us = micros(*vote) - micros(now);
+  if (!known.offset_us || offset_us > *known.offset_us + micros(kAgreement)) {
+    known.taken_at = now;
+  } else if (offset_us > *known.offset_us - micros(kAgreement) && now - known.taken_at > 2 * kAgreement &&
+             !std::exchange(known.is_confirmed, true)) {
+    if (++confirmed_ == kQuorum) closes_at_ = std::min(*closes_at_, now + timers::kHeartbeatEvery / 2);
+  }
+  known.offset_us = std::max(known.offset_us.value_or(offset_us), offset_us);
+}
+
+std::vector<Micros> PlantClock::sorted_offsets(bool only_confirmed) const {
+  std::vector<Micros> all;
+  for (const auto& [boot, vote] : votes_) {
+    if (vote.offset_us && (vote.is_confirmed || !only_confirmed)) all.push_back(*vote.offset_us);
+  }
+  std::ranges::sort(all);
+  return all;
 }
 
 void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now) {
+  const bool was_stalled = now - std::exchange(counted_at_, now).value_or(now) >= timers::kOverdueAfter;
   if (is_sure() || !closes_at_) return;
-  const bool all_have_voted = votes_.size() >= agents && now - last_voter_at_ >= kToImprove;
+  if (was_stalled && confirmed_ < kQuorum) closes_at_ = now + timers::kLease;
+  const auto is_final = [](const auto& each) { return each.second.is_confirmed || !each.second.offset_us; };
+  const bool all_have_voted =
+      votes_.size() >= agents && now - last_voter_at_ >= kToImprove && std::ranges::all_of(votes_, is_final);
   if (now < *closes_at_ && !all_have_voted) return;
   raise(micros(logged) - micros(now));
-  std::vector<Micros> offsets;
-  for (const auto& [boot, offset_us] : votes_) {
-    if (offset_us) offsets.push_back(*offset_us);
-  }
-  std::ranges::sort(offsets);
+  const std::vector<Micros> offsets = sorted_offsets(confirmed_ >= kQuorum);
   // One clock alone counts only if the plant has no other agent. Of two, the slower wins.
   if (offsets.size() >= std::clamp<std::size_t>(agents, 1, 2)) {
     raise(offsets[(offsets.size() - 1) / 2]);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "base/clocks.h"
 #include "protocol/clock.h"
@@ -42,15 +43,25 @@ class PlantClock {
   void count_votes(std::size_t agents, PlantTime logged, HostTime now);
 
  private:
+  // A heartbeat may have waited for long, behind a handshake or in a paused controller's socket. Two that come apart
+  // and tell the same time have not.
+  struct Vote {
+    std::optional<Micros> offset_us;  // the greatest, since every heartbeat is late by its journey
+    HostTime taken_at;
+    bool is_confirmed = false;
+  };
+
   void raise(Micros offset_us);
+  [[nodiscard]] std::vector<Micros> sorted_offsets(bool only_confirmed) const;
 
   TimeSource source_ = TimeSource::none;
   std::optional<Micros> offset_us_;
-  Duration best_round_trip_{};                            // of the answers from that source
-  std::map<std::uint64_t, std::optional<Micros>> votes_;  // offsets, by the agent's boot number
-  std::size_t clocks_ = 0;                                // how many of them have a value
-  std::optional<HostTime> closes_at_;                     // once an agent has called
+  Duration best_round_trip_{};           // of the answers from that source
+  std::map<std::uint64_t, Vote> votes_;  // by the agent's boot number
+  std::size_t confirmed_ = 0;
+  std::optional<HostTime> closes_at_;  // once an agent has called
   HostTime last_voter_at_;
+  std::optional<HostTime> counted_at_;
   std::optional<HostTime> resumed_at_;
   std::optional<HostTime> waiting_since_;  // as the leader
 };

@@ -138,9 +138,7 @@ TEST_F(Verdicts, ALeaderThatHasNeverHeardADeadSwitchDoubtsItWithItsLinks) {
   EXPECT_EQ(node(sw(0)), Condition::healthy);
   pass(10ms);
   for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::unreachable);
-  pass(260ms);
-  for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::down);
-  pass(640ms);
+  pass(900ms);
   for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::failed);
 }
 
@@ -304,6 +302,25 @@ TEST_F(Verdicts, NobodyIsBlamedAndNothingIsFinalWhileAgentsComeBackOneByOne) {
     pass(1s);
     EXPECT_TRUE(all_is_well());
   }
+}
+
+TEST_F(Verdicts, AnAgentThatIsLastInASlowQueueKeepsItsLease) {
+  evidence = {};
+  evidence.call_roll(now);
+  for (NodeIndex cell = 0; cell < kCells; ++cell) out_of_touch.insert({sw(cell), edge(cell)});
+  for (; !out_of_touch.empty(); out_of_touch.erase(out_of_touch.begin())) {
+    pass(800ms);
+    EXPECT_TRUE(all_is_well());
+  }
+}
+
+TEST_F(Verdicts, ASwitchThatHearsItsLastCableAgainBeforeTheOtherEndDoesIsNotMissed) {
+  cut = {{ring_link(0), now}, {ring_link(5), now}, {edge_link(0), now}};
+  pass(200ms);
+  cut.erase(edge_link(0));
+  says[{edge(0), edge_link(0)}] = LinkState::silent;
+  pass(10ms);
+  EXPECT_EQ(node(sw(0)), Condition::healthy);
 }
 
 TEST_F(Verdicts, AHalfReadBacklogCondemnsNoNodeAtTheEndOfACutLink) {

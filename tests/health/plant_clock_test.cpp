@@ -32,6 +32,25 @@ TEST(PlantClock, GoesOnFromTheAgentsTimeWhateverOneOfThemSays) {
   EXPECT_EQ(after_votes({PlantTime(1s), PlantTime(1s)}, 2), kLogged);
 }
 
+TEST(PlantClock, HeartbeatsThatHaveWaitedDoNotSetItBack) {
+  PlantClock clock;
+  clock.take_vote(0, kTrue - 2s, kStart - 1s);
+  clock.count_votes(100, kLogged, kStart - 1s);
+  // It wakes to a backlog. Then agents come from their handshakes, each with an old heartbeat first.
+  for (std::uint64_t boot = 0; boot < 10; ++boot) {
+    for (const Duration age : {600ms, 500ms, 400ms}) clock.take_vote(boot, kTrue - age, kStart);
+  }
+  for (Duration after{}; !clock.is_sure(); after += 10ms) {
+    const auto newest = static_cast<std::uint64_t>(100 + after / 10ms);
+    clock.take_vote(newest, kTrue - 1s, kStart + after);
+    for (std::uint64_t boot = newest - 10; boot >= 100; boot -= 10)
+      clock.take_vote(boot, kTrue + after, kStart + after);
+    clock.count_votes(100, kLogged, kStart + after);
+    ASSERT_LT(after, 500ms);
+  }
+  EXPECT_EQ(clock.read(kStart), kTrue);
+}
+
 TEST(PlantClock, NoAgentMovesARunningClockNorThatOfARestartedFollower) {
   PlantClock clock;
   for (std::uint64_t boot = 0; boot < 3; ++boot) clock.take_vote(boot, kTrue + 1h, kStart);
