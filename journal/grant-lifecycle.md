@@ -1,5 +1,7 @@
 # Who decides that a new grant starts, and that the old one stops
 
+For changes of spec, [one-instance](one-instance.md) supersedes the overlap that is chosen here.
+
 ## The problem
 
 A move must lose no cycle, a repair must be quick, and `running` must be true when it is said. The starting design has the

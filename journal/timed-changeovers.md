@@ -1,5 +1,7 @@
 # Changeovers from a folder, at a set time
 
+[ready-now](ready-now.md) supersedes what this says of outages and of cancelling.
+
 ## The problem
 
 An engineer's trial of the first release found no way to say "prepare now, switch at 06:00". With cron, `apply` took 4.2 s to load

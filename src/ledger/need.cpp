@@ -33,6 +33,14 @@ Condition verdict_on(const Tables& tables, const Chain& chain, const Roster& ros
   if (!chain.trouble || (*chain.trouble)->reason != Reason::path_failed)
     return std::ranges::count(roster.grants, Grade::suspect, &Ranked::grade) > 0 ? Condition::suspect
                                                                                  : Condition::healthy;
+  // The failure that displaced it may be over, and its repair held up by another that has only just begun.
+  const auto is_doubted = [&](const Ranked& ranked) {
+    return any_part(*tables.plant, *ranked.holding->grant,
+                    [&](PartIndex part) { return awaits_verdict(tables.health[part]); });
+  };
+  if (chain.displacement && !lasts(tables, *chain.displacement) && tables.has_rules_of(kRelease030) &&
+      std::ranges::any_of(roster.grants, is_doubted))
+    return Condition::down;
   const bool in_doubt = (chain.displacement && awaits_verdict(tables.health_of(*chain.displacement))) ||
                         std::ranges::any_of(roster.grants, &Ranked::awaits_verdict);
   return in_doubt ? Condition::down : Condition::failed;
