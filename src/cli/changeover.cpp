@@ -1,6 +1,7 @@
 #include "cli/changeover.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <boost/json/serialize.hpp>
 
 #include "base/error.h"
 #include "cli/remote.h"
@@ -22,6 +23,7 @@ using Effect = Changeover::Effect;
 constexpr std::size_t kMostChanges = 100'000;
 constexpr std::size_t kMostBytes = 32 << 20;
 constexpr int kMostTrials = 3;
+constexpr std::size_t kMostAdvised = 8;
 
 bool lacks_an_end(const json::value& result) {
   return client::flag_of(result, "source_missing") || client::flag_of(result, "sink_missing");
@@ -46,6 +48,8 @@ bool lacked_room(const json::value& result) {
   const std::string reason = text_of(result, "reason");
   return field_of(result, "state").is_null() && (reason == "no_room" || reason == "search_gave_up");
 }
+
+bool lacks_advice(const json::value& result) { return lacked_room(result) && field_of(result, "chains").is_null(); }
 
 bool holds_an_old_grant(const json::value& result) {
   return std::ranges::any_of(client::list_of(result, "grants"), is_old_grant);
@@ -220,14 +224,49 @@ void Changeover::apply(Micros timeout_us) {
   std::vector<Item*> items = to_send();
   if (atomic_) {
     find_interruptions(items, true);
-    send(items, true);
+    try {
+      send(items, true);
+    } catch (const client::ApiError& error) {
+      if (!lacks_advice(error.body())) throw;
+      json::object refusal = error.body();
+      Refusals refusals = advised(items, true);
+      for (const auto& [name, value] : refusals[text_of(refusal, "id")]) refusal[name] = value;
+      throw client::ApiError({error.status(), json::serialize(refusal)});
+    }
   } else {
     std::erase_if(items, [](const Item* item) { return item->change.pruned; });
     send_in_parts(items);
   }
   end_us_ = monotonic_now() + timeout_us;
   retry_in_freed_room();
-  if (!atomic_) prune();
+  if (atomic_) return;
+  prune();
+  add_advice();
+}
+
+// The answer to a change does not wait for advice, while that to a dry run does.
+Changeover::Refusals Changeover::advised(std::span<Item* const> items, bool atomic) {
+  const client::Changes changes = changes_for(items, atomic);
+  const client::Response response =
+      client_.call({"POST", "/v1/changeovers?dry_run=true", client::write_changeover(changes, *plant_)});
+  Refusals refusals;
+  if (response.status != 200) return refusals;
+  const json::value body = client::body_of(response);
+  for (std::size_t index = 0; const json::value& result : client::list_of(body, "results")) {
+    if (lacked_room(result)) refusals[changes.list.at(index).id] = result.as_object();
+    ++index;
+  }
+  return refusals;
+}
+
+void Changeover::add_advice() {
+  std::vector<Item*> items = select(lacks_advice);
+  items.resize(std::min(items.size(), kMostAdvised));
+  if (items.empty()) return;
+  const Refusals refusals = advised(items, false);
+  for (Item* item : items) {
+    if (const auto found = refusals.find(item->change.id); found != refusals.end()) item->result = found->second;
+  }
 }
 
 // A chain that is retired or moved holds its old budget until its last frame is due.

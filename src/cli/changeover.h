@@ -66,6 +66,9 @@ class Changeover {
   void send(std::span<Item* const> items, bool atomic, bool may_interrupt = true);
   void find_interruptions(std::span<Item* const> items, bool atomic);
   void retry_in_freed_room();
+  using Refusals = std::map<std::string, boost::json::object>;  // by chain
+  [[nodiscard]] Refusals advised(std::span<Item* const> items, bool atomic);
+  void add_advice();
   void prune();
   void keep_if_refused();
   [[nodiscard]] std::vector<Item*> to_send();

@@ -89,9 +89,13 @@ class Live(harness.TestCase):
     def test_room_is_made_only_when_asked_for(self):
         cluster, small = self.with_holes()
         file = self.write("big.json", job("big", 5000))
-        refusal = cluster.put(job("big", 5000), expect=409)
+        refusal = cluster.put(job("big", 5000), expect=409, dry_run="true")
         self.assertEqual((refusal["chains"], refusal["make_room_helps"]), (small, True))
-        self.assertNotIn("make_room_helps", cluster.put(job("huge", 6000), expect=409))
+        self.assertNotIn("make_room_helps", cluster.put(job("huge", 6000), expect=409, dry_run="true"))
+        for how in ([], ["--atomic"]):
+            refused = cluster.cli("apply", "-f", file, *how, expect=1)
+            self.assertIn("would fit with", refused.stdout + refused.stderr)
+        harness.wait_for(lambda: cluster.put(job("big", 5000), expect=409).get("chains") == small, "advice in time")
         revision = cluster.get("/v1/ledger")["revision"]
         cluster.put(job("huge", 6000), expect=409, make_room="true")
         planned = cluster.cli_json("plan", "-f", file, "--make-room", expect=1)
@@ -129,7 +133,7 @@ class Live(harness.TestCase):
         cluster = self.start(harness.plant(edges=1, lanes=1, hyperperiod_us=20_000))
         cluster.put(job("only", 6000), wait="running")
         slower = job("only", 12_000, period_us=20_000)
-        refusal = cluster.put(slower, expect=409)
+        refusal = cluster.put(slower, expect=409, dry_run="true")
         self.assertEqual((refusal["chains"], refusal["interrupt_helps"]), (["only"], True))
         self.assertIn("held by this chain itself", refusal["message"])
         cluster.put(slower, interrupt="true")
