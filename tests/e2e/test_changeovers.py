@@ -93,7 +93,7 @@ class Live(harness.TestCase):
         self.assertEqual((refusal["chains"], refusal["make_room_helps"]), (small, True))
         self.assertNotIn("make_room_helps", cluster.put(job("huge", 6000), expect=409, dry_run="true"))
         for how in ([], ["--atomic"]):
-            refused = cluster.cli("apply", "-f", file, *how, expect=1)
+            refused = cluster.cli("apply", "-f", file, *how, expect=3)
             self.assertIn("would fit with", refused.stdout + refused.stderr)
         harness.wait_for(lambda: cluster.put(job("big", 5000), expect=409).get("chains") == small, "advice in time")
         revision = cluster.get("/v1/ledger")["revision"]
