@@ -58,6 +58,8 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [real-frames](real-frames.md): carrying real frames in their slots.
 - [attachment](attachment.md): the socket and shared memory through which a program attaches.
 - [programs-in-the-ledger](programs-in-the-ledger.md): treating a program's death as a silence.
+- [sick-programs](sick-programs.md): a stage that fails every frame, and a sink that hangs.
+- [real-batches](real-batches.md): handing a batch to a real program, and what it gains on a CPU.
 - [measured-against-declared](measured-against-declared.md): when real delays contradict a profile.
 - [pair-keys](pair-keys.md): keys for each pair of agents.
 

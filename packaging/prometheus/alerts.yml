@@ -28,7 +28,7 @@ groups:
         annotations: {summary: "Chain {{ $labels.name }} is revoked"}
       # Raise this if a program takes longer to load.
       - alert: HollowmereChainStopped
-        expr: job:hollowmere_attention_for:max{subject="chain", kind=~"displaced|unheard|without_source|without_sink"}
+        expr: job:hollowmere_attention_for:max{subject="chain", kind=~"displaced|unheard|without_source|without_sink|failing_frames"}
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Chain {{ $labels.name }} is {{ $labels.kind }}"}
@@ -43,6 +43,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Chain {{ $labels.name }} has less than it asked for: {{ $labels.kind }}"}
+      - alert: HollowmereProgramUnhealthy
+        expr: job:hollowmere_attention_for:max{subject="program"}
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A program is {{ $labels.kind }}: {{ $labels.name }}"}
       - alert: HollowmereWorseThanDeclared
         expr: job:hollowmere_attention_for:max{kind=~"broken_profile|over_wcet"}
         labels: {severity: warning}

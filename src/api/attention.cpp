@@ -186,7 +186,7 @@ std::vector<Problem> find_problems(const controller::Reply& reply, const Census&
   if (reply.view) {
     judge_chains(problems, *reply.view, census);
     judge_parts(problems, *reply.view);
-    judge_programs(problems, *reply.view);
+    judge_programs(problems, *reply.view, census.of_note);
     judge_upgrade(problems, *reply.cluster, *reply.view);
     judge_set_times(problems, *reply.view, census, reply.cluster->plant_us);
     judge_timings(problems, reply, census);

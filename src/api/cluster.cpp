@@ -61,7 +61,7 @@ void add_lists(Object& out, const Cluster& cluster, const ledger::Tables& tables
     add_part(entry, tables, part);
     entry.add("at_fault", is_at_fault(tables, part));
   });
-  add_programs(out, *tables.plant, tables.programs->all);
+  add_programs(out, tables, tables.programs->all);
 }
 
 void add_ledger(Object& out, const ledger::Tables& tables, const Census& census) {

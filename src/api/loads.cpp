@@ -157,7 +157,7 @@ void answer_part(Call& call, const ledger::Tables& tables, std::optional<PartInd
     out.add("slot_us", plant.timing().slot_us);
     add_slots(out, plant, *part, chains);
     out.list("chains", chains, std::mem_fn(&Chain::id));
-    if (!is_link_part(*part)) add_programs(out, plant, tables.programs->on(index_of_part(*part)));
+    if (!is_link_part(*part)) add_programs(out, tables, tables.programs->on(index_of_part(*part)));
   }));
 }
 

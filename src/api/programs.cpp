@@ -20,11 +20,18 @@ std::vector<AttachedProgram> without_unwanted(const ledger::Tables& tables, std:
   return left;
 }
 
+std::string describe(const Plant& plant, const AttachedProgram& program) {
+  const std::string& node = plant.nodes()[program.node].id;
+  return program.role == ProgramRole::stage
+             ? fmt::format("{} on {}", program.name, node)
+             : fmt::format("the {} of {} on {}", name_of(program.role), program.name, node);
+}
+
 }  // namespace
 
-void add_programs(Object& out, const Plant& plant, std::span<const AttachedProgram> programs) {
-  out.objects("programs", programs, [&](Object& entry, const AttachedProgram& program) {
-    entry.add("node", plant.nodes()[program.node].id)
+void add_programs(Object& out, const ledger::Tables& tables, std::span<const AttachedProgram> programs) {
+  out.objects("programs", without_unwanted(tables, programs), [&](Object& entry, const AttachedProgram& program) {
+    entry.add("node", tables.plant->nodes()[program.node].id)
         .add("role", name_of(program.role))
         .add("name", program.name)
         .add("processes", program.processes)
@@ -33,19 +40,24 @@ void add_programs(Object& out, const Plant& plant, std::span<const AttachedProgr
   });
 }
 
-void judge_programs(std::vector<Problem>& problems, const ledger::Tables& tables) {
+void judge_programs(std::vector<Problem>& problems, const ledger::Tables& tables, std::span<const ChainPtr> attached) {
   Problem hung{"program", "hung", false, "attached but not answering"};
   Problem failing{"program", "failing", false, "that failed frame after frame"};
-  Problem gone{"program", "gone", false, "gone from a node where chains may need it"};
+  Problem gone{"program", "gone", false, "missing where chains may need it"};
   for (const AttachedProgram& program : without_unwanted(tables, tables.programs->all)) {
-    const std::string& node = tables.plant->nodes()[program.node].id;
-    const bool is_stage = program.role == ProgramRole::stage;
-    const std::string name = is_stage ? fmt::format("{} on {}", program.name, node)
-                                      : fmt::format("the {} of {} on {}", name_of(program.role), program.name, node);
+    const std::string name = describe(*tables.plant, program);
     if (!tables.health[node_part(program.node)].takes_grants()) continue;
     if (program.ailment == Ailment::hangs) hung.add(name);
     if (program.ailment == Ailment::fails) failing.add(name);
-    if (is_stage && program.is_dead()) gone.add(name);
+    if (program.role == ProgramRole::stage && program.is_dead()) gone.add(name);
+  }
+  // A graph runs on without some of its ends.
+  for (const ChainPtr& chain : attached) {
+    if (!chain->spec->attached || chain->over() || chain->source_missing || chain->sink_missing) continue;
+    for (const ProgramRole end : {ProgramRole::source, ProgramRole::sink}) {
+      for (const NodeIndex node : tables.programs->ends_without(*chain->spec, end))
+        gone.add(describe(*tables.plant, {node, end, chain->id()}));
+    }
   }
   problems.insert(problems.end(), {hung, failing, gone});
 }

@@ -11,10 +11,11 @@
 
 namespace hollowmere::api {
 
-void add_programs(Object& out, const Plant& plant, std::span<const AttachedProgram> programs);
+// Leaves out those that have died and that no chain wants.
+void add_programs(Object& out, const ledger::Tables& tables, std::span<const AttachedProgram> programs);
 
 // Those that hang, fail or have died, if no chain's own shortfall tells of it.
-void judge_programs(std::vector<Problem>& problems, const ledger::Tables& tables);
+void judge_programs(std::vector<Problem>& problems, const ledger::Tables& tables, std::span<const ChainPtr> attached);
 
 // A program has lost some of its processes, and the chain's calls of it may now find the others busy.
 // `attached` has at least all attached chains.

@@ -41,11 +41,12 @@ class Inquiry {
         });
       };
       const bool is_of_illness = told.ailment == Ailment::fails && streak.until_us >= told.ailing_since_us;
+      const bool is_lasting = streak.length_us() >= micros(timers::kFailAfter);
       has_failures |= is_of_illness;
       if (is_of_illness && !elsewhere(false, kAtOnce)) {
         is_blamed = true;
-        is_proven |= streak.length_us() >= micros(timers::kFailAfter) && elsewhere(true, 0);
-      } else if (streak.goes_on) {
+        is_proven |= is_lasting && elsewhere(true, 0);
+      } else if (streak.goes_on && is_lasting) {
         spoiled_.try_emplace(streak.chain, streak.from_us);
       }
     }

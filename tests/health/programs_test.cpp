@@ -164,7 +164,7 @@ TEST_F(SickPrograms, ABadFrameNowAndThenIsNoNews) {
 }
 
 TEST_F(SickPrograms, OneThatFailsWhereAnotherNodeSucceedsHasFailedUntilItRestarts) {
-  run(5, {{kEdgeA, Kind::bad}});
+  EXPECT_EQ(run(5, {{kEdgeA, Kind::bad}}), 1);
   EXPECT_EQ(word_on(kEdgeA), kOnTrial);
   run(5, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::good}});
   EXPECT_EQ(word_on(kEdgeA), kFailed);

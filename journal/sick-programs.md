@@ -1,0 +1,60 @@
+# A program that is there and does no work
+
+**The problem.** An engineer's trial found three silent faults. A model that gave up on every frame kept its chain for 101 frames, with a healthy copy
+ready and `protection: edge`. A hung model cost a second at `gap_us` 0. A sink that was stopped for 10 s was "Healthy", and then got 98 stale
+results with no cause. The history had none of it.
+
+## Whose fault is a failed frame?
+
+One node cannot know. With one chain on it, a broken GPU and a camera that sends rubbish look the same.
+
+| Option | Why not |
+|---|---|
+| After some failures in a row, count the program as dead | One bad camera then kills the program on each node in turn, and gets itself and its neighbours revoked. |
+| Judge a chain on a node, and not a program | The sick node is then idle, and so the planner's first choice for the next chain. The ledger would also need a new kind of part. |
+| Replay a kept frame to test the program | It takes a lane that is not booked, and a model that overruns would harm the GPU's other programs. |
+| **Doubt first, and condemn only on another node's word** | Chosen. |
+
+Only the chosen one was built. It has three steps, and each is harmless if the doubt is wrong.
+
+1. At the first bad frame the agent turns a protected chain to its fallback. That only sends frames twice. The notice is never `confirmed`, so a bad camera
+   cannot take the reserve from a dead node.
+2. After 0.4 s in which all its chains failed, the program is `degraded`. The ledger already knew that word for links: no new grants, and chains leave
+   if they can. A new grant starts only once a result has passed it, so the attempt to leave is itself the experiment. It took three lines in the life cycle.
+3. The leader compares the nodes' streaks. Failures on the same chain at the same time clear both. A success elsewhere, beside 0.9 s of failures, makes it `failed`.
+
+A sick program with no other node therefore keeps its chains, flagged. Revoking them would gain nothing, and be wrong if the camera is at fault.
+
+**Wrong guesses.**
+
+- I first meant to condemn as soon as the other node succeeded. But a host that stalls for 0.4 s would then cost its other chains their places, and a dead
+  program gets no frame with which to show that it is well. A silent node gets 0.9 s, and so does this.
+- The first live run blamed the camera for 0.2 s before it blamed the model: a streak was long enough to be reported before it was long enough to judge.
+  Frames are now blamed only after 0.9 s.
+- Two bad frames a minute apart looked like a long streak on a fallback's node, which sees nothing in between. A streak now ends at a gap, unless the source said that it had nothing.
+
+**What is left.** Nothing shows that an idle program has recovered. After 30 s it may have chains and fallbacks again, and needs attention until one frame succeeds.
+If two of three nodes are sick at once, a chain may take that for its own fault, and tries again 30 s later. Of two processes on one node, the one that
+fails gets frames only while the other is busy, but is not told apart from a bad camera.
+
+## Did the sink take it in time?
+
+Results used to wait in the sink's socket, where the agent could neither see nor change them.
+
+| Option | Why not |
+|---|---|
+| The header and the module mark what they read late | Needed, but programs built earlier would stay blind, and the counts would not know. |
+| A new record that says "taken" | The same for old programs, and one more wake-up of the agent for each result. |
+| Count the sink's answer | It comes when the sink asks for the next, so a sink that writes to a slow disk would miss every cycle. |
+| **One result at a time, and at its deadline ask the kernel whether it is still unread** | Chosen: `SIOCOUTQ` on the agent's end. |
+
+The engineer's script, with the previous release's Python module: 97 of the 98 stale results now come as `late`, 98 cycles count as missed, and the history dates both ends.
+The one that was already in the socket is marked only by the new module. In the same run the failing model cost its protected chain no frame, where it had cost 101.
+
+## Smaller things
+
+- **"Nothing this period"** travels as an empty frame with a mark, and not as news of a fault. News is not kept for fallbacks, so during a failure the sink would have heard `lost`.
+- **`mlockall(MCL_FUTURE)`** fills every new mapping, or refuses it. `PROT_NONE` stops the filling but still counts against the limit. Mapping one page, unlocking it
+  and growing it with `mremap` escapes both.
+- **`--program-group`** failed because an owner may give a file only to its own groups. It may name any group in the file's access list, so the unit needs no change.
+- **Real-time throttling** has no cure in a process. On a core of its own a stage needs no such priority, so the manual no longer advises it. The warning is untested, since this machine does not throttle.
