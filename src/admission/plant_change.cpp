@@ -112,6 +112,7 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
   for (const PartIndex part : altered) now.set_open(part, false);
   planner::Planner then(next);
   then.set_attached(tables.programs);
+  then.set_books_headers(tables.has_rules_of(ledger::kRelease030));
   for (PartIndex part = 0; part < next->part_bound(); ++part) {
     const bool is_old = part < present.part_bound() && present.has_part(part);
     if (next->has_part(part)) then.set_open(part, is_old && tables.health[part].takes_grants());

@@ -25,45 +25,76 @@ Fate fate_of(Cause cause, bool host_was_late) {
   }
 }
 
-// What the stage on that hop is told of its input.
-attachment::Origin origin_of(const Flow& flow, std::size_t hop, const Message& input) {
-  const std::size_t stages = stages_before(flow, hop);
-  std::size_t place = hop;
-  while (place > 0 && flow.steps[place - 1].is_link) --place;
-  const std::string node = id_at(flow, place);
-  return {stages == 0 ? node : flow.holding.spec->stages[stages - 1].program, node, static_cast<std::uint8_t>(stages),
-          input.cause(), input.payload};
+// The id of the node that sends or makes the message. Those that the grant is without come after its places.
+std::string maker_of(const Flow& flow, hollowmere::Message message) {
+  const auto place = std::ranges::find(flow.places, message, &Flow::Place::message);
+  if (!is_from_source(message)) return place == flow.places.end() ? "" : id_at(flow, place - flow.places.begin());
+  const std::vector<NodeIndex>& nodes = place == flow.places.end() ? flow.grant().without : flow.path;
+  const std::size_t index = std::ranges::find(nodes, source_of(message)) - nodes.begin();
+  return id_at(flow, place == flow.places.end() ? flow.path.size() + index : index);
+}
+
+// What a stage is told of each of its inputs.
+std::vector<attachment::Origin> origins_of(const Flow& flow, std::size_t stage, std::span<const Message> inputs) {
+  const Spec& spec = *flow.holding.spec;
+  std::vector<attachment::Origin> origins;
+  for (const hollowmere::Message wanted : inputs_of(spec, stage)) {
+    attachment::Origin& origin = origins.emplace_back();
+    origin.name = origin.node = maker_of(flow, wanted);
+    if (!is_from_source(wanted)) {
+      const Stage& maker = spec.stages[stage_of(wanted)];
+      origin.name = maker.name.empty() ? maker.program : maker.name;
+      origin.stage = static_cast<std::uint8_t>(stage_of(wanted) + 1);
+    }
+    const auto input = std::ranges::find_if(
+        inputs, [&](const Message& one) { return flow.places[one.label.frame.hop].message == wanted; });
+    const bool is_carried = std::ranges::count(flow.places, wanted, &Flow::Place::message) > 0;
+    origin.cause = input != inputs.end() ? input->cause() : is_carried ? Cause::lost : Cause::no_grant;
+    if (input != inputs.end()) origin.input = input->payload;
+  }
+  return origins;
 }
 
 }  // namespace
 
 void Calls::call_source(const Flow& flow, Message message, Micros finish_us, const Moment& now) {
   const Micros release_us = message.label.taken_us = message.label.frame.release_us;
-  const attachment::Program source{attachment::Role::source, flow.places.front().node->spec.id, flow.holding.spec->id};
-  call(flow, source, 0, std::move(message), {release_us - flow.period_us / 2, release_us, finish_us}, now);
+  const attachment::Program source{attachment::Role::source, flow.places[message.label.frame.hop].node->spec.id,
+                                   flow.holding.spec->id};
+  call(flow, source, std::move(message), {}, {release_us - flow.period_us / 2, release_us, finish_us}, now);
 }
 
-void Calls::call_stage(const Flow& flow, Message message, const Window& window, const Moment& now) {
+void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> inputs, const Window& window,
+                       const Moment& now) {
   const std::uint32_t hop = message.label.frame.hop;
-  if (message.is_nothing()) {
-    report_.turns.push_back(
-        {program_at(flow, hop), flow.grant().chain, message.label.taken_us, flow.period_us, TurnEnd::spared});
+  if (flow.steps[hop].inputs <= 1) {
+    const auto leads_here = [&](const Flow::Place& place) { return std::ranges::count(place.next, hop) > 0; };
+    inputs.emplace_back(message).label.frame.hop = std::ranges::find_if(flow.places, leads_here) - flow.places.begin();
+  }
+  std::vector<attachment::Origin> origins = origins_of(flow, stage_of(flow.places[hop + 1].message), inputs);
+  const auto first = std::ranges::find(origins, Cause::none, &attachment::Origin::cause);
+  if (first == origins.end()) {
+    if (!message.is_nothing()) message.drop(Fate::host_lag);  // its inputs have been let go
     return answered_.push_back({std::move(message)});
   }
-  call(flow, program_at(flow, hop), stages_before(flow, hop) + 1, std::move(message), window, now);
+  message.payload = first->input;
+  call(flow, stage_on(flow, hop), std::move(message), std::move(origins), window, now);
 }
 
-void Calls::call(const Flow& flow, const attachment::Program& program, std::size_t stage, Message message,
-                 const Window& window, const Moment& now) {
+void Calls::call(const Flow& flow, const attachment::Program& program, Message message,
+                 std::vector<attachment::Origin> origins, const Window& window, const Moment& now) {
   const Spec& spec = *flow.holding.spec;
   const protocol::Frame& frame = message.label.frame;
+  const bool is_source = program.role == attachment::Role::source;
+  const std::size_t place = is_source ? frame.hop : frame.hop + 1;  // of its output
+  const std::size_t stage = is_source ? 0 : stage_of(flow.places[place].message) + 1;
   const Micros cycle_us = frame.release_us - flow.release_us;
   const Key key{.chain = flow.grant().chain,
                 .cycle_us = cycle_us,
                 .period_us = flow.period_us,
-                .node = flow.path[frame.hop],
+                .node = flow.path[place],
                 .stage = static_cast<std::uint8_t>(stage),
-                .generation_or_bytes = stage == 0 ? most_bytes(spec, 0) : flow.holding.generation};
+                .generation_or_bytes = stage == 0 ? most_bytes(flow, place) : flow.holding.generation};
   const auto [known, is_new] = by_key_.try_emplace(key, tags_ + 1);
   if (!is_new) {
     Call& call = calls_.at(known->second);
@@ -85,9 +116,9 @@ void Calls::call(const Flow& flow, const attachment::Program& program, std::size
                         .stage = key.stage,
                         .finish_by = on_host(window.finish_us, now),
                         .input = message.payload,
-                        .output_bytes = most_bytes(spec, stage)};
+                        .output_bytes = most_bytes(flow, place),
+                        .origins = std::move(origins)};
   if (stage == 0) return host_.call(program, std::move(turn));
-  turn.origins = {origin_of(flow, frame.hop, message)};
   const Seating seating{program, window.start_us, window.due_us, flow.grant().hops[frame.hop].seats};
   seating.seats > 1 ? seated_[seating].push_back(std::move(turn)) : start(seating, {&turn, 1}, now);
 }

@@ -28,7 +28,9 @@ class Calls {
 
   // The message will be among `take_answered`, with the program's output or its fault. Its hop does not change.
   void call_source(const Flow& flow, Message message, Micros finish_us, const Moment& now);
-  void call_stage(const Flow& flow, Message message, const Window& window, const Moment& now);
+  // At a join, `inputs` are those that have come, each with its place. Otherwise the message is the only one.
+  void call_stage(const Flow& flow, Message message, std::vector<Message> inputs, const Window& window,
+                  const Moment& now);
   // A frame with a seat waits for this, so call it when all that is due has been done.
   void start_batches(const Moment& now);
 
@@ -85,8 +87,8 @@ class Calls {
     attachment::Buffer output;
   };
 
-  void call(const Flow& flow, const attachment::Program& program, std::size_t stage, Message message,
-            const Window& window, const Moment& now);
+  void call(const Flow& flow, const attachment::Program& program, Message message,
+            std::vector<attachment::Origin> origins, const Window& window, const Moment& now);
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
   void answer(const Call& call, protocol::Frame frame);
   void note_run_time(const Call& call, Duration run_time);

@@ -65,7 +65,7 @@ void Carrier::take(const protocol::Install& install) {
   }
   flows_.install(install, -kNever, now_);
   const Flow& flow = *flows_.find(grant);
-  if (flow.places.back().node != nullptr) outlets_.install(flow, now_);
+  outlets_.install(flow, now_);
 }
 
 void Carrier::take(const Start& start) {
@@ -134,9 +134,11 @@ void Carrier::run(CallSource task) {
   const bool is_due = flow->upcoming_release(now_.plant) == task.release_us;
   if (is_due) flow->take_release();
   schedule_source(*flow);
-  const Frame frame{.grant = task.grant, .release_us = task.release_us};
-  if (!is_due || flow_at_place(frame) == nullptr) return;
-  calls_.call_source(*flow, {{frame}}, std::max(task.release_us, last_chance(*flow, frame, 0, slot_us())), now_);
+  for (const protocol::PlaceIndex place : flow->sources) {
+    const Frame frame{.grant = task.grant, .hop = place, .release_us = task.release_us};
+    if (!is_due || flow_at_place(frame) == nullptr) continue;
+    calls_.call_source(*flow, {{frame}}, std::max(task.release_us, last_chance(*flow, frame, place, slot_us())), now_);
+  }
 }
 
 void Carrier::on_programs(attachment::Events events, Micros now) {
@@ -271,18 +273,18 @@ void Carrier::run(Depart task) {
   }
   if (step.is_link) return send_piece(*flow, std::move(task));
   const Calls::Window window{task.pieces.front().at_us, task.held.due_us, task.until_us};
-  calls_.call_stage(*flow, std::move(task.message), window, now_);
+  calls_.call_stage(*flow, std::move(task.message), forwarder_.take_inputs(task.held.frame), window, now_);
 }
 
 void Carrier::share_crossing(const Flow& flow, Depart& task, bool has_own_slots) {
   const Frame& frame = task.held.frame;
-  const std::size_t stages = stages_before(flow, frame.hop);
+  const hollowmere::Message message = flow.places[frame.hop + 1].message;
   const auto has_same_bytes = [&](const Crossing& earlier) {
     const Flow* other = earlier.frame.release_us == frame.release_us ? flow_at_hop(earlier.frame) : nullptr;
     return other != nullptr && other->siblings == flow.siblings && earlier.size == task.message.payload.size() &&
            other->steps[earlier.frame.hop].port == flow.steps[frame.hop].port &&
-           stages_before(*other, earlier.frame.hop) == stages &&
-           (stages == 0 || other->holding.generation == flow.holding.generation);
+           other->places[earlier.frame.hop + 1].message == message &&
+           (is_from_source(message) || other->holding.generation == flow.holding.generation);
   };
   const auto earlier = has_own_slots ? crossings_.end() : std::ranges::find_if(crossings_, has_same_bytes);
   if (earlier == crossings_.end())

@@ -11,7 +11,7 @@ std::optional<Message> Inbox::add(const Flow& flow, const ParcelHead& head, std:
   const protocol::Frame& frame = head.label.frame;
   const std::size_t from = head.offset;
   const std::size_t to = from + bytes.size();
-  if (head.size > most_bytes(*flow.holding.spec, stages_before(flow, frame.hop)) || to > head.size)
+  if (head.size > most_bytes(flow, frame.hop) || to > head.size)
     throw DecodeError("a parcel is larger than its message may be");
   if (head.same_as != 0) return copy_of_sibling(flow, head);
 
@@ -19,10 +19,7 @@ std::optional<Message> Inbox::add(const Flow& flow, const ParcelHead& head, std:
       entries_.try_emplace({deadline_of(flow, head.label), frame.release_us, frame.grant, frame.hop});
   Entry& entry = found->second;
   if (is_new) {
-    const Flow::Place& place = flow.places[frame.hop];
-    const bool has_reader = place.is_sink() || !flow.steps[place.next.front()].is_link;
-    entry.payload =
-        has_reader ? host_.buffer_for(program_at(flow, frame.hop), head.size) : attachment::Buffer(head.size);
+    entry.payload = buffer_at(flow, flow.places[frame.hop], head.size);
     entry.missing = head.size;
   }
   const auto overlaps = [&](const auto& part) { return from < part.second && part.first < to; };
@@ -39,6 +36,15 @@ std::optional<Message> Inbox::add(const Flow& flow, const ParcelHead& head, std:
   Message message{head.label, entry.payload};
   if (flow.siblings->flows.size() == 1) entries_.erase(found);
   return message;
+}
+
+attachment::Buffer Inbox::buffer_at(const Flow& flow, const Flow::Place& place, std::size_t size) {
+  if (place.is_sink())
+    return host_.buffer_for({attachment::Role::sink, place.node->spec.id, flow.holding.spec->id}, size);
+  for (const std::size_t hop : place.next) {
+    if (!flow.steps[hop].is_link) return host_.buffer_for(stage_on(flow, hop), size);
+  }
+  return attachment::Buffer(size);
 }
 
 std::optional<Message> Inbox::copy_of_sibling(const Flow& flow, const ParcelHead& head) const {

@@ -33,6 +33,7 @@ class Inbox {
     std::size_t missing = 0;
   };
 
+  attachment::Buffer buffer_at(const Flow& flow, const Flow::Place& place, std::size_t size);
   [[nodiscard]] std::optional<Message> copy_of_sibling(const Flow& flow, const ParcelHead& head) const;
 
   Host& host_;

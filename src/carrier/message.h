@@ -10,6 +10,7 @@
 #include "dataplane/dataplane.h"
 #include "dataplane/flows.h"
 #include "model/frames.h"
+#include "model/graph.h"
 
 namespace hollowmere::carrier {
 
@@ -71,24 +72,17 @@ inline HostTime on_host(Micros plant_us, const Moment& now) { return host_time(p
 
 inline Micros deadline_of(const Flow& flow, const Label& label) { return label.frame.release_us + flow.deadline_us; }
 
-// How many stages come before that place of the path.
-inline std::size_t stages_before(const Flow& flow, std::size_t place) {
-  return std::ranges::count(std::span(flow.steps).first(place), false, &Flow::Step::is_link);
-}
-
-// The most that a message may hold after so many stages.
-inline std::size_t most_bytes(const Spec& spec, std::size_t stages) {
-  return stages == 0 ? spec.bytes : spec.stages[stages - 1].out_bytes;
+// The most that a message may hold at that place.
+inline std::size_t most_bytes(const Flow& flow, std::size_t place) {
+  return bytes_of(*flow.holding.spec, flow.places[place].message);
 }
 
 inline std::string id_at(const Flow& flow, std::size_t place) { return place < flow.ids.size() ? flow.ids[place] : ""; }
 
-// The stage or the sink at that place, which is here.
-inline attachment::Program program_at(const Flow& flow, std::size_t place) {
-  const Spec& spec = *flow.holding.spec;
-  const std::string& node = flow.places[place].node->spec.id;
-  if (place == flow.hops()) return {attachment::Role::sink, node, spec.id};
-  return {attachment::Role::stage, node, spec.stages[stages_before(flow, place)].program};
+// The stage on that hop, which is here.
+inline attachment::Program stage_on(const Flow& flow, std::size_t hop) {
+  const Flow::Place& end = flow.places[hop + 1];
+  return {attachment::Role::stage, end.node->spec.id, flow.holding.spec->stages[stage_of(end.message)].program};
 }
 
 }  // namespace hollowmere::carrier

@@ -33,6 +33,7 @@ void MixedDataplane::install(const protocol::Install& install, Micros loaded_loc
   if (!holding.spec->attached) return;
   Attached& grant = grants_[holding.id];
   grant.is_flowing |= holding.grant->is_fallback();
+  grant.has_other_sinks = !holding.spec->other_sinks.empty();
   if (holding.spec->protection != Protection::none && !std::exchange(grant.is_protected, true)) ++protected_;
   orders_.emplace_back(install);
 }
@@ -93,9 +94,13 @@ void MixedDataplane::set_clock(const SetClock& clock) {
 
 void MixedDataplane::count(const std::vector<Outcome>& outcomes, const Moment& now) {
   for (const Outcome& outcome : outcomes) {
-    sinks().arrive(outcome.generation, outcome.release_us, outcome.fate, now.plant);
+    sinks().arrive({outcome.generation, outcome.sink}, outcome.release_us, outcome.fate, now.plant);
     const auto found = grants_.find(outcome.grant);
-    if (found != grants_.end() && outcome.fate == protocol::Fate::on_time) found->second.is_flowing = true;
+    if (found == grants_.end()) continue;
+    // One camera's or display's program must not keep the other sinks from a grant that works.
+    const bool fails_at_an_end = outcome.fate >= protocol::Fate::absent && outcome.culprit.value_or(0) == 0;
+    found->second.is_flowing |=
+        outcome.fate == protocol::Fate::on_time || (found->second.has_other_sinks && fails_at_an_end);
   }
 }
 

@@ -45,6 +45,7 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   struct Attached {
     bool is_flowing = false;
     bool is_protected = false;
+    bool has_other_sinks = false;
   };
 
   absl::flat_hash_map<GrantId, Attached> grants_;

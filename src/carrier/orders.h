@@ -49,6 +49,7 @@ struct Outcome {
   Micros release_us = 0;
   protocol::Fate fate = protocol::Fate::lost;
   std::optional<std::uint8_t> culprit;  // if a source or a stage is at fault, numbered as in attachment::Turn
+  std::uint8_t sink = 0;                // its index in the spec
 };
 
 // What a link's profile is meant to bound: how long after its slots and its `delay_us` a message was whole at the far

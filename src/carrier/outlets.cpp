@@ -19,31 +19,36 @@ constexpr double kNegligible = 1e-9;
 std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& message) {
   std::vector<attachment::Origin> origins;
   const std::size_t passed = message.cause() == Cause::none ? SIZE_MAX : message.culprit().value_or(0);
-  for (std::size_t hop = 0; hop < flow.hops() && origins.size() < passed; ++hop) {
-    if (flow.steps[hop].is_link) continue;
-    const std::size_t stage = origins.size();
-    origins.push_back(
-        {flow.holding.spec->stages[stage].program, id_at(flow, hop), static_cast<std::uint8_t>(stage + 1)});
+  const Spec& spec = *flow.holding.spec;
+  Messages behind{flow.places[message.label.frame.hop].message};
+  for (std::size_t stage = spec.stages.size(); stage-- > 0;) {
+    const auto place = std::ranges::find(flow.places, made_by(stage), &Flow::Place::message);
+    if (place == flow.places.end() || std::ranges::count(behind, made_by(stage)) == 0) continue;
+    std::ranges::copy(inputs_of(spec, stage), std::back_inserter(behind));
+    if (stage < passed)
+      origins.push_back(
+          {spec.stages[stage].program, id_at(flow, place - flow.places.begin()), static_cast<std::uint8_t>(stage + 1)});
   }
+  std::ranges::reverse(origins);
   return origins;
 }
 
 }  // namespace
 
 // A deadline may lie many periods after the last slot. To wait for it would leave the sink without a word for so long.
-Outlets::Timing Outlets::timing_of(const Flow& flow) const {
-  Timing timing{flow.holding.generation, flow.period_us,   flow.rate,
-                flow.release_us,         flow.deadline_us, flow.deadline_us};
+Outlets::Timing Outlets::timing_of(const Flow& flow, std::size_t place) const {
+  const Micros deadline_us = flow.places[place].deadline_us;
+  Timing timing{flow.holding.generation, flow.period_us, flow.rate, flow.release_us, deadline_us, deadline_us};
   timing.from_us = flow.holding.from_us;
   if (flow.holding.until_us != 0) timing.until_us = flow.holding.until_us;
-  const dataplane::Port* entry = flow.places.back().entry;
-  if (entry == nullptr || flow.grant().hops.back().runs.empty()) return timing;
-  const Run& last = flow.grant().hops.back().runs.back();
+  const dataplane::Port* entry = flow.places[place].entry;
+  if (entry == nullptr || flow.grant().hops[place - 1].runs.empty()) return timing;
+  const Run& last = flow.grant().hops[place - 1].runs.back();
   const Micros sent_us = (Micros{last.first} + last.count) * fabric_.timing().slot_us - flow.release_us;
   const Micros crossing_us = Micros{entry->link.delay_us} + fabric_.timing().clock_error_us +
                              simulator::draw_jitter(fabric_.jitter(entry->link.jitter), kNegligible);
-  const Micros wait_us = flow.rate ? flow.rate.wait_us(flow.deadline_us) : 0;
-  timing.patience_us = std::min<Micros>(flow.deadline_us, sent_us + wait_us + crossing_us + flow.period_us / 2);
+  const Micros wait_us = flow.rate ? flow.rate.wait_us(deadline_us) : 0;
+  timing.patience_us = std::min(deadline_us, sent_us + wait_us + crossing_us + flow.period_us / 2);
   return timing;
 }
 
@@ -54,16 +59,22 @@ Outlets::Outlet& Outlets::outlet_of(Key key) {
 }
 
 void Outlets::install(const Flow& flow, const Moment& now) {
-  Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path.back()});
-  outlet.grants[flow.holding.id] = timing_of(flow);
-  advance(outlet, now);
+  for (std::size_t place = 0; place < flow.places.size(); ++place) {
+    if (!flow.places[place].is_sink() || flow.places[place].node == nullptr) continue;
+    Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path[place]});
+    outlet.grants[flow.holding.id] = timing_of(flow, place);
+    advance(outlet, now);
+  }
 }
 
 void Outlets::remove(const Flow& flow, const Moment& now) {
-  Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path.back()});
-  outlet.timing = slowest(outlet);
-  outlet.grants.erase(flow.holding.id);
-  advance(outlet, now);
+  for (std::size_t place = 0; place < flow.places.size(); ++place) {
+    if (!flow.places[place].is_sink()) continue;
+    Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path[place]});
+    outlet.timing = slowest(outlet);
+    outlet.grants.erase(flow.holding.id);
+    advance(outlet, now);
+  }
 }
 
 void Outlets::begin(const protocol::BeginDuty& begin, const Moment& now) {
@@ -142,17 +153,19 @@ void Outlets::pass_to_successor(Outlet& outlet) {
 }
 
 void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
-  const Micros deadline_us = deadline_of(flow, message.label);
+  const std::size_t place = message.label.frame.hop;
+  const Micros deadline_us = message.label.frame.release_us + flow.places[place].deadline_us;
   if (message.is_alive() && now.plant > deadline_us) message.drop(Fate::jitter);
-  const auto found = outlets_.find({flow.holding.spec->id, flow.path.back()});
+  const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
   if (message.is_alive() && found == outlets_.end()) message.drop(Fate::no_grant);
   const protocol::Frame frame = message.label.frame;
-  const Outcome outcome{frame.grant, flow.holding.generation, frame.release_us, frame.fate, message.culprit()};
+  const Outcome outcome{frame.grant, flow.holding.generation, frame.release_us,
+                        frame.fate,  message.culprit(),       static_cast<std::uint8_t>(flow.places[place].sink)};
   if (!message.is_alive()) report_.outcomes.push_back(outcome);
   if (found == outlets_.end()) return;
 
   Outlet& outlet = found->second;
-  const Timing timing = timing_of(flow);
+  const Timing timing = timing_of(flow, place);
   if (message.is_alive() || (timing.from_us != 0 && outlet.next != kNever)) follow(outlet, timing, frame.release_us);
   Arrival arrival{timing, {message, deadline_us, origins_of(flow, message)}, outcome};
   if (outlet.successor && timing.has_cycles_of(outlet.successor->timing)) {

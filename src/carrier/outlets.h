@@ -21,7 +21,7 @@ class Outlets {
  public:
   Outlets(Host& host, dataplane::Fabric& fabric, Report& report) : host_(host), fabric_(fabric), report_(report) {}
 
-  // For a flow that ends here.
+  // For each of the flow's sinks that is here.
   void install(const Flow& flow, const Moment& now);
   void remove(const Flow& flow, const Moment& now);
   void begin(const protocol::BeginDuty& begin, const Moment& now);
@@ -95,7 +95,7 @@ class Outlets {
     Micros timer_us = kNever;
   };
 
-  [[nodiscard]] Timing timing_of(const Flow& flow) const;
+  [[nodiscard]] Timing timing_of(const Flow& flow, std::size_t place) const;
   Outlet& outlet_of(Key key);
   static void follow(Outlet& outlet, const Timing& timing, Micros release_us);
   void take(Outlet& outlet, Arrival arrival);

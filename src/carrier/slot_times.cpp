@@ -52,7 +52,7 @@ Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_b
 }
 
 Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us) {
-  Micros latest_us = flow.places[place].is_sink() ? kNever : -kNever;
+  Micros latest_us = flow.places[place].is_sink() ? frame.release_us + flow.places[place].deadline_us : -kNever;
   for (const std::size_t hop : flow.places[place].next)
     latest_us = std::max(latest_us, last_chance_on(flow, frame, hop, slot_us));
   return std::min(latest_us, frame.release_us + flow.deadline_us);

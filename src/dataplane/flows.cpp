@@ -70,6 +70,7 @@ Flow& Flows::add(const protocol::Install& message, Micros loaded_local) {
   const Grant& grant = *message.holding.grant;
   Flow& flow = *(flows_[message.holding.id] = std::make_unique<Flow>());
   flow.path = message.path;
+  flow.ids = message.ids;
   flow.loaded_local = loaded_local;
   flow.release_us = grant.release_us;
   flow.period_us = grant.period_us;
@@ -160,8 +161,8 @@ void Flows::resolve_hop(Flow& flow, const WalkedHop& hop) {
   step.inputs = static_cast<std::uint8_t>(hop.after().size());
   step.is_link = !hop.is_job();
   if (step.is_link) {
-    step.work = static_cast<std::int32_t>(
-        std::min<std::int64_t>(wire_bytes(bytes_of(spec, hop.message), flow.grant()), INT32_MAX));
+    step.work =
+        static_cast<std::int32_t>(std::min<std::int64_t>(wire_bytes(spec, hop.message, flow.grant()), INT32_MAX));
     step.port = fabric_.port(hop.resource);
     end.entry = fabric_.port(protocol::reversed(hop.resource));
     if (step.port == nullptr) step.node = nullptr;
@@ -189,7 +190,7 @@ void Flows::resolve_sinks(Flow& flow, const Moment& now) {
     place.deadline_us = sinks[index].deadline_us;
     if (sinks_ == nullptr || place.node == nullptr || (flow.sinks_here >> index & 1) != 0) continue;
     flow.sinks_here |= 1 << index;
-    sinks_->expect(flow.holding, now.plant);
+    sinks_->expect(flow.holding, index, now.plant);
   }
 }
 
@@ -232,7 +233,7 @@ void Flows::erase(const Flow& flow) {
   relate(*flow.siblings);
   if (flow.siblings->flows.empty()) siblings_.erase({flow.grant().chain, flow.period_us, flow.rate, flow.release_us});
   for (std::size_t sink = 0; sink < kMaxSinks; ++sink) {
-    if ((flow.sinks_here >> sink & 1) != 0) sinks_->unexpect(flow.holding.generation);
+    if ((flow.sinks_here >> sink & 1) != 0) sinks_->unexpect({flow.holding.generation, sink});
   }
   flows_.erase(GrantId{flow.holding.id});
 }

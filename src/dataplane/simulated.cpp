@@ -161,7 +161,6 @@ void SimulatedDataplane::poll(const Moment& now, bool tick, std::vector<Datagram
   }
   if (now.local < next_sweep_) return;
   next_sweep_ = now.local + kSweepEvery;
-  flows_.sweep(now);
   sinks_.sweep(now.plant);
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/graph.h"
+
 namespace hollowmere::dataplane {
 namespace {
 
@@ -12,10 +14,10 @@ constexpr std::size_t kMaxPast = 100'000;
 
 // In order, since the table's own order differs from run to run.
 template <class Table, class Test>
-std::vector<Revision> generations_where(const Table& accounts, Test test) {
-  std::vector<Revision> found;
-  for (const auto& [generation, account] : accounts) {
-    if (test(account)) found.push_back(generation);
+std::vector<Sinks::Key> keys_where(const Table& accounts, Test test) {
+  std::vector<Sinks::Key> found;
+  for (const auto& [key, account] : accounts) {
+    if (test(account)) found.push_back(key);
   }
   std::ranges::sort(found);
   return found;
@@ -23,37 +25,40 @@ std::vector<Revision> generations_where(const Table& accounts, Test test) {
 
 }  // namespace
 
-Sinks::Account& Sinks::account_of(Revision generation, Micros now) {
-  const auto [entry, added] = accounts_.try_emplace(generation);
+Sinks::Account& Sinks::account_of(Key key, Micros now) {
+  const auto [entry, added] = accounts_.try_emplace(key);
   if (added) entry->second.watched_from_us = now;
   return entry->second;
 }
 
-void Sinks::expect(const Holding& holding, Micros now) {
+void Sinks::expect(const Holding& holding, std::size_t sink, Micros now) {
   // A grant that has yet to start has sent nothing, even if this clock is ahead of the one that will date its start.
   const Micros lead = holding.phase == Phase::installing ? kMostClockError : 0;
-  Account& account = account_of(holding.generation, std::clamp(watching_since_, now - lead, now));
+  Account& account = account_of({holding.generation, sink}, std::clamp(watching_since_, now - lead, now));
   ++account.grants;
   account.cycles = Cycles(*holding.grant);
 }
 
-void Sinks::unexpect(Revision generation) { --accounts_.at(generation).grants; }
+void Sinks::unexpect(Key key) { --accounts_.at(key).grants; }
 
 void Sinks::note_terms(const Holding& holding) {
-  const auto found = accounts_.find(holding.generation);
-  if (found == accounts_.end() || holding.phase == Phase::draining) return;
-  found->second.until_us = holding.until_us != 0 ? holding.until_us : kNever;
-  if (holding.tenure != Tenure::on_trial || !holding.spec->attached) return;
-  for (const auto& [generation, account] : accounts_) {
-    if (account.log && !account.log->ended() && account.chain == holding.spec->id) found->second.tried_for = generation;
+  for (std::size_t sink = 0; sink <= holding.spec->other_sinks.size(); ++sink) {
+    const auto found = accounts_.find({holding.generation, sink});
+    if (found == accounts_.end() || holding.phase == Phase::draining) continue;
+    found->second.until_us = holding.until_us != 0 ? holding.until_us : kNever;
+    if (holding.tenure != Tenure::on_trial || !holding.spec->attached) continue;
+    for (const auto& [key, account] : accounts_) {
+      const bool is_its_own = account.row == holding.spec->id || account.row == row_id(holding.spec->id, sink);
+      if (is_its_own && key.second == sink && account.log && !account.log->ended()) found->second.tried_for = key.first;
+    }
   }
 }
 
-void Sinks::arrive(Revision generation, Micros release_us, protocol::Fate fate, Micros now) {
-  Account& account = account_of(generation, now);
+void Sinks::arrive(Key key, Micros release_us, protocol::Fate fate, Micros now) {
+  Account& account = account_of(key, now);
   if (account.log) return account.log->record(release_us, fate, now);
   // If the trial fails, its periods stay the old spec's, and these are the causes of their misses.
-  if (const auto old = accounts_.find(account.tried_for);
+  if (const auto old = accounts_.find({account.tried_for, key.second});
       old != accounts_.end() && old->second.log && fate != protocol::Fate::on_time)
     old->second.log->record(release_us, fate, now);
   if (!account.early.empty()) {
@@ -69,9 +74,9 @@ void Sinks::arrive(Revision generation, Micros release_us, protocol::Fate fate, 
 }
 
 void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
-  Account& account = account_of(message.duty.generation, now);
+  Account& account = account_of({message.duty.generation, message.duty.index.value_or(0)}, now);
   if (account.log) return account.log->set_deadline(message.duty.deadline_us);
-  account.chain = message.chain;
+  account.row = row_id(message.chain, message.duty.index);
   account.log.emplace(message.duty, account.watched_from_us);
   if (account.watched_from_us <= watching_since_) account.log->join(watching_since_);
   for (const auto& [first_us, last_us, fate] : std::exchange(account.early, {})) {
@@ -82,17 +87,19 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
 }
 
 void Sinks::end(const protocol::EndDuty& message) {
-  const auto found = accounts_.find(message.generation);
-  if (found != accounts_.end() && found->second.log) found->second.log->end(message.until_us);
+  for (std::size_t sink = 0; sink < kMaxSinks; ++sink) {
+    const auto found = accounts_.find({message.generation, sink});
+    if (found != accounts_.end() && found->second.log) found->second.log->end(message.until_us);
+  }
 }
 
 void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_us, Micros now) {
   watching_since_ = std::min(watching_since_, now);
-  absl::flat_hash_map<std::string_view, const Duty*> kept;
+  absl::flat_hash_map<std::string, const Duty*> kept;
   for (const protocol::BeginDuty& begin : duties) {
     const Duty& duty = begin.duty;
-    kept.emplace(begin.chain, &duty);
-    const auto found = accounts_.find(duty.generation);
+    kept.emplace(row_id(begin.chain, duty.index), &duty);
+    const auto found = accounts_.find({duty.generation, duty.index.value_or(0)});
     if (found == accounts_.end() || !found->second.log) continue;
     Account& account = found->second;
     account.log->set_deadline(duty.deadline_us);
@@ -101,19 +108,19 @@ void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_
     account.log->end_unknown(now);
     close(account, now);
   }
-  for (auto& [generation, account] : accounts_) {
+  for (auto& [key, account] : accounts_) {
     if (!account.log || account.log->ended()) continue;
-    const auto found = kept.find(account.chain);
-    if (found != kept.end() && found->second->generation == generation) continue;
-    const bool succeeded = found != kept.end() && found->second->generation > generation;
+    const auto found = kept.find(account.row);
+    if (found != kept.end() && found->second->generation == key.first) continue;
+    const bool succeeded = found != kept.end() && found->second->generation > key.first;
     account.log->end_unknown(succeeded ? found->second->from_us : at_us);
   }
 }
 
 void Sinks::step(Micros from_us, Micros to_us) {
   watching_since_ = to_us;
-  for (const Revision generation : generations_where(accounts_, [](const Account&) { return true; })) {
-    Account& account = accounts_.at(generation);
+  for (const Key& key : keys_where(accounts_, [](const Account&) { return true; })) {
+    Account& account = accounts_.at(key);
     if (account.log && account.watched_from_us <= to_us && to_us < from_us) {
       account.log->rewind(to_us);
       continue;
@@ -127,10 +134,10 @@ void Sinks::step(Micros from_us, Micros to_us) {
 }
 
 void Sinks::close(Account& account, Micros now) {
-  Past& past = past_[account.chain];
+  Past& past = past_[account.row];
   past.delivery.add(account.log->tally(now));
   past_order_.erase(std::exchange(past.stamp, ++stamp_));
-  past_order_.emplace(stamp_, account.chain);
+  past_order_.emplace(stamp_, account.row);
   if (past_.size() > kMaxPast) past_.erase(past_order_.extract(past_order_.begin()).mapped());
   account.log.reset();
   account.watched_from_us = now;
@@ -140,17 +147,17 @@ void Sinks::sweep(Micros now) {
   const auto over = [&](const Account& account) {
     return account.grants == 0 && (!account.log || account.log->settled(now));
   };
-  for (const Revision generation : generations_where(accounts_, over)) {
-    if (Account& account = accounts_.at(generation); account.log) close(account, now);
-    accounts_.erase(generation);
+  for (const Key& key : keys_where(accounts_, over)) {
+    if (Account& account = accounts_.at(key); account.log) close(account, now);
+    accounts_.erase(key);
   }
 }
 
 std::vector<Delivery> Sinks::tallies(Micros now, Micros known_us) const {
   absl::btree_map<std::string_view, Delivery> by_chain;
   for (const auto& [chain, past] : past_) by_chain[chain].add(past.delivery);
-  for (const auto& [generation, account] : accounts_) {
-    if (account.log) by_chain[account.chain].add(account.log->tally(now, std::min(known_us, account.until_us)));
+  for (const auto& [key, account] : accounts_) {
+    if (account.log) by_chain[account.row].add(account.log->tally(now, std::min(known_us, account.until_us)));
   }
   std::vector<Delivery> all;
   all.reserve(by_chain.size());

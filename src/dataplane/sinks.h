@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "dataplane/cycle_log.h"
@@ -14,13 +15,15 @@ namespace hollowmere::dataplane {
 // Counts the cycles of every chain that ends in this process. All times are plant time.
 class Sinks {
  public:
+  using Key = std::pair<Revision, std::size_t>;  // a generation, and the index of one of its sinks
+
   // A grant of the generation ends here, or no longer does. Its frames may come before their duty.
-  void expect(const Holding& holding, Micros now);
-  void unexpect(Revision generation);
+  void expect(const Holding& holding, std::size_t sink, Micros now);
+  void unexpect(Key key);
   // Call it whenever such a grant's terms may have changed.
   void note_terms(const Holding& holding);
-  void arrive(Revision generation, Micros release_us, protocol::Fate fate, Micros now);
-  void prefetch(Revision generation) const { accounts_.prefetch(generation); }
+  void arrive(Key key, Micros release_us, protocol::Fate fate, Micros now);
+  void prefetch(Key key) const { accounts_.prefetch(key); }
 
   void begin(const protocol::BeginDuty& message, Micros now);
   void end(const protocol::EndDuty& message);
@@ -32,7 +35,7 @@ class Sinks {
 
   // Call it now and then, to let go of what has ended.
   void sweep(Micros now);
-  // By id. Misses that no good cycle follows count only up to `known_us`.
+  // By row_id. Misses that no good cycle follows count only up to `known_us`.
   [[nodiscard]] std::vector<Delivery> tallies(Micros now, Micros known_us) const;
 
  private:
@@ -48,7 +51,7 @@ class Sinks {
     Micros watched_from_us = 0;
     Cycles cycles;
     std::vector<Arrivals> early;  // while there is no log
-    std::string chain;
+    std::string row;
     std::optional<CycleLog> log;
     Micros until_us = kNever;  // its source may have passed to another spec then, which the ledger will tell
     Revision tried_for = 0;    // while it is on trial: the generation that has the duty
@@ -59,10 +62,10 @@ class Sinks {
     std::uint64_t stamp = 0;  // its key in past_order_
   };
 
-  Account& account_of(Revision generation, Micros now);
+  Account& account_of(Key key, Micros now);
   void close(Account& account, Micros now);
 
-  absl::flat_hash_map<Revision, Account> accounts_;
+  absl::flat_hash_map<Key, Account> accounts_;
   absl::flat_hash_map<std::string, Past> past_;
   absl::btree_map<std::uint64_t, std::string> past_order_;
   std::uint64_t stamp_ = 0;

@@ -38,7 +38,7 @@ void VirtualDriver::prefetch_after(std::size_t index) const {
     prefetch(flow->runs.data(), flow->runs.size());
     prefetch(flow->steps.data(), flow->steps.size());
     prefetch(flow->places.data(), flow->places.size());
-    if (flow->sinks_here != 0) sinks_.prefetch(flow->holding.generation);
+    if (flow->sinks_here != 0) sinks_.prefetch({flow->holding.generation, 0});
   }
   for (const Flow* flow : ahead(2)) std::ranges::for_each(flow->steps, prefetch_parts);
 }
@@ -147,7 +147,7 @@ void VirtualDriver::deliver(Flow& flow, Frame frame, const Moment& now) {
   const Flow::Place& place = flow.places[frame.hop];
   if (frame.fate == Fate::on_time && frame.age_us > place.deadline_us) frame.fate = Fate::jitter;
   if (frame.fate == Fate::on_time && lags(frame.release_us + frame.age_us, now)) frame.fate = Fate::host_lag;
-  sinks_.arrive(flow.holding.generation, frame.release_us, frame.fate, now.plant);
+  sinks_.arrive({flow.holding.generation, place.sink}, frame.release_us, frame.fate, now.plant);
 }
 
 void VirtualDriver::depart(Flow& flow, const Flow::Held& held, const Moment& now) {

@@ -130,11 +130,13 @@ std::vector<SinkRecord> Store::presume_lost(const ledger::Tables& tables, const 
   }
   if (times.empty()) return {};
 
-  const auto count = [&](const std::string& chain, const Duty& duty, Micros until_us) {
-    if (!tables.plant->has_part(node_part(duty.sink))) return;
-    const auto found = by_node.find(tables.plant->home(duty.sink));
-    if (found == by_node.end() || !is_counted(chain)) return;
-    for (Unobserved* time : found->second) time->add(chain, duty, until_us);
+  const auto count = [&](const std::string& chain, const Duty& whole, Micros until_us) {
+    for (const Duty& duty : duties_of(whole)) {
+      if (!tables.plant->has_part(node_part(duty.sink))) continue;
+      const auto found = by_node.find(tables.plant->home(duty.sink));
+      if (found == by_node.end() || !is_counted(chain)) continue;
+      for (Unobserved* time : found->second) time->add(row_id(chain, duty.index), duty, until_us);
+    }
   };
   tables.chains.for_each([&](const ChainPtr& chain) {
     if (chain && chain->duty) count(chain->id(), *chain->duty, kNever);

@@ -195,8 +195,7 @@ void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime no
   if (!chain || !is_instant(started.first_release_us)) return;
   const auto holding = std::ranges::find(chain->grants, started.grant, &Holding::id);
   if (holding == chain->grants.end() || !ledger::is_news(*holding, started.switched_us)) return;
-  const Session* source = owners_[holding->spec->source];
-  if (source == nullptr || source->id != start.session) return;
+  if (!is_common(*holding->grant, start, now)) return;
   // A source whose clock has jumped ahead must not put its chain's start, and the end of the old grant, into the
   // future.
   const Cycles cycles(*holding->spec);
@@ -206,6 +205,32 @@ void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime no
     first_us = cycles.first_release(cycles.phase_of(first_us), latest_us);
   log_.propose(
       {ledger::Started{std::move(started.chain), started.grant, started.first_release_us, started.switched_us}}, {});
+}
+
+bool Feed::is_common(const Grant& grant, Start& start, PlantTime now) {
+  const auto session = sessions_.find(start.session);
+  if (session == sessions_.end()) return false;
+  const auto sources = protocol::starts_of(*plant_, grant);
+  const auto is_its_own = [&](NodeIndex node) { return std::ranges::binary_search(session->second.hosted, node); };
+  const Session* first = owners_[sources.front()];
+  if (std::ranges::all_of(sources, is_its_own)) return first == &session->second;
+
+  // Agents repeat their reports until the grant has started or gone, so old ones can be forgotten. Ids ascend.
+  while (!partial_starts_.empty() && partial_starts_.begin()->second.began + timers::kPromise < now)
+    partial_starts_.erase(partial_starts_.begin());
+  protocol::Started& started = start.started;
+  const auto known =
+      partial_starts_.try_emplace({started.grant, started.switched_us.has_value()}, PartialStart{now}).first;
+  for (const NodeIndex node : sources) {
+    if (is_its_own(node)) known->second.by_source[node] = started;
+  }
+  if (first == nullptr || known->second.by_source.size() < sources.size()) return false;
+  for (const auto& [node, other] : known->second.by_source) {
+    started.first_release_us = std::max(started.first_release_us, other.first_release_us);
+    started.switched_us = std::max(started.switched_us, other.switched_us);
+  }
+  partial_starts_.erase(known);
+  return true;
 }
 
 void Feed::propose_failure(const ledger::Ledger& ledger, SessionId id, protocol::NoResult report) {

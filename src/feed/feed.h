@@ -68,6 +68,12 @@ class Feed {
     protocol::Started started;
   };
 
+  // The reports so far of a grant whose sources are in several agents.
+  struct PartialStart {
+    PlantTime began;
+    std::map<NodeIndex, protocol::Started> by_source;
+  };
+
   void greet(SessionId id, protocol::Hello hello);
   void reject_if_old(const Session& session);
   void look_up_nodes(Session& session) const;
@@ -79,6 +85,8 @@ class Feed {
   void admit(Session& session, const ledger::Tables& tables);
   void propose_start(const ledger::Ledger& ledger, Start start, PlantTime now);
   void propose_failure(const ledger::Ledger& ledger, SessionId id, protocol::NoResult report);
+  // Whether all of the grant's sources have reported, and it is for this controller to tell. It then has the latest.
+  bool is_common(const Grant& grant, Start& start, PlantTime now);
   void join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now);
   [[nodiscard]] bool has_devices(const Session& session) const;
   void stop_feeding(Session& session);
@@ -96,6 +104,7 @@ class Feed {
   std::vector<Session*> owners_;  // by node
   std::size_t subscribers_ = 0;
   std::vector<Start> starts_;
+  std::map<std::pair<GrantId, bool>, PartialStart> partial_starts_;  // and by whether it is of a trial
   std::vector<std::pair<SessionId, protocol::NoResult>> failures_;
   std::vector<std::pair<SessionId, std::uint64_t>> admitting_;  // with the number of the subscription
   std::vector<SessionId> joining_;

@@ -10,6 +10,8 @@
 #include "ledger/lifecycle.h"
 #include "ledger/prefetch.h"
 #include "model/chain_diff.h"
+#include "model/graph.h"
+#include "model/walk.h"
 #include "protocol/agent_view.h"
 #include "protocol/management.h"
 
@@ -25,6 +27,18 @@ void prefetch_statuses(std::span<const Order> orders) {
     if (change != nullptr) chains.push_back(change->after.get());
   }
   ledger::prefetch_to_read(chains);
+}
+
+// The nodes that go by a grant's phase: its ends, and those that keep frames for it if it is a fallback.
+Ends followers_of(const Plant& plant, const Holding& holding) {
+  Ends nodes = ends_of(*holding.spec);
+  const Grant& grant = *holding.grant;
+  if (!grant.is_fallback()) return nodes;
+  for (const WalkedHop& hop : walk(plant, grant)) {
+    const bool follows_twin = std::ranges::any_of(hop.after(), [&](HopIndex one) { return one < grant.kept_at; });
+    if (hop.index >= grant.kept_at && follows_twin) nodes.push_back(plant.from(hop.resource));
+  }
+  return nodes;
 }
 
 }  // namespace
@@ -111,7 +125,8 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
     tell_hosts(
         path,
         [&] {
-          return protocol::Install{holding, path, after.changed_us, rescue, in_flood};
+          return protocol::Install{holding, path,     after.changed_us,
+                                   rescue,  in_flood, protocol::ids_for(*plant_, *holding.grant)};
         },
         hold, now);
   };
@@ -134,18 +149,22 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
     if (terms(*was) != terms(holding)) install(holding);
     if (was->phase == holding.phase) continue;
     const auto update = [&] { return protocol::Update{holding.id, holding.phase, holding.start_us, holding.stop_us}; };
-    // The node that keeps frames for a fallback goes by whether that is ready.
-    const NodeIndex keeper = plant_->from(holding.grant->hops[holding.grant->kept_at].resource);
-    tell_hosts(std::array{holding.spec->source, keeper, holding.spec->sink}, update, hold, now);
+    tell_hosts(followers_of(*plant_, holding), update, hold, now);
   }
   if (before->duty == after.duty) return;
   const auto end = [&] {
     return protocol::EndDuty{after.id(), before->duty->generation, ledger::end_of_duty(*before, after)};
   };
-  const auto begin = [&] { return protocol::BeginDuty{after.id(), *after.duty, after.spec->attached}; };
-  if (before->duty && (!after.duty || after.duty->generation != before->duty->generation))
-    tell_hosts({&before->duty->sink, 1}, end, hold, now);
-  if (after.duty) tell_hosts({&after.duty->sink, 1}, begin, hold, now);
+  if (before->duty && (!after.duty || after.duty->generation != before->duty->generation)) {
+    Ends sinks;
+    for (const Duty& duty : duties_of(*before->duty)) sinks.push_back(duty.sink);
+    tell_hosts(sinks, end, hold, now);
+  }
+  if (!after.duty) return;
+  for (const Duty& duty : duties_of(*after.duty)) {
+    const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, after.spec->attached}; };
+    tell_hosts({&duty.sink, 1}, begin, hold, now);
+  }
 }
 
 Outlet::Output Outlet::take_output(HostTime now) {

@@ -473,7 +473,9 @@ void write_deliveries(std::string& out, std::span<const Delivery> chains) {
       out.append(std::exchange(before, R"(,")")).append(cause.name);
       put(out, R"(":)", chain.*cause.count);
     }
-    out += "}}";
+    out += '}';
+    if (!chain.sinks.value.empty()) write_deliveries(out += R"(,"sinks":)", chain.sinks.value);
+    out += '}';
   });
 }
 

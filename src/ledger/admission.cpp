@@ -149,7 +149,7 @@ ChainPtr Ledger::edit(const Put& put) {
   for (Holding& holding : chain.grants) {
     if (std::ranges::count(put.keeps, holding.id) > 0) holding.spec = put.spec;
   }
-  if (chain.duty && chain.duty->generation == chain.generation) chain.duty->deadline_us = put.spec->deadline_us;
+  if (chain.duty && chain.duty->generation == chain.generation) set_deadlines(*chain.duty, *put.spec);
   add_grants(chain, put.grants, put.keeps.front());
   return publish(before, std::move(chain));
 }

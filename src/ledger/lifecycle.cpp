@@ -346,7 +346,8 @@ Micros end_of_duty(const Chain& before, const Chain& after) {
       after.state == State::retired && std::ranges::none_of(after.grants, [&](const Holding& holding) {
         return holding.generation == before.duty->generation && holding.stop_us >= after.changed_us;
       });
-  return after.changed_us - (cut_short ? before.duty->deadline_us : 0);
+  if (!cut_short) return after.changed_us;
+  return after.changed_us - std::ranges::max(duties_of(*before.duty), {}, &Duty::deadline_us).deadline_us;
 }
 
 bool is_consistent(const Chain& chain) {

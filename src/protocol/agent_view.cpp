@@ -49,4 +49,12 @@ std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant) {
   return path;
 }
 
+std::vector<std::string> ids_for(const Plant& plant, const Grant& grant) {
+  std::vector<std::string> ids;
+  if (!grant.attached) return ids;
+  for (const NodeIndex node : path_of(plant, grant)) ids.push_back(plant.nodes()[node].id);
+  for (const NodeIndex node : grant.without) ids.push_back(plant.nodes()[node].id);
+  return ids;
+}
+
 }  // namespace hollowmere::protocol

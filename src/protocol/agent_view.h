@@ -4,6 +4,7 @@
 
 #include <absl/container/inlined_vector.h>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "ledger/ledger.h"
@@ -20,5 +21,7 @@ Slice slice_for(const ledger::Tables& tables, std::span<const NodeIndex> hosted)
 absl::InlinedVector<NodeIndex, 4> starts_of(const Plant& plant, const Grant& grant);
 // The node of each place (protocol/places.h). Of a line, that is the node before each hop, and then the sink.
 std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant);
+// Install::ids.
+std::vector<std::string> ids_for(const Plant& plant, const Grant& grant);
 
 }  // namespace hollowmere::protocol

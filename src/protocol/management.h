@@ -132,14 +132,16 @@ struct Slice {
   TAGS(timing = 1, profiles = 2, nodes = 3, ports = 4);
 };
 
-// A grant that passes a hosted node. Hop i leads from path[i] to path[i + 1] and is served by path[i].
+// A grant that passes a hosted node. `path` has the node of each of its places (protocol/places.h).
 struct Install {
   Holding holding;
   std::vector<NodeIndex> path;
   Micros at_us = 0;       // the budget may have been another's until then, so nothing is released earlier
   bool rescue = false;    // its chain is displaced, so the source releases without waiting for the probe's answer
   bool in_flood = false;  // one of so many that its probe wakes nobody, and moves on at each agent's tick
-  TAGS(holding = 1, path = 2, at_us = 3, rescue = 4, in_flood = 5);
+  std::vector<std::string>
+      ids;  // of an attached chain: those of the path's nodes, and then of those that it is without
+  TAGS(holding = 1, path = 2, at_us = 3, rescue = 4, in_flood = 5, ids = 10);
 };
 
 // Sent to the agents of the source and the sink, and of the node that keeps frames for a fallback.

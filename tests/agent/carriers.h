@@ -26,6 +26,7 @@ class Carriers {
     Micros at_us = 0;  // this and those below are plant time
     std::string chain;
     std::uint32_t frames_after = 0;
+    std::vector<attachment::Cause> inputs;
   };
   struct Sent {
     std::string from;

@@ -4,7 +4,9 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "carrier/segments.h"
 #include "model/protection.h"
+#include "net/sealer.h"
 #include "simulator/physics.h"
 #include "works.h"
 
@@ -45,7 +47,7 @@ TEST_P(RealFrames, EachProgramIsCalledInItsTimeAndEveryResultCounts) {
   EXPECT_THAT(misses(), IsEmpty());
   EXPECT_NEAR(rig.delivery().on_time, 99, 1);
   EXPECT_EQ(counted_misses(), 0);
-  for (const auto& [program, instance_us, at_us, chain, frames_after] : std::span(carriers.calls).subspan(1))
+  for (const auto& [program, instance_us, at_us, chain, frames_after, inputs] : std::span(carriers.calls).subspan(1))
     ASSERT_NEAR(at_us - instance_us, program.role == Role::source ? -kPeriod : 16 * kSlot, 100);
 }
 
@@ -380,6 +382,29 @@ TEST(LargeMessages, LeaveInTheirOwnSlotsAndSurviveReorderingAndRepeats) {
     ASSERT_TRUE((slot >= 3'000 && slot < 4'450) || (slot >= 5'000 && slot < 6'450)) << slot;
     const Micros slots_before = slot < 5'000 ? slot - 3'000 : slot - 5'000 + 1'450;
     EXPECT_LE(sent.head.offset, (slots_before + 1) * 1'500);
+  }
+}
+
+TEST(LargeMessages, FitTheirSlotsWithAllTheirHeadersEvenAtOneFrameInEach) {
+  constexpr std::int32_t kFrames = 15;
+  Works works;
+  works.rig.plant_offset += std::int64_t{1'800'000'000} * kSecond;
+  works.rig.run(kSecond);
+  const Way way =
+      attached({.id = 1'000'000'000, .bytes = kFrames * (kFramePayload - kPacketHeaders), .deadline_us = 3 * kPeriod});
+  works.admit(way, changed(way.install(0), [](Grant& grant, Spec&) {
+                grant.books_headers = true;
+                grant.hops[0].runs = {{0, 16, 1'500}};
+                grant.hops[1].runs.clear();
+                for (std::int32_t frame = 0; frame < kFrames; ++frame)
+                  grant.hops[1].runs.push_back({20 + 3 * frame, 2, 1'500});
+                for (int hop = 2; hop < 5; ++hop) grant.hops[hop].runs.front().first += 80;
+              }));
+  works.rig.run(100 * kMs);
+  EXPECT_THAT(works.misses(), IsEmpty());
+  for (const Carriers::Sent& sent : works.carriers.sent) {
+    const std::size_t parcel = encode(sent.head).size() + encode(sent.payload_bytes).size() + sent.payload_bytes;
+    ASSERT_LE(parcel + net::kSealBytes, carrier::kSegmentBodyBytes);
   }
 }
 

@@ -144,7 +144,7 @@ void Rig::serve(Process& process, const ToController& message, std::uint32_t con
     Table table{.at_us = plant_time(), .ended = ended};
     for (const auto& [id, install] : grants) table.grants.push_back(install);
     for (const auto& [generation, duty] : duties) {
-      if (&process == &at(kPlc)) table.duties.push_back(duty);
+      if (&process == &at(duty.duty.sink)) table.duties.push_back(duty);
     }
     reply(Welcome{subscription.number, {std::nullopt, plant_time()}});
     reply(slice_for(process));
@@ -184,7 +184,8 @@ void Rig::send(const ToAgent& message) {
                         [&](const EndDuty& end) { duties.erase(end.generation); }, [](const auto&) {}},
              message);
   for (Process& process : processes_) {
-    const bool for_another_sink = std::holds_alternative<BeginDuty>(message) && &process != &at(kPlc);
+    const auto* begin = std::get_if<BeginDuty>(&message);
+    const bool for_another_sink = begin != nullptr && &process != &at(begin->duty.sink);
     if (process.connected && !for_another_sink) process.frames.emplace_back(process.controller, encode(message));
   }
 }

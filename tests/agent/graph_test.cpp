@@ -1,0 +1,148 @@
+// Graphs in the agents. The camera and the PLC both send to one stage, and both get its result.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "protocol/agent_view.h"
+#include "works.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using namespace protocol;
+using attachment::Cause;
+using testing::Each;
+using testing::ElementsAre;
+
+constexpr Micros kMs = kMillisecond;
+
+struct Station {
+  std::uint8_t min_inputs = 0;
+  Protection protection = Protection::none;
+  std::int32_t second_deadline_us = 0;
+};
+
+class Graphs : public testing::TestWithParam<bool> {
+ protected:
+  Graphs() { rig.run(50 * kMs); }
+
+  // Over the second edge node it is the fallback for the first, four periods late.
+  [[nodiscard]] Install install(const Station& station, NodeIndex edge) const {
+    Spec spec =
+        *Way{.deadline_us = 10 * kPeriod, .program = "p", .protection = station.protection, .attached = GetParam()}
+             .install(0)
+             .holding.spec;
+    spec.other_sources = {{kPlc, 500}};
+    spec.other_sinks = {{.node = kCam, .deadline_us = station.second_deadline_us}};
+    spec.stages[0].min_inputs = station.min_inputs;
+    const bool is_fallback = edge == kEdge2;
+    Grant grant{0, kPeriod};
+    const auto add = [&](ResourceIndex resource, std::int32_t ms, Message message, std::vector<HopIndex> after) {
+      const std::int32_t first = 8 * ms + (is_fallback && ms > 0 ? 4 * 80 + 4 : 0);
+      grant.hops.push_back({resource, {{first, 1, is_link_resource(resource) ? 1'500 : 1}}});
+      grant.wiring.push_back({message, std::move(after)});
+    };
+    const LinkIndex left = is_fallback ? 3 : 1;
+    add(link_resource(0, false), 0, sent_by(kCam), {});
+    add(link_resource(5, true), 0, sent_by(kPlc), {});
+    add(link_resource(left, false), 1, sent_by(kCam), {0});
+    add(link_resource(left + 1, true), 2, sent_by(kPlc), {1});
+    add(node_resource(edge), 3, made_by(0), {2, 3});
+    add(link_resource(left + 1, false), 4, made_by(0), {4});
+    add(link_resource(5, false), 5, made_by(0), {5});
+    add(link_resource(left, true), 6, made_by(0), {4});
+    add(link_resource(0, true), 7, made_by(0), {7});
+    if (is_fallback) grant.covers = {node_part(kEdge1)};
+    grant.kept_at = is_fallback ? 2 : 0;
+    bind_to_chain(grant, spec);
+    Holding holding{is_fallback ? 2U : 1U, 1, std::make_shared<Spec>(spec), std::make_shared<Grant>(grant)};
+    holding.twin = is_fallback ? 1 : 0;
+    return {holding, path_of(rig.plant(), grant), rig.plant_time()};
+  }
+
+  void admit(const Station& station) {
+    const Install grant = install(station, kEdge1);
+    rig.send(grant);
+    if (station.protection != Protection::none) rig.send(install(station, kEdge2));
+    rig.run(300 * kMs);
+    ASSERT_FALSE(rig.started.empty());
+    for (const auto& [id, one] : rig.grants) rig.send(Update{id, Phase::active, rig.started.back().first_release_us});
+    Duty duty = Way{}.duty(rig.plant_time() / kPeriod * kPeriod + kPeriod).duty;
+    duty.sinks.resize(1);
+    set_deadlines(duty, *grant.holding.spec);
+    for (const Duty& one : duties_of(duty)) rig.send(BeginDuty{"c", one, GetParam()});
+    rig.run(200 * kMs);
+  }
+
+  void silence(NodeIndex near, Fault fault, Micros duration) {
+    rig.fault(near, fault);
+    rig.run(duration);
+    fault.kind = Fault::Kind::restore;
+    rig.fault(near, fault);
+    rig.run(500 * kMs);
+  }
+
+  // Of the PLC, and of the camera.
+  std::vector<Delivery> sinks() {
+    std::vector<Delivery> rows;
+    for (const NodeIndex node : {kPlc, kCam}) rows.push_back(rig.at(node).agent->tallies(rig.now()).at(0));
+    return by_chain(rows).at(0).sinks.value;
+  }
+  std::vector<int> misses() {
+    std::vector<int> counts;
+    for (const Delivery& sink : sinks()) {
+      EXPECT_GT(sink.cycles(), 40);
+      counts.push_back(static_cast<int>(sink.cycles() - sink.on_time));
+    }
+    return counts;
+  }
+
+  static auto about(int count) { return testing::AllOf(testing::Ge(count - 3), testing::Le(count + 3)); }
+
+  Rig rig;
+  Carriers carriers{rig};
+};
+INSTANTIATE_TEST_SUITE_P(Attached, Graphs, testing::Bool());
+
+TEST_P(Graphs, EachSinkCountsByItsOwnDeadline) {
+  admit({.second_deadline_us = 6'500});
+  rig.run(kSecond);
+  EXPECT_EQ(misses()[0], 0);
+  EXPECT_EQ(sinks()[1].on_time, 0);
+}
+
+TEST_P(Graphs, ASourceStartsOnlyWhenEachOfItsBranchesIsReady) {
+  rig.fault(kEdge1, {.links = {"l2"}});
+  rig.send(install({.min_inputs = 1}, kEdge1));
+  rig.run(500 * kMs);
+  EXPECT_TRUE(rig.started.empty());
+  rig.fault(kEdge1, {Fault::Kind::restore, {}, {"l2"}});
+  rig.run(300 * kMs);
+  EXPECT_EQ(rig.started.size(), 2 * 3);  // each source tells each controller
+}
+
+TEST_P(Graphs, AJoinNeedsAllOfItsInputs) {
+  admit({});
+  silence(kCam, {.nodes = {"cam"}}, 30 * kPeriod);
+  EXPECT_THAT(misses(), Each(about(30)));
+}
+
+TEST_P(Graphs, ALostCameraOrDisplayStopsNothingThatCanSpareIt) {
+  admit({.min_inputs = 1});
+  silence(kCam, {.nodes = {"cam"}}, 30 * kPeriod);
+  EXPECT_THAT(misses(), ElementsAre(0, about(30)));
+  std::map<std::vector<Cause>, int> turns;
+  for (const Carriers::Called& call : carriers.calls) turns[call.inputs] += call.program.name == "p" ? 1 : 0;
+  if (!GetParam()) return;
+  EXPECT_THAT((turns[{Cause::lost, Cause::none}]), about(30));
+  EXPECT_GT((turns[{Cause::none, Cause::none}]), 80);
+}
+
+TEST_P(Graphs, AFallbackTakesTheFramesThatTwoNodesHaveKept) {
+  admit({.protection = Protection::edge});
+  silence(kEdge1, {.nodes = {"edge1"}}, kSecond);
+  EXPECT_THAT(misses(), Each(0));
+}
+
+}  // namespace
+}  // namespace hollowmere::agent
