@@ -170,32 +170,51 @@ void GrantTable::remove(GrantId grant, Micros at_us, const Moment& now) {
 
 // A grant stops only at an instance that its source has not begun on, and its successor begins just there.
 void GrantTable::pass_sources(const Moment& now) {
-  absl::flat_hash_map<std::pair<ChainKey, Micros>, Micros> kept_to;  // by the instant that the ledger has named
-  std::vector<Entry*> decided;
-  const auto take = [&](GrantId id) {
-    const auto found = entries_.find(id);
-    return found == entries_.end() ? nullptr : decided.emplace_back(&found->second);
+  struct Switch {
+    Micros at_us = 0;
+    std::optional<Cycles> old_cycles;
   };
-  for (const GrantId id : std::exchange(stopping_, {})) {
-    Entry* entry = take(id);
-    if (entry == nullptr) continue;
+  absl::flat_hash_map<std::pair<ChainKey, Micros>, Switch> switches;  // by the instant that the ledger has named
+  const auto entries_of = [this](const std::vector<GrantId>& ids) {
+    std::vector<Entry*> found;
+    for (const GrantId id : ids) {
+      if (entries_.contains(id)) found.push_back(&entries_.at(id));
+    }
+    return found;
+  };
+  const auto begun_us = [&](const Holding& holding) {
+    return now.plant + (holding.spec->attached ? Cycles(*holding.grant).length_us() + kToTellCarrier : 0);
+  };
+  std::vector<Entry*> stopping = entries_of(std::exchange(stopping_, {}));
+  const std::vector<Entry*> starting = entries_of(std::exchange(starting_, {}));
+  for (Entry* entry : stopping) {
     const Holding& holding = entry->holding;
     const Cycles cycles(*holding.grant);
-    const Micros begun_us = now.plant + (holding.spec->attached ? cycles.length_us() + kToTellCarrier : 0);
     const Micros named_us = holding.until_us != 0 ? holding.until_us : kNever;
-    entry->until_us = named_us > begun_us ? named_us : std::min(entry->until_us, cycles.first_release(0, begun_us + 1));
-    Micros& latest_us = kept_to[{holding.grant->chain, named_us}];
-    latest_us = std::max(latest_us, entry->until_us);
+    const Micros can_us = std::min(entry->until_us, cycles.first_release(0, begun_us(holding) + 1));
+    Switch& own = switches[{holding.grant->chain, holding.until_us}];
+    own = {std::max(own.at_us, named_us > begun_us(holding) ? named_us : can_us), cycles};
   }
-  for (const GrantId id : std::exchange(starting_, {})) {
-    Entry* entry = take(id);
-    if (entry == nullptr) continue;
-    const auto kept = kept_to.find({entry->holding.grant->chain, entry->holding.from_us});
-    entry->from_us = kept != kept_to.end() ? kept->second : entry->holding.from_us;
+  for (const Entry* entry : starting) {
+    const Holding& holding = entry->holding;
+    Switch& own = switches[{holding.grant->chain, holding.from_us}];
+    const Cycles cycles(*holding.grant);
+    if (!own.old_cycles) {
+      own.at_us = std::max(holding.from_us, begun_us(holding));
+    } else if (own.at_us > holding.from_us && cycles.length_us() > own.old_cycles->length_us()) {
+      // The sink tells from the first new release where the old spec has ended: at the instant named, if that release
+      // is the first since, and otherwise at the start of the old cycle that it lies in.
+      const Micros first_us =
+          protocol::first_release(*holding.grant, std::max(own.at_us, holding.from_us + cycles.length_us()));
+      own.at_us = own.old_cycles->start_of(own.old_cycles->containing(first_us));
+    }
   }
-  for (Entry* entry : decided) {
-    if (const auto kept = kept_to.find({entry->holding.grant->chain, entry->holding.until_us}); kept != kept_to.end())
-      entry->until_us = kept->second;
+  for (Entry* entry : stopping)
+    entry->until_us = switches[{entry->holding.grant->chain, entry->holding.until_us}].at_us;
+  for (Entry* entry : starting) entry->from_us = switches[{entry->holding.grant->chain, entry->holding.from_us}].at_us;
+  // Those that stop come first.
+  stopping.insert(stopping.end(), starting.begin(), starting.end());
+  for (Entry* entry : stopping) {
     if (std::exchange(entry->is_undecided, false)) follow_phase(*entry, now);
   }
 }

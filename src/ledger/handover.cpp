@@ -11,8 +11,8 @@
 namespace hollowmere::ledger {
 namespace {
 
-// For a commit and the news of it, so that sources in different agents mostly switch at the same instance.
-constexpr Micros kTimeToHear = 30 * kMillisecond;
+// For a commit and the news of it, also in a flood. Sources in different agents then switch at the same instance.
+constexpr Micros kTimeToHear = 100 * kMillisecond;
 
 bool is_releasing(const Chain& chain, const Holding& holding) {
   return holding.phase == Phase::active && holding.tenure != Tenure::in_line && !holding.grant->is_fallback() &&
@@ -23,16 +23,21 @@ bool has_same_one_source(const Spec& one, const Spec& other) {
   return one.source == other.source && sources_of(one).size() == 1 && sources_of(other).size() == 1;
 }
 
-// The first start of a cycle at which that spec's sources can stop. An attached one has its turn a period ahead.
-Micros next_instant(const Tables& tables, const Spec& spec) {
-  const Cycles cycles(spec);
-  return cycles.first_release(0, tables.time_us + (spec.attached ? kTimeToHear + cycles.length_us() : 1));
+// How long before a release its source has its turn.
+Micros lead_of(const Spec& spec) { return spec.attached ? Cycles(spec).length_us() : 0; }
+
+// The first start of a cycle of the old spec at which the new one can take over. One source settles the rest by itself.
+Micros next_instant(const Tables& tables, const Spec& old, const Spec& spec) {
+  const Micros to_hear_us = has_same_one_source(old, spec) ? 1 : kTimeToHear;
+  return Cycles(old).first_release(0, tables.time_us + to_hear_us + std::max(lead_of(old), lead_of(spec)));
 }
 
 }  // namespace
 
 bool needs_handover(const Tables& tables, const Chain& before, const Spec& spec) {
   if (!tables.has_rules_of(kRelease030) || tables.programs->assumed) return false;
+  const auto has = [&](ProgramRole end) { return !tables.programs->lacks(spec, end); };
+  if (spec.attached && has(ProgramRole::source) && has(ProgramRole::sink)) return true;
   return std::ranges::any_of(before.grants, [&](const Holding& old) {
     return is_releasing(before, old) && (spec.attached || old.spec->attached || has_same_one_source(*old.spec, spec));
   });
@@ -45,7 +50,7 @@ RefusalPtr no_result(std::string_view cause) {
 
 void begin_trial(const Tables& tables, Chain& chain) {
   const auto old = std::ranges::find_if(chain.grants, [&](const Holding& one) { return is_releasing(chain, one); });
-  chain.handover_us = next_instant(tables, old != chain.grants.end() ? *old->spec : *chain.spec);
+  chain.handover_us = next_instant(tables, old != chain.grants.end() ? *old->spec : *chain.spec, *chain.spec);
 }
 
 void mark_instants(const Tables& tables, Chain& chain) {
@@ -73,7 +78,8 @@ void Ledger::pass_trial(Chain& chain, const Holding& holding, Micros switched_us
   // A source whose clock has jumped ahead must not put the end of the old grants far into the future.
   const Micros named_us = *std::exchange(chain.handover_us, std::nullopt);
   const Micros latest_us = tables_.time_us + 2 * Micros{plant().timing().hyperperiod_us} + kSecond;
-  chain.due_us = std::clamp(switched_us, named_us, std::max(named_us, latest_us));
+  // One that was interrupted has been due since then.
+  if (chain.duty || chain.due_us == 0) chain.due_us = std::clamp(switched_us, named_us, std::max(named_us, latest_us));
   take_over(chain, holding, tables_.time_us);
   for (Holding& old : chain.grants) {
     if (old.generation == chain.generation || !is_releasing(chain, old)) continue;
@@ -94,7 +100,7 @@ bool Ledger::take_back(const ChainPtr& before, RefusalPtr why) {
   chain.handover_us.reset();
   chain.failed_change = std::make_shared<const FailedChange>(FailedChange{before->spec_revision, std::move(why)});
   if (is_on_trial(*before)) {
-    const Micros back_us = std::max(*before->handover_us, next_instant(tables_, *before->spec));
+    const Micros back_us = std::max(*before->handover_us, next_instant(tables_, *before->spec, *chain.spec));
     for (Holding& holding : chain.grants) {
       if (holding.generation == chain.generation) holding.from_us = back_us;
       if (holding.generation != before->generation || holding.grant->is_fallback()) continue;
@@ -113,11 +119,18 @@ Outcome Ledger::run(const FailTrial& failure) {
   const auto tried = std::ranges::find(before->grants, failure.grant, &Holding::id);
   if (tried == before->grants.end() || tried->tenure != Tenure::on_trial) return {};
   if (take_back(before, no_result(failure.cause))) return {};
-  // With nothing to go back to, it is a chain like any other whose frames fail.
+  // With nothing to go back to, it goes on releasing and stays admitted until a result comes, and takes puts again.
   Chain chain = *before;
   Holding started = *tried;
   started.start_us = tried->grant->release_us;
   pass_trial(chain, started, *chain.handover_us);
+  if (!before->duty) {
+    chain.duty.reset();
+    chain.due_us = before->due_us;
+  }
+  for (Holding& holding : chain.grants) {
+    if (holding.tenure == Tenure::on_trial && is_releasing(chain, holding)) holding.phase = Phase::installing;
+  }
   publish(before, std::move(chain));
   return {};
 }

@@ -16,11 +16,16 @@
 namespace hollowmere::ledger {
 
 // Simulated frames from different sources share no slot, and no program sees them. Such grants simply overlap, and only
-// the sink's duty passes at one instance.
+// the sink's duty passes at one instance. An attached chain's first spec has a handover too, from nothing, so that no
+// put supersedes a grant that real frames are on.
 bool needs_handover(const Tables& tables, const Chain& before, const Spec& spec);
 // Its source may have switched or not, so it takes no further put until the trial is over.
 inline bool is_on_trial(const Chain& chain) { return chain.handover_us.value_or(0) != 0; }
 
+// It has just been retired by a changeover that puts it again, and stays due meanwhile.
+inline bool is_interrupted(const Chain& chain, Micros now_us) {
+  return chain.state == State::retired && chain.due_us != 0 && chain.due_us == now_us && !chain.duty;
+}
 // Whether a source's report on that grant changes anything.
 inline bool is_news(const Holding& holding, std::optional<Micros> switched_us) {
   return holding.phase == Phase::installing || (switched_us && holding.tenure == Tenure::on_trial);

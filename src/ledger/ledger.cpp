@@ -165,7 +165,7 @@ Outcome Ledger::apply(const Command& command) {
   }
   Outcome outcome = std::visit([this](const auto& action) { return this->run(action); }, command.action);
   outcome.revision = tables_.revision;
-  if (outcome.refusal && !outcome.again) record_refusal(command, outcome);
+  if (outcome.refusal && !outcome.again) chronicle().record_refusal(command, outcome);
   stamp_.author.reset();
   if (command.claim && !outcome.again) remember(*command.claim, outcome);
   return outcome;
@@ -282,7 +282,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
   CHECK(!before || !before->over() || after.over() || after.generation > before->revision);
   after.revision = ++tables_.revision;
   after.changed_us = tables_.time_us;
-  record_revision(before.get(), after);
+  chronicle().record_revision(before.get(), after);
   if (before && before->duty && (!after.duty || after.duty->generation != before->duty->generation)) {
     tables_.ended.push_back({before->id(), *before->duty, end_of_duty(*before, after), after.changed_us});
     if (tables_.ended.size() > remembered_) tables_.ended.pop_front();

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "ledger/amend.h"
 #include "ledger/chain_store.h"
 #include "ledger/contention.h"
 #include "ledger/lifecycle.h"
@@ -100,13 +101,12 @@ class Ledger {
   Outcome run(const SetMode& set);
   Outcome run(const Repair& repair);
   Outcome run(const SetPlant& set);
-  Outcome run(const Register& agent);
   Outcome run(const RaiseFeatures& raise);
-  Outcome run(const CreateToken& create);
-  Outcome run(const RevokeToken& revoke);
-  Outcome run(const RevokeKey& revoke);
-  Outcome run(const NoteGaps& note);
   static Outcome run(const Refuse& refuse) { return {.refusal = refuse.refusal}; }
+  template <class Other>
+  Outcome run(const Other& other) {
+    return amend(tables_, chronicle(), other);
+  }
 
   [[nodiscard]] std::optional<Outcome> objection(const Decide& decide, const std::vector<bool>& same) const;
   bool book_all(const std::vector<GrantPtr>& grants);
@@ -150,11 +150,7 @@ class Ledger {
   [[nodiscard]] bool book_from_reserve(const Chain& chain, const GrantPtr& grant);
   void count_opening(const Grant* freed = nullptr);
   ChainPtr publish(const ChainPtr& before, Chain after);
-  // These write the history. An entry gets its stamp and time here, and its revision if it has none.
-  void record(HistoryEntry entry);
-  void record_revision(const Chain* before, Chain& after);
-  void record_refusal(const Command& command, const Outcome& outcome);
-  void record_verdicts(const SetHealth& set);
+  Chronicle chronicle() { return {tables_, stamp_, remembered_}; }
   void replace_expiry(const Chain* before, const Chain& after);
   [[nodiscard]] std::size_t prefetch_expiries() const;
   void remember(const Claim& claim, const Outcome& outcome);

@@ -38,7 +38,7 @@ void Ledger::resettle(const std::vector<PartIndex>& parts) {
 }
 
 Outcome Ledger::run(const SetHealth& set) {
-  record_verdicts(set);
+  chronicle().record_verdicts(set);
   std::vector<PartIndex> changed;
   for (const SetHealth::Verdict& verdict : set.verdicts) {
     if (!plant().has_part(verdict.part) || tables_.health[verdict.part].condition == verdict.condition) continue;
@@ -51,7 +51,7 @@ Outcome Ledger::run(const SetHealth& set) {
     if (program.processes > 0 && program.role == ProgramRole::stage) count_opening();
     changed.push_back(node_part(program.node));
     for (HistoryEntry& entry : story_of(tables_, program, [&] { return chains_on({changed.back()}); }))
-      record(std::move(entry));
+      chronicle().record(std::move(entry));
   }
   if (!set.programs.empty()) tables_.programs = with_programs(tables_, set.programs);
   resettle(changed);
@@ -68,7 +68,7 @@ Outcome Ledger::run(const SetMode& set) {
     tables_.set_health(part, health);
   }
   if (set.mode == Mode::open) count_opening();
-  record({.kind = HistoryEntry::mode_set, .mode = set.mode, .parts = set.parts});
+  chronicle().record({.kind = HistoryEntry::mode_set, .mode = set.mode, .parts = set.parts});
   resettle(set.parts);
   return {};
 }
@@ -100,7 +100,7 @@ Outcome Ledger::run(const SetPlant& set) {
   }
   tables_.programs = with_programs(tables_, {});
   ++tables_.plant_version;
-  record({.kind = HistoryEntry::plant_changed, .parts = altered});
+  chronicle().record({.kind = HistoryEntry::plant_changed, .parts = altered});
   end_nominations([](const Nomination& /*any*/) { return true; });
   contention_.on_new_plant(*next);
   for (const auto& [id, parts] : set.ways_around) {
@@ -114,13 +114,6 @@ Outcome Ledger::run(const SetPlant& set) {
     publish(before, std::move(chain));
   }
   count_opening();
-  return {};
-}
-
-Outcome Ledger::run(const Register& agent) {
-  for (const NodeIndex node : agent.nodes) {
-    if (node < tables_.addresses.size()) tables_.addresses.edit(node) = agent.address;
-  }
   return {};
 }
 

@@ -77,13 +77,16 @@ class Timed(harness.TestCase):
         for bad in ("soon", "25:00", "2999-01-01 06:00"):
             cluster.cli("apply", "-f", file, "--at", bad, expect=2)
 
-    def test_it_says_so_if_plant_time_has_stood_still(self):
+    def test_it_is_timed_anew_if_plant_time_has_stood_still(self):
         cluster = self.start()
         cluster.cli("apply", "-f", self.changes(chain("c")), "--at", "+1h")
+        before = cluster.status("c")["next"]
         cluster.down()
         time.sleep(4)
         cluster.up()
-        wait_for(lambda: "miss its time of day" in cluster.cli("status", expect=None).stdout, "a warning")
+        wait_for(lambda: cluster.status("c")["next"]["at_us"] < before["at_us"] - 3_500_000, "an earlier instant")
+        self.assertNotIn("miss its time of day", cluster.cli("status", expect=None).stdout)
+        self.assertEqual(cluster.status("c")["next"]["at"], before["at"])
         self.assertEqual(cluster.status("c")["next"]["change"], "add")
 
     def test_old_and_new_must_fit_side_by_side_but_a_chain_shares_with_itself(self):
