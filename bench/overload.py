@@ -59,8 +59,8 @@ class Cases:
         """Moves of fully protected chains, by clients that hang up after 2 s. An edge node fails in the last run."""
         with self.plant(2_400, protection="full") as (cluster, chains):
             cluster.put({**chains.pop(), "id": "witness", "protection": "none"}, wait="running")
-            load = Load(cluster.urls, cluster.token, chains, 12, processes=8)
-            answers = replace(load, clients=256, seconds=6).run()
+            load = Load(cluster.urls, cluster.token, chains, 12, processes=14)
+            answers = replace(load, clients=280, seconds=6).run()
             peak = sum(answer.status in DECIDED for answer in answers) / 6
             for factor in (2, 5):
                 time.sleep(4)

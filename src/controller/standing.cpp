@@ -1,5 +1,7 @@
 #include "controller/standing.h"
 
+#include <fmt/core.h>
+
 namespace hollowmere::controller {
 namespace {
 
@@ -10,13 +12,11 @@ constexpr Micros kWaitForDecision = 10 * kSecond;
 }  // namespace
 
 RefusalPtr Standing::unfit() const {
-  if (!serving() || leading()) return nullptr;
-  if (role.stands_aside && role.ailment == replica::Ailment::starved)
-    return make_refusal(Reason::no_quorum,
-                        "this controller gets too little processor time; ask another, with the same key");
-  return lags
-             ? make_refusal(Reason::no_quorum, "this controller lags behind the others; ask another, with the same key")
-             : nullptr;
+  if (!serving() || leading() || !(role.stands_aside || lags)) return nullptr;
+  const char* why = !role.stands_aside                          ? "lags behind the others"
+                    : role.ailment == replica::Ailment::starved ? "gets too little processor time"
+                                                                : "has a slow disk";
+  return make_refusal(Reason::no_quorum, fmt::format("this controller {}; ask another, with the same key", why));
 }
 
 RefusalPtr Standing::overdue(Micros since) const {

@@ -77,7 +77,7 @@ void Monitor::note_news(const Situation& at, const std::vector<protocol::LinkRep
 Offer Monitor::offer(const Situation& at) {
   if (!at.caught_up) return Offer::none;
   if (leads(at)) return Offer::leader;
-  if (at.role.stands_aside && at.role.ailment == replica::Ailment::starved) return Offer::none;
+  if (at.role.stands_aside) return Offer::none;
   age_marks(at.now);
   return !marks_.empty() && at.applied >= marks_.front().applied ? Offer::follower : Offer::none;
 }
