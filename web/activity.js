@@ -24,12 +24,11 @@ function gapOf({ state, gap_us: gap, measured, switched, out_us: out, still_out:
   return switched ? "not measured" : "kept its path";
 }
 
-function wentTo({ state, went_to: nodes, carried_by: carrier, via, error }, withReason) {
+function wentTo({ state, went_to: nodes, carried_by: carrier, via, error }, inFull) {
   if (state !== "running") {
-    return [badge(state), error && (withReason ? note(`${error.reason}: ${error.message}`) : [" ", html("small", { title: error.message }, error.reason)])];
+    return [badge(state), error && (inFull ? note(`${error.reason}: ${error.message}`) : [" ", html("small", { title: error.message }, error.reason)])];
   }
-  const name = carrier?.replace("_", " ");
-  return [nodesOf(nodes), carrier && [" ", html("small", {}, via ? [`by way of its ${name} on `, nodesOf(via)] : `on its ${name}`)]];
+  return [nodesOf(nodes), carrier && [" ", html("small", {}, !via ? `on its ${carrier}` : inFull ? [`by way of its ${carrier} on `, nodesOf(via)] : `via ${carrier}`)]];
 }
 
 const drawOutages = (outages) => table(["Chain", "Was on", "Went to", "Gap"],

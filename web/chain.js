@@ -13,11 +13,7 @@ const nodeLink = (id) => link("node", id);
 const partsOf = ({ nodes, links }) => listed([...nodes.map(nodeLink), ...links.map((id) => link("link", id))]);
 const warning = (...children) => html("p", { class: "bad" }, children);
 
-// A hop is on the slowest path of several sinks, but is told once.
-const hopsOf = (grant) =>
-  [...new Map((grant.sinks ?? [grant]).flatMap(({ hops }) => hops ?? []).map((hop, index) => [hop.hop ?? index, hop])).values()];
-
-const timingsOf = (grant) => (grant.graph ?? hopsOf(grant)).flatMap((hop) =>
+const timingsOf = (grant) => (grant.graph ?? grant.hops).flatMap((hop) =>
   [["run time", hop.run_time], ["jitter", hop.jitter]].filter(([, timing]) => timing).map(([kind, timing]) => ({ hop, kind, timing })));
 
 const breachesOf = (grant) => timingsOf(grant).filter(({ timing }) => timing.broken);
@@ -51,13 +47,13 @@ function drawBatch(hop) {
 
 const drawSink = (chain, grant) => (sink) => [
   html("h4", {}, "To ", nodeLink(sink.sink),
-    html("small", {}, "on its slowest path, from ", nodeLink(sink.source), `; misses by the proof: at most ${odds(sink.miss_bound)}`)),
+    html("small", {}, "on its slowest path, from ", nodeLink(sink.source), `; proven to miss ${sink.miss_bound > 0 ? "at most " : ""}${odds(sink.miss_bound)}`)),
   drawPath(chain, sink, grant.release_us),
 ];
 
 const drawGrant = (chain, grant, title, state) => [
   html("h3", {}, title, state, html("small", {}, "the latest frame that is still on time")),
-  grant.without && note("It runs without ", listed(grant.without.map(nodeLink)), "."),
+  grant.without && note("This one is without ", listed(grant.without.map(nodeLink)), "."),
   grant.graph ? [drawGraph(grant), grant.sinks.map(drawSink(chain, grant))] : drawPath(chain, grant, grant.release_us),
   (grant.graph ?? grant.hops).filter((hop) => hop.batch).map(drawBatch),
   drawTimings(grant),
@@ -106,6 +102,7 @@ function drawProblem(chain, { kind, message }) {
   if (kind === "revoked" || kind === "displaced") return null;
   if (kind === "without_protection") return warning("It lacks the protection that it asked for.");
   if (kind === "without_standby") return warning("It lacks the standby that it asked for.");
+  if (kind === "without_some_ends") return warning("It runs without ", listed(chain.without.map(nodeLink)), ".");
   const end = { without_source: "source", without_sink: "sink" }[kind];
   if (!end) return warning("Needs attention: ", link("problem", kind, message), ".");
   const nodes = chain[`${end}s`];

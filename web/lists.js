@@ -14,9 +14,11 @@ async function loadChains(filter) {
   return { total, chains };
 }
 
+const endsOf = (spec, end) => spec[end] ?? spec[`${end}s`].map(({ node }) => node).join(", ");
+
 const drawChains = ({ total, chains }, whyOf = () => null) => total > 0 && [
   table(["Chain", "State", "Details"], chains.map(({ id, state, spec, message }) => [id, link("chain", id), badge(state),
-    html("span", { class: "note" }, whyOf(id) ?? message ?? `${spec.source} → ${spec.sink} in ${duration(spec.deadline_us)}`)])),
+    html("span", { class: "note" }, whyOf(id) ?? message ?? `${endsOf(spec, "source")} → ${endsOf(spec, "sink")} in ${duration(spec.deadline_us)}`)])),
   more("chains", total - chains.length),
 ];
 

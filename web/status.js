@@ -65,7 +65,7 @@ export function showStatus(cluster) {
   const figures = [
     [`${cluster.chains.running === 1 ? "chain" : "chains"} running`, cluster.chains.running, "", "#state=running"],
     ["protected", cluster.protected_chains],
-    ["being installed", cluster.chains.admitted, "", "#state=admitted"],
+    ["yet to run", cluster.chains.admitted, "", "#state=admitted"],
     ["displaced", cluster.chains.displaced, "bad", "#state=displaced"],
     ["revoked", cluster.chains.revoked, "bad", "#state=revoked"],
     [`${rate === 1 ? "revision" : "revisions"} a second`, rate],

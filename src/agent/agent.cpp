@@ -136,6 +136,7 @@ class Agent::Parts final : private dataplane::Listener {
       session.report(reports(), host_time(now_.local),
                      clock_.known() ? std::optional(plant_time(now_.plant)) : std::nullopt);
     }
+    if (session.take_newcomer()) stopwatch_.report_now();
     if (auto timings = stopwatch_.take_report(now_.local)) session.send_to_all(std::move(*timings));
     session.poll(host_time(now_.local), output_);
     tell_time(false);

@@ -73,6 +73,7 @@ bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message)
   line.missed = line.unconfirmed = 0;
   if (const auto* ack = std::get_if<protocol::Ack>(&message)) {
     if (ack->offer > Offer::follower) throw DecodeError("an offer is unknown");
+    has_newcomer_ |= !line.said;
     line.said = ack->offer;
     line.asked = false;
     return controller == own_;

@@ -38,6 +38,8 @@ class Session {
   // Only to the controller that gave it its table.
   void send(const protocol::ToController& message);
   void send_to_all(const protocol::ToController& message);
+  // Whether a controller has answered for the first time since the last call. It has missed what was sent to all.
+  bool take_newcomer() { return std::exchange(has_newcomer_, false); }
   [[nodiscard]] bool heartbeat_due(HostTime now) const { return now >= std::min(next_beat_, next_poll()); }
   // Something has changed, so the next heartbeat is due at once and goes to all.
   void note_news() { next_news_ = kLongAgo; }
@@ -80,6 +82,7 @@ class Session {
   std::optional<std::uint32_t> own_;       // the controller that it subscribes to
   Stage stage_ = Stage::subscribed;
   std::uint64_t subscriptions_ = 0;
+  bool has_newcomer_ = false;
   bool had_table_ = false;
   bool cut_ = false;
   bool asks_now_ = false;                 // it has lost its controller, and does not wait for the beat

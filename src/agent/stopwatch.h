@@ -13,6 +13,8 @@ class Stopwatch {
   void add(const protocol::Timed& subject, Micros us, Micros now);
   // Nothing unless a report is due.
   [[nodiscard]] std::optional<protocol::Timings> take_report(Micros now);
+  // The next one is due at once, if anything has been measured.
+  void report_now() { next_report_ = next_report_ == kNever ? kNever : 0; }
 
  private:
   struct Record {

@@ -216,6 +216,7 @@ void add_chain(Object& out, const Surroundings& around, const Chain& chain) {
       .add("max_miss", spec.max_miss)
       .add("slot_us", plant.timing().slot_us);
   add_cast(out, plant, spec);
+  add_nodes(out, "without", plant, chain.without);
   if (spec.attached) out.add("source_missing", chain.source_missing).add("sink_missing", chain.sink_missing);
   if (spec.rate) add_rate(out, plant, spec);
   if (chain.timed) format::write_next(out.key("next"), chain, plant);

@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "format/selector.h"
 #include "format/write.h"
+#include "model/graph.h"
 
 namespace hollowmere::api {
 namespace {
@@ -52,9 +53,10 @@ class Filter {
     const Spec& spec = *chain.spec;
     return (states_.empty() || std::ranges::find(states_, chain.state) != states_.end()) &&
            spec.id.starts_with(prefix_) && has_in_name(spec.id, contained_) && selector_.picks(spec.labels) &&
-           source_.value_or(spec.source) == spec.source && sink_.value_or(spec.sink) == spec.sink &&
+           (!source_ || std::ranges::count(sources_of(spec), *source_, &Source::node) > 0) &&
+           (!sink_ || std::ranges::count(sinks_of(spec), *sink_, &Sink::node) > 0) &&
            std::ranges::all_of(places_, [&](const PartSet& place) {
-             return place.has(node_part(spec.source)) || place.has(node_part(spec.sink)) ||
+             return std::ranges::any_of(ends_of(spec), [&](NodeIndex end) { return place.has(node_part(end)); }) ||
                     place.carries(plant_, chain);
            });
   }

@@ -35,7 +35,7 @@ struct Survey {
   Revision revision = 0;
   PlantPtr plant;
   std::vector<Load> loads;            // by part; a link has the figures of its fuller direction
-  std::vector<std::int32_t> sources;  // by node: the chains that start there and are not over
+  std::vector<std::int32_t> sources;  // by node: the chains that are not over, each at its first source
 };
 
 // Makes each survey from the last, by booking only the grants that differ. For any thread.

@@ -33,7 +33,8 @@ json::array specs_of(const Arguments& arguments, client::Client& client, const P
 // Whether what ran out is a link from the chain's own source.
 bool lacks_own_link(const json::value& refused, const json::array& specs) {
   const json::value& from = field_of(field_of(refused, "resource"), "from");
-  return std::ranges::any_of(specs, [&](const json::value& spec) { return field_of(spec, "source") == from; });
+  return std::ranges::any_of(
+      specs, [&](const json::value& spec) { return std::ranges::count(ends_of(spec, "source"), from) > 0; });
 }
 
 void print_capacity(const json::value& answer, const json::array& specs) {

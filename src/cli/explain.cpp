@@ -105,8 +105,9 @@ void print_batches(const json::value& grant) {
     const json::value& batch = field_of(hop, "batch");
     if (batch.is_null()) continue;
     const json::array& others = client::list_of(batch, "others");
-    say("  {} on {} runs in batches of up to {}. Seated at this time: {}{}.", text_of(hop, "program"),
-        text_of(hop, "node"), text_of(batch, "seats"), counted(integer_of(batch, "frames"), "frame"),
+    say("  {} on {} runs in batches of up to {}. Seated at this time: {}{}.",
+        text_of(hop, field_of(hop, "name").is_null() ? "program" : "name"), text_of(hop, "node"),
+        text_of(batch, "seats"), counted(integer_of(batch, "frames"), "frame"),
         others.empty() ? "" : ", shared with " + some_of(others));
   }
 }

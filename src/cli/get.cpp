@@ -52,13 +52,13 @@ void print_chains(const Arguments& arguments, client::Client& client, const json
   for (const json::value& status : chains) {
     const json::value& spec = field_of(status, "spec");
     const json::value& applied = field_of(status, "applied");
-    table.add(
-        row({text_of(status, "id"), text_of(status, "state"), text_of(status, "revision"), text_of(spec, "source"),
-             text_of(spec, "sink"), period_of(spec, cycle_us), duration_text(client::number_of(spec, "deadline_us")),
-             field_of(spec, "priority").is_null() ? std::to_string(Spec().priority) : text_of(spec, "priority"),
-             edge_nodes_of(status), local_time(field_of(applied, "at")),
-             author_text(applied, arguments.has("CHAIN") ? SIZE_MAX : kListedMessage)},
-            labels_of(spec), note_with_time(status)));
+    table.add(row({text_of(status, "id"), text_of(status, "state"), text_of(status, "revision"),
+                   some_of(ends_of(spec, "source"), 2), some_of(ends_of(spec, "sink"), 2), period_of(spec, cycle_us),
+                   duration_text(client::number_of(spec, "deadline_us")),
+                   field_of(spec, "priority").is_null() ? std::to_string(Spec().priority) : text_of(spec, "priority"),
+                   edge_nodes_of(status), local_time(field_of(applied, "at")),
+                   author_text(applied, arguments.has("CHAIN") ? SIZE_MAX : kListedMessage)},
+                  labels_of(spec), note_with_time(status)));
   }
   table.print();
 }

@@ -99,7 +99,7 @@ std::string detail_of(const json::value& entry) {
                        local_time_text(text_of(entry, "due")));
   if (field_of(entry, "previous").is_object()) return differences(field_of(entry, "previous"), spec);
   if (!spec.is_object()) return parts_text(entry) + text_of(entry, "name");
-  return fmt::format("{} to {} within {}", text_of(spec, "source"), text_of(spec, "sink"),
+  return fmt::format("{} to {} within {}", some_of(ends_of(spec, "source"), 4), some_of(ends_of(spec, "sink"), 4),
                      duration_text(client::number_of(spec, "deadline_us")));
 }
 

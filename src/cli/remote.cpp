@@ -104,11 +104,25 @@ std::string edge_nodes_of(const boost::json::value& status, bool upcoming) {
     for (const boost::json::value& hop : client::list_of(grant, "hops")) {
       if (field_of(hop, "node").is_string()) nodes.push_back(text_of(hop, "node"));
     }
+    // A graph's stages are in no row.
+    const auto branches = [](const boost::json::value& hop) { return field_of(hop, "after").is_array(); };
+    const bool is_graph = std::ranges::any_of(client::list_of(grant, "hops"), branches);
+    if (is_graph) {
+      std::ranges::sort(nodes);
+      nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
+    }
     // A second copy runs on the same edge nodes as its twin.
-    std::string path = fmt::format("{}", fmt::join(nodes, ">"));
+    std::string path = fmt::format("{}", fmt::join(nodes, is_graph ? "+" : ">"));
     if (!path.empty() && std::ranges::find(paths, path) == paths.end()) paths.push_back(std::move(path));
   }
   return paths.empty() ? "-" : fmt::format("{}", fmt::join(paths, ", "));
+}
+
+boost::json::array ends_of(const boost::json::value& spec, const std::string& end) {
+  boost::json::array nodes;
+  if (field_of(spec, end).is_string()) nodes.push_back(field_of(spec, end));
+  for (const boost::json::value& one : client::list_of(spec, end + "s")) nodes.push_back(field_of(one, "node"));
+  return nodes;
 }
 
 std::string note_on(const boost::json::value& status) {
@@ -120,6 +134,7 @@ std::string note_on(const boost::json::value& status) {
   const bool lacks_sink = client::flag_of(status, "sink_missing");
   if (lacks_source || lacks_sink)
     return fmt::format("has no {} attached", !lacks_sink ? "source" : !lacks_source ? "sink" : "source and no sink");
+  if (field_of(status, "without").is_array()) return "runs without " + some_of(client::list_of(status, "without"));
   if (field_of(status, "degraded").is_string()) return "is on the degraded link " + text_of(status, "degraded");
   if (client::flag_of(status, "protection_missing")) return "lacks some of its protection";
   return client::flag_of(status, "standby_missing") ? "has no standby" : text_of(status, "advice");

@@ -29,6 +29,8 @@ inline client::Settings settings_of(const Arguments& arguments) { return target_
 bool is_old_grant(const boost::json::value& grant);
 // Such as "edge-1, edge-7": where a status's present grants compute, or those for its timed change.
 std::string edge_nodes_of(const boost::json::value& status, bool upcoming = false);
+// The nodes of a spec's "source" or "sink", or of a graph's several.
+boost::json::array ends_of(const boost::json::value& spec, const std::string& end);
 // Why a status needs attention, or nothing.
 std::string note_on(const boost::json::value& status);
 

@@ -90,6 +90,15 @@ class Sessions : public testing::Test {
   bool welcomes = true;
 };
 
+TEST_F(Sessions, TellWhenAControllerIsBackThatHasMissedWhatWasSentToAll) {
+  EXPECT_TRUE(session.take_newcomer());
+  run(2s);
+  EXPECT_FALSE(session.take_newcomer());
+  session.failed(0, now);
+  run(2s);
+  EXPECT_TRUE(session.take_newcomer());
+}
+
 TEST_F(Sessions, ItsOwnControllerGetsEveryHeartbeatAndTheOthersOneInEachLease) {
   for (Controller& controller : controllers) controller = {.connected = true};
   run(7s);

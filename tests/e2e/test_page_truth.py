@@ -90,6 +90,36 @@ class Chains(Page):
         cluster.cli("retire", "side")
         browser.wait_text("#detail .batch", "2 frames have seats at this time, shared with low.")
 
+    def test_a_graph_is_drawn_with_each_sinks_slowest_path_and_says_what_it_lacks(self):
+        layout = harness.plant()
+        layout["nodes"].append({"id": "hmi", "kind": "device"})
+        layout["links"].append({"id": "to-hmi", "a": "hmi", "b": "sw-2", "mbps": 1000})
+        cluster = self.start(layout, traffic=0, controllers=1)
+        stages = [{"name": "top", "from": ["cam-1"], "wcet_us": 500}, {"name": "low", "from": ["cam-2"], "wcet_us": 500},
+                  {"name": "fuse", "from": ["top", "low"], "wcet_us": 200}]
+        cluster.put({"id": "strip", "deadline_us": 30_000, "stages": [{**one, "out_bytes": 64} for one in stages],
+                     "sources": [{"node": "cam-1", "bytes": 100}, {"node": "cam-2", "bytes": 100}],
+                     "sinks": [{"node": "plc-1"}, {"node": "hmi", "from": "top", "deadline_us": 20_000}]},
+                    wait="running")
+        browser = self.open(cluster, "state=running")
+        browser.wait_text("#detail table", "cam-1, cam-2 → plc-1, hmi")
+        browser.click("#detail td a")
+        browser.wait_text("#detail .graph", "of 20 ms")
+        self.assertEqual([browser.count(f"#detail .graph {shape}") for shape in (".box", ".flow")], [7, 6])
+        slowest = {(*stops[at:at + 2],) for sink in cluster.get("/v1/chains/strip/explain")["grants"][0]["sinks"]
+                   for stops in [[sink["source"], *(hop["name"] for hop in sink["hops"] if "node" in hop), sink["sink"]]]
+                   for at in range(len(stops) - 1)}
+        self.assertEqual(browser.count("#detail .graph .slowest"), len(slowest))
+        self.assertEqual(browser.count("#detail .limit"), 2, "a timeline for each sink")
+        self.assertIn("To hmi, on its slowest path, from cam-1.", cluster.cli("explain", "strip").stdout)
+        self.assertRegex(cluster.cli("get", "--sink", "hmi").stdout, "strip .* cam-1, cam-2 +plc-1, hmi ")
+
+        cluster.replay([{"at_ms": 0, "op": "fail", "how": "pause", "links": ["to-hmi"]}])
+        browser.wait_text("#detail", "It runs without hmi.")
+        browser.wait_text("#verdict", "1 chain without some sources or sinks (strip)")
+        self.assertIn("runs without hmi", cluster.cli("get").stdout)
+        self.assertEqual(browser.errors(), [])
+
     def test_a_slow_answer_never_leaves_another_chain_under_the_address(self):
         cluster = self.start(traffic=0, controllers=1)
         for name in ("first", "second"):
