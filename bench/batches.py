@@ -58,6 +58,7 @@ class Case:
     periods: tuple[int, ...] = (10_000,)
     protection: str = "none"
     changes: bool = False
+    link_share: float | None = None  # links keep this share of their usual speed, so they are the limit
 
 
 CASES = {
@@ -70,6 +71,9 @@ CASES = {
     "line": Case("line", programs=100, skew=1),
     "fleet": Case(programs=60, skew=1, fleet=True),
     "periods": Case(periods=(10_000, 10_000, 20_000, 40_000)),
+    "usual-links": Case(link_share=1),
+    "narrow-links": Case(link_share=0.3),
+    "narrow-ring": Case("ring", link_share=0.2),
     "changes": Case(changes=True),
     "rare-changes": Case("ring", programs=100, skew=1, changes=True),
 }
@@ -79,7 +83,7 @@ def adapt_plant(plant: Json, case: Case) -> None:
     """Twice the chains need wider links, or those would be the limit."""
     kinds = {node["id"]: node["kind"] for node in plant["nodes"]}
     for link in plant["links"]:
-        link["mbps"] = 100_000 if kinds[link["a"]] == kinds[link["b"]] else 10_000
+        link["mbps"] = link["mbps"] * case.link_share if case.link_share else 100_000 if kinds[link["a"]] == kinds[link["b"]] else 10_000
     plant["hyperperiod_us"] = math.lcm(*case.periods)
     for index, node in enumerate(node for node in plant["nodes"] if node["kind"] == "edge" and case.fleet):
         node |= {"labels": ["gpu", "new"], "memory_mb": 24_000} if index % 4 == 0 else {"memory_mb": 12_000}
@@ -214,7 +218,7 @@ def measure(program: Path, folder: Path, name: str, seed: int, quick: bool) -> s
         report = schedule(program, folder, "scenario.jsonl", changed(chains, limit * 9 // 10, rng))
         return (f"{name} {seed}: limit {limit}, refused {report['refused']} of {report['puts']} "
                 f"({report['refused'] / report['puts']:.2%}), {report['planning_us']['mean']:.0f} us a put")
-    chains = chains[:limit + REFUSALS]
+    chains = chains[:limit * 3 // 5 if case.link_share else limit + REFUSALS]
     counts = {} if quick else {"packer": packed(plant, chains), "alone": schedule(
         program, folder, "alone.jsonl", [put(alone(chain)) for chain in chains])["admitted_before_30th_refusal"]}
     report = schedule(program, folder, "scenario.jsonl", [put(chain) for chain in chains])

@@ -1,9 +1,11 @@
 #include "admission/ejections.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 
 #include "analysis/proof.h"
+#include "model/seats.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -71,18 +73,29 @@ Ejections::Ejections(const Holders& holders, const Spec& spec, std::span<const R
 void Ejections::survey(const Holders& holders, NodeIndex node, absl::FunctionRef<bool(const Chain&)> may_leave) {
   Lanes lanes(period_, plant_.capacity(node_resource(node)));
   std::vector<std::pair<const Chain*, Run>> leaving;
+  // A frame that leaves a batch frees little, so seats only count as taken.
+  Batches batches;
+  Batches::Change seated;
   for (const Chain* chain : holders.in_any_order(node_resource(node))) {
     for (const Holding& holding : chain->grants) {
       const std::int32_t period = holding.grant->period_us / plant_.timing().slot_us;
       if (period_ % period != 0) return;
+      for (const TakenSeat& seat : seats_taken_by(std::array{holding.grant.get()}, plant_.timing().slot_us)) {
+        if (seat.node != node || seat.part != kGranted) continue;
+        if (period_ % seat.period != 0) return;
+        batches.take(seat, 1, seated);
+      }
       for (const Hop& hop : holding.grant->hops) {
-        if (hop.resource != node_resource(node) || holding.grant->is_fallback()) continue;
+        if (hop.resource != node_resource(node) || holding.grant->is_fallback() || hop.seats > 0) continue;
         for (const Run& run : hop.runs) {
           for (std::int32_t shift = 0; shift < period_; shift += period) lanes.take(run.first + shift, run.count);
           if (period == period_ && run.count < period_) leaving.emplace_back(chain, run);
         }
       }
     }
+  }
+  for (const Draw& draw : seated.added) {
+    for (std::int32_t shift = 0; shift < period_; shift += draw.period) lanes.take(draw.first + shift, draw.count);
   }
   lanes.add_gaps(gaps_);
   for (const auto& [chain, run] : leaving) {

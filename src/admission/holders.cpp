@@ -28,7 +28,7 @@ std::vector<std::uint32_t> distances_from(const Plant& plant, NodeIndex start) {
 double rate_of(const Hop& hop, const Grant& grant) {
   double amount = 0;
   for (const Run& run : hop.runs) amount += static_cast<double>(run.count) * run.amount;
-  return amount / grant.period_us;
+  return amount / grant.period_us / std::max<int>(hop.seats, 1);
 }
 
 bool may_visit(const Plant& plant, const Spec& spec, NodeIndex index) {

@@ -49,6 +49,7 @@ class Search {
     plans_left_ = plans;
     if (Grants grants = gone_.empty() ? Grants() : plan_without(spec, {}); !grants.empty()) return book(grants);
     std::vector<ResourceIndex> resources = holders_.near(spec);
+    if (Grants grants = take_a_seat(spec, resources, plans * 2 / 3); !grants.empty()) return grants;
     if (!spec.stages.empty()) {
       const Ejections ejections(holders_, spec, resources, [&](const Chain& chain) { return may_leave(chain); });
       const std::int64_t kept = plans / 2;
@@ -89,6 +90,27 @@ class Search {
       if (chains.size() < kMostCandidates && std::ranges::count(chains, chain) == 0 && may_leave(*chain))
         chains.push_back(chain);
     }
+  }
+
+  // A chain with a later deadline or a free phase may find a seat where this one cannot, and leave it its own.
+  Grants take_a_seat(const Spec& spec, std::span<const ResourceIndex> resources, std::int64_t kept) {
+    const auto stage = std::ranges::find_if(spec.stages, &Stage::can_be_batched);
+    if (stage == spec.stages.end()) return {};
+    const ProgramKey program = key_of_name(stage->program);
+    const auto freedom = [](const Chain* chain) {
+      return std::pair(!chain->spec->release_us, chain->spec->deadline_us);
+    };
+    for (const ResourceIndex resource : resources) {
+      if (plans_left_ <= kept) break;
+      Chains seated;
+      if (!is_link_resource(resource)) add_movable(resource, seated);
+      std::erase_if(seated, [&](const Chain* chain) {
+        return std::ranges::count(chain->grants.front().grant->seats, program, &Seat::program) == 0;
+      });
+      if (seated.empty()) continue;
+      if (Grants grants = place_among(spec, {std::ranges::max(seated, {}, freedom)}); !grants.empty()) return grants;
+    }
+    return {};
   }
 
   // Books a place for the request's spec, or for a chain that has been ejected, with the moves that it takes.

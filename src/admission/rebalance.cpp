@@ -23,6 +23,7 @@ constexpr double kRounding = 1e-9;
 struct Cost {
   double crowding = 0;  // the sum of the squares of their loads, by capacity for nodes
   double holes = 0;     // how often one lane, or a whole link, goes from free to booked
+  double lanes = 0;     // that are booked
 };
 
 class Round {
@@ -124,7 +125,8 @@ class Round {
         computes && after.crowding <= before.crowding - 2 * lanes * kIdlerBy && hops <= hops_before + kMostDetour;
     const bool tidies = after.holes <= before.holes - 1 + kRounding && after.crowding <= before.crowding + kRounding &&
                         hops <= hops_before;
-    if (!spreads && !tidies) {
+    const bool breaks_a_batch = !present.front()->seats.empty() && after.lanes > before.lanes + kRounding;
+    if ((!spreads && !tidies) || breaks_a_batch) {
       exchange(grants, present);
       return false;
     }
@@ -181,6 +183,7 @@ class Round {
       double rises = std::max(row.front() - row.back(), 0);
       for (std::size_t slot = 1; slot < row.size(); ++slot) rises += std::max(row[slot] - row[slot - 1], 0);
       cost.holes += rises / unit * plant_.timing().slots() / static_cast<double>(row.size());
+      cost.lanes += load_of(resource) * plant_.capacity(resource) / unit;
       cost.crowding += load_of(resource) * load_of(resource) * plant_.capacity(resource) / unit;
     }
     return cost;

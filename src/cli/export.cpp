@@ -93,6 +93,7 @@ json::object json_of(const Plant& plant, const timetable::Timetable& table) {
                      {"phase", name_of(window.holding->phase)},
                      {"hop", window.hop}};
     if (is_port) row["bytes"] = window.bytes;
+    if (window.batch > 0) row["batch"] = window.batch;
     windows.push_back(std::move(row));
   }
   return out;

@@ -6,6 +6,7 @@
 
 #include "admission/advice.h"
 #include "admission/make_room.h"
+#include "admission/merging.h"
 #include "base/check.h"
 #include "format/read.h"
 
@@ -13,6 +14,9 @@ namespace hollowmere::cli {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+
+// A cluster merges batches every few seconds. With no clock, that is after so many seats have been freed.
+constexpr std::size_t kSeatsBetweenMerges = 200;
 
 float micros_since(Clock::time_point begun) {
   return std::chrono::duration<float, std::micro>(Clock::now() - begun).count();
@@ -78,6 +82,26 @@ void Offline::play(std::span<const Event> scenario, bool together) {
     }
   }
   flush();
+  while (seats_freed_ > 0) merge();
+}
+
+void Offline::merge() {
+  ledger::Decide decide{.plant_version = tables().plant_version,
+                        .moves = admission::plan_merges(rehearsal_.planner(), tables(), progress_)};
+  seats_freed_ = decide.moves.empty() ? 0 : rehearsal_.apply({std::move(decide)}).statuses.size();
+  tally_.merged += seats_freed_;
+}
+
+void Offline::note_change(const ChainPtr& before) {
+  if (!before) return;
+  const ChainPtr after = rehearsal_.ledger().find(before->id());
+  if (admission::frees_a_seat(before.get(), after ? *after : Chain{}) && ++seats_freed_ >= kSeatsBetweenMerges) merge();
+}
+
+void Offline::retire(const std::string& id) {
+  const ChainPtr before = rehearsal_.ledger().find(id);
+  tally_.retired += rehearsal_.apply({ledger::Decide{.steps = {ledger::Retire{id}}}}).refusal ? 0 : 1;
+  note_change(before);
 }
 
 void Offline::play(const Event& event) {
@@ -85,8 +109,7 @@ void Offline::play(const Event& event) {
     case Event::Op::put:
       return put(put_of(event));
     case Event::Op::retire:
-      tally_.retired += rehearsal_.apply({ledger::Decide{.steps = {ledger::Retire{event.id}}}}).refusal ? 0 : 1;
-      return;
+      return retire(event.id);
     case Event::Op::fail:
       return fail(event);
     case Event::Op::skew:
@@ -115,6 +138,7 @@ void Offline::put_together(std::span<const Event> events) {
 void Offline::put(ledger::Put put, float planning_us) {
   ++tally_.puts;
   const SpecPtr spec = put.spec;
+  const ChainPtr before = rehearsal_.ledger().find(spec->id);
   admission::Request request{.decide = {.steps = {std::move(put)}, .plant_version = tables().plant_version}};
   request.make_room = options_.make_room;
   ledger::Outcome outcome = decide(request, planning_us);
@@ -130,6 +154,7 @@ void Offline::put(ledger::Put put, float planning_us) {
     return;
   }
   ++tally_.admitted;
+  note_change(before);
 }
 
 void Offline::plan_for_comparison(ledger::Put& put) {

@@ -36,6 +36,7 @@ class Offline {
     std::size_t moved = 0;  // to make room
     std::vector<Refused> refused;
     std::optional<std::size_t> admitted_until_full;
+    std::size_t merged = 0;  // moves out of thinned-out batches
     std::size_t displaced = 0;
     std::size_t revoked = 0;
     std::vector<float> planning_us;  // for each put that was planned
@@ -58,6 +59,10 @@ class Offline {
   void put(ledger::Put put, float planning_us = 0);
   ledger::Outcome decide(admission::Request& request, float& planning_us);
   void plan_for_comparison(ledger::Put& put);
+  void retire(const std::string& id);
+  // After a chain has been changed or retired.
+  void note_change(const ChainPtr& before);
+  void merge();
   void fail(const Event& event);
   void cut(const Event& event);
 
@@ -65,6 +70,7 @@ class Offline {
   planning::Progress progress_;
   repair::Rehearsal rehearsal_;
   Tally tally_;
+  std::size_t seats_freed_ = 0;  // since the last round of merging began
   absl::flat_hash_map<SpecPtr, const client::Change*> applying_;
 };
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "admission/admissions.h"
+#include "admission/merger.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "base/prefetch.h"
@@ -63,6 +64,7 @@ class Controller::Parts final : private admission::Context {
     on_new_plant();
     admissions.on_new_ledger();
     repairs.reset(*standing.ledger);
+    merger.on_new_ledger(standing.tables(), standing.now);
   }
 
   void on_entry(const replica::Entry& logged, std::optional<LogEntry> decoded) {
@@ -180,6 +182,7 @@ class Controller::Parts final : private admission::Context {
   admission::Admissions admissions{*this, proposer, pool, settings.self, settings.members};
   Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
   repair::Service repairs{proposer, pool};
+  admission::Merger merger{proposer, pool};
 
  private:
   [[nodiscard]] const ledger::Ledger& ledger() const override { return *standing.ledger; }
@@ -306,6 +309,7 @@ class Controller::Parts final : private admission::Context {
     for (ledger::Change& change : changes) {
       repairs.on_change(*standing.ledger, *change.after);
       admissions.on_change(change.after);
+      merger.on_change(change, standing.now);
       outages_.on_change(change);
       out_.events.push_back(change.after);
       feed.on_change(std::move(change));
@@ -343,6 +347,7 @@ class Controller::Parts final : private admission::Context {
     agreement.tend();
     if (standing.leading()) retime_changes();
     admissions.tend();
+    merger.tend(standing.now, standing.ledger && standing.leading());
     reads.expire([this](const Reads::Read& read) {
       const RefusalPtr refusal = standing.overdue(read.arrived);
       if (refusal) reply(read.id, {refusal});

@@ -146,11 +146,35 @@ void Bookings::count(const Grant& grant, std::int32_t sign) {
   if (users == 0) periods_.erase(period);
   const std::int64_t repeats = sign * (slots_ / period);
   frames_ = {frames_.sum + total_of(grant.hops.front()) * repeats, frames_.count + sign};
+  Surveys& surveys = surveys_for(period, grant.rate);
   for (const Hop& hop : grant.hops) {
     if (is_link_resource(hop.resource)) continue;
     jobs_ = {jobs_.sum + slots_for_a_frame(hop) * repeats, jobs_.count + sign};
-    for (const Run& run : hop.runs) surveys_for(period, grant.rate).job_lengths.add(run.count, sign);
+    for (const Run& run : hop.runs) surveys.job_lengths.add(run.count, sign);
   }
+  count_batch_lengths(grant, surveys, sign);
+}
+
+void Bookings::count_batch_lengths(const Grant& grant, Surveys& surveys, std::int32_t sign) const {
+  for (const Hop& hop : grant.hops) {
+    if (is_link_resource(hop.resource) || meters_[hop.resource].capacity == 0) continue;
+    BatchLengths& lengths = surveys.batch_lengths[topology_.sample_of(edges_[meters_[hop.resource].number].district)];
+    if (hop.seats > 0) {
+      const Seat& seat = *std::ranges::find(grant.seats, &hop - grant.hops.data(), &Seat::hop);
+      lengths.add(seat.program, seat.lengths, sign);
+      continue;
+    }
+    // Of two stages on one node this may name the other, which only blurs the estimate.
+    const auto use = std::ranges::find(grant.programs, index_of_resource(hop.resource), &ProgramUse::node);
+    lengths.add(use == grant.programs.end() ? std::nullopt : std::optional(use->program),
+                std::span(&hop.runs.front().count, 1), sign);
+  }
+}
+
+const GapWaste& Bookings::waste_among_batches(std::uint32_t district) const {
+  const auto found = surveys_->batch_lengths.find(topology_.sample_of(district));
+  return found != surveys_->batch_lengths.end() && found->second.has_seats() ? found->second.waste()
+                                                                             : surveys_->job_lengths.waste();
 }
 
 void Bookings::meter(std::span<const GrantPtr> chain, std::int32_t sign) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "model/occupancy.h"
+#include "planner/batch_lengths.h"
 #include "planner/borrowing.h"
 #include "planner/gaps.h"
 #include "planner/link_table.h"
@@ -91,11 +92,17 @@ class Bookings {
   }
   // Whether a link's free bytes lie so that they can take a message's frames, in whatever order.
   bool has_frames(ResourceIndex resource, std::uint32_t number, std::int64_t bytes);
-  [[nodiscard]] float misfit(std::int32_t gap, std::int32_t length) const {
-    return surveys_->job_lengths.misfit(gap, length);
+  // On the nodes of a district. Valid until the next change.
+  [[nodiscard]] const GapWaste& waste_in(std::uint32_t district) const {
+    return open_batches_.has_seats() ? waste_among_batches(district) : surveys_->job_lengths.waste();
+  }
+  [[nodiscard]] const GapWaste& waste_on(NodeIndex edge) const {
+    return waste_in(open_batches_.has_seats() ? topology_.district_of(edge) : 0);
   }
   [[nodiscard]] const Occupancy& occupancy() const { return occupancy_; }
   [[nodiscard]] const OpenBatches& open_batches() const { return open_batches_; }
+  // Batches that are being emptied, and so take nobody.
+  [[nodiscard]] std::vector<BatchPlace>& closing() { return closing_; }
   // Whether some of the node's free lanes may be those that an open batch needs.
   [[nodiscard]] bool may_block_a_batch(NodeIndex edge) const {
     return !spares_batches_ && occupancy_.batches(edge) != nullptr;
@@ -108,7 +115,8 @@ class Bookings {
   // The price that the average booked byte pays, and that of compute if it were booked evenly.
   [[nodiscard]] float link_pressure() const;
   [[nodiscard]] float job_pressure() const;
-  // That is booked, in the whole plant.
+  // In the whole plant, over the hyperperiod, with the reserve.
+  [[nodiscard]] std::int64_t lane_slots_booked() const { return node_load_; }
   [[nodiscard]] float share_of_lanes() const;
   // The bytes or lane slots that a typical chain takes in one period, counting in a new one's.
   [[nodiscard]] float typical_bytes(std::int64_t own) const { return typical(frames_, own); }
@@ -152,6 +160,7 @@ class Bookings {
   // What has been worked out for one period. Each part holds while its version is the resource's.
   struct Surveys {
     JobLengths job_lengths;
+    absl::flat_hash_map<NodeIndex, BatchLengths> batch_lengths;  // by Topology::sample_of
     LaneSurveys lanes;
     LaneSurveys lanes_beside_batches;
     absl::flat_hash_map<std::uint32_t, LinkSurvey> links;  // only those that are nearly full
@@ -164,6 +173,8 @@ class Bookings {
   Surveys& surveys_for(std::int32_t period, const Rate& rate);
   void fold_free(std::span<const std::int32_t> row, std::int32_t capacity, std::span<std::int32_t> free) const;
   void count(const Grant& grant, std::int32_t sign);
+  void count_batch_lengths(const Grant& grant, Surveys& surveys, std::int32_t sign) const;
+  [[nodiscard]] const GapWaste& waste_among_batches(std::uint32_t district) const;
   void meter(std::span<const GrantPtr> chain, std::int32_t sign);
   void meter(std::span<const Hop> hops, std::int32_t period_us, std::int32_t sign, bool captive);
   void meter_reserve(const Grant& grant);
@@ -180,6 +191,7 @@ class Bookings {
   const Topology& topology_;
   Occupancy occupancy_;
   OpenBatches open_batches_;
+  std::vector<BatchPlace> closing_;
   AttachedProgramsPtr attached_ = std::make_shared<const AttachedPrograms>(AttachedPrograms{.assumed = true});
   std::int32_t slots_;
   std::vector<Traffic> traffic_;

@@ -159,15 +159,16 @@ Job CostModel::job_in(std::uint32_t district) {
 }
 
 // The slots that the job is likely to waste on a node, besides its own.
-float CostModel::misfit(const Gaps& gaps, std::int32_t home_period, std::int32_t job) const {
+float CostModel::misfit(NodeIndex node, const Gaps& gaps, std::int32_t home_period, std::int32_t job) const {
   const auto slots = static_cast<float>(job);
+  const GapWaste& waste = bookings_.waste_on(node);
   float least = kUnusable;
   for (const Gap& gap : gaps) {
     if (gap.length < job) continue;
     // In a hurry a job wants room beside it, to start earlier or to have a second chance.
     least = std::min(least, aim_ == Aim::quick ? slots * std::max(0.0F, 1 - static_cast<float>(gap.length - job) /
                                                                                 static_cast<float>(period_))
-                                               : bookings_.misfit(gap.length, job));
+                                               : waste.misfit(gap.length, job));
   }
   if (aim_ == Aim::quick || home_period == period_) return least;
   if (home_period == 0) return least + kFreshNode * slots;
@@ -209,8 +210,8 @@ float CostModel::node_cost(NodeIndex node, std::uint32_t number, const Job& job,
     if (vacancy.longest < job.slots) return kUnusable;
     if (spec_->attached && bookings_.longest_call(*spec_, stage_ - spec_->stages.data(), node, effort_) < job.slots)
       return kUnusable;
-    const float waste = own.empty() ? misfit(vacancy.gaps, vacancy.home_period, job.slots)
-                                    : misfit(left_beside(vacancy.gaps, own).value_or(Gaps{}), period_, job.slots);
+    const float waste = own.empty() ? misfit(node, vacancy.gaps, vacancy.home_period, job.slots)
+                                    : misfit(node, left_beside(vacancy.gaps, own).value_or(Gaps{}), period_, job.slots);
     if (waste == kUnusable) return kUnusable;
     cost = job.cost() * (vacancy.is_last_choice ? 1 + kLastChoice : 1) + job.price * waste;
   }
@@ -224,9 +225,10 @@ float CostModel::least_node_cost(std::uint32_t district, const Job& job) {
   if (lengths->empty() || lengths->front() < job.slots) return kUnusable;
   if (aim_ == Aim::quick) return job.cost();
   float least = kUnusable;
+  const GapWaste& waste = bookings_.waste_in(district);
   for (const std::int32_t length : *lengths) {
     if (length < job.slots) break;
-    least = std::min(least, bookings_.misfit(length, job.slots));
+    least = std::min(least, waste.misfit(length, job.slots));
   }
   return job.cost() + job.price * least;
 }

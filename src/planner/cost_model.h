@@ -145,7 +145,7 @@ class CostModel {
   };
 
   [[nodiscard]] float room(const Arc& arc) const;
-  [[nodiscard]] float misfit(const Gaps& gaps, std::int32_t home_period, std::int32_t job) const;
+  [[nodiscard]] float misfit(NodeIndex node, const Gaps& gaps, std::int32_t home_period, std::int32_t job) const;
   [[nodiscard]] float least_for_a_frame() const;
   [[nodiscard]] float load_cost(NodeIndex node) const;
   [[nodiscard]] Strike strike_on(ResourceIndex resource) const {

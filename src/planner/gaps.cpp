@@ -58,14 +58,14 @@ void JobLengths::add(std::int32_t length, std::int32_t sign) {
 void JobLengths::refresh() {
   constexpr float kGapToll = 0.3F;
   if (!std::exchange(changed_, false)) return;
-  waste_.assign(counts_.size() + 1, 0);
+  waste_.by_length.assign(counts_.size() + 1, 0);
   const float share = 1 / static_cast<float>(std::max<std::int64_t>(jobs_, 1));
   const float toll = kGapToll * static_cast<float>(total_) * share;
   std::int64_t longer = jobs_;
   for (std::size_t gap = 1; gap < counts_.size() && longer > 0; ++gap) {
     longer -= counts_[gap];
     const float too_long = static_cast<float>(longer) * share;
-    waste_[gap] = (static_cast<float>(gap) + toll) * too_long * too_long;
+    waste_.by_length[gap] = (static_cast<float>(gap) + toll) * too_long * too_long;
   }
 }
 

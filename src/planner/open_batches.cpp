@@ -21,6 +21,7 @@ void OpenBatches::update(ProgramKey program, NodeIndex node, std::uint32_t distr
 
 void OpenBatches::count_jobs(const Grant& grant, std::int32_t sign) {
   for (const ProgramUse& use : grant.programs) add(use.program, {.jobs = sign});
+  seats_ += sign * std::ssize(grant.seats);
 }
 
 void OpenBatches::add(ProgramKey program, Demand more) {

@@ -3,12 +3,28 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <cstdint>
+#include <numeric>
 #include <span>
 #include <utility>
 
 #include "model/seats.h"
 
 namespace hollowmere::planner {
+
+// The batches of a program that start in one slot of each period.
+struct BatchPlace {
+  NodeIndex node = 0;
+  ProgramKey program = 0;
+  std::int32_t period = 0;
+  std::int32_t start = 0;
+  auto operator<=>(const BatchPlace&) const = default;
+
+  // Whether they have a batch in common.
+  [[nodiscard]] bool meets(const BatchPlace& other) const {
+    return node == other.node && program == other.program &&
+           (start - other.start) % std::gcd(period, other.period) == 0;
+  }
+};
 
 // Where each program has a batch with free seats, and how much the program is asked for.
 class OpenBatches {
@@ -18,6 +34,7 @@ class OpenBatches {
   // After a grant has been booked or released.
   void count_jobs(const Grant& grant, std::int32_t sign);
 
+  [[nodiscard]] bool has_seats() const { return seats_ > 0; }
   [[nodiscard]] bool any() const { return !nodes_.empty(); }
   [[nodiscard]] bool any(ProgramKey program) const { return demand_of(program).open_nodes > 0; }
   // Ascending. Valid until the next change.
@@ -36,6 +53,7 @@ class OpenBatches {
 
   absl::flat_hash_map<std::pair<ProgramKey, std::uint32_t>, absl::InlinedVector<NodeIndex, 4>> nodes_;  // by district
   absl::flat_hash_map<ProgramKey, Demand> demands_;
+  std::int64_t seats_ = 0;  // that grants have taken
 };
 
 // Adds to a node's row the lanes that its open batches would take if they filled up.

@@ -210,12 +210,14 @@ Placer::Places Placer::neat_places(std::size_t leg) {
   }
   Gaps gaps;
   find_gaps(free, gaps);
+  const NodeIndex node = index_of_resource((*route_)[leg].resource);
+  const GapWaste& waste = bookings_.waste_on(node);
   // A batch grows at its end.
-  const float at_the_end = bookings_.may_block_a_batch(index_of_resource((*route_)[leg].resource)) ? -1e-4F : 1e-4F;
+  const float at_the_end = bookings_.may_block_a_batch(node) ? -1e-4F : 1e-4F;
   for (const Gap& gap : gaps) {
     if (gap.length < length) continue;
     const float misfit =
-        bookings_.misfit(gap.length, static_cast<std::int32_t>(length)) + 1e-3F * static_cast<float>(gap.length);
+        waste.misfit(gap.length, static_cast<std::int32_t>(length)) + 1e-3F * static_cast<float>(gap.length);
     if (gap.start == Gap::kAnywhere) {
       places.push_back({misfit, kAnywhere});
       continue;

@@ -122,7 +122,8 @@ class Planner::Impl {
     if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && refusal->best_deadline_us) {
       refusal->best_deadline_us = confirm_offer(spec, options, *refusal->best_deadline_us);
       if (refusal->best_deadline_us)
-        refusal->message += fmt::format("; the best deadline on offer is {} us", *refusal->best_deadline_us);
+        refusal->message += fmt::format("; the best deadline on offer is {} us{}", *refusal->best_deadline_us,
+                                        offer_has_seat_ ? ", with a seat in a batch" : "");
     }
     if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && options.explain) {
       const bool is_late = refusal->best_deadline_us || refusal->field == "deadline_us";
@@ -149,6 +150,7 @@ class Planner::Impl {
     const auto admits = [&](Micros deadline_us) {
       spec.deadline_us = static_cast<std::int32_t>(deadline_us);
       plan = plan_as(spec, options, Detail::none);
+      if (plan.index() == 0) offer_has_seat_ = !std::get<Grants>(plan).front()->seats.empty();
       return plan.index() == 0;
     };
     allow_effort(spec, options);
@@ -187,6 +189,7 @@ class Planner::Impl {
   PlantPtr plant_;
   GrantSearch search_;
   std::unique_ptr<Impl> empty_;  // books nothing; made when it is first asked
+  bool offer_has_seat_ = false;  // in the last plan that confirmed an offer
   bool no_phase_helps_ = false;  // the last search for one grant failed before it came to slots
 };
 

@@ -8,18 +8,19 @@ namespace {
 
 // journal/batches.md has the sweeps.
 // The first frame of a batch pays this share of a job by itself, and for the rest its part of the filled batch.
-constexpr float kOpeningShare = 0.5F;
-// A later frame pays this share of its part of the full batch, since another chain could have had the seat, and for the
-// rest the slots that it adds.
-constexpr float kSeatShare = 0.5F;
+constexpr float kOpeningShare = 0.3F;
+// A small batch wastes its lane for as long as it has frames, so that has this price even while the plant is idle.
+constexpr float kWastePrice = 3.0F;
+// But only as far as lanes will run out before links do, which a long batch burdens with richer ladders.
+constexpr float kLinkWeight = 4.0F;
+// A new batch pays this share of that price for its fixed time, and less the more frames beyond so many are likely to
+// come. So a rare program's frames go a long way to sit together.
+constexpr float kUnfilledShare = 0.6F;
+constexpr float kFewFrames = 64.0F;
+// A program's frames are expected to grow with the plant's load, and to be replaced by this share.
+constexpr float kTurnover = 0.25F;
 // The discount for the last seat. Filling the fullest batch first lets the emptiest ones close.
 constexpr float kFullestFirst = 0.1F;
-// A program's further frames are expected to grow with the plant's load, and by this share through changes.
-constexpr float kTurnover = 0.25F;
-// The share of them that could come to one batch.
-constexpr float kInReach = 0.5F;
-// A batch waits for nobody, so the ladder before it ends there, and loses about this share of one more guard.
-constexpr float kLostGuard = 0.7F;
 // Sizes past this are tried in steps of an eighth.
 constexpr std::int32_t kEverySize = 16;
 
@@ -38,9 +39,12 @@ void SeatFinder::open_layer(const Spec& spec, std::size_t layer) {
   program_ = program_key(spec, layer);
   period_ = spec.period_us / topology_.plant().timing().slot_us;
   kind_.reset();
+  const float lanes_first =
+      bookings_.job_pressure() / (bookings_.job_pressure() + kLinkWeight * bookings_.link_pressure());
+  waste_price_ = kWastePrice * lanes_first * lanes_first;
   const float used = std::max(bookings_.share_of_lanes(), 1e-4F);
   const auto jobs = static_cast<float>(bookings_.open_batches().jobs(program_) + 1);
-  likely_frames_ = 1 + kInReach * jobs * ((1 - used) / used + kTurnover);
+  likely_frames_ = 1 + jobs * ((1 - used) / used + kTurnover);
 }
 
 void SeatFinder::open_district(std::uint32_t district, TransitId after, const PathCost& arrived, float distance) {
@@ -55,12 +59,23 @@ void SeatFinder::open_district(std::uint32_t district, TransitId after, const Pa
     const Plant& plant = topology_.plant();
     lengths_ = batch_slots_on(spec_->stages[layer_], plant.nodes()[kind], plant.timing().slot_us);
   }
+  least_slots_ = kUnusable;
+  for (std::size_t seats = 1; seats <= lengths_.size(); ++seats)
+    least_slots_ = std::min(least_slots_, slots_for_a_frame(static_cast<std::int32_t>(seats)));
   list_openings();
+}
+
+float SeatFinder::slots_for_a_frame(std::int32_t seats) const {
+  return static_cast<float>(lengths_[seats - 1]) / std::min(static_cast<float>(seats), likely_frames_);
+}
+
+float SeatFinder::cost_of_waste(float slots) const {
+  return waste_price_ * (slots - least_slots_) / bookings_.typical_job(alone_.slots);
 }
 
 void SeatFinder::list_openings() {
   const auto most = static_cast<std::int32_t>(lengths_.size());
-  const float paid_alone = kOpeningShare * alone_.cost();
+  const float unfilled = kUnfilledShare * std::min(1.0F, kFewFrames / likely_frames_);
   for (std::int32_t seats = most; seats > 0; seats -= seats > kEverySize ? seats / 8 : 1) {
     const std::int32_t length = lengths_[seats - 1];
     const Job job{length, alone_.price * (1 - kOpeningShare) / std::min(static_cast<float>(seats), likely_frames_)};
@@ -68,9 +83,11 @@ void SeatFinder::list_openings() {
     const float least_cost = costs_.least_node_cost(district_, job);
     if (least_cost == kUnusable) continue;
     const std::int32_t time = seats > 1 ? time_in_batch(length, std::nullopt) : length;
-    const float score = score_of(time) + paid_alone;
+    const float fee = kOpeningShare * alone_.cost() + cost_of_waste(slots_for_a_frame(seats)) +
+                      cost_of_waste(static_cast<float>(alone_.slots)) * unfilled;
+    const float score = score_of(time) + fee;
     const Seating seating{.seats = static_cast<std::uint8_t>(seats > 1 ? seats : 0)};
-    if (score != kUnusable) openings_.push_back({{seating, length, time, paid_alone, score}, job, score + least_cost});
+    if (score != kUnusable) openings_.push_back({{seating, length, time, fee, score}, job, score + least_cost});
   }
   std::ranges::stable_sort(openings_, {}, &Opening::least_score);
 }
@@ -82,8 +99,7 @@ float SeatFinder::score_of(std::int32_t time) {
 
 // A free phase is chosen so that the first stage does not wait. What a later one will wait is not known yet.
 std::int32_t SeatFinder::time_in_batch(std::int32_t length, std::optional<std::int32_t> start) const {
-  const float lost = costs_.has_ladders() ? kLostGuard * arrived_.widest : 0;
-  const std::int32_t time = length + static_cast<std::int32_t>(lost) + costs_.haste();
+  const std::int32_t time = length + costs_.haste();
   if (!start) return time;
   if (!spec_->release_us) return time + (layer_ == 0 ? 0 : period_ / 2);
   const auto ready =
@@ -133,6 +149,8 @@ SeatOffer SeatFinder::best_seat_on(NodeIndex node, float to_beat) {
     const std::pair kind(start_of(batch), batch.seats());
     if (std::ranges::count(seen, kind) > 0) continue;
     seen.push_back(kind);
+    const auto is_this = [&](const BatchPlace& place) { return place.meets({node, program_, period_, kind.first}); };
+    if (std::ranges::any_of(bookings_.closing(), is_this)) continue;
     const std::optional<float> slots = slots_charged(node, *batches, batch);
     if (!slots) continue;
     const std::int32_t time = time_in_batch(batch.lengths.back(), kind.first);
@@ -186,16 +204,14 @@ std::optional<float> SeatFinder::slots_charged(NodeIndex node, const Batches& ba
       seated += frames % seats;
       for (const Run& run : lanes_added(batch.lengths, frames, frames + 1)) {
         fits = fits && has_lanes(node, repeat + first, start, run);
-        added += frames % seats != 0 ? run.count : 0;
+        added += run.count;
       }
     });
   }
   if (!fits || joined == 0) return std::nullopt;
   const auto each = [&](std::int64_t sum) { return static_cast<float>(sum) / static_cast<float>(instances); };
   const float part = static_cast<float>(batch.lengths.back()) / static_cast<float>(seats);
-  return kSeatShare * part * each(joined) + (1 - kSeatShare) * each(added) +
-         static_cast<float>(batch.lengths.front()) * each(instances - joined) -
-         kFullestFirst * part * each(seated) / static_cast<float>(seats);
+  return each(added) - kFullestFirst * part * each(seated) / static_cast<float>(seats);
 }
 
 // The run counts from the batch's start, which is `first` in plant time and `in_period` in the chain's period.

@@ -49,6 +49,9 @@ class SeatFinder {
   };
 
   void list_openings();
+  [[nodiscard]] float slots_for_a_frame(std::int32_t seats) const;
+  // Of what a frame that takes so many slots takes beyond the least.
+  [[nodiscard]] float cost_of_waste(float slots) const;
   [[nodiscard]] float score_of(std::int32_t time);
   [[nodiscard]] std::int32_t time_in_batch(std::int32_t length, std::optional<std::int32_t> start) const;
   [[nodiscard]] SeatOffer best_seat_on(NodeIndex node, float to_beat);
@@ -66,12 +69,14 @@ class SeatFinder {
   std::size_t layer_ = 0;
   ProgramKey program_ = 0;
   std::int32_t period_ = 0;
+  float waste_price_ = 0;
   float likely_frames_ = 0;  // that a new batch will get, if it has the seats
 
   std::optional<NodeIndex> kind_;  // the node for which the lengths are
   std::vector<std::int32_t> lengths_;
   std::uint32_t district_ = 0;
   Job alone_;
+  float least_slots_ = 0;  // for a frame, in a batch of the best size
   TransitId after_ = 0;
   PathCost arrived_;
   float distance_ = 0;

@@ -23,9 +23,10 @@ std::string csv_rows(const Plant& plant, const Timetable& table) {
   std::string rows;
   for (const Window& window : table.windows) {
     const Holding& holding = *window.holding;
-    fmt::format_to(std::back_inserter(rows), "{},{},{},{},{},{},{},{},{}\n", place, ns_text(window.start_ns),
+    fmt::format_to(std::back_inserter(rows), "{},{},{},{},{},{},{},{},{},{}\n", place, ns_text(window.start_ns),
                    ns_text(window.end_ns), cycle, csv_cell(holding.spec->id), holding.id, name_of(holding.phase),
-                   window.hop, is_port ? fmt::to_string(window.bytes) : "");
+                   window.hop, is_port ? fmt::to_string(window.bytes) : "",
+                   window.batch > 0 ? fmt::to_string(window.batch) : "");
   }
   return rows;
 }

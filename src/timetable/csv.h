@@ -7,7 +7,8 @@
 
 namespace hollowmere::timetable {
 
-inline constexpr std::string_view kCsvHeader = "node,link,to,start_ns,end_ns,cycle_ns,chain,grant,phase,hop,bytes\n";
+inline constexpr std::string_view kCsvHeader =
+    "node,link,to,start_ns,end_ns,cycle_ns,chain,grant,phase,hop,bytes,batch\n";
 
 // A row for each window.
 std::string csv_rows(const Plant& plant, const Timetable& table);

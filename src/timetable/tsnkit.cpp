@@ -61,7 +61,8 @@ std::vector<Passage> passages_of(const Plant& plant, const Spec& spec, const Gra
     for (const HopIndex before : hop.after()) ready = std::max(ready, arrivals[before]);
     const std::int64_t payload = bytes_of(spec, hop.message);
     const std::int64_t work =
-        hop.is_job() ? simulator::job_slots(spec.stages[hop.stage()], plant.nodes()[plant.from(hop.resource)], slot_us)
+        hop.is_job() ? simulator::job_slots(spec.stages[hop.stage()], plant.nodes()[plant.from(hop.resource)], slot_us,
+                                            hop.hop->seats)
                      : wire_bytes(payload);
     const std::int64_t done = simulator::carry(*hop.hop, ready, work, {plant.capacity(hop.resource), kFullFrame})
                                   .value_or(std::int64_t{hop.runs().back().first} + hop.runs().back().count);

@@ -5,10 +5,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <tuple>
 
 #include "base/error.h"
 #include "model/frames.h"
+#include "model/walk.h"
 
 namespace hollowmere::timetable {
 namespace {
@@ -53,12 +55,19 @@ class Builder {
     const std::int64_t slots = plant_.timing().slots();
     const std::int64_t period = holding.grant->period_us / plant_.timing().slot_us;
     const std::int32_t capacity = plant_.capacity(table_.resource);
+    const std::vector<Seat>& seats = holding.grant->seats;
+    const auto seat = std::ranges::find(seats, hop, &Seat::hop);
     for (const Run& run : joined_runs(holding.grant->hops[hop], capacity)) {
       const bool unbroken = !is_link_resource(table_.resource) || run.amount == capacity;
       room -= slots / period * (unbroken ? 1 : run.count);
       if (room < 0) throw TooLarge(fmt::format("the timetables have over {} windows", kMaxWindows));
       for (std::int64_t origin = 0; origin < slots; origin += period) {
-        if (unbroken) add_unbroken({(origin + run.first) % slots, run, &holding, hop});
+        const Use use{(origin + run.first) % slots, run, &holding, hop};
+        if (seat != seats.end()) {
+          seated_[{use.slot, seat->program, seat->lengths}].push_back(use);
+        } else if (unbroken) {
+          add_unbroken(use);
+        }
         for (std::int32_t slot = run.first; !unbroken && slot - run.first < run.count; ++slot) {
           shares_.push_back({(origin + slot) % slots, {slot, 1, run.amount}, &holding, hop});
         }
@@ -67,6 +76,7 @@ class Builder {
   }
 
   Timetable finish() && {
+    for (auto& [together, uses] : seated_) fill_batches(uses, std::get<2>(together));
     std::ranges::stable_sort(shares_, {}, passage_of);
     for (auto first = shares_.begin(); first != shares_.end();) {
       const auto last = std::ranges::upper_bound(first, shares_.end(), first->slot, {}, &Use::slot);
@@ -105,6 +115,23 @@ class Builder {
     table_.windows.push_back(window);
   }
 
+  void fill_batches(std::vector<Use>& uses, const std::vector<std::int32_t>& lengths) {
+    const auto frame_of = [](const Use& use) {
+      return std::pair(passage_of(use), walk(*use.holding->spec, *use.holding->grant)[use.hop].message);
+    };
+    std::ranges::stable_sort(uses, {}, frame_of);
+    const double start = static_cast<double>(uses.front().slot) * slot_ns_;
+    for (auto first = uses.begin(); first != uses.end(); ++batches_) {
+      auto last = first;
+      std::size_t frames = 0;
+      for (; last != uses.end() && frames < lengths.size(); ++frames)
+        last = std::ranges::upper_bound(last, uses.end(), frame_of(*last), {}, frame_of);
+      for (; first != last; ++first)
+        table_.windows.push_back(
+            {start, start + lengths[frames - 1] * slot_ns_, first->holding, first->hop, 0, batches_ + 1});
+    }
+  }
+
   // Adds a window for each use of one slot, and says whether they end within it.
   bool share_out(std::span<const Use> uses, double tick_ns) {
     const double slot_start = static_cast<double>(uses.front().slot) * slot_ns_;
@@ -131,6 +158,8 @@ class Builder {
   double tick_ns_;
   Timetable table_;
   std::vector<Use> shares_;  // of slots that others may use too
+  std::map<std::tuple<std::int64_t, ProgramKey, std::vector<std::int32_t>>, std::vector<Use>> seated_;  // together
+  std::uint32_t batches_ = 0;
 };
 
 }  // namespace

@@ -17,6 +17,8 @@ struct Window {
   const Holding* holding = nullptr;
   std::uint32_t hop = 0;
   std::int64_t bytes = 0;  // on the wire; 0 on a node
+  // Counts a node's batches from 1. Windows with the same number share one lane, for as long as their frames need.
+  std::uint32_t batch = 0;
 };
 
 struct Timetable {
