@@ -194,7 +194,7 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
     throw DecodeError("a parcel makes no sense");
   const Port* port = fabric_.port(protocol::reversed(head.link));
   if (port != nullptr && port->channel != nullptr && port->channel->address() == from &&
-      losses_[port->out].arrive(head.number))
+      note_use({port->out, false}).losses.arrive(head.number))
     report_.lossy_ports.push_back(port->out);
   const Flow* flow = flow_at_place(frame);
   if (flow == nullptr) return;
@@ -337,7 +337,7 @@ void Carrier::pass_news(Flow& flow, Message message) {
 void Carrier::transmit(const Port& port, ParcelHead head, std::span<const std::byte> bytes) {
   if (port.channel == nullptr) return;
   head.link = port.out;
-  head.number = ++parcels_sent_[port.out];
+  head.number = ++note_use({port.out, true}).parcels_sent;
   head_.clear();
   Encoder encoder(head_);
   encoder.put(head);
@@ -346,10 +346,20 @@ void Carrier::transmit(const Port& port, ParcelHead head, std::span<const std::b
   host_.send(port.channel->address(), head_, bytes);
 }
 
+Carrier::Traffic& Carrier::note_use(const PortUse& use) {
+  Traffic& traffic = traffic_[use.port];
+  Micros& told_local = traffic.told_local[use.has_sent ? 1 : 0];
+  if (now_.local - told_local >= dataplane::kTellOfParcelsEvery) {
+    told_local = now_.local;
+    report_.port_uses.push_back(use);
+  }
+  return traffic;
+}
+
 bool Carrier::is_lost_on(const Port& port) {
   const bool is_lost = port.loss > 0 && simulator::uniform(simulator::mix(++draws_)) <= port.loss;
   // A link that is cut is silent, not lossy.
-  if (is_lost && port.loss < 1 && losses_[port.out].lose()) report_.lossy_ports.push_back(port.out);
+  if (is_lost && port.loss < 1 && traffic_[port.out].losses.lose()) report_.lossy_ports.push_back(port.out);
   return is_lost;
 }
 

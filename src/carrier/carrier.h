@@ -9,6 +9,7 @@
 // the next hop, which is the jitter that the plant's profiles must cover.
 
 #include <absl/container/flat_hash_map.h>
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -71,6 +72,11 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   };
   using Task = std::variant<CallSource, Arrive, Depart>;
 
+  struct Traffic {
+    std::uint32_t parcels_sent = 0;
+    LossMeter losses;
+    std::array<Micros, 2> told_local{-kNever, -kNever};  // of those received, and of those sent
+  };
   struct Crossing {
     Micros until_us = 0;
     protocol::Frame frame;
@@ -107,6 +113,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void share_crossing(const Flow& flow, Depart& task, bool has_own_slots);
   void send_piece(Flow& flow, Depart task);
   void transmit(const dataplane::Port& port, ParcelHead head, std::span<const std::byte> bytes);
+  Traffic& note_use(const PortUse& use);
   bool is_lost_on(const dataplane::Port& port);
   Micros injected(JitterIndex profile);
   void sweep();
@@ -128,8 +135,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   std::multimap<Micros, Task> tasks_;  // by plant time
   std::deque<Crossing> crossings_;     // recent ones, in slots that a sibling may share
   std::string head_;
-  absl::flat_hash_map<ResourceIndex, std::uint32_t> parcels_sent_;  // these two by port
-  absl::flat_hash_map<ResourceIndex, LossMeter> losses_;
+  absl::flat_hash_map<ResourceIndex, Traffic> traffic_;  // by port
 };
 
 }  // namespace hollowmere::carrier

@@ -82,6 +82,12 @@ struct TurnEnd {
   Kind kind = good;
 };
 
+// Parcels have left by a port, or have come to it.
+struct PortUse {
+  ResourceIndex port = 0;  // the direction that leaves here
+  bool has_sent = false;
+};
+
 // Since the process started.
 struct Counters {
   std::uint64_t messages_sent = 0;      // over a link, to this process or another
@@ -98,6 +104,7 @@ struct Report {
   std::vector<RunTime> run_times;
   std::vector<TurnEnd> turns;
   std::vector<ResourceIndex> lossy_ports;  // each as the direction that leaves here
+  std::vector<PortUse> port_uses;
   Counters counters;
 };
 

@@ -113,7 +113,8 @@ class Runner final : private carrier::Host {
   [[nodiscard]] bool has_report() {
     const carrier::Report& report = carrier_.report();
     return !report.outcomes.empty() || !report.presence.empty() || !report.delays.empty() ||
-           !report.run_times.empty() || !report.turns.empty() || !report.lossy_ports.empty();
+           !report.run_times.empty() || !report.turns.empty() || !report.lossy_ports.empty() ||
+           !report.port_uses.empty();
   }
 
   void exchange_mail() {
@@ -129,6 +130,7 @@ class Runner final : private carrier::Host {
     move_to(all.run_times, news.run_times);
     move_to(all.turns, news.turns);
     move_to(all.lossy_ports, news.lossy_ports);
+    move_to(all.port_uses, news.port_uses);
     all.counters = news.counters;
     all.parcels_unopened = socket_.unopened();
     all.parcels_unsent = socket_.unsent();

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace hollowmere::dataplane {
+
+// The carrier tells of each link's traffic at most so often.
+inline constexpr Micros kTellOfParcelsEvery = 100 * kMillisecond;
+
+// Notices a link over which no parcel comes although the far end sends them. Gaps in their numbers cannot show that.
+// Times are by the local clock.
+class ParcelWatch {
+ public:
+  void note_received(Micros now) {
+    received_us_ = now;
+    unanswered_ = 0;
+  }
+  // The far end says that it has sent some. Returns whether the link carries none.
+  bool note_sent(Micros now) {
+    // Those may have come before the carrier was to tell of any again.
+    if (now - received_us_ > 2 * kTellOfParcelsEvery && unanswered_ < kMostUnanswered) ++unanswered_;
+    return unanswered_ == kMostUnanswered;
+  }
+
+ private:
+  static constexpr int kMostUnanswered = 4;
+
+  Micros received_us_ = -kNever;
+  int unanswered_ = 0;
+};
+
+}  // namespace hollowmere::dataplane
