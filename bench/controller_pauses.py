@@ -128,11 +128,13 @@ class Api:
 
     def statuses(self, after: int, until: int) -> Iterator[Json]:
         with self.open(f"/v1/events?after={after}") as stream:
+            rest = b""
             while after < until:
-                line = json.loads(stream.readline())
-                after = line["revision"]
-                if "id" in line:
-                    yield line
+                *lines, rest = (rest + stream.read1(1 << 20)).split(b"\n")
+                for line in map(json.loads, lines):
+                    after = line["revision"]
+                    if "id" in line:
+                        yield line
 
     def counts(self) -> Counter[tuple[str, str]]:
         return Counter({(row["id"], name): count for row in self.get("/v1/delivery")["chains"]
