@@ -158,6 +158,10 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (message.is_alive() && now.plant > deadline_us) message.drop(Fate::jitter);
   const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
   if (message.is_alive() && found == outlets_.end()) message.drop(Fate::no_grant);
+  // The sink has heard by now that it is lost, and no declared jitter explains that.
+  if (found != outlets_.end() && message.label.frame.fate == Fate::jitter && found->second.next != kNever &&
+      message.label.frame.release_us < Cycles(found->second.timing).start_of(found->second.next))
+    message.drop(Fate::host_lag);
   const protocol::Frame frame = message.label.frame;
   const Outcome outcome{frame.grant, flow.holding.generation, frame.release_us,
                         frame.fate,  message.culprit(),       static_cast<std::uint8_t>(flow.places[place].sink)};
@@ -258,7 +262,7 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
       break;
     }
     if (!has_news || !heard->second.message.is_alive())
-      outlet.receipts[outlet.next] = std::make_shared<Receipt>(Receipt{Fate::jitter});
+      outlet.receipts[outlet.next] = std::make_shared<Receipt>(Receipt{Fate::host_lag});
     if (has_news) {
       tell(outlet, std::move(outlet.waiting.extract(heard).mapped()), now);
     } else if (is_due) {

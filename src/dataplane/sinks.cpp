@@ -121,8 +121,9 @@ void Sinks::step(Micros from_us, Micros to_us) {
   watching_since_ = to_us;
   for (const Key& key : keys_where(accounts_, [](const Account&) { return true; })) {
     Account& account = accounts_.at(key);
-    if (account.log && account.watched_from_us <= to_us && to_us < from_us) {
-      account.log->rewind(to_us);
+    if (account.watched_from_us <= to_us && to_us < from_us) {
+      if (account.log) account.log->rewind(to_us);
+      std::erase_if(account.early, [&](const auto& run) { return run.first_release_us > to_us; });
       continue;
     }
     const auto duty = account.log && !account.log->ended() ? std::optional(account.log->duty()) : std::nullopt;

@@ -106,6 +106,8 @@ class Evaluation {
     if (!has_lease(end) || is_starting(end, link)) return std::nullopt;
     const LinkReport* report = report_of(end, link);
     const PlantTime sent = evidence_.of(end).sent();
+    // It is from a backlog, in which the word that ends the alarm may come next.
+    if (!is_silent(was.condition) && sent < evidence_.roll_called()) return std::nullopt;
     if (report != nullptr && report->state == LinkState::silent) {
       // The first witness dates a silence, so a verdict is the same whoever hears of it, and however late. That date
       // stands, also if the witness then restarts or its clock steps.

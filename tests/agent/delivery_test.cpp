@@ -58,6 +58,17 @@ TEST_P(Frames, TheFirstCycleCountsThoughTheSinksClockIsAhead) {
   EXPECT_EQ(rig.delivery().cycles(), 20);
 }
 
+TEST_P(Frames, TheFirstCyclesCountThoughTheSinksClockJumpsBeforeItKnowsOfTheirDuty) {
+  const Micros first = rig.start({});
+  rig.run(3 * kPeriod);
+  rig.step_clock(kPlc, 200 * kSecond);
+  rig.run(kPeriod);
+  rig.send(Way{}.duty(first));
+  retire({}, first + 20 * kPeriod);
+  rig.run(kSecond);
+  EXPECT_EQ(rig.delivery().cycles(), 20);
+}
+
 TEST_P(Frames, AProbeDoesNotWaitForTicksAndNothingIsReleasedInThePast) {
   const Micros installed = rig.plant_time();
   const Micros first = rig.start({.release_us = 2500});

@@ -46,6 +46,19 @@ TEST(RealJitter, ALateMessageTakesTheNextChanceOrIsDroppedAndCounted) {
   EXPECT_EQ(works.rig.delivery().jitter, 10);
 }
 
+TEST(RealJitter, WhatTheSinkHasHeardAsLostIsNotCountedAsJitterWhenItComesAfterAll) {
+  Works works;
+  works.admit(attached());
+  works.rig.run(10 * kPeriod - works.rig.plant_time() % kPeriod);
+  works.carriers.delays = [](const auto& sent) { return std::vector<Micros>{sent.to == "2" ? 60 * kMs : 0}; };
+  works.rig.run(5 * kPeriod);
+  works.carriers.delays = [](const auto&) { return std::vector<Micros>{0}; };
+  works.rig.run(400 * kMs);
+  EXPECT_THAT(works.misses(), ElementsAre(Pair(Cause::lost, 5)));
+  EXPECT_EQ(works.rig.delivery().jitter, 0);
+  EXPECT_EQ(works.rig.delivery().host_lag, 5);
+}
+
 TEST(RealJitter, ASourceMayBeAsLateAsTheFirstHopsLastChance) {
   for (const Micros late_us : {400, 700}) {
     Works works;

@@ -323,6 +323,16 @@ TEST_F(Verdicts, ASwitchThatHearsItsLastCableAgainBeforeTheOtherEndDoesIsNotMiss
   EXPECT_EQ(node(sw(0)), Condition::healthy);
 }
 
+TEST_F(Verdicts, AnAlarmThatCameAndWentDuringAPauseDisplacesNothing) {
+  cut[edge_link(0)] = now;
+  now += 50ms;
+  beat(sw(0));
+  cut.clear();
+  now += 300ms;
+  evidence.call_roll(now);
+  EXPECT_TRUE(judge(plant, evidence, health, now).verdicts.empty());
+}
+
 TEST_F(Verdicts, AHalfReadBacklogCondemnsNoNodeAtTheEndOfACutLink) {
   cut[ring_link(0)] = now;
   now += 700ms;
