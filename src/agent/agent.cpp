@@ -98,6 +98,9 @@ class Agent::Parts final : private dataplane::Listener {
       on_program(role, program.node, program.name, static_cast<std::int32_t>(processes));
       if (hangs) programs_.set_hung(role, program.node, program.name, now_);
     }
+    for (const carrier::PortUse& use : report.port_uses) {
+      if (!use.has_sent || all_know_new_records_) dataplane.note(use, now_);
+    }
     for (const ResourceIndex port : report.lossy_ports) monitor.degrade(port, now_);
     for (const auto& [link, jitter_us, allowed_us] : report.delays) {
       stopwatch_.add({link}, jitter_us, now_.local);
@@ -123,7 +126,7 @@ class Agent::Parts final : private dataplane::Listener {
       if (tick) monitor.send_keep_alives(now_, session.expects_table());
       if (tick || now_.local >= next_defect_) {
         monitor.take_defects(now_, [this](ResourceIndex link, const protocol::Defect& defect) {
-          all_know_link_notices_ ? notices.on_defect(link, defect, now_) : protection.on_defect(link, defect, now_);
+          all_know_new_records_ ? notices.on_defect(link, defect, now_) : protection.on_defect(link, defect, now_);
         });
         if (dataplane.protects_real_frames()) protection.check_programs(programs_, now_);
         next_defect_ = dataplane.protects_real_frames() ? monitor.next_defect(now_) : kNever;
@@ -174,6 +177,8 @@ class Agent::Parts final : private dataplane::Listener {
     if (keep_alive.deaf_ms > 0 && dataplane.protects_real_frames()) next_defect_ = now_.local;
   }
 
+  void on_blocked(ResourceIndex link) override { monitor.degrade(link, now_); }
+
   void on_probe(const protocol::Probe& message) override { probe.receive(message, now_); }
 
   void on_notice(const protocol::DefectNotice& notice) override { protection.receive(notice, now_); }
@@ -205,7 +210,7 @@ class Agent::Parts final : private dataplane::Listener {
   void take(const protocol::Ack& ack) {
     if (!ack.clock) return;
     take(*ack.clock);
-    all_know_link_notices_ = ack.feature_version >= ledger::kRelease030;
+    all_know_new_records_ = ack.feature_version >= ledger::kRelease030;
   }
 
   void take(const protocol::Welcome& welcome) { take(welcome.clock); }
@@ -288,7 +293,7 @@ class Agent::Parts final : private dataplane::Listener {
   Output output_;
   std::uint32_t speaker_ = 0;  // the controller whose frame is being read
 
-  bool all_know_link_notices_ = false;
+  bool all_know_new_records_ = false;
   bool has_slice_ = false;
   bool has_table_ = false;
   Micros table_local_ = 0;

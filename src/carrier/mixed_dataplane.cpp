@@ -92,6 +92,13 @@ void MixedDataplane::set_clock(const SetClock& clock) {
   if (std::exchange(clock_, clock) != clock) orders_.emplace_back(clock);
 }
 
+void MixedDataplane::note(const PortUse& use, const Moment& now) {
+  dataplane::Port* port = fabric().port(use.port);
+  if (port == nullptr) return;
+  if (!use.has_sent) return port->parcels.note_received(now.local);
+  fabric().send(*port, protocol::ParcelsSent{index_of_resource(use.port)}, now.local);
+}
+
 void MixedDataplane::count(const std::vector<Outcome>& outcomes, const Moment& now) {
   for (const Outcome& outcome : outcomes) {
     sinks().arrive({outcome.generation, outcome.sink}, outcome.release_us, outcome.fate, now.plant);

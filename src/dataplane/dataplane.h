@@ -51,6 +51,8 @@ struct Counters {
 class Listener {
  public:
   virtual void on_keep_alive(PortIndex port, const protocol::KeepAlive& keep_alive, const Arrival& arrival) = 0;
+  // The link that leaves here in this direction brings none of the real frames that are sent over it.
+  virtual void on_blocked(ResourceIndex link) = 0;
   virtual void on_probe(const protocol::Probe& probe) = 0;
   virtual void on_notice(const protocol::DefectNotice& notice) = 0;
   virtual void on_notice(const protocol::LinkNotice& notice) = 0;

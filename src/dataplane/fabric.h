@@ -11,6 +11,7 @@
 
 #include "dataplane/channel.h"
 #include "dataplane/fault.h"
+#include "dataplane/parcel_watch.h"
 #include "dataplane/slot_meter.h"
 
 namespace hollowmere::dataplane {
@@ -35,6 +36,7 @@ struct Port {
   Micros delay_us = 0;
   Link link;
   SlotMeter bytes;
+  ParcelWatch parcels;
 
   // Slots that began before the link was narrowed keep their capacity, for the frames that are still held.
   std::int32_t former_bytes = 0;

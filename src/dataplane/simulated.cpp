@@ -78,6 +78,11 @@ void SimulatedDataplane::hand_over(const Port& port, const Notice& notice, Micro
   if (!port.node->silent) listener_.on_notice(notice);
 }
 
+void SimulatedDataplane::hand_over(Port& port, const protocol::ParcelsSent& /*sent*/, Micros arrived_local,
+                                   const Moment& /*now*/) {
+  if (!port.node->silent && port.parcels.note_sent(arrived_local)) listener_.on_blocked(port.out);
+}
+
 void SimulatedDataplane::install(const protocol::Install& install, Micros loaded_local, const Moment& now) {
   take_in();
   const Spec& spec = *install.holding.spec;
@@ -149,7 +154,7 @@ void SimulatedDataplane::on_clock_step(Micros before_us, const Moment& now) {
 
 void SimulatedDataplane::poll(const Moment& now, bool tick, std::vector<Datagram>& out) {
   take_in();
-  fabric_.release_delayed(now.local, [&](const Port& port, const protocol::Record& record, Micros arrived_local) {
+  fabric_.release_delayed(now.local, [&](Port& port, const protocol::Record& record, Micros arrived_local) {
     std::visit(Overloaded{[&](const protocol::Frame& frame) { driver_.receive_delayed(frame, now); },
                           [](const protocol::Resend&) {},
                           [&](const auto& other) { hand_over(port, other, arrived_local, now); }},

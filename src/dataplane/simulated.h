@@ -55,6 +55,7 @@ class SimulatedDataplane : public Dataplane {
   void hand_over(const Port& port, const Notice& notice, Micros arrived_local, const Moment& now);
   template <class Notice>
   void send_notice(ResourceIndex link, Notice notice, const Moment& now);
+  void hand_over(Port& port, const protocol::ParcelsSent& sent, Micros arrived_local, const Moment& now);
   // Frames that were read wait to be taken in together, but only until anything else happens.
   void take_in() { driver_.take_in(read_at_); }
 

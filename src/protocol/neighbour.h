@@ -105,6 +105,12 @@ struct Resend {
   PACKED_FIELDS;
 };
 
-using Record = std::variant<KeepAlive, Frame, Probe, DefectNotice, Resend, LinkNotice>;
+// Real frames have been sent over the link. They take another socket, which may be blocked where keep-alives pass.
+struct ParcelsSent {
+  LinkIndex link = 0;
+  PACKED_FIELDS;
+};
+
+using Record = std::variant<KeepAlive, Frame, Probe, DefectNotice, Resend, LinkNotice, ParcelsSent>;
 
 }  // namespace hollowmere::protocol
