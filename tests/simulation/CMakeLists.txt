@@ -16,7 +16,7 @@ else()
   set(drills 1000)
   set(scenes 200)
 endif()
-set(mended --without attached timed_change slow_handshakes protection)
+set(mended --without attached graphs timed_change slow_handshakes protection)
 add_test(NAME simulation.storms
          COMMAND simulation --runs ${scenes} --threads 8 ${mended})
 set_tests_properties(simulation.storms PROPERTIES PROCESSORS 8)

@@ -1,5 +1,7 @@
 #include "simulation/accounting.h"
 
+#include "model/graph.h"
+
 namespace hollowmere::simulation {
 namespace {
 
@@ -7,6 +9,19 @@ using Frame = Programs::Frame;
 
 // From a source's turn until the sink must have heard of it.
 constexpr Micros kLongestWait = 500 * kMillisecond;
+
+using Heard = std::map<Micros, const Frame*>;  // by instance
+
+// With no news of a frame, the sink knows only its period.
+bool has_word_of(const Heard& heard, const Frame& sent) {
+  return heard.contains(sent.instance_us) ||
+         std::any_of(heard.upper_bound(sent.instance_us - kLongestWait), heard.lower_bound(sent.instance_us + kLongestWait),
+                     [&](const auto& entry) {
+                       const Frame& word = *entry.second;
+                       return word.trail == 0 &&
+                              std::abs(word.instance_us - sent.instance_us) < std::max(sent.period_us, word.period_us);
+                     });
+}
 
 class Accounting {
  public:
@@ -29,31 +44,35 @@ class Accounting {
     }
   }
 
-  void require_specs_in_order(std::vector<Frame> heard) const {
-    std::ranges::stable_sort(heard, {}, &Frame::instance_us);
-    auto spec = specs_.begin();
+  void require_specs_in_order(const std::vector<Frame>& heard) const {
+    std::map<std::string, std::size_t> reached;  // by sink
     for (const Frame& frame : heard) {
       if (frame.trail == 0) continue;
-      spec =
-          std::find_if(spec, specs_.end(), [&](const SpecPtr& one) { return trail_of(plant_, *one) == frame.trail; });
-      world_.require(spec != specs_.end(), "the result {} of {} at {} is not of its present spec", frame.instance_us,
-                     id_, frame.at);
+      std::size_t& spec = reached[frame.node];
+      while (spec < specs_.size() && !leaves_trail(plant_, *specs_[spec], frame.node, frame.trail)) ++spec;
+      world_.require(spec < specs_.size(), "the result {} of {} at {} is not of its present spec", frame.instance_us, id_,
+                     frame.at);
     }
   }
 
   void require_heard(const Programs::Log& log) const {
-    std::map<Micros, const Frame*> heard;
-    for (const Frame& frame : log.heard) heard[frame.instance_us] = &frame;
+    std::map<NodeIndex, Heard> heard;
+    for (const Frame& frame : log.heard) heard[*plant_.find_node(frame.node)][frame.instance_us] = &frame;
     for (const Frame& sent : log.sent) {
-      if (heard.contains(sent.instance_us)) continue;
-      // With no news of a frame, the sink knows only its period.
-      const bool has_cause =
-          std::any_of(heard.upper_bound(sent.instance_us - 2 * sent.period_us),
-                      heard.lower_bound(sent.instance_us + 2 * sent.period_us), [&](const auto& entry) {
-                        return entry.second->trail == 0 && std::abs(entry.first - sent.instance_us) <
-                                                               std::max(sent.period_us, entry.second->period_us);
-                      });
-      world_.require(has_cause || may_go_unheard(sent), "the sink of {} never heard of frame {}, sent at {}", id_,
+      // The source's agent may have missed the latest news.
+      const Micros from = breakdowns_.last_in_touch(*plant_.find_node(sent.node), sent.at) - kLongestWait;
+      const Micros until = sent.at + kLongestWait;
+      const auto is_served = [&](const Sink& sink) {
+        return has_word_of(heard[sink.node], sent) || breakdowns_.was_broken(sink.node, sent.at - kLongestWait, until);
+      };
+      const auto is_settled = [&](const Chain& chain) {
+        return chain.over() || std::ranges::all_of(sinks_of(*chain.spec), is_served) ||
+               (chain.timed && (!chain.next().spec || std::ranges::all_of(sinks_of(**chain.next().spec), is_served))) ||
+               std::ranges::any_of(chain.grants, [&](const Holding& holding) {
+                 return std::ranges::all_of(sinks_of(*holding.spec), is_served);
+               });
+      };
+      world_.require(had_status(from, until, is_settled), "a sink of {} never heard of frame {}, sent at {}", id_,
                      sent.instance_us, sent.at);
     }
     world_.count("frames of attached sources accounted for", log.sent.size());
@@ -78,15 +97,6 @@ class Accounting {
              const Cycles cycles(*spec);
              return spec->period_us != a.period_us ||
                     cycles.containing(a.instance_us) == cycles.containing(b.instance_us);
-           });
-  }
-
-  // The chain has ended, its sink is broken, or the source's agent may have missed the news of either.
-  [[nodiscard]] bool may_go_unheard(const Frame& sent) const {
-    const Micros from = breakdowns_.last_in_touch(*plant_.find_node(sent.node), sent.at) - kLongestWait;
-    const Micros until = sent.at + kLongestWait;
-    return was_over(from, until) || had_status(from, until, [&](const Chain& chain) {
-             return breakdowns_.was_broken(chain.spec->sink, sent.at - kLongestWait, until);
            });
   }
 

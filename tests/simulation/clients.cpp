@@ -78,6 +78,8 @@ void Clients::attempt(Call& call) {
 void Clients::hear(Call& call, const Reply& reply) {
   // An earlier attempt may have been decided while the token was good.
   if (reply.refusal && reply.refusal->reason == Reason::unauthorized) return void(call.given_up = true);
+  // It was admitted, and then taken back.
+  if (reply.refusal && reply.refusal->reason == Reason::no_result) return void(call.given_up = true);
   if (is_undecided(reply)) {
     if (reply.refusal->reason == Reason::busy && !call.has_key)
       call.answer = reply;  // it promises that nothing changed

@@ -24,13 +24,16 @@ class Dues {
   struct Due {
     std::int64_t least = 0;
     std::int64_t most = 0;
-    std::int64_t backdated = 0;  // of those, due by a timed change before the sink was told of its duty
     std::set<NodeIndex> sinks;
+  };
+  struct Account {
+    std::map<std::string, Due> rows;  // a graph has one for each sink
+    std::int64_t backdated = 0;       // cycles that were due before the sink was told of its duty
     bool switched_unready = false;
     bool over = false;
   };
 
-  std::map<std::string, Due> dues_;
+  std::map<std::string, Account> accounts_;
   std::set<NodeIndex> forgetful_;
 };
 

@@ -72,23 +72,37 @@ Micros Machine::take_lane(Crew& crew, Micros run_time, Micros finish_by) {
 }
 
 void Machine::call(const Program& program, attachment::Turn turn) {
+  Crew& crew = crews_[program];
+  if (crew.batch.emplace_back(std::move(turn)).frames_after > 0) return;
+  const std::vector<attachment::Turn> batch = std::exchange(crew.batch, {});
+  if (batch.size() > 1) world_.count("batches of attached frames");
   const Micros now = process_.now();
-  const Micros finish_by = micros(turn.finish_by);
-  const auto end = [&](Micros at, attachment::Done done) { answers_.emplace(at, Answer{program, std::move(done)}); };
+  const Micros latest = micros(std::ranges::max_element(batch, {}, &attachment::Turn::finish_by)->finish_by);
   const Mood mood = programs_.state_of(program).mood;
-  if (ready(program) == 0) return end(now, {turn.tag, mood == Mood::hung ? Cause::overran : Cause::absent});
-  Crew& crew = crews_.at(program);
-  if (mood == Mood::hung && !std::exchange(crew.has_hung, true))
-    stuck_at_.emplace(finish_by + micros(timers::kHungAfter), program);
-  if (mood == Mood::hung || mood == Mood::overrunning) return end(finish_by, {turn.tag, Cause::overran});
+  const bool is_there = ready(program) > 0;
+  if (is_there && mood == Mood::hung && !std::exchange(crew.has_hung, true))
+    stuck_at_.emplace(latest + micros(timers::kHungAfter), program);
 
   const bool is_source = program.role == Role::source;
-  const Micros run_time = is_source ? world_.between(0, std::max<Micros>(0, micros(turn.instance.release) - now) / 2)
-                                    : run_time_of(program.name);
-  const Micros at = is_source ? now + run_time : take_lane(crew, run_time, finish_by);
-  if (at > finish_by) return end(finish_by, {turn.tag, Cause::overran});
-  if (mood == Mood::failing) return end(at, {turn.tag, Cause::failed, {}, Duration(run_time)});
-  end(at, {turn.tag, Cause::none, programs_.work(program, turn), Duration(run_time)});
+  const Micros run_time = is_source ? world_.between(0, std::max<Micros>(0, micros(batch[0].instance.release) - now) / 2)
+                                    : run_time_of(program.name, batch.size());
+  const Micros at = !is_there || mood == Mood::hung || mood == Mood::overrunning ? kNever
+                    : is_source                                                  ? now + run_time
+                                                                                 : take_lane(crew, run_time, latest);
+  for (const attachment::Turn& each : batch) {
+    const auto end = [&](Micros time, Cause cause, attachment::Buffer output = {}, std::optional<Duration> took = {}) {
+      answers_.emplace(time, Answer{program, {each.tag, cause, std::move(output), took}});
+    };
+    if (!is_there) {
+      end(now, mood == Mood::hung ? Cause::overran : Cause::absent);
+    } else if (at > micros(each.finish_by)) {
+      end(micros(each.finish_by), Cause::overran);
+    } else if (mood == Mood::failing) {
+      end(at, Cause::failed, {}, Duration(run_time));
+    } else {
+      end(at, Cause::none, programs_.work(program, each), Duration(run_time));
+    }
+  }
 }
 
 void Machine::deliver(const Program& sink, attachment::Result result) {

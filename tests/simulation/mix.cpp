@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "model/graph.h"
+
 namespace hollowmere::simulation {
 namespace {
 
@@ -17,7 +19,7 @@ constexpr auto kNames = std::to_array<std::string_view>({"ring",
                                                          "memory",
                                                          "several_stages",
                                                          "frame_rate",
-                                                         "attached",
+                                                         "attached", "batches", "graphs",
                                                          "readmit",
                                                          "move",
                                                          "other_camera",
@@ -67,7 +69,7 @@ Features traits_of(const Spec& spec) {
   Features traits = bit_if(spec.protection != Protection::none, Feature::protection) |
                     bit_if(spec.standby, Feature::standby) | bit_if(spec.stages.size() > 1, Feature::several_stages) |
                     bit_if(static_cast<bool>(spec.rate), Feature::frame_rate) |
-                    bit_if(spec.attached, Feature::attached) | bit_if(spec.readmit, Feature::readmit);
+                    bit_if(spec.attached, Feature::attached) | bit_if(spec.readmit, Feature::readmit) | bit_if(!is_line(spec), Feature::graphs);
   for (const Stage& stage : spec.stages)
     traits |= bit_if(stage.startup_us > 0, Feature::loading) | bit_if(stage.memory_mb > 0, Feature::memory);
   return traits;
@@ -134,6 +136,7 @@ void Mix::note(Feature feature, const std::string& chain) {
 void Mix::note(const Chain& chain) {
   Scope& scope = chains_[chain.id()];
   scope.lasting = chain.state == State::retired ? 0 : traits_of(*chain.spec);
+  for (const Holding& holding : chain.grants) scope.lasting |= holding.grant->seats.empty() ? 0 : bit_of(Feature::batches);
   meet(scope);
 }
 

@@ -26,6 +26,8 @@ enum class Feature : std::uint8_t {
   several_stages,
   frame_rate,
   attached,
+  batches,
+  graphs,
   readmit,
   // What clients do.
   move,

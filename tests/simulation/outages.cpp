@@ -1,5 +1,6 @@
 #include "simulation/outages.h"
 
+#include "model/graph.h"
 #include "model/protection.h"
 #include "model/timers.h"
 #include "planning/mirror.h"
@@ -37,6 +38,8 @@ std::set<Revision> generations_of(const Chain& chain) {
   return generations;
 }
 
+bool has_sink(const Spec& spec, NodeIndex node) { return std::ranges::count(sinks_of(spec), node, &Sink::node) > 0; }
+
 bool is_in_service(const Chain& chain) { return chain.duty && chain.duty->generation == chain.generation; }
 
 bool has_any(const std::vector<PartIndex>& parts, const std::vector<PartIndex>& wanted) {
@@ -58,7 +61,7 @@ Outages::Outages(World& world, Mix& mix, Record& record, Agents& agents, Breakdo
       record_(record),
       agents_(agents),
       breakdowns_(breakdowns),
-      sinks_(agents.hosts().size()) {
+      readers_(agents.hosts().size()) {
   record.on_change.emplace_back(std::bind_front(&Outages::on_change, this));
   breakdowns.on_begin = std::bind_front(&Outages::on_breakdown, this);
   watch();
@@ -67,12 +70,12 @@ Outages::Outages(World& world, Mix& mix, Record& record, Agents& agents, Breakdo
 void Outages::watch() {
   if (ended_) return;
   for (auto& [id, account] : accounts_) review(account);
-  for (std::size_t number = 0; number < sinks_.size(); ++number) {
+  for (std::size_t number = 0; number < readers_.size(); ++number) {
     Agents::Host& host = agents_.hosts()[number];
-    Sink& sink = sinks_[number];
-    if (std::exchange(sink.life, host.process.life()) != sink.life) sink.readings.clear();
-    if (breakdowns_.last_in_touch(host.node, world_.now()) == world_.now()) sink.in_touch_at = world_.now();
-    if (host.process.running() && world_.now() >= sink.read_at + kReadEvery) read(host, sink);
+    Reader& reader = readers_[number];
+    if (std::exchange(reader.life, host.process.life()) != reader.life) reader.readings.clear();
+    if (breakdowns_.last_in_touch(host.node, world_.now()) == world_.now()) reader.in_touch_at = world_.now();
+    if (host.process.running() && world_.now() >= reader.read_at + kReadEvery) read(host, reader);
   }
   world_.after(kWatchEvery, [this] { watch(); });
 }
@@ -82,31 +85,45 @@ bool Outages::has_switched(const Chain& chain) const {
   return chain.timed && record_.plant_now() + 2 * kWatchEvery >= chain.next().at.plant_us;
 }
 
-bool Outages::is_harmed(const Holding& holding) const {
+bool Outages::is_harmed(const Holding& holding, const WalkedHop& hop) const {
+  const Plant& plant = *record_.tables().plant;
+  const std::vector<PartIndex> parts{part_of(hop.resource), node_part(plant.from(hop.resource)),
+                                     node_part(plant.to(hop.resource))};
   return std::ranges::any_of(breakdowns_.present(), [&](const Breakdown* breakdown) {
-    return breakdowns_.harms(*breakdown, holding) && (!breakdown->is_brief || holding.spec->attached);
+    if (!has_any(parts, breakdown->parts)) return false;
+    if (!breakdown->program) return !breakdown->is_brief || holding.spec->attached;
+    if (breakdown->program->role != attachment::Role::stage) return breakdowns_.harms(*breakdown, holding);
+    return holding.spec->attached && hop.is_job() && holding.spec->stages[hop.stage()].program == breakdown->program->name;
   });
 }
 
-// Each spec whose frames may be on their way has a grant that nothing harms, and that carries all of them.
-bool Outages::is_safe(const Chain& chain) const {
+bool Outages::delivers(const Holding& holding, NodeIndex sink) const {
+  absl::InlinedVector<bool, 32> is_alive;
+  for (const WalkedHop& hop : walk(*holding.spec, *holding.grant)) {
+    const std::size_t needed = hop.is_job() ? inputs_needed(*holding.spec, hop.stage()) : hop.after().size();
+    const std::size_t come = std::ranges::count_if(hop.after(), [&](HopIndex index) { return is_alive[index]; });
+    is_alive.push_back(come >= needed && !is_harmed(holding, hop));
+    if (!hop.is_job() && record_.tables().plant->to(hop.resource) == sink) return is_alive.back();
+  }
+  return false;
+}
+
+// Each spec whose frames may be on their way to that sink has a grant that delivers all of them.
+bool Outages::is_safe(const Chain& chain, NodeIndex sink) const {
   if (chain.state == State::revoked || chain.source_missing || chain.sink_missing) return false;
   if (has_switched(chain) && !is_ready_to_switch(chain)) return false;
-  const auto has_sound_grant = [&](Revision generation) {
+  if (!chain.duty && !chain.over() && !chain.is_waiting() && chain.due_us != 0) return false;
+  return std::ranges::all_of(generations_of(chain), [&](Revision generation) {
+    if (chain.timed && chain.next().spec && chain.next().generation == generation && !has_switched(chain)) return true;
     const bool is_due = chain.duty && chain.duty->generation == generation;
     return std::ranges::any_of(chain.grants, [&](const Holding& holding) {
-      const bool carries_all = (holding.phase == Phase::active || holding.stop_us > record_.plant_now()) &&
-                               (holding.start_us <= chain.duty.value_or(Duty{}).from_us ||
-                                holding.start_us + holding.spec->deadline_us < record_.plant_now());
-      return holding.generation == generation && !holding.grant->is_fallback() && (carries_all || !is_due) &&
-             !is_harmed(holding);
+      if (holding.generation != generation || holding.grant->is_fallback()) return false;
+      const bool carries_all = !is_due || ((holding.phase == Phase::active || holding.stop_us > record_.plant_now()) &&
+                                           (holding.start_us <= chain.duty->from_us ||
+                                            holding.start_us + kLongestFlight < record_.plant_now()));
+      return !has_sink(*holding.spec, sink) || (carries_all && delivers(holding, sink));
     });
-  };
-  return (chain.duty || chain.over() || chain.is_waiting() || chain.due_us == 0) &&
-         std::ranges::all_of(generations_of(chain), [&](Revision generation) {
-           const bool is_upcoming = chain.timed && chain.next().spec && chain.next().generation == generation;
-           return (is_upcoming && !has_switched(chain)) || has_sound_grant(generation);
-         });
+  });
 }
 
 void Outages::review(Account& account) {
@@ -114,29 +131,31 @@ void Outages::review(Account& account) {
   if (account.cover && world_.now() > account.cover->breakdown->over_at) account.cover.reset();
   if (has_switched(chain)) account.duty_changed_at = world_.now();
   // Its status has said so. The old spec stops all the same.
-  const bool switches_unready = has_switched(chain) && !is_ready_to_switch(chain);
-  if (switches_unready) account.cover.reset();
-  bool harmed = switches_unready;
-  for (const Holding& holding : chain.grants) {
-    for (const Breakdown* breakdown : breakdowns_.present()) {
-      if (breakdowns_.touches(*breakdown, holding)) account.touched_at = world_.now();
+  bool has_cause = has_switched(chain) && !is_ready_to_switch(chain);
+  if (has_cause) account.cover.reset();
+  for (const Breakdown* breakdown : breakdowns_.present()) {
+    for (const Holding& holding : chain.grants) {
+      if (!breakdowns_.touches(*breakdown, holding)) continue;
+      account.touched_at = world_.now();
+      has_cause |= breakdown->kind != Kind::cut_management && (!breakdown->is_brief || holding.spec->attached);
     }
-    harmed = harmed || (account.touched_at == world_.now() && is_harmed(holding));
   }
-  account.is_out = (account.is_out || harmed) && !is_safe(chain);
-  if (!account.is_out) return;
-  account.touched_at = world_.now();
-  allow(account);
+  for (auto& [sink, outlet] : account.outlets) {
+    outlet.is_out = (outlet.is_out || has_cause) && !is_safe(chain, sink);
+    if (outlet.is_out) allow(account, outlet);
+  }
 }
 
-void Outages::allow(Account& account) {
+void Outages::allow(Account& account, Outlet& outlet) {
+  outlet.is_out = true;
+  account.touched_at = account.out_at = world_.now();
   const std::int64_t count = account.cover ? account.cover->most_lost.value_or(kAnyNumber) : kAnyNumber;
   const Cycles now{world_.now() - kLongestFlight, world_.now() + 2 * kWatchEvery, count};
-  if (account.allowed.empty() || account.allowed.back().until < now.from || account.allowed.back().count != count) {
+  if (outlet.allowed.empty() || outlet.allowed.back().until < now.from || outlet.allowed.back().count != count) {
     if (count != kAnyNumber) world_.count("gaps held against gap_us");
-    account.allowed.push_back(now);
+    outlet.allowed.push_back(now);
   }
-  account.allowed.back().until = now.until;
+  outlet.allowed.back().until = now.until;
 }
 
 // The status speaks for the spec that it names. Any other that may have frames is judged by its own grants.
@@ -172,7 +191,7 @@ std::optional<Outages::Cover> Outages::cover_of(const Chain& chain, const Breakd
 void Outages::on_breakdown(const Breakdown& breakdown) {
   const bool is_single = breakdowns_.present().size() == 1 && Breakdowns::is_one_part(breakdown);
   for (auto& [id, account] : accounts_) {
-    account.cover = is_single && !account.is_out ? cover_of(*account.status, breakdown) : std::nullopt;
+    account.cover = is_single && account.out_at + kWatchEvery < world_.now() ? cover_of(*account.status, breakdown) : std::nullopt;
     review(account);
   }
 }
@@ -193,20 +212,22 @@ void Outages::on_change(const ledger::Change& change) {
   const Chain& after = *change.after;
   Account& account = accounts_[after.id()];
   if (account.status) review(account);
-  if (change.before && change.before->state != after.state && !breakdowns_.time_was_bent())
+  if (change.before && !breakdowns_.time_was_bent())
     require_reason(account, change);
   account.status = change.after;
+  for (const Holding& holding : after.grants) {
+    for (const Sink& sink : sinks_of(*holding.spec)) account.outlets[sink.node];
+  }
   update_cover(account, change);
   if (change.before && change.before->duty && change.before->duty != after.duty) account.duty_changed_at = world_.now();
   const bool is_new = !change.before || change.before->spec_revision != after.spec_revision;
   const bool interrupts = is_new && interrupting_.contains(serial_of(*after.spec));
   if (interrupts) mix_.note(Feature::interrupt, after.id());
-  const bool is_taken_back = after.state == State::displaced && !account.cover && !account.allowed.empty() &&
-                             account.allowed.back().until + kProvisional > world_.now();
+  const bool is_taken_back =
+      after.state == State::displaced && !account.cover && account.out_at + kProvisional > world_.now();
   if (change.before && (cuts_a_drain_short(change) || interrupts || is_taken_back)) {
     account.cover.reset();
-    account.is_out = true;
-    allow(account);
+    for (auto& [sink, outlet] : account.outlets) allow(account, outlet);
   }
   review(account);
 }
@@ -214,11 +235,16 @@ void Outages::on_change(const ledger::Change& change) {
 void Outages::require_reason(const Account& account, const ledger::Change& change) const {
   const Chain& after = *change.after;
   const bool was_touched = account.touched_at + kProvisional >= world_.now();
-  if (after.state == State::displaced)
-    world_.require(was_touched, "{} is displaced, though its path is healthy", after.id());
+  world_.require(was_touched || !after.failed_change || after.failed_change == change.before->failed_change,
+                 "a change of {} is taken back, though its path is healthy", after.id());
+  // A cancel leaves a chain that had been revoked as it was.
+  if (after.state == change.before->state || change.before->is_waiting()) return;
+  world_.require(was_touched || after.state != State::displaced, "{} is displaced, though its path is healthy", after.id());
   if (after.state != State::revoked) return;
-  world_.require(was_touched && (account.is_out || !is_in_service(*change.before)),
-                 "{} is revoked, though its path is healthy", after.id());
+  const bool is_out = std::ranges::all_of(sinks_of(*change.before->spec),
+                                          [&](const Sink& sink) { return account.outlets.at(sink.node).is_out; });
+  world_.require(was_touched && (is_out || !is_in_service(*change.before)), "{} is revoked, though {} is healthy",
+                 after.id(), is_line(*after.spec) ? "its path" : "the way to a sink");
   world_.require(!account.cover, "{} is revoked by a failure that it was protected against", after.id());
   world_.require(!is_in_service(*change.before) || breakdowns_.first_struck_at() + kSoonestRevocation < world_.now(),
                  "{} is revoked before its path has had time to come back", after.id());
@@ -246,25 +272,43 @@ void Outages::require_no_doubted_place(const Chain& before) const {
 }
 
 // A sink that has not heard of the end of a duty counts misses that it takes back later, so it is not read meanwhile.
-void Outages::read(Agents::Host& host, Sink& sink) {
+void Outages::read(Agents::Host& host, Reader& reader) {
   const Micros now = world_.now();
-  const Micros last_read_at = std::exchange(sink.read_at, now);
+  const Micros last_read_at = std::exchange(reader.read_at, now);
   for (const Delivery& row : host.core->tallies(host.process.now())) {
-    Account& account = accounts_.at(row.id);
-    Reading& reading = sink.readings.try_emplace(row.id, Reading{.at = last_read_at}).first->second;
-    if (sink.in_touch_at != now && account.duty_changed_at + kCatchUp > sink.in_touch_at) continue;
+    Account& account = accounts_.at(row.id.substr(0, row.id.find(' ')));
+    Outlet& outlet = account.outlets.at(plc_of(host.node / kNodesInCell));
+    Reading& reading = reader.readings.try_emplace(row.id, Reading{.at = last_read_at}).first->second;
+    if (reader.in_touch_at != now && account.duty_changed_at + kCatchUp > reader.in_touch_at) continue;
     const auto missed = static_cast<std::int64_t>(row.cycles() - row.on_time);
     if (missed > reading.missed) {
       world_.trace("{} has missed {} of {}: {} without a grant, {} to lag, {} to jitter, {} lost, {} overran", row.id,
                    missed, row.cycles(), row.no_grant, row.host_lag, row.jitter, row.lost, row.overran);
-      reading.entries.push_back(account.missed.size());
-      account.missed.push_back({reading.at - micros(timers::kMaxLag) - kLongestFlight, now, missed - reading.missed});
+      reading.entries.push_back(outlet.missed.size());
+      outlet.missed.push_back({reading.at - micros(timers::kMaxLag) - kLongestFlight, now, missed - reading.missed});
     }
     for (std::int64_t taken_back = reading.missed - missed; taken_back > 0; --taken_back) {
-      if (--account.missed[reading.entries.back()].count == 0) reading.entries.pop_back();
+      if (--outlet.missed[reading.entries.back()].count == 0) reading.entries.pop_back();
     }
     reading.missed = missed;
     reading.at = now;
+  }
+}
+
+void Outages::require_allowed(const std::string& id, Outlet& outlet) const {
+  std::ranges::stable_sort(outlet.allowed, std::greater(), &Cycles::count);
+  for (Cycles& missed : outlet.missed) {
+    bool had_gap = false;
+    for (Cycles& allowed : outlet.allowed) {
+      if (allowed.until < missed.from || missed.until < allowed.from) continue;
+      const std::int64_t taken = std::min(allowed.count, missed.count);
+      allowed.count -= taken;
+      missed.count -= taken;
+      had_gap = true;
+    }
+    world_.require(missed.count == 0, "{} lost {}: {} between {} and {}", id,
+                   had_gap ? "more cycles than its gap_us allows" : "cycles on a healthy path", missed.count,
+                   missed.from, missed.until);
   }
 }
 
@@ -272,21 +316,7 @@ void Outages::require_no_lost_cycle() {
   ended_ = true;
   if (breakdowns_.time_was_bent()) return;
   for (auto& [id, account] : accounts_) {
-    std::ranges::stable_sort(account.allowed, std::greater(), &Cycles::count);
-    for (Cycles& missed : account.missed) {
-      bool had_gap = false;
-      for (Cycles& allowed : account.allowed) {
-        if (allowed.until < missed.from || missed.until < allowed.from) continue;
-        const std::int64_t taken = std::min(allowed.count, missed.count);
-        allowed.count -= taken;
-        missed.count -= taken;
-        had_gap = true;
-      }
-      world_.require(!had_gap || missed.count == 0, "{} lost more cycles than its gap_us allows: {} between {} and {}",
-                     id, missed.count, missed.from, missed.until);
-      world_.require(had_gap || missed.count == 0, "{} lost cycles on a healthy path: {} between {} and {}", id,
-                     missed.count, missed.from, missed.until);
-    }
+    for (auto& [sink, outlet] : account.outlets) require_allowed(id, outlet);
   }
   for (const Delivery& row : agents_.deliveries()) world_.count("cycles on time", row.on_time);
 }

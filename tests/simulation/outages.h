@@ -35,22 +35,27 @@ class Outages {
     const Breakdowns::Breakdown* breakdown = nullptr;
     std::optional<std::int64_t> most_lost;
   };
-  struct Account {
-    ChainPtr status;
+  // One sink of one chain.
+  struct Outlet {
     bool is_out = false;  // it may be losing cycles now
-    Micros touched_at = -kNever;
-    Micros duty_changed_at = 0;
-    std::optional<Cover> cover;
     std::vector<Cycles> allowed;
     std::vector<Cycles> missed;
+  };
+  struct Account {
+    ChainPtr status;
+    Micros touched_at = -kNever;
+    Micros out_at = -kNever;  // at some sink
+    Micros duty_changed_at = 0;
+    std::optional<Cover> cover;
+    std::map<NodeIndex, Outlet> outlets;  // of all its specs so far
   };
   // One chain's count in one life of an agent.
   struct Reading {
     std::int64_t missed = 0;
     Micros at = 0;
-    std::vector<std::size_t> entries;  // of Account::missed
+    std::vector<std::size_t> entries;  // of Outlet::missed
   };
-  struct Sink {
+  struct Reader {
     std::uint64_t life = 0;
     Micros in_touch_at = 0;
     Micros read_at = 0;
@@ -61,15 +66,17 @@ class Outages {
   void on_breakdown(const Breakdowns::Breakdown& breakdown);
   void on_change(const ledger::Change& change);
   void review(Account& account);
-  void allow(Account& account);
+  void allow(Account& account, Outlet& outlet);
   [[nodiscard]] bool has_switched(const Chain& chain) const;
-  [[nodiscard]] bool is_harmed(const Holding& holding) const;
-  [[nodiscard]] bool is_safe(const Chain& chain) const;
+  [[nodiscard]] bool is_harmed(const Holding& holding, const WalkedHop& hop) const;
+  [[nodiscard]] bool delivers(const Holding& holding, NodeIndex sink) const;
+  [[nodiscard]] bool is_safe(const Chain& chain, NodeIndex sink) const;
   [[nodiscard]] std::optional<Cover> cover_of(const Chain& chain, const Breakdowns::Breakdown& breakdown) const;
   void update_cover(Account& account, const ledger::Change& change) const;
   void require_reason(const Account& account, const ledger::Change& change) const;
   void require_no_doubted_place(const Chain& before) const;
-  void read(Agents::Host& host, Sink& sink);
+  void read(Agents::Host& host, Reader& reader);
+  void require_allowed(const std::string& id, Outlet& outlet) const;
 
   World& world_;
   Mix& mix_;
@@ -77,7 +84,7 @@ class Outages {
   Agents& agents_;
   Breakdowns& breakdowns_;
   std::map<std::string, Account> accounts_;
-  std::vector<Sink> sinks_;  // by agent
+  std::vector<Reader> readers_;  // by agent
   std::set<std::uint32_t> interrupting_;
   bool ended_ = false;
 };

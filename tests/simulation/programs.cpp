@@ -3,6 +3,8 @@
 #include <array>
 #include <cstring>
 
+#include "model/graph.h"
+
 namespace hollowmere::simulation {
 namespace {
 
@@ -10,7 +12,8 @@ using attachment::Buffer;
 using attachment::Program;
 using attachment::Role;
 
-constexpr std::array<Micros, kModels> kRunTimes{600, 1'700, 3'700};
+constexpr std::array<Micros, kModels> kTimeForABatch{200, 1'100, 2'800};
+constexpr std::array<Micros, kModels> kTimeForAFrame{400, 600, 900};
 
 // The start of each payload. The rest is never read.
 struct Mark {
@@ -29,16 +32,29 @@ Mark mark_of(World& world, const Buffer& payload, const attachment::Instance& in
   return mark;
 }
 
+std::vector<std::uint64_t> trails_of(const Plant& plant, const Spec& spec, Message message) {
+  if (is_from_source(message)) return {extended(0, plant.nodes()[source_of(message)].id)};
+  std::vector<std::uint64_t> trails;
+  for (const Message input : inputs_of(spec, stage_of(message))) {
+    for (const std::uint64_t trail : trails_of(plant, spec, input))
+      trails.push_back(extended(trail, spec.stages[stage_of(message)].program));
+  }
+  return trails;
+}
+
 }  // namespace
 
 std::string model_name(std::uint32_t model) { return fmt::format("model{}", model); }
 
-Micros run_time_of(std::string_view model) { return kRunTimes.at(model.back() - '0'); }
+Micros run_time_of(std::string_view model, std::size_t frames) {
+  const std::size_t number = model.back() - '0';
+  return kTimeForABatch.at(number) + kTimeForAFrame.at(number) * static_cast<Micros>(frames);
+}
 
-std::uint64_t trail_of(const Plant& plant, const Spec& spec) {
-  std::uint64_t trail = extended(0, plant.nodes()[spec.source].id);
-  for (const Stage& stage : spec.stages) trail = extended(trail, stage.program);
-  return trail;
+bool leaves_trail(const Plant& plant, const Spec& spec, const std::string& sink, std::uint64_t trail) {
+  return std::ranges::any_of(sinks_of(spec), [&](const Sink& one) {
+    return plant.nodes()[one.node].id == sink && std::ranges::count(trails_of(plant, spec, one.from), trail) > 0;
+  });
 }
 
 void Programs::start_models(const Plant& plant) {
@@ -51,10 +67,11 @@ void Programs::start_models(const Plant& plant) {
 }
 
 void Programs::start_ends(const Plant& plant, const Spec& spec) {
-  for (const Program& end : {Program{Role::source, plant.nodes()[spec.source].id, spec.id},
-                             Program{Role::sink, plant.nodes()[spec.sink].id, spec.id}}) {
-    if (!states_.contains(end)) set(end, {1});
-  }
+  const auto start = [&](Role role, NodeIndex node) {
+    if (const Program end{role, plant.nodes()[node].id, spec.id}; !states_.contains(end)) set(end, {1});
+  };
+  for (const Source& source : sources_of(spec)) start(Role::source, source.node);
+  for (const Sink& sink : sinks_of(spec)) start(Role::sink, sink.node);
 }
 
 void Programs::set(const Program& program, const State& state) {
@@ -74,6 +91,9 @@ Buffer Programs::work(const Program& program, const attachment::Turn& turn) {
     logs_[instance.chain].sent.push_back({program.node, mark.instance_us, micros(instance.period), world_.now()});
   } else {
     mark.trail = extended(mark_of(world_, turn.input, instance).trail, program.name);
+    for (const attachment::Origin& origin : turn.origins) {
+      if (origin.input.size() > 0) mark_of(world_, origin.input, instance);
+    }
   }
   Buffer output(world_.percent(20) ? turn.output_bytes : sizeof mark);
   std::memcpy(output.data(), &mark, sizeof mark);

@@ -13,11 +13,11 @@ namespace hollowmere::simulation {
 
 inline constexpr std::uint32_t kModels = 3;
 
-// Each stage of an attached chain is one of a few models, which always takes the same time.
+// Each stage of an attached chain is one of a few models, which always takes the same time for so many frames.
 std::string model_name(std::uint32_t model);
-Micros run_time_of(std::string_view model);
-// What a result of that spec must have passed through.
-std::uint64_t trail_of(const Plant& plant, const Spec& spec);
+Micros run_time_of(std::string_view model, std::size_t frames = 1);
+// Whether that spec has a way to the sink that leaves such a trail of a camera and models.
+bool leaves_trail(const Plant& plant, const Spec& spec, const std::string& sink, std::uint64_t trail);
 
 enum class Mood : std::uint8_t { well, hung, failing, overrunning };
 

@@ -3,6 +3,7 @@
 #include "analysis/audit.h"
 #include "base/codec.h"
 #include "controller/log_entry.h"
+#include "model/graph.h"
 #include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
@@ -121,6 +122,9 @@ void Record::trace(const Chain& chain) const {
                                  spec.attached ? " attached" : "", spec.standby ? " standby" : "",
                                  spec.protection != Protection::none ? fmt::format(" gap {}", chain.gap_us) : "",
                                  startup_of(spec) > 0 ? fmt::format(" loads {}", startup_of(spec)) : "");
+  if (!is_line(spec)) text += " graph";
+  if (chain.handover_us) text += fmt::format(" hands over at {}", *chain.handover_us);
+  if (chain.protection_missing) text += " unprotected";
   if (chain.duty) text += fmt::format(" duty {} from {}", chain.duty->generation, chain.duty->from_us);
   if (chain.timed) text += fmt::format(" until {}", chain.next().at.plant_us);
   if (chain.trouble) text += ": " + (*chain.trouble)->message;
@@ -129,6 +133,8 @@ void Record::trace(const Chain& chain) const {
     text += fmt::format("\n{:16}{} of {} {} {}..{} +{}", "", holding.id, holding.generation, name_of(holding.phase),
                         holding.start_us, holding.stop_us, holding.grant->release_us);
     for (const PartIndex part : holding.grant->covers) text += " !" + plant.part_id(part);
+    for (const NodeIndex node : holding.grant->without) text += " -" + plant.nodes()[node].id;
+    if (!holding.grant->seats.empty()) text += " seated";
     any_part(plant, *holding.grant, [&](PartIndex part) { return text += " " + plant.part_id(part), false; });
   }
   world_.trace("  revision {} at {}: {} {} {}", chain.revision, chain.changed_us, chain.id(), name_of(chain.state),
@@ -198,6 +204,10 @@ void Record::check_transition(const ledger::Change& change, const ledger::Comman
     world_.count("revisions of timed changes");
   } else if (comes_back && after.spec->readmit) {
     world_.count("chains admitted again by themselves");
+  } else if (is_new && after.failed_change && after.failed_change != before->failed_change) {
+    world_.require(before->duty && after.generation == before->duty->generation, "{} has gone back to a spec that did not run",
+                   after.id());
+    world_.count("changes that were taken back");
   } else if (is_new) {
     world_.require(admitted_.insert(serial_of(*after.spec)).second, "a request for {} took effect twice", after.id());
     const bool edited = after.generation != after.spec_revision;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "format/read.h"
+#include "model/graph.h"
 #include "simulation/programs.h"
 
 namespace hollowmere::simulation {
@@ -18,14 +19,54 @@ void choose_model(World& world, Stage& stage) {
   stage.wcet_us = static_cast<std::int32_t>(run_time_of(stage.program) + world.between(200, 1'000));
 }
 
+// Frames sit together only if their stages state the same times.
+void state_batches(World& world, Stage& stage) {
+  stage.program = model_name(world.below(kModels));
+  for (std::size_t frames = 1, most = world.any_of(std::array{2, 4, 4}); frames <= most; ++frames)
+    stage.batch_us.push_back(static_cast<std::int32_t>(run_time_of(stage.program, frames) + 200));
+  stage.wcet_us = stage.batch_us.front();
+}
+
+// Any shape: forks, joins, inputs that may be lacking, and sinks on sources and inner stages.
+void make_graph(World& world, NodeIndex cells, Spec& spec) {
+  std::vector<Message> made{sent_by(spec.source)};
+  for (NodeIndex cell = 0; cell < cells; ++cell) {
+    if (camera_of(cell) == spec.source || spec.stages.empty() || !world.percent(35)) continue;
+    spec.other_sources.push_back({camera_of(cell), static_cast<std::int32_t>(world.spread(500, 4'000))});
+    made.push_back(sent_by(camera_of(cell)));
+  }
+  std::vector<Message> unused = made;
+  for (std::size_t index = 0; index < spec.stages.size(); ++index) {
+    Stage& stage = spec.stages[index];
+    stage.name = fmt::format("s{}", index);
+    for (const Message input : made) {
+      const bool is_last_chance = index + 1 == spec.stages.size() && std::ranges::count(unused, input) > 0;
+      if (is_last_chance || world.percent(25)) stage.from.push_back(input);
+    }
+    if (stage.from.empty()) stage.from = {world.any_of(unused)};
+    if (stage.from.size() > 1 && world.percent(50)) stage.min_inputs = 1 + world.below(stage.from.size());
+    for (const Message input : stage.from) std::erase(unused, input);
+    unused.push_back(made.emplace_back(made_by(index)));
+  }
+  for (NodeIndex cell = 0; cell < cells; ++cell) {
+    if (plc_of(cell) == spec.sink || !world.percent(40)) continue;
+    const auto own_deadline_us = static_cast<std::int32_t>(spec.deadline_us + world.between(0, 30'000));
+    spec.other_sinks.push_back({plc_of(cell), world.any_of(made), world.percent(50) ? 0 : own_deadline_us});
+  }
+}
+
 Stage random_stage(World& world, const Mix& mix, NodeIndex cells, const Spec& spec) {
   Stage stage{static_cast<std::int32_t>(world.spread(500, spec.stages.size() > 2 ? 2'000 : 6'000)),
               static_cast<std::int32_t>(world.spread(50, 3'000))};
-  if (spec.attached || world.percent(20)) choose_model(world, stage);
+  if (mix.percent(Feature::batches, 70)) {
+    state_batches(world, stage);
+  } else if (spec.attached || world.percent(20)) {
+    choose_model(world, stage);
+  }
   if (mix.percent(Feature::loading, 40))
     stage.startup_us = static_cast<std::int32_t>(world.spread(30 * kMillisecond, 2 * kSecond / spec.stages.size()));
   if (mix.percent(Feature::memory, 40)) stage.memory_mb = static_cast<std::int32_t>(world.between(500, 3'000));
-  if (!spec.attached && world.percent(20)) stage.wcet_us_on = {{"quick", stage.wcet_us / 2}};
+  if (!spec.attached && stage.batch_us.empty() && world.percent(20)) stage.wcet_us_on = {{"quick", stage.wcet_us / 2}};
   if (world.percent(15)) stage.on = {edge_of(world.below(cells))};
   return stage;
 }
@@ -94,6 +135,7 @@ Spec random_spec(World& world, const Mix& mix, NodeIndex cells, std::string id, 
   spec.stages.resize(mix.percent(Feature::several_stages, 60) ? world.any_of(std::array{2, 2, 2, 3, 3, 5})
                                                               : (world.percent(10) ? 0 : 1));
   for (Stage& stage : spec.stages) stage = random_stage(world, mix, cells, spec);
+  if (mix.percent(Feature::graphs, 50)) make_graph(world, cells, spec);
   return spec;
 }
 
@@ -102,10 +144,15 @@ SpecPtr edited_spec(World& world, const Mix& mix, NodeIndex cells, Spec spec, st
   spec.priority = static_cast<std::uint8_t>(world.below(10));
   if (world.percent(20)) spec.deadline_us = static_cast<std::int32_t>(world.between(8'000, 80'000));
   if (world.percent(30)) spec.bytes = static_cast<std::int32_t>(world.between(spec.bytes / 2 + 50, 3 * spec.bytes / 2));
-  if (mix.percent(Feature::other_camera, 30)) spec.source = camera_of(world.below(cells));
-  if (world.percent(5)) spec.sink = plc_of(world.below(cells));
-  if (!spec.stages.empty() && world.percent(40))
-    spec.stages[world.below(spec.stages.size())] = random_stage(world, mix, cells, spec);
+  if (!has_graph_form(spec)) {
+    if (mix.percent(Feature::other_camera, 30)) spec.source = camera_of(world.below(cells));
+    if (world.percent(5)) spec.sink = plc_of(world.below(cells));
+  }
+  if (!spec.stages.empty() && world.percent(40)) {
+    Stage& stage = spec.stages[world.below(spec.stages.size())];
+    const Stage old = std::exchange(stage, random_stage(world, mix, cells, spec));
+    std::tie(stage.name, stage.from, stage.min_inputs) = std::tie(old.name, old.from, old.min_inputs);
+  }
   if (mix.percent(Feature::standby, 15)) spec.standby = !spec.standby;
   if (mix.percent(Feature::protection, 10)) spec.protection = static_cast<Protection>(world.below(3));
   if (spec.protection == Protection::none) spec.survival_us.reset();
