@@ -15,8 +15,8 @@ using Heard = std::map<Micros, const Frame*>;  // by instance
 // With no news of a frame, the sink knows only its period.
 bool has_word_of(const Heard& heard, const Frame& sent) {
   return heard.contains(sent.instance_us) ||
-         std::any_of(heard.upper_bound(sent.instance_us - kLongestWait), heard.lower_bound(sent.instance_us + kLongestWait),
-                     [&](const auto& entry) {
+         std::any_of(heard.upper_bound(sent.instance_us - kLongestWait),
+                     heard.lower_bound(sent.instance_us + kLongestWait), [&](const auto& entry) {
                        const Frame& word = *entry.second;
                        return word.trail == 0 &&
                               std::abs(word.instance_us - sent.instance_us) < std::max(sent.period_us, word.period_us);
@@ -50,8 +50,8 @@ class Accounting {
       if (frame.trail == 0) continue;
       std::size_t& spec = reached[frame.node];
       while (spec < specs_.size() && !leaves_trail(plant_, *specs_[spec], frame.node, frame.trail)) ++spec;
-      world_.require(spec < specs_.size(), "the result {} of {} at {} is not of its present spec", frame.instance_us, id_,
-                     frame.at);
+      world_.require(spec < specs_.size(), "the result {} of {} at {} is not of its present spec", frame.instance_us,
+                     id_, frame.at);
     }
   }
 

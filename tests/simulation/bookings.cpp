@@ -79,7 +79,8 @@ void Bookings::add(const Plant& plant, const Chain& chain, std::int64_t sign) {
   }
   if (sign < 0) return;
   for (const ResourceIndex resource : changed)
-    require_room(plant, resource, seats_.contains(resource) ? with_batches(resource) : slots_[resource], chain.revision);
+    require_room(plant, resource, seats_.contains(resource) ? with_batches(resource) : slots_[resource],
+                 chain.revision);
 }
 
 // Frames fill one batch after another, and each batch takes a lane for as long as its own frames need.

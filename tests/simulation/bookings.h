@@ -11,8 +11,8 @@
 
 namespace hollowmere::simulation {
 
-// The rules of capacity, sharing, seats, memory and the reserve in docs/model.md, written out again so that a mistake in the
-// ledger's sums cannot hide.
+// The rules of capacity, sharing, seats, memory and the reserve in docs/model.md, written out again so that a mistake
+// in the ledger's sums cannot hide.
 class Bookings {
  public:
   explicit Bookings(World& world) : world_(world) {}
@@ -43,7 +43,7 @@ class Bookings {
   std::set<Batching> batchings_;
   std::vector<std::vector<Sum>> slots_;  // by resource and slot, without the batches
   std::map<ResourceIndex, std::map<std::pair<const Batching*, std::int32_t>, Sum>> seats_;  // frames, by first slot
-  std::map<std::string, std::map<std::string, std::multiset<std::int32_t>>> loaded_;  // by node and program
+  std::map<std::string, std::map<std::string, std::multiset<std::int32_t>>> loaded_;        // by node and program
 };
 
 }  // namespace hollowmere::simulation

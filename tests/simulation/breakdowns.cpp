@@ -4,6 +4,7 @@
 
 #include "model/protection.h"
 #include "model/timers.h"
+#include "planning/mirror.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -19,6 +20,7 @@ constexpr Micros kWatchEvery = 10 * kMillisecond;
 constexpr Micros kAftermath = 500 * kMillisecond;
 // Until an agent has found a controller again, and has its table.
 constexpr Micros kCatchUp = 700 * kMillisecond;
+constexpr Micros kRestartTime = 20 * kMillisecond;
 // It looks like a failure for a while, but loses no simulated frame.
 constexpr Micros kLongestBriefStall = 150 * kMillisecond;
 
@@ -263,6 +265,11 @@ void Breakdowns::mend(Breakdown& breakdown) {
   if (std::exchange(breakdown.mended, true)) return;
   Agents::Host& host = *breakdown.host;
   world_.trace("mended: {} {}", name_of(feature_of(breakdown.kind)), plant_->nodes()[host.node].id);
+  // One that was sick is restarted, since nothing else would give it chains again soon.
+  if (breakdown.kind == Kind::program_fails || breakdown.kind == Kind::program_overruns) {
+    agents_.programs.set(*breakdown.program, {});
+    return world_.after(kRestartTime, [&] { agents_.programs.set(*breakdown.program, breakdown.program_was); });
+  }
   if (breakdown.program) return agents_.programs.set(*breakdown.program, breakdown.program_was);
   if (breakdown.other != nullptr) {
     agents_.impair(host, *breakdown.other, {});
@@ -396,15 +403,24 @@ bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) 
   });
 }
 
+// Until another node has succeeded, a stage that answers badly cannot be told from bad frames. So it is only marked,
+// and its chains stay if they have no other place.
+bool Breakdowns::may_stay(const Chain& chain, const Breakdown& breakdown) const {
+  if (breakdown.kind != Kind::program_fails && breakdown.kind != Kind::program_overruns) return false;
+  const ledger::Tables& tables = record_.tables();
+  return tables.health_of(breakdown.parts.front(), key_of_name(breakdown.program->name)).condition !=
+             Condition::healthy &&
+         std::holds_alternative<Refusal>(planning::planner_for(tables).plan(*chain.spec, {.explain = false}));
+}
+
 void Breakdowns::check_two_seconds(const Breakdown& breakdown, std::vector<ChainPtr> hit) {
   const Micros age = world_.now() - breakdown.struck_at;
   if (!is_promised(breakdown)) return void(took_ = 0);
-  const auto waiting =
-      std::ranges::find_if(hit, [&](const ChainPtr& chain) { return !is_dealt_with(*chain, breakdown); });
-  if (waiting != hit.end()) {
-    world_.require(age < kPromise, "{} is on a failed path after two seconds: {}", (*waiting)->id(),
-                   name_of(feature_of(breakdown.kind)));
+  for (const ChainPtr& chain : hit) {
+    if (is_dealt_with(*chain, breakdown)) continue;
     took_ = age + kWatchEvery;
+    world_.require(age < kPromise || may_stay(*chain, breakdown), "{} is on a failed path after two seconds: {}",
+                   chain->id(), name_of(feature_of(breakdown.kind)));
   }
   if (age >= kPromise) return world_.count("chains checked two seconds after their path failed", hit.size());
   world_.after(kWatchEvery, [this, &breakdown, hit = std::move(hit)] { check_two_seconds(breakdown, hit); });

@@ -110,6 +110,7 @@ class Breakdowns {
   [[nodiscard]] bool is_cleared(const Breakdown& breakdown) const;
   [[nodiscard]] bool is_promised(const Breakdown& breakdown) const;
   [[nodiscard]] bool is_dealt_with(const Chain& before, const Breakdown& breakdown) const;
+  [[nodiscard]] bool may_stay(const Chain& chain, const Breakdown& breakdown) const;
   void check_two_seconds(const Breakdown& breakdown, std::vector<ChainPtr> hit);
 
   World& world_;

@@ -157,8 +157,12 @@ void Clients::check_step(const Write& write, std::size_t step, const Chain& stat
                  "{} was changed although its condition did not hold", status.id());
 }
 
-bool Clients::idle() const {
-  return std::ranges::all_of(calls_, [](const Call& call) { return call.answer || call.given_up; });
+std::string Clients::unanswered() const {
+  const auto open = std::ranges::find_if(calls_, [](const Call& call) { return !call.answer && !call.given_up; });
+  if (open == calls_.end()) return {};
+  const ledger::Decide* decide = decide_of(open->request);
+  if (decide == nullptr) return "a read or a command";
+  return decide->steps.empty() ? "a rebalancing" : "a change of " + ledger::id_of(decide->steps.front());
 }
 
 void Clients::require_refusals_stood() const {

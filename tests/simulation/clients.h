@@ -30,7 +30,8 @@ class Clients {
   void send(ledger::Command command) { attempt(begin(controller::Write{std::move(command)})); }
   // No new request is made. Those with a key go on until they have an answer.
   void stop() { stopped_ = true; }
-  [[nodiscard]] bool idle() const;
+  // What some request that has no answer asks for, or nothing.
+  [[nodiscard]] std::string unanswered() const;
   // What was refused must never have taken effect, however late.
   void require_refusals_stood() const;
 

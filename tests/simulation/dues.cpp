@@ -35,9 +35,10 @@ void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries
     for (const auto& [id, due] : account.rows) {
       if (!account.over) continue;
       const bool whole = std::ranges::none_of(due.sinks, [&](NodeIndex sink) { return forgetful_.contains(sink); });
-      world.require(counted[id] <= due.most, "{} has counted {} cycles, and only {} were due", id, counted[id], due.most);
-      world.require(!whole || counted[id] >= due.least - forgotten, "{} has counted only {} cycles, and {} were due", id,
-                    counted[id], due.least);
+      world.require(counted[id] <= due.most, "{} has counted {} cycles, and only {} were due", id, counted[id],
+                    due.most);
+      world.require(!whole || counted[id] >= due.least - forgotten, "{} has counted only {} cycles, and {} were due",
+                    id, counted[id], due.least);
       world.count("chains whose count was held against their history");
     }
   }

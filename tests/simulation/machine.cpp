@@ -44,7 +44,7 @@ void Machine::on_program(const Program& program) {
 void Machine::set_ready(const Program& program, std::size_t processes) {
   if (ready(program) == processes) return;
   crews_[program].free_at.resize(processes);
-  events_.presence.push_back({program, processes});
+  events_.presence.push_back({program, processes, crews_[program].has_hung});
   wake(process_.now());
 }
 
@@ -84,8 +84,9 @@ void Machine::call(const Program& program, attachment::Turn turn) {
     stuck_at_.emplace(latest + micros(timers::kHungAfter), program);
 
   const bool is_source = program.role == Role::source;
-  const Micros run_time = is_source ? world_.between(0, std::max<Micros>(0, micros(batch[0].instance.release) - now) / 2)
-                                    : run_time_of(program.name, batch.size());
+  const Micros run_time = is_source
+                              ? world_.between(0, std::max<Micros>(0, micros(batch[0].instance.release) - now) / 2)
+                              : run_time_of(program.name, batch.size());
   const Micros at = !is_there || mood == Mood::hung || mood == Mood::overrunning ? kNever
                     : is_source                                                  ? now + run_time
                                                                                  : take_lane(crew, run_time, latest);

@@ -31,7 +31,7 @@ class Machine final : private carrier::Host {
 
  private:
   struct Crew {
-    std::vector<Micros> free_at;  // by process that is ready
+    std::vector<Micros> free_at;          // by process that is ready
     std::vector<attachment::Turn> batch;  // so far
     bool has_hung = false;
   };

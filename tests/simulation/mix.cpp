@@ -19,7 +19,9 @@ constexpr auto kNames = std::to_array<std::string_view>({"ring",
                                                          "memory",
                                                          "several_stages",
                                                          "frame_rate",
-                                                         "attached", "batches", "graphs",
+                                                         "attached",
+                                                         "batches",
+                                                         "graphs",
                                                          "readmit",
                                                          "move",
                                                          "other_camera",
@@ -69,7 +71,8 @@ Features traits_of(const Spec& spec) {
   Features traits = bit_if(spec.protection != Protection::none, Feature::protection) |
                     bit_if(spec.standby, Feature::standby) | bit_if(spec.stages.size() > 1, Feature::several_stages) |
                     bit_if(static_cast<bool>(spec.rate), Feature::frame_rate) |
-                    bit_if(spec.attached, Feature::attached) | bit_if(spec.readmit, Feature::readmit) | bit_if(!is_line(spec), Feature::graphs);
+                    bit_if(spec.attached, Feature::attached) | bit_if(spec.readmit, Feature::readmit) |
+                    bit_if(!is_line(spec), Feature::graphs);
   for (const Stage& stage : spec.stages)
     traits |= bit_if(stage.startup_us > 0, Feature::loading) | bit_if(stage.memory_mb > 0, Feature::memory);
   return traits;
@@ -93,6 +96,7 @@ Features draw_features(World& world) {
   // No promise of timing survives a step of a controller's clock, and a restore doubles the length of a run.
   for (const Feature rare : {Feature::clock_stepped, Feature::restore})
     drawn &= world.percent(30) ? drawn : ~bit_of(rare);
+  if (world.percent(50)) drawn &= ~bit_of(Feature::full_plant);  // searches that fail take most of the time
   if ((drawn & bit_of(Feature::attached)) == 0) drawn &= ~range_of(Feature::program_dies, Feature::process_dies);
   if ((drawn & kBreakdowns) == 0 && world.percent(80))
     drawn |= bit_of(Feature::agent_killed)
@@ -136,7 +140,8 @@ void Mix::note(Feature feature, const std::string& chain) {
 void Mix::note(const Chain& chain) {
   Scope& scope = chains_[chain.id()];
   scope.lasting = chain.state == State::retired ? 0 : traits_of(*chain.spec);
-  for (const Holding& holding : chain.grants) scope.lasting |= holding.grant->seats.empty() ? 0 : bit_of(Feature::batches);
+  for (const Holding& holding : chain.grants)
+    scope.lasting |= holding.grant->seats.empty() ? 0 : bit_of(Feature::batches);
   meet(scope);
 }
 

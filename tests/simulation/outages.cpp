@@ -93,7 +93,8 @@ bool Outages::is_harmed(const Holding& holding, const WalkedHop& hop) const {
     if (!has_any(parts, breakdown->parts)) return false;
     if (!breakdown->program) return !breakdown->is_brief || holding.spec->attached;
     if (breakdown->program->role != attachment::Role::stage) return breakdowns_.harms(*breakdown, holding);
-    return holding.spec->attached && hop.is_job() && holding.spec->stages[hop.stage()].program == breakdown->program->name;
+    return holding.spec->attached && hop.is_job() &&
+           holding.spec->stages[hop.stage()].program == breakdown->program->name;
   });
 }
 
@@ -118,9 +119,10 @@ bool Outages::is_safe(const Chain& chain, NodeIndex sink) const {
     const bool is_due = chain.duty && chain.duty->generation == generation;
     return std::ranges::any_of(chain.grants, [&](const Holding& holding) {
       if (holding.generation != generation || holding.grant->is_fallback()) return false;
-      const bool carries_all = !is_due || ((holding.phase == Phase::active || holding.stop_us > record_.plant_now()) &&
-                                           (holding.start_us <= chain.duty->from_us ||
-                                            holding.start_us + kLongestFlight < record_.plant_now()));
+      const bool carries_all =
+          !is_due ||
+          ((holding.phase == Phase::active || holding.stop_us > record_.plant_now()) &&
+           (holding.start_us <= chain.duty->from_us || holding.start_us + kLongestFlight < record_.plant_now()));
       return !has_sink(*holding.spec, sink) || (carries_all && delivers(holding, sink));
     });
   });
@@ -164,8 +166,7 @@ std::optional<Outages::Cover> Outages::cover_of(const Chain& chain, const Breakd
       has_any(chain.exposed, breakdown.parts))
     return std::nullopt;
   Cover cover{&breakdown};
-  bool has_gap =
-      breakdown.kind < Kind::program_hangs && breakdown.kind != Kind::skew && !mix_.has(Feature::busy_agents);
+  bool has_gap = breakdown.kind != Kind::skew && !mix_.has(Feature::busy_agents);
   std::int64_t most_lost = 0;
   for (const Revision generation : generations_of(chain)) {
     std::vector<const Grant*> grants;
@@ -191,7 +192,8 @@ std::optional<Outages::Cover> Outages::cover_of(const Chain& chain, const Breakd
 void Outages::on_breakdown(const Breakdown& breakdown) {
   const bool is_single = breakdowns_.present().size() == 1 && Breakdowns::is_one_part(breakdown);
   for (auto& [id, account] : accounts_) {
-    account.cover = is_single && account.out_at + kWatchEvery < world_.now() ? cover_of(*account.status, breakdown) : std::nullopt;
+    account.cover =
+        is_single && account.out_at + kWatchEvery < world_.now() ? cover_of(*account.status, breakdown) : std::nullopt;
     review(account);
   }
 }
@@ -212,8 +214,7 @@ void Outages::on_change(const ledger::Change& change) {
   const Chain& after = *change.after;
   Account& account = accounts_[after.id()];
   if (account.status) review(account);
-  if (change.before && !breakdowns_.time_was_bent())
-    require_reason(account, change);
+  if (change.before && !breakdowns_.time_was_bent()) require_reason(account, change);
   account.status = change.after;
   for (const Holding& holding : after.grants) {
     for (const Sink& sink : sinks_of(*holding.spec)) account.outlets[sink.node];
@@ -239,7 +240,8 @@ void Outages::require_reason(const Account& account, const ledger::Change& chang
                  "a change of {} is taken back, though its path is healthy", after.id());
   // A cancel leaves a chain that had been revoked as it was.
   if (after.state == change.before->state || change.before->is_waiting()) return;
-  world_.require(was_touched || after.state != State::displaced, "{} is displaced, though its path is healthy", after.id());
+  world_.require(was_touched || after.state != State::displaced, "{} is displaced, though its path is healthy",
+                 after.id());
   if (after.state != State::revoked) return;
   const bool is_out = std::ranges::all_of(sinks_of(*change.before->spec),
                                           [&](const Sink& sink) { return account.outlets.at(sink.node).is_out; });

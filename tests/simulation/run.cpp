@@ -40,7 +40,7 @@ class Run {
                                   Feature::slow_handshakes, Feature::busy_controllers, Feature::busy_agents}) {
       if (mix_.has(feature)) mix_.note_lasting(feature);
     }
-    clients_.admit_steady_chains(mix_.has(Feature::full_plant) ? kChainsToFill : 6);
+    clients_.admit_steady_chains(mix_.has(Feature::full_plant) ? 25 : 6);
     clients_.rage(world_.spread(80 * kMillisecond, 600 * kMillisecond));
     storm_.rage();
     if (mix_.has(Feature::restore)) world_.after(world_.between(0, kStorm), [this] { back_up(); });
@@ -173,7 +173,6 @@ class Run {
     for (Member member = 0; member < members_; ++member) {
       if (group[member].applied != record_.applied()) return fmt::format("controller {} lags", member);
     }
-    if (!clients_.idle() || !controllers_.all_answered()) return "a request has no answer";
     const ledger::Tables& tables = record_.tables();
     for (PartIndex part = 0; part < plant_->part_bound(); ++part) {
       const Condition condition = tables.health[part].condition;
@@ -187,6 +186,8 @@ class Run {
       if (changing || switches_soon || (!chain->over() && !chain->is_waiting() && chain->state != State::running))
         return fmt::format("{} has not settled", chain->id());
     }
+    if (const std::string request = clients_.unanswered(); !request.empty()) return request + " has no answer";
+    if (!controllers_.all_answered()) return "an attempt has no answer";
     return agents_.mismatch(tables);
   }
 
