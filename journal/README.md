@@ -105,6 +105,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 ## Checking
 
 - [cluster-simulation](cluster-simulation.md): the whole cluster from a seed.
+- [mixed-simulation](mixed-simulation.md): one run for all features, and what it finds in 0.2.0.
 - [history-checker](history-checker.md): checking recorded histories from outside.
 - [outside-check](outside-check.md): the first release held against its promises, with every finding.
 - [machine-faults](machine-faults.md): the same on separate machines.

@@ -1,5 +1,7 @@
 # Simulating the whole cluster
 
+Its scenes and its excuses are superseded by [mixed-simulation](mixed-simulation.md).
+
 ## Shape
 
 The first question was what to compare replies with. A search for a linearization is slow, and needless when the run can

@@ -1,0 +1,68 @@
+# One simulation for all features
+
+This supersedes the scenes for protection, changeovers and timed storms in [cluster-simulation](cluster-simulation.md).
+
+## The problem
+
+Outside checks of 0.2.0 found a dozen broken promises that 160,000 seeded runs had not. Each lay between two features: protection and a program that
+loads, a cancel and an agent that is cut off, a pause and a handshake. The simulation had a scene for each feature, and no attached chain at all.
+
+Reading it again showed a second cause, which mattered as much. **Its excuses lasted the whole run.** A chain that had ever touched a broken part, or
+ever switched unready, could lose any cycle and be revoked at any time. `gap_us` was checked only in one scene, on chains that no client changed.
+
+## The design
+
+- **A seed draws its features**, in groups with a density each, so that some runs have three and some forty. A fixed chance of one half would give
+  nearly every run several faults at once, and then no promise about a single failure would ever apply.
+- **One oracle, `Outages`, says at each moment what a chain is promised.** It walks each grant with the true breakdowns, for each sink. A miss is
+  allowed only while no grant delivers, and for a protected chain only up to its gap. Counts are read at the sinks every 100 ms, so a miss has a time.
+- **Meeting is counted strictly:** both features happened, within 2 s, to the same chain. "Drawn in the same run" would be true of all pairs after 50 seeds.
+- **Faults are aimed.** The first version struck at random, and held only 29 gaps against `gap_us` in 200 runs. Now the storm often waits for a protected
+  chain to get a new grant, and strikes its path while it loads or just before its switch.
+
+| Tried | Result |
+|---|---|
+| Judging each miss when it is read | A sink that has not heard of a retire counts misses and takes them back later. So they are judged at the end, and such a sink is not read meanwhile. |
+| Failing a job that finds no free lane | Needs its own list of excuses. Letting it wait for the lane makes it late, and the one oracle finds that. |
+| The real `Attachments` | It needs sockets and shared memory. The simulated programs stand behind `carrier::Host`, so the rules for a hung process are written twice. |
+
+## What it finds in 0.2.0
+
+The simulation was built on 796ca03, before any fix. For this table only, a violation was printed and the run went on, so that a frequent fault could not
+hide a rare one. "Any" is seeds 1 to 3,590 with no option. "Aimed" is 400 seeds with `--with` the features named and no other kind of breakdown.
+A message can have several causes. I read the trace of one or two seeds for each row, and not of all.
+
+| Known fault | Its message | Seeds, any | Aimed |
+|---|---|---|---|
+| A token's name is used again | a revoked token has made a change | 1,226 | |
+| Two messages are booked as one | overbooks; overbooks the reserve | 716; 687 | |
+| A move drops frames that were sent | never heard of frame | 793 | |
+| A source has two turns in a period | the source had instance N after M | 579 | |
+| Versions alternate in an upgrade | is not of its present spec | 360 | |
+| Two programs on one lane, and other lost cycles of attached chains | lost cycles on a healthy path | 162, nearly all attached | |
+| A cancel retires a chain | is retired by a cancel | 67 | |
+| Controllers that wake or restart blame healthy agents | is displaced, though its path is healthy | 31 | |
+| ... and revoke | while a place for it is in doubt | 3 | |
+| A stage that fails or overruns keeps its chains | on a failed path after two seconds | 24 | |
+| Protection fails while a program loads | revoked by a failure that it was protected against | 17 | 2 |
+| Delivery counts fall | went back | 13 | |
+| A link that fails one way | more cycles than its `gap_us` | 6, of all causes | 7 |
+| A timed change defeats `readmit` | is not admitted again | 5 | |
+| A paused sink counts too few | has counted only | 3 | |
+| A cancel stops a chain whose source is cut off | lost cycles on a healthy path | not told apart | 5 |
+
+It also found what nobody had reported: plant time stepped back by the length of a pause that followed a restart of all controllers, an attached edit that kept
+its grants lost a cycle, and one chain was given new grants without end.
+
+| Not found | Why |
+|---|---|
+| The entry that aborts every controller | It is within reach, but needs one of two processes to die on one node and then the last on another, under a timed move with no third place. 2,500 aimed seeds did not. A ledger test holds it. |
+| A loading fallback disables the ready one; a timed switch on a fallback | Aimed runs passed `gap_us` once and twice in 400, but I could not tie those traces to these causes. Unit tests hold them. |
+| Notices starve keep-alives | It takes 10,000 chains through one agent. Real processes only. |
+| Reads and backups with a revoked token; a hung sink that counts as on time | They are in the HTTP server and in the programs' sockets, which are not simulated. |
+| The pause with 574 agents and TLS, at its size | Six agents with slow handshakes show the same verdicts, but not the load. |
+
+## Cost
+
+About half of a run's time is the planner, mostly in searches that fail on a full plant. The simulation's own code is 3%. So full plants are drawn half as often
+as other features, with 25 chains and not 40.
