@@ -4,7 +4,7 @@ This supersedes the scenes for protection, changeovers and timed storms in [clus
 
 ## The problem
 
-Outside checks of 0.2.0 found a dozen broken promises that 160,000 seeded runs had not. Each lay between two features: protection and a program that
+Outside checks of 0.2.0 found a dozen broken promises that the long seeded campaigns had not. Each lay between two features: protection and a program that
 loads, a cancel and an agent that is cut off, a pause and a handshake. The simulation had a scene for each feature, and no attached chain at all.
 
 Reading it again showed a second cause, which mattered as much. **Its excuses lasted the whole run.** A chain that had ever touched a broken part, or
@@ -30,7 +30,7 @@ ever switched unready, could lose any cycle and be revoked at any time. `gap_us`
 
 The simulation was built on 796ca03, before any fix. For this table only, a violation was printed and the run went on, so that a frequent fault could not
 hide a rare one. "Any" is seeds 1 to 3,590 with no option. "Aimed" is 400 seeds with `--with` the features named and no other kind of breakdown.
-A message can have several causes. I read the trace of one or two seeds for each row, and not of all.
+A message can have several causes. I read traces for about half of the rows. The others are matched to their fault by the message alone.
 
 | Known fault | Its message | Seeds, any | Aimed |
 |---|---|---|---|

@@ -15,10 +15,13 @@ void Dues::note(const ledger::Change& change) {
   if (after.duty && after.due_us != 0 && (!before.duty || before.duty->generation != after.duty->generation))
     account.backdated += cycles_ended_by(*after.duty, after.changed_us) + 1;
   if (!before.duty || (after.duty && after.duty->generation == before.duty->generation)) return;
+  const Micros until_us = switches            ? before.next().at.plant_us
+                          : !after.duty       ? after.changed_us
+                          : after.due_us != 0 ? after.due_us
+                                              : after.duty->from_us;
   for (const Duty& duty : duties_of(*before.duty)) {
     Due& due = account.rows[row_id(after.id(), duty.index)];
     due.sinks.insert(duty.sink);
-    const Micros until_us = switches ? before.next().at.plant_us : after.duty ? after.duty->from_us : after.changed_us;
     // A move may cut the last period short, and a retire may give up the frames that are on their way.
     const Micros given_up = after.state == State::retired && !switches ? duty.deadline_us : 0;
     due.least += cycles_ended_by(duty, until_us - given_up);

@@ -96,7 +96,8 @@ Features draw_features(World& world) {
   // No promise of timing survives a step of a controller's clock, and a restore doubles the length of a run.
   for (const Feature rare : {Feature::clock_stepped, Feature::restore})
     drawn &= world.percent(30) ? drawn : ~bit_of(rare);
-  if (world.percent(50)) drawn &= ~bit_of(Feature::full_plant);  // searches that fail take most of the time
+  // Their searches take most of the time.
+  for (const Feature slow : {Feature::full_plant, Feature::graphs}) drawn &= world.percent(55) ? drawn : ~bit_of(slow);
   if ((drawn & bit_of(Feature::attached)) == 0) drawn &= ~range_of(Feature::program_dies, Feature::process_dies);
   if ((drawn & kBreakdowns) == 0 && world.percent(80))
     drawn |= bit_of(Feature::agent_killed)

@@ -137,6 +137,7 @@ void Outages::review(Account& account) {
   if (has_cause) account.cover.reset();
   for (const Breakdown* breakdown : breakdowns_.present()) {
     for (const Holding& holding : chain.grants) {
+      has_cause |= !holding.grant->without.empty();
       if (!breakdowns_.touches(*breakdown, holding)) continue;
       account.touched_at = world_.now();
       has_cause |= breakdown->kind != Kind::cut_management && (!breakdown->is_brief || holding.spec->attached);

@@ -135,7 +135,8 @@ Spec random_spec(World& world, const Mix& mix, NodeIndex cells, std::string id, 
   spec.stages.resize(mix.percent(Feature::several_stages, 60) ? world.any_of(std::array{2, 2, 2, 3, 3, 5})
                                                               : (world.percent(10) ? 0 : 1));
   for (Stage& stage : spec.stages) stage = random_stage(world, mix, cells, spec);
-  if (mix.percent(Feature::graphs, 50)) make_graph(world, cells, spec);
+  // A protected graph takes long to plan.
+  if (mix.percent(Feature::graphs, spec.protection == Protection::none ? 45 : 20)) make_graph(world, cells, spec);
   return spec;
 }
 
