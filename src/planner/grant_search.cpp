@@ -274,12 +274,13 @@ bool GrantSearch::has_memory(const Grant& grant) const {
   return std::ranges::all_of(layers, [&](const auto& node) { return costs_.has_memory(node.first, node.second); });
 }
 
-// A seat in an open batch was weighed without the grant's other jobs and instances. What is borrowed is checked by
-// whoever borrows it.
+// A seat in an open batch was weighed without the grant's other jobs and instances, and the reserve only roughly. What
+// is borrowed is checked by whoever borrows it.
 bool GrantSearch::fits_as_booked(const GrantPtr& grant) {
   const auto needs_check = [&](const Leg& leg) {
-    return leg.seating.start && (std::ranges::count(route_, leg.resource, &Leg::resource) > 1 || grant->rate ||
-                                 grant->period_us != plant().timing().hyperperiod_us);
+    return leg.seating.start &&
+           (std::ranges::count(route_, leg.resource, &Leg::resource) > 1 || bookings_.reserved(leg.resource) > 0 ||
+            grant->rate || grant->period_us != plant().timing().hyperperiod_us);
   };
   if (bookings_.borrowing() != nullptr || std::ranges::none_of(route_, needs_check)) return true;
   const bool fits = bookings_.book(grant);

@@ -206,6 +206,12 @@ std::optional<float> SeatFinder::slots_charged(NodeIndex node, const Batches& ba
         fits = fits && has_lanes(node, repeat + first, start, run);
         added += run.count;
       }
+      if (met == nullptr || borrowing != nullptr) return;
+      // A grant's frame pushes those of the fallbacks further back.
+      for (const auto& [part, drawn] : met->drawn) {
+        for (const Run& run : lanes_added(batch.lengths, frames + drawn, frames + drawn + 1))
+          fits = fits && has_lanes(node, repeat + first, start, run);
+      }
     });
   }
   if (!fits || joined == 0) return std::nullopt;

@@ -240,6 +240,20 @@ TEST(Batches, OneSpareCarriesAnyNodesWholeBatch) {
   EXPECT_EQ(admit_all(desk, spec), 12);
 }
 
+TEST(Batches, NoGrantTakesASeatThatWouldPushAFallbacksFrameOutOfTheLane) {
+  const Cell cell;
+  Desk desk(cell.sketch.plant());
+  const GrantPtr first = desk.admit(camera(cell)).front();
+  const std::int32_t start = first->hops[2].runs[0].first;
+  Grant fallback = *seat_on(cell.edges[0], 7, start, first->seats[0].lengths, {0});
+  fallback.seats[0].program = first->seats[0].program;
+  ASSERT_TRUE(desk.planner.book(std::make_shared<const Grant>(fallback)));
+  // The reserve ends at slot 14 of the batch, and a third frame would need the slots up to 17.
+  const Grant blocker{.period_us = 2'000, .hops = {{node_resource(cell.edges[0]), {{start + 14, 6, 1}}}}};
+  ASSERT_TRUE(desk.planner.book(std::make_shared<const Grant>(blocker)));
+  EXPECT_EQ(desk.refuse(camera(cell)).reason, Reason::no_room);
+}
+
 TEST(Batches, EachKindOfNodeHasItsOwnList) {
   const Cell cell(2);
   Layout layout = cell.sketch.plant()->layout();
