@@ -23,7 +23,7 @@ class ParcelWatch {
   }
 
  private:
-  static constexpr int kMostUnanswered = 4;
+  static constexpr int kMostUnanswered = 6;  // a single outage of half a second is no reason to leave a link
 
   Micros received_us_ = -kNever;
   int unanswered_ = 0;

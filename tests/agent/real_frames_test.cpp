@@ -69,6 +69,20 @@ TEST(RealLoss, ALinkThatLosesOneRealFrameInAHundredIsDegradedButNotOneWithASingl
   EXPECT_THAT(works.rig.links_in(kEdge1, LinkState::degraded), IsEmpty());
 }
 
+TEST(RealLoss, ALinkThatCarriesKeepAlivesAndNoRealFrameIsDegradedWithinASecond) {
+  for (const bool was_running : {false, true}) {
+    Works works(false);
+    if (was_running) works.admit(attached());
+    works.carriers.delays = [](const Carriers::Sent& sent) {
+      return sent.to == std::to_string(kEdge1) ? std::vector<Micros>{} : std::vector<Micros>{0};
+    };
+    if (!was_running) works.rig.send(attached().install(works.rig.plant_time()));
+    works.rig.run(kSecond);
+    EXPECT_THAT(works.rig.links_in(kEdge1, LinkState::degraded), ElementsAre(1));
+    EXPECT_THAT(works.rig.links_in(kSw2, LinkState::degraded), IsEmpty());
+  }
+}
+
 TEST(RealDelay, ALinkThatIsSlowerThanItsProfileIsDegradedButNotOneWhoseHostIsLate) {
   Works works(false);
   works.admit(attached());
