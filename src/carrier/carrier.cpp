@@ -18,6 +18,17 @@ using protocol::Frame;
 constexpr Micros kMostEarly = 100 * kMillisecond;
 constexpr Micros kMostInjected = 10 * kSecond;
 
+// A spec with a longer period gets its first turn only after the last turn of the one before it.
+Micros first_turn(const dataplane::Flows& flows, const Flow& flow) {
+  Micros turn_us = -kNever;
+  if (flow.has_released) return turn_us;
+  for (const Flow* other : flows.all()) {
+    if (other->grant().chain == flow.grant().chain && other->stop_us <= flow.next_release_us)
+      turn_us = std::max(turn_us, other->stop_us - Cycles(*other).length_us());
+  }
+  return turn_us;
+}
+
 }  // namespace
 
 Carrier::Carrier(const Settings& settings, Host& host)
@@ -69,16 +80,7 @@ void Carrier::take(const protocol::Install& install) {
 }
 
 void Carrier::take(const Start& start) {
-  Flow* flow = flows_.start(start.grant, start.first_release_us);
-  const Micros release_us = flow != nullptr ? flow->upcoming_release(now_.plant) : kNever;
-  if (release_us == kNever) return;
-  // A spec with a longer period gets its first turn only after the last turn of the one before it.
-  Micros turn_us = Cycles(*flow).after(release_us, -1);
-  for (const Flow* other : flows_.all()) {
-    if (other->grant().chain == flow->grant().chain && other->stop_us <= release_us)
-      turn_us = std::max(turn_us, other->stop_us - Cycles(*other).length_us());
-  }
-  schedule(turn_us, CallSource{flow->holding.id, release_us});
+  if (Flow* flow = flows_.start(start.grant, start.first_release_us)) schedule_source(*flow);
 }
 
 void Carrier::take(const SwitchOver& order) {
@@ -131,6 +133,7 @@ void Carrier::schedule_source(Flow& flow) {
 void Carrier::run(CallSource task) {
   Flow* flow = flows_.find(task.grant);
   if (flow == nullptr || flow->next_release_us != task.release_us) return;
+  if (const Micros turn_us = first_turn(flows_, *flow); turn_us > now_.plant) return schedule(turn_us, task);
   const bool is_due = flow->upcoming_release(now_.plant) == task.release_us;
   if (is_due) flow->take_release();
   schedule_source(*flow);

@@ -125,9 +125,11 @@ bool Outlets::has_ended(Outlet& outlet, bool is_overdue) {
   const Micros start_us = Cycles(outlet.timing).start_of(outlet.next);
   const Timing* other = nullptr;
   bool has_stopped = true;
+  std::optional<Micros> named_us;
   for (const auto& [id, grant] : outlet.grants) {
     const bool has_begun = grant.from_us <= start_us;
     if (grant.has_cycles_of(outlet.timing)) {
+      if (grant.until_us != kNever) named_us = std::max(named_us.value_or(0), grant.until_us);
       has_stopped &= grant.until_us == kNever ? outlet.successor || !has_begun : grant.until_us <= start_us;
     } else if (grant.from_us != 0 && has_begun && grant.until_us > start_us) {
       other = &grant;
@@ -137,7 +139,9 @@ bool Outlets::has_ended(Outlet& outlet, bool is_overdue) {
     outlet.successor = {*other, Cycles(*other).first_release(other->phase_us, start_us)};
   if (!outlet.successor || !outlet.waiting.empty()) return false;
   const Micros first_us = outlet.successor->release_us;
-  return start_us > first_us || (has_stopped && start_us > Cycles(outlet.successor->timing).after(first_us, -1));
+  // A source that has heard late has kept to these cycles up to the one in which the successor begins.
+  const bool was_on_time = named_us.value_or(start_us) > Cycles(outlet.successor->timing).after(first_us, -1);
+  return Cycles(outlet.timing).start_of(outlet.next + 1) > first_us || (has_stopped && was_on_time);
 }
 
 void Outlets::pass_to_successor(Outlet& outlet) {
@@ -170,7 +174,10 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
 
   Outlet& outlet = found->second;
   const Timing timing = timing_of(flow, place);
-  if (message.is_alive() || (timing.from_us != 0 && outlet.next != kNever)) follow(outlet, timing, frame.release_us);
+  // Until a chain's source has sent something, there is nothing to tell.
+  const bool was_sent = frame.fate != Fate::absent || message.culprit() != 0;
+  if (message.is_alive() || (outlet.next != kNever ? timing.from_us != 0 : was_sent))
+    follow(outlet, timing, frame.release_us);
   Arrival arrival{timing, {message, deadline_us, origins_of(flow, message)}, outcome};
   if (outlet.successor && timing.has_cycles_of(outlet.successor->timing)) {
     outlet.successor->arrivals.push_back(std::move(arrival));
@@ -250,6 +257,9 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
     const Micros deadline_us = release_us + timing.deadline_us;
     is_due = outlet.until_us == kNever ? outlet.duty != 0 || !outlet.grants.empty()
                                        : release_us + timing.period_us <= outlet.until_us;
+    // The chain may be passing to another sink.
+    const auto goes_on = [&](const auto& grant) { return grant.second.until_us > cycles.start_of(outlet.next); };
+    is_due &= outlet.grants.empty() || std::ranges::any_of(outlet.grants, goes_on);
     const auto heard = outlet.waiting.find(outlet.next);
     const bool has_news = heard != outlet.waiting.end();
     const bool is_overdue = now.plant > release_us + timing.patience_us;

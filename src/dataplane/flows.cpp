@@ -201,6 +201,7 @@ Flow* Flows::start(GrantId grant, Micros first_release_us) {
   if (flow->next_release_us != kNever && (flow->has_released || flow->next_release_us <= first_release_us))
     return nullptr;
   flow->next_release_us = first_release_us;
+  flow->has_released = false;
   return flow;
 }
 

@@ -166,10 +166,9 @@ ChainPtr Ledger::admit(const Put& put, bool interrupts) {
              .hindrance = before->hindrance};
     drop_if_overtaken(chain, *put.spec);
     if (interrupts) std::erase_if(chain.grants, [&](const Holding& holding) { return !chain.is_upcoming(holding); });
-    if (put.interrupt && before->state == State::retired && before->due_us == tables_.time_us)
-      chain.due_us = before->due_us;
-    if (needs_handover(tables_, chain, *put.spec)) chain.handover_us = 0;
+    if (put.interrupt && is_interrupted(*before, tables_.time_us)) chain.due_us = before->due_us;
   }
+  if (needs_handover(tables_, chain, *put.spec)) chain.handover_us = 0;
   chain.spec = put.spec;
   chain.generation = chain.spec_revision = tables_.revision + 1;
   add_grants(chain, put.grants);

@@ -1,10 +1,9 @@
-// Changes of attached chains, from the planner and the ledger to the programs' turns. CHANGES=1000 makes a longer run.
+// Changes of attached chains, from the planner and the ledger to the programs' turns.
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <array>
-#include <cstdlib>
 #include <deque>
 #include <map>
 #include <random>
@@ -214,11 +213,23 @@ TEST_F(FullLane, ATimedUpgradeIsTriedToo) {
   expect_every_frame("c");
 }
 
+TEST_F(Changes, APutSoonAfterTheFirstLosesNoFrame) {
+  for (int wait_ms = 0; wait_ms < 60; wait_ms += 12) {
+    Spec spec = spec_of("c" + std::to_string(wait_ms));
+    ASSERT_TRUE(put(spec));
+    run(wait_ms * kMs);
+    spec.stages[0].program = "v2";
+    while (!put(spec)) run(kMs);
+    run(500 * kMs);
+    expect_every_frame(spec.id);
+  }
+}
+
+// --gtest_random_seed draws other ones.
 TEST_F(Changes, RandomOnesLoseNoFrameAndNeverShareALane) {
   enum Kind : std::uint8_t { program, size, phase, period, node, protection, kinds };
-  const char* wanted = std::getenv("CHANGES");
-  const int count = wanted != nullptr ? std::stoi(wanted) : 150;
-  std::mt19937 random(testing::UnitTest::GetInstance()->random_seed() * (wanted != nullptr ? 1 : 0));
+  constexpr int kCount = 1'000;
+  std::mt19937 random(GTEST_FLAG_GET(random_seed));
   const auto below = [&](int limit) { return static_cast<std::int32_t>(random() % limit); };
 
   // Eight of the ten turns that the two lanes have in a period. A move's second grant, or a reserve, takes the rest.
@@ -228,8 +239,8 @@ TEST_F(Changes, RandomOnesLoseNoFrameAndNeverShareALane) {
   std::array<int, kinds> made{};
   std::map<std::string, std::size_t> switches;  // the most that its programs may make
   int refused = 0;
-  for (int left = count; left > 0; run(below(20) * kMs)) {
-    ASSERT_LT(refused, 50 * count);
+  for (int left = kCount; left > 0; run(below(20) * kMs)) {
+    ASSERT_LT(refused, 50 * kCount);
     const Spec before = *ledger.find(ids[below(8)])->spec;
     Spec spec = before;
     const auto kind = static_cast<Kind>(below(kinds));
