@@ -71,6 +71,7 @@ if(NOT SANITIZE)
             "overbooks")
   plant_bug(thin_reserve model/reserve.cpp "std::int64_t{sums[slot]} + draw.amount" "std::max(sums[slot], draw.amount)"
             "overbooks the reserve" --with protection full_plant)
+  plant_bug(free_seat model/seats.cpp "lengths[frames % seats - 1]" "lengths[0]" "overbooks" --with batches full_plant)
   plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale")
   plant_bug(no_quarantine replica/core.cpp "damaged_(stored.hard_state.damaged)"
             "quarantined_(false), damaged_(stored.hard_state.damaged)" "replicas disagree")

@@ -353,6 +353,17 @@ bool Breakdowns::explains(PartIndex part) const {
   });
 }
 
+bool Breakdowns::is_cut_off(NodeIndex node) const {
+  const NodeIndex home = plant_->home(node);
+  return std::ranges::all_of(plant_->ports(home), [&](const Plant::Port& port) {
+    const auto breaks = [&](const Breakdown* each) {
+      const auto has = [&](PartIndex part) { return std::ranges::count(each->parts, part) > 0; };
+      return !each->program && (has(link_part(port.link)) || has(node_part(plant_->home(port.to))));
+    };
+    return plant_->home(port.to) == home || std::ranges::any_of(present_, breaks);
+  });
+}
+
 bool Breakdowns::was_broken(NodeIndex node, Micros from, Micros until) const {
   return std::ranges::any_of(breakdowns_, [&](const Breakdown& each) {
     return each.host->node == plant_->home(node) && each.struck_at <= until && from <= each.over_at;

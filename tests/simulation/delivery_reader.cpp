@@ -33,7 +33,7 @@ bool DeliveryReader::may_be_lost(const Known& known, const Delivery& row, const 
   const bool only_losses_fell =
       row.on_time >= known.row.on_time && row.cycles() - row.lost >= known.row.cycles() - known.row.lost;
   return 2 * restarted > known.lives.size() &&
-         (only_losses_fell || reply.unheard_agents > 0 || world_.counts().contains("fault: agent killed"));
+         (only_losses_fell || reply.unheard_agents > 0 || world_.counts().contains("fault: agent_killed"));
 }
 
 void DeliveryReader::check(Member member, const Rows& earlier, const std::vector<std::uint64_t>& lives,

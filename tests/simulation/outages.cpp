@@ -241,8 +241,10 @@ void Outages::require_reason(const Account& account, const ledger::Change& chang
                  "a change of {} is taken back, though its path is healthy", after.id());
   // A cancel leaves a chain that had been revoked as it was.
   if (after.state == change.before->state || change.before->is_waiting()) return;
-  world_.require(was_touched || after.state != State::displaced, "{} is displaced, though its path is healthy",
-                 after.id());
+  // A switch is in doubt when all its links are, though the chains between its own devices run on.
+  const bool is_in_doubt = breakdowns_.is_cut_off(after.spec->source);
+  world_.require(was_touched || is_in_doubt || after.state != State::displaced,
+                 "{} is displaced, though its path is healthy", after.id());
   if (after.state != State::revoked) return;
   const bool is_out = std::ranges::all_of(sinks_of(*change.before->spec),
                                           [&](const Sink& sink) { return account.outlets.at(sink.node).is_out; });
