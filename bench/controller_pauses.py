@@ -210,21 +210,28 @@ def rounds_of(site: Site, options: argparse.Namespace) -> list[Round]:
     return draw_rounds(options, json.loads((site.folder / "plant.json").read_text()), site.agents)
 
 
+def agent_pids(site: Site, options: argparse.Namespace) -> dict[str, int]:
+    """Of those on this machine, by their first nodes."""
+    return {agent["nodes"][0]: int((options.logs / f"agent-{agent['name']}.pid").read_text())
+            for agent in site.agents if agent["host"] == options.host}
+
+
+def api_of(site: Site) -> Api:
+    return Api([f"{host}:{API_PORT}" for host in site.controllers], site.client / "ca.pem", site.token)
+
+
 def disturb(options: argparse.Namespace) -> None:
     site = Site(options.dir)
     files = list(options.logs.glob("controller-*.pid"))
     controllers = [Controller(int(file.read_text()), file.with_suffix(".log")) for file in files]
-    inflict(rounds_of(site, options), controllers,
-            {agent["nodes"][0]: int((options.logs / f"agent-{agent['name']}.pid").read_text())
-             for agent in site.agents if agent["host"] == options.host})
+    inflict(rounds_of(site, options), controllers, agent_pids(site, options))
     for file, controller in zip(files, controllers):
         file.write_text(str(controller.pid))
 
 
 def watch(options: argparse.Namespace) -> None:
     site = Site(options.dir)
-    report(Api([f"{host}:{API_PORT}" for host in site.controllers], site.client / "ca.pem", site.token),
-           rounds_of(site, options))
+    report(api_of(site), rounds_of(site, options))
 
 
 def main() -> None:

@@ -1,6 +1,7 @@
 #include "agent/link_notices.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "model/timers.h"
 #include "protocol/grants.h"
@@ -14,12 +15,14 @@ using protocol::Defect;
 // A few milliseconds of work. A simulated frame can still be switched 25 ticks later.
 constexpr std::size_t kLooksInATick = 2'000;
 
-// Notices of one defect can come by several ways, and the grants' paths together may form a ring.
-bool is_repeat(const Defect& defect, const Defect& last) {
+// Notices of one defect can come by several ways, and the grants' paths together may form a ring. So a node
+// passes on only what is newer than all before it. Otherwise notices that had been held up would multiply.
+bool is_repeat(const Defect& defect, const Defect& last, const Moment& now) {
+  // That one was dated by a clock that has been set back since.
+  if (last.until_us > now.plant + micros(timers::kMaxLag)) return false;
   const auto order = [](const Defect& each) { return each.until_us + (each.ended ? micros(timers::kTick) : 0); };
   const Micros older_us = order(last) - order(defect);
-  // Anything much older has been dated by a clock that has stepped since.
-  return older_us == 0 ? defect.from_us >= last.from_us : older_us > 0 && older_us < micros(timers::kMaxLag);
+  return older_us == 0 ? defect.from_us >= last.from_us : older_us > 0;
 }
 
 }  // namespace
@@ -30,12 +33,12 @@ void LinkNotices::on_defect(ResourceIndex link, const Defect& defect, const Mome
 
 void LinkNotices::receive(const protocol::LinkNotice& notice, const Moment& now) {
   if (grants_.protected_on(notice.failed).empty() || !is_instant(notice.defect.from_us) ||
-      !is_instant(notice.defect.until_us))
+      !is_instant(notice.defect.until_us) || std::abs(notice.defect.until_us - now.plant) > micros(timers::kMaxLag))
     return;
   Failure& failure = failure_of(notice.failed);
   failure.told_local = now.local;
   const auto found = failure.responses.find(notice.towards);
-  if (found == failure.responses.end() || is_repeat(notice.defect, found->second.last)) return;
+  if (found == failure.responses.end() || is_repeat(notice.defect, found->second.last, now)) return;
   Response& response = found->second;
   response.last = notice.defect;
   absl::erase_if(response.switches,
