@@ -99,6 +99,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [local-cluster](local-cluster.md): running a whole cluster on one machine.
 - [one-judgement](one-judgement.md): one judgement of health for `status`, the page and the metrics.
 - [live-page](live-page.md): the live page.
+- [a-truthful-page](a-truthful-page.md): the same health at every controller, the right cause of an outage, and what open pages cost.
 - [who-what-when](who-what-when.md): authors, messages and the night's story.
 - [certificate-upkeep](certificate-upkeep.md): renewing and revoking certificates.
 

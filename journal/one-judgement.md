@@ -1,5 +1,7 @@
 # One judgement of health
 
+The verdict on recent misses has since moved into the ledger: see [a-truthful-page](a-truthful-page.md).
+
 `status`, the page and the metrics each had their own list of what is wrong, and the lists differed: a failed link was "All is well"
 on the page, a stuck drain was "Healthy" in `status`, and after all agents had been paused for 11 s all three were content.
 Now `api/attention` makes one list, sentences included, and the three only repeat it.

@@ -25,6 +25,11 @@ const Holding* stand_in_of(const Tables& tables, const Chain& chain) {
   return rank(tables, chain, *carrier_of(chain)).fallback;
 }
 
+// The same for the status that is being replaced. The tables alone cannot tell, since they have the newest verdicts.
+const Holding* former_stand_in_of(const Tables& tables, const Chain& before) {
+  return before.on_fallback || !tables.has_rules_of(kRelease030) ? stand_in_of(tables, before) : nullptr;
+}
+
 std::vector<NodeIndex> edge_nodes_of(const Holding* holding) {
   std::vector<NodeIndex> nodes;
   if (holding == nullptr) return nodes;
@@ -74,7 +79,7 @@ std::optional<HistoryEntry::Kind> upset_in(const Tables& tables, const Chain& be
   if (before.state == after.state) {
     if (after.state != State::running) return std::nullopt;
     // Taking a grant on the nodes where its fallback runs is no further move.
-    const Holding* stood_in = stand_in_of(tables, before);
+    const Holding* stood_in = former_stand_in_of(tables, before);
     const bool has_moved = carrier_of(before)->id != carrier_of(after)->id
                                ? stood_in == nullptr || edge_nodes_of(stood_in) != edge_nodes_of(carrier_of(after))
                                : stood_in == nullptr && stand_in_of(tables, after) != nullptr;
@@ -106,6 +111,7 @@ void Chronicle::record(HistoryEntry entry) const {
 
 void Chronicle::record_revision(const Chain* before, Chain& after) const {
   after.changed = stamp_;
+  after.on_fallback = tables_.has_rules_of(kRelease030) && stand_in_of(tables_, after) != nullptr;
   if (const auto request = request_in(before, after, tables_.time_us)) {
     const bool is_new = before == nullptr || (stamp_.author && request != HistoryEntry::cancelled);
     after.applied = is_new ? stamp_ : before->applied;
@@ -133,7 +139,8 @@ void Chronicle::record_revision(const Chain* before, Chain& after) const {
   const Holding* left =
       upset == HistoryEntry::displaced || upset == HistoryEntry::moved ? carrier_of(*before) : nullptr;
   // The failure that it left has been told already.
-  if (const Holding* stood_in = upset == HistoryEntry::moved ? stand_in_of(tables_, *before) : nullptr) left = stood_in;
+  if (const Holding* stood_in = upset == HistoryEntry::moved ? former_stand_in_of(tables_, *before) : nullptr)
+    left = stood_in;
   entry.was_on = edge_nodes_of(left);
   std::optional<Displacement> cause = after.displacement ? after.displacement : before->displacement;
   if (!cause && left != nullptr) cause = worst_on(tables_, *left->grant);

@@ -148,8 +148,9 @@ struct Chain {
   bool source_missing = false;
   bool sink_missing = false;
 
-  Stamp changed;  // of this revision
-  Stamp applied;  // of the last put or retire that changed it
+  Stamp changed;             // of this revision
+  Stamp applied;             // of the last put or retire that changed it
+  bool on_fallback = false;  // at this revision; only the history needs it
 
   std::optional<std::shared_ptr<const Timed>> timed;
   std::optional<PartIndex> hindrance;  // a part that its timed change has yet to find a way around
@@ -172,7 +173,7 @@ struct Chain {
        standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13, exposed = 14,
        gap_us = 15, protection_missing = 16, timed = 18, hindrance = 19, due_us = 20, source_missing = 25,
        sink_missing = 26, changed = 30, applied = 31, former_grants = 40, handover_us = 50, failed_change = 51,
-       without = 60);
+       without = 60, on_fallback = 70);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;
