@@ -196,41 +196,63 @@ const std::vector<std::int64_t>& ReserveArbiter::booked_on(ResourceIndex index) 
   return resource.booked;
 }
 
+bool ReserveArbiter::Claim::meets(Slots slots) const {
+  const auto repeats_within = [&](std::int64_t first, std::int64_t count) {
+    return ceil_div(slots.first + 1 - first - count, period) < ceil_div(slots.end - first, period);
+  };
+  return std::ranges::any_of(need, [&](const Run& run) { return repeats_within(run.first, run.count); }) ||
+         std::ranges::any_of(seats,
+                             [&](const TakenSeat& one) { return repeats_within(one.first, one.seat->lengths.back()); });
+}
+
+absl::InlinedVector<ReserveArbiter::Rival, 8> ReserveArbiter::rivals_of(const Claim& own, const Resource& resource,
+                                                                        Slots wanted) const {
+  absl::InlinedVector<Rival, 8> rivals;
+  for (const Claim& other : resource.claims) {
+    if (&other == &own || !other.meets(wanted)) continue;
+    Rival rival{&other};
+    const Flow* flow = !other.outranked && other.rank() > own.rank() ? flows_.find(other.grant) : nullptr;
+    if (flow != nullptr) rival.first_until_us = std::min(other.until_us, flow->until_us);
+    for (const Slots& used : other.used) {
+      if (used.first < wanted.end && wanted.first < used.end) rival.used.push_back(used);
+    }
+    if (wanted.first * timing_.slot_us < rival.first_until_us || !rival.used.empty())
+      rivals.push_back(std::move(rival));
+  }
+  return rivals;
+}
+
 bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const FrameSlots& slots) {
   const Flow::Step& step = fallback.steps[held.frame.hop];
   const ResourceIndex index = fallback.grant().hops[held.frame.hop].resource;
   const std::vector<std::int64_t>& booked = booked_on(index);
   Claim& own = claim_of(fallback, held, index);
-  const std::vector<Claim>& claims = resources_[index].claims;
+  const Resource& resource = resources_[index];
   const std::int64_t first = step.is_link ? std::max(held.ready, step.runs.front().first) : held.done - step.work;
-  const std::int64_t end = slots.in_plant_time(held.done);
-  const auto ends_at = [&](const Claim& claim) {
-    const Flow* flow = flows_.find(claim.grant);
-    return flow == nullptr ? -kNever : std::min(claim.until_us, flow->until_us);
-  };
+  const Slots wanted{slots.in_plant_time(first), slots.in_plant_time(held.done)};
+  const auto rivals = rivals_of(own, resource, wanted);
   bool is_taken = false;
   own.outranked = false;
-  for (std::int64_t slot = slots.in_plant_time(first); slot < end && !own.outranked; ++slot) {
-    Demand demand(resources_[index].batches, slot);
+  for (std::int64_t slot = wanted.first; slot < wanted.end && !own.outranked; ++slot) {
+    Demand demand(resource.batches, slot);
     const std::int64_t need = demand.add(own);
     // A frame with a seat may lengthen its batch anywhere, depending on who else comes.
     if (need == 0 && (step.seat == nullptr || own.seats.empty())) continue;
     const std::int64_t capacity = step.is_link ? step.port->capacity_at(slot * timing_.slot_us) : step.node->spec.lanes;
     std::int64_t room = capacity - booked[static_cast<std::uint64_t>(slot) % booked.size()] - need;
-    const auto goes_first = [&](const Claim& other) {
-      return !other.outranked && other.rank() > own.rank() && slot * timing_.slot_us < ends_at(other);
-    };
-    for (const Claim& other : claims) room -= goes_first(other) ? demand.add(other) : 0;
+    for (const Rival& rival : rivals)
+      room -= slot * timing_.slot_us < rival.first_until_us ? demand.add(*rival.claim) : 0;
     // Frames are served at ticks, and not in the order of their slots, so a lower rank may have been here first.
+    const auto has_slot = [&](const Slots& used) { return used.first <= slot && slot < used.end; };
     std::int64_t taken = 0;
-    for (const Claim& other : claims) taken += &other != &own && other.has_used(slot) ? demand.add(other) : 0;
+    for (const Rival& rival : rivals) taken += std::ranges::any_of(rival.used, has_slot) ? demand.add(*rival.claim) : 0;
     own.outranked = room < 0;
     is_taken |= room < taken;
   }
   if (is_taken) return false;
-  const std::int64_t forgotten = end - 2 * micros(timers::kMaxLag) / timing_.slot_us;
+  const std::int64_t forgotten = wanted.end - 2 * micros(timers::kMaxLag) / timing_.slot_us;
   std::erase_if(own.used, [&](const Slots& old) { return old.end < forgotten; });
-  own.used.push_back({slots.in_plant_time(first), end});
+  own.used.push_back(wanted);
   return true;
 }
 

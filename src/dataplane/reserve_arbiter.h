@@ -34,9 +34,8 @@ class ReserveArbiter {
   };
 
   struct Claim {
-    [[nodiscard]] bool has_used(std::int64_t slot) const {
-      return std::ranges::any_of(used, [&](const Slots& slots) { return slots.first <= slot && slot < slots.end; });
-    }
+    // Whether it may need any of them.
+    [[nodiscard]] bool meets(Slots slots) const;
     // The greater comes first.
     [[nodiscard]] auto rank() const { return std::tuple(urgency, priority, -since_us, grant); }
 
@@ -63,6 +62,14 @@ class ReserveArbiter {
     std::vector<Claim> claims;
   };
 
+  // Another claim on some of a frame's slots.
+  struct Rival {
+    const Claim* claim = nullptr;
+    Micros first_until_us = -kNever;  // until when it goes first
+    absl::InlinedVector<Slots, 1> used;
+  };
+
+  [[nodiscard]] absl::InlinedVector<Rival, 8> rivals_of(const Claim& own, const Resource& resource, Slots wanted) const;
   Claim& claim_of(const Flow& fallback, const Flow::Held& held, ResourceIndex index);
   const std::vector<std::int64_t>& booked_on(ResourceIndex index);
 
