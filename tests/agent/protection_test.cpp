@@ -104,12 +104,8 @@ TEST_P(Fallbacks, OneThatIsInstalledWhileItsPartIsSilentCarriesAtOnce) {
   EXPECT_NEAR(switched(), 48, 4);
 }
 
-TEST(LinkNotices, OneAtEachTickServesAllTheGrantsThatCrossASilentLink) {
-  Rig rig;
-  rig.run(200 * kMs);
-  for (GrantId id = 1; id <= 5'000; ++id) rig.send(protected_way(id, std::to_string(id)).install(0));
-  rig.run(100 * kMs);
-  rig.at(kSw2).paused = true;
+// Runs the rig, and counts those that its agents send.
+std::size_t notices_in(Rig& rig, Micros duration) {
   std::size_t notices = 0;
   rig.after_poll = [&](Rig::Process&, const Output& output) {
     for (const Datagram& datagram : output.datagrams) {
@@ -120,8 +116,37 @@ TEST(LinkNotices, OneAtEachTickServesAllTheGrantsThatCrossASilentLink) {
       }
     }
   };
+  rig.run(duration);
+  rig.after_poll = [](auto&, auto&) {};
+  return notices;
+}
+
+TEST(LinkNotices, OneAtEachTickServesAllTheGrantsThatCrossASilentLink) {
+  Rig rig;
   rig.run(200 * kMs);
-  EXPECT_NEAR(notices, 19, 1);
+  for (GrantId id = 1; id <= 5'000; ++id) rig.send(protected_way(id, std::to_string(id)).install(0));
+  rig.run(100 * kMs);
+  rig.at(kSw2).paused = true;
+  EXPECT_NEAR(notices_in(rig, 200 * kMs), 19, 1);
+}
+
+TEST(LinkNotices, ThoseThatWereHeldUpDoNotCircleOnARing) {
+  Rig rig;
+  rig.run(200 * kMs);
+  Way way = protected_way(1, "c");
+  way.laps = 2;
+  rig.send(way.install(0));
+  rig.run(100 * kMs);
+  rig.fault(kSw2, {.links = {"l5"}});
+  rig.run(100 * kMs);
+  const std::size_t usual = notices_in(rig, 200 * kMs);
+  std::size_t sent = 0;
+  rig.delay = [&](const Datagram&) { return ++sent % 3 == 0 ? 400 * kMs : 0; };
+  rig.run(300 * kMs);
+  rig.delay = [](const Datagram&) { return 0; };
+  rig.run(kSecond);
+  EXPECT_GT(usual, 0);
+  EXPECT_LE(notices_in(rig, 200 * kMs), usual + 10);
 }
 
 class OneWay : public Fallbacks {};
