@@ -24,6 +24,8 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [refusals](refusals.md): telling "impossible" from "no room", truthfully.
 - [cheap-refusals](cheap-refusals.md): saying no quickly on a large plant.
 - [real-hardware](real-hardware.md): GPUs that differ, loaded programs, and a chain in its own way.
+- [graphs](graphs.md): several cameras and sinks, planned as a series of lines.
+- [same-message](same-message.md): slots shared only by one message, and three wrong refusals.
 - [simulator](simulator.md): a simulator that can contradict the proof.
 - [export](export.md): timetables, and a check by TSNKit's simulator.
 

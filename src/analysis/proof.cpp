@@ -161,7 +161,7 @@ SinkBounds miss_bounds(const Plant& plant, const Spec& spec, const Grant& grant)
   for (const Sink& sink : sinks_of(spec)) {
     std::optional<double>& bound = bounds.emplace_back();
     const std::optional<HopIndex> arrival = arrival_at(plant, hops, sink);
-    if (!arrival || std::ranges::count(grant.without, sink.node) > 0) continue;
+    if (!arrival) continue;
     double sum = 0;
     for (const Path& path : paths_to(hops, *arrival)) {
       sum += path_bound(plant, spec, source_of(hops[path.front()].message), timings, path,

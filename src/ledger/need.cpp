@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "ledger/lifecycle.h"
+#include "ledger/moves.h"
 #include "ledger/roster.h"
 #include "ledger/timed.h"
 #include "model/protection.h"
@@ -90,8 +91,11 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
            rank(tables, chain, holding).own_grade == Grade::suspect;
   };
   const bool lacks_standby = chain.spec->standby && (roster.kept < 2 || roster.grants[1].should_move());
+  // A twin that overbooks has to go, even if the chain would be protected without it.
+  const bool overbooks =
+      is_protected(chain) && std::ranges::any_of(chain.grants, &Holding::overbooks) && !is_changing(chain);
   const bool lacks =
-      lacks_standby ||
+      lacks_standby || overbooks ||
       (is_protected(chain) &&
        !exposure_of(tables, chain, family_of(tables, chain, roster.kept_grants(), std::mem_fn(&Ranked::is_sound)))
             .missing.empty());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/proof.h"
 #include "model/frames.h"
 
 namespace hollowmere::planner {
@@ -9,6 +10,8 @@ namespace {
 
 // Between two edge nodes of one switch.
 constexpr float kLinksBetweenJobs = 2;
+// A node in the next area adds four.
+constexpr float kLinksOutOfTheWay = 4.5F;
 // Beyond the estimate, for the slots that other chains hold.
 constexpr Slots kLeeway = 2;
 
@@ -167,11 +170,52 @@ class Decomposition {
   std::vector<bool> is_placed_;  // by stage
 };
 
+// The limit on a graph's paths bounds the work.
+bool leads_to(const Spec& spec, Message from, Message to) {
+  return from == to || (!is_from_source(to) && std::ranges::any_of(inputs_of(spec, stage_of(to)), [&](Message input) {
+           return leads_to(spec, from, input);
+         }));
+}
+
 }  // namespace
 
 Branches branches_of(Topology& topology, const Spec& spec, const Remnant& remnant, const GraphDraft& draft,
                      std::optional<NodeIndex> urgent) {
   return Decomposition(topology, spec, remnant, draft).run(urgent);
+}
+
+std::vector<NodeIndex> better_hosts(Topology& topology, const Spec& spec, const Remnant& remnant, std::size_t join,
+                                    NodeIndex tried) {
+  const Plant& plant = topology.plant();
+  const Stage& stage = spec.stages[join];
+  std::vector<NodeIndex> hosts{tried};
+  for (std::uint32_t district = 0; district < topology.district_count(); ++district) {
+    if (!analysis::has_labels(plant.nodes()[topology.sample_of(district)], stage)) continue;
+    std::ranges::copy_if(topology.members_of(district), std::back_inserter(hosts),
+                         [&](NodeIndex node) { return analysis::allows(stage, node); });
+  }
+  // By host: the way from the farthest source, and how late the worst sink would be if that took no time.
+  std::vector<Slots> before(hosts.size(), 0);
+  std::vector<Slots> late(hosts.size(), -kForever);
+  const auto raise = [&](std::vector<Slots>& worst, NodeIndex end, Slots allowed) {
+    for (std::size_t host = 0; host < hosts.size(); ++host)
+      worst[host] = std::max(worst[host], distance_between(topology, hosts[host], end) - allowed);
+  };
+  for (const Source& source : sources_of(spec)) {
+    if (remnant.has(sent_by(source.node)) && leads_to(spec, sent_by(source.node), made_by(join)))
+      raise(before, source.node, 0);
+  }
+  for (const Sink& sink : remnant.sinks) {
+    if (leads_to(spec, made_by(join), sink.from)) raise(late, sink.node, sink.deadline_us / plant.timing().slot_us);
+  }
+  std::ranges::transform(before, late, late.begin(), std::plus());
+  const Slots least = std::ranges::min(late);
+  std::vector<NodeIndex> better;
+  if (static_cast<float>(late.front() - least) < kLinksOutOfTheWay * topology.link_distance()) return better;
+  for (std::size_t host = 0; host < hosts.size(); ++host) {
+    if (late[host] <= least + (late.front() - least) / 4) better.push_back(hosts[host]);
+  }
+  return better;
 }
 
 Slots distance_between(Topology& topology, NodeIndex from, NodeIndex to) {

@@ -37,6 +37,11 @@ struct Branches {
 Branches branches_of(Topology& topology, const Spec& spec, const Remnant& remnant, const GraphDraft& draft,
                      std::optional<NodeIndex> urgent);
 
+// For a join that was put on a node which is far out of the way of some of its paths: the nodes that may run it and are
+// much closer to the best. Empty if the node is about as good as any.
+std::vector<NodeIndex> better_hosts(Topology& topology, const Spec& spec, const Remnant& remnant, std::size_t join,
+                                    NodeIndex tried);
+
 // Roughly the slots from one node to another, with a guard on every link.
 Slots distance_between(Topology& topology, NodeIndex from, NodeIndex to);
 

@@ -10,7 +10,7 @@ namespace {
 
 constexpr int kMostTries = 10;
 constexpr int kMostTriesToMend = 3;
-constexpr std::int64_t kMostEffort = 40'000'000;
+constexpr std::int64_t kMostEffort = 20'000'000;
 // A join is first given at most this share of the deadline to wait.
 constexpr double kMostWaiting = 0.4;
 constexpr Slots kFirstSparing = 8;  // of the deadline
@@ -44,17 +44,18 @@ struct Outcome {
 // Completes a draft. A try that fails tells the next one how to divide the deadline better.
 class GraphSearch {
  public:
-  GraphSearch(GrantSearch& search, const Spec& spec, const Remnant& remnant, const Terms& terms)
-      : search_(search), plant_(search.plant()), spec_(spec), remnant_(remnant), terms_(terms) {}
+  GraphSearch(GrantSearch& search, Spec spec, const Remnant& remnant, const Terms& terms)
+      : search_(search), plant_(search.plant()), spec_(std::move(spec)), remnant_(remnant), terms_(terms) {}
 
   Outcome complete(const GraphDraft& start, int tries) {
+    // Each branch has its own allowance. The caller's is that of a line, and pays for a part of their work.
     const std::int64_t allowed = search_.effort().left();
     for (int tried = 0; tried < tries && !outcome_.result.grant && !is_hopeless_; ++tried) {
       outcome_.result.gave_up = effort_used_ > kMostEffort;
       if (outcome_.result.gave_up) break;
       try_once(start, tried);
     }
-    search_.effort().allow(allowed - std::min(effort_used_, allowed / 4));
+    search_.effort().allow(allowed - std::min(effort_used_ / 4, outcome_.result.grant ? allowed / 4 : INT64_MAX));
     return std::move(outcome_);
   }
 
@@ -120,6 +121,12 @@ class GraphSearch {
     const bool is_again = ++failures_ > 1;
     if (!failure.routed) is_hopeless_ = ++unrouted_ > 3;
     if (join) {
+      std::vector<NodeIndex> hosts =
+          better_hosts(search_.topology(), spec_, remnant_, *branch.join, draft.node_after(*join));
+      if (!hosts.empty()) {
+        spec_.stages[*branch.join].on = std::move(hosts);
+        return;
+      }
       waits_.raise(1);
       const PartIndex node = node_part(draft.node_after(*join));
       const bool is_known = std::ranges::count(crowded_, node) > 0 || (search_.marks()[node] & kPenalized) != 0;
@@ -153,7 +160,7 @@ class GraphSearch {
 
   GrantSearch& search_;
   const Plant& plant_;
-  const Spec& spec_;
+  Spec spec_;  // its joins are bound to better nodes as the search learns
   const Remnant& remnant_;
   Terms terms_;
   Outcome outcome_;
@@ -220,6 +227,11 @@ Outcome find_whole(GrantSearch& search, const Spec& spec, const Remnant& remnant
   return outcome;
 }
 
+// Its `without` alone does not say: a node that is listed as a sink may still be a source.
+Remnant served_by(const Plant& plant, const Spec& spec, const Grant& grant) {
+  return remnant_of(plant, spec, grant, [](PartIndex /*any*/) { return false; });
+}
+
 bool has_cable(GrantSearch& search, SearchFilter filter, NodeIndex end) {
   const auto is_open = [&](const Plant::Port& port) {
     return !is_barred(search, filter, link_part(port.link)) && !is_barred(search, filter, node_part(port.to));
@@ -249,12 +261,12 @@ bool is_needed(const Branch& branch, const Remnant& remnant) {
 // An end without which the failed branch is not needed. One that is cut off comes first, and then the one that costs
 // the fewest sinks.
 std::optional<NodeIndex> end_to_spare(GrantSearch& search, const Spec& spec, const Remnant& remnant,
-                                      SearchFilter filter, const Branch& failed) {
+                                      SearchFilter filter, std::vector<NodeIndex> lost, const Branch& failed) {
   std::optional<std::tuple<bool, std::size_t, NodeIndex>> best;
   for (const NodeIndex end : filter.mending->may_lack) {
-    std::vector<NodeIndex> lost = remnant.without;
     lost.push_back(end);
     const Remnant rest = remnant_of(spec, lost);
+    lost.pop_back();
     if (is_needed(failed, rest) || !filter.mending->allows(rest)) continue;
     best = std::max(
         best, std::optional(std::tuple(!is_connected(search, spec, remnant, filter, end), rest.sinks.size(), end)));
@@ -265,16 +277,17 @@ std::optional<NodeIndex> end_to_spare(GrantSearch& search, const Spec& spec, con
 }  // namespace
 
 bool Mending::allows(const Remnant& remnant) const {
-  return !remnant.sinks.empty() && std::ranges::all_of(remnant.without, [&](NodeIndex node) {
-    return std::ranges::count(lacks, node) > 0 || std::ranges::count(may_lack, node) > 0;
-  });
+  return !remnant.sinks.empty() &&
+         std::ranges::all_of(remnant.without, [&](NodeIndex node) { return std::ranges::count(may_lack, node) > 0; });
 }
 
 SearchResult find_graph(GrantSearch& search, const Spec& spec, SearchFilter filter) {
   const Mending whole;
   if (filter.mending == nullptr) filter.mending = &whole;
   const Mending& mending = *filter.mending;
-  std::vector<NodeIndex> lost(mending.lacks.begin(), mending.lacks.end());
+  if (mending.twin != nullptr)
+    return find_whole(search, spec, served_by(search.plant(), spec, *mending.twin), filter).result;
+  std::vector<NodeIndex> lost;
   std::ranges::copy_if(mending.may_lack, std::back_inserter(lost),
                        [&](NodeIndex end) { return !has_cable(search, filter, end); });
   for (;;) {
@@ -284,15 +297,21 @@ SearchResult find_graph(GrantSearch& search, const Spec& spec, SearchFilter filt
     if (mending.grant != nullptr && spec.release_us.value_or(mending.grant->release_us) == mending.grant->release_us)
       outcome = mend(search, spec, remnant, *mending.grant, {filter, true});
     if (!outcome.result.grant) outcome = find_whole(search, spec, remnant, filter);
-    if (outcome.result.grant || !outcome.failed) return outcome.result;
-    const std::optional<NodeIndex> spared = end_to_spare(search, spec, remnant, filter, *outcome.failed);
-    if (!spared) return outcome.result;
-    lost.push_back(*spared);
+    if (outcome.result.grant) return outcome.result;
+    if (const auto spared =
+            outcome.failed ? end_to_spare(search, spec, remnant, filter, lost, *outcome.failed) : std::nullopt) {
+      lost.push_back(*spared);
+    } else if (lost.size() < mending.may_lack.size() && mending.allows(remnant_of(spec, mending.may_lack))) {
+      // The way to one of those can be what leaves another branch no place.
+      lost.assign(mending.may_lack.begin(), mending.may_lack.end());
+    } else {
+      return outcome.result;
+    }
   }
 }
 
 GrantPtr find_graph_around(GrantSearch& search, const Spec& spec, const Grant& twin, const Terms& terms) {
-  return mend(search, spec, remnant_of(spec, twin.without), twin, terms).result.grant;
+  return mend(search, spec, served_by(search.plant(), spec, twin), twin, terms).result.grant;
 }
 
 }  // namespace hollowmere::planner

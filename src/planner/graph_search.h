@@ -12,8 +12,8 @@ namespace hollowmere::planner {
 // What a search for a graph starts from, and what it may leave out.
 struct Mending {
   const Grant* grant = nullptr;         // of the same spec; its hops stay where they can
-  std::span<const NodeIndex> lacks;     // sources and sinks that are left out
-  std::span<const NodeIndex> may_lack;  // those that are left out if they find no way
+  const Grant* twin = nullptr;          // it is to serve just what this one does
+  std::span<const NodeIndex> may_lack;  // sources and sinks that are left out if they find no way
   bool must_gain = false;               // a grant that lacks all of those is of no use
 
   [[nodiscard]] bool allows(const Remnant& remnant) const;

@@ -26,7 +26,7 @@ std::optional<PartIndex> clash_of(Bookings& bookings, const GrantPtr& grant) {
   if (!bookings.book(grant)) {
     const auto hop =
         std::ranges::find_if(grant->hops, [&](const Hop& one) { return bookings.is_overbooked(one.resource); });
-    clash = part_of(hop->resource);
+    if (hop != grant->hops.end()) clash = part_of(hop->resource);
   }
   bookings.release(*grant);
   return clash;

@@ -131,7 +131,7 @@ Pairing find_second(GrantSearch& search, const Spec& spec, const Grant& twin, co
   if (const auto edge = std::ranges::find_if(pairing.apart, std::bind_front(is_edge, std::cref(search.plant())));
       edge != pairing.apart.end())
     filter.away_from_zone = search.plant().zone_of(index_of_part(*edge));
-  const Mending alike{.lacks = twin.without};
+  const Mending alike{.twin = &twin};
   filter.mending = &alike;
   pairing.second = find_beside_own(search, pairing.second_spec, filter);
   return pairing;

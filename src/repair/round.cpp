@@ -33,12 +33,14 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
 }
 
 // A graph that runs keeps its protection while it changes, unless that would cost it a source or a sink.
-planner::Plan plan_branches(planner::Planner& planner, const Spec& spec, planner::PlanOptions options, bool is_torn) {
+planner::Plan plan_branches(planner::Planner& planner, const Chain& chain, planner::PlanOptions options, bool is_torn) {
+  const Spec& spec = *chain.spec;
   options.must_gain = !is_torn;
   planner::Plan plan = planner.plan(spec, options);
   if (std::holds_alternative<planning::Grants>(plan) || (!spec.standby && spec.protection == Protection::none))
     return plan;
-  options.alone = options.must_gain = true;
+  options.alone = true;
+  options.must_gain = !is_torn || !(chain.protection_missing || chain.standby_missing);
   return planner.plan(spec, options);
 }
 
@@ -53,10 +55,10 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   const Spec& spec = spec_for(chain, need);
   planner::PlanOptions options = options_for(tables, chain, need, explain);
   if (need.kind == Need::branch || need.kind == Need::regrowth)
-    return plan_branches(planner, spec, std::move(options), need.kind == Need::branch);
+    return plan_branches(planner, chain, std::move(options), need.kind == Need::branch);
   if (need.kind == Need::protection) {
     if (!options.may_lack.empty()) {
-      planner::Plan regrown = plan_branches(planner, spec, std::move(options), false);
+      planner::Plan regrown = plan_branches(planner, chain, std::move(options), false);
       if (std::holds_alternative<planning::Grants>(regrown)) return regrown;
     }
     return protect_again(tables, planner, chain, need, explain, twin);

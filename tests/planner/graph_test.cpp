@@ -72,6 +72,20 @@ TEST(Graph, AMessageCrossesALinkOnceForAllWhoNeedIt) {
   EXPECT_EQ(std::ranges::count(grant->hops, link_resource(station.trunk, true), &Hop::resource), 1);
 }
 
+TEST(Graph, AJoinOfDistantCamerasRunsWhereBothReachItInTime) {
+  Sketch sketch(kRoomy);
+  std::vector<NodeIndex> row{sketch.network_switch()};
+  while (row.size() < 30) {
+    const NodeIndex before = row.back();
+    sketch.link(before, row.emplace_back(sketch.network_switch()), 10'000, kNoJitter, 400);
+  }
+  const auto on = [&](NodeIndex node, NodeIndex hub) { return sketch.link(node, hub, 10'000, kNoJitter, 400), node; };
+  for (const NodeIndex hub : row) on(sketch.edge(), hub);
+  Spec spec = chain(on(sketch.device(), row.front()), on(sketch.device(), row.back()), 22'000, {500}, kRoomy.cycle_us);
+  spec.other_sources = {{on(sketch.device(), row.back()), 100}};
+  EXPECT_EQ(Desk(sketch.plant()).admit(spec).size(), 1);
+}
+
 TEST(Graph, ARefusalNamesThePathAndTheSinksOwnDeadline) {
   const Station station;
   Desk desk(station.sketch.plant());
@@ -116,6 +130,20 @@ TEST(Graph, GoesWithoutADeadSinkAndCameraInItsOwnSlotsAndTakesThemBack) {
   const GrantPtr again = desk.admit(spec, {.may_lack = lost, .mends = rest, .must_gain = true}).front();
   EXPECT_THAT(again->without, IsEmpty());
   EXPECT_EQ(again->release_us, whole->release_us);
+}
+
+TEST(Graph, ANodeThatIsLeftOutAsASinkIsStillHeardAsASource) {
+  const Station station(4);
+  Desk desk(station.sketch.plant());
+  Spec spec = station.spec();
+  spec.protection = Protection::edge;
+  spec.other_sinks = {{station.cameras[1], made_by(0)}};
+  desk.planner.set_open(node_part(station.cameras[0]), false);
+  const Ends ends = ends_of(spec);
+  for (const GrantPtr& grant : desk.admit(spec, {.may_lack = {ends.begin(), ends.end()}})) {
+    EXPECT_THAT(grant->without, ElementsAre(station.cameras[0], station.cameras[1]));
+    EXPECT_EQ(jobs_of(*grant).size(), 3);
+  }
 }
 
 TEST(Graph, CannotGoWithoutMoreCamerasThanItsJoinCanSpare) {
