@@ -27,14 +27,14 @@ class Attempt {
 
   bool place(ledger::Put& put) {
     if (!put.grants.empty() && (book(put.grants) || (reuse() && book(put.grants)))) return true;
-    planner::PlanOptions options{.shares = request_.shares, .share = request_.share};
+    planner::PlanOptions options{.is_new_spec = true, .shares = request_.shares, .share = request_.share};
     options.near = put.grants.empty() ? nullptr : put.grants.front();
     if (request_.scatter) options.release_us = random_phase(*put.spec);
     options.explain = !can_reuse() && request_.explain;
     put.grants.clear();
     planner::Plan plan = planner_.plan(*put.spec, options);
     if (std::holds_alternative<Refusal>(plan) && reuse())
-      plan = planner_.plan(*put.spec, {.explain = request_.explain});
+      plan = planner_.plan(*put.spec, {.is_new_spec = true, .explain = request_.explain});
     if (Refusal* refusal = std::get_if<Refusal>(&plan)) {
       put.refusal = std::make_shared<const Refusal>(std::move(*refusal));
       return false;

@@ -77,6 +77,11 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   Account& account = account_of({message.duty.generation, message.duty.index.value_or(0)}, now);
   if (account.log) return account.log->set_deadline(message.duty.deadline_us);
   account.row = row_id(message.chain, message.duty.index);
+  // A graph runs without a sink that it cannot reach, so no grant may have announced these cycles.
+  const auto past = past_.find(account.row);
+  const bool is_counted = past != past_.end() && past->second.generation >= message.duty.generation;
+  if (message.duty.index && !is_counted && account.early.size() < kMaxEarly / 2)
+    account.watched_from_us = std::min(account.watched_from_us, watching_since_);
   account.log.emplace(message.duty, account.watched_from_us);
   if (account.watched_from_us <= watching_since_) account.log->join(watching_since_);
   for (const auto& [first_us, last_us, fate] : std::exchange(account.early, {})) {
@@ -137,6 +142,7 @@ void Sinks::step(Micros from_us, Micros to_us) {
 void Sinks::close(Account& account, Micros now) {
   Past& past = past_[account.row];
   past.delivery.add(account.log->tally(now));
+  past.generation = std::max(past.generation, account.log->duty().generation);
   past_order_.erase(std::exchange(past.stamp, ++stamp_));
   past_order_.emplace(stamp_, account.row);
   if (past_.size() > kMaxPast) past_.erase(past_order_.extract(past_order_.begin()).mapped());

@@ -59,6 +59,7 @@ class Sinks {
 
   struct Past {
     Delivery delivery;
+    Revision generation = 0;  // the latest in it
     std::uint64_t stamp = 0;  // its key in past_order_
   };
 

@@ -37,7 +37,9 @@ Micros next_instant(const Tables& tables, const Spec& old, const Spec& spec) {
 bool needs_handover(const Tables& tables, const Chain& before, const Spec& spec) {
   if (!tables.has_rules_of(kRelease030) || tables.programs->assumed) return false;
   const auto has = [&](ProgramRole end) { return !tables.programs->lacks(spec, end); };
-  if (spec.attached && has(ProgramRole::source) && has(ProgramRole::sink)) return true;
+  // Several sources need a common first release, whenever their programs come.
+  if (spec.attached && (!spec.other_sources.empty() || (has(ProgramRole::source) && has(ProgramRole::sink))))
+    return true;
   return std::ranges::any_of(before.grants, [&](const Holding& old) {
     return is_releasing(before, old) && (spec.attached || old.spec->attached || has_same_one_source(*old.spec, spec));
   });

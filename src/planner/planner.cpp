@@ -226,6 +226,15 @@ Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
     with_headers.books_headers.value = true;
     return plan(with_headers, options);
   }
+  // Each source starts a second grant when it hears of it. With two phases, a join would get frames of different times.
+  if (spec.attached && !spec.other_sources.empty() && !spec.release_us && !options.is_new_spec && !options.replaces) {
+    Spec in_phase = spec;
+    for (const GrantPtr& own : search().bookings().booked_for(chain_key(spec.id))) {
+      if (own->period_us == spec.period_us && own->rate == spec.rate)
+        in_phase.release_us = options.release_us.value_or(own->release_us);
+    }
+    if (in_phase.release_us) return plan(in_phase, options);
+  }
   Plan plan = impl_->plan(spec, options);
   Refusal* refusal = std::get_if<Refusal>(&plan);
   if (refusal != nullptr && options.explain && refusal->reason != Reason::impossible)

@@ -28,7 +28,8 @@ struct PlanOptions {
   std::vector<NodeIndex> may_lack;
   GrantPtr mends;
   bool must_gain = false;
-  bool explain = true;  // false: every refusal is a plain no_room, which is much quicker
+  bool is_new_spec = false;  // its sources switch to it at one instance, so it may have any phase
+  bool explain = true;       // false: every refusal is a plain no_room, which is much quicker
 
   // Hints for planners that race. They change where the search looks first, never whether a chain is admitted.
   GrantPtr near;             // lost a race: try its switches first, which is quicker than a whole search

@@ -121,6 +121,20 @@ TEST_P(Graphs, ASourceStartsOnlyWhenEachOfItsBranchesIsReady) {
   EXPECT_EQ(rig.started.size(), 2 * 3);  // each source tells each controller
 }
 
+TEST_P(Graphs, ASinkThatNoGrantReachesCountsWhatWasDueBeforeItHeardOfItsDutyButOnlyOnce) {
+  rig.run(kSecond);
+  BeginDuty late = Way{}.duty(rig.plant_time() - 50 * kPeriod);
+  late.duty.index = 1;
+  late.attached = true;
+  const EndDuty end{"c", 1, rig.plant_time()};
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    rig.send(late);
+    rig.send(end);
+    rig.run(3 * kSecond);
+    EXPECT_EQ(rig.delivery(row_id("c", 1)).lost, 50);
+  }
+}
+
 TEST_P(Graphs, AJoinNeedsAllOfItsInputs) {
   admit({});
   silence(kCam, {.nodes = {"cam"}}, 30 * kPeriod);
