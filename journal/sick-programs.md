@@ -11,7 +11,7 @@ One node cannot know. With one chain on it, a broken GPU and a camera that sends
 | Option | Why not |
 |---|---|
 | After some failures in a row, count the program as dead | One bad camera then kills the program on each node in turn, and gets itself and its neighbours revoked. |
-| Judge a chain on a node, and not a program | The sick node is then idle, and so the planner's first choice for the next chain. The ledger would also need a new kind of part. |
+| Judge only a chain on a node, and not a program | The sick node is then idle, and so the planner's first choice for the next chain. |
 | Replay a kept frame to test the program | It takes a lane that is not booked, and a model that overruns would harm the GPU's other programs. |
 | **Doubt first, and condemn only on another node's word** | Chosen. |
 
@@ -32,10 +32,14 @@ A sick program with no other node therefore keeps its chains, flagged. Revoking 
 - The first live run blamed the camera for 0.2 s before it blamed the model: a streak was long enough to be reported before it was long enough to judge.
   Frames are now blamed only after 0.9 s.
 - Two bad frames a minute apart looked like a long streak on a fallback's node, which sees nothing in between. A streak now ends at a gap, unless the source said that it had nothing.
+- At first a program that served any chain well was cleared, and the camera blamed. But with two GPUs in a node and one gone bad, one chain gets the bad process every time.
+  So a single chain may try another node too. The ledger keeps it beside the program, and the planner closes that node to that chain alone.
+- Streaks were kept by chain. In a graph, seven cameras' good frames then "proved" that the node of the eighth was sick. They are now kept by stage. And a graph that can
+  spare a camera does start on the other node, so it would have moved at every retry. A streak that began after the frames were blamed is therefore never held against its node.
 
 **What is left.** Nothing shows that an idle program has recovered. After 30 s it may have chains and fallbacks again, and needs attention until one frame succeeds.
 If two of three nodes are sick at once, a chain may take that for its own fault, and tries again 30 s later. Of two processes on one node, the one that
-fails gets frames only while the other is busy, but is not told apart from a bad camera.
+fails gets frames only while the other is busy. Its chains leave if they can, but it is not named.
 
 ## Did the sink take it in time?
 

@@ -20,7 +20,7 @@ bool Streaks::Record::is_long_failure() const {
 bool Streaks::Record::goes_on(Micros now) const { return now - last_local_us <= 3 * period_us + kFailingAfter / 2; }
 
 void Streaks::add(const carrier::TurnEnd& turn, Micros now) {
-  Record& record = latest_[turn.chain];
+  Record& record = latest_[{turn.chain, turn.stage}];
   const bool goes_on = record.frames > 0 && record.goes_on(now);
   if (turn.kind == carrier::TurnEnd::spared) {
     // An event camera's frames follow each other, however long it has nothing in between.
@@ -30,7 +30,7 @@ void Streaks::add(const carrier::TurnEnd& turn, Micros now) {
   const bool is_good = turn.kind == carrier::TurnEnd::good;
   if (!goes_on || record.streak.is_good != is_good) {
     keep_if_long(record);
-    record = {{turn.chain, turn.release_us, turn.release_us, is_good}};
+    record = {{turn.chain, turn.release_us, turn.release_us, is_good, false, turn.stage}};
   }
   record.streak.until_us = std::max(record.streak.until_us, turn.release_us);
   ++record.frames;
@@ -38,8 +38,7 @@ void Streaks::add(const carrier::TurnEnd& turn, Micros now) {
   record.last_local_us = now;
   if (is_good) return failing_since_.reset();
   const auto does_well = [&](const auto& other) { return other.second.streak.is_good && other.second.goes_on(now); };
-  // By twice that time a fallback's node has told whether the same frames fail there too.
-  if (!failing_since_ && record.is_long_failure() && record.streak.length_us() >= 2 * kFailingAfter &&
+  if (!failing_since_ && record.is_long_failure() && record.streak.length_us() >= micros(timers::kDoubtAfter) &&
       std::ranges::none_of(latest_, does_well))
     failing_since_ = record.streak.from_us;
 }
@@ -55,8 +54,8 @@ void Streaks::restart() {
 }
 
 bool Streaks::has_just_failed(ChainKey chain) const {
-  const auto found = latest_.find(chain);
-  return found != latest_.end() && found->second.frames > 0 && !found->second.streak.is_good;
+  return std::any_of(latest_.lower_bound({chain, 0}), latest_.upper_bound({chain, UINT8_MAX}),
+                     [](const auto& one) { return one.second.frames > 0 && !one.second.streak.is_good; });
 }
 
 std::vector<Streak> Streaks::reports(Micros now) {

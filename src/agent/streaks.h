@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <deque>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "carrier/orders.h"
@@ -37,8 +38,8 @@ class Streaks {
 
   void keep_if_long(const Record& record);
 
-  absl::btree_map<ChainKey, Record> latest_;
-  std::deque<Record> ended_;  // long failures, oldest first
+  absl::btree_map<std::pair<ChainKey, std::uint8_t>, Record> latest_;  // by chain and stage
+  std::deque<Record> ended_;                                           // long failures, oldest first
   std::optional<Micros> failing_since_;
 };
 

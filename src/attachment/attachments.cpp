@@ -160,14 +160,22 @@ class Attachments::State {
     if (strangers_.size() > kMostStrangers) drop(strangers_.front(), "it did not say who it is");
   }
 
-  // One record at a time, so that no process can keep the others waiting.
+  // No more than the answers to one batch, so that no process can keep the others waiting.
   void read(int socket, HostTime now) {
+    const auto& entry = connections_.at(socket).entry;
+    std::size_t left = entry ? (*entry)->second.crew->loans_of(socket) : 0;
+    while (read_one(socket, now) && left > 1) --left;
+  }
+
+  // Returns whether there was a record, and the connection lives on.
+  bool read_one(int socket, HostTime now) {
     std::array<char, kLongestRequest + 1> bytes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
     const ssize_t size = recv(socket, bytes.data(), bytes.size(), MSG_DONTWAIT);
-    if (size < 0 && errno == EAGAIN) return;
-    if (size <= 0) return drop(socket, {});
+    if (size == 0 || (size < 0 && errno != EAGAIN)) drop(socket, {});
+    if (size <= 0) return false;
     try {
       obey(connections_.at(socket), read_request({bytes.data(), static_cast<std::size_t>(size)}), now);
+      return true;
     } catch (const InputError& error) {
       const auto& entry = connections_.at(socket).entry;
       if (entry && now >= quiet_until_) {
@@ -177,6 +185,7 @@ class Attachments::State {
             {{"node", program.node}, {"name", program.name}, {"cause", error.what()}});
       }
       drop(socket, error.what());
+      return false;
     }
   }
 

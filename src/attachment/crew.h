@@ -26,6 +26,7 @@ class Crew {
   [[nodiscard]] uid_t user() const { return user_; }
   [[nodiscard]] bool empty() const { return processes_.empty(); }
   [[nodiscard]] int first_socket() const { return processes_.begin()->first; }
+  [[nodiscard]] std::size_t loans_of(int socket) const { return processes_.at(socket).loans().size(); }
   [[nodiscard]] std::size_t ready() const;
   // None is ready, and one would be if it answered.
   [[nodiscard]] bool hangs() const;

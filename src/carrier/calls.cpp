@@ -71,10 +71,13 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
     const auto leads_here = [&](const Flow::Place& place) { return std::ranges::count(place.next, hop) > 0; };
     inputs.emplace_back(message).label.frame.hop = std::ranges::find_if(flow.places, leads_here) - flow.places.begin();
   }
-  std::vector<attachment::Origin> origins = origins_of(flow, stage_of(flow.places[hop + 1].message), inputs);
+  const std::size_t stage = stage_of(flow.places[hop + 1].message);
+  std::vector<attachment::Origin> origins = origins_of(flow, stage, inputs);
   const auto first = std::ranges::find(origins, Cause::none, &attachment::Origin::cause);
   if (first == origins.end()) {
     if (!message.is_nothing()) message.drop(Fate::host_lag);  // its inputs have been let go
+    report_.turns.push_back({stage_on(flow, hop), flow.grant().chain, message.label.taken_us, flow.period_us,
+                             TurnEnd::spared, static_cast<std::uint8_t>(stage + 1)});
     return answered_.push_back({std::move(message)});
   }
   message.payload = first->input;
@@ -155,7 +158,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   call.is_nothing = done.cause == Cause::nothing;
   if (call.fate > Fate::absent) {
     report_.turns.push_back({call.program, call.key.chain, call.taken_us, call.key.period_us,
-                             call.fate == Fate::on_time ? TurnEnd::good : TurnEnd::bad});
+                             call.fate == Fate::on_time ? TurnEnd::good : TurnEnd::bad, call.key.stage});
   }
   if (done.run_time) note_run_time(call, *done.run_time);
   for (const protocol::Frame& frame : std::exchange(call.waiting, {})) answer(call, frame);

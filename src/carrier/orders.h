@@ -80,6 +80,7 @@ struct TurnEnd {
   Micros release_us = 0;
   Micros period_us = 0;
   Kind kind = good;
+  std::uint8_t stage = 0;  // as in attachment::Turn
 };
 
 // Parcels have left by a port, or have come to it.

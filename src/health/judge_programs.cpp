@@ -1,7 +1,6 @@
 #include "health/judge_programs.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <algorithm>
 
 #include "model/timers.h"
@@ -15,48 +14,48 @@ constexpr Micros kAtOnce = kSecond;
 // Tells a stage that fails from frames that make it fail, by how its other nodes do on the same chain.
 class Inquiry {
  public:
+  explicit Inquiry(const AttachedPrograms& present) {
+    for (const AttachedProgram& known : present.all) {
+      if (known.ailment == Ailment::spoils) was_spoiled_[chain_key(known.name)] = known.ailing_since_us;
+    }
+  }
+
   void hear(const AttachedProgram& told) {
     if (told.role != ProgramRole::stage) return;
     const ProgramKey program = key_of_name(told.name);
-    if (told.processes > 0 && told.ailment == Ailment::none) has_sound_copy_.insert(program);
-    for (const Streak& streak : told.streaks) {
-      if (is_instant(streak.from_us) && is_instant(streak.until_us))
-        streaks_[{program, streak.chain}].push_back({told.node, streak});
-    }
+    if (told.processes > 0 && told.ailment == Ailment::none) ++sound_copies_[program];
+    for (const Streak& streak : told.streaks) streaks_[{program, streak.chain}].push_back({told.node, streak});
   }
 
   // For a stage that has processes. `known` is the ledger's word on it.
   AttachedProgram judge_stage(const AttachedProgram& told, const AttachedProgram* known, Micros now_us) {
+    const bool has_way_out = sound_copies_[key_of_name(told.name)] > (told.ailment == Ailment::none ? 1 : 0);
+    AttachedProgram verdict = told;
+    verdict.streaks.clear();
     bool has_failures = false;
     bool is_blamed = false;
     bool is_proven = false;
-    const ProgramKey program = key_of_name(told.name);
     for (const Streak& streak : told.streaks) {
-      if (streak.is_good || !is_instant(streak.from_us) || !is_instant(streak.until_us)) continue;
-      const auto elsewhere = [&](bool is_good, Micros slack_us) {
-        return std::ranges::any_of(streaks_.at({program, streak.chain}), [&](const Witness& other) {
-          return other.node != told.node && other.streak.is_good == is_good &&
-                 other.streak.from_us <= streak.until_us + slack_us &&
-                 streak.from_us <= other.streak.until_us + slack_us;
-        });
-      };
+      if (streak.is_good) continue;
       const bool is_of_illness = told.ailment == Ailment::fails && streak.until_us >= told.ailing_since_us;
-      const bool is_lasting = streak.length_us() >= micros(timers::kFailAfter);
+      const bool is_excused = has_excuse(told, streak);
       has_failures |= is_of_illness;
-      if (is_of_illness && !elsewhere(false, kAtOnce)) {
+      if (is_of_illness && !is_excused) {
         is_blamed = true;
-        is_proven |= is_lasting && elsewhere(true, 0);
-      } else if (streak.goes_on && is_lasting) {
-        spoiled_.try_emplace(streak.chain, streak.from_us);
+        is_proven |= streak.length_us() >= micros(timers::kFailAfter) && is_matched(told, streak, true, 0);
+      } else if (streak.goes_on && streak.length_us() >= micros(timers::kDoubtAfter)) {
+        const bool tries_elsewhere = has_way_out && !is_excused;
+        if (tries_elsewhere) verdict.streaks.push_back(streak);
+        if (!tries_elsewhere || streak.length_us() >= micros(timers::kPromise)) note_spoiled(told, streak);
       }
     }
-    AttachedProgram verdict = told;
     const bool was_blamed = known != nullptr && known->ailment == Ailment::fails;
     // Once its failures are too old to count, it may have chains again. It needs attention until it has done well.
     if (!is_blamed && (has_failures || !was_blamed)) verdict.set_ailment(Ailment::none, 0);
     is_proven |= is_blamed && was_blamed && known->condition == Condition::failed;
-    if (is_proven || (is_blamed && has_sound_copy_.contains(program))) {
+    if (is_proven || (is_blamed && has_way_out)) {
       verdict.processes = 0;
+      verdict.streaks.clear();
       verdict.since_us = was_blamed && known->processes == 0 ? known->since_us : std::min(told.ailing_since_us, now_us);
       verdict.condition = is_proven ? Condition::failed : Condition::degraded;
     }
@@ -64,11 +63,11 @@ class Inquiry {
   }
 
   // After all stages.
-  [[nodiscard]] AttachedProgram judge_end(AttachedProgram told, const AttachedProgram* known) const {
+  [[nodiscard]] AttachedProgram judge_end(AttachedProgram told) const {
     const auto spoiled = spoiled_.find(chain_key(told.name));
-    if (told.role != ProgramRole::source || told.ailment != Ailment::none || spoiled == spoiled_.end()) return told;
-    const bool is_known = known != nullptr && known->ailment == Ailment::spoils;
-    told.set_ailment(Ailment::spoils, is_known ? known->ailing_since_us : spoiled->second);
+    if (told.role == ProgramRole::source && told.ailment == Ailment::none && spoiled != spoiled_.end())
+      told.set_ailment(Ailment::spoils, spoiled->second);
+    told.streaks.clear();
     return told;
   }
 
@@ -78,10 +77,41 @@ class Inquiry {
     Streak streak;
   };
 
+  // Whether another node did well, or failed, on the same stage of the same frames.
+  [[nodiscard]] bool is_matched(const AttachedProgram& told, const Streak& own, bool is_good, Micros slack_us) const {
+    return std::ranges::any_of(streaks_.at({key_of_name(told.name), own.chain}), [&](const Witness& other) {
+      return other.node != told.node && other.streak.stage == own.stage && other.streak.is_good == is_good &&
+             other.streak.from_us <= own.until_us + slack_us && own.from_us <= other.streak.until_us + slack_us;
+    });
+  }
+
+  // A graph that can spare the stage does move to the other node. There it stays, also once the first has forgotten.
+  [[nodiscard]] bool has_excuse(const AttachedProgram& told, const Streak& streak) const {
+    const auto spoiled = was_spoiled_.find(streak.chain);
+    const bool came_later = spoiled != was_spoiled_.end() && streak.from_us > spoiled->second;
+    return came_later || is_matched(told, streak, false, kAtOnce);
+  }
+
+  // It began with the first node's failures.
+  void note_spoiled(const AttachedProgram& told, const Streak& streak) {
+    Micros& since_us = spoiled_.try_emplace(streak.chain, streak.from_us).first->second;
+    for (const auto& [node, other] : streaks_.at({key_of_name(told.name), streak.chain})) {
+      if (!other.is_good && streak.from_us <= other.until_us + kAtOnce) since_us = std::min(since_us, other.from_us);
+    }
+  }
+
   absl::flat_hash_map<std::pair<ProgramKey, ChainKey>, std::vector<Witness>> streaks_;
-  absl::flat_hash_set<ProgramKey> has_sound_copy_;
-  absl::flat_hash_map<ChainKey, Micros> spoiled_;  // since when their frames fail on a stage that is not to blame
+  absl::flat_hash_map<ProgramKey, int> sound_copies_;
+  // Since when their frames fail on a stage that is not to blame, by the ledger and by now.
+  absl::flat_hash_map<ChainKey, Micros> was_spoiled_;
+  absl::flat_hash_map<ChainKey, Micros> spoiled_;
 };
+
+bool makes_sense(const AttachedProgram& told) {
+  const auto is_dated = [](const Streak& streak) { return is_instant(streak.from_us) && is_instant(streak.until_us); };
+  return told.ailment <= Ailment::fails && is_instant(told.ailing_since_us) && told.streaks.size() <= kMostStreaks &&
+         std::ranges::all_of(told.streaks, is_dated);
+}
 
 AttachedProgram as_gone(AttachedProgram program, const Testimony& last) {
   const AttachedProgram* told = last.programs.find(program.node, program.role, key_of_name(program.name));
@@ -91,6 +121,7 @@ AttachedProgram as_gone(AttachedProgram program, const Testimony& last) {
     program.condition = Condition::suspect;
   }
   program.processes = 0;
+  program.streaks.clear();
   program.condition = std::max(program.condition, condition_after(last.sent() - plant_time(program.since_us)));
   const bool hangs = told != nullptr && told->ailment == Ailment::hangs && is_instant(told->ailing_since_us);
   program.set_ailment(hangs ? Ailment::hangs : Ailment::none, hangs ? told->ailing_since_us : 0);
@@ -99,7 +130,8 @@ AttachedProgram as_gone(AttachedProgram program, const Testimony& last) {
 
 bool is_news(const AttachedProgram& verdict, const AttachedProgram* known) {
   return known == nullptr || verdict.processes != known->processes || verdict.condition != known->condition ||
-         verdict.ailment != known->ailment;
+         verdict.ailment != known->ailment ||
+         !std::ranges::equal(verdict.streaks, known->streaks, {}, &Streak::chain, &Streak::chain);
 }
 
 }  // namespace
@@ -109,14 +141,13 @@ std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& 
   const auto is_current = [&](const Testimony& last) {
     return last.exists() && now - last.sent() < timers::kOverdueAfter && plant.has_part(node_part(last.node));
   };
-  Inquiry inquiry;
+  Inquiry inquiry(present);
   std::vector<const AttachedProgram*> attached;
   for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
     const Testimony& last = evidence.of(node);
     if (last.programs.all.empty() || !plant.has_part(node_part(node)) || now - last.sent() >= timers::kLease) continue;
     for (const AttachedProgram& told : last.programs.all) {
-      if (told.streaks.size() > kMostStreaks || !is_instant(told.ailing_since_us) || told.ailment > Ailment::fails)
-        continue;
+      if (!makes_sense(told)) continue;
       inquiry.hear(told);
       if (told.processes > 0 && is_current(last)) attached.push_back(&told);
     }
@@ -126,9 +157,8 @@ std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& 
   std::vector<AttachedProgram> verdicts;
   for (const AttachedProgram* told : attached) {
     const AttachedProgram* known = present.find(told->node, told->role, key_of_name(told->name));
-    AttachedProgram verdict = told->role == ProgramRole::stage ? inquiry.judge_stage(*told, known, micros(now))
-                                                               : inquiry.judge_end(*told, known);
-    verdict.streaks.clear();
+    AttachedProgram verdict =
+        told->role == ProgramRole::stage ? inquiry.judge_stage(*told, known, micros(now)) : inquiry.judge_end(*told);
     if (is_news(verdict, known)) verdicts.push_back(std::move(verdict));
   }
   for (const AttachedProgram& known : present.all) {

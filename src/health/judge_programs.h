@@ -10,9 +10,9 @@ namespace hollowmere::health {
 // The programs whose agents say something else of them than the ledger does. Those of a node that is not heard stay as
 // they are, since its own verdict covers them.
 //
-// A stage that fails on every frame of all its chains is `degraded`: it gets no new chain, and its own try another
-// node. If their frames fail there too, the frames are at fault, and all is as before. If it goes on failing on frames
-// that another node does well on, it has `failed`, as if it had died.
+// A chain whose frames keep failing on a stage tries another node. If they fail there too, the frames are at fault, and
+// all is as before. A stage that fails on all its chains is `degraded`, and gets no new one. If it goes on failing on
+// frames that another node does well on, it has `failed`, as if it had died.
 std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& evidence,
                                             const AttachedPrograms& present, PlantTime now);
 

@@ -52,7 +52,9 @@ Ranked rank_path(const Tables& tables, const Holding& holding) {
   if (tables.closed_parts > 0) any_part(plant, *holding.grant, weigh);
   Ranked ranked{&holding, worst, worst, worst_part};
   for (const ProgramUse& use : called_programs(*holding.grant)) {
-    const Grade grade = grade_of(tables.health_of(node_part(use.node), use.program), holding.phase);
+    const Grade grade = tables.programs->is_in_doubt(use.node, use.program, holding.grant->chain)
+                            ? Grade::degraded
+                            : grade_of(tables.health_of(node_part(use.node), use.program), holding.phase);
     if (grade > ranked.grade) ranked = {&holding, grade, grade, node_part(use.node), use.program};
   }
   return ranked;

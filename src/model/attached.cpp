@@ -37,9 +37,15 @@ std::int32_t AttachedPrograms::processes(NodeIndex node, ProgramRole role, Progr
   return found != nullptr ? found->processes : 0;
 }
 
+bool AttachedPrograms::is_in_doubt(NodeIndex node, ProgramKey program, ChainKey chain) const {
+  const AttachedProgram* found = find(node, ProgramRole::stage, program);
+  return found != nullptr && std::ranges::count(found->streaks, chain, &Streak::chain) > 0;
+}
+
 bool AttachedPrograms::can_run(const Grant& grant) const {
-  return !grant.attached ||
-         std::ranges::all_of(grant.programs, [&](const ProgramUse& use) { return is_ready(use.node, use.program); });
+  return !grant.attached || std::ranges::all_of(grant.programs, [&](const ProgramUse& use) {
+    return serves(use.node, use.program, grant.chain);
+  });
 }
 
 bool AttachedPrograms::lacks(const Spec& spec, ProgramRole end) const {

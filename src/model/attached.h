@@ -37,11 +37,12 @@ struct Streak {
   Micros until_us = 0;
   bool is_good = false;
   bool goes_on = false;
+  std::uint8_t stage = 0;  // from 1
   bool operator==(const Streak&) const = default;
 
   [[nodiscard]] Micros length_us() const { return until_us - from_us; }
 
-  TAGS(chain = 1, from_us = 2, until_us = 3, is_good = 4, goes_on = 5);
+  TAGS(chain = 1, from_us = 2, until_us = 3, is_good = 4, goes_on = 5, stage = 6);
 };
 
 // Of one program on one node.
@@ -58,7 +59,8 @@ struct AttachedProgram {
   Condition condition = Condition::healthy;
   Ailment ailment = Ailment::none;
   Micros ailing_since_us = 0;
-  std::vector<Streak> streaks;  // only in its agent's reports
+  // In its agent's reports, those that may matter. In the ledger, those of chains that are to try another node.
+  std::vector<Streak> streaks;
   bool operator==(const AttachedProgram&) const = default;
 
   void set_ailment(Ailment what, Micros from_us) {
@@ -82,6 +84,11 @@ struct AttachedPrograms {
   [[nodiscard]] std::int32_t processes(NodeIndex node, ProgramRole role, ProgramKey program) const;
   [[nodiscard]] bool is_ready(NodeIndex node, ProgramKey program) const {
     return processes(node, ProgramRole::stage, program) > 0;
+  }
+  // It is ready, but fails on this chain's frames, which may do better elsewhere.
+  [[nodiscard]] bool is_in_doubt(NodeIndex node, ProgramKey program, ChainKey chain) const;
+  [[nodiscard]] bool serves(NodeIndex node, ProgramKey program, ChainKey chain) const {
+    return is_ready(node, program) && !is_in_doubt(node, program, chain);
   }
   // Whether each stage of an attached grant has its program. Other grants need none.
   [[nodiscard]] bool can_run(const Grant& grant) const;

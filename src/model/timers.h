@@ -61,6 +61,8 @@ static_assert(kSwitchMargin > kTickSlack, "a host that keeps up causes no switch
 inline constexpr Duration kHungAfter = 1s;
 // A chain's frames fail one after another once the first and the last of them were released so far apart.
 inline constexpr Duration kFailingAfter = 200ms;
+// By this time a fallback's node has told whether the same frames fail there too, so the chain may try another node.
+inline constexpr Duration kDoubtAfter = 2 * kFailingAfter;
 // An agent tells of that for so long after the last. Only a frame can show that a program is well again, so it may
 // then be given chains once more.
 inline constexpr Duration kFailuresCountFor = 30s;

@@ -150,7 +150,9 @@ std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const Par
       if (reserved == 0 && !adds_compute) continue;
       if (arc.to == failed || (search_.marks()[node_part(arc.to)] & SearchFilter{}.barred) != 0) continue;
       if (!analysis::allows(stage, arc.to)) continue;
-      if (spec_.attached && !search_.bookings().attached().is_ready(arc.to, key_of_name(stage.program))) continue;
+      if (spec_.attached &&
+          !search_.bookings().attached().serves(arc.to, key_of_name(stage.program), chain_key(spec_.id)))
+        continue;
       lent.assign(period, 0);
       if (reserved > 0) borrowing.add_to(lanes, twin_.rate, lent);
       std::int32_t added = 0;

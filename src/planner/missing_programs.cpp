@@ -26,8 +26,10 @@ Hosts hosts_of(const Plant& plant, const AttachedPrograms& programs, const Spec&
     if (lanes == 0 || !analysis::has_labels(plant.nodes()[node], stage) || !analysis::allows(stage, node)) continue;
     const std::string& id = plant.nodes()[node].id;
     const std::int32_t processes = programs.processes(node, ProgramRole::stage, program_key(spec, index));
-    if (processes == 0) {
-      hosts.unready.push_back(id);
+    const AttachedProgram* known = programs.find(node, ProgramRole::stage, program_key(spec, index));
+    if (!programs.serves(node, program_key(spec, index), chain_key(spec.id))) {
+      const bool fails = processes > 0 || (known != nullptr && known->ailment == Ailment::fails);
+      hosts.unready.push_back(fails ? id + " (where it fails)" : id);
     } else {
       hosts.lacks_processes |= processes < lanes;
       hosts.ready.push_back(processes < lanes ? fmt::format("{} ({} process{} for {} lanes)", id, processes,

@@ -196,10 +196,10 @@ TEST_F(Attached, ABatchIsOneTurnOfOneProcessAndEachFrameEndsByItself) {
   hm_fail(&first);
   hm_done(&first, 1);
   hm_skip(&first);
-  EXPECT_EQ(ends(poll()), (Ends{{0, Cause::failed}}));
-  EXPECT_EQ(text(poll().done.at(0).output.data(), 1), "b");
-  EXPECT_EQ(ends(poll()), (Ends{{2, Cause::nothing}}));
-  EXPECT_EQ(ends(poll(1ms)), (Ends{{3, Cause::overran}}));
+  // An agent that wakes late blames only the frame that has no answer.
+  const Events events = poll(2ms);
+  EXPECT_EQ(ends(events), (Ends{{0, Cause::failed}, {1, Cause::none}, {2, Cause::nothing}, {3, Cause::overran}}));
+  EXPECT_EQ(text(events.done.at(1).output.data(), 1), "b");
 }
 
 TEST_F(Attached, AProgramThatAsksForNoDetailsGetsABatchFrameByFrameInShortRecords) {

@@ -104,6 +104,7 @@ class SickPrograms : public ::testing::Test {
     NodeIndex node;
     Kind kind;
     std::string chain = "c";
+    std::uint8_t stage = 1;
   };
   static constexpr Micros kPeriod = 100 * kMillisecond;
 
@@ -125,8 +126,8 @@ class SickPrograms : public ::testing::Test {
     std::size_t count = 0;
     for (; periods > 0; --periods) {
       now += kPeriod;
-      for (const auto& [node, kind, chain] : calls)
-        watch.note({{attachment::Role::stage, id_of(node), "find"}, chain_key(chain), now, kPeriod, kind}, now);
+      for (const auto& [node, kind, chain, stage] : calls)
+        watch.note({{attachment::Role::stage, id_of(node), "find"}, chain_key(chain), now, kPeriod, kind, stage}, now);
       evidence.hear(*plant, 1, {now, now, {nodes, {}, watch.reports({now, now})}}, plant_time(now));
       for (const AttachedProgram& verdict : judge_programs(*plant, evidence, present, plant_time(now))) {
         present.set(verdict);
@@ -201,10 +202,30 @@ TEST_F(SickPrograms, FramesThatFailOnTwoNodesAreAtFaultAlsoAfterTheyMend) {
   for (const NodeIndex node : nodes) EXPECT_EQ(word_on(node), kWell);
 }
 
-TEST_F(SickPrograms, OneThatServesAnotherChainWellIsNotToBlame) {
-  EXPECT_EQ(run(50, {{kEdgeA, Kind::good, "d"}, {kEdgeA, Kind::bad}}), 1);
+TEST_F(SickPrograms, OneThatServesAnotherChainWellKeepsThatAndOnlyTheOtherTriesElsewhere) {
+  const auto is_in_doubt = [&](const char* id) {
+    return present.is_in_doubt(kEdgeA, key_of_name("find"), chain_key(id));
+  };
+  EXPECT_EQ(run(10, {{kEdgeA, Kind::good, "d"}, {kEdgeA, Kind::bad}}), 1);
   EXPECT_EQ(word_on(kEdgeA), kWell);
+  EXPECT_TRUE(is_in_doubt("c"));
+  EXPECT_FALSE(is_in_doubt("d"));
+  run(5, {{kEdgeA, Kind::good, "d"}, {kEdgeA, Kind::bad}, {kEdgeB, Kind::bad}});
+  EXPECT_FALSE(is_in_doubt("c"));
+  EXPECT_EQ(word_on(kEdgeB), kWell);
   EXPECT_EQ(word_on(kCamera), kSpoils);
+}
+
+TEST_F(SickPrograms, AChainThatHasMovedAndFailsAgainStays) {
+  run(6, {{kEdgeA, Kind::bad}});
+  run(6, {{kEdgeB, Kind::bad}});
+  EXPECT_EQ(run(1'000, {{kEdgeB, Kind::bad}}), 0);
+  EXPECT_EQ(word_on(kEdgeB), kWell);
+}
+
+TEST_F(SickPrograms, AnotherStageOfTheSameChainProvesNothing) {
+  run(20, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::good, "c", 2}});
+  EXPECT_EQ(word_on(kEdgeA), kOnTrial);
 }
 
 TEST_F(SickPrograms, AnEventCamerasFramesFollowEachOther) {

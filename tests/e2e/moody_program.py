@@ -1,0 +1,37 @@
+"""A source, a stage or a sink that behaves as the file FOLDER/NODE says, while that exists.
+
+    moody_program.py FOLDER source|stage|sink NODE NAME
+
+A stage gives up on frames that begin with "bad". The sink prints a JSON line for each period.
+"""
+import json
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "sdk"))
+import hollowmere  # noqa: E402
+
+folder, role, node, name = sys.argv[1:]
+
+
+def mood():
+    try:
+        return Path(folder, node).read_text()
+    except FileNotFoundError:
+        return ""
+
+
+for item in getattr(hollowmere, role)(node, name, Path(folder, "cluster")):
+    while mood() == "hangs":
+        time.sleep(0.05)
+    if role == "sink":
+        print(json.dumps({"instance": item.instance, "cause": item.cause, "program": item.program, "node": item.node}),
+              flush=True)
+    elif mood() in ("fails", f"fails {item.chain}") or bytes(item.input).startswith(b"bad"):
+        item.fail()
+    elif mood() == "skips":
+        item.skip()
+    else:
+        time.sleep(0.4 if mood() == "overruns" else 0)
+        item.send(b"bad" if mood() == "spoils" else b"good")
