@@ -140,11 +140,13 @@ void Flows::resolve(Flow& flow, const Moment& now) {
     if (flow.steps[hop.index].node != nullptr) runs += hop.runs().size();
   }
   flow.runs.clear();
+  flow.hops_here.clear();
   flow.runs.reserve(runs);
   for (const WalkedHop& hop : hops) {
     Flow::Step& step = flow.steps[hop.index];
-    if (step.node != nullptr)
-      step.runs = {flow.runs.insert(flow.runs.end(), hop.runs().begin(), hop.runs().end()), hop.runs().size()};
+    if (step.node == nullptr) continue;
+    step.runs = {flow.runs.insert(flow.runs.end(), hop.runs().begin(), hop.runs().end()), hop.runs().size()};
+    flow.hops_here.push_back(hop.index);
   }
   resolve_sinks(flow, now);
 }

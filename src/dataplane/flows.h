@@ -92,6 +92,7 @@ struct Flow {
   std::vector<Held> held;  // simulated ones
   std::vector<Place> places;
   std::vector<Step> steps;
+  absl::InlinedVector<std::uint16_t, 8> hops_here;
   protocol::Places sources;  // those that are here
   Micros next_release_us = kNever;
   Micros stop_us = kNever;   // nothing is released from then on

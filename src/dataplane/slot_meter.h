@@ -81,6 +81,10 @@ class SharedSlots {
   // No copy is served more than so many instances after another.
   explicit SharedSlots(std::size_t instances) : ring_(instances) {}
 
+  void prefetch(std::int64_t instance) const {
+    hollowmere::prefetch<Access::write>(&ring_[static_cast<std::uint64_t>(instance) % ring_.size()]);
+  }
+
   // `slot` counts from the start of the instance's period.
   std::int32_t beyond_other_copies(std::int64_t instance, std::int32_t slot, std::int32_t amount) {
     Instance& kept = ring_[static_cast<std::uint64_t>(instance) % ring_.size()];

@@ -1,6 +1,7 @@
 #include "dataplane/virtual_driver.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/prefetch.h"
 #include "model/timers.h"
@@ -17,6 +18,7 @@ constexpr std::size_t kLineLength = 12;
 
 void prefetch_parts(const Flow::Step& step) {
   if (step.node == nullptr) return;
+  if (step.shared != nullptr) prefetch(step.shared);
   prefetch(step.node);
   if (step.port != nullptr) prefetch(step.port);
 }
@@ -32,15 +34,21 @@ void VirtualDriver::prefetch_after(std::size_t index) const {
     const std::size_t first = std::min(index == 0 ? 0 : index + by, end);
     return std::span(flows).subspan(first, end - first);
   };
+  const auto is_busy = [](const Flow* flow) { return !flow->held.empty() || flow->next_release_us != kNever; };
   for (const Flow* flow : ahead(6)) prefetch(flow);
-  for (const Flow* flow : ahead(4)) {
+  for (const Flow* flow : ahead(4) | std::views::filter(is_busy)) {
     prefetch(flow->held.data(), flow->held.size());
     prefetch(flow->runs.data(), flow->runs.size());
-    prefetch(flow->steps.data(), flow->steps.size());
-    prefetch(flow->places.data(), flow->places.size());
+    for (const protocol::PlaceIndex place : flow->sources) prefetch(&flow->places[place]);
+    for (const std::size_t hop : flow->hops_here) {
+      prefetch(&flow->steps[hop]);
+      prefetch(&flow->places[hop + 1]);
+    }
     if (flow->sinks_here != 0) sinks_.prefetch({flow->holding.generation, 0});
   }
-  for (const Flow* flow : ahead(2)) std::ranges::for_each(flow->steps, prefetch_parts);
+  for (const Flow* flow : ahead(2) | std::views::filter(is_busy)) {
+    for (const std::size_t hop : flow->hops_here) prefetch_parts(flow->steps[hop]);
+  }
 }
 
 void VirtualDriver::tick(const Moment& now) {
@@ -67,6 +75,7 @@ void VirtualDriver::line_up(Flow& flow, const Flow::Held& held) {
   line_.emplace_back(&flow, held);
   const Flow::Step& step = flow.steps[held.frame.hop];
   if (step.node == nullptr || step.runs.empty()) return;
+  if (step.shared != nullptr) step.shared->prefetch(held.frame.release_us / flow.period_us);
   const std::int64_t end = held.due_us / fabric_.timing().slot_us;
   step.is_link ? step.port->bytes.prefetch(end, step.runs.front().count) : step.node->lanes.prefetch(end, step.work);
 }
@@ -107,14 +116,16 @@ void VirtualDriver::take_in(const Moment& now) {
   std::erase_if(incoming_, [](const Incoming& one) { return one.flow == nullptr || one.frame.hop > one.flow->hops(); });
   for (const auto& [from, frame, flow] : incoming_) {
     prefetch(&flow->places[frame.hop]);
-    if (frame.hop < flow->hops()) prefetch(&flow->steps[frame.hop]);
     prefetch<Access::write>(flow->held.data() + flow->held.size(), flow->held.capacity() > 0 ? 1 : 0);
   }
   for (const auto& [from, frame, flow] : incoming_) {
     const Flow::Place& place = flow->places[frame.hop];
     if (place.entry == nullptr) continue;
     prefetch(place.entry);
-    for (const std::uint32_t hop : place.next) {
+    for (const std::uint32_t hop : place.next) prefetch(&flow->steps[hop]);
+  }
+  for (const auto& [from, frame, flow] : incoming_) {
+    for (const std::uint32_t hop : flow->places[frame.hop].next) {
       prefetch(flow->steps[hop].runs.data(), flow->steps[hop].runs.size());
       prefetch_parts(flow->steps[hop]);
     }
