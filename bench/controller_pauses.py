@@ -93,7 +93,7 @@ def inflict(rounds: list[Round], controllers: list[Controller], agent_pids: dict
     """Does this machine's part."""
     for each in rounds:
         steps: list[tuple[float, Callable[..., None], tuple[Any, ...]]] = []
-        for controller in controllers:
+        for controller in controllers if each.how != "none" else []:
             steps += [(each.at, controller.leave, (each.how,)), (each.back, controller.come_back, (each.how,))]
         if pid := agent_pids.get(each.node or ""):
             steps += [(each.node_at, os.kill, (pid, signal.SIGSTOP)),
@@ -244,7 +244,8 @@ def main() -> None:
         command.add_argument("--rounds", type=int, default=10)
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--seconds", type=float, help="for every round")
-        command.add_argument("--how", choices=["pause", "restart"], help="for every round")
+        command.add_argument("--how", choices=["pause", "restart", "none"],
+                             help="for every round; `none` shows the false alarms that the machines cause anyway")
         if run is not local:
             command.add_argument("--start", type=float, required=True, help="as `date +%%s` gives it")
     sub[local].add_argument("--traffic", default="1.0")

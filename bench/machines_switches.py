@@ -61,7 +61,7 @@ def draw_rounds(site: Site, options: argparse.Namespace) -> list[Round]:
                 if len(agent["nodes"]) == 1 and kinds[name] == "switch" and name not in with_devices]
     chosen = random.Random(options.seed).sample(switches, options.rounds)
     times = [options.start + number * (SETTLE_S + REST_S) for number in range(options.rounds)]
-    return [Round(at, 0, "pause", name, at) for at, name in zip(times, chosen)]
+    return [Round(at, 0, "none", name, at) for at, name in zip(times, chosen)]
 
 
 def follow(api: Api, each: Round, cycle_us: int) -> None:

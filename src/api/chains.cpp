@@ -46,7 +46,7 @@ void delete_chain(Call& call) {
 }
 
 void get_delivery(Call& call) {
-  call.ask(controller::ReadDelivery{}, [](Call& call, controller::Reply& reply) {
+  call.ask(controller::ReadDelivery{.lasting = true}, [](Call& call, controller::Reply& reply) {
     call.answer(json([&](Object& out) {
       out.add("unheard_agents", reply.unheard_agents);
       format::write_deliveries(out.key("chains"), by_chain(delivery::add_up(reply.tallies)));

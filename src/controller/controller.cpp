@@ -250,8 +250,8 @@ class Controller::Parts final : private admission::Context {
     for (auto& [id, request, arrived] : ready) {
       if (Write* dry_run = std::get_if<Write>(&request)) {
         admissions.add(id, std::move(*dry_run));
-      } else if (std::holds_alternative<ReadDelivery>(request)) {
-        deliveries.read([this, id = id](const delivery::Counts& counts) {
+      } else if (const auto* counts_read = std::get_if<ReadDelivery>(&request)) {
+        deliveries.read(counts_read->lasting, [this, id = id](const delivery::Counts& counts) {
           reply(id, {.tallies = counts.tallies, .unheard_agents = counts.unheard_agents});
         });
       } else if (const auto* wanted = std::get_if<ReadChain>(&request)) {
@@ -404,6 +404,8 @@ void Controller::on_planned(planning::Finished finished, Micros now) {
   parts_->standing.now = now;
   parts_->pool.on_finished(std::move(finished));
 }
+
+void Controller::on_notes_saved(Micros polled) { parts_->deliveries.on_saved(polled); }
 
 Outbox Controller::poll(Micros now, Micros wall_us) {
   parts_->standing.wall_us = wall_us;

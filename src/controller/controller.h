@@ -36,6 +36,8 @@ class Controller {
   void on_agent(SessionId session, std::string_view bytes, Micros now);
   void on_agent_closed(SessionId session, Micros now);
   void on_planned(planning::Finished finished, Micros now);
+  // The notes from the poll at that time are on the disk. Reads of the delivery counts wait for this.
+  void on_notes_saved(Micros polled);
 
   [[nodiscard]] Outbox poll(Micros now, Micros wall_us = 0);
   // When to poll again if nothing happens. Not after `now` while work is left over.

@@ -36,7 +36,9 @@ struct ReadRevision {};
 struct ReadLedger {};
 
 // Gives `tallies` and `unheard_agents`.
-struct ReadDelivery {};
+struct ReadDelivery {
+  bool lasting = false;  // no later read finds less, even after a crash of everything. That costs a write to disk
+};
 
 // Gives `cluster` and `view` as this controller sees them. It needs no quorum; `view` and `plant` are null in
 // quarantine.

@@ -85,13 +85,9 @@ void Collector::on_message(std::uint32_t from, const Message& message, const led
   };
   const auto keep = [&](const Push& push) {
     for (const SinkRecord& record : push.records) store_.merge(record);
-    if (push.query == 0) return;
-    is_shown_ = true;
-    links_.send(from, Pushed{push.query});
+    if (push.query != 0) keep_for(from, push.query, push.to_disk);
   };
-  const auto note = [&](const Pushed& pushed) {
-    if (round_ && pushed.query == round_->query) round_->pushed.insert(from);
-  };
+  const auto note = [&](const Pushed& pushed) { note_pushed(from, pushed.query); };
   std::visit(Overloaded{answer, adopt, keep, note, [this](const Tally& tally) { take(tally); }}, message);
 }
 
@@ -102,15 +98,37 @@ std::shared_ptr<const Checkpoint> Collector::poll(const ledger::Tables& tables, 
   if (readers_.empty() && (!next_readers_.empty() || (!round_ && serving && now >= next_round_)))
     start_round(tables, now);
   if (round_ && advance_round(tables, now)) end_round(tables, now);
-  if (now < (is_shown_ ? std::min(next_checkpoint_if_shown_, next_checkpoint_) : next_checkpoint_)) return nullptr;
-  is_shown_ = false;
-  next_checkpoint_if_shown_ = now + pause_for(store_.rows());
+  if (now < next_checkpoint_) return nullptr;
+  for (Unsaved& each : unsaved_) each.polled = std::min(each.polled, now);
   next_checkpoint_ = now + kRoundsInACheckpoint * pause_for(store_.rows());
   return checkpoint();
 }
 
+void Collector::keep_for(std::uint32_t member, std::uint64_t query, bool to_disk) {
+  if (!to_disk) return confirm(member, query);
+  const auto known = std::ranges::find(unsaved_, member, &Unsaved::member);
+  if (known != unsaved_.end() && known->query == query) return;
+  (known != unsaved_.end() ? *known : unsaved_.emplace_back()) = {member, query};
+  next_checkpoint_ = -kNever;
+}
+
+void Collector::on_saved(Micros polled) {
+  std::erase_if(unsaved_, [&](const Unsaved& each) {
+    if (each.polled > polled) return false;
+    confirm(each.member, each.query);
+    return true;
+  });
+}
+
+void Collector::confirm(std::uint32_t member, std::uint64_t query) {
+  member == self_ ? note_pushed(self_, query) : links_.send(member, Pushed{query});
+}
+
+void Collector::note_pushed(std::uint32_t member, std::uint64_t query) {
+  if (round_ && query == round_->query) round_->pushed.insert(member);
+}
+
 void Collector::end_round(const ledger::Tables& tables, Micros now) {
-  is_shown_ |= !readers_.empty();
   for (const Done& done : std::exchange(readers_, {})) done(*round_->result);
   round_.reset();
   // Each controller has its own pace. Rounds that come together fetch the same counts from every side.
@@ -121,7 +139,8 @@ void Collector::end_round(const ledger::Tables& tables, Micros now) {
 void Collector::start_round(const ledger::Tables& tables, Micros now) {
   readers_ = std::exchange(next_readers_, {});
   queries_ = std::max<std::uint64_t>(queries_ + 1, plant_us_);
-  round_ = Round{.query = queries_ * kQueryStep + self_, .started = now};
+  round_ =
+      Round{.query = queries_ * kQueryStep + self_, .started = now, .to_disk = std::exchange(next_to_disk_, false)};
   for (NodeIndex node = 0; !readers_.empty() && node < tables.addresses.size(); ++node) {
     if (!tables.addresses[node].empty()) round_->awaited.insert(node);
   }
@@ -141,12 +160,12 @@ bool Collector::is_complete(const ledger::Tables& tables) const {
     const Condition condition = tables.health[node_part(node)].condition;
     return is_out_of_touch(condition) || condition == Condition::failed;
   };
-  if (round_->result) return is_majority(round_->pushed.size());
+  if (round_->result) return 2 * round_->pushed.size() > members_;
   return is_majority(round_->pulled.size()) && std::ranges::all_of(round_->awaited, is_given_up);
 }
 
 void Collector::push(std::uint32_t to) {
-  links_.send(to, Push{round_->query, store_.records_other_than(round_->pulled.at(to))});
+  links_.send(to, Push{round_->query, store_.records_other_than(round_->pulled.at(to)), round_->to_disk});
 }
 
 bool Collector::advance_round(const ledger::Tables& tables, Micros now) {
@@ -167,6 +186,7 @@ bool Collector::advance_round(const ledger::Tables& tables, Micros now) {
   round_->result = result(tables);
   round_->started = round_->asked = now;
   for (const auto& [member, digests] : round_->pulled) push(member);
+  keep_for(self_, round_->query, round_->to_disk);
   return is_complete(tables);
 }
 

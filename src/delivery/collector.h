@@ -35,8 +35,11 @@ class Collector {
 
   Collector(std::uint32_t self, std::uint32_t members, Links links, Checkpoint saved);
 
-  // Call it once the ledger is known to be current.
-  void read(Done done) { next_readers_.push_back(std::move(done)); }
+  // Call it once the ledger is known to be current. With `to_disk`, that majority has saved the result first.
+  void read(bool to_disk, Done done) {
+    next_readers_.push_back(std::move(done));
+    next_to_disk_ |= to_disk;
+  }
   [[nodiscard]] std::size_t readers() const { return readers_.size() + next_readers_.size(); }
 
   void on_tallies(std::uint64_t boot, std::vector<NodeIndex> nodes, protocol::Tallies tallies, Micros plant_us);
@@ -47,6 +50,8 @@ class Collector {
 
   // Gives a checkpoint when it is time to save one, and otherwise null.
   std::shared_ptr<const Checkpoint> poll(const ledger::Tables& tables, bool serving, Micros now, Micros plant_us);
+  // The one from the poll at that time is on the disk.
+  void on_saved(Micros polled);
   [[nodiscard]] std::shared_ptr<const Checkpoint> checkpoint() const;
   [[nodiscard]] const Store& store() const { return store_; }
 
@@ -55,11 +60,18 @@ class Collector {
     std::uint64_t query = 0;
     Micros started = 0;
     Micros asked = 0;
+    bool to_disk = false;
     std::map<std::uint32_t, std::vector<Digest>> pulled;  // by the controllers that have answered
     absl::flat_hash_set<std::uint64_t> agents;            // that have answered
     absl::flat_hash_set<NodeIndex> awaited;               // whose agents have yet to
     std::optional<Counts> result;
     absl::flat_hash_set<std::uint32_t> pushed;  // the controllers that have it
+  };
+  // A controller waits until this one has saved the result of its round.
+  struct Unsaved {
+    std::uint32_t member = 0;
+    std::uint64_t query = 0;
+    Micros polled = kNever;  // when a checkpoint with it was given
   };
 
   void take(const Tally& tally);
@@ -67,6 +79,9 @@ class Collector {
   void start_round(const ledger::Tables& tables, Micros now);
   void ask(const ledger::Tables& tables, Micros now);
   void push(std::uint32_t to);
+  void keep_for(std::uint32_t member, std::uint64_t query, bool to_disk);
+  void confirm(std::uint32_t member, std::uint64_t query);
+  void note_pushed(std::uint32_t member, std::uint64_t query);
   [[nodiscard]] bool is_majority(std::size_t others) const { return 2 * (others + 1) > members_; }
   [[nodiscard]] bool is_complete(const ledger::Tables& tables) const;
   // Returns whether the round is over.
@@ -81,12 +96,12 @@ class Collector {
   std::optional<Round> round_;
   std::vector<Done> readers_;  // of this round
   std::vector<Done> next_readers_;
+  bool next_to_disk_ = false;
   std::uint64_t queries_ = 0;
   Micros plant_us_ = 0;  // at the last poll
   Micros next_round_ = 0;
   Micros next_checkpoint_ = 0;
-  Micros next_checkpoint_if_shown_ = 0;
-  bool is_shown_ = false;  // a client has seen counts that are not on the disk
+  std::vector<Unsaved> unsaved_;  // the latest of each controller
 };
 
 }  // namespace hollowmere::delivery

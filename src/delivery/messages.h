@@ -39,7 +39,8 @@ struct Pulled {
 struct Push {
   std::uint64_t query = 0;
   std::vector<SinkRecord> records;
-  TAGS(query = 1, records = 2);
+  bool to_disk = false;
+  TAGS(query = 1, records = 2, to_disk = 3);
 };
 
 struct Pushed {

@@ -77,6 +77,12 @@ void Evidence::note_return(const Testimony& last, PlantTime now) {
   if (last.sent() < roll_called_ && (!is_informed() || now - last_answer_ < timers::kLease)) last_answer_ = now;
 }
 
+void Evidence::note_call(const protocol::Heartbeat& heartbeat, PlantTime now) {
+  for (const NodeIndex node : heartbeat.links.nodes) {
+    if (node < nodes_.size() && !std::exchange(nodes_[node].has_called, true)) last_newcomer_ = now;
+  }
+}
+
 bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now) {
   if (!heartbeat.plant_us || !is_instant(*heartbeat.plant_us)) return false;
   // A clock that is ahead buys no longer lease, and the ages of its silences stay what they are.
@@ -114,6 +120,7 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
         if (report.state == LinkState::silent && word.report_on(report.link) == nullptr)
           ended_silences_.emplace_back(sent_us - report.since_us);
       }
+      word.has_called = last.has_called;
       last = std::move(word);
     }
     last.node = node;

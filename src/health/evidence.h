@@ -20,7 +20,8 @@ struct Testimony {
   std::optional<std::uint32_t> controller;  // that its agent subscribes to
   std::vector<protocol::LinkReport> reports;
   AttachedPrograms programs;
-  Micros local_us = 0;  // orders those of one boot, which come by several ways
+  Micros local_us = 0;      // orders those of one boot, which come by several ways
+  bool has_called = false;  // its agent has had a connection to this controller
 
   [[nodiscard]] bool exists() const { return sent_us != -kNever; }
   [[nodiscard]] PlantTime sent() const { return plant_time(sent_us); }
@@ -36,6 +37,13 @@ class Evidence {
  public:
   // Returns whether a link's or a program's verdict may have changed. What does not fit the plant is left out.
   bool hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now);
+
+  // Call it for a heartbeat that came on the agent's own connection, after `hear`.
+  void note_call(const protocol::Heartbeat& heartbeat, PlantTime now);
+  // This controller is still letting agents in, and knows this one only through another controller, if at all.
+  [[nodiscard]] bool may_be_in_line(NodeIndex node, PlantTime now) const {
+    return !of(node).has_called && now - last_newcomer_ < timers::kLease;
+  }
 
   // How long the reported silences had lasted that have ended since the last call.
   [[nodiscard]] std::vector<Duration> take_ended_silences() { return std::exchange(ended_silences_, {}); }
@@ -66,6 +74,7 @@ class Evidence {
 
   PlantTime roll_called_;
   PlantTime last_answer_;
+  PlantTime last_newcomer_ = plant_time(-kNever);
   PlantTime newest_word_ = plant_time(-kNever);
   std::vector<Testimony> nodes_;
   std::vector<Duration> ended_silences_;

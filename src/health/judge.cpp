@@ -268,7 +268,9 @@ class Evaluation {
     }
     if (has_lease(node)) return {Condition::healthy, now_};
     const bool reached = ways_[node] == Condition::healthy;
-    if (silence < timers::kLease || (was.condition == Condition::failed && !reached)) return was;
+    if (silence < timers::kLease || evidence_.may_be_in_line(node, now_) ||
+        (was.condition == Condition::failed && !reached))
+      return was;
 
     const bool has_witness =
         std::ranges::any_of(plant_.ports(node), [&](const auto& port) { return is_heard(port.to); });

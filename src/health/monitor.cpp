@@ -36,6 +36,7 @@ protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, con
   }
   const PlantTime now = *clock_.read(at.now);
   hear(at, boot, heartbeat);
+  evidence_.note_call(heartbeat, now);
   if (heartbeat.controller == self_) relay_.items.push_back({boot, heartbeat});
   // Out of touch with the leader, it would not notice a step of its own clock.
   const Offer service = offer(at);

@@ -80,13 +80,14 @@ void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now)
   const auto is_final = [](const auto& each) { return each.second.is_confirmed || !each.second.offset_us; };
   const bool all_have_voted =
       votes_.size() >= agents && now - last_voter_at_ >= kToImprove && std::ranges::all_of(votes_, is_final);
-  // A lone clock is ignored, so a second one that is still in line for its handshake is worth a longer wait.
-  const Duration for_a_second = votes_.size() == 1 && agents > 1 ? 2 * timers::kLease : Duration();
-  if (now < *closes_at_ + for_a_second && !all_have_voted) return;
-  raise(micros(logged) - micros(now));
-  const std::vector<Micros> offsets = sorted_offsets(confirmed_ >= kQuorum);
   // One clock alone counts only if the plant has no other agent. Of two, the slower wins.
-  if (offsets.size() >= std::clamp<std::size_t>(agents, 1, 2)) {
+  const std::size_t needed = std::clamp<std::size_t>(agents, 1, 2);
+  // The rest may be in line for their handshakes. Going on without them would set running chains' time back.
+  const bool lacks_votes = confirmed_ < needed && !sorted_offsets(false).empty();
+  if (now < *closes_at_ + (lacks_votes ? 2 * timers::kLease : Duration()) && !all_have_voted) return;
+  raise(micros(logged) - micros(now));
+  const std::vector<Micros> offsets = sorted_offsets(confirmed_ >= needed);
+  if (offsets.size() >= needed) {
     raise(offsets[(offsets.size() - 1) / 2]);
   } else {
     resumed_at_ = now;

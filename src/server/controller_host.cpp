@@ -144,12 +144,16 @@ Micros ControllerHost::round() {
   apply_some();
   take_plans();
   take_calls(monotonic_now());
-  controller::Outbox outbox = core_.poll(monotonic_now(), absl::ToUnixMicros(absl::Now()));
+  const Micros polled = monotonic_now();
+  controller::Outbox outbox = core_.poll(polled, absl::ToUnixMicros(absl::Now()));
   if (outbox.submit) replica_.submit(outbox.submit->term, std::move(outbox.submit->entry));
   if (outbox.hurry) replica_.hurry();
   replica_.applier_ran();
   for (const auto& [peer, bytes] : outbox.to_peers) peers_.send(peer, bytes);
-  if (outbox.notes) replica_.save_notes([notes = std::move(outbox.notes)] { return encode(*notes); });
+  if (outbox.notes) {
+    replica_.save_notes([notes = std::move(outbox.notes)] { return encode(*notes); },
+                        [this, polled] { thread_.post([this, polled] { core_.on_notes_saved(polled); }); });
+  }
   if (outbox.compact) take_snapshot(*std::exchange(outbox.compact, {}));
   if (next_snapshot_ && saving_.expired()) take_snapshot(*std::exchange(next_snapshot_, {}));
   publish(outbox);

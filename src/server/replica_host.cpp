@@ -59,14 +59,18 @@ void ReplicaHost::compact(replica::Index index, replica::Source state) {
   thread_.post([this, index, state = std::move(state)] { replica_.compact(index, state); });
 }
 
-void ReplicaHost::save_notes(std::function<std::string()> encode) {
+void ReplicaHost::save_notes(std::function<std::string()> encode, std::function<void()> saved) {
+  const auto save = [this, encode = std::move(encode), saved = std::move(saved)] {
+    store_.save_notes(encode());
+    saved();
+  };
   const std::lock_guard lock(mutex_);
-  if (std::exchange(unsaved_notes_, std::move(encode))) return;
+  if (std::exchange(unsaved_notes_, save)) return;
   snapshot_writer_.post([this] {
     std::unique_lock taking(mutex_);
-    const auto notes = std::exchange(unsaved_notes_, nullptr);
+    const auto latest = std::exchange(unsaved_notes_, nullptr);
     taking.unlock();
-    store_.save_notes(notes());
+    latest();
   });
 }
 

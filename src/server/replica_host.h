@@ -31,8 +31,8 @@ class ReplicaHost {
   // For Replica::applier_ran. It wakes no thread.
   void applier_ran() { applier_ran_.store(true, std::memory_order_relaxed); }
   void compact(replica::Index index, replica::Source state);
-  // If the disk is slow, later notes take their place.
-  void save_notes(std::function<std::string()> encode);
+  // If the disk is slow, later notes take their place, and only their `saved` is called.
+  void save_notes(std::function<std::string()> encode, std::function<void()> saved);
   // Only before `start` and after `stop`.
   [[nodiscard]] replica::Store& idle_store() { return store_; }
   [[nodiscard]] replica::Status status() const;
@@ -60,7 +60,7 @@ class ReplicaHost {
   Micros tell_waiting_at_ = 0;
   mutable std::mutex mutex_;
   replica::Status status_;
-  std::function<std::string()> unsaved_notes_;
+  std::function<void()> unsaved_notes_;
 };
 
 }  // namespace hollowmere::server

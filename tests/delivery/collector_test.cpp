@@ -42,6 +42,17 @@ class Counting : public LedgerTest {
     }
   }
 
+  // No controller starts a round of its own.
+  void poll() {
+    for (std::uint32_t member = 0; member < 3; ++member) {
+      if (const auto checkpoint = controllers[member]->poll(ledger.tables(), false, now(), now())) {
+        disks[member] = *checkpoint;
+        controllers[member]->on_saved(now());
+      }
+      deliver();
+    }
+  }
+
   void tally(std::uint64_t boot, Micros from_us, Delivery row) {
     row.id = std::string("c");
     controllers[0]->on_tallies(boot, {kSwitch}, {.chains = {row}, .from_us = from_us, .at_us = now()}, now());
@@ -56,14 +67,15 @@ class Counting : public LedgerTest {
 
   Delivery read(std::uint32_t member) {
     std::optional<std::vector<Delivery>> rows;
-    controllers[member]->read([&](const Counts& counts) { rows = add_up(counts.tallies); });
-    for (; !rows; deliver()) controllers[member]->poll(ledger.tables(), true, now(), now());
+    controllers[member]->read(true, [&](const Counts& counts) { rows = add_up(counts.tallies); });
+    while (!rows) poll();
     return rows->empty() ? Delivery{} : rows->front();
   }
 
   [[nodiscard]] Micros now() const { return ledger.tables().time_us; }
 
   std::array<std::optional<Collector>, 3> controllers;
+  std::array<Checkpoint, 3> disks;
   std::optional<PlantTime> absent_at = plant_time(kNever);
   bool awaits_agents = false;
 
@@ -92,6 +104,16 @@ TEST_F(Counting, WhatOneControllerHasShownOutlivesIt) {
   EXPECT_EQ(read(0).on_time, 7);
   restart(0, {});
   EXPECT_EQ(read(1).on_time, 7);
+}
+
+TEST_F(Counting, WhatHasBeenShownOutlivesACrashOfItsAgentAndAllControllers) {
+  for (const std::uint64_t on_time : {5, 6, 7}) {
+    pass(kMillisecond);
+    tally(7, 0, {.on_time = on_time});
+    EXPECT_EQ(read(0).on_time, on_time);
+  }
+  for (std::uint32_t member = 0; member < 3; ++member) restart(member, disks[member]);
+  EXPECT_EQ(read(2).on_time, 7);
 }
 
 TEST_F(Counting, ALateTallyTakesNothingBack) {
@@ -155,11 +177,11 @@ TEST_F(Counting, CyclesThatWereShownAsLostStaySoAndAreNotCountedAgain) {
 TEST_F(Counting, AReadWaitsForAgentsThatAreWaitingToBeHeard) {
   apply({Register{{kSwitch}, "somewhere"}});
   bool answered = false;
-  controllers[0]->read([&](const Counts&) { answered = true; });
+  controllers[0]->read(true, [&](const Counts&) { answered = true; });
   const auto wait = [&](Micros time) {
     for (const Micros end = now() + time; now() < end; deliver()) {
       pass(100 * kMillisecond);
-      controllers[0]->poll(ledger.tables(), true, now(), now());
+      poll();
     }
   };
   awaits_agents = true;

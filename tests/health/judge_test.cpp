@@ -333,6 +333,17 @@ TEST_F(Verdicts, AnAlarmThatCameAndWentDuringAPauseDisplacesNothing) {
   EXPECT_TRUE(judge(plant, evidence, health, now).verdicts.empty());
 }
 
+TEST_F(Verdicts, AnAgentThatWasHeardOnlyByRelayIsNotGivenUpWhileOthersStillGetIn) {
+  out_of_touch = {edge(0)};
+  for (NodeIndex cell = 0; cell < kCells; ++cell) {
+    evidence.note_call({.links = {{sw(cell)}}}, now);
+    pass(400ms);
+    EXPECT_TRUE(all_is_well());
+  }
+  pass(500ms);
+  EXPECT_EQ(node(edge(0)), Condition::unreachable);
+}
+
 TEST_F(Verdicts, AHalfReadBacklogCondemnsNoNodeAtTheEndOfACutLink) {
   cut[ring_link(0)] = now;
   now += 700ms;

@@ -1,6 +1,7 @@
 #include "health/plant_clock.h"
 
 #include <gtest/gtest.h>
+#include <algorithm>
 
 namespace hollowmere::health {
 namespace {
@@ -16,10 +17,14 @@ PlantTime after_votes(const std::vector<std::optional<PlantTime>>& votes, std::s
   PlantClock clock;
   clock.lead(kLogged, kStart);
   EXPECT_FALSE(clock.read(kStart));
-  for (std::size_t boot = 0; boot < votes.size(); ++boot) clock.take_vote(boot, votes[boot], kStart);
   HostTime now = kStart;
-  for (; !clock.is_sure() && now < kStart + 2s; now += 10ms) clock.count_votes(agents, kLogged + (now - kStart), now);
-  EXPECT_LE(now, kStart + 1s);
+  for (; !clock.is_sure() && now < kStart + 5s; now += 10ms) {
+    for (std::size_t boot = 0; boot < votes.size() && (now - kStart) % 100ms == 0ms; ++boot)
+      clock.take_vote(boot, votes[boot] ? std::optional(*votes[boot] + (now - kStart)) : std::nullopt, now);
+    clock.count_votes(agents, kLogged + (now - kStart), now);
+  }
+  const bool is_alone = agents > 1 && std::ssize(votes) - std::ranges::count(votes, std::optional<PlantTime>()) == 1;
+  EXPECT_LE(now, kStart + (is_alone ? 3s : 1s));
   return *clock.read(kStart);
 }
 

@@ -187,7 +187,12 @@ void Controllers::turn(Member member) {
   }
   publish(member, outbox);
   for (const ledger::Chore& chore : outbox.chores) chore();
-  if (outbox.notes) notes_[member] = *outbox.notes;
+  if (outbox.notes) {
+    host.process.give_after(kMillisecond, [this, member, notes = outbox.notes, polled = host.process.now()] {
+      notes_[member] = *notes;
+      shells_[member].core->on_notes_saved(polled);
+    });
+  }
   if (outbox.compact) {
     host.process.give_after(world_.spread(100, 20 * kMillisecond), [&host, compact = std::move(*outbox.compact)] {
       host.replica->compact(compact.index, replica::source_of(bytes_of(ledger::encode_tables(*compact.view))));

@@ -6,7 +6,7 @@ void DeliveryReader::read() {
   world_.after(world_.spread(20 * kMillisecond, 600 * kMillisecond), [this] {
     if (stopped_) return;
     const Member member = world_.below(controllers_.group.size());
-    controllers_.call(member, controller::ReadDelivery{},
+    controllers_.call(member, controller::ReadDelivery{.lasting = true},
                       [this, member, earlier = known_, lives = lives()](const std::optional<controller::Reply>& reply) {
                         if (reply && !reply->refusal) check(member, earlier, lives, *reply);
                       });
