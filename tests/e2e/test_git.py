@@ -100,7 +100,8 @@ class Git(harness.TestCase):
 
     def test_undo_finishes_what_was_begun_by_hand_and_says_what_differs(self):
         cluster = self.start(controllers=1)
-        specs = [on_line(name, "4", stages=[{"program": "surface-v1", "wcet_us": 500, "out_bytes": 1}]) for name in "ab"]
+        stage = {"program": "surface-v1", "wcet_us": 500, "out_bytes": 1}
+        specs = [on_line(name, "4", stages=[dict(stage)]) for name in "ab"]
         cluster.cli("apply", "-f", self.write("before.json", specs))
         before = self.specs(cluster)
         specs[1]["stages"][0]["program"] = "surface-v2"

@@ -95,7 +95,8 @@ class Chains(Page):
         layout["nodes"].append({"id": "hmi", "kind": "device"})
         layout["links"].append({"id": "to-hmi", "a": "hmi", "b": "sw-2", "mbps": 1000})
         cluster = self.start(layout, traffic=0, controllers=1)
-        stages = [{"name": "top", "from": ["cam-1"], "wcet_us": 500}, {"name": "low", "from": ["cam-2"], "wcet_us": 500},
+        stages = [{"name": "top", "from": ["cam-1"], "wcet_us": 500},
+                  {"name": "low", "from": ["cam-2"], "wcet_us": 500},
                   {"name": "fuse", "from": ["top", "low"], "wcet_us": 200}]
         cluster.put({"id": "strip", "deadline_us": 30_000, "stages": [{**one, "out_bytes": 64} for one in stages],
                      "sources": [{"node": "cam-1", "bytes": 100}, {"node": "cam-2", "bytes": 100}],
@@ -106,9 +107,10 @@ class Chains(Page):
         browser.click("#detail td a")
         browser.wait_text("#detail .graph", "of 20 ms")
         self.assertEqual([browser.count(f"#detail .graph {shape}") for shape in (".box", ".flow")], [7, 6])
-        slowest = {(*stops[at:at + 2],) for sink in cluster.get("/v1/chains/strip/explain")["grants"][0]["sinks"]
-                   for stops in [[sink["source"], *(hop["name"] for hop in sink["hops"] if "node" in hop), sink["sink"]]]
-                   for at in range(len(stops) - 1)}
+        slowest = set()
+        for sink in cluster.get("/v1/chains/strip/explain")["grants"][0]["sinks"]:
+            stops = [sink["source"], *(hop["name"] for hop in sink["hops"] if "node" in hop), sink["sink"]]
+            slowest |= set(zip(stops, stops[1:]))
         self.assertEqual(browser.count("#detail .graph .slowest"), len(slowest))
         self.assertEqual(browser.count("#detail .limit"), 2, "a timeline for each sink")
         self.assertIn("To hmi, on its slowest path, from cam-1.", cluster.cli("explain", "strip").stdout)
@@ -194,7 +196,8 @@ class Failures(Page):
         browser.wait_text("#out-of-service", "edge-2:sw-1degraded")
         loose = {"links": ["edge-3:sw-2"]}
         cluster.replay([event for start in (0, 600, 1200) for event in (
-            {"at_ms": start + 1, "op": "fail", "how": "pause", **loose}, {"at_ms": start + 350, "op": "restore", **loose})])
+            {"at_ms": start + 1, "op": "fail", "how": "pause", **loose},
+            {"at_ms": start + 350, "op": "restore", **loose})])
         browser.wait_text("#problems", "1 link held (edge-3:sw-2)")
 
     def test_a_refusal_goes_once_its_chain_is_admitted(self):

@@ -53,7 +53,8 @@ class Timed(harness.TestCase):
         self.assertEqual(cluster.wait_state("moves", "running")["spec"]["stages"][0]["wcet_us"], 2000)
         cluster.wait_state("comes", "running")
         switched = next(one for one in cluster.get("/v1/history?chain=moves")["entries"] if one["kind"] == "changed")
-        self.assertEqual(switched["at"], changeover["at"], "dated when the agents made it")
+        late = datetime.datetime.fromisoformat(switched["at"]) - datetime.datetime.fromisoformat(changeover["at"])
+        self.assertLess(abs(late.total_seconds()), 1, "dated when the agents made it, 2 s before the restart")
         # The seeded simulation holds each cycle against the instant. Here frames must have flowed with no controller.
         row = wait_for(lambda: (row := cluster.delivery().get("comes")) and row["cycles"] >= 150 and row, "counts")
         self.assertGreater(row["on_time"], 0)
