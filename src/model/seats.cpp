@@ -62,8 +62,8 @@ absl::InlinedVector<Run, 3> lanes_added(std::span<const std::int32_t> lengths, s
 
 std::strong_ordering TakenSeat::operator<=>(const TakenSeat& other) const {
   const auto key = [](const TakenSeat& one) {
-    return std::tie(one.node, one.part, one.period, one.first, one.release_us, one.rate, one.stage, one.seat->program,
-                    one.seat->lengths);
+    return std::tie(one.node, one.part, one.period, one.first, one.release_us, one.rate, one.instance, one.stage,
+                    one.seat->program, one.seat->lengths);
   };
   return key(*this) <=> key(other);
 }
@@ -76,9 +76,10 @@ std::vector<TakenSeat> seats_taken_by(std::span<const Grant* const> grants, std:
     for (const Seat& seat : grant->seats) {
       const WalkedHop& job = hops[seat.hop];
       for (const PartIndex part : grant->is_fallback() ? std::span(grant->covers) : std::span(&kGranted, 1)) {
+        std::int32_t instance = 0;
         for_each_start(grant->rate, job.runs().front().first, [&](std::int32_t first) {
           taken.push_back({index_of_resource(job.resource), part, pattern_slots(*grant, slot_us), first,
-                           grant->release_us, grant->rate, job.stage(), &seat});
+                           grant->release_us, grant->rate, instance++, job.stage(), &seat});
         });
       }
     }
@@ -158,27 +159,33 @@ void Batches::make_room_for(const TakenSeat& taken, Change& change) {
   for (const Batch& batch : batches_) list_reserve(taken.node, batch, change.added);
 }
 
-// A fallback's frames come on top of the grants', so a grant's seat moves what they draw.
+// A part's frames come on top of the grants', so with a grant's seat they need the next one's time instead.
 void Batches::take_in(Batch& batch, const TakenSeat& taken, std::int32_t sign, Change& change) const {
-  const std::int32_t frames = batch.frames;
+  std::vector<Draw>& gained = sign > 0 ? change.added : change.removed;
   if (taken.part == kGranted) {
-    list_reserve(taken.node, batch, change.removed);
+    const std::int32_t before = std::min(batch.frames, batch.frames + sign);
     batch.frames += sign;
-    list(taken.node, batch, kGranted, std::minmax({frames, batch.frames}), sign > 0 ? change.added : change.removed);
-    return list_reserve(taken.node, batch, change.added);
+    list(taken.node, batch, kGranted, {before, before + 1}, gained);
+    for (const auto& [part, frames] : batch.drawn) {
+      list(taken.node, batch, part, {before, before + 1}, sign > 0 ? change.removed : change.added);
+      list(taken.node, batch, part, {before + frames, before + frames + 1}, gained);
+    }
+    return;
   }
   auto* entry = entry_of(batch.drawn, taken.part);
   if (entry == batch.drawn.end()) entry = &batch.drawn.emplace_back(taken.part, 0);
-  list(taken.node, batch, taken.part, {frames, frames + entry->second}, change.removed);
-  entry->second += sign;
-  list(taken.node, batch, taken.part, {frames, frames + entry->second}, change.added);
-  if (entry->second == 0) batch.drawn.erase(entry);
+  const std::int32_t before = batch.frames + std::min(entry->second, entry->second + sign);
+  list(taken.node, batch, taken.part, {before, before + 1}, gained);
+  if ((entry->second += sign) == 0) batch.drawn.erase(entry);
 }
 
+// Frame by frame, so that a further one leaves the others' draws as they are.
 void Batches::list(NodeIndex node, const Batch& batch, PartIndex part, std::pair<std::int32_t, std::int32_t> frames,
                    std::vector<Draw>& draws) const {
-  for (const Run& run : lanes_added(batch.lengths, frames.first, frames.second))
-    draws.push_back({node_resource(node), part, slots_, batch.first + run.first, run.count, run.amount});
+  for (std::int32_t before = frames.first; before < frames.second; ++before) {
+    for (const Run& run : lanes_added(batch.lengths, before, before + 1))
+      draws.push_back({node_resource(node), part, slots_, batch.first + run.first, run.count, run.amount});
+  }
 }
 
 void Batches::list_reserve(NodeIndex node, const Batch& batch, std::vector<Draw>& draws) const {

@@ -44,6 +44,7 @@ struct TakenSeat {
   // With the above, these tell whether two grants of a chain carry the same frame.
   std::int32_t release_us = 0;
   Rate rate;
+  std::int32_t instance = 0;  // of the pattern
   std::size_t stage = 0;
   const Seat* seat = nullptr;
 

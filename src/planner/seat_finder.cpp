@@ -21,6 +21,9 @@ constexpr float kFewFrames = 64.0F;
 constexpr float kTurnover = 0.25F;
 // The discount for the last seat. Filling the fullest batch first lets the emptiest ones close.
 constexpr float kFullestFirst = 0.1F;
+// Where only some instances find a seat, the others start batches that have no room to fill up. They pay so many times
+// the price of that.
+constexpr float kUnplanned = 3;
 // Sizes past this are tried in steps of an eighth.
 constexpr std::int32_t kEverySize = 16;
 
@@ -39,6 +42,7 @@ void SeatFinder::open_layer(const Spec& spec, std::size_t layer) {
   program_ = program_key(spec, layer);
   period_ = spec.period_us / topology_.plant().timing().slot_us;
   kind_.reset();
+  least_costs_.clear();
   const float lanes_first =
       bookings_.job_pressure() / (bookings_.job_pressure() + kLinkWeight * bookings_.link_pressure());
   waste_price_ = kWastePrice * lanes_first * lanes_first;
@@ -76,11 +80,15 @@ float SeatFinder::cost_of_waste(float slots) const {
 void SeatFinder::list_openings() {
   const auto most = static_cast<std::int32_t>(lengths_.size());
   const float unfilled = kUnfilledShare * std::min(1.0F, kFewFrames / likely_frames_);
+  // Most districts are reached by several switches.
+  auto& least_costs = least_costs_[district_];
+  std::size_t size = 0;
   for (std::int32_t seats = most; seats > 0; seats -= seats > kEverySize ? seats / 8 : 1) {
     const std::int32_t length = lengths_[seats - 1];
     const Job job{length, alone_.price * (1 - kOpeningShare) / std::min(static_cast<float>(seats), likely_frames_)};
     effort_.spend(60);
-    const float least_cost = costs_.least_node_cost(district_, job);
+    if (size == least_costs.size()) least_costs.push_back(costs_.least_node_cost(district_, job));
+    const float least_cost = least_costs[size++];
     if (least_cost == kUnusable) continue;
     const std::int32_t time = seats > 1 ? time_in_batch(length, std::nullopt) : length;
     const float fee = kOpeningShare * alone_.cost() + cost_of_waste(slots_for_a_frame(seats)) +
@@ -89,7 +97,8 @@ void SeatFinder::list_openings() {
     const Seating seating{.seats = static_cast<std::uint8_t>(seats > 1 ? seats : 0)};
     if (score != kUnusable) openings_.push_back({{seating, length, time, fee, score}, job, score + least_cost});
   }
-  std::ranges::stable_sort(openings_, {}, &Opening::least_score);
+  std::ranges::sort(openings_, {},
+                    [](const Opening& one) { return std::pair(one.least_score, one.offer.seating.seats); });
 }
 
 float SeatFinder::score_of(std::int32_t time) {
@@ -143,6 +152,7 @@ SeatOffer SeatFinder::best_seat_on(NodeIndex node, float to_beat) {
   // A batch that repeats within the period is weighed once.
   absl::InlinedVector<std::pair<std::int32_t, std::int32_t>, 8> seen;
   for (const Batch& batch : batches->of(program_)) {
+    if (batch.frames % batch.seats() == 0 && bookings_.borrowing() == nullptr) continue;
     if (batch.lengths.size() > lengths_.size() ||
         !std::equal(batch.lengths.begin(), batch.lengths.end(), lengths_.begin()))
       continue;
@@ -151,11 +161,13 @@ SeatOffer SeatFinder::best_seat_on(NodeIndex node, float to_beat) {
     seen.push_back(kind);
     const auto is_this = [&](const BatchPlace& place) { return place.meets({node, program_, period_, kind.first}); };
     if (std::ranges::any_of(bookings_.closing(), is_this)) continue;
-    const std::optional<float> slots = slots_charged(node, *batches, batch);
-    if (!slots) continue;
     const std::int32_t time = time_in_batch(batch.lengths.back(), kind.first);
-    const float cost = alone_.price * *slots + costs_.node_fee(node, alone_.cost());
-    const float score = score_of(time) + cost;
+    const float way = score_of(time);
+    const std::optional<float> seat =
+        way < std::min(to_beat, best.score) ? cost_of_seat(node, *batches, batch) : std::nullopt;
+    if (!seat) continue;
+    const float cost = *seat + costs_.node_fee(node, alone_.cost());
+    const float score = way + cost;
     if (score >= std::min(to_beat, best.score)) continue;
     best = {{static_cast<std::uint8_t>(batch.seats()), kind.first}, batch.lengths.back(), time, cost, score};
   }
@@ -185,7 +197,7 @@ void SeatFinder::read_limits(NodeIndex node) {
 
 // Where periods differ, some instances may find the batch open and others have to start one. Nothing if one of them
 // finds no lane, or all would start one.
-std::optional<float> SeatFinder::slots_charged(NodeIndex node, const Batches& batches, const Batch& batch) {
+std::optional<float> SeatFinder::cost_of_seat(NodeIndex node, const Batches& batches, const Batch& batch) {
   const Borrowing* borrowing = bookings_.borrowing();
   const std::int32_t start = start_of(batch);
   if (borrowing != nullptr && borrowing->has_seat(node, batch.seats(), start, period_)) return 0;
@@ -196,6 +208,7 @@ std::optional<float> SeatFinder::slots_charged(NodeIndex node, const Batches& ba
   bool fits = true;
   for (std::int64_t repeat = 0, end = std::lcm(row, pattern); repeat < end && fits; repeat += pattern) {
     for_each_start(spec_->rate, start, [&](std::int32_t first) {
+      if (!fits) return;
       const Batch* met = batches.find(program_, repeat + first, batch.lengths);
       const std::int32_t frames = met == nullptr ? 0 : borrowing != nullptr ? borrowing->frames_in(*met) : met->frames;
       ++instances;
@@ -217,7 +230,10 @@ std::optional<float> SeatFinder::slots_charged(NodeIndex node, const Batches& ba
   if (!fits || joined == 0) return std::nullopt;
   const auto each = [&](std::int64_t sum) { return static_cast<float>(sum) / static_cast<float>(instances); };
   const float part = static_cast<float>(batch.lengths.back()) / static_cast<float>(seats);
-  return each(added) - kFullestFirst * part * each(seated) / static_cast<float>(seats);
+  const float unfilled =
+      joined < instances ? cost_of_waste(static_cast<float>(alone_.slots)) * each(instances - joined) : 0;
+  return alone_.price * (each(added) - kFullestFirst * part * each(seated) / static_cast<float>(seats)) +
+         kUnplanned * unfilled;
 }
 
 // The run counts from the batch's start, which is `first` in plant time and `in_period` in the chain's period.
@@ -227,9 +243,10 @@ bool SeatFinder::has_lanes(NodeIndex node, std::int64_t first, std::int32_t in_p
   const std::span<const std::int32_t> row = bookings_.occupancy().row(node_resource(node));
   const std::int32_t lanes = topology_.plant().capacity(node_resource(node));
   effort_.spend(run.count);
-  for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot) {
-    const std::int32_t wanted = run.amount * (1 + (slot - run.first) / period_);
-    const std::int32_t free = adds_compute ? lanes - row[(first + slot) % row.size()] : 0;
+  std::size_t at = (first + run.first) % row.size();
+  for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot, at = at + 1 == row.size() ? 0 : at + 1) {
+    const std::int32_t wanted = run.count <= period_ ? run.amount : run.amount * (1 + (slot - run.first) / period_);
+    const std::int32_t free = adds_compute ? lanes - row[at] : 0;
     if (free + (lent_.empty() ? 0 : lent_[(in_period + slot) % period_]) < wanted) return false;
     if (!calls_.empty() && calls_[(first + slot) % calls_.size()] + wanted > processes_) return false;
   }

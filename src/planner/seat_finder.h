@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <cstdint>
 #include <optional>
@@ -56,7 +57,7 @@ class SeatFinder {
   [[nodiscard]] std::int32_t time_in_batch(std::int32_t length, std::optional<std::int32_t> start) const;
   [[nodiscard]] SeatOffer best_seat_on(NodeIndex node, float to_beat);
   [[nodiscard]] std::int32_t start_of(const Batch& batch) const;
-  [[nodiscard]] std::optional<float> slots_charged(NodeIndex node, const Batches& batches, const Batch& batch);
+  [[nodiscard]] std::optional<float> cost_of_seat(NodeIndex node, const Batches& batches, const Batch& batch);
   [[nodiscard]] bool has_lanes(NodeIndex node, std::int64_t first, std::int32_t in_period, const Run& run) const;
   void read_limits(NodeIndex node);
 
@@ -72,7 +73,8 @@ class SeatFinder {
   float waste_price_ = 0;
   float likely_frames_ = 0;  // that a new batch will get, if it has the seats
 
-  std::optional<NodeIndex> kind_;  // the node for which the lengths are
+  absl::flat_hash_map<std::uint32_t, absl::InlinedVector<float, 8>> least_costs_;  // by district, of each size
+  std::optional<NodeIndex> kind_;                                                  // the node for which the lengths are
   std::vector<std::int32_t> lengths_;
   std::uint32_t district_ = 0;
   Job alone_;

@@ -17,6 +17,8 @@ using Result = Task::Result;
 
 // A "no" costs the longest search. After so many in a row of work, the rest are left to a round that sifts in parallel.
 constexpr std::size_t kMostRefusals = 16;
+// With more, a group's share of the nodes is soon full, and it takes the others' gaps after all.
+constexpr std::size_t kMostShares = 6;
 
 planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chain, const Need& need, bool explain) {
   planner::PlanOptions options{.may_lack = ends_to_spare(tables, chain, need), .explain = explain};
@@ -46,7 +48,7 @@ planner::Plan plan_branches(planner::Planner& planner, const Chain& chain, plann
 
 // Sets `twin` if the grants are to stand beside the chain's best one.
 planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
-                       bool explain, GrantId& twin) {
+                       bool explain, GrantId& twin, Round::Share share = {}) {
   twin = 0;
   if (need.kind == Need::standby) {
     twin = need.best->id;
@@ -54,6 +56,8 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   }
   const Spec& spec = spec_for(chain, need);
   planner::PlanOptions options = options_for(tables, chain, need, explain);
+  // Groups that open a batch in the same gap would lose every draft that sits in it.
+  if (std::ranges::any_of(spec.stages, &Stage::can_be_batched)) std::tie(options.shares, options.share) = share;
   if (need.kind == Need::branch || need.kind == Need::regrowth)
     return plan_branches(planner, chain, std::move(options), need.kind == Need::branch);
   if (need.kind == Need::protection) {
@@ -81,6 +85,12 @@ RefusalPtr revocation_of(const Task& task) {
   refusal.reason = Reason::path_failed;
   refusal.part = cause.part;
   return std::make_shared<const Refusal>(std::move(refusal));
+}
+
+// The same for chains that would reach for the same seats, or else for the same gaps.
+std::size_t rivals_of(const Plant& plant, const Spec& spec) {
+  const auto stage = std::ranges::find_if(spec.stages, &Stage::can_be_batched);
+  return stage != spec.stages.end() ? key_of_name(stage->program) : plant.zone_of(spec.source);
 }
 
 bool overlap(const Grant& one, const Grant& other) {
@@ -121,7 +131,7 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
       tasks_[index].result = Result::no_room;
       continue;
     }
-    const std::size_t key = options_.sifts ? index : tables.plant->zone_of(chain.spec->source);
+    const std::size_t key = options_.sifts ? index : rivals_of(*tables.plant, *chain.spec);
     const auto [number, is_new] = numbers.try_emplace(key, groups_.size());
     if (is_new) groups_.emplace_back();
     groups_[number->second].push_back(index);
@@ -144,7 +154,7 @@ bool Round::has_last_resort(const ledger::Tables& tables, const Task& task) cons
 }
 
 // Keeps the task's draft if it has one that fits, and otherwise searches. Its grants stay booked in the trial.
-bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means means) {
+bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Share share) {
   const std::size_t before = trial.mark();
   task.replaces.clear();
   for (const Holding& holding : task.chain->grants) {
@@ -162,7 +172,7 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   };
   if (!task.grants.empty() && std::ranges::all_of(task.grants, fits)) return true;
   trial.undo_to(freed);
-  planner::Plan plan = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin);
+  planner::Plan plan = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, share);
   auto* grants = std::get_if<planning::Grants>(&plan);
   if (grants == nullptr) {
     trial.undo_to(before);
@@ -203,13 +213,14 @@ void Round::draft(planning::Workspace& workspace) {
 
 void Round::draft_group(planning::Workspace& workspace, const std::vector<std::size_t>& group) {
   Trial trial(workspace.planner);
+  const Share share(options_.sifts ? 1 : std::min(groups_.size(), kMostShares), group_of_[group.front()]);
   std::size_t refusals = 0;
   for (const std::size_t index : group) {
     Task& task = tasks_[index];
     if (refusals == kMostRefusals || workspace.progress.abandoned) return;
     if (task.result == Result::cut_off) continue;
     const bool placed =
-        place(*workspace.view, trial, task, task.need.is_last_chance() ? Means::last_resort : Means::usual);
+        place(*workspace.view, trial, task, task.need.is_last_chance() ? Means::last_resort : Means::usual, share);
     task.result = placed ? Result::placed : Result::no_room;
     refusals += placed ? 0 : 1;
   }

@@ -56,7 +56,7 @@ class Round {
  public:
   struct Options {
     // Most are expected to find no place. Each is then a group by itself, since a "no" collides with nothing.
-    // Otherwise a group is the chains of one zone, which would all reach for the same gaps.
+    // Otherwise a group is the chains of one zone or of one batched program, which would all reach for the same room.
     bool sifts = false;
     bool explains = false;  // a chain without room gets the numbers, at the cost of several more searches
     // What a chain may use rather than be revoked, apart from its own grants.
@@ -64,6 +64,8 @@ class Round {
     std::vector<PartIndex> held;
     std::vector<PartIndex> doubted;  // it cannot use these, but may wait for them
   };
+
+  using Share = std::pair<std::uint32_t, std::uint32_t>;  // `shares` and `share` of planner::PlanOptions
 
   Round(const ledger::Tables& tables, std::vector<Task> tasks, Options options);
 
@@ -87,7 +89,7 @@ class Round {
   void draft_group(planning::Workspace& workspace, const std::vector<std::size_t>& group);
   std::vector<Task*> merge_drafts(planning::Workspace& workspace, Trial& trial);
   void use_last_resort(planning::Workspace& workspace, Trial& trial, const std::vector<Task*>& tasks);
-  static bool place(const ledger::Tables& tables, Trial& trial, Task& task, Means means);
+  static bool place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Share share = {});
   void write_command(planning::Workspace& workspace);
 
   std::vector<Task> tasks_;

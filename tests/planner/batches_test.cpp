@@ -95,6 +95,19 @@ TEST(Seats, TheReserveIsWhatOneFailuresFramesAddToThoseOfTheGrants) {
   EXPECT_EQ(total_on(occupancy, node), 8);
 }
 
+TEST(Seats, AGrantThatIsOneInstanceLaterBringsAnotherFrameToEachBatch) {
+  Timing timing = workshop::kTiming;
+  timing.hyperperiod_us = 4'000;
+  const Cell cell(1, 2, timing);
+  Occupancy occupancy(cell.sketch.plant());
+  for (const std::int32_t first : {14, 27}) {
+    Grant grant = *seat_on(cell.edges[0], 1, first, {2, 3}, {}, 1'300);
+    grant.rate = Rate::in_pattern(750'000, 40, 100);
+    occupancy.book(std::make_shared<const Grant>(grant));
+  }
+  EXPECT_EQ(total_on(occupancy, cell.edges[0]), 3 * 3);
+}
+
 TEST(Seats, BookingsAgreeWithASumFromScratchInAnyOrder) {
   Timing timing = workshop::kTiming;
   timing.hyperperiod_us = 12'000;
