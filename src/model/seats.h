@@ -49,7 +49,7 @@ struct TakenSeat {
   const Seat* seat = nullptr;
 
   std::strong_ordering operator<=>(const TakenSeat& other) const;
-  bool operator==(const TakenSeat& other) const { return (*this <=> other) == 0; }
+  bool operator==(const TakenSeat& other) const { return std::is_eq(*this <=> other); }
 };
 
 // The seats of one chain's grants, each frame once, and those that its fallbacks need besides. Sorted.
