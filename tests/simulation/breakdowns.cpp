@@ -143,6 +143,15 @@ Breakdowns::Breakdown* Breakdowns::sicken(Kind kind, const Holding* aim) {
 
 void Breakdowns::stall(Agents::Host& host, Micros duration) {
   host.process.pause();
+  // A starved host has hundreds of stalls, which count as one.
+  const auto last = std::ranges::find_if(present_, [&](const Breakdown* each) {
+    return each->host == &host && each->kind == Kind::stall && each->mended;
+  });
+  if (last != present_.end()) {
+    std::tie((*last)->mended, (*last)->is_brief, (*last)->over_at) = std::tuple(false, false, kNever);
+    on_begin(**last);
+    return world_.after(duration, [this, again = *last] { mend(*again); });
+  }
   Breakdown& breakdown = begin({.kind = Kind::stall,
                                 .host = &host,
                                 .parts = parts_in(host),

@@ -24,8 +24,11 @@ void Dues::note(const ledger::Change& change) {
     due.sinks.insert(duty.sink);
     // A move may cut the last period short, and a retire may give up the frames that are on their way.
     const Micros given_up = after.state == State::retired && !switches ? duty.deadline_us : 0;
-    due.least += cycles_ended_by(duty, until_us - given_up);
-    due.most += cycles_ended_by(duty, until_us) + (switches || after.duty ? 1 : 0);
+    // The cycles of a trial are counted only if it ends by itself.
+    const Micros trial_us = !after.duty || switches ? before.handover_us.value_or(0) : 0;
+    due.least += cycles_ended_by(duty, std::min(until_us - given_up, trial_us != 0 ? trial_us : kNever));
+    due.most += cycles_ended_by(duty, after.duty && !switches ? after.duty->from_us : until_us) +
+                (switches || after.duty ? 1 : 0);
   }
 }
 

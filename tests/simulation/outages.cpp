@@ -15,6 +15,7 @@ constexpr Micros kWatchEvery = 10 * kMillisecond;
 constexpr Micros kReadEvery = 100 * kMillisecond;
 // No frame is on its way for longer than this.
 constexpr Micros kLongestFlight = 160 * kMillisecond;
+constexpr Micros kLongestPeriod = 42 * kMillisecond;
 // A repair may be taken back for so long.
 constexpr Micros kProvisional = micros(timers::kPromise);
 // A silence dates from the last keep-alive, which on a starved host may be well before the fault.
@@ -39,6 +40,8 @@ std::set<Revision> generations_of(const Chain& chain) {
 }
 
 bool has_sink(const Spec& spec, NodeIndex node) { return std::ranges::count(sinks_of(spec), node, &Sink::node) > 0; }
+
+Micros trial_from(const Chain& chain) { return chain.handover_us.value_or(0); }
 
 bool is_in_service(const Chain& chain) { return chain.duty && chain.duty->generation == chain.generation; }
 
@@ -116,14 +119,18 @@ bool Outages::is_safe(const Chain& chain, NodeIndex sink) const {
   if (!chain.duty && !chain.over() && !chain.is_waiting() && chain.due_us != 0) return false;
   return std::ranges::all_of(generations_of(chain), [&](Revision generation) {
     if (chain.timed && chain.next().spec && chain.next().generation == generation && !has_switched(chain)) return true;
-    const bool is_due = chain.duty && chain.duty->generation == generation;
+    const bool is_on_trial = generation == chain.generation && trial_from(chain) != 0;
+    const bool is_due = is_on_trial || (chain.duty && chain.duty->generation == generation);
+    const Micros due_from_us = is_on_trial ? trial_from(chain) + kLongestPeriod : is_due ? chain.duty->from_us : 0;
     return std::ranges::any_of(chain.grants, [&](const Holding& holding) {
       if (holding.generation != generation || holding.grant->is_fallback()) return false;
       const bool carries_all =
-          !is_due ||
-          ((holding.phase == Phase::active || holding.stop_us > record_.plant_now()) &&
-           (holding.start_us <= chain.duty->from_us || holding.start_us + kLongestFlight < record_.plant_now()));
-      return !has_sink(*holding.spec, sink) || (carries_all && delivers(holding, sink));
+          !is_due || ((holding.phase == Phase::active || holding.stop_us > record_.plant_now()) &&
+                      (holding.start_us <= due_from_us || holding.start_us + kLongestFlight < record_.plant_now()));
+      // If a trial fails, the old spec's sinks have missed its cycles too.
+      return std::ranges::all_of(sinks_of(*holding.spec), [&](const Sink& one) {
+        return (one.node != sink && !is_on_trial) || (carries_all && delivers(holding, one.node));
+      });
     });
   });
 }
@@ -132,6 +139,9 @@ void Outages::review(Account& account) {
   const Chain& chain = *account.status;
   if (account.cover && world_.now() > account.cover->breakdown->over_at) account.cover.reset();
   if (has_switched(chain)) account.duty_changed_at = world_.now();
+  if (const Micros from_us = chain.duty ? trial_from(chain) : std::max(trial_from(chain), chain.due_us);
+      from_us != 0 && !chain.over())
+    account.uncounted = {world_.now() - record_.plant_now() + from_us, world_.now()};
   // Its status has said so. The old spec stops all the same.
   bool has_cause = has_switched(chain) && !is_ready_to_switch(chain);
   if (has_cause) account.cover.reset();
@@ -231,7 +241,25 @@ void Outages::on_change(const ledger::Change& change) {
     account.cover.reset();
     for (auto& [sink, outlet] : account.outlets) allow(account, outlet);
   }
+  if (change.before && after.failed_change && after.failed_change != change.before->failed_change) {
+    // Until the old spec's sources have heard.
+    for (auto& [sink, outlet] : account.outlets)
+      outlet.allowed.push_back({world_.now(), world_.now() + kLongestFlight, kAnyNumber});
+  }
+  if (change.before && change.before->duty && after.duty) allow_for_order(account, *change.before->duty);
   review(account);
+}
+
+// A sink is told in order, so the first results of a quicker spec may have to wait for the last of the one before.
+void Outages::allow_for_order(Account& account, const Duty& before) {
+  const Chain& chain = *account.status;
+  Micros wait_us = 0;
+  for (const Duty& old : duties_of(before))
+    wait_us = std::max<Micros>(wait_us, old.deadline_us - chain.duty->deadline_us);
+  if (!chain.spec->attached || before.generation == chain.duty->generation || wait_us == 0) return;
+  const Micros switched_at = world_.now() - record_.plant_now() + chain.duty->from_us;
+  for (auto& [sink, outlet] : account.outlets)
+    outlet.allowed.push_back({switched_at, switched_at + kLongestFlight, ceil_div(wait_us, chain.duty->period_us)});
 }
 
 void Outages::require_reason(const Account& account, const ledger::Change& change) const {
@@ -290,7 +318,10 @@ void Outages::read(Agents::Host& host, Reader& reader) {
       world_.trace("{} has missed {} of {}: {} without a grant, {} to lag, {} to jitter, {} lost, {} overran", row.id,
                    missed, row.cycles(), row.no_grant, row.host_lag, row.jitter, row.lost, row.overran);
       reading.entries.push_back(outlet.missed.size());
-      outlet.missed.push_back({reading.at - micros(timers::kMaxLag) - kLongestFlight, now, missed - reading.missed});
+      const Micros from = reading.at - micros(timers::kMaxLag) - kLongestFlight;
+      outlet.missed.push_back(
+          {from < account.uncounted.until + kCatchUp ? std::min(from, account.uncounted.from) : from, now,
+           missed - reading.missed});
     }
     for (std::int64_t taken_back = reading.missed - missed; taken_back > 0; --taken_back) {
       if (--outlet.missed[reading.entries.back()].count == 0) reading.entries.pop_back();

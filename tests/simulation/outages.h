@@ -46,6 +46,7 @@ class Outages {
     Micros touched_at = -kNever;
     Micros out_at = -kNever;  // at some sink
     Micros duty_changed_at = 0;
+    Cycles uncounted;  // the last time in which its sinks could not know which spec was due
     std::optional<Cover> cover;
     std::map<NodeIndex, Outlet> outlets;  // of all its specs so far
   };
@@ -67,6 +68,7 @@ class Outages {
   void on_change(const ledger::Change& change);
   void review(Account& account);
   void allow(Account& account, Outlet& outlet);
+  void allow_for_order(Account& account, const Duty& before);
   [[nodiscard]] bool has_switched(const Chain& chain) const;
   [[nodiscard]] bool is_harmed(const Holding& holding, const WalkedHop& hop) const;
   [[nodiscard]] bool delivers(const Holding& holding, NodeIndex sink) const;

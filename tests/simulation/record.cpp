@@ -134,7 +134,10 @@ void Record::trace(const Chain& chain) const {
                         holding.start_us, holding.stop_us, holding.grant->release_us);
     for (const PartIndex part : holding.grant->covers) text += " !" + plant.part_id(part);
     for (const NodeIndex node : holding.grant->without) text += " -" + plant.nodes()[node].id;
-    if (!holding.grant->seats.empty()) text += " seated";
+    for (const WalkedHop& job : jobs_of(*holding.grant)) {
+      text += fmt::format(" [{} {}+{}{}]", holding.spec->stages[job.stage()].program, job.runs().front().first,
+                          job.runs().front().count, job.hop->seats > 1 ? fmt::format(" {} seats", job.hop->seats) : "");
+    }
     any_part(plant, *holding.grant, [&](PartIndex part) { return text += " " + plant.part_id(part), false; });
   }
   world_.trace("  revision {} at {}: {} {} {}", chain.revision, chain.changed_us, chain.id(), name_of(chain.state),
