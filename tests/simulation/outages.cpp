@@ -39,8 +39,6 @@ std::set<Revision> generations_of(const Chain& chain) {
   return generations;
 }
 
-bool has_sink(const Spec& spec, NodeIndex node) { return std::ranges::count(sinks_of(spec), node, &Sink::node) > 0; }
-
 Micros trial_from(const Chain& chain) { return chain.handover_us.value_or(0); }
 
 bool is_in_service(const Chain& chain) { return chain.duty && chain.duty->generation == chain.generation; }
