@@ -20,12 +20,12 @@ std::vector<GrantPtr> own_grants(const Bookings& bookings, const Spec& spec, std
   return grants;
 }
 
-// The first part that the grant would overbook.
+// The first part that the grant would overbook. If there is none, it lacks a process for one of its jobs.
 std::optional<PartIndex> clash_of(Bookings& bookings, const GrantPtr& grant) {
   std::optional<PartIndex> clash;
   if (!bookings.book(grant)) {
-    const auto hop =
-        std::ranges::find_if(grant->hops, [&](const Hop& one) { return bookings.is_overbooked(one.resource); });
+    auto hop = std::ranges::find_if(grant->hops, [&](const Hop& one) { return bookings.is_overbooked(one.resource); });
+    if (hop == grant->hops.end()) hop = std::ranges::find_if_not(grant->hops, is_link_resource, &Hop::resource);
     if (hop != grant->hops.end()) clash = part_of(hop->resource);
   }
   bookings.release(*grant);
