@@ -127,6 +127,7 @@ void PathProbe::start(const Entry& entry, std::size_t branch, Answer answer, con
   if (entry.branches.size() == 1) expected_.erase(entry.holding.id);
   const auto found = launches_.find(entry.holding.id);
   if (found == launches_.end() || found->second.first_release_us || branch >= found->second.answers.size()) return;
+  if (entry.is_undecided) return;  // the next probe finds out when it may release
   Launch& launch = found->second;
   launch.answers[branch] = std::max(launch.answers[branch], answer);
   const Answer least = std::ranges::min(launch.answers);

@@ -19,7 +19,9 @@ bool shares_an_edge_node(const Grant& grant, const Grant& twin) {
 
 bool goes_with(const Plant& plant, const Spec& spec, const Grant& grant, const Grant& first) {
   if (grant.release_us != first.release_us) return false;
-  if (!grant.is_fallback()) return !spec.standby || !shares_an_edge_node(grant, first);
+  // The ledger keeps no second copy for `edge` protection, so one must not count as that.
+  if (!grant.is_fallback())
+    return spec.standby ? !shares_an_edge_node(grant, first) : spec.protection != Protection::edge;
   const auto is_bypassed = [&](PartIndex part) { return uses(plant, first, part) && !uses(plant, grant, part); };
   return spec.protection != Protection::none && common_hops(first, grant) >= grant.kept_at &&
          std::ranges::is_sorted(grant.covers) && std::ranges::adjacent_find(grant.covers) == grant.covers.end() &&

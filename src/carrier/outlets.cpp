@@ -62,7 +62,10 @@ void Outlets::install(const Flow& flow, const Moment& now) {
   for (std::size_t place = 0; place < flow.places.size(); ++place) {
     if (!flow.places[place].is_sink() || flow.places[place].node == nullptr) continue;
     Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path[place]});
-    outlet.grants[flow.holding.id] = timing_of(flow, place);
+    const Timing& timing = outlet.grants[flow.holding.id] = timing_of(flow, place);
+    // Its first frame may be lost without a trace.
+    if (flow.holding.tenure == Tenure::on_trial && outlet.next == kNever)
+      follow(outlet, timing, protocol::first_release(flow.grant(), std::max(timing.from_us, now.plant)));
     advance(outlet, now);
   }
 }

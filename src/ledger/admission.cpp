@@ -215,10 +215,8 @@ Outcome Ledger::run(const Decide& decide) {
     const ChainPtr before = find(id_of(decide.steps[index]));
     if (!before) continue;  // it was retired long ago, and an earlier step has pushed it out of the remembered ones
     Chain chain = *before;
-    chain.state = State::retired;
-    chain.trouble.reset();
+    undergo(chain, LifeEvent::retire);
     if (chain.duty && interrupted.contains(chain.id())) chain.due_us = tables_.time_us;
-    drop_timed(chain);
     if (!contested->empty()) std::erase_if(chain.grants, in_the_way);
     outcome.statuses[index] = publish(before, std::move(chain));
   }

@@ -26,9 +26,10 @@ bool has_same_one_source(const Spec& one, const Spec& other) {
 // How long before a release its source has its turn.
 Micros lead_of(const Spec& spec) { return spec.attached ? Cycles(spec).length_us() : 0; }
 
-// The first start of a cycle of the old spec at which the new one can take over. One source settles the rest by itself.
+// The first start of a cycle of the old spec at which the new one can take over. No program minds if a simulated source
+// hears of it late.
 Micros next_instant(const Tables& tables, const Spec& old, const Spec& spec) {
-  const Micros to_hear_us = has_same_one_source(old, spec) ? 1 : kTimeToHear;
+  const Micros to_hear_us = old.attached || spec.attached ? kTimeToHear : 1;
   return Cycles(old).first_release(0, tables.time_us + to_hear_us + std::max(lead_of(old), lead_of(spec)));
 }
 
@@ -36,13 +37,9 @@ Micros next_instant(const Tables& tables, const Spec& old, const Spec& spec) {
 
 bool needs_handover(const Tables& tables, const Chain& before, const Spec& spec) {
   if (!tables.has_rules_of(kRelease030) || tables.programs->assumed) return false;
-  const auto has = [&](ProgramRole end) { return !tables.programs->lacks(spec, end); };
-  // Several sources need a common first release, whenever their programs come.
-  if (spec.attached && (!spec.other_sources.empty() || (has(ProgramRole::source) && has(ProgramRole::sink))))
-    return true;
-  return std::ranges::any_of(before.grants, [&](const Holding& old) {
-    return is_releasing(before, old) && (spec.attached || old.spec->attached || has_same_one_source(*old.spec, spec));
-  });
+  return spec.attached || std::ranges::any_of(before.grants, [&](const Holding& old) {
+           return is_releasing(before, old) && (old.spec->attached || has_same_one_source(*old.spec, spec));
+         });
 }
 
 RefusalPtr no_result(std::string_view cause) {
@@ -80,13 +77,14 @@ void Ledger::pass_trial(Chain& chain, const Holding& holding, Micros switched_us
   // A source whose clock has jumped ahead must not put the end of the old grants far into the future.
   const Micros named_us = *std::exchange(chain.handover_us, std::nullopt);
   const Micros latest_us = tables_.time_us + 2 * Micros{plant().timing().hyperperiod_us} + kSecond;
-  // One that was interrupted has been due since then.
-  if (chain.duty || chain.due_us == 0) chain.due_us = std::clamp(switched_us, named_us, std::max(named_us, latest_us));
+  const Micros at_us = std::clamp(switched_us, named_us, std::max(named_us, latest_us));
+  // A chain that has not run is due from now, and one that was interrupted since then.
+  if (chain.duty) chain.due_us = at_us;
   take_over(chain, holding, tables_.time_us);
   for (Holding& old : chain.grants) {
     if (old.generation == chain.generation || !is_releasing(chain, old)) continue;
     old.phase = Phase::draining;
-    old.stop_us = chain.due_us;
+    old.stop_us = at_us;
   }
 }
 
@@ -126,10 +124,7 @@ Outcome Ledger::run(const FailTrial& failure) {
   Holding started = *tried;
   started.start_us = tried->grant->release_us;
   pass_trial(chain, started, *chain.handover_us);
-  if (!before->duty) {
-    chain.duty.reset();
-    chain.due_us = before->due_us;
-  }
+  if (!before->duty) chain.duty.reset();
   for (Holding& holding : chain.grants) {
     if (holding.tenure == Tenure::on_trial && is_releasing(chain, holding)) holding.phase = Phase::installing;
   }

@@ -235,7 +235,9 @@ void settle_present(const Tables& tables, Chain& chain) {
     const Roster roster(tables, chain);
     if (!has_taken_over(chain) && roster.complete()) {
       if (!chain.handover_us) take_over(chain, *roster.grants[0].holding, tables.time_us);
-      if (chain.handover_us == 0 && !is_idle(chain)) begin_trial(tables, chain);
+      // A source has its turns also while there is no sink, unless that would stop an old spec that has one.
+      const bool can_begin = !chain.source_missing && (!chain.sink_missing || !chain.duty);
+      if (chain.handover_us == 0 && can_begin) begin_trial(tables, chain);
     }
     chain.state = state_of(chain, roster);
     if (chain.state == State::displaced) {
@@ -271,6 +273,29 @@ Micros instant_passed(const Chain& before, const Chain& after) {
 }
 
 }  // namespace
+
+void undergo(Chain& chain, LifeEvent event, RefusalPtr why) {
+  switch (event) {
+    case LifeEvent::admit:
+      // One that has to wait for its time keeps the reason for which it was revoked.
+      chain.state = State::admitted;
+      return;
+    case LifeEvent::displace:
+      chain.state = State::displaced;
+      chain.trouble = std::move(why);
+      return;
+    case LifeEvent::revoke:
+      chain.state = State::revoked;
+      chain.trouble = std::move(why);
+      chain.grants.clear();
+      return;
+    case LifeEvent::retire:
+      chain.state = State::retired;
+      chain.trouble.reset();
+      drop_timed(chain);
+      return;
+  }
+}
 
 std::string program_of(const Spec& spec, const Displacement& failure) {
   const auto stage = std::ranges::find(spec.stages, failure.program,

@@ -1,6 +1,11 @@
 #pragma once
 
-// How a chain's state follows from its grants and from the health of their paths.
+// A chain's life cycle. Commands and time move it by the events below, and `settle` among the three states in which it
+// is in force, by its grants and the health of their paths. Nothing else sets a state.
+//
+//                     ┌──────────────── in force ────────────────┐
+//    ───── admit ───► │ admitted ◄──► running ◄──► displaced     │ ── revoke ──► revoked ── admit ──►
+//                     └──────────────────────────────────────────┘ ── retire ──► retired ── admit ──►
 
 #include <optional>
 #include <string>
@@ -9,6 +14,16 @@
 #include "model/remnant.h"
 
 namespace hollowmere::ledger {
+
+enum class LifeEvent : std::uint8_t {
+  admit,     // a put, a timed change or a readmission gives it grants for a spec
+  displace,  // a timed change finds its grants gone
+  revoke,
+  retire,
+};
+
+// `why` is for the two that are troubles.
+void undergo(Chain& chain, LifeEvent event, RefusalPtr why = nullptr);
 
 // What a chain lacks, most pressing first.
 struct Need {

@@ -100,9 +100,7 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
     if (before->spec->attached && take_back(before, no_result((*before->trouble)->message))) return;
   }
   Chain chain = *before;
-  chain.state = State::revoked;
-  chain.trouble = item.revocation;
-  chain.grants.clear();
+  undergo(chain, LifeEvent::revoke, *item.revocation);
   publish_revoked(before, std::move(chain));
 }
 
@@ -112,7 +110,7 @@ bool Ledger::readmit(const ChainPtr& before, const Repair::Item& item) {
   if (yields(item.grants)) return false;
   Chain chain = *before;
   chain.spec = revoked_spec(*before);
-  chain.state = State::admitted;
+  undergo(chain, LifeEvent::admit);
   chain.generation = tables_.revision + 1;
   if (before->is_waiting()) chain.spec_revision = chain.generation;
   chain.due_us = 0;

@@ -137,7 +137,7 @@ ChainPtr Ledger::put_at(const ChainPtr& before, Timed timed, const std::vector<G
   if (!before || before->over() || before->is_waiting()) {
     chain.spec = *timed.spec;
     chain.generation = chain.spec_revision = timed.generation;
-    chain.state = State::admitted;
+    undergo(chain, LifeEvent::admit);
   }
   drop_timed(chain);
   chain.timed = std::make_shared<const Timed>(std::move(timed));
@@ -175,17 +175,14 @@ Outcome Ledger::set_time(const Decide& decide, const std::vector<bool>& same) {
 
 ChainPtr Ledger::cancel(const ChainPtr& before) {
   Chain chain = *before;
-  if (chain.is_waiting()) {
-    chain.state = State::retired;
-    if (const SpecPtr lost = revoked_spec(chain)) {
-      chain.state = State::revoked;
-      chain.spec = lost;
-      chain.spec_revision = tables_.revision + 1;
-    } else {
-      chain.trouble.reset();
-    }
-  }
   drop_timed(chain);
+  if (const SpecPtr lost = revoked_spec(*before); lost && before->is_waiting()) {
+    undergo(chain, LifeEvent::revoke, *chain.trouble);
+    chain.spec = lost;
+    chain.spec_revision = tables_.revision + 1;
+  } else if (before->is_waiting()) {
+    undergo(chain, LifeEvent::retire);
+  }
   return publish(before, std::move(chain));
 }
 
@@ -279,7 +276,7 @@ void Ledger::switch_over(const ChainPtr& before) {
   chain.failed_change.reset();
   chain.trouble.reset();
   chain.displacement.reset();
-  chain.state = next.spec ? State::admitted : State::retired;
+  undergo(chain, next.spec ? LifeEvent::admit : LifeEvent::retire);
   if (next.spec) {
     if (!before->is_waiting()) chain.spec_revision = tables_.revision + 1;
     chain.spec = *next.spec;
@@ -289,16 +286,19 @@ void Ledger::switch_over(const ChainPtr& before) {
   if (next.spec && best_upcoming(*before) == nullptr) {
     // It has a last try, now that the old specs make room.
     chain.generation = chain.spec_revision;
-    chain.state = State::displaced;
-    chain.trouble = std::make_shared<const Refusal>(Refusal{.reason = Reason::path_failed,
-                                                            .message = "the path that was reserved for it is lost",
-                                                            .part = before->hindrance});
+    undergo(chain, LifeEvent::displace,
+            std::make_shared<const Refusal>(Refusal{.reason = Reason::path_failed,
+                                                    .message = "the path that was reserved for it is lost",
+                                                    .part = before->hindrance}));
   }
   const Stamp stamp = stamp_;
   stamp_.author = next.author;
   // The sources have not waited for a controller, so neither does the date.
-  if (tables_.has_rules_of(kRelease030) && stamp_.wall_us != 0)
-    stamp_.wall_us = std::max(next.at.wall_us, stamp_.wall_us - (tables_.time_us - next.at.plant_us));
+  if (tables_.has_rules_of(kRelease030) && stamp_.wall_us != 0) {
+    const Micros made_us = stamp_.wall_us - (tables_.time_us - next.at.plant_us);
+    const bool was_on_time = made_us < next.at.wall_us + plant().timing().hyperperiod_us + kLeastNotice;
+    stamp_.wall_us = was_on_time ? next.at.wall_us : made_us;
+  }
   publish(before, std::move(chain));
   stamp_ = stamp;
 }

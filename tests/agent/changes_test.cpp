@@ -214,7 +214,7 @@ TEST_F(FullLane, ATimedUpgradeIsTriedToo) {
 }
 
 TEST_F(Changes, APutSoonAfterTheFirstLosesNoFrame) {
-  for (int wait_ms = 0; wait_ms < 60; wait_ms += 12) {
+  for (int wait_ms = 0; wait_ms < 180; wait_ms += 36) {
     Spec spec = spec_of("c" + std::to_string(wait_ms));
     ASSERT_TRUE(put(spec));
     run(wait_ms * kMs);
@@ -252,7 +252,7 @@ TEST_F(Changes, RandomOnesLoseNoFrameAndNeverShareALane) {
     if (kind == node) spec.stages[0].on = std::array<std::vector<NodeIndex>, 3>{{{}, {kEdge1}, {kEdge2}}}.at(below(3));
     if (kind == protection)
       spec.protection = before.protection == Protection::none ? Protection::edge : Protection::none;
-    news_takes_us = below(8) == 0 ? below(120) * kMs : below(3) * kMs;
+    news_takes_us = below(8) == 0 ? below(250) * kMs : below(3) * kMs;
     if (spec == before) continue;
     if (!put(spec)) {
       ++refused;

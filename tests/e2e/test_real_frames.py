@@ -115,6 +115,20 @@ class RealFrames(harness.TestCase):
         # If the news of a late frame is late too, the sink has been told that it is lost.
         self.assertLessEqual(causes, {"late", "overran", "lost"} if counted else set())
 
+    def test_a_new_spec_that_gives_no_result_is_taken_back(self):
+        good = chain(on=["edge-1"])
+        self.put(good)
+
+        def too_small(node):
+            return {**good, "stages": [{**good["stages"][0], "out_bytes": 100, "on": [node]}]}
+        harness.wait_for(lambda: all(self.cluster.get(f"/v1/nodes/{node}")["programs"] for node in EDGES), "all stages")
+        said = self.cluster.cli("apply", "-f", self.write("c.json", too_small("edge-2")), expect=3).stdout
+        self.assertIn("no_result", said)
+        self.assertEqual(self.cluster.put(too_small("edge-3"), wait="running", expect=409)["reason"], "no_result")
+        status = self.settled()
+        self.assertEqual((status["spec"]["stages"], status["failed_change"]["reason"]), (good["stages"], "no_result"))
+        self.assertIn("too_large", self.check_sink())
+
     def test_a_fallback_takes_over_without_a_controller(self):
         self.put(chain(protection="edge"))
         status = self.settled(lambda status: not status.get("protection_missing"))

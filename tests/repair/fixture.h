@@ -115,6 +115,9 @@ class RepairTest : public ::testing::Test {
   void start(const std::string& id) {
     const ChainPtr chain = ledger.find(id);
     for (const Holding& holding : chain->grants) leader.apply({Started{id, holding.id, ledger.tables().time_us}});
+    // And again, for a trial.
+    if (const ChainPtr ready = ledger.find(id); ready->handover_us)
+      leader.apply({Started{id, ready->grants.front().id, ledger.tables().time_us, ready->handover_us}});
   }
 
   void retire(const std::string& id) {

@@ -152,6 +152,15 @@ TEST_F(Protected, AStatusPromisesNoProtectionThatTheSpecStillRunningLacks) {
   EXPECT_FALSE(lacks("c"));
 }
 
+// The ledger would let it go at once, and the chain would be given the same pair again and again.
+TEST_F(Protected, AFormerStandbyIsNotTakenForProtectionOfEdgeNodes) {
+  Spec spec = chain_spec("c");
+  spec.protection = Protection::edge;
+  EXPECT_THAT(analysis::copy_grants(ledger.plant(), spec, {grant_on(kEdgeA), grant_on(kEdgeB)}), ::testing::IsEmpty());
+  spec.standby = true;
+  EXPECT_EQ(analysis::copy_grants(ledger.plant(), spec, {grant_on(kEdgeA), grant_on(kEdgeB)}).size(), 2);
+}
+
 TEST_F(Protected, AFallbackCarriesThoughOnlyTheWayOutOfItsNodeHasBeenReported) {
   Layout layout = small_layout();
   layout.links.push_back({"from-edge-a", kEdgeA, kSwitch, 1'000, 1, 125'000});
