@@ -34,14 +34,16 @@ def command(*arguments: str, given: str = "", check: bool = True) -> Any:
 
 
 def measure() -> list[int]:
-    """The network's time for 1, 2, ... frames. The host's interruptions are left to the node's profile."""
+    """Twice the network's time for 1, 2, ... frames, since the hand-over and cold caches come on top of it.
+
+    The host's interruptions are left to the node's profile."""
     model, rows = network.Network(), ["frames,time_us"]
     pictures = [network.draw("", instance)[0] for instance in range(network.MOST_FRAMES)]
     for frames in list(range(1, network.MOST_FRAMES + 1)) * 40:
         began = time.thread_time_ns()
         model.find_pits(pictures[:frames])
         rows.append(f"{frames},{(time.thread_time_ns() - began) // 1000}")
-    times: list[int] = command("profile", "--run-times", "-", "--margin", "25", given="\n".join(rows))["wcet_us"]
+    times: list[int] = command("profile", "--run-times", "-", "--margin", "100", given="\n".join(rows))["wcet_us"]
     return times
 
 
@@ -136,7 +138,7 @@ def trial(title: str, wcet_us: int | list[int]) -> tuple[int, Counter[str]]:
 def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     times = measure()
-    print(f"\nOne core runs a network of {network.PIXELS ** 2 // 1_000_000} million weights for cameras at "
+    print(f"\nOne core runs a network of {network.PIXELS ** 2 / 1e6:.0f} million weights for cameras at "
           f"{1_000_000 // PERIOD_US} frames a second. Its wcet_us is {times}.", flush=True)
     single, single_fates = trial("Frame by frame", times[0])
     batched, batched_fates = trial("In batches    ", times)

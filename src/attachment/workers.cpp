@@ -37,6 +37,10 @@ void Workers::on_answer(int socket, const Answer& answer, HostTime now) {
     const Buffer output = cause == Cause::none ? loan.output.first(answer.length) : Buffer();
     events_.done.push_back({loan.tag, cause, output, now - loan.began});
   }
+  if (!process.is_idle()) return;
+  run_times_ = {now - loan.began, run_times_[0]};
+  // A turn that starts too late to finish makes the next one late too, and on a full lane that would never end.
+  drop_overdue(now + std::ranges::min(run_times_));
   hand_out(now);
 }
 
@@ -63,9 +67,9 @@ void Workers::enqueue(Batch batch, HostTime now) {
   waiting_.emplace(earliest, std::move(batch));
 }
 
-void Workers::drop_overdue(HostTime now) {
-  while (!waiting_.empty() && waiting_.begin()->first <= now)
-    enqueue(std::move(waiting_.extract(waiting_.begin()).mapped()), now);
+void Workers::drop_overdue(HostTime time) {
+  while (!waiting_.empty() && waiting_.begin()->first <= time)
+    enqueue(std::move(waiting_.extract(waiting_.begin()).mapped()), time);
 }
 
 void Workers::hand_out(HostTime now) {

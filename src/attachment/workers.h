@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <vector>
 
@@ -22,12 +23,15 @@ class Workers final : public Crew {
   using Batch = std::vector<Turn>;
 
   void enqueue(Batch batch, HostTime now);
-  void drop_overdue(HostTime now);
+  // Ends the waiting turns that are due by then.
+  void drop_overdue(HostTime time);
   void hand_out(HostTime now) override;
   Process* best_idle();
   void lend(Process& process, const Batch& batch, HostTime now);
   void end(std::uint64_t tag, Cause cause) { events_.done.push_back({.tag = tag, .cause = cause}); }
 
+  // Of the last two batches. The shorter is what the next is taken to need, since one slow run says little.
+  std::array<Duration, 2> run_times_{};
   Batch gathering_;
   std::multimap<HostTime, Batch> waiting_;  // by the earliest finish_by
 };

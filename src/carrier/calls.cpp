@@ -111,6 +111,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, Message m
                      .taken_us = message.label.taken_us,
                      .output_until_us = for_copies_us,
                      .was_late = window.finish_us - now.plant < window.due_us - window.start_us,
+                     .is_on_trial = flow.holding.tenure == Tenure::on_trial,
                      .waiting = {frame}};
   if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
   const Micros taken_us = message.label.taken_us;
@@ -156,7 +157,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   call.fate = fate_of(done.cause, call.was_late);
   if (call.fate == Fate::on_time) call.output = std::move(done.output);
   call.is_nothing = done.cause == Cause::nothing;
-  if (call.fate > Fate::absent) {
+  if (call.fate == Fate::on_time || (call.fate > Fate::absent && !call.is_on_trial)) {
     report_.turns.push_back({call.program, call.key.chain, call.taken_us, call.key.period_us,
                              call.fate == Fate::on_time ? TurnEnd::good : TurnEnd::bad, call.key.stage});
   }

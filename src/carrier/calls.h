@@ -81,6 +81,7 @@ class Calls {
     std::shared_ptr<Batch> batch;
     Micros output_until_us = 0;  // for a copy that comes later
     bool was_late = false;       // this host left the program less time than it is owed
+    bool is_on_trial = false;    // a failure is then put down to the new spec, and not to the program
     absl::InlinedVector<protocol::Frame, 1> waiting;
     std::optional<Fate> fate;
     bool is_nothing = false;

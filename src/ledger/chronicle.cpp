@@ -48,7 +48,8 @@ std::optional<Displacement> worst_on(const Tables& tables, const Grant& grant) {
   const PartIndex worst = std::ranges::max(parts_on(*tables.plant, grant), {}, badness);
   const Health& health = tables.health[worst];
   for (const ProgramUse& use : grant.programs) {
-    if (!grant.attached || is_silent(health.condition) || tables.programs->is_ready(use.node, use.program)) continue;
+    if (!grant.attached || is_silent(health.condition) || tables.programs->serves(use.node, use.program, grant.chain))
+      continue;
     return Displacement{node_part(use.node), tables.health_of(node_part(use.node), use.program).since_us, use.program};
   }
   return health.takes_grants() ? std::nullopt : std::optional(Displacement{worst, health.since_us});

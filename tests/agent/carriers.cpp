@@ -43,6 +43,7 @@ class Carriers::Machine final : public carrier::Host {
         !report.port_uses.empty() || !report.turns.empty())
       process.agent->on_carrier(report, now);
     std::ranges::copy(report.delays, std::back_inserter(all_.reported.delays));
+    std::ranges::copy(report.turns, std::back_inserter(all_.reported.turns));
     std::ranges::copy(report.run_times, std::back_inserter(all_.reported.run_times));
   }
 

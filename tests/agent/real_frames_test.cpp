@@ -170,6 +170,23 @@ TEST_P(RealFrames, ASourceThatHasNothingStartsItsChainCallsNoStageAndMissesNoCyc
   EXPECT_THAT(misses(), ElementsAre(Pair(Cause::nothing, carriers.heard.size())));
   EXPECT_EQ(counted_misses(), 0);
   EXPECT_TRUE(std::ranges::none_of(carriers.calls, [](auto& call) { return call.program.role == Role::stage; }));
+  EXPECT_THAT(carriers.reported.turns,
+              testing::Contains(testing::Field(&carrier::TurnEnd::kind, carrier::TurnEnd::spared)));
+}
+
+TEST_P(RealFrames, AFailureOnTrialIsNotHeldAgainstTheProgram) {
+  carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.role == Role::stage ? Cause::too_large : Cause::none};
+  };
+  for (const Tenure tenure : {Tenure::on_trial, Tenure{}}) {
+    Install install = attached().install(rig.plant_time());
+    install.holding.tenure = tenure;
+    rig.send(install);
+    rig.run(200 * kMs);
+    EXPECT_GT(carriers.reported.run_times.size(), 5);
+    EXPECT_EQ(std::ranges::count(carriers.reported.turns, carrier::TurnEnd::bad, &carrier::TurnEnd::kind) > 0,
+              tenure != Tenure::on_trial);
+  }
 }
 
 TEST_P(RealFrames, AResultNamesTheProgramThatMadeItOrFailed) {

@@ -151,6 +151,22 @@ TEST_F(Attached, WaitingTurnsGoByTheirEndAndNeverStartLate) {
   EXPECT_EQ(text(take(stage).input, 4), "next");
 }
 
+TEST_F(Attached, AStageThatIsALittleTooSlowForItsFullLaneLosesOnlyAsMuch) {
+  hm_program& stage = attach(kStage);
+  int good = 0;
+  std::optional<int> busy_until;
+  for (int ms = 0; ms < 1'000; ++ms) {
+    if (busy_until == ms) {
+      hm_done(&stage, 0);
+      busy_until.reset();
+    }
+    good += static_cast<int>(std::ranges::count(poll(1ms).done, Cause::none, &Done::cause));
+    if (ms % 10 == 0) call(kStage, ms, 30ms);
+    if (hm_turn turn; !busy_until && hm_next(&stage, &turn, 0) != 0) busy_until = ms + 11;
+  }
+  EXPECT_GE(good, 85);
+}
+
 TEST_F(Attached, AProgramSeesOnlyItsOwnDataAndCannotChangeItsInput) {
   hm_program& stage = attach(kStage);
   hm_program& other = attach(kOther);
