@@ -3,10 +3,10 @@
 usage: batches.py HOLLOWMERE FOLDER [--seeds 1 2 3] [--cases NAME...] [--jobs 4] [--quick]
 
 Each case offers more chains than fit, and counts those that are admitted before the 30th refusal. A case with changes
-is filled to 90% of its limit instead, and counts the puts that are refused in 100,000 changes. Every ledger is verified.
+is filled to 90% of its limit, and counts the puts that are refused in 100,000 changes. Every ledger is verified.
 
 The limit takes the edge nodes for a fluid in which all of a program's frames share as few batches as can be. The packer
-batches compute alone: it knows nothing of links, deadlines or phases, and opens a full batch on the first node with room.
+batches compute alone: it ignores links, deadlines and phases, and opens a full batch on the first node with room.
 """
 from __future__ import annotations
 
@@ -44,7 +44,8 @@ def detectors(rng: random.Random) -> list[float]:
 
 def uneven(rng: random.Random) -> list[float]:
     """Lists of 4 to 16 that bend either way, or that rise in steps because batches are padded."""
-    frames, share, bend, pad = rng.choice([4, 6, 12, 16]), rng.uniform(0.6, 0.9), rng.uniform(0.8, 1.15), rng.choice([1, 1, 2])
+    frames, share = rng.choice([4, 6, 12, 16]), rng.uniform(0.6, 0.9)
+    bend, pad = rng.uniform(0.8, 1.15), rng.choice([1, 1, 2])
     return [share + (1 - share) * (pad * math.ceil(count / pad)) ** bend for count in range(1, frames + 1)]
 
 
@@ -83,7 +84,8 @@ def adapt_plant(plant: Json, case: Case) -> None:
     """Twice the chains need wider links, or those would be the limit."""
     kinds = {node["id"]: node["kind"] for node in plant["nodes"]}
     for link in plant["links"]:
-        link["mbps"] = link["mbps"] * case.link_share if case.link_share else 100_000 if kinds[link["a"]] == kinds[link["b"]] else 10_000
+        wide = 100_000 if kinds[link["a"]] == kinds[link["b"]] else 10_000
+        link["mbps"] = link["mbps"] * case.link_share if case.link_share else wide
     plant["hyperperiod_us"] = math.lcm(*case.periods)
     for index, node in enumerate(node for node in plant["nodes"] if node["kind"] == "edge" and case.fleet):
         node |= {"labels": ["gpu", "new"], "memory_mb": 24_000} if index % 4 == 0 else {"memory_mb": 12_000}
@@ -94,24 +96,26 @@ def draw_program(index: int, case: Case, rng: random.Random) -> Json:
     times = [round(one_us * share) for share in case.curve(rng)]
     stage = {"program": f"model-{index}", "wcet_us": times, "out_bytes": 128, "needs": ["gpu"]}
     if case.fleet:
-        stage |= {"wcet_us_on": {"new": [round(us / NEW_GPU_SPEED) for us in times]}, "memory_mb": rng.randrange(1_000, 3_001, 500)}
+        stage |= {"wcet_us_on": {"new": [round(us / NEW_GPU_SPEED) for us in times]},
+                  "memory_mb": rng.randrange(1_000, 3_001, 500)}
     return stage
 
 
 def with_lists(chains: list[Json], case: Case, rng: random.Random) -> list[Json]:
-    """A deadline leaves the network as much time beside a full batch as it had beside its job. One camera in five has a fixed phase."""
+    """The network keeps as much time beside a full batch as it had beside its job. One phase in five is fixed."""
     programs = [draw_program(index, case, rng) for index in range(case.programs)]
     weights = [1 / (rank + 1) ** case.skew for rank in range(case.programs)]
     for chain, stage in zip(chains, rng.choices(programs, weights, k=len(chains))):
-        chain |= {"deadline_us": chain["deadline_us"] + stage["wcet_us"][-1] - chain["stages"][0]["wcet_us"], "stages": [stage],
-                  "period_us": rng.choice(case.periods), "protection": case.protection}
+        chain |= {"deadline_us": chain["deadline_us"] + stage["wcet_us"][-1] - chain["stages"][0]["wcet_us"],
+                  "stages": [stage], "period_us": rng.choice(case.periods), "protection": case.protection}
         if rng.randrange(5) == 0:
             chain["release_us"] = rng.randrange(0, 10_000, 1_250)
     return chains
 
 
 def speeds_of(plant: Json) -> list[tuple[int, float]]:
-    return [(node["lanes"], NEW_GPU_SPEED if "new" in node["labels"] else 1) for node in plant["nodes"] if node["kind"] == "edge"]
+    return [(node["lanes"], NEW_GPU_SPEED if "new" in node["labels"] else 1)
+            for node in plant["nodes"] if node["kind"] == "edge"]
 
 
 def best_size(times: list[int]) -> int:
@@ -171,7 +175,8 @@ def packed(plant: Json, chains: list[Json]) -> int:
 
 def alone(chain: Json) -> Json:
     stage = chain["stages"][0]
-    times = {"wcet_us": stage["wcet_us"][0], "wcet_us_on": {label: us[0] for label, us in stage.get("wcet_us_on", {}).items()}}
+    times = {"wcet_us": stage["wcet_us"][0],
+             "wcet_us_on": {label: us[0] for label, us in stage.get("wcet_us_on", {}).items()}}
     return {**chain, "stages": [stage | times]}
 
 
@@ -191,7 +196,8 @@ def changed(chains: list[Json], held: int, rng: random.Random) -> list[Json]:
 
 
 def run(program: Path, *arguments: object) -> Json:
-    done = subprocess.run([str(part) for part in (program, *arguments, "-o", "json")], capture_output=True, text=True, check=False)
+    command = [str(part) for part in (program, *arguments, "-o", "json")]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
     if done.returncode != 0 and arguments[0] != "schedule" or not done.stdout:
         raise RuntimeError(done.stdout + done.stderr)
     report: Json = json.loads(done.stdout)
@@ -218,7 +224,7 @@ def measure(program: Path, folder: Path, name: str, seed: int, quick: bool) -> s
         report = schedule(program, folder, "scenario.jsonl", changed(chains, limit * 9 // 10, rng))
         return (f"{name} {seed}: limit {limit}, refused {report['refused']} of {report['puts']} "
                 f"({report['refused'] / report['puts']:.2%}), {report['planning_us']['mean']:.0f} us a put")
-    chains = chains[:limit * 3 // 5 if case.link_share else limit + REFUSALS]
+    chains = chains[:limit + REFUSALS]
     counts = {} if quick else {"packer": packed(plant, chains), "alone": schedule(
         program, folder, "alone.jsonl", [put(alone(chain)) for chain in chains])["admitted_before_30th_refusal"]}
     report = schedule(program, folder, "scenario.jsonl", [put(chain) for chain in chains])

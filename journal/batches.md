@@ -61,6 +61,9 @@ programs and 0.3 on a mixed fleet, for about 20 µs a plan. That is thin, and it
 
 Without that last condition, chains of popular programs crossed an idle plant for nothing, and mixed periods lost 1.4.
 
+On a small plant that gets its programs one after another, each first frame expected too few others and opened a batch of two. Counting a program's
+first frame as 1, 3, 6 or 12 filled six one-lane nodes to 67, 74, 77 and 77%, which is all that fits there, and changed the large plants by under 0.5.
+
 These made no difference beyond 0.5: charging a seat its part of the full batch instead of the time that it adds (dropped), the first frame's share
 of a job (0.1 to 0.6), the discount for a fuller batch (0.1 to 0.5), and how many further frames are expected (a factor of two either way).
 

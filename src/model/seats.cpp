@@ -176,7 +176,8 @@ void Batches::take_in(Batch& batch, const TakenSeat& taken, std::int32_t sign, C
   if (entry == batch.drawn.end()) entry = &batch.drawn.emplace_back(taken.part, 0);
   const std::int32_t before = batch.frames + std::min(entry->second, entry->second + sign);
   list(taken.node, batch, taken.part, {before, before + 1}, gained);
-  if ((entry->second += sign) == 0) batch.drawn.erase(entry);
+  entry->second += sign;
+  if (entry->second == 0) batch.drawn.erase(entry);
 }
 
 // Frame by frame, so that a further one leaves the others' draws as they are.

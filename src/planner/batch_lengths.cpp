@@ -31,7 +31,9 @@ void BatchLengths::add(std::optional<ProgramKey> program, std::span<const std::i
   total_ += sign * std::int64_t{lengths.front()};
   changed_ = true;
   if (!program) {
-    if ((unnamed_[lengths.front()] += sign) == 0) unnamed_.erase(lengths.front());
+    std::int32_t& frames = unnamed_[lengths.front()];
+    frames += sign;
+    if (frames == 0) unnamed_.erase(lengths.front());
     return offer(lengths, sign);
   }
   Shapes& shapes = programs_[*program];
@@ -42,7 +44,8 @@ void BatchLengths::add(std::optional<ProgramKey> program, std::span<const std::i
   });
   if (shape == shapes.end() || !std::ranges::equal(shape->lengths, lengths))
     shape = shapes.insert(shape, {{lengths.begin(), lengths.end()}});
-  if ((shape->frames += sign) == 0) shapes.erase(shape);
+  shape->frames += sign;
+  if (shape->frames == 0) shapes.erase(shape);
   offer(shapes, 1);
   if (shapes.empty()) programs_.erase(*program);
 }

@@ -19,6 +19,8 @@ constexpr float kUnfilledShare = 0.6F;
 constexpr float kFewFrames = 64.0F;
 // A program's frames are expected to grow with the plant's load, and to be replaced by this share.
 constexpr float kTurnover = 0.25F;
+// Cameras come in groups, so a program's first frame stands for several.
+constexpr float kUnseenJobs = 8;
 // The discount for the last seat. Filling the fullest batch first lets the emptiest ones close.
 constexpr float kFullestFirst = 0.1F;
 // Where only some instances find a seat, the others start batches that have no room to fill up. They pay so many times
@@ -47,7 +49,7 @@ void SeatFinder::open_layer(const Spec& spec, std::size_t layer) {
       bookings_.job_pressure() / (bookings_.job_pressure() + kLinkWeight * bookings_.link_pressure());
   waste_price_ = kWastePrice * lanes_first * lanes_first;
   const float used = std::max(bookings_.share_of_lanes(), 1e-4F);
-  const auto jobs = static_cast<float>(bookings_.open_batches().jobs(program_) + 1);
+  const auto jobs = static_cast<float>(bookings_.open_batches().jobs(program_)) + kUnseenJobs;
   likely_frames_ = 1 + jobs * ((1 - used) / used + kTurnover);
 }
 

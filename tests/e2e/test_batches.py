@@ -3,6 +3,7 @@ import csv
 import io
 import json
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import harness
 
@@ -42,7 +43,7 @@ class Offline(harness.TestCase):
         plant = self.write("plant.json", harness.plant())
         on_label = camera("c", 1000)
         on_label["stages"][0]["wcet_us_on"] = {"gpu": [900, 800]}
-        for spec, error in [(camera("c", [3000, 4000, 3900]), "stages[0].wcet_us[2]: is 3900, but a batch of 3 cannot take less"),
+        for spec, error in [(camera("c", [3000, 4000, 3900]), "wcet_us[2]: is 3900, but a batch of 3 cannot take less"),
                             (camera("c", []), "stages[0].wcet_us: is empty"),
                             (camera("c", [1000] * 65), "has 65 times; the limit is 64"),
                             (camera("c", [1000, 0]), "stages[0].wcet_us[1]"),
@@ -56,16 +57,18 @@ class Offline(harness.TestCase):
         self.assertEqual(ledger["chains"][0]["spec"]["stages"][0]["wcet_us"], TIMES)
         delivery = harness.run_json("simulate", self.plant, self.ledger, "--cycles", 50, "--seed", 1)["chains"]
         self.assertEqual([chain["on_time"] for chain in delivery], [50] * 11)
-        rows = [row for row in csv.DictReader(io.StringIO(harness.run("export", self.plant, self.ledger).stdout)) if row["batch"]]
+        exported = harness.run("export", self.plant, self.ledger).stdout
+        rows = [row for row in csv.DictReader(io.StringIO(exported)) if row["batch"]]
         lengths = Counter((row["node"], row["batch"], float(row["end_ns"]) - float(row["start_ns"])) for row in rows)
-        self.assertEqual(sorted((length, frames) for (_, _, length), frames in lengths.items()), [(8.5e6, 3), (1e7, 4), (1e7, 4)])
+        self.assertEqual(sorted((length, frames) for (_, _, length), frames in lengths.items()),
+                         [(8.5e6, 3), (1e7, 4), (1e7, 4)])
 
     def test_a_frame_too_many_fails_verify_and_is_lost_in_the_simulation(self):
         _, ledger = self.schedule([put(camera(f"c{i}")) for i in range(4)], edges=1)
         extra = json.loads(json.dumps(ledger["chains"][0]).replace('"c0"', '"extra"'))
         self.ledger.write_text(json.dumps({**ledger, "chains": [*ledger["chains"], extra]}))
         self.assertIn("node edge-1: slot", harness.run("verify", self.plant, self.ledger, expect=1).stdout)
-        delivery = harness.run_json("simulate", self.plant, self.ledger, "--cycles", 50, "--seed", 1, expect=None)["chains"]
+        delivery = harness.run_json("simulate", self.plant, self.ledger, "--cycles", 50, expect=None)["chains"]
         self.assertGreaterEqual(sum(chain["missed"]["lost"] for chain in delivery), 50)
 
     def test_thinned_out_batches_are_merged(self):
@@ -96,11 +99,17 @@ class Offline(harness.TestCase):
     def test_generated_programs_state_their_batches(self):
         folder = self.write("unused.json", {}).parent
         harness.run("generate", folder, "--edge-nodes", 8, "--chains", 150, "--seconds", 0, "--programs", 2)
-        report = harness.run_json("schedule", folder / "plant.json", folder / "scenario.jsonl", "--ledger", folder / "ledger.json", expect=None)
+        report = harness.run_json("schedule", folder / "plant.json", folder / "scenario.jsonl",
+                                  "--ledger", folder / "ledger.json", expect=None)
         self.assertLess(len(batches_of(json.loads((folder / "ledger.json").read_text()))), report["admitted"] / 3)
 
 
 class Live(harness.TestCase):
+    def assert_lost_nothing(self, cluster, names):
+        for name in names:
+            missed = cluster.delivery()[name]["missed"]
+            self.assertEqual((missed["lost"], missed["no_grant"]), (0, 0))
+
     def test_batches_are_merged_in_the_background_with_no_lost_cycle(self):
         cluster = self.start(harness.plant(lanes=1))
         for index in range(12):
@@ -112,8 +121,34 @@ class Live(harness.TestCase):
         ledger = cluster.verify()
         kept, = batches_of(ledger)
         before = cluster.delivery()
-        harness.wait_for(lambda: all(cluster.delivery()[name]["cycles"] > before[name]["cycles"] + 300 for name in kept), "frames")
+        harness.wait_for(lambda: all(cluster.delivery()[name]["cycles"] > before[name]["cycles"] + 300 for name in kept),
+                         "frames")
         self.assertEqual(cluster.get("/v1/ledger")["revision"], ledger["revision"])
-        for name in kept:
-            missed = cluster.delivery()[name]["missed"]
-            self.assertEqual((missed["lost"], missed["no_grant"]), (0, 0))
+        self.assert_lost_nothing(cluster, kept)
+
+    def test_controllers_that_race_for_seats_fill_every_one(self):
+        cluster = self.start(harness.plant(lanes=1))
+        with ThreadPoolExecutor(15) as pool:
+            replies = pool.map(lambda i: cluster.request("PUT", f"/v1/chains/c{i}", camera(f"c{i}"), i % 3), range(15))
+        self.assertEqual(Counter(reply.status for reply in replies), {200: 12, 409: 3})
+        self.assertEqual(list(map(len, batches_of(cluster.verify()))), [4, 4, 4])
+
+    def test_a_batch_is_counted_rehearsed_drained_and_changed_at_a_set_time(self):
+        cluster = self.start(harness.plant(lanes=1))
+        names = [f"c{index}" for index in range(4)]
+        for name in names:
+            node, = harness.edge_nodes(cluster.put(camera(name), wait="running"))
+        self.assertEqual(cluster.cli_json("capacity", "-f", self.write("more.json", camera("more")))["copies"], 8)
+        self.assertEqual(len(cluster.cli_json("what-if", node)["replaced"]), 4)
+
+        def has_one_batch_without(text):
+            ledger = cluster.get("/v1/ledger")
+            return text not in json.dumps(ledger) and list(map(len, batches_of(ledger))) == [4]
+
+        cluster.call("POST", "/v1/maintenance", {"action": "drain", "nodes": [node]})
+        harness.wait_for(lambda: has_one_batch_without(f'"{node}"'), "the drain")
+        retrained = [camera(name, [5000, 6000, 7000, 8000]) for name in names]
+        cluster.cli("apply", "-f", self.write("retrained.json", retrained), "--at", "+3s")
+        harness.wait_for(lambda: has_one_batch_without(json.dumps(TIMES)), "the change")
+        cluster.verify()
+        self.assert_lost_nothing(cluster, names)
