@@ -31,6 +31,7 @@ class Load:
     clients: int = 0
     query: str = ""
     patience_s: float = 2
+    passing: bool = False  # each put is of a new chain, which is retired as soon as it is admitted
     balanced: bool = False  # asks only the controllers that say they are ready, as a load balancer would
     processes: int = 1
 
@@ -71,11 +72,16 @@ class Share:
 
     async def put(self) -> None:
         asked, turn = time.monotonic(), next(self.turns)
-        chain = self.chains[turn % len(self.chains)]
+        chain, url = self.chains[turn % len(self.chains)], self.ready[turn % len(self.ready)]
+        if self.load.passing:
+            chain = {**chain, "id": f"{chain['id']}-{asked}"}
         body = json.dumps({**chain, "bytes": chain["bytes"] + 1 + int(asked * 1000) % 997})
-        status = await self.exchange(self.ready[turn % len(self.ready)],
-                                     f"PUT /v1/chains/{chain['id']}{self.load.query}", body, self.load.patience_s)
+        status = await self.exchange(url, f"PUT /v1/chains/{chain['id']}{self.load.query}", body, self.load.patience_s)
         self.answers.append(Answer(asked - self.began, 1e3 * (time.monotonic() - asked), status))
+        while self.load.passing and status in (200, GAVE_UP):
+            if await self.exchange(url, f"DELETE /v1/chains/{chain['id']}", "", 30) in (200, 404):
+                break
+            await asyncio.sleep(0.1)
 
     def goes_on(self) -> bool:
         return time.monotonic() - self.began < self.load.seconds

@@ -40,7 +40,7 @@ class Cases:
         self.folder, self.seed = folder, seed
 
     @contextmanager
-    def plant(self, count: int, nodes: int = 400, loaded: bool = True,
+    def plant(self, count: int, nodes: int = 400, loaded: bool = True, cores: int = 4,
               **fields: str) -> Iterator[tuple[Cluster, list[Json]]]:
         folder = Path(tempfile.mkdtemp(dir=self.folder))
         run("generate", folder, "--edge-nodes", nodes, "--chains", count, "--seconds", 0, "--seed", self.seed)
@@ -48,7 +48,7 @@ class Cases:
         add_corner(plant)
         chains = [{**json.loads(line)["chain"], **fields} for line in (folder / "scenario.jsonl").open()]
         with Cluster(folder, plant, agents=8, traffic=0.01) as cluster:
-            hold_to_cores(cluster, 4)
+            hold_to_cores(cluster, cores)
             everything = [*map(own_chain, range(OWN_CHAINS)), *(chains if loaded else [])]
             for first in range(0, len(everything), 250):
                 cluster.call("POST", "/v1/changeovers", puts(everything[first:first + 250]))
@@ -56,10 +56,11 @@ class Cases:
             yield cluster, chains
 
     def overload(self) -> Figures:
-        """Moves of fully protected chains, by clients that hang up after 2 s. An edge node fails in the last run."""
-        with self.plant(2_400, protection="full") as (cluster, chains):
+        """Fully protected chains that come and go, from clients that hang up after 2 s. An edge node fails in
+        the last run. The peak is what 280 patient clients get."""
+        with self.plant(3_000, nodes=2_000, cores=2, protection="full") as (cluster, chains):
             cluster.put({**chains.pop(), "id": "witness", "protection": "none"}, wait="running")
-            load = Load(cluster.urls, cluster.token, chains, 12, processes=14)
+            load = Load(cluster.urls, cluster.token, chains, 12, passing=True, processes=14)
             answers = replace(load, clients=280, seconds=6).run()
             peak = sum(answer.status in DECIDED for answer in answers) / 6
             for factor in (2, 5):

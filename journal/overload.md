@@ -39,7 +39,8 @@ one used to erase another's.
 
 Peers cannot see starvation: a leader that is stopped for 90 ms in every 100 still answers within their 180 ms. So each member judges itself, by
 how late it is woken and how long a sync takes, and says so in its headers. It stands aside only while a majority says that it is well, so an overloaded
-machine that hosts all three causes no elections. It only campaigns later, and never refuses to, since the well ones may not hear each other.
+machine that hosts all three causes no elections. "Well" has to be much stricter than "not ailing": with one threshold, three equally slow disks
+elected a new leader, because the leader noticed its own a heartbeat before the others did. A sick member only campaigns later, and never refuses to, since the well ones may not hear each other.
 
 I first let a follower with a slow disk serve until it really lagged. It looked fine for 8 s, until the leader's window of 4 MiB was full. The requests
 that arrived in the half second before its lag showed then waited 2 s: p99 1,682 and 2,000 ms. Now one rule covers both ailments.

@@ -20,7 +20,7 @@ groups:
         expr: max by (job, name) (job:hollowmere_attention_for:max{subject="controller"})
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "Controller {{ $labels.name }} is unreachable or catching up"}
+        annotations: {summary: "Controller {{ $labels.name }} is unreachable, catching up or too slow"}
       - alert: HollowmereChainRevoked
         expr: job:hollowmere_attention_for:max{subject="chain", kind="revoked"}
         for: 0s

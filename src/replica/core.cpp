@@ -205,8 +205,7 @@ void Core::send(Member to, Boot boot, const Body& body) {
   Encoder encoder(bytes);
   encoder.put(kWireVersion);
   encoder.put(Header{lineage_, options_.members, options_.self, boot_, boot, term,
-                     term == consensus_->term() ? leader_ : std::nullopt, recovery(),
-                     self_check_.ailment() != Ailment::none});
+                     term == consensus_->term() ? leader_ : std::nullopt, recovery(), !self_check_.is_well()});
   encoder.put(body);
   output_.messages.push_back({to, std::make_shared<const std::string>(std::move(bytes)), is_bulk(body)});
 }

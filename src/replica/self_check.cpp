@@ -25,12 +25,16 @@ void SelfCheck::pass(Micros elapsed, Micros late, Micros writing_for) {
   stalled_share_ += (static_cast<double>(stall) - stalled_share_ * counted) / kStallsFade;
   is_starved_ = stalled_share_ > (is_starved_ ? kWellBelow : kStarvedAbove);
   awake_for_ = stall < kLongestStall ? awake_for_ + elapsed : 0;
-  disk_well_for_ = std::min(writing_for, awake_for_) >= kSlowWrite ? 0 : disk_well_for_ + elapsed;
+  const Micros write_took = std::min(writing_for, awake_for_);
+  since_slow_write_ = write_took >= kSlowWrite ? 0 : since_slow_write_ + elapsed;
+  since_tardy_write_ = write_took >= kSlowWrite / 2 ? 0 : since_tardy_write_ + elapsed;
 }
 
 Ailment SelfCheck::ailment() const {
   if (is_starved_) return Ailment::starved;
-  return disk_well_for_ < kDiskRecovers ? Ailment::slow_disk : Ailment::none;
+  return since_slow_write_ < kDiskRecovers ? Ailment::slow_disk : Ailment::none;
 }
+
+bool SelfCheck::is_well() const { return stalled_share_ <= kWellBelow && since_tardy_write_ >= kDiskRecovers; }
 
 }  // namespace hollowmere::replica

@@ -12,12 +12,15 @@ class SelfCheck {
   // the write under way.
   void pass(Micros elapsed, Micros late, Micros writing_for);
   [[nodiscard]] Ailment ailment() const;
+  // It is far from ailing. Where all are held back alike, the first to notice thus finds no other that is well.
+  [[nodiscard]] bool is_well() const;
 
  private:
   double stalled_share_ = 0;  // of the last second or so
   bool is_starved_ = false;
   Micros awake_for_ = 0;  // since the last stall
-  Micros disk_well_for_ = kNever / 2;
+  Micros since_slow_write_ = kNever / 2;
+  Micros since_tardy_write_ = kNever / 2;
 };
 
 }  // namespace hollowmere::replica

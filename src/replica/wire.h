@@ -34,7 +34,7 @@ struct Header {
   Term term = 0;     // durable at the sender
   std::optional<Member> leader;
   RecoveryStatus recovery;
-  bool ails = false;
+  bool ails = false;  // or nearly
   TAGS(lineage = 1, members = 2, from = 3, from_boot = 4, to_boot = 5, term = 6, leader = 7, recovery = 8, ails = 9);
 };
 
