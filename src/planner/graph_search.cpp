@@ -72,7 +72,8 @@ class GraphSearch {
                             .waits = std::min(1.0, most) * waits_.value(),
                             .spared = static_cast<Slots>(spared_.value()),
                             .salt = static_cast<std::size_t>(tried)};
-    if (graft_all(branches, division, draft)) accept(draft.finished(spec_, remnant_));
+    const bool borrows = terms_.shares || !draft.entries().empty();
+    if (graft_all(branches, division, draft)) accept(draft.finished(spec_, remnant_), borrows);
   }
 
   [[nodiscard]] Slots tightest_deadline() const {
@@ -141,21 +142,28 @@ class GraphSearch {
     if (std::ranges::any_of(branch.jobs, &Branch::Job::wait)) waits_.lower();
   }
 
-  void accept(Grant grant) {
+  void accept(Grant grant, bool borrows) {
     if (analysis::proof_fault(plant_, spec_, grant)) {
       has_risked_too_much_ = true;
       risk_ /= 3;
       waits_.raise(1);
       return;
     }
-    // Branches that have borrowed room can have taken the same.
-    Grant booked = grant;
-    booked.covers.assign(terms_.covers.begin(), terms_.covers.end());
-    const auto trial = std::make_shared<const Grant>(std::move(booked));
-    const bool fits = search_.bookings().book(trial);
+    if (borrows && !fits(grant)) {
+      is_hopeless_ = !std::exchange(terms_.shares, false);
+      return;
+    }
+    outcome_.result.grant = std::make_shared<const Grant>(std::move(grant));
+  }
+
+  // Branches that have borrowed room can have taken the same. Others are not asked: their batch may lie beside a slot
+  // that racing plans overbook for the moment, and the ledger settles that.
+  bool fits(Grant grant) {
+    grant.covers.assign(terms_.covers.begin(), terms_.covers.end());
+    const auto trial = std::make_shared<const Grant>(std::move(grant));
+    const bool is_within = search_.bookings().book(trial);
     search_.bookings().release(*trial);
-    if (fits) outcome_.result.grant = std::make_shared<const Grant>(std::move(grant));
-    if (!fits) is_hopeless_ = !std::exchange(terms_.shares, false);
+    return is_within;
   }
 
   GrantSearch& search_;

@@ -35,7 +35,10 @@ Grants if_free(const ledger::Tables& tables, planner::Planner& planner, const Ch
 // The search is a heuristic, and a chain's own slots can lead it astray. So two sure signs of room are tried as well:
 // the grants that last protected the chain, and those that a new chain like it would get.
 Grants by_example(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain) {
-  if (Grants former = if_free(tables, planner, chain, chain.former_grants); !former.empty()) return former;
+  // A graph would not leave its grant for one that lacks more.
+  if (Grants former = if_free(tables, planner, chain, chain.former_grants);
+      !former.empty() && former.front()->without.size() <= chain.without.size())
+    return former;
   Spec stranger = *chain.spec;
   stranger.id += '\n';
   const planner::Plan plan = planner.plan(stranger, {.explain = false});

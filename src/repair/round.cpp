@@ -8,6 +8,7 @@
 
 #include "ledger/timed.h"
 #include "repair/protect_again.h"
+#include "repair/regrow.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -34,18 +35,6 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
   return options;
 }
 
-// A graph that runs keeps its protection while it changes, unless that would cost it a source or a sink.
-planner::Plan plan_branches(planner::Planner& planner, const Chain& chain, planner::PlanOptions options, bool is_torn) {
-  const Spec& spec = *chain.spec;
-  options.must_gain = !is_torn;
-  planner::Plan plan = planner.plan(spec, options);
-  if (std::holds_alternative<planning::Grants>(plan) || (!spec.standby && spec.protection == Protection::none))
-    return plan;
-  options.alone = true;
-  options.must_gain = !is_torn || !(chain.protection_missing || chain.standby_missing);
-  return planner.plan(spec, options);
-}
-
 // Sets `twin` if the grants are to stand beside the chain's best one.
 planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
                        bool explain, GrantId& twin, Round::Share share = {}) {
@@ -59,10 +48,10 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   // Groups that open a batch in the same gap would lose every draft that sits in it.
   if (std::ranges::any_of(spec.stages, &Stage::can_be_batched)) std::tie(options.shares, options.share) = share;
   if (need.kind == Need::branch || need.kind == Need::regrowth)
-    return plan_branches(planner, chain, std::move(options), need.kind == Need::branch);
+    return regrow(tables, planner, chain, std::move(options), need.kind == Need::branch);
   if (need.kind == Need::protection) {
     if (!options.may_lack.empty()) {
-      planner::Plan regrown = plan_branches(planner, chain, std::move(options), false);
+      planner::Plan regrown = regrow(tables, planner, chain, std::move(options), false);
       if (std::holds_alternative<planning::Grants>(regrown)) return regrown;
     }
     return protect_again(tables, planner, chain, need, explain, twin);

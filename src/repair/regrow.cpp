@@ -1,0 +1,84 @@
+#include "repair/regrow.h"
+
+#include <algorithm>
+
+#include "analysis/proof.h"
+#include "ledger/roster.h"
+#include "model/seats.h"
+
+namespace hollowmere::repair {
+namespace {
+
+using Grants = std::vector<GrantPtr>;
+
+// The hops that lead to the remnant's sinks, in their order.
+Grant pruned(const Plant& plant, const Spec& spec, const Grant& grant, const Remnant& remnant) {
+  const Walk hops = walk(spec, grant);
+  std::vector<bool> stays(hops.size());
+  for (const Sink& sink : remnant.sinks) {
+    if (const std::optional<HopIndex> arrival = arrival_at(plant, hops, sink)) stays[*arrival] = true;
+  }
+  for (auto hop = hops.rbegin(); hop != hops.rend(); ++hop) {
+    for (const HopIndex before : hop->after())
+      stays[before] = stays[before] || (stays[hop->index] && remnant.has(hops[before].message));
+  }
+  const auto place_of = [&](HopIndex hop) { return std::count(stays.begin(), stays.begin() + hop, true); };
+  Grant rest = grant;
+  rest.hops.clear();
+  rest.wiring.clear();
+  for (const WalkedHop& hop : hops) {
+    if (!stays[hop.index]) continue;
+    rest.hops.push_back(*hop.hop);
+    Wire& wire = rest.wiring.emplace_back(Wire{hop.message});
+    for (const HopIndex before : hop.after()) {
+      if (stays[before]) wire.after.push_back(place_of(before));
+    }
+  }
+  rest.kept_at = place_of(grant.kept_at);
+  rest.without = remnant.without;
+  bind_to_chain(rest, spec);
+  bind_seats(rest, spec, plant);
+  rest.books_headers = grant.books_headers;
+  return rest;
+}
+
+// What is left of the best grant and its twins needs no room and no search. Empty if the first will not do.
+Grants pruned_family(const ledger::Tables& tables, const Chain& chain) {
+  const Plant& plant = *tables.plant;
+  const ledger::Roster roster(tables, chain);
+  const Holding& best = *roster.grants.front().holding;
+  const Remnant remnant = remnant_of(tables, best);
+  Grants family;
+  const auto add = [&](const Holding& holding) {
+    Grant rest = pruned(plant, *chain.spec, *holding.grant, remnant);
+    if (!tables.takes_grant(rest) || analysis::proof_fault(plant, *chain.spec, rest)) return;
+    std::erase_if(rest.covers, [&](PartIndex part) { return !uses(plant, *family.front(), part); });
+    if (!holding.grant->is_fallback() || (rest.is_fallback() && rest.kept_at < rest.hops.size()))
+      family.push_back(std::make_shared<const Grant>(std::move(rest)));
+  };
+  add(best);
+  for (const Holding& holding : chain.grants) {
+    if (!family.empty() && holding.twin == best.id && holding.phase != Phase::draining) add(holding);
+  }
+  return family;
+}
+
+}  // namespace
+
+planner::Plan regrow(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+                     planner::PlanOptions options, bool is_torn) {
+  const Spec& spec = *chain.spec;
+  const auto plan_as = [&](bool must_gain, bool alone) {
+    std::tie(options.must_gain, options.alone) = std::pair(must_gain, alone);
+    return planner.plan(spec, options);
+  };
+  const bool has_twins = spec.standby || spec.protection != Protection::none;
+  planner::Plan plan = plan_as(true, false);
+  if (std::holds_alternative<Refusal>(plan) && has_twins) plan = plan_as(true, true);
+  if (std::holds_alternative<Grants>(plan) || !is_torn) return plan;
+  if (Grants family = pruned_family(tables, chain); !family.empty()) return family;
+  plan = plan_as(false, false);
+  return std::holds_alternative<Refusal>(plan) && has_twins ? plan_as(false, true) : plan;
+}
+
+}  // namespace hollowmere::repair

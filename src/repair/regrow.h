@@ -1,0 +1,13 @@
+#pragma once
+
+#include "ledger/lifecycle.h"
+#include "planner/planner.h"
+
+namespace hollowmere::repair {
+
+// New grants for a graph that runs: with more of its sources and sinks, or, if it `is_torn`, at least off the silent
+// parts. It keeps its protection, unless that would cost it a source or a sink.
+planner::Plan regrow(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+                     planner::PlanOptions options, bool is_torn);
+
+}  // namespace hollowmere::repair
