@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "base/time.h"
 
 namespace hollowmere::dataplane {
@@ -8,7 +10,7 @@ namespace hollowmere::dataplane {
 inline constexpr Micros kTellOfParcelsEvery = 100 * kMillisecond;
 
 // Notices a link over which no parcel comes although the far end sends them. Gaps in their numbers cannot show that.
-// Times are by the local clock.
+// Times are when this process reads the news, by the local clock.
 class ParcelWatch {
  public:
   void note_received(Micros now) {
@@ -18,7 +20,10 @@ class ParcelWatch {
   // The far end says that it has sent some. Returns whether the link carries none.
   bool note_sent(Micros now) {
     // Those may have come before the carrier was to tell of any again.
-    if (now - received_us_ > 2 * kTellOfParcelsEvery && unanswered_ < kMostUnanswered) ++unanswered_;
+    const bool is_unanswered = now - received_us_ > 2 * kTellOfParcelsEvery;
+    // After a stall of this host they are read all at once, and before the parcels that wait too.
+    const bool is_new = now - std::exchange(asked_us_, now) > kTellOfParcelsEvery / 2;
+    if (is_unanswered && is_new && unanswered_ < kMostUnanswered) ++unanswered_;
     return unanswered_ == kMostUnanswered;
   }
 
@@ -26,6 +31,7 @@ class ParcelWatch {
   static constexpr int kMostUnanswered = 6;  // a single outage of half a second is no reason to leave a link
 
   Micros received_us_ = -kNever;
+  Micros asked_us_ = -kNever;
   int unanswered_ = 0;
 };
 

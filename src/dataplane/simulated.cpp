@@ -78,9 +78,9 @@ void SimulatedDataplane::hand_over(const Port& port, const Notice& notice, Micro
   if (!port.node->silent) listener_.on_notice(notice);
 }
 
-void SimulatedDataplane::hand_over(Port& port, const protocol::ParcelsSent& /*sent*/, Micros arrived_local,
-                                   const Moment& /*now*/) {
-  if (!port.node->silent && port.parcels.note_sent(arrived_local)) listener_.on_blocked(port.out);
+void SimulatedDataplane::hand_over(Port& port, const protocol::ParcelsSent& /*sent*/, Micros /*arrived_local*/,
+                                   const Moment& now) {
+  if (!port.node->silent && port.parcels.note_sent(now.local)) listener_.on_blocked(port.out);
 }
 
 void SimulatedDataplane::install(const protocol::Install& install, Micros loaded_local, const Moment& now) {

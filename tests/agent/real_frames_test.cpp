@@ -83,6 +83,16 @@ TEST(RealLoss, ALinkThatCarriesKeepAlivesAndNoRealFrameIsDegradedWithinASecond) 
   }
 }
 
+TEST(RealLoss, AStallOfTheReceiverIsNoLoss) {
+  Works works(false);
+  works.admit(attached());
+  works.rig.at(kEdge1).paused = true;
+  works.rig.run(2 * kSecond);
+  works.rig.at(kEdge1).paused = false;
+  works.rig.run(kSecond);
+  EXPECT_THAT(works.rig.links_in(kEdge1, LinkState::degraded), IsEmpty());
+}
+
 TEST(RealDelay, ALinkThatIsSlowerThanItsProfileIsDegradedButNotOneWhoseHostIsLate) {
   Works works(false);
   works.admit(attached());
