@@ -47,6 +47,8 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [two-seconds](two-seconds.md): making the two seconds hold by construction.
 - [agents-herd](agents-herd.md): when a follower's agents all move at once.
 - [health](health.md): health as one function of the heartbeats, which replaced the earlier judge.
+- [roll-call](roll-call.md): why a pause or restart of the controllers is no evidence, and counts that never fall.
+- [link-notices](link-notices.md): one notice for a silent link, links that fail one way, and what a ring's switch costs.
 - [who-is-revoked](who-is-revoked.md): who is revoked when room is short: the first design.
 - [repairs](repairs.md): repairs that preempt: the design that replaced it.
 - [shared-reserve](shared-reserve.md): one reserve that all single failures share.

@@ -1,5 +1,7 @@
 # Counting cycles at a sink that has died
 
+Partly superseded by [roll-call](roll-call.md#counts-that-never-fall): presumed losses are no longer taken back.
+
 ## The problem
 
 Sinks count, and controllers asked them only when a client did. With the sink's switch killed, a chain showed 198 of 198

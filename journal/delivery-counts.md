@@ -1,5 +1,7 @@
 # Counts that never go backwards
 
+Partly superseded by [roll-call](roll-call.md#counts-that-never-fall): presumed losses are no longer taken back.
+
 ## The problem
 
 Around restarts, `/v1/delivery` showed 200 of 200, then 0 of 255, then 309 of 309, and an ended chain alternated between two values.

@@ -1,0 +1,64 @@
+# The roll call
+
+## The problem
+
+With TLS, a pause of 3 s of all controllers displaced healthy chains, and revoked every chain of a node that had failed meanwhile. I wrote
+`bench/controller_pauses.py` first, and ran release 0.2.0 with 524 agents.
+
+| 0.2.0, a pause of 3 s | Result |
+|---|---|
+| One busy machine | All 1,268 nodes became `unheard`, and then 1,064 `unreachable`. `/v1/delivery` showed 190,440 cycles as lost, and 596 counts fell. |
+| 36 machines, with one edge node stopped | All 8 of its chains were revoked, on a plant with room for 800 more. |
+
+The leader held final verdicts back for a fixed 300 ms after waking. But agents hung up after 2 s, and needed over 3 s to get in again. The log
+showed something that I had not expected: they did not come back at a steady pace. Handshakes were let in every 3 ms whether or not the
+thread kept up, so hundreds were under way together, and a whole second passed in which 12 nodes returned.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A longer fixed wait, or one that grows with the number of agents | It is either too short for a slow machine, or spends the two seconds on a fast one. |
+| The shell tells the core how long its queue is | Exact for handshakes, but blind to a backlog in the sockets or at a relay. And one agent with a bad certificate, which tries ten times a second, would hold all verdicts for ever. |
+| Measure each silence against the median of all agents' last words | Neat for a backlog. When most of the plant is really dead, that clock stops. |
+| **Wait for as long as absent agents keep answering** | Chosen. It needs only the heartbeats, so the simulation runs it. Each agent counts once, so it ends. |
+
+The quiet 300 ms that end it are counted in the stamps of heartbeats that were read, and not by the clock. So a thread that is starved halfway through does not
+end it. The same rule covers controllers that were cut off and not paused: an agent that returns while most are absent opens a roll call too.
+
+Three changes go with it.
+
+- **An agent keeps a connection that the far host still acknowledges.** A paused process's kernel does, so after 30 s there is no handshake at
+  all, and the failed node's verdict came 1.0 s after waking. A paused virtual machine does not, and takes the slow way.
+- **The next handshake waits until its thread has taken the last.** They now finish one after another.
+- **A chain waits for its only place while that is in doubt,** until 1.5 s after its own silence began. Its draft is made with the doubted parts open,
+  so a true "no" still costs one search. Holding back the verdict instead would have delayed every other chain's.
+
+## What I got wrong on the way
+
+Each of these was found by the simulation or on the machines, after the first version had passed my own tests.
+
+| Guess | What happened | Now |
+|---|---|---|
+| A switch that all its neighbours miss may be called `unreachable` during the roll call, at no cost. | A rescue that was installing there became stranded, and its chain was revoked after 47 ms. | The wait for a place in doubt covers it. |
+| 300 ms of quiet mean that nobody is waiting. | With handshakes of 400 ms, the last agents became `unreachable`. | One that has not answered keeps its lease from the last answer on. |
+| An agent that is heard through a relay is safe. | The relay crashed while the agent was still in the leader's own line. | It is not given up while newcomers still get in. I did not let that hold final verdicts: a restarted follower that becomes leader would have revoked nothing for 5 s. |
+| The vote on plant time was another matter. | Heartbeats that had waited for a handshake set plant time back by 360 to 760 ms, and every link fell silent. | A vote needs two heartbeats that came apart and agree. |
+| An alarm in a backlog is as good as any. | One of 45 ms, long over, displaced 7 chains. | A new silence needs a word from after the waking. |
+
+## Counts that never fall
+
+Controllers presumed the cycles of an `unheard` sink lost, and took that back. Now they presume only where the sink's neighbours miss it too, and only for cycles that
+are 550 ms old, since a paused process still delivers its last frames. What is presumed stays. When the agent returns with other causes for the same cycles,
+its controller adds only as many as are new. I first tried to put that into the merge between controllers, but then it depends on the order, and two reads at
+once can each show what the other later lacks. Between controllers it stays the greater of each number.
+
+A read of `/v1/delivery` now also waits until a majority has the counts on disk. Without that, the simulation made them fall in 2 of 1,500 runs, by
+killing an agent and all controllers. The controllers' own reads every 2 s skip the disk, or each would sync beside the log all day.
+
+The count that was "2 short after a pause" in the simulation had nothing to do with the pause. The sink's clock had jumped before it knew of the duty, and it forgot the
+first two frames. An outside check saw 2 too few after real pauses that ended in a revocation, and I have not reproduced that.
+
+## Measured
+
+All runs had TLS, 524 agents, 3,700 chains and three controllers on 2 cores each. Every other round also stopped an edge node.
