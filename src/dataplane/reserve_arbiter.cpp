@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
+#include <cstdlib>
+#include <numeric>
 #include <span>
 
 #include "model/pattern.h"
@@ -12,6 +14,7 @@ namespace hollowmere::dataplane {
 namespace {
 
 constexpr std::int32_t kMostSlots = 1 << 16;  // more than any hyperperiod has
+constexpr std::int32_t kStretch = 16;         // slots
 constexpr Micros kConfirmed = 128;
 constexpr Micros kAvoidsFarNode = 64;
 
@@ -62,6 +65,29 @@ std::int64_t amount_in(std::span<const Run> runs, std::int64_t period, std::int6
 
 std::int32_t period_of(const Flow& flow, const Timing& timing) {
   return std::max(1, pattern_slots(flow.grant(), timing.slot_us));
+}
+
+std::int64_t modulo(std::int64_t slot, std::int64_t period) { return (slot % period + period) % period; }
+
+// Calls `take` with each slot of the hyperperiod that an instance of the run falls on.
+void for_each_slot(const Run& run, std::int64_t period, std::int64_t hyperperiod, auto take) {
+  for (std::int64_t own = run.first; own < std::int64_t{run.first} + run.count; ++own) {
+    for (std::int64_t slot = modulo(own, period); slot < hyperperiod; slot += period) take(slot);
+  }
+}
+
+// Ascending. All of them, if its instances are not evenly spaced within each hyperperiod.
+std::vector<std::int64_t> stretches_of(const Flow& flow, ResourceIndex resource, std::int32_t period,
+                                       std::int32_t hyperperiod) {
+  std::vector<bool> is_met(ceil_div(hyperperiod, kStretch), static_cast<bool>(flow.rate) || hyperperiod % period != 0);
+  for (const Hop& hop : flow.grant().hops) {
+    for (const Run& run : hop.resource == resource ? std::span<const Run>(hop.runs) : std::span<const Run>())
+      for_each_slot(run, period, hyperperiod, [&](std::int64_t slot) { is_met[slot / kStretch] = true; });
+  }
+  std::vector<std::int64_t> stretches(is_met.size());
+  std::iota(stretches.begin(), stretches.end(), 0);
+  std::erase_if(stretches, [&](std::int64_t stretch) { return !is_met[stretch]; });
+  return stretches;
 }
 
 }  // namespace
@@ -124,26 +150,40 @@ std::uint8_t ReserveArbiter::urgency_of(const protocol::Defect& defect, bool avo
                                    (avoids_far_node ? kAvoidsFarNode : 0));
 }
 
+std::int32_t ReserveArbiter::hyperperiod() const {
+  return std::clamp(timing_.hyperperiod_us / timing_.slot_us, 1, kMostSlots);
+}
+
 ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow::Held& held, ResourceIndex index) {
-  std::vector<Claim>& claims = resources_[index].claims;
-  auto claim = std::ranges::find(claims, fallback.holding.id, &Claim::grant);
-  if (claim == claims.end()) {
-    std::erase_if(claims, [&](const Claim& old) { return old.until_us < held.due_us - 2 * micros(timers::kMaxLag); });
-    claim = claims.insert(claims.end(), {.grant = fallback.holding.id, .until_us = -kNever});
+  Resource& resource = resources_[index];
+  if (std::abs(held.due_us - resource.swept_us) > kSecond) {
+    resource.swept_us = held.due_us;
+    const auto is_old = [&](const Claim* claim) { return claim->until_us < held.due_us - 2 * micros(timers::kMaxLag); };
+    for (std::vector<Claim*>& claims : resource.by_stretch) std::erase_if(claims, is_old);
+    absl::erase_if(resource.claims, [&](const auto& each) { return is_old(&each.second); });
   }
-  // A rival's need changes too, as when its slots have become a grant.
-  for (Claim& each : claims) {
-    if (std::exchange(each.version, flows_.version()) == flows_.version()) continue;
-    const Flow* flow = flows_.find(each.grant);
-    each.need = flow == nullptr ? std::vector<Run>() : own_runs(*flow, index);
-    each.seats = flow == nullptr ? std::vector<TakenSeat>() : seats_on(index, *flow, timing_);
-    if (flow == nullptr) continue;
-    each.siblings = flow->siblings.get();
-    each.generation = flow->holding.generation;
-    each.priority = flow->holding.spec->priority;
-    each.period = period_of(*flow, timing_);
+  const GrantId id = fallback.holding.id;
+  const auto [found, is_new] = resource.claims.try_emplace(id, Claim{.grant = id, .until_us = -kNever});
+  resource.by_stretch.resize(ceil_div(hyperperiod(), kStretch));
+  if (is_new) {
+    for (const std::int64_t stretch : stretches_of(fallback, index, period_of(fallback, timing_), hyperperiod()))
+      resource.by_stretch[stretch].push_back(&found->second);
   }
-  return *claim;
+  update(found->second, index);
+  return found->second;
+}
+
+// A need changes with the chain's other grants, as when its slots have become a grant.
+void ReserveArbiter::update(Claim& claim, ResourceIndex index) {
+  if (std::exchange(claim.version, flows_.version()) == flows_.version()) return;
+  const Flow* flow = flows_.find(claim.grant);
+  claim.need = flow == nullptr ? std::vector<Run>() : own_runs(*flow, index);
+  claim.seats = flow == nullptr ? std::vector<TakenSeat>() : seats_on(index, *flow, timing_);
+  if (flow == nullptr) return;
+  claim.siblings = flow->siblings.get();
+  claim.generation = flow->holding.generation;
+  claim.priority = flow->holding.spec->priority;
+  claim.period = period_of(*flow, timing_);
 }
 
 void ReserveArbiter::claim(const Flow& fallback, const Flow::Held& held) {
@@ -175,12 +215,11 @@ const std::vector<std::int64_t>& ReserveArbiter::booked_on(ResourceIndex index) 
   }
   Resource& resource = resources_[index];
   if (!resource.booked.empty()) return resource.booked;
-  resource.booked.resize(std::clamp(timing_.hyperperiod_us / timing_.slot_us, 1, kMostSlots));
-  const auto book = [&](std::span<const Run> runs, std::int64_t period, std::int64_t shift) {
-    for (std::int64_t first = 0; !runs.empty() && first < std::min(period, std::ssize(resource.booked)); ++first) {
-      const std::int64_t amount = amount_in(runs, period, first - shift);
-      for (std::int64_t slot = first; amount > 0 && slot < std::ssize(resource.booked); slot += period)
-        resource.booked[slot] += amount;
+  resource.booked.resize(hyperperiod());
+  const auto book = [&](std::span<const Run> runs, std::int64_t period, std::int32_t shift) {
+    for (Run run : runs) {
+      run.first += shift;
+      for_each_slot(run, period, hyperperiod(), [&](std::int64_t slot) { resource.booked[slot] += run.amount; });
     }
   };
   resource.batches = {};
@@ -205,10 +244,22 @@ bool ReserveArbiter::Claim::meets(Slots slots) const {
                              [&](const TakenSeat& one) { return repeats_within(one.first, one.seat->lengths.back()); });
 }
 
-absl::InlinedVector<ReserveArbiter::Rival, 8> ReserveArbiter::rivals_of(const Claim& own, const Resource& resource,
-                                                                        Slots wanted) const {
+absl::InlinedVector<ReserveArbiter::Rival, 8> ReserveArbiter::rivals_of(const Claim& own, ResourceIndex index,
+                                                                        Slots wanted) {
+  const Resource& resource = resources_[index];
+  std::vector<Claim*> nearby;
+  std::int64_t last = -1;
+  for (std::int64_t slot = wanted.first; slot < wanted.end; ++slot) {
+    const std::int64_t stretch = modulo(slot, hyperperiod()) / kStretch;
+    if (std::exchange(last, stretch) == stretch) continue;
+    nearby.insert(nearby.end(), resource.by_stretch[stretch].begin(), resource.by_stretch[stretch].end());
+  }
+  std::ranges::sort(nearby, {}, &Claim::grant);
+  nearby.erase(std::ranges::unique(nearby).begin(), nearby.end());
   absl::InlinedVector<Rival, 8> rivals;
-  for (const Claim& other : resource.claims) {
+  for (Claim* claim : nearby) {
+    Claim& other = *claim;
+    update(other, index);
     if (&other == &own || !other.meets(wanted)) continue;
     Rival rival{&other};
     const Flow* flow = !other.outranked && other.rank() > own.rank() ? flows_.find(other.grant) : nullptr;
@@ -230,7 +281,7 @@ bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const 
   const Resource& resource = resources_[index];
   const std::int64_t first = step.is_link ? std::max(held.ready, step.runs.front().first) : held.done - step.work;
   const Slots wanted{slots.in_plant_time(first), slots.in_plant_time(held.done)};
-  const auto rivals = rivals_of(own, resource, wanted);
+  const auto rivals = rivals_of(own, index, wanted);
   bool is_taken = false;
   own.outranked = false;
   for (std::int64_t slot = wanted.first; slot < wanted.end && !own.outranked; ++slot) {

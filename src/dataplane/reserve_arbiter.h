@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 #include <algorithm>
 #include <cstdint>
 #include <tuple>
@@ -59,7 +60,10 @@ class ReserveArbiter {
     std::vector<const Flow*> grants;
     std::vector<std::int64_t> booked;  // by them, in each slot of the hyperperiod; empty until it is needed
     Batches batches;                   // of their seats
-    std::vector<Claim> claims;
+    absl::node_hash_map<GrantId, Claim> claims;
+    // Those that may need a stretch of the hyperperiod, so that a frame meets only the few around its own slots.
+    std::vector<std::vector<Claim*>> by_stretch;
+    Micros swept_us = 0;
   };
 
   // Another claim on some of a frame's slots.
@@ -69,8 +73,10 @@ class ReserveArbiter {
     absl::InlinedVector<Slots, 1> used;
   };
 
-  [[nodiscard]] absl::InlinedVector<Rival, 8> rivals_of(const Claim& own, const Resource& resource, Slots wanted) const;
+  [[nodiscard]] absl::InlinedVector<Rival, 8> rivals_of(const Claim& own, ResourceIndex index, Slots wanted);
   Claim& claim_of(const Flow& fallback, const Flow::Held& held, ResourceIndex index);
+  void update(Claim& claim, ResourceIndex index);
+  [[nodiscard]] std::int32_t hyperperiod() const;
   const std::vector<std::int64_t>& booked_on(ResourceIndex index);
 
   Flows& flows_;
