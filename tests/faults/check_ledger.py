@@ -43,12 +43,13 @@ def statuses_are_whole(history):
 
 def _plants_over_time(history):
     """One client changes the plant. Between its request and the answer, the old or the new plant may be in force."""
-    plant = history.plant
-    yield history.first - 0.5, [plant]
+    plant, answered = history.plant, history.first - 1
+    yield answered + 0.5, [plant]
     for change in history.accepted("/v1/plant"):
-        yield history.revision_at(change.start) + 0.5, [plant, change.body]
-        plant = change.body
-        yield change.answer["reply"]["revision"] + 0.5, [plant]
+        # The streams may be behind the last answer.
+        yield max(history.revision_at(change.start), answered) + 0.5, [plant, change.body]
+        plant, answered = change.body, change.answer["reply"]["revision"]
+        yield answered + 0.5, [plant]
 
 
 def nothing_is_overbooked(history):
