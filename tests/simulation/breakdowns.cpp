@@ -428,8 +428,10 @@ bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) 
 bool Breakdowns::may_stay(const Chain& chain, const Breakdown& breakdown) const {
   if (breakdown.kind != Kind::program_fails && breakdown.kind != Kind::program_overruns) return false;
   const ledger::Tables& tables = record_.tables();
-  return tables.health_of(breakdown.parts.front(), key_of_name(breakdown.program->name)).condition !=
-             Condition::healthy &&
+  const NodeIndex node = index_of_part(breakdown.parts.front());
+  const ProgramKey key = key_of_name(breakdown.program->name);
+  const AttachedProgram* program = tables.programs->find(node, ProgramRole::stage, key);
+  return (program->ailment != Ailment::none || tables.programs->is_in_doubt(node, key, chain_key(chain.id()))) &&
          std::holds_alternative<Refusal>(planning::planner_for(tables).plan(*chain.spec, {.explain = false}));
 }
 

@@ -28,7 +28,7 @@ void Dues::note(const ledger::Change& change) {
     const Micros trial_us = !after.duty || switches ? before.handover_us.value_or(0) : 0;
     due.least += cycles_ended_by(duty, std::min(until_us - given_up, trial_us != 0 ? trial_us : kNever));
     due.most += cycles_ended_by(duty, after.duty && !switches ? after.duty->from_us : until_us) +
-                (switches || after.duty ? 1 : 0);
+                (switches || after.duty || trial_us != 0 ? 1 : 0);
   }
 }
 

@@ -108,9 +108,10 @@ void Storm::break_down(const std::string& id) {
 
 void Storm::harm_controllers() {
   const Feature feature = mix_.any_of(kControllerFaults);
+  // A lone controller that hears no agent has reason to doubt them.
+  if (feature == Feature::cut_from_agents && controllers_.group.size() == 1) return;
   mix_.note(feature);
   if (feature != Feature::cut_from_agents) return havoc_.strike(harm_of(world_, feature));
-  // Only one, since a leader that hears of no agent has reason to doubt them.
   controllers_.cut_from_agents_for(0, world_.spread(10 * kMillisecond, 2 * kSecond));
 }
 
