@@ -150,11 +150,12 @@ class Run {
     }
   }
 
-  // One that lacks some of its protection gets the plant to itself.
+  // One that lacks some of its protection gets the plant to itself. It keeps its grant, which a change of the plant
+  // may have left with no way beside it.
   void require_protected_again() {
     const std::vector<ChainPtr> chains = record_.tables().sorted_chains();
     const auto lacking = std::ranges::find_if(chains, &Chain::protection_missing);
-    if (lacking == chains.end() || record_.tables().closed_parts > 0) return;
+    if (lacking == chains.end() || record_.tables().closed_parts > 0 || record_.tables().plant_version > 1) return;
     const Spec& spec = *(*lacking)->spec;
     planner::Planner alone(record_.tables().plant);
     alone.set_attached(record_.tables().programs);
