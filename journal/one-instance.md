@@ -52,7 +52,7 @@ On a shared machine with a load of 50 to 75 on 32 cores, with real processes, on
 | Two chains swap a model with no memory for both | a gap of 530 ms that no count showed | 52 cycles of 10 ms counted; the refusal names the way |
 
 `tests/agent/changes_test.cpp` makes 1,000 random changes of eight attached chains on two nodes of one lane, in virtual time, with news that is
-up to 120 ms late.
+up to 250 ms late.
 
 ## What I got wrong
 
@@ -63,9 +63,16 @@ up to 120 ms late.
 - I left a chain's first grant out, since it has nothing to take over from. But it releases before the ledger knows, and a second put freed it
   with frames on their way: 41 of 200 runs of the simulation. A first grant now has its trial too.
 - The new grant's first turn comes a period ahead, so with a longer period it came before the old grant's last.
+- I then left out a first grant whose programs had not attached yet, which is the usual order of things.
+- A sink that heard nothing around a change of period passed from one spec's cycles to the other's and back without end. It now tells one
+  cycle before it passes on again.
+- A repeated `Install` that came with a probe's answer kept a new chain from starting at the release that it had reported.
 
 ## What cannot be had
 
 Results are told in order. If the new spec's first deadline comes before the old spec's last result, that first result is late.
 
 Two cameras in different agents switch at one instance only if both hear in time, for which they get 100 ms.
+
+A retire or a revocation in the middle of a trial ends the old duty at the instant, and the new one never begins. Those few cycles reach the
+sink's program, and are in no count. The ledger cannot know yet where the source has switched, and a guess would count misses that were none.

@@ -28,6 +28,27 @@ simulation then saw a bystander lose two cycles.
 | A settled status is consistent; sums in `Occupancy`, `Reserve` and `Contention` | These guard the ledger's own arithmetic, and stay. `tests/repair/any_log_test.cpp` applies stale and senseless orders of real commands to them. |
 | Compressing a page; a stored ledger that is overbooked | No command decides them. |
 
+That test applied 2,000 orders of 1,000 steps each with no abort, no overbooking and no difference after a reload. I wrote it after the mend.
+
+Two more came from the simulation of all features. A repair waited 1.9 s for a program that another chain had stated that start-up for, and now
+waits no longer than its own. And a former standby was copied as protection for `edge`, which the ledger lets go at once, so the chain got the
+same pair again at every commit.
+
+## One of each in the ledger
+
+| Step | Removed |
+|---|---|
+| The history is written by a `Chronicle`, which only watches. | Four members of `Ledger`. |
+| Commands that touch no chain `amend` the tables by themselves. | Five of `Ledger`'s handlers, and its knowledge of tokens but for the check of the author. |
+| `undergo` and `settle` are all that sets a chain's state. | Eight assignments in four files. |
+
+These moved code and saved no lines. Two more steps were weighed and left:
+
+- **Standby as a level of protection.** In the ledger both are twins already. What differs is one kind of need and one flag, and old logs
+  must replay with both, so folding them would add a branch and remove none.
+- **The search for contested room.** It could leave the replicated rules if a put carried the count of waiting chains that its controller had
+  seen. But old logs need it in the ledger for as long as 0.2.0's data opens, so there would be two.
+
 ## What is left
 
 A source that is cut off less than a lease (0.9 s) before a cancel is not yet known to be, and switches all the same. Only an answer from the source

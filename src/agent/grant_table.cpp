@@ -96,7 +96,8 @@ void GrantTable::load_programs(Entry& entry, Micros now_local) {
     const Program first{.loaded_local = now_local + spec.stages[stage].startup_us};
     Program& program = programs_.try_emplace({node, key}, first).first->second;
     ++program.users;
-    entry.loads.push_back({job.index, key, program.loaded_local});
+    // Another chain may state a longer start-up for it, and this one is promised its own.
+    entry.loads.push_back({job.index, key, std::min(program.loaded_local, first.loaded_local)});
   }
 }
 

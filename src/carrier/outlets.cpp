@@ -65,7 +65,8 @@ void Outlets::install(const Flow& flow, const Moment& now) {
     const Timing& timing = outlet.grants[flow.holding.id] = timing_of(flow, place);
     // Its first frame may be lost without a trace.
     if (flow.holding.tenure == Tenure::on_trial && outlet.next == kNever)
-      follow(outlet, timing, protocol::first_release(flow.grant(), std::max(timing.from_us, now.plant)));
+      follow(outlet, timing,
+             protocol::first_release(flow.grant(), std::max(timing.from_us, now.plant - timing.deadline_us)));
     advance(outlet, now);
   }
 }
@@ -130,15 +131,16 @@ bool Outlets::has_ended(Outlet& outlet, bool is_overdue) {
   bool has_stopped = true;
   std::optional<Micros> named_us;
   for (const auto& [id, grant] : outlet.grants) {
-    const bool has_begun = grant.from_us <= start_us;
     if (grant.has_cycles_of(outlet.timing)) {
+      // Its first cycle may have started before the instant.
+      const bool has_begun = grant.from_us <= start_us + grant.phase_us;
       if (grant.until_us != kNever) named_us = std::max(named_us.value_or(0), grant.until_us);
       has_stopped &= grant.until_us == kNever ? outlet.successor || !has_begun : grant.until_us <= start_us;
-    } else if (grant.from_us != 0 && has_begun && grant.until_us > start_us) {
+    } else if (grant.from_us != 0 && grant.from_us <= start_us && grant.until_us > start_us) {
       other = &grant;
     }
   }
-  if (!outlet.successor && other != nullptr && has_stopped && is_overdue)
+  if (!outlet.successor && other != nullptr && has_stopped && is_overdue && outlet.next != outlet.first)
     outlet.successor = {*other, Cycles(*other).first_release(other->phase_us, start_us)};
   if (!outlet.successor || !outlet.waiting.empty()) return false;
   const Micros first_us = outlet.successor->release_us;
@@ -153,6 +155,7 @@ void Outlets::pass_to_successor(Outlet& outlet) {
   const Micros untold_us = Cycles(outlet.timing).start_of(outlet.next);
   outlet.next = std::max(cycles.containing(successor.release_us),
                          cycles.containing(cycles.first_release(successor.timing.phase_us, untold_us)));
+  outlet.first = outlet.next;
   outlet.timing = successor.timing;
   outlet.until_us = kNever;
   outlet.receipts.clear();
@@ -177,9 +180,9 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
 
   Outlet& outlet = found->second;
   const Timing timing = timing_of(flow, place);
-  // Until a chain's source has sent something, there is nothing to tell.
+  // Until a chain's source has sent something, there is nothing to tell. Nor is there of one that has ended.
   const bool was_sent = frame.fate != Fate::absent || message.culprit() != 0;
-  if (message.is_alive() || (outlet.next != kNever ? timing.from_us != 0 : was_sent))
+  if (outlet.next != kNever ? message.is_alive() || timing.from_us != 0 : was_sent && !flow.removed())
     follow(outlet, timing, frame.release_us);
   Arrival arrival{timing, {message, deadline_us, origins_of(flow, message)}, outcome};
   if (outlet.successor && timing.has_cycles_of(outlet.successor->timing)) {

@@ -85,10 +85,11 @@ class Outlets {
   struct Outlet {
     const Key* key = nullptr;
     absl::btree_map<GrantId, Timing> grants;
-    Timing timing;               // its cycles are those that are told; the rest is for when there is no grant
-    Revision duty = 0;           // in force
-    Micros until_us = kNever;    // no later cycle is due
-    std::int64_t next = kNever;  // the first cycle that has not been told, once it has begun
+    Timing timing;                // its cycles are those that are told; the rest is for when there is no grant
+    Revision duty = 0;            // in force
+    Micros until_us = kNever;     // no later cycle is due
+    std::int64_t next = kNever;   // the first cycle that has not been told, once it has begun
+    std::int64_t first = kNever;  // of the cycles that it last passed to; that one is told before it passes on again
     absl::btree_map<std::int64_t, Heard> waiting;
     absl::btree_map<std::int64_t, ReceiptPtr> receipts;  // by cycle, while its deadline has not passed
     std::optional<Successor> successor;

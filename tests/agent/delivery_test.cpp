@@ -196,6 +196,10 @@ TEST_P(Frames, AProgramStaysLoadedWhileAnyGrantOnItsNodeUsesIt) {
   rig.run(kMs);
   way.id = 5;
   EXPECT_GE(wait_for(way), 700 * kMs);
+
+  // No chain waits longer than its own spec says.
+  rig.send(Way{.id = 6, .generation = 6, .chain = "e", .startup_us = 3 * kSecond, .program = "sort"}.install(0));
+  EXPECT_LT(wait_for({.id = 7, .generation = 7, .chain = "f", .startup_us = 100 * kMs, .program = "sort"}), 150 * kMs);
 }
 
 // Each copy takes two thirds of the slot on the camera's link.
