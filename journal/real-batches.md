@@ -34,8 +34,22 @@ So the example's single frames take the quickest way that we found, and the gain
 
 ## By the wall clock
 
-`examples/batches/demo.py`: one core, 20 frames a second, `wcet_us` the longest of 40 runs plus 25%, 10 s of results, each checked.
+`examples/batches/demo.py`: one core, 20 frames a second, `wcet_us` the longest of 40 runs plus a margin, 10 s of results, each checked. The machine has 32 cores.
 
-| The machine | Frame by frame | In batches |
+| Load, margin and priority | Frame by frame | In batches |
 |---|---|---|
-| Load 80 on 32 cores; the model at an ordinary priority | 14 cameras, 2,774 of 2,800 on time | 41 cameras, 7,337 of 8,200 |
+| 80, 25%, ordinary | 14 cameras, 2,774 of 2,800 on time | 41 cameras, 7,337 of 8,200 |
+| 48, 25%, nice -20 | 11, 2,070 of 2,200 | 32, 3,088 of 6,400 |
+| 35, 25%, nice -20 | 15, 2,934 of 3,000 | 40, 6,109 of 8,000 |
+| 92 to 96, 100%, nice -20, three runs | 7, 6, 5: 84%, 99.6%, 99.8% | 24, 17, 16: 11%, 69%, 70% |
+| 67 to 91, 100%, real-time, three runs | 6, 5, 4: all | 16, 16, 12: 99.25%, all, all |
+
+Three things were wrong in the first rows.
+
+- A margin of 25% was no bound. In the cluster a batch of eight had a median of 8.2 ms, where the longest in a tight loop was 7.5 ms.
+- Niceness counts only within a session's own scheduling group, so it did nothing against the machine's other work.
+- On a lane that is booked to 98%, a turn that starts too late to finish makes the next one late too. A turn that has waited for its process is now dropped if the shorter of
+  the last two run times no longer fits. In a test, a stage that needs 11 ms in every 10 then keeps at least 85% of its frames. Dropping by the declared time instead would
+  lose frames that a generous `wcet_us` lets through today.
+
+The demo's ratio of 2.7 to 3.2 is above the 2.2 of the medians, because the neighbours' memory traffic slows a single frame most.

@@ -173,7 +173,9 @@ static inline void hm_close(struct hm_program* self) {
 }
 
 static inline void hm_give_up_(struct hm_program* self, const char* problem) {
-  snprintf(self->problem, sizeof self->problem, "%s", problem);
+  size_t length = 0;
+  for (; problem[length] && length < sizeof self->problem - 1; ++length) self->problem[length] = problem[length];
+  self->problem[length] = 0;
   hm_close(self);
   self->retry_at_us = hm_now_us() + 50000;
 }

@@ -85,6 +85,17 @@ def serving(program: hollowmere.Program[Any], handle: Callable[[Any], object]) -
         thread.join()
 
 
+@contextlib.contextmanager
+def ahead_of_other_work(pid: int) -> Iterator[None]:
+    """If the user may. On a desk this is the nearest thing to a core of its own."""
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(pid, os.SCHED_FIFO, os.sched_param(10))
+    try:
+        yield
+    finally:
+        os.sched_setscheduler(pid, os.SCHED_OTHER, os.sched_param(0))
+
+
 def wait_for(condition: Callable[[], object], what: str) -> None:
     end = time.monotonic() + 60
     while not condition():
@@ -98,7 +109,7 @@ def watch(cameras: list[str]) -> Counter[str]:
     heard: list[tuple[int, str]] = []
 
     def hear(result: hollowmere.Result) -> None:
-        fate = result.cause or "on time"
+        fate = (result.cause or "on time") + {None: "", 0: " in the camera", 1: " in the network"}[result.stage]
         if not result.cause and result.payload[0] != network.draw(result.chain, result.instance)[1]:
             fate = "WRONG"
         heard.append((result.release_us, fate))
@@ -124,11 +135,10 @@ def trial(title: str, wcet_us: int | list[int]) -> tuple[int, Counter[str]]:
         model = cleanup.enter_context(subprocess.Popen([sys.executable, "-B", script, "edge"]))
         cleanup.callback(model.kill)
         os.sched_setaffinity(model.pid, {max(os.sched_getaffinity(0))})
-        with contextlib.suppress(PermissionError):  # on a desk, this is the nearest thing to a core of its own
-            os.setpriority(os.PRIO_PROCESS, model.pid, -20)
         wait_for(lambda: command("status", check=False)["programs"], "the network to load")
         cameras = admit(wcet_us)
-        fates = watch(cameras)
+        with ahead_of_other_work(model.pid), ahead_of_other_work(0):
+            fates = watch(cameras)
     misses = {fate: count for fate, count in fates.items() if fate != "on time"}
     print(f"{title}: {len(cameras)} cameras, with {fates['on time']} of {fates.total()} results right and on time"
           f"{f'; the rest: {misses}' if misses else ''}.", flush=True)

@@ -65,6 +65,7 @@ std::vector<Streak> Streaks::reports(Micros now) {
   absl::erase_if(latest_, [&](const auto& entry) { return is_old(entry.second); });
   std::erase_if(ended_, is_old);
   std::vector<Streak> reports;
+  reports.reserve(ended_.size());
   for (const Record& record : ended_) reports.push_back(record.streak);
   for (const auto& [chain, record] : latest_) {
     const bool is_new = record.streak.length_us() <= micros(timers::kPromise) + 2 * record.period_us;

@@ -61,7 +61,7 @@ void Calls::call_source(const Flow& flow, Message message, Micros finish_us, con
   const Micros release_us = message.label.taken_us = message.label.frame.release_us;
   const attachment::Program source{attachment::Role::source, flow.places[message.label.frame.hop].node->spec.id,
                                    flow.holding.spec->id};
-  call(flow, source, std::move(message), {}, {release_us - flow.period_us / 2, release_us, finish_us}, now);
+  call(flow, source, message, {}, {release_us - flow.period_us / 2, release_us, finish_us}, now);
 }
 
 void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> inputs, const Window& window,
@@ -81,10 +81,10 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
     return answered_.push_back({std::move(message)});
   }
   message.payload = first->input;
-  call(flow, stage_on(flow, hop), std::move(message), std::move(origins), window, now);
+  call(flow, stage_on(flow, hop), message, std::move(origins), window, now);
 }
 
-void Calls::call(const Flow& flow, const attachment::Program& program, Message message,
+void Calls::call(const Flow& flow, const attachment::Program& program, const Message& message,
                  std::vector<attachment::Origin> origins, const Window& window, const Moment& now) {
   const Spec& spec = *flow.holding.spec;
   const protocol::Frame& frame = message.label.frame;

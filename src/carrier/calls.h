@@ -88,7 +88,7 @@ class Calls {
     attachment::Buffer output;
   };
 
-  void call(const Flow& flow, const attachment::Program& program, Message message,
+  void call(const Flow& flow, const attachment::Program& program, const Message& message,
             std::vector<attachment::Origin> origins, const Window& window, const Moment& now);
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
   void answer(const Call& call, protocol::Frame frame);

@@ -37,6 +37,8 @@ const json::array& all_hops_of(const json::value& grant) {
 }
 
 std::string declared_text(const json::value& timing) {
+  if (integer_of(timing, "frames") > 1)
+    return fmt::format("wcet_us {} for {} frames", text_of(timing, "wcet_us"), text_of(timing, "frames"));
   if (field_of(timing, "wcet_us").is_number()) return "wcet_us " + text_of(timing, "wcet_us");
   if (field_of(timing, "profile").is_null()) return "no jitter";
   const auto time = [&](const char* key) { return field_of(timing, key).is_null() ? "any" : text_of(timing, key); };

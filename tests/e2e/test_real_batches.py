@@ -54,8 +54,9 @@ class RealBatches(harness.TestCase):
         for name in CHAINS:
             self.serve(hollowmere.source("cam-1", name, cluster.dir), send)
             self.serve(hollowmere.sink("plc-1", name, cluster.dir), hear)
-            cluster.put(harness.chain(name, attached=True, bytes=100, deadline_us=1_000_000,
-                                      stages=[{"program": "model", "wcet_us": TIMES, "out_bytes": 100}]), wait="running")
+            stages = [{"program": "model", "wcet_us": TIMES, "out_bytes": 100}]
+            cluster.put(harness.chain(name, attached=True, bytes=100, deadline_us=1_000_000, stages=stages),
+                        wait="running")
         wait_for(lambda: sizes[4] >= 5, "full batches")
 
         healthy -= {"fails", "silent"}

@@ -57,7 +57,7 @@ class SdkTest(harness.TestCase):
             def arrives():
                 if turn := source.next(0.1):
                     turn.send(array)
-                return any(not result.cause and result.payload == payload for result in iter(lambda: sink.next(0), None))
+                return any(not one.cause and one.payload == payload for one in iter(lambda: sink.next(0), None))
             wait_for(arrives, f"{payload!r} to arrive")
 
     def test_a_forked_worker_keeps_no_name_taken(self):
@@ -96,8 +96,8 @@ class GroupTest(harness.TestCase):
         home = shutil.copytree(argv[argv.index("--credentials") + 1], self.folder / "agent")
         for path in (home, *home.iterdir()):
             os.chown(path, nobody.pw_uid, nobody.pw_gid)
-        agent = subprocess.Popen([shutil.copy(harness.BINARY, home), "agent", "--nodes", "edge-1", "--credentials", home,
-                                  "--controllers", argv[argv.index("--controllers") + 1],
+        agent = subprocess.Popen([shutil.copy(harness.BINARY, home), "agent", "--nodes", "edge-1",
+                                  "--credentials", home, "--controllers", argv[argv.index("--controllers") + 1],
                                   "--program-socket", home / "socket", "--program-group", group.gr_name],
                                  user=nobody.pw_uid, group=nobody.pw_gid, extra_groups=[], stderr=subprocess.DEVNULL)
         home.chmod(0o755)
