@@ -1,6 +1,7 @@
 #include "model/remnant.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <ranges>
 
 namespace hollowmere {
 namespace {
@@ -15,8 +16,8 @@ Messages upstream_of(const Spec& spec, const Sinks& sinks, Test test) {
     if (!contains(messages, message) && test(message)) messages.push_back(message);
   };
   for (const Sink& sink : sinks) add(sink.from);
-  for (std::size_t next = 0; next < messages.size(); ++next) {
-    if (!is_from_source(messages[next])) std::ranges::for_each(inputs_of(spec, stage_of(messages[next])), add);
+  for (std::size_t stage = spec.stages.size(); stage-- > 0;) {
+    if (contains(messages, made_by(stage))) std::ranges::for_each(inputs_of(spec, stage), add);
   }
   return messages;
 }
@@ -107,10 +108,10 @@ Remnant remnant_of(const Plant& plant, const Spec& spec, const Grant& grant,
     remnant.sinks.push_back(sink);
     serves[*arrival] = true;
   }
-  for (auto hop = hops.rbegin(); hop != hops.rend(); ++hop) {
-    if (!serves[hop->index]) continue;
-    if (!remnant.has(hop->message)) remnant.messages.push_back(hop->message);
-    for (const HopIndex before : hop->after()) serves[before] = passes[before];
+  for (const WalkedHop& hop : std::views::reverse(hops)) {
+    if (!serves[hop.index]) continue;
+    if (!remnant.has(hop.message)) remnant.messages.push_back(hop.message);
+    for (const HopIndex before : hop.after()) serves[before] = passes[before];
   }
   list_the_missing(spec, remnant);
   return remnant;

@@ -1,6 +1,7 @@
 #include "model/walk.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "model/graph.h"
 
@@ -49,8 +50,8 @@ bool is_wired_for(const Spec& spec, const Grant& grant) {
 }
 
 std::optional<HopIndex> arrival_at(const Plant& plant, const Walk& hops, const Sink& sink) {
-  for (auto hop = hops.rbegin(); hop != hops.rend(); ++hop) {
-    if (hop->message == sink.from && plant.to(hop->resource) == sink.node) return hop->index;
+  for (const WalkedHop& hop : std::views::reverse(hops)) {
+    if (hop.message == sink.from && plant.to(hop.resource) == sink.node) return hop.index;
   }
   return std::nullopt;
 }

@@ -1,6 +1,7 @@
 #include "planner/branches.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "analysis/proof.h"
 #include "model/frames.h"
@@ -85,13 +86,13 @@ class Decomposition {
       if (edge.stage) done[*edge.stage] = std::max(done[*edge.stage], edge.arrival + length_of(*edge.stage));
     }
     std::vector<Slots> due(spec_.stages.size(), kForever);
-    for (auto edge = edges_.rbegin(); edge != edges_.rend(); ++edge) {
-      edge->due = edge->stage                 ? due[*edge->stage] - length_of(*edge->stage)
-                  : edge->sink.node == urgent ? -kForever
-                                              : edge->sink.deadline_us / plant_.timing().slot_us;
-      if (is_from_source(edge->message)) continue;
-      Slots& own = due[stage_of(edge->message)];
-      own = std::min(own, edge->due - edge->time);
+    for (Edge& edge : std::views::reverse(edges_)) {
+      edge.due = edge.stage                 ? due[*edge.stage] - length_of(*edge.stage)
+                 : edge.sink.node == urgent ? -kForever
+                                            : edge.sink.deadline_us / plant_.timing().slot_us;
+      if (is_from_source(edge.message)) continue;
+      Slots& own = due[stage_of(edge.message)];
+      own = std::min(own, edge.due - edge.time);
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -17,15 +18,43 @@ namespace {
 
 constexpr std::size_t kMostSpares = 3;
 
-// A hop of a graph is the twin's only if all that lead to it are.
-void put_shared_hops_first(Grant& way, const Grant& twin) {
-  std::vector<bool> is_shared(way.hops.size());
-  std::vector<HopIndex> order(way.hops.size());
-  for (HopIndex hop = 0; hop < way.hops.size(); ++hop) {
-    is_shared[hop] = has_hop(twin, way.hops[hop], way.wiring[hop].message) &&
-                     std::ranges::all_of(way.wiring[hop].after, [&](HopIndex before) { return is_shared[before]; });
-    order[hop] = hop;
+// Whether the twin has the hop on a way to one of the parts. Only there does the notice of a failure pass.
+bool leads_to_any(const Plant& plant, const Grant& twin, const Hop& hop, Message message,
+                  std::span<const PartIndex> parts) {
+  const Walk hops = walk(plant, twin);
+  std::vector<bool> is_behind(hops.size());
+  return std::ranges::any_of(hops, [&](const WalkedHop& one) {
+    const bool follows = std::ranges::any_of(one.after(), [&](HopIndex before) { return is_behind[before]; });
+    is_behind[one.index] = follows || (one.message == message && *one.hop == hop);
+    return follows && (std::ranges::count(parts, part_of(one.resource)) > 0 ||
+                       std::ranges::count(parts, node_part(plant.to(one.resource))) > 0);
+  });
+}
+
+// A hop of a graph is the twin's only if all that lead to it are, and if the node that keeps its frames for the
+// fallback would hear of the failure.
+std::vector<bool> shared_hops(const Plant& plant, const Grant& way, const Grant& twin,
+                              std::span<const PartIndex> covers) {
+  std::vector<bool> is_shared(way.hops.size(), true);
+  for (HopIndex hop = 0; hop < way.hops.size();) {
+    const std::vector<HopIndex>& after = way.wiring[hop].after;
+    is_shared[hop] = is_shared[hop] && has_hop(twin, way.hops[hop], way.wiring[hop].message) &&
+                     std::ranges::all_of(after, [&](HopIndex before) { return is_shared[before]; });
+    const bool is_kept_for =
+        !is_shared[hop] && is_link_resource(way.hops[hop].resource) && !after.empty() && is_shared[after[0]];
+    if (is_kept_for && !leads_to_any(plant, twin, way.hops[after[0]], way.wiring[hop].message, covers)) {
+      hop = after[0];
+      is_shared[hop] = false;
+    } else {
+      ++hop;
+    }
   }
+  return is_shared;
+}
+
+void put_first(Grant& way, const std::vector<bool>& is_shared) {
+  std::vector<HopIndex> order(way.hops.size());
+  std::iota(order.begin(), order.end(), 0);
   way.kept_at =
       std::ranges::stable_partition(order, [&](HopIndex hop) { return is_shared[hop]; }).begin() - order.begin();
   const std::vector<Hop> hops = std::exchange(way.hops, {});
@@ -226,7 +255,7 @@ Grant Detours::as_fallback(Grant way, std::span<const PartIndex> covers, std::in
     if (way.hops.front().resource == twin_.hops.front().resource) way.hops.front() = twin_.hops.front();
     way.kept_at = common_hops(twin_, way);
   } else {
-    put_shared_hops_first(way, twin_);
+    put_first(way, shared_hops(plant_, way, twin_, covers));
   }
   way.covers.assign(covers.begin(), covers.end());
   const std::int32_t shift = late * (way.period_us / plant_.timing().slot_us);

@@ -173,6 +173,25 @@ TEST(Graph, ProtectedSurvivesEachEdgeNodeWithinItsGap) {
   }
 }
 
+TEST(Graph, AFallbackKeepsItsFramesWhereTheNoticeOfTheFailurePasses) {
+  Sketch sketch(kRoomy);
+  const NodeIndex near = sketch.network_switch();
+  const NodeIndex far = sketch.network_switch();
+  const auto on = [&](NodeIndex node, NodeIndex hub) { return sketch.link(node, hub, 10'000), node; };
+  on(far, near);
+  on(sketch.edge(), near);
+  on(sketch.edge(), far);
+  Spec spec = chain(on(sketch.device(), near), on(sketch.device(), near), 30'000, {500}, kRoomy.cycle_us);
+  // The camera's frames go to the spare's switch in any case, for a recorder.
+  spec.other_sinks = {{on(sketch.device(), far), sent_by(spec.source)}};
+  spec.protection = Protection::edge;
+  Desk desk(sketch.plant());
+  const GrantPtr fallback = desk.admit(spec).back();
+  ASSERT_TRUE(fallback->is_fallback());
+  for (const Hop& shared : std::span(fallback->hops).first(fallback->kept_at))
+    EXPECT_EQ(desk.plant->to(shared.resource), near);
+}
+
 TEST(Graph, ASimulatedLossOfACameraOrADisplayCostsThePlcNothing) {
   const Station station;
   Desk desk(station.sketch.plant());
