@@ -59,7 +59,9 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 ## Frames and users' programs
 
 - [frames](frames.md): carrying 300,000 simulated frames a second through 524 processes.
-- [real-frames](real-frames.md): carrying real frames in their slots.
+- [real-frames](real-frames.md): carrying real frames in their slots; the next two supersede parts of it.
+- [one-forwarder](one-forwarder.md): one engine for both kinds of frame, with seats and graphs.
+- [real-hosts](real-hosts.md): a small MTU, stock buffers, headers, keys and floods.
 - [attachment](attachment.md): the socket and shared memory through which a program attaches.
 - [programs-in-the-ledger](programs-in-the-ledger.md): treating a program's death as a silence.
 - [sick-programs](sick-programs.md): a stage that fails every frame, and a sink that hangs.

@@ -28,7 +28,8 @@ The receive buffer cannot be helped in that way. If it overflows, the gaps degra
 | **The sender says on the control socket that it has sent** | Chosen. It needs a new record, so it waits for feature version 2. |
 
 At first four such words without a parcel degraded the link. That failed the test that one outage of half a second is no reason to leave,
-so it is six, or about 0.8 s.
+so it is six, or about 0.8 s. Then the simulation paused a receiver, which woke to a backlog of such words and blamed its link. Those that are
+read together now count once.
 
 ## Headers
 
@@ -55,3 +56,8 @@ A limit on the time for reading would drop the real frames with the rubbish. A f
 A parcel's number was eight bytes that are only ever compared, so four of them now carry a mark of the receiver, which a socket filter checks.
 Earlier agents send no mark. So the filter is set only after 176 unmarked datagrams in a second, lasts a second, and is never set while such a
 neighbour is heard. Whoever can read the link can still copy the mark.
+
+## Checked by hand
+
+An attached chain ran on a cluster of release 0.2.0 while its controllers and then its six agents were replaced one by one. Intact results
+came at every stage. The end-to-end test of moves also passed, with no miss, on a loopback with an MTU of 1,400.

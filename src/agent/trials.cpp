@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "model/remnant.h"
 #include "model/timers.h"
 
 namespace hollowmere::agent {
@@ -49,7 +50,7 @@ std::optional<protocol::NoResult> Trials::ask(const GrantTable::Entry& entry, Mi
   Trial& trial = trials_[holding.id];
   if (now - std::exchange(trial.asked_us, now) > micros(timers::kOverdueAfter)) trial.began_us = now;
   const Micros lasted_us = now - std::max(trial.began_us, holding.from_us);
-  if (lasted_us < std::max(kLeastTrial, kLeastFrames * Cycles(spec).length_us()) + spec.deadline_us)
+  if (lasted_us < std::max(kLeastTrial, kLeastFrames * Cycles(spec).length_us()) + latest_deadline_us(spec))
     return std::nullopt;
   return protocol::NoResult{spec.id, holding.id, describe(spec, trial.fate, trial.culprit)};
 }
