@@ -243,7 +243,8 @@ def main() -> None:
     parser.add_argument("--quick", action="store_true", help="leave out the packer and the run without batches")
     args = parser.parse_args()
     with ProcessPoolExecutor(args.jobs) as pool:
-        runs = [pool.submit(measure, args.program, args.folder / f"{name}-{seed}", name, seed, args.quick)
+        runs = [pool.submit(measure, args.program.resolve(), args.folder / f"{name}-{seed}", name, seed,
+                            args.quick)
                 for name in args.cases for seed in args.seeds]
         for one in runs:
             print(one.result(), flush=True)

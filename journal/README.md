@@ -21,6 +21,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [hidden-samples](hidden-samples.md): files that hide samples, and lines that YAML swallows.
 - [route-search](route-search.md): choosing nodes and links together in microseconds.
 - [packing](packing.md): prices and gaps: leaving the most room for chains unknown.
+- [batches](batches.md): seats in a batch: their sizes, rare programs, repairs and merging.
 - [refusals](refusals.md): telling "impossible" from "no room", truthfully.
 - [cheap-refusals](cheap-refusals.md): saying no quickly on a large plant.
 - [real-hardware](real-hardware.md): GPUs that differ, loaded programs, and a chain in its own way.

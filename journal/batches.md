@@ -97,3 +97,19 @@ Every round frees lanes, so merging ends.
 
 The moves are planned by the usual planner. A mode that could only join would have merged more at light load, but against the planner's own
 sense of distance, and the next request would have undone it.
+
+## Live
+
+8,000 batched chains on the steelworks with wide links, at 82% of its lanes, through the storm's four failures. There were 24 agent processes, and a
+quarter of the chains carried frames. Three controllers that raced through the load booked 82.4% of the lanes, where one planner books 81.4%.
+No chain was revoked, and healthy chains lost no cycle but to jitter, the moved ones included.
+
+| Outage, p50 / p99 in ms | Load average | One node | 8 nodes and the leader | A switch | 40 nodes |
+|---|---|---|---|---|---|
+| 3,000 chains with no lists | 63 | 70 / 70 | 90 / 100 | 110 / 140 | 100 / 130 |
+| 8,000 batched, drafted by zone | 75 | 80 / 90 | 140 / 160 | 170 / 210 | 250 / 300 |
+| 8,000 batched, drafted by program | 95 | 90 / 90 | 180 / 210 | 250 / 310 | 500 / 680 |
+
+The aim was two cycles more than without batches, and only the single node meets it. A failure displaces three times the chains, and each
+takes about 150 µs to plan again. These runs shared 32 cores with builds, so they cannot compare the two ways to draft.
+On a full plant, refusing all 835 chains of 40 nodes took 0.55 s of processor time.

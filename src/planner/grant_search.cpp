@@ -71,7 +71,7 @@ SearchResult GrantSearch::find(const Spec& spec, SearchFilter filter) {
     return find_alone(spec, filter);
   SearchFilter among = filter;
   among.takes_seats = takes_seats;
-  const SearchResult seated = find_among_batches(spec, among);
+  SearchResult seated = find_among_batches(spec, among);
   bookings_.focus(spec);
   if (seated.grant) return seated;
   SearchResult alone = find_alone(spec, filter);

@@ -120,9 +120,8 @@ class Live(harness.TestCase):
         harness.wait_for(lambda: list(map(len, batches_of(cluster.get("/v1/ledger")))) == [3], "one batch")
         ledger = cluster.verify()
         kept, = batches_of(ledger)
-        before = cluster.delivery()
-        harness.wait_for(lambda: all(cluster.delivery()[name]["cycles"] > before[name]["cycles"] + 300 for name in kept),
-                         "frames")
+        later = {name: cluster.delivery()[name]["cycles"] + 300 for name in kept}
+        harness.wait_for(lambda: all(cluster.delivery()[name]["cycles"] > later[name] for name in kept), "frames")
         self.assertEqual(cluster.get("/v1/ledger")["revision"], ledger["revision"])
         self.assert_lost_nothing(cluster, kept)
 
