@@ -137,7 +137,9 @@ std::string note_on(const boost::json::value& status) {
   if (field_of(status, "without").is_array()) return "runs without " + some_of(client::list_of(status, "without"));
   if (field_of(status, "degraded").is_string()) return "is on the degraded link " + text_of(status, "degraded");
   if (client::flag_of(status, "protection_missing")) return "lacks some of its protection";
-  return client::flag_of(status, "standby_missing") ? "has no standby" : text_of(status, "advice");
+  if (client::flag_of(status, "standby_missing")) return "has no standby";
+  const boost::json::value& failure = field_of(status, "failed_change");
+  return failure.is_object() ? text_of(failure, "message") : text_of(status, "advice");
 }
 
 std::string part_name(const boost::json::value& object) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <cstdlib>
 #include <deque>
 #include <map>
 #include <random>
@@ -211,6 +212,28 @@ TEST_F(FullLane, ATimedUpgradeIsTriedToo) {
   EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "broken", "v1"));
   EXPECT_EQ(ledger.find("c")->state, State::running);
   expect_every_frame("c");
+}
+
+TEST_F(Changes, ASinkThatGetsNothingAroundAChangeOfPeriodHearsACauseForEachFrame) {
+  for (int wait_ms = 0; wait_ms < 20; wait_ms += 10) {
+    Spec spec = spec_of("c" + std::to_string(wait_ms));
+    ASSERT_TRUE(put(spec));
+    run((400 + wait_ms) * kMs);
+    spec.period_us = 2 * kPeriod;
+    spec.release_us = 15 * kMs;
+    ASSERT_TRUE(put(spec));
+    const auto delays = std::exchange(carriers.delays, [](const Carriers::Sent&) { return std::vector<Micros>(); });
+    run(250 * kMs);
+    carriers.delays = delays;
+    run(400 * kMs);
+    std::vector<Micros> told;
+    for (const Carriers::Heard& result : heard(spec.id)) told.push_back(result.instance_us);
+    std::vector<Micros> turns = sent(spec.id);
+    EXPECT_GE(told.size() + 8, turns.size());
+    turns.resize(told.size());
+    for (std::size_t index = 0; index < told.size(); ++index) ASSERT_LT(std::abs(told[index] - turns[index]), kPeriod);
+    EXPECT_EQ(ledger.find(spec.id)->spec->period_us, 2 * kPeriod);
+  }
 }
 
 TEST_F(Changes, APutSoonAfterTheFirstLosesNoFrame) {

@@ -226,3 +226,20 @@ class Live(harness.TestCase):
             cluster.verify()
             if not options:
                 export["chains"][0]["grants"][0]["hops"].pop()
+
+
+class SharedModel(harness.TestCase):
+    def test_a_swap_without_memory_for_both_says_how_and_counts_its_gap(self):
+        layout = harness.plant(edges=1)
+        next(node for node in layout["nodes"] if node["kind"] == "edge")["memory_mb"] = 24_000
+        cluster = self.start(layout, controllers=1)
+
+        def users_of(program):
+            stages = [{"wcet_us": 1500, "out_bytes": 64, "program": program, "memory_mb": 18_000, "startup_us": 500_000}]
+            return self.write(f"{program}.json", [job(name, 1500, stages=stages) for name in ("a", "b")])
+        cluster.cli("apply", "-f", users_of("v1"))
+        self.assertIn("apply --atomic --interrupt", cluster.cli("apply", "-f", users_of("v2"), expect=3).stdout)
+        cluster.cli("apply", "-f", users_of("v2"), "--atomic", "--interrupt")
+        harness.wait_for(lambda: cluster.delivery()["a"]["longest_gap_cycles"] >= 49, "the gap to be counted")
+        told = cluster.cli("history").stdout
+        self.assertEqual((told.count("program v1 -> v2"), told.count("retired")), (2, 0))
