@@ -26,8 +26,8 @@ that only a client with less patience than half a second leaves one behind.
 | Option | Why it lost |
 |---|---|
 | Only on dry runs | Simplest, but a script that reads `chains` in a refusal would never get it again. |
-| In the background, before the refusal is logged | Delays its own decision. |
-| **In the background, beside the commit; the answer waits at most 10 ms more** | Chosen. `apply` asks again by a dry run. |
+| In the background, beside the commit, and added to the answer if it comes within 10 ms | Built first. The log then has the plain refusal, so a key gave two different answers, and `test_contract` failed. |
+| **In the background; the refusal is logged with it, or after 10 ms without** | Chosen. So it does delay its own decision, by that much. `apply` asks again by a dry run. |
 
 The old ration charged an estimate, which protected chains exceeded sixteenfold. It now charges ten times the measured time. My first draft had one
 ration, so the advice that came too late for a change used up what the following dry run needed. There are two.

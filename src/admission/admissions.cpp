@@ -180,13 +180,11 @@ void Admissions::plan(Iterator entry) {
     std::ranges::sort(previewed->moved);
     return booked;
   };
-  job.done = [this, id = entry->first, previewed](planning::Hold hold) {
-    on_planned(id, std::move(hold), previewed.get());
-  };
+  job.done = [this, id = entry->first, previewed](planning::Hold hold) { on_planned(id, std::move(hold), previewed); };
   pending.job = pool_.submit(std::move(job));
 }
 
-void Admissions::on_planned(RequestId id, planning::Hold hold, Answer* previewed) {
+void Admissions::on_planned(RequestId id, planning::Hold hold, const std::shared_ptr<Answer>& previewed) {
   const auto entry = find(id);
   if (entry == pending_.end()) return;
   Pending& pending = entry->second;
@@ -207,10 +205,32 @@ void Admissions::on_planned(RequestId id, planning::Hold hold, Answer* previewed
       pending.lacked_room = true;
       return enqueue(entry, true);
     }
-    if (!request.make_room && !(request.dry_run && pending.is_long())) advisor_.begin(id, request);
+    if (!request.make_room && !(request.dry_run && pending.is_long())) {
+      return advisor_.ask(request, [this, id, hold, previewed](const std::vector<Result>& advised) {
+        go_on(id, hold, previewed.get(), advised);
+      });
+    }
   }
-  if (previewed != nullptr) return finish(entry, std::move(*previewed));
-  if (!pending.is_long() && right_of_way_.must_yield(decide, context_.now())) return defer(id);
+  go_on(id, std::move(hold), previewed.get(), {});
+}
+
+// The advice goes into the log, since a key must give the same answer each time.
+void Admissions::go_on(RequestId id, planning::Hold hold, Answer* previewed, const std::vector<Result>& advised) {
+  const auto entry = find(id);
+  if (entry == pending_.end()) return;
+  Pending& pending = entry->second;
+  if (previewed != nullptr) {
+    for (std::size_t step = 0; step < advised.size(); ++step)
+      previewed->results[step].refusal = with_advice(previewed->results[step].refusal, advised[step]);
+    return finish(entry, std::move(*previewed));
+  }
+  auto& decide = std::get<Decide>(pending.planned->action);
+  if (!pending.is_long() && right_of_way_.must_yield(pending.request->decide, context_.now())) return defer(id);
+  for (std::size_t step = 0; step < advised.size(); ++step) {
+    Put* put = std::get_if<Put>(&decide.steps[step]);
+    if (put != nullptr && put->refusal) put->refusal = with_advice(*put->refusal, advised[step]);
+    pending.planned->encoded.value.clear();
+  }
   propose(entry, std::move(*pending.planned), std::move(hold));
 }
 
@@ -273,8 +293,7 @@ void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
     answer.results[outcome.refused_step].refusal = answer.refusal;
   for (std::size_t step = 0; step < outcome.statuses.size() && step < answer.results.size(); ++step)
     answer.results[step].status = std::move(outcome.statuses[step]);
-  if (!pending.write.wait_running || answer.refusal) return finish(entry, std::move(answer));
-  advisor_.forget(entry->first);
+  if (!pending.write.wait_running) return finish(entry, std::move(answer));
   starts_.hold(entry->first, std::move(answer), pending.since);
   forget(entry);
 }
@@ -282,7 +301,7 @@ void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
 void Admissions::finish(Iterator entry, Answer answer) {
   if (entry->second.job) entry->second.job->abandoned = true;
   plant_changes_.forget(entry->first);
-  advisor_.answer(entry->first, std::move(answer));
+  context_.answer(entry->first, std::move(answer));
   forget(entry);
 }
 

@@ -87,7 +87,8 @@ class Admissions {
   [[nodiscard]] bool waits_for_moves(Pending& pending);
   void turn_away(RequestId id, std::string why);
   void plan(Iterator entry);
-  void on_planned(RequestId id, planning::Hold hold, Answer* previewed);
+  void on_planned(RequestId id, planning::Hold hold, const std::shared_ptr<Answer>& previewed);
+  void go_on(RequestId id, planning::Hold hold, Answer* previewed, const std::vector<Result>& advised);
   void propose(Iterator entry, ledger::Command command, planning::Hold hold);
   [[nodiscard]] bool is_key_proposed(const Pending& pending) const;
   void on_committed(RequestId id, ledger::CommitResult result);

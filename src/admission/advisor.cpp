@@ -13,22 +13,12 @@ constexpr int kMostRunning = 2;
 constexpr int kRestPerWork = 10;
 constexpr Micros kBurst = 10 * kSecond;
 
-// The ledger may have changed in between, and only the decision counts.
-void add_advice(Answer& answer, const std::vector<Result>& advised) {
-  for (std::size_t step = 0; step < std::min(answer.results.size(), advised.size()); ++step) {
-    RefusalPtr& refusal = answer.results[step].refusal;
-    if (!refusal || !advised[step].refusal || advised[step].refusal->reason != refusal->reason) continue;
-    if (answer.refusal == refusal) answer.refusal = advised[step].refusal;
-    refusal = advised[step].refusal;
-  }
-}
-
 }  // namespace
 
-void Advisor::begin(RequestId id, const Request& refused) {
+void Advisor::ask(const Request& refused, Then then) {
   Ration& ration = refused.dry_run ? for_dry_runs_ : for_changes_;
   const Micros began = context_.now();
-  if (ration.running >= kMostRunning || ration.paid_until > began + kBurst || cases_.contains(id)) return;
+  if (ration.running >= kMostRunning || ration.paid_until > began + kBurst) return then({});
   ++ration.running;
   const auto request = std::make_shared<Request>(refused);
   request->dry_run = true;
@@ -40,56 +30,36 @@ void Advisor::begin(RequestId id, const Request& refused) {
     if (!workspace.progress.abandoned) *advised = preview(*request);
     return none;
   };
-  job.done = [this, id, began, advised, &ration](const planning::Hold& /*hold*/) {
+  job.done = [this, number = next_case_, began, advised, &ration](const planning::Hold& /*hold*/) {
     --ration.running;
     ration.paid_until = std::max(ration.paid_until, began) + kRestPerWork * (context_.now() - began);
-    on_advised(id, std::move(*advised));
+    close(number, *advised);
   };
-  cases_[id] = {refused.dry_run, pool_.submit(std::move(job))};
+  cases_[next_case_++] = {pool_.submit(std::move(job)), std::move(then),
+                          began + (refused.dry_run ? kDryRunWaits : kChangeWaits)};
 }
 
-void Advisor::on_advised(RequestId id, std::vector<Result> advised) {
-  const auto entry = cases_.find(id);
-  if (entry == cases_.end()) return;
-  entry->second.job = nullptr;
-  entry->second.advised = std::move(advised);
-  if (entry->second.answer) close(entry);
-}
-
-void Advisor::answer(RequestId id, Answer answer) {
-  const auto entry = cases_.find(id);
-  if (entry == cases_.end()) return context_.answer(id, std::move(answer));
-  Case& one = entry->second;
-  const bool is_refused = std::ranges::any_of(answer.results, [](const Result& result) { return !!result.refusal; });
-  one.answer = std::move(answer);
-  one.until = context_.now() + (one.dry_run ? kDryRunWaits : kChangeWaits);
-  if (!one.job || !is_refused) close(entry);
-}
-
-void Advisor::close(Iterator entry) {
-  auto& [id, one] = *entry;
-  add_advice(*one.answer, one.advised);
-  context_.answer(id, std::move(*one.answer));
-  forget(id);
-}
-
-void Advisor::forget(RequestId id) {
-  const auto entry = cases_.find(id);
-  if (entry == cases_.end()) return;
-  if (entry->second.job) entry->second.job->abandoned = true;
-  cases_.erase(entry);
+void Advisor::close(std::uint64_t number, const std::vector<Result>& advised) {
+  const auto closed = cases_.extract(number);
+  if (closed.empty()) return;
+  closed.mapped().job->abandoned = true;
+  closed.mapped().then(advised);
 }
 
 void Advisor::expire() {
   for (auto next = cases_.begin(); next != cases_.end();) {
-    if (const auto entry = next++; entry->second.until <= context_.now()) close(entry);
+    if (const auto entry = next++; entry->second.until <= context_.now()) close(entry->first, {});
   }
 }
 
 Micros Advisor::next_expiry() const {
   Micros first = kNever;
-  for (const auto& [id, one] : cases_) first = std::min(first, one.until);
+  for (const auto& [number, one] : cases_) first = std::min(first, one.until);
   return first;
+}
+
+RefusalPtr with_advice(const RefusalPtr& refusal, const Result& advised) {
+  return refusal && advised.refusal && advised.refusal->reason == refusal->reason ? advised.refusal : refusal;
 }
 
 }  // namespace hollowmere::admission

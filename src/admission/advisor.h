@@ -1,7 +1,8 @@
 #pragma once
 
+#include <cstdint>
+#include <functional>
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "admission/context.h"
@@ -10,19 +11,18 @@
 
 namespace hollowmere::admission {
 
-// Gets advice (advice.h) for refusals, by a dry run in the background. The refusal is decided meanwhile, and its answer
-// leaves without the advice unless that is about to come. A client's own dry run waits longer.
+// Gets advice (advice.h) for refusals, by a dry run in the background. A change waits only a moment for it, and a
+// client's own dry run longer.
 class Advisor {
  public:
-  Advisor(Context& context, planning::Pool& pool) : context_(context), pool_(pool) {}
+  // Gets that dry run's results, or none if they did not come in time.
+  using Then = std::function<void(const std::vector<Result>& advised)>;
 
-  // The request has been planned, and lacks room. In a flood of refusals most get no advice.
-  void begin(RequestId id, const Request& refused);
-  // Passes the answer on, now or with its advice.
-  void answer(RequestId id, Answer answer);
-  // The request is answered by others.
-  void forget(RequestId id);
-  // Answers those that have waited long enough.
+  Advisor(const Context& context, planning::Pool& pool) : context_(context), pool_(pool) {}
+
+  // The request has been planned, and lacks room. In a flood of refusals most go on at once.
+  void ask(const Request& refused, Then then);
+  // Lets those go on that have waited long enough.
   void expire();
   [[nodiscard]] Micros next_expiry() const;
 
@@ -33,23 +33,23 @@ class Advisor {
     int running = 0;
   };
   struct Case {
-    bool dry_run = false;
-    planning::ProgressPtr job;  // null once it has ended
-    std::vector<Result> advised;
-    std::optional<Answer> answer;
-    Micros until = kNever;  // how long the answer waits
+    planning::ProgressPtr job;
+    Then then;
+    Micros until = 0;
   };
-  using Iterator = std::map<RequestId, Case>::iterator;
 
-  void on_advised(RequestId id, std::vector<Result> advised);
-  void close(Iterator entry);
+  void close(std::uint64_t number, const std::vector<Result>& advised);
 
-  Context& context_;
+  const Context& context_;
   planning::Pool& pool_;
-  std::map<RequestId, Case> cases_;
+  std::map<std::uint64_t, Case> cases_;
+  std::uint64_t next_case_ = 0;
   // Apart, so that a dry run finds some left just after its client's change was refused.
   Ration for_changes_;
   Ration for_dry_runs_;
 };
+
+// The ledger may have changed in between, so this gives the advised refusal only if it has the same reason.
+RefusalPtr with_advice(const RefusalPtr& refusal, const Result& advised);
 
 }  // namespace hollowmere::admission
