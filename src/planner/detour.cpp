@@ -266,6 +266,7 @@ Grant Detours::as_fallback(Grant way, std::span<const PartIndex> covers, std::in
 }
 
 GrantPtr Detours::proven(Grant grant) const {
+  grant.books_headers = spec_.books_headers.value;  // its twin may differ, if the chain has a stored grant
   bind_seats(grant, spec_, plant_);
   if (analysis::proof_fault(plant_, spec_, grant)) return nullptr;
   grant.unavoidable = twin_.unavoidable;

@@ -55,6 +55,19 @@ struct Station {
   std::vector<NodeIndex> edges;
 };
 
+TEST(Graphs, ASecondGrantForRealCamerasHasThePhaseOfTheFirst) {
+  const Station station;
+  Spec spec = station.spec();
+  spec.attached = true;
+  planner::Planner planner(station.sketch.plant());
+  const auto grant_with = [&](const planner::PlanOptions& options) {
+    return std::get<std::vector<GrantPtr>>(planner.plan(spec, options)).front();
+  };
+  planner.book(grant_with({.release_us = 3'700}));
+  EXPECT_EQ(grant_with({})->release_us, 3'700);
+  EXPECT_NE(grant_with({.is_new_spec = true})->release_us, 3'700);
+}
+
 ChainPtr chain_with(const Spec& spec, const std::vector<GrantPtr>& grants) {
   Chain chain{.spec = std::make_shared<const Spec>(spec), .state = State::running};
   for (const GrantPtr& grant : grants)
