@@ -52,7 +52,8 @@ On a shared machine with a load of 50 to 75 on 32 cores, with real processes, on
 | Two chains swap a model with no memory for both | a gap of 530 ms that no count showed | 52 cycles of 10 ms counted; the refusal names the way |
 
 `tests/agent/changes_test.cpp` makes 1,000 random changes of eight attached chains on two nodes of one lane, in virtual time, with news that is
-up to 250 ms late.
+up to 250 ms late. With 25 seeds, every frame was heard once and in order, and no lane ran two turns. A run has about 15,000 frames, and
+another 1,400 puts are refused for room or put off for a trial.
 
 ## What I got wrong
 
@@ -76,3 +77,13 @@ Two cameras in different agents switch at one instance only if both hear in time
 
 A retire or a revocation in the middle of a trial ends the old duty at the instant, and the new one never begins. Those few cycles reach the
 sink's program, and are in no count. The ledger cannot know yet where the source has switched, and a guess would count misses that were none.
+
+## Still open
+
+The simulation of all features shows these. Each costs one frame.
+
+- A timed change's instant is the start of a hyperperiod, which need not start a cycle of a `rate_hz`. If the phase changes too, that cycle can
+  have two turns.
+- A source's agent that restarts within a period gives that period's turn again. A repair that has to take another phase can give two turns
+  out of order.
+- After a first trial has failed, the chain has no duty. A frame that is on its grant when that is replaced is not told to the sink.
