@@ -23,6 +23,9 @@ Only the chosen one was built. It has three steps, and each is harmless if the d
    if they can. A new grant starts only once a result has passed it, so the attempt to leave is itself the experiment. It took three lines in the life cycle.
 3. The leader compares the nodes' streaks. Failures on the same chain at the same time clear both. A success elsewhere, beside 0.9 s of failures, makes it `failed`.
 
+On a busy host, with six agents, a 50 ms period and 40 ms of jitter on each hop, an unprotected chain went without results for 650 ms when its stage failed, 650 to 750 ms
+when it overran, and 650 to 750 ms when it hung: three runs each. A protected one lost no frame to a failing stage. The mill's graph lost 300 ms to a hung one, with a `gap_us` of 400 ms.
+
 A sick program with no other node therefore keeps its chains, flagged. Revoking them would gain nothing, and be wrong if the camera is at fault.
 
 **Wrong guesses.**

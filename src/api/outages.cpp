@@ -187,11 +187,13 @@ bool can_name(const Plant& plant, PartIndex part) {
 }
 
 void add_course(Object& out, const Outage& outage, const Plant& plant) {
-  const auto known = std::views::filter([&](NodeIndex node) { return can_name(plant, node_part(node)); });
-  const auto add_nodes = [&](std::string_view name, const std::vector<NodeIndex>& nodes) {
+  const auto add_nodes = [&](std::string_view name, const std::vector<NodeIndex>& of_stages) {
+    std::vector<NodeIndex> nodes;
+    for (const NodeIndex node : of_stages) {
+      if (can_name(plant, node_part(node)) && std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+    }
     std::string& text = out.key(name);
-    format::write_list(text, nodes | known,
-                       [&](NodeIndex node) { format::write_string(text, plant.nodes()[node].id); });
+    format::write_list(text, nodes, [&](NodeIndex node) { format::write_string(text, plant.nodes()[node].id); });
   };
   add_nodes("was_on", outage.was_on);
   add_nodes("went_to", outage.went_to);

@@ -98,7 +98,8 @@ class SickPrograms(harness.TestCase):
         self.await_problem("failing_frames", [])
         self.assertEqual({one["node"] for one in self.hear(None)}, {node})
         self.await_problem("failing", [])
-        self.assertEqual(self.story("moved") + self.story("displaced"), [])
+        self.assertEqual([entry for entry in self.cluster.get("/v1/history")["entries"]
+                          if "state" in entry and "program" in entry], [])
         self.assertGreater(self.story("resumed")[-1]["lasted_us"], 39 * PERIOD_US)
 
     def test_only_the_chain_that_a_stage_fails_on_leaves_it(self):
@@ -107,10 +108,11 @@ class SickPrograms(harness.TestCase):
         self.program("sink", "cam-2", "d", stdout=subprocess.DEVNULL)
         other = chain("d", source="cam-2", sink="cam-2")
         other["stages"][0]["on"] = [node]
-        revision = self.cluster.put(other, wait="running")["revision"]
+        self.cluster.put(other, wait="running")
         self.set_mood(node, "fails c")
         self.await_leaving(node)
-        self.assertEqual(self.cluster.status("d")["revision"], revision)
+        self.assertEqual(edge_nodes(self.cluster.wait_state("d", "running")), [node])
+        self.assertEqual([one for one in self.cluster.get("/v1/history?chain=d")["entries"] if "program" in one], [])
 
     def test_a_source_or_a_sink_that_hangs_is_named_and_dated(self):
         self.begin(edges=("edge-1",))
