@@ -9,7 +9,6 @@ namespace hollowmere::dataplane {
 namespace {
 
 constexpr std::size_t kMaxEarly = 4'096;
-constexpr Micros kMostClockError = 100 * kMillisecond;
 constexpr std::size_t kMaxPast = 100'000;
 
 // In order, since the table's own order differs from run to run.
@@ -32,9 +31,9 @@ Sinks::Account& Sinks::account_of(Key key, Micros now) {
 }
 
 void Sinks::expect(const Holding& holding, std::size_t sink, Micros now) {
-  // A grant that has yet to start has sent nothing, even if this clock is ahead of the one that will date its start.
-  const Micros lead = holding.phase == Phase::installing ? kMostClockError : 0;
-  Account& account = account_of({holding.generation, sink}, std::clamp(watching_since_, now - lead, now));
+  // A grant that has yet to start has sent nothing, however long its news took, and whenever its duty is dated.
+  const Micros watched_from_us = holding.phase == Phase::installing ? std::min(watching_since_, now) : now;
+  Account& account = account_of({holding.generation, sink}, watched_from_us);
   ++account.grants;
   account.cycles = Cycles(*holding.grant);
 }

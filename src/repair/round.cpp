@@ -286,6 +286,7 @@ void Round::use_last_resort(planning::Workspace& workspace, Trial& trial, const 
 
 void Round::write_command(planning::Workspace& workspace) {
   for (Task& task : tasks_) {
+    if (task.result == Result::in_doubt) continue;
     const Chain& chain = *task.chain;
     ledger::Repair::Item item{
         .id = chain.id(), .spec_revision = chain.spec_revision, .generation = task.need.generation};
@@ -297,8 +298,6 @@ void Round::write_command(planning::Workspace& workspace) {
       for (const Victim* victim : preempted_) {
         if (overlap(*task.grants.front(), *victim->grant)) item.preempts.push_back({victim->chain->id(), victim->id});
       }
-    } else if (task.result == Result::in_doubt) {
-      continue;
     } else if (task.result != Result::untried && (task.only_explains() || task.need.is_last_chance())) {
       if (chain.over() && workspace.progress.abandoned) task.result = Result::untried;
       if (task.result == Result::no_room && options_.explains)

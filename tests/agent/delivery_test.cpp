@@ -69,6 +69,16 @@ TEST_P(Frames, TheFirstCyclesCountThoughTheSinksClockJumpsBeforeItKnowsOfTheirDu
   EXPECT_EQ(rig.delivery().cycles(), 20);
 }
 
+TEST_P(Frames, CyclesThatWereDueLongBeforeTheSinkHeardOfTheirGrantAreMisses) {
+  rig.run(kSecond);
+  const Micros first = rig.start({});
+  rig.send(Way{}.duty(first - 50 * kPeriod));
+  retire({}, first + 20 * kPeriod);
+  rig.run(kSecond);
+  EXPECT_EQ(rig.delivery().on_time, 20);
+  EXPECT_EQ(rig.delivery().cycles(), 70);
+}
+
 TEST_P(Frames, AProbeDoesNotWaitForTicksAndNothingIsReleasedInThePast) {
   const Micros installed = rig.plant_time();
   const Micros first = rig.start({.release_us = 2500});

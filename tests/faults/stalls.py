@@ -1,4 +1,4 @@
-"""Measures how long the machine keeps a cluster's processes waiting for a core. A fault that stops one does not count."""
+"""Measures how long the machine keeps processes waiting for a core. A fault that stops one does not count."""
 import threading
 from pathlib import Path
 

@@ -18,8 +18,9 @@ class PromisesHoldUnderFaults(unittest.TestCase):
         history, stall_s = record_run(folder, seed, seconds, **cluster)
         found, counts = check.violations(history, not SANITIZED, stall_s), check.coverage(history)
         print(check.tabulate(counts))
-        print(f"The longest stall was {1000 * stall_s:.0f} ms. {0 if SANITIZED else len(check.timed_rules(stall_s))} of "
-              f"{len(check.timed_rules())} timed rules apply.")
+        applied = 0 if SANITIZED else len(check.timed_rules(stall_s))
+        print(f"The longest stall was {1000 * stall_s:.0f} ms, so {applied} of {len(check.timed_rules())} timed "
+              "rules apply.")
         self.assertFalse(bool(found), f"\n{check.describe(found)}\nThe record and the logs are in {folder}")
         for happened in ["faults", "answers 200", "answers 409", "answers missing", "chains running",
                          "revisions with fallbacks"]:
