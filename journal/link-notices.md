@@ -30,3 +30,39 @@ The end that misses keep-alives is the receiving one, and the frames are kept at
 only at its tick, after it had read the complaints, and so switched after each stall of its own. The stated gap needed no change: it already allows a tick for the other direction's phase.
 
 ## Measured
+
+`bench/agent_pauses.py` with 20,000 protected chains on eight agents, on a machine that other work kept busy. One run each.
+
+| Plant | Build | Revoked | Longest stall, ms |
+|---|---|---|---|
+| The star, 1% with frames; loading, and pauses of 60, 60 and 300 ms | 0.2.0 | 0, with 15,600 still displaced after 4 s | 1,156 |
+| The same; nine pauses of 20 to 300 ms | Link notices | 0 | 210 |
+| A site of rings, fully protected; loading, and a pause of 60 ms | 0.2.0 | 6,032, then 12,246 | 1,444 |
+| The same; four pauses of 20 to 300 ms | Link notices | 0 | 402 |
+| The star with all frames, at a period of 500 ms; loading | Link notices | 10,367 in one run, and 0 in another | 974 |
+| The same, and four pauses | And the arbiter's index | 0 | 504 |
+
+The fifth row showed a second cost that grew with the grants. The reserve's arbiter compared each fallback's frame with every claim on its link, and after any change walked each grant's whole period.
+Claims are now listed by stretches of 16 slots. What is left still grows with the frames that are switched, and 504 ms is not far from the 900 that fail a node. The leader also changed up
+to four times in those runs. I believe that applying one verdict for 20,000 chains holds its thread for too long, but did not profile it.
+
+On 36 virtual machines, with 2,768 fully protected chains and up to 25 agents on one core, I added six spinning processes to each such core for a minute. 181 links were suspected, no chain was
+displaced or revoked, and 99.989% of all cycles since the start were on time. I did not run 0.2.0 that way.
+
+## What a ring's switch costs
+
+`bench/machines_switches.py`: 1,200 fully protected chains on a backbone ring with twelve lines, 156 agents on 31 virtual machines, and backbone switches stopped one by one.
+
+| Run | Crossings | Lost no cycle | 1 to 3 | More, and the most | Past `gap_us` |
+|---|---|---|---|---|---|
+| Four switches | 2,932 | 2,837 | 58 | 37; 9 | 1, by a cycle |
+| Ten switches | 7,831 | 7,608 | 151 | 72; 11 | 0 |
+
+The aim was 3 cycles, and it is missed. The chains' statuses say so beforehand: 170 of them state a gap above 30 ms, and it grows with the path, to 50 ms below 8 hops and 120 ms from 12 on.
+
+**The floor.** A frame is lost if it has not cleared the switch when that stops, and its turn on the fallback comes before the keeping node knows. Knowing takes 14 ms and 1 ms for each hop back,
+so with no slack in the deadline the floor is two or three cycles of 10 ms. The rest is mostly the simulation's own: a simulated frame waits up to a tick at each agent, so after eight agents it
+may be 80 ms behind its slots, and dies in a switch that a real frame would long have passed. A fallback around a switch of a ring branches off near the source, so the whole way counts.
+
+Two cures are open, and I built neither. Passing protected frames on as they come, as on long paths, costs a wake-up for each datagram. Letting the keeping node send again what had passed the
+switch by its virtual time would be true to a real network, but it only changes what the simulation counts. A chain that must not lose more can ask for `survival_us`.

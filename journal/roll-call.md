@@ -62,3 +62,19 @@ first two frames. An outside check saw 2 too few after real pauses that ended in
 ## Measured
 
 All runs had TLS, 524 agents, 3,700 chains and three controllers on 2 cores each. Every other round also stopped an edge node.
+
+| Run | Rounds | Revoked; counts that fell; invented losses | Rounds with healthy chains displaced |
+|---|---|---|---|
+| One busy machine, a tenth of the frames, before the relay's and the backlog's cases were mended | 50, of which 16 restarts; 218 chains on the stopped nodes | 0; 0; 0 | 0 |
+| 36 virtual machines, the same build | 12 | 0; 0; 0 | 2, with 7 and 5 chains |
+| The same machines, a later build | 12 | 0; 0; 0 | 3, with 6, 6 and 52 |
+| One machine replaced, and all of the above mended | 12 | 0; 0; 0 | 0 |
+| The same with no fault of the controllers | 12 | 0; 0; 0 | 0 |
+
+I read the leader's verdicts for the five rounds. Each had a witness that had measured a silence of 44 to 83 ms. All but one of those links ended on the same machine, which also
+had three such alarms before the first pause. The other came during a restart, and I cannot rule out that handshakes caused it. Several of the machines lost a tenth to a quarter of their
+processor time to other tenants. The packets were not limited to 1,500 bytes.
+
+After a restart, the last verdict on the stopped node came 3.3 and 5.2 s later, since 524 handshakes take that long on 2 cores. That is safe, but past the two seconds. Each
+controller does all of them, though one connection for each agent would be enough to go on. Dialling the others later might gain two thirds, unless the controllers start one
+after another, when all agents would crowd the first. I did not build it.
