@@ -109,7 +109,9 @@ No chain was revoked, and healthy chains lost no cycle but to jitter, the moved 
 | 3,000 chains with no lists | 63 | 70 / 70 | 90 / 100 | 110 / 140 | 100 / 130 |
 | 8,000 batched, drafted by zone | 75 | 80 / 90 | 140 / 160 | 170 / 210 | 250 / 300 |
 | 8,000 batched, drafted by program | 95 | 90 / 90 | 180 / 210 | 250 / 310 | 500 / 680 |
+| The same again | 35 | 80 / 100 | 130 / 150 | 160 / 210 | 220 / 250 |
 
-The aim was two cycles more than without batches, and only the single node meets it. A failure displaces three times the chains, and each
+The aim was two cycles more than without batches, and only the single node comes near it. A failure displaces three times the chains, and each
 takes about 150 µs to plan again. These runs shared 32 cores with builds, so they cannot compare the two ways to draft.
+Of the 280 ms of processor time for 882 chains, 120 are searches, 47 are the slots that a new grant shares with its old one, and 37 are the ledger.
 On a full plant, refusing all 835 chains of 40 nodes took 0.55 s of processor time.
