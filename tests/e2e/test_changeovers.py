@@ -235,8 +235,8 @@ class SharedModel(harness.TestCase):
         cluster = self.start(layout, controllers=1)
 
         def users_of(program):
-            stages = [{"wcet_us": 1500, "out_bytes": 64, "program": program, "memory_mb": 18_000, "startup_us": 500_000}]
-            return self.write(f"{program}.json", [job(name, 1500, stages=stages) for name in ("a", "b")])
+            stage = {"wcet_us": 1500, "out_bytes": 64, "program": program, "memory_mb": 18_000, "startup_us": 500_000}
+            return self.write(f"{program}.json", [job(name, 1500, stages=[stage]) for name in ("a", "b")])
         cluster.cli("apply", "-f", users_of("v1"))
         self.assertIn("apply --atomic --interrupt", cluster.cli("apply", "-f", users_of("v2"), expect=3).stdout)
         cluster.cli("apply", "-f", users_of("v2"), "--atomic", "--interrupt")
