@@ -62,11 +62,11 @@ void Outlets::install(const Flow& flow, const Moment& now) {
   for (std::size_t place = 0; place < flow.places.size(); ++place) {
     if (!flow.places[place].is_sink() || flow.places[place].node == nullptr) continue;
     Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path[place]});
-    const Timing& timing = outlet.grants[flow.holding.id] = timing_of(flow, place);
-    // Its first frame may be lost without a trace.
-    if (flow.holding.tenure == Tenure::on_trial && outlet.next == kNever)
-      follow(outlet, timing,
-             protocol::first_release(flow.grant(), std::max(timing.from_us, now.plant - timing.deadline_us)));
+    Timing& timing = outlet.grants[flow.holding.id] = timing_of(flow, place);
+    // Its first frame may be lost without a trace. That of a grant which is ready may be on its way already.
+    const Micros oldest_us = now.plant - (flow.holding.phase == Phase::installing ? 0 : timing.deadline_us);
+    if (flow.holding.tenure == Tenure::on_trial || (timing.from_us != 0 && timing.from_us > oldest_us))
+      timing.opens_us = std::max(timing.from_us, oldest_us);
     advance(outlet, now);
   }
 }
@@ -159,7 +159,7 @@ void Outlets::pass_to_successor(Outlet& outlet) {
   outlet.timing = successor.timing;
   outlet.until_us = kNever;
   outlet.receipts.clear();
-  for (Arrival& arrival : successor.arrivals) take(outlet, std::move(arrival));
+  for (Arrival& arrival : successor.arrivals) take(outlet, arrival);
 }
 
 void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
@@ -188,12 +188,12 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (outlet.successor && timing.has_cycles_of(outlet.successor->timing)) {
     outlet.successor->arrivals.push_back(std::move(arrival));
   } else {
-    take(outlet, std::move(arrival));
+    take(outlet, arrival);
   }
   advance(outlet, now);
 }
 
-void Outlets::take(Outlet& outlet, Arrival arrival) {
+void Outlets::take(Outlet& outlet, Arrival& arrival) {
   auto& [timing, heard, outcome] = arrival;
   const Message& message = heard.message;
   const std::int64_t cycle = Cycles(timing).containing(outcome.release_us);
@@ -246,11 +246,21 @@ bool Outlets::is_final(const Outlet& outlet, const Message& message) {
   return message.is_alive() || outlet.grants.size() == outlet.grants.count(message.label.frame.grant);
 }
 
+// Begins an outlet that has heard nothing yet. Returns when to try again.
+Micros Outlets::open(Outlet& outlet, const Moment& now) {
+  if (outlet.next != kNever || outlet.grants.empty()) return kNever;
+  const Timing& first =
+      std::ranges::min_element(outlet.grants, {}, [](const auto& grant) { return grant.second.opens_us; })->second;
+  if (first.opens_us > now.plant) return first.opens_us;
+  follow(outlet, first, Cycles(first).first_release(first.phase_us, first.opens_us));
+  return kNever;
+}
+
 // Tells all that is decided, sets the timer, and erases an outlet that has nothing more to tell.
 void Outlets::advance(Outlet& outlet, const Moment& now) {
+  Micros timer_us = open(outlet, now);
   const Timing timing = slowest(outlet);
   const Cycles cycles(timing);
-  Micros timer_us = kNever;
   bool is_due = false;
   if (outlet.next != kNever) {
     outlet.next = std::max(outlet.next, cycles.containing(now.plant - timing.deadline_us - kMostCatchUp));

@@ -50,6 +50,7 @@ class Outlets {
     // Of a grant in a change of spec. A source that hears of it late switches later.
     Micros from_us = 0;
     Micros until_us = kNever;
+    Micros opens_us = kNever;  // from then on a frame is expected, even if none has ever come
 
     [[nodiscard]] bool has_cycles_of(const Timing& other) const {
       return period_us == other.period_us && rate == other.rate;
@@ -99,11 +100,12 @@ class Outlets {
   [[nodiscard]] Timing timing_of(const Flow& flow, std::size_t place) const;
   Outlet& outlet_of(Key key);
   static void follow(Outlet& outlet, const Timing& timing, Micros release_us);
-  void take(Outlet& outlet, Arrival arrival);
+  void take(Outlet& outlet, Arrival& arrival);
   static bool has_ended(Outlet& outlet, bool is_overdue);
   void pass_to_successor(Outlet& outlet);
   static Timing slowest(const Outlet& outlet);
   static bool is_final(const Outlet& outlet, const Message& message);
+  static Micros open(Outlet& outlet, const Moment& now);
   void advance(Outlet& outlet, const Moment& now);
   void count(Receipt& receipt);
   void tell(Outlet& outlet, Heard heard, const Moment& now);

@@ -45,8 +45,8 @@ std::optional<Revision> Clients::some_condition(const std::string& id) {
 
 ledger::Put Clients::put(const std::string& id) {
   const ChainPtr known = world_.percent(65) ? record_.status_at(id, record_.revision()) : nullptr;
-  ledger::Put put{known ? edited_spec(*known->spec) : std::make_shared<const Spec>(random_spec(id)),
-                        some_condition(id), mix_.percent(Feature::interrupt, 15)};
+  ledger::Put put{known ? edited_spec(*known->spec) : std::make_shared<const Spec>(random_spec(id)), some_condition(id),
+                  mix_.percent(Feature::interrupt, 15)};
   if (put.interrupt) outages_.allow_gap(*put.spec);
   return put;
 }
