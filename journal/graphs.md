@@ -53,6 +53,7 @@ table would remove that. It was not built, since further sinks mostly have loose
 |---|---|
 | First version, no tuning | 2,898 (96.9%), at 0.19 ms for each of the first 2,800 |
 | With `protection: edge` | over 2,700, at 2.0 ms each |
+| After the batches' own tuning | 2,947 (98.6%); with `edge` 2,836. Two more seeds: 2,719 of 2,751 and 2,764 of 2,792; with `edge` 2,609 and 2,655 |
 
 The target was 88%, and I expected to miss it at first. Small joins fill the gaps that batches leave, and views land in open batches by themselves.
 
@@ -65,7 +66,8 @@ join is more than four links out of the way binds that join to better nodes.
 For a line, a fallback shares a prefix with its twin. A prefix of a graph's list would have made every later hop the fallback's own, those of
 healthy branches too, and their keeping nodes would never hear of the failure. So a fallback lists first the hops that it shares, in any
 order, and then the changed ones with all that follows them. The planner keeps every stage that the failure does not touch on its node, so
-each keeping node lies upstream of the failure. `full` gets fallbacks for switches and links in place of a second copy.
+each keeping node lies upstream of the failure. That was not enough: the seeded simulation found fallbacks that forked from the branch to
+a recorder, where no notice passes. Such a branch now counts as the fallback's own, from the last node that does hear. `full` gets fallbacks for switches and links in place of a second copy.
 
 ## Going without
 
@@ -77,3 +79,18 @@ each keeping node lies upstream of the failure. `full` gets fallbacks for switch
 
 A new grant may lack only what the present one lacks already, so a drain or a doubt elsewhere sheds nothing. Among a chain's grants the one that
 lacks fewest wins, which both undoes a false alarm and switches to a regrown grant.
+
+At first every torn graph went through the search. On a full plant it found no room for new fallbacks beside the old ones, and kept its dead
+branch for good. What is left of a grant and its fallbacks is a function of them, and fits by construction, so that is now taken as it is.
+
+## What only running it found
+
+| Found by | Fault |
+|---|---|
+| Random plants with failures, judged by an independent checker | A device that is both a source and a sink is listed once in `without`, and reading the list back lost both roles. A graph was offered its former grants, which lacked more, for ever. No ledger was overbooked or unproven. |
+| 2,000 stations sent at once to a cluster | 60 were refused, and none by `schedule`. Racing plans overbook a slot for a moment, and the search took its own last check, which saw that, for a lack of room. |
+
+## Left open
+
+- A torn graph's repair has no right to a lower priority's new place, as a displaced chain's has. If the plant is full, its lost sink waits for room.
+- A new grant may use no cordoned part. So a torn graph with a cordoned part on its healthy side keeps its dead branch until the cordon ends.

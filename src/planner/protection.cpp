@@ -58,7 +58,12 @@ class Protector {
   Protector(GrantSearch& search, Spec spec, Grants grants, std::size_t booked)
       : search_(search), plant_(search.plant()), spec_(std::move(spec)), grants_(std::move(grants)), booked_(booked) {
     pays_for_short_gaps_ = std::exchange(spec_.survival_us, std::nullopt).has_value();
-    for (const GrantPtr& grant : std::span(grants_).subspan(booked_)) search_.bookings().book(grant);
+    for (const GrantPtr& grant : std::span(grants_).subspan(booked_)) {
+      if (search_.bookings().book(grant)) continue;
+      for (const Hop& hop : grant->hops) {
+        if (search_.bookings().is_overbooked(hop.resource)) contested_ = part_of(hop.resource);
+      }
+    }
   }
   ~Protector() {
     for (; grants_.size() > booked_; grants_.pop_back()) search_.bookings().release(*grants_.back());
@@ -74,7 +79,7 @@ class Protector {
       // A fallback for an edge node often avoids more, and one for a switch avoids its links.
       const PartIndex part = std::ranges::min(
           parts, {}, [&](PartIndex one) { return std::pair(!is_edge(plant_, one), is_link_part(one)); });
-      if (!add_fallback(part, parts)) return part;
+      if (!add_fallback(part, parts)) return contested_.value_or(part);
     }
     return std::nullopt;
   }
@@ -217,6 +222,8 @@ class Protector {
   Spec spec_;
   Grants grants_;
   std::size_t booked_;
+  // Where racing plans overbook a batch of the first grant. No fallback that keeps that seat fits, so it is to blame.
+  std::optional<PartIndex> contested_;
   bool pays_for_short_gaps_ = false;
 };
 

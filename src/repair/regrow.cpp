@@ -1,6 +1,7 @@
 #include "repair/regrow.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "analysis/proof.h"
 #include "ledger/roster.h"
@@ -18,9 +19,9 @@ Grant pruned(const Plant& plant, const Spec& spec, const Grant& grant, const Rem
   for (const Sink& sink : remnant.sinks) {
     if (const std::optional<HopIndex> arrival = arrival_at(plant, hops, sink)) stays[*arrival] = true;
   }
-  for (auto hop = hops.rbegin(); hop != hops.rend(); ++hop) {
-    for (const HopIndex before : hop->after())
-      stays[before] = stays[before] || (stays[hop->index] && remnant.has(hops[before].message));
+  for (const WalkedHop& hop : std::views::reverse(hops)) {
+    for (const HopIndex before : hop.after())
+      stays[before] = stays[before] || (stays[hop.index] && remnant.has(hops[before].message));
   }
   const auto place_of = [&](HopIndex hop) { return std::count(stays.begin(), stays.begin() + hop, true); };
   Grant rest = grant;

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 #include <algorithm>
 #include <array>
+#include <ranges>
 #include <utility>
 
 #include "model/pattern.h"
@@ -100,9 +101,9 @@ std::optional<Flow::Path> Flow::trace(const GrantPtr& held) const {
     if (arrival) path.legs[*arrival].deadline_us = sink.deadline_us;
   }
   if (std::ranges::none_of(path.arrivals, &std::optional<HopIndex>::has_value)) return {};
-  for (auto leg = path.legs.rbegin(); leg != path.legs.rend(); ++leg) {
-    for (const HopIndex before : leg->after)
-      path.legs[before].deadline_us = std::max(path.legs[before].deadline_us, leg->deadline_us);
+  for (const Leg& leg : std::views::reverse(path.legs)) {
+    for (const HopIndex before : leg.after)
+      path.legs[before].deadline_us = std::max(path.legs[before].deadline_us, leg.deadline_us);
   }
   return path;
 }

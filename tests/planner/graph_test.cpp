@@ -174,8 +174,8 @@ TEST(Graph, ProtectedSurvivesEachEdgeNodeWithinItsGap) {
   const std::vector<GrantPtr> grants = desk.admit(spec);
   const std::vector chains{chain_with(spec, grants)};
   EXPECT_THAT(analysis::audit(*desk.plant, chains).faults, IsEmpty());
-  std::vector<const Grant*> all;
-  for (const GrantPtr& grant : grants) all.push_back(grant.get());
+  std::vector<const Grant*> all(grants.size());
+  std::ranges::transform(grants, all.begin(), &GrantPtr::get);
   const Micros gap_us = exposure_of(*desk.plant, spec, all).gap_us;
   for (const NodeIndex edge : station.edges) {
     const simulator::Settings settings{.cycles = 300, .failure = {{node_part(edge), 1'003'000, 10'000}}};
