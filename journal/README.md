@@ -77,6 +77,9 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [store](store.md): a plain file against SQLite.
 - [bad-disks](bad-disks.md): failed syncs and unreadable blocks.
 - [formats](formats.md): stored formats that can grow.
+- [rolling-upgrade](rolling-upgrade.md): when the feature version rises, and what keeps old entries' meaning.
+- [revoked-tokens](revoked-tokens.md): a token at a controller that has not heard of its revocation.
+- [overload](overload.md): shedding by waiting time, advice that delays nobody, and controllers that stand aside.
 
 ## Speed and scale
 
