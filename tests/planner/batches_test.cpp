@@ -313,8 +313,9 @@ TEST(Batches, RandomPlantsAreNeverOverbookedAndAPlanDependsOnlyOnWhatIsBooked) {
       if (plan.index() == 0) seats += static_cast<int>(held.emplace_back(std::get<0>(plan)).front()->seats.size());
     }
     Planner fresh(made.plant);
-    for (auto grants = held.rbegin(); grants != held.rend(); ++grants) {
-      for (const GrantPtr& grant : *grants) EXPECT_TRUE(fresh.book(grant));
+    std::ranges::reverse(held);
+    for (const std::vector<GrantPtr>& grants : held) {
+      for (const GrantPtr& grant : grants) EXPECT_TRUE(fresh.book(grant));
     }
     spec.id = "last";
     const Plan one = desk.planner.plan(spec, {.explain = false});
