@@ -57,7 +57,8 @@ A read of `/v1/delivery` now also waits until a majority has the counts on disk.
 killing an agent and all controllers. The controllers' own reads every 2 s skip the disk, or each would sync beside the log all day.
 
 The count that was "2 short after a pause" in the simulation had nothing to do with the pause. The sink's clock had jumped before it knew of the duty, and it forgot the
-first two frames. An outside check saw 2 too few after real pauses that ended in a revocation, and I have not reproduced that.
+first two frames. An outside check also saw 2 too few after real pauses that ended in a revocation. In seven such pauses my counts were 0.3 to 1.8 below the time between
+the two statuses. The wait for the first release and the unfinished last period explain up to 2, so that may be all it saw.
 
 ## Measured
 
