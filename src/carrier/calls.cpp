@@ -84,6 +84,17 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
   call(flow, stage_on(flow, hop), message, std::move(origins), window, now);
 }
 
+// A source has one turn in a period, and its turns ascend, whichever grants ask for them.
+bool Calls::has_passed(const Key& source, Micros release_us) const {
+  const auto has_had_it = [&](const auto& entry) {
+    const auto& [key, tag] = entry;
+    const bool is_same_period = key.cycle_us == source.cycle_us && key.period_us == source.period_us;
+    return key.stage == 0 && key.node == source.node && (is_same_period || calls_.at(tag).taken_us >= release_us);
+  };
+  return std::any_of(by_key_.lower_bound({source.chain, source.cycle_us}), by_key_.lower_bound({source.chain, kNever}),
+                     has_had_it);
+}
+
 void Calls::call(const Flow& flow, const attachment::Program& program, const Message& message,
                  std::vector<attachment::Origin> origins, const Window& window, const Moment& now) {
   const Spec& spec = *flow.holding.spec;
@@ -98,6 +109,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                 .node = flow.path[place],
                 .stage = static_cast<std::uint8_t>(stage),
                 .generation_or_bytes = stage == 0 ? most_bytes(flow, place) : flow.holding.generation};
+  if (is_source && !by_key_.contains(key) && has_passed(key, frame.release_us)) return;
   const auto [known, is_new] = by_key_.try_emplace(key, tags_ + 1);
   if (!is_new) {
     Call& call = calls_.at(known->second);

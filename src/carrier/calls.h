@@ -90,6 +90,7 @@ class Calls {
 
   void call(const Flow& flow, const attachment::Program& program, const Message& message,
             std::vector<attachment::Origin> origins, const Window& window, const Moment& now);
+  [[nodiscard]] bool has_passed(const Key& source, Micros release_us) const;
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
   void answer(const Call& call, protocol::Frame frame);
   void note_run_time(const Call& call, Duration run_time);

@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdlib>
 #include <deque>
+#include <functional>
 #include <map>
 #include <random>
 
@@ -200,6 +201,17 @@ TEST_F(FullLane, TheOldProgramKeepsTheChainIfTheNewOneGivesNoResult) {
   EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "broken", "v1", "v2"));
   expect_every_frame("c");
   expect_one_turn_on_a_lane();
+}
+
+TEST_F(FullLane, ASourceWhoseAgentRestartsHasNoTurnTwice) {
+  for (int restarts = 0; restarts < 10; ++restarts) {
+    rig.restart(kCam);
+    carriers.restart(kCam);
+    run(101 * kMs);
+  }
+  const std::vector<Micros> turns = sent("c");
+  EXPECT_GT(turns.back(), rig.plant_time() - kPeriod);
+  EXPECT_EQ(std::ranges::adjacent_find(turns, std::greater_equal()), turns.end());
 }
 
 TEST_F(FullLane, ATimedUpgradeIsTriedToo) {
