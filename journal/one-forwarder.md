@@ -43,8 +43,9 @@ All on a machine whose 32 cores had a load of 30 to 140, so single runs differ b
 | `agent_cpu.py --edge-nodes 200`, cores | 0.30, 0.32, 0.34 | 0.35, 0.30, 0.31 | 0.34, 0.35, 0.33 | |
 | The same, later | 0.38, 0.35, 0.38 | | | 0.35, 0.36, 0.34 |
 | `payload_bench` at 60 kB, Gbit/s for each core | 12.5, 12.0, 17.2 | 17.2, 17.4, 17.7 | | |
+| The same, later, with the changes of [real-hosts](real-hosts.md) | 11.3, 15.2, 18.0 | | | 17.2, 16.8, 16.8 |
 
-The payload's difference is the machine's: nothing on that path changed.
+The payload's difference is the machine's: the old build's own runs span it.
 
 ## Seats
 
