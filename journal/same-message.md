@@ -16,6 +16,9 @@ The booking rule decides whether a log entry is admitted, so old entries need th
 A snapshot that is overbooked by the new rule opens if the old rule admits it. A second copy or fallback that overlaps where there is no room
 for both is marked as outdated, and is replaced like one on a drained part. Where there is room for both, nothing needs to change.
 
+A real upgrade of 500 protected pipelines on a ring showed a case that the first version missed: two fallbacks of one chain that the same
+link starts can overlap each other, with no grant involved.
+
 One trap: the planner is deterministic, so it would find the same overlapping copy again. That shares every slot with the one that it replaces,
 adds nothing, and fits. So a grant that shares slots is now checked on all of its slots, and not only on those that it adds.
 

@@ -45,6 +45,16 @@ Put overlapping_put() {
           .grants = {bound(first, spec), bound(two_jobs_on(kEdgeA, 4), spec), bound(fallback, spec)}};
 }
 
+// Two fallbacks that one link starts do the same on the spare.
+Put put_with_overlapping_fallbacks() {
+  Put put = overlapping_put();
+  Grant later = *put.grants.back();
+  later.hops = two_jobs_on(kEdgeB, 4).hops;
+  later.covers = {link_part(link_to(kEdgeA))};
+  put.grants = {put.grants.front(), put.grants.back(), bound(later, *put.spec)};
+  return put;
+}
+
 Tables at_version(std::uint32_t version) {
   Tables tables = genesis(small_plant(), 1, true);
   tables.feature_version = version;
@@ -68,13 +78,13 @@ TEST(Overlap, TwoCamerasInOneSlotAddUp) {
   EXPECT_FALSE(occupancy.book(bound(grant, spec)));
 }
 
-TEST(Overlap, AStoredOneOpensAndIsReplacedWhileItsChainRunsOn) {
+void expect_replaced_after_the_upgrade(const Put& put) {
   Ledger old(at_version(kRelease020));
   const auto start = [](Ledger& ledger, auto apply) {
     const ChainPtr chain = ledger.find("a");
     for (const Holding& holding : chain->grants) apply(Command{Started{"a", holding.id, ledger.tables().time_us}});
   };
-  ASSERT_FALSE(old.apply({Decide{.steps = {overlapping_put()}, .plant_version = 1}}).again);
+  ASSERT_FALSE(old.apply({Decide{.steps = {put}, .plant_version = 1}}).again);
   start(old, [&](const Command& command) { old.apply(command); });
   old.apply({RaiseFeatures{kRelease030}});
   EXPECT_THAT(analysis::audit(old.plant(), old.tables().sorted_chains()).faults, Contains(HasSubstr("overbooked")));
@@ -90,6 +100,12 @@ TEST(Overlap, AStoredOneOpensAndIsReplacedWhileItsChainRunsOn) {
   }
   EXPECT_THAT(analysis::audit(ledger.plant(), ledger.tables().sorted_chains()).faults, IsEmpty());
 }
+
+TEST(Overlap, AStoredCopyOpensAndIsReplacedWhileItsChainRunsOn) {
+  expect_replaced_after_the_upgrade(overlapping_put());
+}
+
+TEST(Overlap, SoIsAStoredFallback) { expect_replaced_after_the_upgrade(put_with_overlapping_fallbacks()); }
 
 }  // namespace
 }  // namespace hollowmere::repair
