@@ -62,6 +62,7 @@ void Outlets::install(const Flow& flow, const Moment& now) {
   for (std::size_t place = 0; place < flow.places.size(); ++place) {
     if (!flow.places[place].is_sink() || flow.places[place].node == nullptr) continue;
     Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path[place]});
+    if (outlet.grants.empty() && outlet.timing.generation == flow.holding.generation) outlet.until_us = kNever;
     Timing& timing = outlet.grants[flow.holding.id] = timing_of(flow, place);
     // Its first frame may be lost without a trace. That of a grant which is ready may be on its way already.
     const Micros oldest_us = now.plant - (flow.holding.phase == Phase::installing ? 0 : timing.deadline_us);
@@ -77,6 +78,9 @@ void Outlets::remove(const Flow& flow, const Moment& now) {
     Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path[place]});
     outlet.timing = slowest(outlet);
     outlet.grants.erase(flow.holding.id);
+    // With no duty to go by, it still tells of the frames that the source has had its turn for.
+    if (outlet.grants.empty() && outlet.duty == 0 && outlet.until_us == kNever)
+      outlet.until_us = Cycles(outlet.timing).after(now.plant, 2);
     advance(outlet, now);
   }
 }
