@@ -48,6 +48,7 @@ struct Plan {
   bool twice = false;
   std::string expect;
   std::vector<std::string> reach;
+  std::vector<std::string> known;
 };
 
 class Campaign {
@@ -102,10 +103,11 @@ class Campaign {
         for (std::size_t b = 0; b < kFeatures; ++b) met_[a][b] += meetings[a] >> b & 1;
       }
       if (violation.empty()) continue;
-      ++violations_;
+      const auto names = [&](const std::string& text) { return violation.find(text) != std::string::npos; };
+      std::ranges::any_of(plan_.known, names) ? ++counts_["violations of a known kind"] : ++violations_;
       fmt::print("--seed {} --controllers {} {}: {}\n", seed, members,
                  kFlags[static_cast<std::size_t>(plan_.kind)].name, violation);
-      if (!plan_.expect.empty() && violation.find(plan_.expect) != std::string::npos) caught_ = true;
+      if (!plan_.expect.empty() && names(plan_.expect)) caught_ = true;
     }
   }
 
@@ -159,6 +161,7 @@ int main(int count, char** arguments) {
   app.add_flag("--trace", plan.trace, "Print every fault, role, verdict and revision");
   app.add_flag("--twice", plan.twice, "Require each seed to repeat its run");
   app.add_option("--reach", plan.reach, "Counts that must not be zero");
+  app.add_option("--known", plan.known, "Violations with such a text are listed, and fail nothing");
   app.add_option("--expect", plan.expect, "Succeed only on a violation with this text, for a planted bug");
   hollowmere::simulation::add_features(app, "--with", plan.choice.with, "Features that every mix has");
   hollowmere::simulation::add_features(app, "--without", plan.choice.without, "Features that no mix has");

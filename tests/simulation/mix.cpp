@@ -98,6 +98,7 @@ Features draw_features(World& world) {
     drawn &= world.percent(30) ? drawn : ~bit_of(rare);
   // Their searches take most of the time.
   for (const Feature slow : {Feature::full_plant, Feature::graphs}) drawn &= world.percent(55) ? drawn : ~bit_of(slow);
+  draw(range_of(Feature::program_dies, Feature::process_dies), {0, 10, 30, 60});  // they hit fewer chains
   if ((drawn & bit_of(Feature::attached)) == 0) drawn &= ~range_of(Feature::program_dies, Feature::process_dies);
   if ((drawn & kBreakdowns) == 0 && world.percent(80))
     drawn |= bit_of(Feature::agent_killed)
