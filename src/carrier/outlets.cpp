@@ -12,6 +12,8 @@ using attachment::Cause;
 // After a longer stall the sink is not told of each cycle that it has missed.
 constexpr Micros kMostCatchUp = 2 * kSecond;
 
+constexpr std::size_t kMostClosed = 1'024;
+
 // The chance that a result comes after the sink was told of its absence, if the last link keeps to its profile.
 constexpr double kNegligible = 1e-9;
 
@@ -113,6 +115,8 @@ void Outlets::follow(Outlet& outlet, const Timing& timing, Micros release_us) {
   const bool is_newer = timing.generation > outlet.timing.generation;
   if (outlet.next == kNever) {
     outlet.next = Cycles(timing).containing(release_us);
+    if (const auto before = closed_.extract(*outlet.key))
+      outlet.next = std::max(outlet.next, Cycles(timing).containing(before.mapped()) + 1);
   } else if (!timing.has_cycles_of(outlet.timing)) {
     // An older one comes back after a failed trial.
     const bool is_back =
@@ -212,7 +216,7 @@ void Outlets::take(Outlet& outlet, Arrival& arrival) {
   }
   const auto known = outlet.waiting.find(cycle);
   if (is_news && (known == outlet.waiting.end() || outcome.fate > known->second.message.label.frame.fate))
-    outlet.waiting[cycle] = std::move(heard);
+    outlet.waiting[cycle] = std::move(arrival.heard);
 }
 
 void Outlets::on_taken(const attachment::Taken& taken) {
@@ -274,7 +278,6 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
   }
   for (; outlet.next != kNever; ++outlet.next) {
     const Micros release_us = cycles.start_of(outlet.next) + timing.phase_us;
-    const Micros deadline_us = release_us + timing.deadline_us;
     is_due = outlet.until_us == kNever ? outlet.duty != 0 || !outlet.grants.empty()
                                        : release_us + timing.period_us <= outlet.until_us;
     // The chain may be passing to another sink.
@@ -296,9 +299,16 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
     if (has_news) {
       tell(outlet, std::move(outlet.waiting.extract(heard).mapped()), now);
     } else if (is_due) {
+      // In a change of phase the source has sent it on the oldest grant that was still to release.
+      const auto sender = std::ranges::find_if(outlet.grants, [&](const auto& entry) {
+        const Timing& grant = entry.second;
+        const Micros own_us = cycles.start_of(outlet.next) + grant.phase_us;
+        return grant.has_cycles_of(timing) && grant.from_us <= own_us && own_us < grant.until_us;
+      });
+      const Timing& named = sender != outlet.grants.end() ? sender->second : timing;
       const Label nothing{.frame = {.fate = outlet.grants.empty() ? Fate::no_grant : Fate::lost},
-                          .taken_us = release_us};
-      tell(outlet, {{nothing}, deadline_us}, now);
+                          .taken_us = cycles.start_of(outlet.next) + named.phase_us};
+      tell(outlet, {{nothing}, nothing.taken_us + named.deadline_us}, now);
     }
   }
   const bool is_over = outlet.grants.empty() && outlet.duty == 0 && !is_due && outlet.waiting.empty();
@@ -307,7 +317,11 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
     timers_.erase({std::exchange(outlet.timer_us, timer_us), *outlet.key});
     if (timer_us != kNever) timers_.emplace(timer_us, *outlet.key);
   }
-  if (is_over) outlets_.erase(Key(*outlet.key));
+  if (!is_over) return;
+  if (closed_.size() == kMostClosed)
+    closed_.erase(std::ranges::min_element(closed_, {}, [](const auto& one) { return one.second; }));
+  if (outlet.told_us != -kNever) closed_[*outlet.key] = outlet.told_us;
+  outlets_.erase(Key(*outlet.key));
 }
 
 void Outlets::tell(Outlet& outlet, Heard heard, const Moment& now) {
@@ -315,6 +329,7 @@ void Outlets::tell(Outlet& outlet, Heard heard, const Moment& now) {
   const dataplane::SimulatedNode* node = fabric_.node(sink);
   if (node == nullptr || node->silent) return;
   const Label& label = heard.message.label;
+  outlet.told_us = label.taken_us;
   ++tags_;
   if (heard.message.is_alive()) awaited_[tags_] = outlet.receipts.at(outlet.next);
   host_.deliver(
@@ -333,9 +348,11 @@ void Outlets::poll(const Moment& now) {
 }
 
 void Outlets::restart(const Moment& now) {
+  closed_.clear();
   for (auto found = outlets_.begin(); found != outlets_.end();) {
     Outlet& outlet = (found++)->second;
     if (outlet.next != kNever) outlet.next = Cycles(outlet.timing).containing(now.plant) + 1;
+    outlet.told_us = -kNever;
     outlet.waiting.clear();
     outlet.receipts.clear();
     if (outlet.successor) outlet.successor->arrivals.clear();

@@ -95,17 +95,18 @@ class Outlets {
     absl::btree_map<std::int64_t, ReceiptPtr> receipts;  // by cycle, while its deadline has not passed
     std::optional<Successor> successor;
     Micros timer_us = kNever;
+    Micros told_us = -kNever;  // the last instance that the sink has heard of
   };
 
   [[nodiscard]] Timing timing_of(const Flow& flow, std::size_t place) const;
   Outlet& outlet_of(Key key);
-  static void follow(Outlet& outlet, const Timing& timing, Micros release_us);
+  void follow(Outlet& outlet, const Timing& timing, Micros release_us);
   void take(Outlet& outlet, Arrival& arrival);
   static bool has_ended(Outlet& outlet, bool is_overdue);
   void pass_to_successor(Outlet& outlet);
   static Timing slowest(const Outlet& outlet);
   static bool is_final(const Outlet& outlet, const Message& message);
-  static Micros open(Outlet& outlet, const Moment& now);
+  Micros open(Outlet& outlet, const Moment& now);
   void advance(Outlet& outlet, const Moment& now);
   void count(Receipt& receipt);
   void tell(Outlet& outlet, Heard heard, const Moment& now);
@@ -116,6 +117,7 @@ class Outlets {
   std::uint64_t tags_ = 0;
   absl::btree_map<std::uint64_t, ReceiptPtr> awaited_;  // by tag
   std::map<Key, Outlet> outlets_;
+  absl::btree_map<Key, Micros> closed_;  // the `told_us` of the latest that were erased, in case they open again
   absl::btree_set<std::pair<Micros, Key>> timers_;
 };
 

@@ -294,6 +294,39 @@ TEST(RealMoves, AfterAChangeOfPeriodTheSinkFollowsTheNewOne) {
   EXPECT_EQ(heard.back().instance_us - heard[heard.size() - 41].instance_us, 80 * kPeriod);
 }
 
+TEST(RealMoves, ALostFrameIsNamedByThePhaseThatItWasSentIn) {
+  for (const auto& [old_us, new_us] : {std::pair(1'000, 6'000), std::pair(6'000, 1'000)}) {
+    Works works;
+    works.admit(attached({.release_us = old_us}));
+    const Micros instant_us = (works.rig.plant_time() / kPeriod + 10) * kPeriod;
+    Install leaving = attached({.release_us = old_us}).install(0);
+    leaving.holding.phase = Phase::active;
+    leaving.holding.until_us = instant_us;
+    Install coming = attached({.id = 2, .generation = 2, .release_us = new_us}).install(works.rig.plant_time());
+    coming.holding.from_us = instant_us;
+    works.rig.send(leaving);
+    works.rig.send(coming);
+    works.carriers.delays = [](const auto&) { return std::vector<Micros>{}; };
+    works.rig.run(20 * kPeriod);
+    EXPECT_GE(works.misses()[Cause::lost], 18);
+    for (const Carriers::Heard& heard : works.carriers.heard)
+      EXPECT_EQ(heard.instance_us % kPeriod, heard.instance_us < instant_us ? old_us : new_us);
+  }
+}
+
+TEST(RealSinks, ADutyThatFollowsAnotherTellsOfNoPeriodAgain) {
+  Works works;
+  const Way way = attached({.deadline_us = 10 * kPeriod});
+  works.admit(way);
+  works.rig.run(200 * kMs);
+  works.rig.send(Remove{1, works.rig.plant_time()});
+  works.rig.send(EndDuty{"c", 1, works.rig.plant_time() - 5 * kPeriod});
+  works.rig.run(kPeriod);
+  works.rig.send(attached({.generation = 2, .deadline_us = 10 * kPeriod}).duty(0));
+  works.rig.run(300 * kMs);
+  EXPECT_GT(works.misses()[Cause::no_grant], 10);
+}
+
 TEST_P(RealFrames, AStandbyLosesNothing) {
   admit(attached());
   start(attached({.id = 2, .edge = kEdge2}).install(0));
