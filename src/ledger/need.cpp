@@ -109,9 +109,10 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
 std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
   if (const SpecPtr lost = revoked_spec(chain); lost && lost->readmit)
     return Need{.kind = Need::readmission, .generation = chain.generation};
-  if (std::optional<Need> need = chain.over() || chain.is_waiting() ? std::nullopt : present_need(tables, chain))
-    return need;
-  if (!chain.hindrance) return std::nullopt;
+  const std::optional<Need> present = chain.over() || chain.is_waiting() ? std::nullopt : present_need(tables, chain);
+  if (!chain.hindrance) return present;
+  // An end can be away for long, and must not keep a timed change from the repair that it needs.
+  if (present && (present->kind != Need::regrowth || is_hindered_by_an_end(chain))) return present;
   return Need{.kind = Need::upcoming, .best = best_upcoming(chain), .generation = chain.next().generation};
 }
 

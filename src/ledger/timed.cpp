@@ -62,9 +62,15 @@ std::optional<PartIndex> hindrance_of(const Tables& tables, const Chain& chain) 
   }
   const Spec& spec = **chain.next().spec;
   if (grants.size() < (spec.standby ? 2 : 1)) return chain.hindrance;
-  if (spec.protection == Protection::none) return std::nullopt;
-  const std::vector<PartIndex> missing = exposure_of(*tables.plant, spec, grants).missing;
+  std::vector<PartIndex> missing;
+  if (spec.protection != Protection::none) missing = exposure_of(*tables.plant, spec, grants).missing;
+  for (const NodeIndex end : grants.front()->without) missing.push_back(node_part(end));
   return missing.empty() ? std::nullopt : std::optional(missing.front());
+}
+
+bool is_hindered_by_an_end(const Chain& chain) {
+  const Holding* best = chain.hindrance ? best_upcoming(chain) : nullptr;
+  return best != nullptr && std::ranges::count(best->grant->without, chain.hindrance, node_part) > 0;
 }
 
 bool upcoming_works(const Tables& tables, const Chain& chain) {

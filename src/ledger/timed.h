@@ -21,6 +21,8 @@ const Holding* best_upcoming(const Chain& chain);
 // A part that its upcoming grants have to leave, or that they would not survive though the spec asks for it. If they
 // are gone, the part that they were lost to.
 std::optional<PartIndex> hindrance_of(const Tables& tables, const Chain& chain);
+// Its upcoming grants are sound, but lack a source or a sink.
+bool is_hindered_by_an_end(const Chain& chain);
 // Whether the upcoming grants could carry it now.
 bool upcoming_works(const Tables& tables, const Chain& chain);
 // Whether new upcoming grants for that spec would be ready by then.

@@ -30,6 +30,7 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
   } else if (chain.duty && chain.duty->generation == chain.generation) {
     options.release_us = static_cast<std::int32_t>(Cycles(*chain.duty).phase_of(chain.duty->from_us));
   }
+  options.must_gain = need.kind == Need::upcoming && ledger::is_hindered_by_an_end(chain);
   // One path for each displaced chain comes before a second for any.
   options.alone = need.kind <= Need::carried;
   return options;

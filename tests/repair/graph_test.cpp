@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "analysis/suggested.h"
 #include "fixture.h"
+#include "ledger/timed.h"
 #include "model/protection.h"
 #include "model/remnant.h"
 #include "repair/what_if.h"
@@ -122,6 +124,24 @@ TEST_P(GraphTest, GetsEachStageBackOnAnotherNode) {
     judge(failed, Condition::healthy);
     settle();
   }
+}
+
+TEST_P(GraphTest, ATimedChangeGoesWithoutAnEndOnlyWhileThatIsAway) {
+  Spec next = *chain()->spec;
+  next.stages.back().out_bytes = 32;
+  const auto grants = analysis::copy_grants(ledger.plant(), next, grants_of(*chain()));
+  const Instant at{3'600 * kSecond, 3'600 * kSecond};
+  leader.apply({Decide{.steps = {Put{.spec = share(next), .grants = grants}}, .plant_version = 1, .at = at}});
+  settle();
+  judge(kDisplay, Condition::failed);
+  settle();
+  EXPECT_THAT(best_upcoming(*chain())->grant->without, ElementsAre(kDisplay));
+  EXPECT_EQ(chain()->hindrance, node_part(kDisplay));
+  judge(kDisplay, Condition::healthy);
+  settle();
+  EXPECT_THAT(best_upcoming(*chain())->grant->without, IsEmpty());
+  EXPECT_THAT(chain()->without, IsEmpty());
+  EXPECT_FALSE(chain()->hindrance);
 }
 
 TEST_P(GraphTest, ShedsNothingForADrain) {
