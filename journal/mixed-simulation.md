@@ -66,3 +66,38 @@ its grants lost a cycle, and one chain was given new grants without end.
 
 About half of a run's time is the planner, mostly in searches that fail on a full plant. The simulation's own code is 3%. So full plants are drawn half as often
 as other features, with 25 chains and not 40.
+
+A run takes 0.6 to 0.7 s of processor time on a machine that is overloaded twice over, which gave 12 to 20 runs a second on 14 threads. **The aim of
+200,000 clean runs was missed by far:** neither were there so many, nor are they clean.
+
+## What it found while 0.3.0 was being built
+
+| Found | In how many seeds | Mended by |
+|---|---|---|
+| The ledger took two instances of a chain with a frame rate for one seat, and overbooked a lane | 1 in 100 | Counting a seat for each instance |
+| The planner read past the end of a grant that lacked only a process, and crashed its controller | 1 in 450 | Blaming the job's node. It has no test of its own. |
+| Plant time stepped back after a restart and a pause | 1 in 200 | Taking it only from heartbeats that have not waited |
+| A new attached chain's first frames were never told of | 1 in 10 | Beginning the sink's outlet at the instant of the trial or the timed change |
+| A torn graph kept its dead grant | 1 in 250 | |
+| A move to another camera lost the cycle at its instant | 1 in 100 | More lead |
+
+About half of all first reports were the oracle's own mistakes. Most had one cause: a sink counts a miss much later than it happens, when it learns which spec was due.
+
+Excuses that were added, each for a reason of design: a stage that fails with no other place keeps its chains; a switch whose links are all really broken may be
+suspect; a quicker spec's first results wait for the old one's last; a trial that a retire cuts short is not counted. A chain that is alone must be protected again
+only if the plant has not changed, since it keeps its grant, and a fresh plan might have chosen another.
+
+## What is open
+
+Of 1,500 seeds with all features, 34 broke a rule. Of 1,000 without attached chains 7 did, and of about as many without graphs either, none. Seeds change with every
+change of the product, so run a campaign to get new ones. Not all of these were traced, and some may be the oracle's.
+
+| Message | Seeds of 1,500 | What the traces showed |
+|---|---|---|
+| lost cycles on a healthy path | 14 | One cycle around two quick changes of an attached chain. A graph's upcoming grant that was made without a sink, and is not regrown before its switch. |
+| never heard of frame; had instance | 12 | A chain that has no duty yet loses its grant. An agent that restarts within a period gives its source the same turn again. |
+| more cycles than its `gap_us` | 3 | Graphs. In the drills also a deaf edge node with two links, where the fallback's frames count as `no_grant`. |
+| has counted only | 3 | One cycle, at a graph's sink. In the drills also 16, when all agents stall just after a move to another sink. |
+| a place for it is in doubt; the bytes of another frame | 1 each | The second is a join that gets frames of two phases during a repair. |
+
+Seen once in other campaigns: a `readmit` chain whose distant timed put has no place stays revoked beside room, and a graph stays on a failed link for over 2 s.

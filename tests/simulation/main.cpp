@@ -69,9 +69,11 @@ class Campaign {
   }
 
  private:
-  // Returns whether every pair has met that can.
-  bool report_pairs() const {
-    std::vector<std::tuple<std::uint64_t, Feature, Feature>> pairs;
+  using Pair = std::tuple<std::uint64_t, Feature, Feature>;  // that has met in so many runs
+
+  // All that can meet, the rarest first.
+  [[nodiscard]] std::vector<Pair> all_pairs() const {
+    std::vector<Pair> pairs;
     for (std::uint8_t a = 0; a < kFeatures; ++a) {
       for (std::uint8_t b = a + 1; b < kFeatures; ++b) {
         const Features both = bit_of(Feature{a}) | bit_of(Feature{b});
@@ -80,6 +82,19 @@ class Campaign {
       }
     }
     std::ranges::sort(pairs);
+    return pairs;
+  }
+
+  // Every change of the product changes which seeds bring a rare pair together, so no fixed number of runs would do.
+  bool seeks_pairs(std::uint64_t run) {
+    constexpr std::uint64_t kMostRunsForPairs = 10'000;
+    const std::lock_guard lock(mutex_);
+    return plan_.all_pairs && run < kMostRunsForPairs && std::get<0>(all_pairs().front()) == 0;
+  }
+
+  // Returns whether every pair has met.
+  [[nodiscard]] bool report_pairs() const {
+    const std::vector<Pair> pairs = all_pairs();
     const auto unmet = std::ranges::count_if(pairs, [](const auto& pair) { return std::get<0>(pair) == 0; });
     fmt::print("{:>14} pairs of features met, of {}. The rarest, in runs:\n", std::ssize(pairs) - unmet, pairs.size());
     for (const auto& [runs, a, b] : std::span(pairs).first(std::min<std::size_t>(pairs.size(), 5)))
@@ -88,7 +103,7 @@ class Campaign {
   }
 
   void work() {
-    for (std::uint64_t run = next_++; run < plan_.runs && !caught_; run = next_++) {
+    for (std::uint64_t run = next_++; (run < plan_.runs || seeks_pairs(run)) && !caught_; run = next_++) {
       const std::uint64_t seed = plan_.first + run;
       const std::uint32_t members = plan_.controllers[seed % plan_.controllers.size()];
       World world(seed, plan_.trace);
@@ -165,7 +180,7 @@ int main(int count, char** arguments) {
   app.add_option("--expect", plan.expect, "Succeed only on a violation with this text, for a planted bug");
   hollowmere::simulation::add_features(app, "--with", plan.choice.with, "Features that every mix has");
   hollowmere::simulation::add_features(app, "--without", plan.choice.without, "Features that no mix has");
-  app.add_flag("--all-pairs", plan.all_pairs, "Require every pair of features to have met");
+  app.add_flag("--all-pairs", plan.all_pairs, "Go on until every pair of features has met, or fail after 10,000 runs");
   CLI11_PARSE(app, count, arguments);
   return hollowmere::simulation::Campaign(plan).run() ? 0 : 1;
 }

@@ -18,7 +18,9 @@ bool Scene::is_on(const Chain& chain, const std::vector<PartIndex>& parts) const
 
 bool Scene::runs_beside(const Chain& chain, const std::vector<PartIndex>& parts) const {
   return std::ranges::any_of(chain.grants, [&](const Holding& holding) {
-    return holding.phase == Phase::active && !holding.grant->is_fallback() && !breakdowns.crosses(holding, parts);
+    const bool loads = holding.phase == Phase::installing && startup_of(*holding.spec) > 0;
+    return (holding.phase == Phase::active || loads) && !holding.grant->is_fallback() &&
+           !breakdowns.crosses(holding, parts);
   });
 }
 

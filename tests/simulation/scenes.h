@@ -20,7 +20,7 @@ struct Scene {
   [[nodiscard]] std::vector<ChainPtr> steady_chains() const;
   // Whether a grant that is neither a fallback nor draining uses any of the parts.
   [[nodiscard]] bool is_on(const Chain& chain, const std::vector<PartIndex>& parts) const;
-  // Whether a grant that has started avoids them all.
+  // Whether a grant that has started, or is loading its programs, avoids them all.
   [[nodiscard]] bool runs_beside(const Chain& chain, const std::vector<PartIndex>& parts) const;
   [[nodiscard]] std::map<std::string, Delivery> deliveries() const;
   void crash_all_controllers(Micros down_for) const;
