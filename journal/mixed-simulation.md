@@ -100,4 +100,7 @@ change of the product, so run a campaign to get new ones. Not all of these were 
 | has counted only | 3 | One cycle, at a graph's sink. In the drills also 16, when all agents stall just after a move to another sink. |
 | a place for it is in doubt; the bytes of another frame | 1 each | The second is a join that gets frames of two phases during a repair. |
 
+A move to another camera whose new path fails may give up its healthy old grant to fit the repair, and is then out while it loads. The promises allow that, since the
+chain is displaced, but going back to the old spec would be better.
+
 Seen once in other campaigns: a `readmit` chain whose distant timed put has no place stays revoked beside room, and a graph stays on a failed link for over 2 s.

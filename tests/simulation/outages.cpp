@@ -35,6 +35,7 @@ bool cuts_a_drain_short(const ledger::Change& change) {
 std::set<Revision> generations_of(const Chain& chain) {
   std::set<Revision> generations;
   for (const Holding& holding : chain.grants) generations.insert(holding.generation);
+  if (!chain.over()) generations.insert(chain.generation);
   if (chain.duty) generations.insert(chain.duty->generation);
   return generations;
 }
