@@ -29,6 +29,9 @@ The end that misses keep-alives is the receiving one, and the frames are kept at
 14 ms on. Below the detection time it only starts fallbacks, so lossy links are not reported more often. An end discounts the time in which it was late itself. At first it did so
 only at its tick, after it had read the complaints, and so switched after each stall of its own. The stated gap needed no change: it already allows a tick for the other direction's phase.
 
+An edge node that can send but not hear missed both its switches, and said so upstream. Fallbacks around those healthy switches then took the reserve from the ones around the node, and a
+chain lost 85 cycles (`simulation --drills`). A node that misses all of several neighbours now sends no notice.
+
 ## Measured
 
 `bench/agent_pauses.py` with 20,000 protected chains on eight agents, on a machine that other work kept busy. One run each.

@@ -40,7 +40,9 @@ void LinkMonitor::configure(const protocol::Slice& slice, const Moment& now) {
   const auto old_sessions = std::exchange(sessions_, {});
   std::map<std::pair<LinkIndex, NodeIndex>, PortIndex> old_places;
   for (PortIndex old = 0; old < old_ports.size(); ++old) old_places[{old_ports[old].index, old_ports[old].node}] = old;
+  port_counts_.clear();
   for (const protocol::Slice::Port& port : ports_) {
+    ++port_counts_[port.node];
     const auto old = old_places.find({port.index, port.node});
     std::optional<LinkSession> session = old == old_places.end() ? std::nullopt : old_sessions[old->second];
     // A new address is no sign of life.
@@ -151,9 +153,19 @@ void LinkMonitor::take_defects(const Moment& now,
                                absl::FunctionRef<void(ResourceIndex, const protocol::Defect&)> take) {
   if (shared_.has_backlog) return;
   const MonitorTime time = time_at(now, now.local);
+  std::vector<std::pair<PortIndex, protocol::Defect>> defects;
+  std::map<NodeIndex, std::size_t> missed;
   for (const PortIndex port : active_) {
     const auto defect = sessions_[port] ? sessions_[port]->take_defect(shared_, time) : std::nullopt;
-    if (defect) take(protocol::way_out(ports_[port]), *defect);
+    if (!defect) continue;
+    defects.emplace_back(port, *defect);
+    if (!defect->ended) ++missed[ports_[port].node];
+  }
+  // A node that misses all of several neighbours is itself the failed part. Fallbacks around those would only take the
+  // reserve from the ones around it.
+  for (const auto& [port, defect] : defects) {
+    const NodeIndex node = ports_[port].node;
+    if (missed[node] < 2 || missed[node] < port_counts_.at(node)) take(protocol::way_out(ports_[port]), defect);
   }
 }
 

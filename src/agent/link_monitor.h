@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -73,6 +74,7 @@ class LinkMonitor {
   MonitorSettings shared_;
   std::vector<NodeIndex> nodes_;  // ascending
   std::vector<protocol::Slice::Port> ports_;
+  std::map<NodeIndex, std::size_t> port_counts_;
   // By port. There is none while the node has stopped, or its neighbour has never had an agent.
   std::vector<std::optional<LinkSession>> sessions_;
   std::vector<dataplane::PortIndex> active_;  // those that do not rest
