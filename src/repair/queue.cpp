@@ -111,6 +111,11 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
 void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts) {
   if (parts.empty()) return;
   retries_start_over_ = true;
+  // A part that is back ends their rest, which a round that met a pause of this controller can have made long.
+  if (std::ranges::any_of(parts, [&](PartIndex part) {
+        return is_link_part(part) && ledger.plant().has_part(part) && ledger.tables().health[part].takes_grants();
+      }))
+    parked_[1].rest_until = kLongAgo;
   if (round_) round_->parts_changed = true;
   wake_doubtful();
   std::vector<std::string> ids;

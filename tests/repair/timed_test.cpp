@@ -180,6 +180,16 @@ TEST_F(ReadmissionTest, TheHighestPriorityGetsTheRoomAndNothingIsSearchedMeanwhi
   EXPECT_EQ(grants("low"), (Grants{{kEdgeC, Phase::installing}}));
 }
 
+TEST_F(ReadmissionTest, ASlowRoundKeepsNoChainFromALinkThatComesBack) {
+  leader.job_time = std::chrono::seconds(2);
+  retire("c");
+  leader.mend();
+  ASSERT_EQ(state("low"), State::revoked);
+  leader.job_time = {};
+  judge_and_mend(kEdgeA, Condition::healthy);
+  EXPECT_EQ(state("low"), State::admitted);
+}
+
 TEST_F(ReadmissionTest, ADisplacedChainComesFirstEvenIfTheOtherWasPlannedEarlier) {
   judge(kEdgeA, Condition::healthy);
   ASSERT_TRUE(leader.plan());
