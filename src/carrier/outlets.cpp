@@ -80,9 +80,12 @@ void Outlets::remove(const Flow& flow, const Moment& now) {
     Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path[place]});
     outlet.timing = slowest(outlet);
     outlet.grants.erase(flow.holding.id);
-    // With no duty to go by, it still tells of the frames that the source has had its turn for.
-    if (outlet.grants.empty() && outlet.duty == 0 && outlet.until_us == kNever)
-      outlet.until_us = Cycles(outlet.timing).after(now.plant, 2);
+    // Whatever becomes of its duty, it still tells of the frames that the source has had its turn for.
+    const bool was_releasing = flow.holding.until_us == 0 || flow.holding.until_us > now.plant;
+    if (outlet.grants.empty() && outlet.until_us == kNever) {
+      outlet.owed_us = was_releasing ? Cycles(outlet.timing).after(now.plant, 2) : flow.holding.until_us;
+      if (outlet.duty == 0) outlet.until_us = outlet.owed_us;
+    }
     advance(outlet, now);
   }
 }
@@ -91,6 +94,7 @@ void Outlets::begin(const protocol::BeginDuty& begin, const Moment& now) {
   const Duty& duty = begin.duty;
   const Cycles cycles(duty);
   Outlet& outlet = outlet_of({begin.chain, duty.sink});
+  if (outlet.next == kNever) outlet.watched_from_us = now.plant;
   follow(
       outlet,
       {duty.generation, duty.period_us, duty.rate, cycles.phase_of(duty.from_us), duty.deadline_us, duty.deadline_us},
@@ -105,7 +109,13 @@ void Outlets::end(const protocol::EndDuty& end, const Moment& now) {
     Outlet& outlet = (found++)->second;
     if (outlet.duty != end.generation) continue;
     outlet.duty = 0;
-    if (outlet.timing.generation <= end.generation) outlet.until_us = end.until_us;
+    // After a timed change the next spec releases, though it may have no duty yet.
+    const auto is_next = [&](const auto& grant) {
+      return grant.second.generation != end.generation && grant.second.from_us != 0 &&
+             grant.second.from_us <= now.plant;
+    };
+    if (outlet.timing.generation <= end.generation && std::ranges::none_of(outlet.grants, is_next))
+      outlet.until_us = std::max(end.until_us, outlet.grants.empty() ? outlet.owed_us : -kNever);
     advance(outlet, now);
   }
 }
@@ -298,7 +308,7 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
       outlet.receipts[outlet.next] = std::make_shared<Receipt>(Receipt{Fate::host_lag});
     if (has_news) {
       tell(outlet, std::move(outlet.waiting.extract(heard).mapped()), now);
-    } else if (is_due) {
+    } else if (is_due && release_us >= outlet.watched_from_us) {
       // In a change of phase the source has sent it on the oldest grant that was still to release.
       const auto sender = std::ranges::find_if(outlet.grants, [&](const auto& entry) {
         const Timing& grant = entry.second;

@@ -91,6 +91,8 @@ class Outlets {
     Micros until_us = kNever;     // no later cycle is due
     std::int64_t next = kNever;   // the first cycle that has not been told, once it has begun
     std::int64_t first = kNever;  // of the cycles that it last passed to; that one is told before it passes on again
+    Micros owed_us = -kNever;     // since its last grant went: when the periods end that the source had turns for
+    Micros watched_from_us = -kNever;  // the process before this one may have told of earlier releases
     absl::btree_map<std::int64_t, Heard> waiting;
     absl::btree_map<std::int64_t, ReceiptPtr> receipts;  // by cycle, while its deadline has not passed
     std::optional<Successor> successor;

@@ -214,6 +214,26 @@ TEST_F(FullLane, ASourceWhoseAgentRestartsHasNoTurnTwice) {
   EXPECT_EQ(std::ranges::adjacent_find(turns, std::greater_equal()), turns.end());
 }
 
+TEST_F(FullLane, ASinkWhoseAgentRestartsHearsOfNoFrameTwice) {
+  rig.restart(kPlc);
+  carriers.restart(kPlc);
+  run(300 * kMs);
+  const std::vector<Carriers::Heard> results = heard("c");
+  EXPECT_GT(results.back().instance_us, rig.plant_time() - 12 * kPeriod);
+  EXPECT_EQ(std::ranges::adjacent_find(results, std::greater_equal(), &Carriers::Heard::instance_us), results.end());
+}
+
+TEST_F(FullLane, ASinkHearsOfTheLastFramesBeforeARevocation) {
+  ledger.apply({ledger::SetHealth{{{node_part(kEdge1), Condition::failed, rig.plant_time()}}}});
+  const ledger::Repair::Item item{.id = "c",
+                                  .spec_revision = ledger.find("c")->spec_revision,
+                                  .revocation = make_refusal(Reason::path_failed, "there is no other place")};
+  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  ASSERT_EQ(ledger.find("c")->state, State::revoked);
+  run(300 * kMs);
+  EXPECT_GE(heard("c").back().instance_us, sent("c").back());
+}
+
 TEST_F(FullLane, ATimedUpgradeIsTriedToo) {
   spec.stages[0].program = "broken";
   planner::Planner planner = planning::planner_for(ledger.tables());
