@@ -58,6 +58,9 @@ void PathProbe::schedule(GrantId grant, Launch& launch, Micros at_local) {
 void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
   const auto is_here = [this](NodeIndex node) { return grants_.has_node(node); };
   const auto first_release_us = launch.first_release_us;
+  // A trial does not end before its instant, or the next change could be set for an earlier one.
+  if (first_release_us && launch.is_trial && entry.from_us > now.plant)
+    return schedule(entry.holding.id, launch, now.local + entry.from_us - now.plant);
   const Micros least = entry.in_flood ? kLongestPause : kFirstPause;
   // An election can lose a report, and a displaced chain's two seconds are running.
   const Micros report_every = entry.rescue || launch.is_trial ? kLongestPause : kReportEvery;

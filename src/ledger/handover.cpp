@@ -49,7 +49,9 @@ RefusalPtr no_result(std::string_view cause) {
 
 void begin_trial(const Tables& tables, Chain& chain) {
   const auto old = std::ranges::find_if(chain.grants, [&](const Holding& one) { return is_releasing(chain, one); });
-  chain.handover_us = next_instant(tables, old != chain.grants.end() ? *old->spec : *chain.spec, *chain.spec);
+  const Micros at_us = next_instant(tables, old != chain.grants.end() ? *old->spec : *chain.spec, *chain.spec);
+  // A timed change that comes first supersedes it.
+  if (!chain.timed || at_us < chain.next().at.plant_us) chain.handover_us = at_us;
 }
 
 void mark_instants(const Tables& tables, Chain& chain) {

@@ -234,6 +234,16 @@ TEST_F(FullLane, ASinkHearsOfTheLastFramesBeforeARevocation) {
   EXPECT_GE(heard("c").back().instance_us, sent("c").back());
 }
 
+TEST_F(FullLane, ATrialLastsUntilItsInstantAlsoIfItsFramesAreSimulated) {
+  spec.attached = false;
+  ASSERT_TRUE(put(spec));
+  run(50 * kMs);
+  const Micros at_us = ledger.find("c")->handover_us.value_or(0);
+  ASSERT_GT(at_us, rig.plant_time());
+  run(at_us - rig.plant_time() + 3 * kPeriod);
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+}
+
 TEST_F(FullLane, ATimedUpgradeIsTriedToo) {
   spec.stages[0].program = "broken";
   planner::Planner planner = planning::planner_for(ledger.tables());
