@@ -79,6 +79,7 @@ A run takes 0.6 to 0.7 s of processor time on a machine that is overloaded twice
 | Plant time stepped back after a restart and a pause | 1 in 200 | Taking it only from heartbeats that have not waited |
 | A new attached chain's first frames were never told of | 1 in 10 | Beginning the sink's outlet at the instant of the trial or the timed change |
 | A torn graph kept its dead grant | 1 in 250 | |
+| A deaf node started fallbacks around healthy switches, which crowded out the one that was needed | 1 drill in 500 | |
 | A move to another camera lost the cycle at its instant | 1 in 100 | More lead |
 
 About half of all first reports were the oracle's own mistakes. Most had one cause: a sink counts a miss much later than it happens, when it learns which spec was due.
@@ -90,13 +91,13 @@ only if the plant has not changed, since it keeps its grant, and a fresh plan mi
 ## What is open
 
 Of 1,500 seeds with all features, 34 broke a rule. Of 1,000 without attached chains 7 did, and of about as many without graphs either, none. Seeds change with every
-change of the product, so run a campaign to get new ones. Not all of these were traced, and some may be the oracle's.
+change of the product, so run a campaign to get new ones. The last campaign ran until all 1,482 pairs had met, which took 1,176 seeds, and 28 of those broke a rule. Not all of these were traced, and some may be the oracle's.
 
 | Message | Seeds of 1,500 | What the traces showed |
 |---|---|---|
 | lost cycles on a healthy path | 14 | One cycle around two quick changes of an attached chain. A graph's upcoming grant that was made without a sink, and is not regrown before its switch. |
 | never heard of frame; had instance | 12 | A chain that has no duty yet loses its grant. An agent that restarts within a period gives its source the same turn again. |
-| more cycles than its `gap_us` | 3 | Graphs. In the drills also a deaf edge node with two links, where the fallback's frames count as `no_grant`. |
+| more cycles than its `gap_us` | 3 | Graphs, where I looked. |
 | has counted only | 3 | One cycle, at a graph's sink. In the drills also 16, when all agents stall just after a move to another sink. |
 | a place for it is in doubt; the bytes of another frame | 1 each | The second is a join that gets frames of two phases during a repair. |
 

@@ -35,15 +35,14 @@ add_test(NAME simulation.all_features
                  --known "never heard of frame" "had instance" "bytes of another frame" "cycles on a healthy path"
                  "than its gap_us allows" "has counted" "on a failed path" "in doubt for no fault")
 set_tests_properties(simulation.promises simulation.all_features PROPERTIES PROCESSORS 8 TIMEOUT 1800)
-# A deaf edge node can cost a protected chain more than its gap, which is open too.
 add_test(NAME simulation.two_seconds
-         COMMAND simulation --drills --runs ${drills} --threads 2 --known "than its gap_us allows"
+         COMMAND simulation --drills --runs ${drills} --threads 2
                  --reach "fault: agents' machine stalled"
                  "fault: agents starved" "fault: agent_deaf" "fault: controller cut off from agents" "fault: one-way partition"
                  "chains revoked" "chains checked two seconds after their path failed")
 set_tests_properties(simulation.two_seconds PROPERTIES PROCESSORS 2)
 add_test(NAME simulation.rolling_faults
-         COMMAND simulation --rolling --runs ${drills} --controllers 5 --threads 2 --known "than its gap_us allows"
+         COMMAND simulation --rolling --runs ${drills} --controllers 5 --threads 2
                  --reach "chains revoked" "chains checked two seconds after their path failed")
 set_tests_properties(simulation.rolling_faults PROPERTIES PROCESSORS 2)
 add_test(NAME simulation.priorities
@@ -89,7 +88,8 @@ if(NOT SANITIZE)
   plant_bug(thin_reserve model/reserve.cpp "std::int64_t{sums[slot]} + draw.amount" "std::max(sums[slot], draw.amount)"
             "overbooks the reserve" --with protection full_plant)
   plant_bug(free_seat model/seats.cpp "lengths[frames % seats - 1]" "lengths[0]" "overbooks" --with batches full_plant)
-  plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale")
+  plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale" ${sound} protection)
   plant_bug(no_quarantine replica/core.cpp "damaged_(stored.hard_state.damaged)"
-            "quarantined_(false), damaged_(stored.hard_state.damaged)" "replicas disagree")
+            "quarantined_(false), damaged_(stored.hard_state.damaged)" "replicas disagree"
+            --threads 4 --with lost_disk crash partition ${sound} protection full_plant)
 endif()

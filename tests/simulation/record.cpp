@@ -207,8 +207,9 @@ void Record::check_transition(const ledger::Change& change, const ledger::Comman
     world_.count("revisions of timed changes");
   } else if (comes_back && after.spec->readmit) {
     world_.count("chains admitted again by themselves");
-  } else if (before && before->is_waiting() && before->next().revoked == after.spec && after.spec->readmit) {
-    world_.count("chains admitted again while they waited for a timed change");
+  } else if (before && before->is_waiting() && before->next().revoked == after.spec) {
+    world_.require(after.spec->readmit || after.state == State::revoked, "{} came back without a request", after.id());
+    world_.count("waiting chains that went back to the spec that they had lost");
   } else if (is_new && after.failed_change && after.failed_change != before->failed_change) {
     world_.require(before->duty && after.generation == before->duty->generation,
                    "{} has gone back to a spec that did not run", after.id());
