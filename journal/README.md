@@ -1,7 +1,9 @@
 # The journal
 
 Each file has one design decision: the problem, the options that were tried with their numbers, and what failed. The files are not kept up to
-date, so [the manual](../README.md#documentation) has the last word on what the product does today.
+date, so [the manual](../README.md#documentation) has the last word on what the product does today. A page that a later one supersedes says so at its top.
+
+[open-problems](open-problems.md) is the one list of what is still wrong, missed or not built.
 
 ## Aims and figures
 
@@ -32,7 +34,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 
 ## Changeovers and planning
 
-- [grant-lifecycle](grant-lifecycle.md): who decides that a new grant starts and the old one stops.
+- [grant-lifecycle](grant-lifecycle.md): who decides that a new grant starts and the old one stops; partly superseded by one-instance.
 - [changeovers-and-keys](changeovers-and-keys.md): one request for many decisions, and what an idempotency key covers.
 - [planning-together](planning-together.md): planning a changeover as a whole.
 - [making-room](making-room.md): moving running chains so that another fits.
@@ -53,9 +55,9 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [who-is-revoked](who-is-revoked.md): who is revoked when room is short: the first design.
 - [repairs](repairs.md): repairs that preempt: the design that replaced it.
 - [shared-reserve](shared-reserve.md): one reserve that all single failures share.
-- [switch-over](switch-over.md): switching to a fallback without a controller.
-- [dead-sinks](dead-sinks.md): counting cycles at a sink that has died.
-- [delivery-counts](delivery-counts.md): counts that never go backwards.
+- [switch-over](switch-over.md): switching to a fallback without a controller; link-notices supersedes its notices.
+- [dead-sinks](dead-sinks.md): counting cycles at a sink that has died; partly superseded by roll-call.
+- [delivery-counts](delivery-counts.md): counts that never go backwards; partly superseded by roll-call.
 
 ## Frames and users' programs
 
@@ -115,7 +117,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 
 ## Checking
 
-- [cluster-simulation](cluster-simulation.md): the whole cluster from a seed.
+- [cluster-simulation](cluster-simulation.md): the whole cluster from a seed; the next supersedes its scenes.
 - [mixed-simulation](mixed-simulation.md): one run for all features, and what it finds in 0.2.0.
 - [history-checker](history-checker.md): checking recorded histories from outside.
 - [outside-check](outside-check.md): the first release held against its promises, with every finding.
@@ -124,3 +126,4 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [reading-through](reading-through.md): what reading the whole tree in one go found.
 - [ci](ci.md): set-up, sanitizers and flaky tests.
 - [outside-check-2](outside-check-2.md): what a check from the manual alone found.
+- [changed-tests](changed-tests.md): a second reading of the tests that were changed for 0.3.0.

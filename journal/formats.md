@@ -1,5 +1,7 @@
 # Formats that can grow
 
+[rolling-upgrade](rolling-upgrade.md) supersedes what this says of when the feature version rises.
+
 ## The problem
 
 A struct's layout was its format on disk and on the wire. This journal records four good fixes that were left out because they

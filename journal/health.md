@@ -1,5 +1,7 @@
 # Health as one function, from heartbeats that every controller gets
 
+[roll-call](roll-call.md) supersedes what this says of a controller that starts or wakes, and of the vote on plant time.
+
 This replaces the judge and the sessions of [detection](detection.md), [the two seconds](two-seconds.md) and
 [the agents' herd](agents-herd.md). Their counterexamples still stand, as tests and as seeds.
 

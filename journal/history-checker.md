@@ -1,5 +1,7 @@
 # Checking histories from outside
 
+CI now applies the timed rules too, unless the host stalls: see [changed-tests](changed-tests.md#stricter-than-before).
+
 ## The problem
 
 The seeded simulation runs the real cores, but not the sockets, threads, HTTP and files around them, and it reads the same

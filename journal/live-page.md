@@ -1,5 +1,7 @@
 # The live page
 
+[a-truthful-page](a-truthful-page.md) supersedes parts of this: the cause of an outage, and what a summary reads.
+
 ## Polling summaries, not following events
 
 The page could follow `/v1/events` and keep its own ledger. On the site that is 60 MB to begin with and 16 MB a second

@@ -1,6 +1,8 @@
 # The second check from outside
 
-The first check's faults had all been on plants and failures that our own tests never made. So `check/` was written from the contract and the
+A late timed change is now timed anew ([ready-now](ready-now.md)). [open-problems](open-problems.md) has what is still open.
+
+The first check's faults had all been on plants and failures that our own tests never made. So `check/` was written from the promises and the
 manual alone, with its own plants, real signals, real loss and delay in network namespaces, and real steps of single processes' clocks.
 
 | It found | What came of it |

@@ -10,7 +10,7 @@ The last check comes first here. All runs were on a
 
 ## The ninth check
 
-The controller, the agents, the planner and the formats had been rebuilt, and the contract had gained a seventh promise. The checker
+The controller, the agents, the planner and the formats had been rebuilt, and there was a seventh promise. The checker
 knew nothing of fallbacks, the reserve, memory, edits, `make_room` or frame rates, so its clients now use them and it checks each.
 
 **A second plant was needed.** In the arena, faults overlap and come a second apart, so no lost cycle can be put down to one of them.
@@ -72,11 +72,11 @@ No protected chain was revoked by a failure that it was protected against, and n
 The changes to `tests/faults`, `tests/e2e` and the simulation's checkers since 66dbdd8 were read line by line, and the deleted unit tests by name.
 
 - **The least skew that must be noticed** went from 3 µs to 5 ms in the live tests, and from 2 µs to 1 ms in the simulation. Agents used to be handed the
-  injected skew, and now measure it, as the contract demands. It is still a weaker promise than before, so the manual names it as an assumption. The campaign
+  injected skew, and now measure it, as the design demands. It is still a weaker promise than before, so the manual names it as an assumption. The campaign
   keeps its skews of 0.5 ms, but demands only safety of them.
 - **`grants_can_deliver`** accepted a grant that any plant of the whole run could carry. It now tries only those that may be in force at that revision.
 - **The simulation's contests** used to fail if a lower priority ever held the last room. Now they fail if the planner finds a place for a revoked chain.
-  That follows the contract's repairs that may be taken back, but the judge is now the product's own planner.
+  That follows the rule that repairs may be taken back, but the judge is now the product's own planner.
 - **The simulation's regions** asked only that a chain with no witness is `running`, and no longer that it holds the same grant. 66d232e restored that.
 - **The simulation's delivery counts** may fall, if only presumed losses do and most controllers have restarted. The manual still says that `cycles` never falls.
 - **Gone with no successor of a like name:** that a starved agent leaves a silent controller in the usual time, that racers need no second round, and

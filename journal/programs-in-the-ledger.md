@@ -1,5 +1,7 @@
 # A program's death is a silence
 
+[sick-programs](sick-programs.md) adds the programs that fail or hang without dying.
+
 **The problem.** A stage of an attached chain can only run where the operator has started its program. The program can die
 while its node and all its links stay healthy, and then only its own chains may move.
 

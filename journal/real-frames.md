@@ -1,5 +1,7 @@
 # Real frames in slots
 
+[one-forwarder](one-forwarder.md) supersedes the separate forwarder, and [real-hosts](real-hosts.md) what this says of headers and packets.
+
 ## The problem
 
 Simulated frames carry a virtual time and move at 10 ms ticks, so a slow host makes none of them late. A real frame is late when the

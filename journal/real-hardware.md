@@ -1,5 +1,7 @@
 # Real hardware, and a chain in its own way
 
+[same-message](same-message.md) supersedes the rule for shared slots: grants share one only for the same message.
+
 ## The problem
 
 The planner reached 97% on identical nodes, yet a mill that was 40% booked refused ordinary requests. An engineer's day with it

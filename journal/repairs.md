@@ -90,7 +90,7 @@ Chains revoked in `schedule`. Each column changes one thing. 66dbdd8's `schedule
 | Three stages, 40 nodes and a switch | 4,340 | 708 | 692 | 707 | 694 | 691 | 698 | 698 |
 
 I expected small jobs first to hold more. The order within a priority does not matter, so the tightest deadline still goes first. When a switch
-fails, keeping the phase costs 0.5% of the chains, since the surviving uplinks fragment. The contract asks for the phase, so that stays.
+fails, keeping the phase costs 0.5% of the chains, since the surviving uplinks fragment. Keeping the phase is required, so that stays.
 
 ## Fallbacks
 

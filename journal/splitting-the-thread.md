@@ -1,5 +1,7 @@
 # Splitting the controller's thread
 
+Advice on refusals has since moved to the background after all: see [overload](overload.md#advice).
+
 The [rebuilt controller](rate-after-the-rebuild.md) made 43,000 decisions a second, against 62,000 for 66dbdd8. The aim was twice etcd's
 puts, a burst on the site with a p99 of 50 ms, and a flat gigabyte of memory. **All three were missed.** The rate went from 36,600 (with
 stamps and history, which came in the same hours) to 46,000, and to 54,000 with 2,048 clients. etcd made 36,200.

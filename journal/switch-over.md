@@ -1,5 +1,7 @@
 # Switching to a fallback without a controller
 
+[link-notices](link-notices.md) supersedes the notice for each grant.
+
 ## The problem
 
 A repair loses seven cycles, and a PROFINET device gives up after three. The ledger can hold a fallback ready, but an agent must turn

@@ -1,0 +1,34 @@
+# Tests that were changed for 0.3.0
+
+A wrong test is replaced by one as strict, and the change gets a second reading. This is that reading, by a model that wrote none of the changes. It covers
+the differences from release 0.2.0 in `check/` and in `tests/faults`, `e2e`, `health`, `repair`, `delivery` and `agent`. It is from the text alone: no test
+was run against a broken build. `tests/simulation` was not read, and [mixed-simulation](mixed-simulation.md) lists its new excuses.
+
+## Looser than before
+
+| Test | Change | Justified? | What is no longer held |
+|---|---|---|---|
+| `test_dead_regions`, a dead switch | It may be `unreachable` at first, and not only share its link's condition. | Yes: the cluster has just started, so the [roll call](roll-call.md) may be open. The put must still be refused, and the chain revoked. | The other answer is accepted whether or not a roll call is open. So only `judge_test` now holds that a dead switch is `suspect` with its links. Waiting out the roll call before the stop would bring the old assertion back. |
+| `plant_clock_test`, a lone vote | It may take 3 s, where it was 1 s. The voters now repeat their heartbeats. | Yes: the others may be in line for a handshake, and going on without them set plant time back. The times that result are unchanged, and every other case keeps 1 s. | The product waits 2.7 s in that case, which is past the two seconds. It needs a restart of all controllers, and one agent alone that knows the time. The promises' limits now say so. |
+| `test_changeovers`, advice | Two refusals are now asked for by a dry run. A real put is repeated until its advice comes. | Yes: a change [waits only 10 ms](overload.md#advice) for advice, and the changelog has the step. `apply` must still print it at once. | That one refused put has its advice. For `interrupt_helps` only the dry run is checked. |
+
+## As strict, for a rule that has changed
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `judge_test`, a leader that has never heard a dead switch | `unreachable` after 50 ms, where it was `suspect`. | It still asserts one condition at the same instant, and `failed` by 950 ms. Neither condition takes a grant. Chains between that switch's own devices are displaced later, but within the two seconds. |
+| `policy_test`, two chains whose only place is out of touch | They wait 1.5 s, and one of them 270 ms more, before the test looks for the revocation. | The outcomes are the same, each within 2 s of the failure's verdict. Alone they would pass a revocation that came too early. The three new `OnlyPlaceInDoubt` tests hold both ends of the wait: displaced 1.4 s into the silence, and revoked at 1.5 s. |
+| `collector_test`, an unheard chain | It loses nothing while it is unheard, where its losses were presumed and taken back. | The old test demanded a count that falls. The new ones give exact counts, and hold that the losses appear once the sink turns out to have died. |
+| `cycle_log_test` | A miss that was told as `lost` stays so, where it moved to `host_lag`. | The same reason. The sum of all cycles is now asserted too. |
+| `test_timed`, after a full stop | The change is timed anew, where a warning was expected. | It asserts the new instant and the same time of day. `test_page_truth` still holds the warning, for a wall clock that was set. |
+| The history checker's plants | A change of the plant begins no earlier than the answer to the one before. | One client makes them in turn, so that is a fact. With streams that lagged, the old dating held grants against a plant that was yet to come. The time in which either plant counts only gets shorter. |
+
+## Stricter than before
+
+| Test | Change | Remark |
+|---|---|---|
+| `test_faults`, the timed rules | They ran only in the long campaigns. Now CI applies each unless an agent waited too long for a core: 4 ms for the gap, 34 ms for healthy chains' grants, 240 ms for the other eight. Sanitized builds apply none. | The campaigns excuse no stall, as before. One stall anywhere drops a rule for the whole run, even if the product's own load caused it. The test passes with none applied, and only prints how many were. On a busy machine, expect the gap's rule to be dropped. |
+| `tests/faults`, TLS | It is now the default, and wall clocks jump under it too. | No fault run in CI uses plain connections any more. `--no-tls` remains. |
+| `check/`, a displaced healthy chain | The excuse was a stall of 30 ms anywhere in the last 2 s. Now it is 44 ms in the last 0.6 s, of an agent on the chain's path or of a core. | A core's stall still excuses every chain. |
+
+The other changes follow new signatures, a moved token file and the page's "1 chain", or add tests.

@@ -1,0 +1,59 @@
+# Open problems
+
+This is the one list of what is known to be wrong, missed or not built, as of 0.3.0. Each line links to its evidence. Take a line out when it is done.
+[Figures](../docs/figures.md) has the current numbers.
+
+## Promises that are broken in rare cases
+
+| Problem | Where |
+|---|---|
+| The simulation of all features is not clean, and far from the aim of 200,000 clean runs. Nearly all that fails involves attached chains or graphs. Some of it may be the oracle's fault. | [mixed-simulation](mixed-simulation.md#what-is-open) has the kinds and their counts. |
+| A source can get two turns in a cycle: at a timed change of a `rate_hz` chain's phase, when its agent restarts within a period, or in a repair to another phase. After a failed first trial, a sink may not be told of one frame. | [one-instance](one-instance.md#still-open) |
+| A retire or a revocation during a trial leaves a few cycles in no count. | [one-instance](one-instance.md#what-cannot-be-had) |
+| A source that is cut off less than 0.9 s before a cancel switches all the same. | [ready-now](ready-now.md#what-is-left) |
+| After all controllers restart with TLS, 524 handshakes put the last verdict off by 3 to 5 s. A lone vote on plant time takes 2.7 s. | [roll-call](roll-call.md#measured), [changed-tests](changed-tests.md) |
+| One of 2,932 crossings of a ring's stopped switch passed its `gap_us`, by a cycle. | [link-notices](link-notices.md#what-a-rings-switch-costs) |
+| 2,000 protected stations overload the agent that serves several core switches. Late keep-alives start fallbacks, which add load, and healthy chains miss up to two fifths of their cycles. | [one-forwarder](one-forwarder.md#2000-stations-live) |
+| Three sinks beside a dead sink or a spared camera had a gap of 23 cycles. It was not traced. | The same |
+| With 20,000 protected chains that all carry frames, an agent stalls for 504 ms, and the leader changes. One verdict probably holds the controller's thread too long. | [link-notices](link-notices.md#measured) |
+| A controller that crashes between a token's revocation and its snapshot, or returns with an old disk, shows that token its own metrics. | [revoked-tokens](revoked-tokens.md#calls-that-need-no-quorum) |
+
+## Not begun
+
+| Work | Why it matters | Aim |
+|---|---|---|
+| **Healing after failures** | After some 25 failures and returns, full plants hold fewer chains, paths are up to 37% longer, gaps have doubled, and some chains never get their protection back. | Improve such chains in the background, with no lost cycle and no move for nothing. After 50 failures: as many chains, as many protected, and gaps and paths within 10%. Protection back within 1 s of a switch's return, where it takes 3 to 10 s. |
+| **Winning back the rate** | It is 1.4 to 1.5 times etcd's at best. [Moving work off the one thread](splitting-the-thread.md) gained 6%, so there must be less work. | Twice etcd's, and twice the 3,500 fully protected decisions a second on 8 cores. Try each alone: only the leader plans; a drained grant ends with no revision; archives keep the log's bytes. |
+| **Merging the checkers** | `tests/faults`, `check/` and the demo's verdicts each have their own records and rules. | One format and one set of rules, with `check/`'s real faults run in CI. |
+| **A tree by processes** | `src/` does not show what runs in a controller, an agent or a client. `planner` and `planning` sound alike, `Step` has several meanings, and indexes share their types. | Folders and names that tell them apart. |
+| **Measuring the threads and speed tricks** | Only [those in the network code](speed-tricks-in-net.md) were measured one at a time. | Delete each that gains under 5%. The planner's value of gaps for batches [is thin too](batches.md#from-88-to-96). |
+
+`src/` was to shrink from 62,000 lines to 57,000, and has grown to 73,000 with batches and graphs. [One forwarder](one-forwarder.md) saved no lines.
+Standbys as a level of protection, and the search for contested room, [were weighed and left](ready-now.md#one-of-each-in-the-ledger).
+
+## Aims that are missed
+
+| Measure | Aim | Where |
+|---|---|---|
+| Outage p99 when 40 nodes fail | 110 ms | [Figures](../docs/figures.md#outages) |
+| Outages of batched chains | Two cycles more than without batches | [batches](batches.md#live) |
+| Cycles that a fully protected chain loses to a ring's switch: up to 11 | 3 | [link-notices](link-notices.md#what-a-rings-switch-costs) has the floor and two cures. |
+| p99 at 20,000 changes a second with 1,000 agents | 20 ms on one machine. On a hundred, 50 ms, and 500 ms with the leader lost and a slow disk. | [agents-in-a-burst](agents-in-a-burst.md), [separate-machines](separate-machines.md) |
+| A controller's memory under constant change | Flat, and shown to be | [memory](memory.md) |
+| Real frames on time for ten minutes | 99.9% at 20 ms. It has never run on a quiet host. | [real-frames](real-frames.md#ten-minutes-twice-and-never-on-a-quiet-host) |
+
+## Limits of the design
+
+- A torn graph has no right to a lower priority's new place, and keeps its dead branch while a part on its healthy side is cordoned. A fork costs a guard that it need not ([graphs](graphs.md#left-open)).
+- A move to another camera whose new path fails may give up its healthy old grant, where going back would be better ([mixed-simulation](mixed-simulation.md#what-is-open)).
+- Nothing shows that an idle program has recovered, and one sick process of two on a node is not named ([sick-programs](sick-programs.md#whose-fault-is-a-failed-frame)).
+- Headers are booked at their worst, 11.4%, where 4.2% could do. Whoever can read a link can copy the mark that filters a flood ([real-hosts](real-hosts.md#headers)).
+- A put whose client has gone is still planned, and advice delays its own refusal by up to 10 ms ([overload](overload.md)).
+- A list of chains sorts them all, in 80 ms on the site ([a-truthful-page](a-truthful-page.md#what-open-pages-cost)).
+
+## Not tested
+
+- Batches have run on no GPU, and the warning of real-time throttling has never fired.
+- The simulation has no HTTP server and no programs' sockets, so its rules for a hung process are a second copy. It does not find the entry that aborted 0.2.0 ([mixed-simulation](mixed-simulation.md#what-it-finds-in-020)).
+- CI drops the timed rules on a busy machine, and no test with real processes now demands that a dead switch is `suspect` with its links ([changed-tests](changed-tests.md)).
+- [overload](overload.md) gives no run for its aims: 90% of the peak at five times the load, 20 ms at p99 beside refused clients, 50 ms beside a starved controller, and four changeovers of 5,000 at once.
