@@ -105,3 +105,6 @@ A move to another camera whose new path fails may give up its healthy old grant 
 chain is displaced, but going back to the old spec would be better.
 
 Seen once in other campaigns: a `readmit` chain whose distant timed put has no place stays revoked beside room, and a graph stays on a failed link for over 2 s.
+
+Of 500 drills with `--rolling` on five controllers, 5 broke a rule. In three a chain stayed on its failed path for over 2 s; in the one that I traced, the final verdict
+came 1.5 s after the fault. In one, a cut link made the healthy switch behind it suspect. One passed `gap_us`.
