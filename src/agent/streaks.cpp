@@ -28,7 +28,8 @@ void Streaks::add(const carrier::TurnEnd& turn, Micros now) {
     return;
   }
   const bool is_good = turn.kind == carrier::TurnEnd::good;
-  if (!goes_on || record.streak.is_good != is_good) {
+  // A failure on trial turns its chain to a fallback, but is put down to the new spec, so such failures make no streak.
+  if (!goes_on || record.streak.is_good != is_good || (turn.is_on_trial && !is_good)) {
     keep_if_long(record);
     record = {{turn.chain, turn.release_us, turn.release_us, is_good, false, turn.stage}};
   }

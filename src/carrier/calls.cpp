@@ -169,9 +169,10 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   call.fate = fate_of(done.cause, call.was_late);
   if (call.fate == Fate::on_time) call.output = std::move(done.output);
   call.is_nothing = done.cause == Cause::nothing;
-  if (call.fate == Fate::on_time || (call.fate > Fate::absent && !call.is_on_trial)) {
+  if (call.fate == Fate::on_time || call.fate > Fate::absent) {
     report_.turns.push_back({call.program, call.key.chain, call.taken_us, call.key.period_us,
-                             call.fate == Fate::on_time ? TurnEnd::good : TurnEnd::bad, call.key.stage});
+                             call.fate == Fate::on_time ? TurnEnd::good : TurnEnd::bad, call.key.stage,
+                             call.is_on_trial});
   }
   if (done.run_time) note_run_time(call, *done.run_time);
   for (const protocol::Frame& frame : std::exchange(call.waiting, {})) answer(call, frame);

@@ -15,12 +15,12 @@ std::optional<Message> Inbox::add(const Flow& flow, const ParcelHead& head, std:
     throw DecodeError("a parcel is larger than its message may be");
   if (head.same_as != 0) return copy_of_sibling(flow, head);
 
-  const auto [found, is_new] =
-      entries_.try_emplace({deadline_of(flow, head.label), frame.release_us, frame.grant, frame.hop});
+  const auto [found, is_new] = entries_.try_emplace({frame.release_us, frame.grant, frame.hop});
   Entry& entry = found->second;
   if (is_new) {
     entry.payload = buffer_at(flow, flow.places[frame.hop], head.size);
     entry.missing = head.size;
+    expiries_.emplace(deadline_of(flow, head.label), found->first);
   }
   const auto overlaps = [&](const auto& part) { return from < part.second && part.first < to; };
   if (entry.payload.size() != head.size || (!is_new && bytes.empty()) || std::ranges::any_of(entry.filled, overlaps))
@@ -51,7 +51,7 @@ std::optional<Message> Inbox::copy_of_sibling(const Flow& flow, const ParcelHead
   const protocol::Frame& frame = head.label.frame;
   for (const Flow* other : flow.siblings->flows) {
     if (other->holding.id != head.same_as) continue;
-    const auto found = entries_.find({deadline_of(*other, head.label), frame.release_us, head.same_as, head.same_hop});
+    const auto found = entries_.find({frame.release_us, head.same_as, head.same_hop});
     if (found != entries_.end() && found->second.missing == 0 && found->second.payload.size() == head.size)
       return Message{head.label, found->second.payload};
   }
@@ -59,7 +59,8 @@ std::optional<Message> Inbox::copy_of_sibling(const Flow& flow, const ParcelHead
 }
 
 void Inbox::sweep(Micros now_plant) {
-  while (!entries_.empty() && std::get<0>(entries_.begin()->first) < now_plant) entries_.erase(entries_.begin());
+  for (; !expiries_.empty() && expiries_.begin()->first < now_plant; expiries_.erase(expiries_.begin()))
+    entries_.erase(expiries_.begin()->second);
 }
 
 }  // namespace hollowmere::carrier

@@ -21,11 +21,14 @@ class Inbox {
   std::optional<Message> add(const Flow& flow, const ParcelHead& head, std::string_view bytes);
   // Lets go of what has passed its deadline.
   void sweep(Micros now_plant);
-  void clear() { entries_.clear(); }
+  void clear() {
+    entries_.clear();
+    expiries_.clear();
+  }
 
  private:
-  // The deadline, the release, the grant and the hop.
-  using Key = std::tuple<Micros, Micros, GrantId, std::uint32_t>;
+  // The release, the grant and the hop. An edit may change the deadline between two parcels.
+  using Key = std::tuple<Micros, GrantId, std::uint32_t>;
 
   struct Entry {
     attachment::Buffer payload;
@@ -37,7 +40,8 @@ class Inbox {
   [[nodiscard]] std::optional<Message> copy_of_sibling(const Flow& flow, const ParcelHead& head) const;
 
   Host& host_;
-  absl::btree_map<Key, Entry> entries_;  // a whole one stays if a sibling may name it
+  absl::btree_map<Key, Entry> entries_;         // a whole one stays if a sibling may name it
+  absl::btree_multimap<Micros, Key> expiries_;  // by deadline
 };
 
 }  // namespace hollowmere::carrier

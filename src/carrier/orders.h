@@ -81,6 +81,7 @@ struct TurnEnd {
   Micros period_us = 0;
   Kind kind = good;
   std::uint8_t stage = 0;  // as in attachment::Turn
+  bool is_on_trial = false;
 };
 
 // Parcels have left by a port, or have come to it.

@@ -278,6 +278,39 @@ TEST_F(Changes, ASinkThatGetsNothingAroundAChangeOfPeriodHearsACauseForEachFrame
   }
 }
 
+TEST_F(Changes, AnotherDeadlineLosesNoFrameThatIsHalfwayOverALink) {
+  Spec spec = spec_of("c");
+  spec.bytes = 30'000;
+  ASSERT_TRUE(put(spec));
+  run(400 * kMs);
+  const GrantId grant = ledger.find("c")->grants.at(0).id;
+  for (int edits = 0; edits < 20; ++edits) {
+    spec.deadline_us += kMs;
+    ASSERT_TRUE(put(spec));
+    run(11 * kMs);
+  }
+  EXPECT_EQ(ledger.find("c")->grants.at(0).id, grant);
+  run(200 * kMs);
+  expect_every_frame("c");
+}
+
+TEST_F(Changes, AFallbackCarriesANewSpecWhoseStageFailsOnTrial) {
+  Spec spec = spec_of("c");
+  spec.protection = Protection::edge;
+  ASSERT_TRUE(put(spec));
+  run(400 * kMs);
+  spec.stages[0].program = "v2";
+  ASSERT_TRUE(put(spec));
+  const std::string first = ledger.plant().nodes()[ledger.find("c")->grants.at(0).grant->programs.at(0).node].id;
+  carriers.answer = [&](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.name == "v2" && call.program.node == first ? Cause::failed : Cause::none};
+  };
+  const Micros gap_us = ledger.find("c")->gap_us;
+  run(2 * kSecond);
+  const std::vector<Carriers::Heard> results = heard("c");
+  EXPECT_LE(std::ranges::count(results, false, &Carriers::Heard::is_intact) * kPeriod, gap_us);
+}
+
 TEST_F(Changes, APutSoonAfterTheFirstLosesNoFrame) {
   for (int wait_ms = 0; wait_ms < 180; wait_ms += 36) {
     Spec spec = spec_of("c" + std::to_string(wait_ms));

@@ -192,10 +192,12 @@ TEST_P(RealFrames, AFailureOnTrialIsNotHeldAgainstTheProgram) {
     Install install = attached().install(rig.plant_time());
     install.holding.tenure = tenure;
     rig.send(install);
-    rig.run(200 * kMs);
+    rig.run(kSecond);
     EXPECT_GT(carriers.reported.run_times.size(), 5);
-    EXPECT_EQ(std::ranges::count(carriers.reported.turns, carrier::TurnEnd::bad, &carrier::TurnEnd::kind) > 0,
-              tenure != Tenure::on_trial);
+    const auto has_failed = [](const auto& program) {
+      return std::ranges::any_of(program.streaks, std::logical_not(), &Streak::is_good);
+    };
+    EXPECT_EQ(std::ranges::any_of(rig.at(kEdge1).links.programs, has_failed), tenure != Tenure::on_trial);
   }
 }
 
