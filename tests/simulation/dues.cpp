@@ -19,14 +19,21 @@ void Dues::note(const ledger::Change& change) {
                           : !after.duty       ? after.changed_us
                           : after.due_us != 0 ? after.due_us
                                               : after.duty->from_us;
-  for (const Duty& duty : duties_of(*before.duty)) {
+  // A retire that leaves nothing to drain gives up each instance that is still on its way to any sink.
+  const auto duties = duties_of(*before.duty);
+  const bool drains = std::ranges::any_of(after.grants, [&](const Holding& holding) {
+    return holding.generation == before.duty->generation && holding.stop_us >= after.changed_us;
+  });
+  const Micros given_up = after.state == State::retired && !switches && !drains
+                              ? std::ranges::max(duties, {}, &Duty::deadline_us).deadline_us
+                              : 0;
+  for (const Duty& duty : duties) {
     Due& due = account.rows[row_id(after.id(), duty.index)];
     due.sinks.insert(duty.sink);
-    // A move may cut the last period short, and a retire may give up the frames that are on their way.
-    const Micros given_up = after.state == State::retired && !switches ? duty.deadline_us : 0;
     // The cycles of a trial are counted only if it ends by itself.
     const Micros trial_us = !after.duty || switches ? before.handover_us.value_or(0) : 0;
     due.least += cycles_ended_by(duty, std::min(until_us - given_up, trial_us != 0 ? trial_us : kNever));
+    // A move may cut the last period short.
     due.most += cycles_ended_by(duty, after.duty && !switches ? after.duty->from_us : until_us) +
                 (switches || after.duty || trial_us != 0 ? 1 : 0);
   }
