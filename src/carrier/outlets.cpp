@@ -129,8 +129,7 @@ void Outlets::follow(Outlet& outlet, const Timing& timing, Micros release_us) {
       outlet.next = std::max(outlet.next, Cycles(timing).containing(before.mapped()) + 1);
   } else if (!timing.has_cycles_of(outlet.timing)) {
     // An older one comes back after a failed trial.
-    const bool is_back =
-        (timing.from_us != 0 || timing.until_us != kNever) && release_us >= Cycles(outlet.timing).start_of(outlet.next);
+    const bool is_back = (timing.from_us != 0 || timing.until_us != kNever) && release_us > outlet.told_us;
     if (!outlet.successor && (is_newer || is_back)) outlet.successor = {timing, release_us};
     if (outlet.successor && timing.has_cycles_of(outlet.successor->timing))
       outlet.successor->release_us = std::min(outlet.successor->release_us, release_us);
@@ -153,7 +152,8 @@ bool Outlets::has_ended(Outlet& outlet, bool is_overdue) {
       // Its first cycle may have started before the instant.
       const bool has_begun = grant.from_us <= start_us + grant.phase_us;
       if (grant.until_us != kNever) named_us = std::max(named_us.value_or(0), grant.until_us);
-      has_stopped &= grant.until_us == kNever ? outlet.successor || !has_begun : grant.until_us <= start_us;
+      has_stopped &=
+          grant.until_us == kNever ? outlet.successor || !has_begun : grant.until_us <= start_us + grant.phase_us;
     } else if (grant.from_us != 0 && grant.from_us <= start_us && grant.until_us > start_us) {
       other = &grant;
     }
@@ -164,13 +164,15 @@ bool Outlets::has_ended(Outlet& outlet, bool is_overdue) {
   const Micros first_us = outlet.successor->release_us;
   // A source that has heard late has kept to these cycles up to the one in which the successor begins.
   const bool was_on_time = named_us.value_or(start_us) > Cycles(outlet.successor->timing).after(first_us, -1);
-  return Cycles(outlet.timing).start_of(outlet.next + 1) > first_us || (has_stopped && was_on_time);
+  return has_stopped && (was_on_time || Cycles(outlet.timing).start_of(outlet.next + 1) > first_us);
 }
 
 void Outlets::pass_to_successor(Outlet& outlet) {
   Successor successor = *std::exchange(outlet.successor, std::nullopt);
   const Cycles cycles(successor.timing);
-  const Micros untold_us = Cycles(outlet.timing).start_of(outlet.next);
+  // At a frame rate the instant may lie within the last old cycle.
+  const Micros untold_us =
+      successor.timing.from_us != 0 ? outlet.told_us + 1 : Cycles(outlet.timing).start_of(outlet.next);
   outlet.next = std::max(cycles.containing(successor.release_us),
                          cycles.containing(cycles.first_release(successor.timing.phase_us, untold_us)));
   outlet.first = outlet.next;
