@@ -310,7 +310,9 @@ void Outages::read(Agents::Host& host, Reader& reader) {
   for (const Delivery& row : host.core->tallies(host.process.now())) {
     Account& account = accounts_.at(row.id.substr(0, row.id.find(' ')));
     Outlet& outlet = account.outlets.at(plc_of(host.node / kNodesInCell));
-    Reading& reading = reader.readings.try_emplace(row.id, Reading{.at = last_read_at}).first->second;
+    // A graph may have run without this sink since it lost touch. It counts those cycles when it learns of them.
+    const Reading first{.at = std::min(last_read_at, reader.in_touch_at)};
+    Reading& reading = reader.readings.try_emplace(row.id, first).first->second;
     if (reader.in_touch_at != now && account.duty_changed_at + kCatchUp > reader.in_touch_at) continue;
     const auto missed = static_cast<std::int64_t>(row.cycles() - row.on_time);
     if (missed > reading.missed) {
