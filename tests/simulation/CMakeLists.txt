@@ -13,7 +13,7 @@ if(SANITIZE)
   set(scenes 60)
 else()
   set(runs 500)
-  set(drills 500)
+  set(drills 1000)
   set(scenes 200)
 endif()
 # Attached chains and graphs have rare faults that are still open (journal/mixed-simulation.md). So one test goes without
@@ -36,18 +36,18 @@ add_test(NAME simulation.all_features
                  "than its gap_us allows" "has counted" "on a failed path" "in doubt for no fault")
 set_tests_properties(simulation.promises simulation.all_features PROPERTIES PROCESSORS 8 TIMEOUT 1800)
 add_test(NAME simulation.two_seconds
-         COMMAND simulation --drills --runs ${drills} --threads 2
+         COMMAND simulation --drills --runs ${drills} --threads 4
                  --reach "fault: agents' machine stalled"
                  "fault: agents starved" "fault: agent_deaf" "fault: controller cut off from agents" "fault: one-way partition"
                  "chains revoked" "chains checked two seconds after their path failed")
-set_tests_properties(simulation.two_seconds PROPERTIES PROCESSORS 2)
+set_tests_properties(simulation.two_seconds PROPERTIES PROCESSORS 4)
 add_test(NAME simulation.rolling_faults
-         COMMAND simulation --rolling --runs ${drills} --controllers 5 --threads 2
+         COMMAND simulation --rolling --runs ${drills} --controllers 5 --threads 4
                  --reach "chains revoked" "chains checked two seconds after their path failed")
-set_tests_properties(simulation.rolling_faults PROPERTIES PROCESSORS 2)
+set_tests_properties(simulation.rolling_faults PROPERTIES PROCESSORS 4)
 add_test(NAME simulation.priorities
-         COMMAND simulation --contests --runs ${drills} --threads 2 --reach "contests won by the higher priorities")
-set_tests_properties(simulation.priorities PROPERTIES PROCESSORS 2)
+         COMMAND simulation --contests --runs ${drills} --threads 4 --reach "contests won by the higher priorities")
+set_tests_properties(simulation.priorities PROPERTIES PROCESSORS 4)
 add_test(NAME simulation.bad_links
          COMMAND simulation --bad-links --runs ${scenes} --reach "chains that left a bad link"
                  "chains that could not leave a bad link" "chains revoked for a link that carries nothing on time"

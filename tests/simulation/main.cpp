@@ -47,6 +47,7 @@ struct Plan {
   bool trace = false;
   bool twice = false;
   std::string expect;
+  std::string keep_logs;
   std::vector<std::string> reach;
   std::vector<std::string> known;
 };
@@ -128,7 +129,8 @@ class Campaign {
 
   std::string attempt(World& world, std::uint64_t seed, std::uint32_t members, Meetings& meetings) const {
     try {
-      meetings = run_cluster(world, members, plan_.kind, plan_.choice);
+      meetings = run_cluster(world, members, plan_.kind, plan_.choice,
+                             plan_.keep_logs.empty() ? "" : fmt::format("{}/seed-{}", plan_.keep_logs, seed));
       if (!plan_.twice) return {};
       World again(seed);
       run_cluster(again, members, plan_.kind, plan_.choice);
@@ -175,6 +177,8 @@ int main(int count, char** arguments) {
         name, [&, kind = hollowmere::simulation::Kind{kind++}] { plan.kind = kind; }, help);
   app.add_flag("--trace", plan.trace, "Print every fault, role, verdict and revision");
   app.add_flag("--twice", plan.twice, "Require each seed to repeat its run");
+  app.add_option("--keep-logs", plan.keep_logs, "A folder for the logs, as tests/replica/logs has them")
+      ->check(CLI::ExistingDirectory);
   app.add_option("--reach", plan.reach, "Counts that must not be zero");
   app.add_option("--known", plan.known, "Violations with such a text are listed, and fail nothing");
   app.add_option("--expect", plan.expect, "Succeed only on a violation with this text, for a planted bug");

@@ -5,6 +5,7 @@
 #include "controller/log_entry.h"
 #include "model/graph.h"
 #include "simulation/small_plant.h"
+#include "support/recorded_log.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -35,6 +36,7 @@ void Record::apply(const replica::Entry& entry) {
   if (entry.index <= applied_) return;
   applied_ = entry.index;
   if (entry.data->empty()) return;
+  entries_.push_back(*entry.data);
   const auto logged = controller::decode_entry(*entry.data);
   // It began after the world did, and only a leader's clock may move it.
   world_.require(logged.plant_us <= world_.now() || world_.counts().contains("fault: clock step"),
@@ -66,6 +68,10 @@ void Record::apply(const ledger::Command& command) {
     }
   }
   take_changes(&command);
+}
+
+std::string Record::recorded_as(std::string name) const {
+  return encode(testing::RecordedLog::of(std::move(name), genesis_, entries_));
 }
 
 void Record::restore(const ledger::Tables& tables) {

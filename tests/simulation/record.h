@@ -34,6 +34,8 @@ class Record {
   void restore(const ledger::Tables& tables);
 
   [[nodiscard]] const ledger::Tables& tables() const { return ledger_.tables(); }
+  // The log so far, as tests/replica/logs keeps it. Not after a restore.
+  [[nodiscard]] std::string recorded_as(std::string name) const;
   [[nodiscard]] replica::Index applied() const { return applied_; }
   [[nodiscard]] Revision revision() const { return tables().revision; }
   [[nodiscard]] Micros plant_now() const { return world_.now() - plant_began_at_; }
@@ -65,6 +67,8 @@ class Record {
   World& world_;
   Mix& mix_;
   ledger::Ledger ledger_;
+  std::string genesis_ = ledger::encode_tables(ledger_.tables());
+  std::vector<std::string> entries_;
   Micros plant_began_at_ = 0;
   replica::Index applied_ = replica::kGenesisIndex;
   Revision last_ = 0;

@@ -1,5 +1,7 @@
 #include "simulation/run.h"
 
+#include <fstream>
+
 #include "planning/mirror.h"
 #include "replica/tally.h"
 #include "simulation/accounting.h"
@@ -113,6 +115,9 @@ class Run {
     controllers_.require_equal_ledgers();
   }
 
+  void keep_log(const std::filesystem::path& file) const {
+    std::ofstream(file) << record_.recorded_as(file.filename());
+  }
   void count() { controllers_.count_all(); }
 
  private:
@@ -229,7 +234,8 @@ Layout plant_for(World& world, const Mix& mix, Kind kind) {
 
 }  // namespace
 
-Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choice& choice) {
+Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choice& choice,
+                     const std::filesystem::path& keep_log_as) {
   Mix mix(world, kind == Kind::mix ? (draw_features(world) | choice.with) & ~choice.without : kPlain);
   Run run(world, mix, members, plant_for(world, mix, kind));
   run.start();
@@ -237,6 +243,7 @@ Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choic
   run.heal();
   run.make_progress();
   run.check_whole_history();
+  if (!keep_log_as.empty()) run.keep_log(keep_log_as);
   if (mix.has(Feature::restore)) {
     run.restore();
     run.make_progress();

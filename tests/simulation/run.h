@@ -1,5 +1,7 @@
 #pragma once
 
+#include <filesystem>
+
 #include <cstdint>
 
 #include "simulation/mix.h"
@@ -16,6 +18,7 @@ struct Choice {
 };
 
 // One life of a whole cluster: a start, a storm of requests and faults, healing, and progress. Throws Violation.
-Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choice& choice);
+Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choice& choice,
+                     const std::filesystem::path& keep_log_as = {});
 
 }  // namespace hollowmere::simulation
