@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 #include "model/timers.h"
@@ -34,6 +35,56 @@ bool has_hop_before(const Grant& grant, std::size_t end, const Hop& hop, Message
     if (grant.wiring[index].message == message && grant.hops[index] == hop) return true;
   }
   return false;
+}
+
+// For each hop, whether a notice of the part's failure passes it. Notices go only upstream.
+absl::InlinedVector<bool, 32> hops_that_hear(const Plant& plant, const Walk& hops, PartIndex part) {
+  absl::InlinedVector<bool, 32> hears(hops.size());
+  for (const WalkedHop& hop : std::views::reverse(hops)) {
+    hears[hop.index] |= part_of(hop.resource) == part || node_part(plant.to(hop.resource)) == part;
+    for (const HopIndex before : hop.after()) hears[before] |= hears[hop.index];
+  }
+  return hears;
+}
+
+// A graph's fallback may leave its twin on several branches, and each starts only where the failure is heard of.
+// Every sink that loses anything on the twin must get all of it on the fallback.
+bool takes_over(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
+  if (twin.wiring.empty() || fallback.wiring.empty()) return true;
+  const Walk twins = walk(plant, twin);
+  const Walk hops = walk(plant, fallback);
+  const auto hears = hops_that_hear(plant, twins, part);
+  const auto is_kept = [&](HopIndex index) { return index < fallback.kept_at; };
+  const auto is_heard_after = [&](HopIndex kept) {
+    return std::ranges::any_of(twins, [&](const WalkedHop& next) {
+      return hears[next.index] && std::ranges::any_of(next.after(), [&](HopIndex before) {
+               return twins[before].resource == hops[kept].resource && twins[before].message == hops[kept].message;
+             });
+    });
+  };
+  const auto starts = [&](const WalkedHop& hop) {
+    if (!hop.after().empty()) return std::ranges::all_of(hop.after(), is_heard_after);
+    return std::ranges::any_of(twins, [&](const WalkedHop& first) {
+      return hears[first.index] && first.after().empty() && first.message == hop.message;
+    });
+  };
+  absl::InlinedVector<bool, 32> flows;
+  for (const WalkedHop& hop : hops) {
+    flows.push_back(is_kept(hop.index) ||
+                    (std::ranges::all_of(hop.after(), is_kept)
+                         ? starts(hop)
+                         : std::ranges::all_of(hop.after(), [&](HopIndex i) { return flows[i]; })));
+  }
+  absl::InlinedVector<bool, 32> is_hit;
+  return std::ranges::all_of(twins, [&](const WalkedHop& hop) {
+    is_hit.push_back(touches(plant, *hop.hop, part) ||
+                     std::ranges::any_of(hop.after(), [&](HopIndex before) { return is_hit[before]; }));
+    const NodeIndex end = plant.to(hop.resource);
+    return !is_hit.back() || plant.nodes()[end].kind != NodeKind::device ||
+           std::ranges::all_of(hops, [&](const WalkedHop& own) {
+             return plant.to(own.resource) != end || own.message != hop.message || flows[own.index];
+           });
+  });
 }
 
 }  // namespace
@@ -132,7 +183,8 @@ Exposure exposure_of(const Plant& plant, const Spec& spec, std::span<const Grant
       if (twin->is_fallback()) continue;
       if (twin != *first && !uses(plant, *twin, part)) return std::optional<Micros>(0);
       for (const Grant* fallback : grants) {
-        if (contains(fallback->covers, part) && common_hops(*twin, *fallback) >= fallback->kept_at)
+        if (contains(fallback->covers, part) && common_hops(*twin, *fallback) >= fallback->kept_at &&
+            takes_over(plant, *twin, *fallback, part))
           least = std::min(least.value_or(kNever), gap_us(plant, *twin, *fallback, part));
       }
     }

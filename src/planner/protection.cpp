@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <iterator>
 #include <utility>
@@ -162,11 +163,11 @@ class Protector {
   // fill a spare without a hole.
   bool add_fallback_for(PartIndex part, const Parts& covers) {
     const Marking banned(search_.marks(), covers, kBanned);
-    if (!is_edge(plant_, part)) return add_searched(covers, false) || add_searched(covers, true);
+    if (!is_edge(plant_, part)) return add_searched(part, covers, false) || add_searched(part, covers, true);
     if (add_mirrored(part, covers, false)) return true;
     if (detours().neighbours_of(index_of_part(part)) >= kLargeBay)
-      return add_mirrored(part, covers, true) || add_searched(covers, false) || add_searched(covers, true);
-    return add_searched(covers, false) || add_mirrored(part, covers, true) || add_searched(covers, true);
+      return add_mirrored(part, covers, true) || add_searched(part, covers, false) || add_searched(part, covers, true);
+    return add_searched(part, covers, false) || add_mirrored(part, covers, true) || add_searched(part, covers, true);
   }
 
   [[nodiscard]] Micros gap_of(const Grant& fallback) const {
@@ -182,14 +183,20 @@ class Protector {
     });
   }
 
+  // It does not if it needs a branch that would never hear of the failure.
+  [[nodiscard]] bool stands_in(const Grant& fallback, PartIndex part) const {
+    return !contains(exposure_of(plant_, spec_, std::array{&twin(), &fallback}).exposed, part);
+  }
+
   // Takes the way as late as loses no cycle, or else as late as the deadline and the room allow, down to `least`.
-  bool take_latest(const Grant& way, const Parts& covers, std::int32_t least) {
+  bool take_latest(const Grant& way, PartIndex part, const Parts& covers, std::int32_t least) {
     const auto periods = [&](Micros us) { return static_cast<std::int32_t>(us / spec_.period_us); };
     const Run& last = way.hops.back().runs.front();
     const Micros allowed_us =
         time_allowed_us(spec_, std::ranges::max(sinks_of(spec_), {}, &Sink::deadline_us).deadline_us);
     const std::int32_t most = periods(allowed_us + way.release_us - Micros{last.first} * plant_.timing().slot_us);
     const Grant prompt = detours().as_fallback(way, covers, 0);
+    if (!is_line(spec_) && !stands_in(prompt, part)) return false;
     const std::int32_t wanted = pays_for_short_gaps_ || !reuses_a_job(prompt) ? periods(gap_of(prompt)) : least;
     for (std::int32_t late = std::min(wanted, most); late >= std::min(least, wanted); --late) {
       if (take(detours().proven(detours().as_fallback(way, covers, late)))) return true;
@@ -200,18 +207,18 @@ class Protector {
   bool add_mirrored(PartIndex part, const Parts& covers, bool adds_compute) {
     for (const NodeIndex spare : detours().spares_for(index_of_part(part), covers, adds_compute)) {
       const std::optional<Grant> way = detours().mirrored(index_of_part(part), spare);
-      if (way && take_latest(*way, covers, 0)) return true;
+      if (way && take_latest(*way, part, covers, 0)) return true;
     }
     return false;
   }
 
   // The latest start is tried first. A way that is found for one start may allow a later one.
-  bool add_searched(const Parts& covers, bool adds_compute) {
+  bool add_searched(PartIndex part, const Parts& covers, bool adds_compute) {
     const std::int32_t latest = periods_to_spare(spec_);
     for (const std::int32_t late : {latest, 0}) {
       search_.allow_effort(spec_);
       const std::optional<Grant> way = detours().searched(spec_, covers, late, adds_compute);
-      if (way && take_latest(*way, covers, late)) return true;
+      if (way && take_latest(*way, part, covers, late)) return true;
       if (latest == 0) break;
     }
     return false;

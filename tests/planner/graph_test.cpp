@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <array>
 #include <cmath>
 #include <set>
 
@@ -203,6 +204,37 @@ TEST(Graph, AFallbackKeepsItsFramesWhereTheNoticeOfTheFailurePasses) {
   ASSERT_TRUE(fallback->is_fallback());
   for (const Hop& shared : std::span(fallback->hops).first(fallback->kept_at))
     EXPECT_EQ(desk.plant->to(shared.resource), near);
+}
+
+// The way around the switch needs both cameras' frames, and only one of them hears that its own cable has failed.
+TEST(Graph, ACamerasCableHasAFallbackThatNeedsNoOtherCameraToSwitch) {
+  Sketch sketch(kRoomy);
+  const NodeIndex hub = sketch.network_switch();
+  const NodeIndex near = sketch.network_switch();
+  const NodeIndex far = sketch.network_switch();
+  sketch.link(near, far, 10'000);
+  sketch.link(near, hub, 10'000);
+  const auto on_hub_and = [&](NodeIndex other, NodeIndex node) {
+    return sketch.link(node, hub, 10'000), sketch.link(node, other, 10'000), node;
+  };
+  on_hub_and(far, sketch.edge());
+  const std::array cameras{on_hub_and(near, sketch.device()), on_hub_and(near, sketch.device())};
+  Spec spec = chain(cameras[0], on_hub_and(far, sketch.device()), 30'000, {500}, kRoomy.cycle_us);
+  spec.other_sources = {{cameras[1], spec.bytes}};
+  spec.stages[0].from = {sent_by(cameras[0]), sent_by(cameras[1])};
+  spec.protection = Protection::full;
+  Desk desk(sketch.plant());
+  const std::vector<GrantPtr> grants = desk.admit(spec);
+  for (const WalkedHop& cable : walk(spec, *grants.front())) {
+    if (!cable.after().empty()) continue;
+    EXPECT_TRUE(std::ranges::any_of(grants, [&](const GrantPtr& grant) {
+      const auto is_switched_elsewhere = [&](const WalkedHop& hop) {
+        return hop.index >= grant->kept_at && hop.after().empty() && hop.message != cable.message;
+      };
+      return std::ranges::binary_search(grant->covers, part_of(cable.resource)) &&
+             std::ranges::none_of(walk(spec, *grant), is_switched_elsewhere);
+    }));
+  }
 }
 
 TEST(Graph, ASimulatedLossOfACameraOrADisplayCostsThePlcNothing) {
