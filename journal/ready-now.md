@@ -13,7 +13,7 @@ An outside check found five broken promises, each between two features, and a re
 | A cancel stopped the chain | Its source was cut off, and switched as it had been told. | The cancel is refused while a source is out of touch. |
 | `readmit` did nothing beside a timed change, and a cancel retired the chain | Waiting for the timed spec overwrote the revoked one. | The timed change remembers it. |
 | A timed change was late by a full outage | Plant time stands still then. | The leader times it anew, only within 10 s of a start at which no agent knew the time. A wall clock that jumps later still moves nothing. |
-| A chain of several stages stayed out beside room | Their search is not complete, and retries woke only when room was freed. | Any new grant wakes them too. They still rest 20 times as long as they work. |
+| A chain of several stages stayed out beside room | Their search is not complete, and retries woke only when room was freed. | Any new revision wakes them too. They still rest 20 times as long as they work. |
 
 My first mend of the reserve counted all fallbacks of a chain once. Two of one spec can carry different instances in one slot, and the
 simulation then saw a bystander lose two cycles.

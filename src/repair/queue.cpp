@@ -266,7 +266,7 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
   Round::Options options{.explains =
                              explanations_left_ > 0 && last_chances <= static_cast<std::ptrdiff_t>(kSmallRound)};
   std::vector<Task> tasks = take_tasks(ledger, rank, now, options);
-  round_ = {rank, now, counts_of(ledger.tables())};
+  round_ = {rank, now, counts_of(ledger.tables()), ledger.tables().revision};
   return std::make_shared<Round>(ledger.tables(), std::move(tasks), std::move(options));
 }
 
@@ -290,6 +290,8 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
     HostTime& until = parked_[round_->rank == Class::retry ? 1 : 0].rest_until;
     until = std::min(std::max(until, now - kLongestRest) + kRestFactor * (now - round_->at), now + kLongestRest);
   }
+  // If nothing has changed, a place that the ledger did not take has lost no race, and would only be found again.
+  const bool was_in_vain = ledger.tables().revision == round_->revision && !round_->parts_changed;
   for (const Task& task : round.tasks()) {
     const std::string& id = task.chain->id();
     const ChainPtr chain = ledger.find(id);
@@ -313,7 +315,7 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
       doubtful_.insert(id);
       doubts_end_ = std::min(doubts_end_, *entry.waits_until);
     } else if (!task.only_explains() && !task.need.is_final() &&
-               (refused || (waits && task.result == Result::placed))) {
+               (refused || ((waits || was_in_vain) && task.result == Result::placed))) {
       park(task);
     } else {
       // It was not tried, or it lost a race.

@@ -83,10 +83,8 @@ class Queue {
   };
   using Counts = std::array<std::uint64_t, 2>;  // beside parked_
 
-  // The search for several stages is not complete, and a new grant may steer it to a place that it has missed.
-  static Counts counts_of(const ledger::Tables& tables) {
-    return {tables.reliefs, tables.openings + tables.next_grant};
-  }
+  // The search for several stages is not complete, and any change may steer it to a place that it has missed.
+  static Counts counts_of(const ledger::Tables& tables) { return {tables.reliefs, tables.openings + tables.revision}; }
   static Urgency urgency_of(Class rank, const Chain& chain);
   void remove(const std::string& id);
   void park(const Task& task);
@@ -107,6 +105,7 @@ class Queue {
     Class rank;
     HostTime at;
     Counts counts;
+    Revision revision = 0;
     bool parts_changed = false;
   };
   std::optional<Started> round_;
