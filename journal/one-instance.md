@@ -80,10 +80,5 @@ sink's program, and are in no count. The ledger cannot know yet where the source
 
 ## Still open
 
-The simulation of all features shows these. Each costs one frame.
-
-- A timed change's instant is the start of a hyperperiod, which need not start a cycle of a `rate_hz`. If the phase changes too, that cycle can
-  have two turns.
-- A source's agent that restarts within a period gives that period's turn again. A repair that has to take another phase can give two turns
-  out of order.
-- After a first trial has failed, the chain has no duty. A frame that is on its grant when that is replaced is not told to the sink.
+`simulation --seed 1000 --runs 400 --with attached move` last gave 7 violations, which were not diagnosed: seeds 1253, 1272 and 1293 (a frame that
+the sink never heard of), 1099 (a miscount), 1311 (specs out of order), 1318 (`gap_us`) and 1397 (a lost frame).
