@@ -88,6 +88,7 @@ Buffer Programs::work(const Program& program, const attachment::Turn& turn) {
   const attachment::Instance& instance = turn.instance;
   Mark mark{chain_key(instance.chain), micros(instance.name), extended(0, program.node)};
   if (program.role == Role::source) {
+    world_.trace("source {} on {} sends {}", instance.chain, program.node, mark.instance_us);
     logs_[instance.chain].sent.push_back({program.node, mark.instance_us, micros(instance.period), world_.now()});
   } else {
     mark.trail = extended(mark_of(world_, turn.input, instance).trail, program.name);
@@ -103,6 +104,8 @@ Buffer Programs::work(const Program& program, const attachment::Turn& turn) {
 void Programs::hear(const Program& sink, const attachment::Result& result) {
   const attachment::Instance& instance = result.instance;
   const bool is_result = result.cause == attachment::Cause::none;
+  world_.trace("sink {} on {} hears of {}, with cause {}", instance.chain, sink.node, micros(instance.name),
+               static_cast<int>(result.cause));
   logs_[instance.chain].heard.push_back({sink.node, micros(instance.name), micros(instance.period), world_.now(),
                                          is_result ? mark_of(world_, result.payload, instance).trail : 0});
 }
