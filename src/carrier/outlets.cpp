@@ -82,10 +82,9 @@ void Outlets::remove(const Flow& flow, const Moment& now) {
     outlet.grants.erase(flow.holding.id);
     // Whatever becomes of its duty, it still tells of the frames that the source has had its turn for.
     const bool was_releasing = flow.holding.until_us == 0 || flow.holding.until_us > now.plant;
-    if (outlet.grants.empty() && outlet.until_us == kNever) {
-      outlet.owed_us = was_releasing ? Cycles(outlet.timing).after(now.plant, 2) : flow.holding.until_us;
-      if (outlet.duty == 0) outlet.until_us = outlet.owed_us;
-    }
+    const Micros owed_us = was_releasing ? Cycles(outlet.timing).after(now.plant, 2) : flow.holding.until_us;
+    if (outlet.until_us == kNever && flow.holding.from_us < owed_us) outlet.owed_us = std::max(outlet.owed_us, owed_us);
+    if (outlet.grants.empty() && outlet.until_us == kNever && outlet.duty == 0) outlet.until_us = outlet.owed_us;
     advance(outlet, now);
   }
 }
@@ -108,13 +107,8 @@ void Outlets::end(const protocol::EndDuty& end, const Moment& now) {
   for (auto found = outlets_.lower_bound({end.chain, 0}); found != outlets_.end() && found->first.first == end.chain;) {
     Outlet& outlet = (found++)->second;
     if (outlet.duty != end.generation) continue;
-    outlet.duty = 0;
-    // After a timed change the next spec releases, though it may have no duty yet.
-    const auto is_next = [&](const auto& grant) {
-      return grant.second.generation != end.generation && grant.second.from_us != 0 &&
-             grant.second.from_us <= now.plant;
-    };
-    if (outlet.timing.generation <= end.generation && std::ranges::none_of(outlet.grants, is_next))
+    outlet.ended = std::exchange(outlet.duty, 0);
+    if (outlet.timing.generation <= end.generation)
       outlet.until_us = std::max(end.until_us, outlet.grants.empty() ? outlet.owed_us : -kNever);
     advance(outlet, now);
   }
@@ -290,11 +284,19 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
   }
   for (; outlet.next != kNever; ++outlet.next) {
     const Micros release_us = cycles.start_of(outlet.next) + timing.phase_us;
+    // After a timed change the next spec releases, though it may have no duty yet.
+    const auto takes_over = [&](const auto& entry) {
+      const Timing& grant = entry.second;
+      const Micros own_us = cycles.start_of(outlet.next) + grant.phase_us;
+      return grant.generation != outlet.ended && grant.from_us != 0 && grant.from_us <= own_us &&
+             own_us < grant.until_us;
+    };
+    if (outlet.until_us != kNever && std::ranges::any_of(outlet.grants, takes_over)) outlet.until_us = kNever;
     is_due = outlet.until_us == kNever ? outlet.duty != 0 || !outlet.grants.empty()
                                        : release_us + timing.period_us <= outlet.until_us;
     // The chain may be passing to another sink.
     const auto goes_on = [&](const auto& grant) { return grant.second.until_us > cycles.start_of(outlet.next); };
-    is_due &= outlet.grants.empty() || std::ranges::any_of(outlet.grants, goes_on);
+    is_due &= outlet.grants.empty() || release_us < outlet.owed_us || std::ranges::any_of(outlet.grants, goes_on);
     const auto heard = outlet.waiting.find(outlet.next);
     const bool has_news = heard != outlet.waiting.end();
     const bool is_overdue = now.plant > release_us + timing.patience_us;

@@ -88,10 +88,11 @@ class Outlets {
     absl::btree_map<GrantId, Timing> grants;
     Timing timing;                // its cycles are those that are told; the rest is for when there is no grant
     Revision duty = 0;            // in force
+    Revision ended = 0;           // the last duty that has ended
     Micros until_us = kNever;     // no later cycle is due
     std::int64_t next = kNever;   // the first cycle that has not been told, once it has begun
     std::int64_t first = kNever;  // of the cycles that it last passed to; that one is told before it passes on again
-    Micros owed_us = -kNever;     // since its last grant went: when the periods end that the source had turns for
+    Micros owed_us = -kNever;     // when the periods end that the source had turns for on grants that have gone
     Micros watched_from_us = -kNever;  // the process before this one may have told of earlier releases
     absl::btree_map<std::int64_t, Heard> waiting;
     absl::btree_map<std::int64_t, ReceiptPtr> receipts;  // by cycle, while its deadline has not passed
