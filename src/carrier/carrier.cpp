@@ -275,7 +275,10 @@ void Carrier::run(Depart task) {
     return pass_news(*flow, std::move(task.message));
   }
   if (step.is_link) return send_piece(*flow, std::move(task));
-  const Calls::Window window{task.pieces.front().at_us, task.held.due_us, task.until_us};
+  // A leap slot within a batch must not part a frame from those that it was booked with.
+  const Micros start_us = task.pieces.front().at_us;
+  const Micros due_us = step.seat != nullptr ? start_us + step.work * slot_us() : task.held.due_us;
+  const Calls::Window window{start_us, due_us, task.until_us};
   calls_.call_stage(*flow, std::move(task.message), forwarder_.take_inputs(task.held.frame), window, now_);
 }
 
