@@ -33,6 +33,18 @@ Micros next_instant(const Tables& tables, const Spec& old, const Spec& spec) {
   return Cycles(old).first_release(0, tables.time_us + to_hear_us + std::max(lead_of(old), lead_of(spec)));
 }
 
+// A timed change may fall within a frame rate's cycle. If the old spec has had the source's turn, the new one gets
+// none.
+Micros first_due(const Chain& chain, Micros at_us) {
+  const Spec& spec = *chain.spec;
+  const Cycles cycles(spec);
+  const auto has_had_turn = [&](const Holding& old) {
+    return old.generation == chain.duty->generation && old.spec->attached && old.spec->period_us == spec.period_us &&
+           old.spec->rate == spec.rate && old.grant->release_us < cycles.phase_of(at_us);
+  };
+  return spec.attached && std::ranges::any_of(chain.grants, has_had_turn) ? cycles.first_release(0, at_us) : at_us;
+}
+
 }  // namespace
 
 bool needs_handover(const Tables& tables, const Chain& before, const Spec& spec) {
@@ -81,7 +93,7 @@ void Ledger::pass_trial(Chain& chain, const Holding& holding, Micros switched_us
   const Micros latest_us = tables_.time_us + 2 * Micros{plant().timing().hyperperiod_us} + kSecond;
   const Micros at_us = std::clamp(switched_us, named_us, std::max(named_us, latest_us));
   // A chain that has not run is due from now, and one that was interrupted since then.
-  if (chain.duty) chain.due_us = at_us;
+  if (chain.duty) chain.due_us = first_due(chain, at_us);
   take_over(chain, holding, tables_.time_us);
   for (Holding& old : chain.grants) {
     if (old.generation == chain.generation || !is_releasing(chain, old)) continue;
