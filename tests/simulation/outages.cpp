@@ -163,7 +163,10 @@ void Outages::allow(Account& account, Outlet& outlet) {
   account.touched_at = account.out_at = world_.now();
   const std::int64_t count = account.cover ? account.cover->most_lost.value_or(kAnyNumber) : kAnyNumber;
   const Cycles now{world_.now() - kLongestFlight, world_.now() + 2 * kWatchEvery, count};
-  if (outlet.allowed.empty() || outlet.allowed.back().until < now.from || outlet.allowed.back().count != count) {
+  // Each failure has a gap of its own, however soon it follows the last.
+  const Micros struck_at = account.cover ? account.cover->breakdown->struck_at : kNever;
+  if (std::exchange(outlet.covered_at, struck_at) != struck_at || outlet.allowed.empty() ||
+      outlet.allowed.back().until < now.from || outlet.allowed.back().count != count) {
     if (count != kAnyNumber) world_.count("gaps held against gap_us");
     outlet.allowed.push_back(now);
   }

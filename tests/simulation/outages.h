@@ -37,7 +37,8 @@ class Outages {
   };
   // One sink of one chain.
   struct Outlet {
-    bool is_out = false;  // it may be losing cycles now
+    bool is_out = false;         // it may be losing cycles now
+    Micros covered_at = kNever;  // when the breakdown struck whose gap it was last allowed
     std::vector<Cycles> allowed;
     std::vector<Cycles> missed;
   };
