@@ -122,6 +122,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .program = program,
                      .taken_us = message.label.taken_us,
                      .output_until_us = for_copies_us,
+                     .longest_run_us = window.for_all_us - window.start_us,
                      .was_late = window.finish_us - now.plant < window.due_us - window.start_us,
                      .is_on_trial = flow.holding.tenure == Tenure::on_trial,
                      .waiting = {frame}};
@@ -170,9 +171,10 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (call.fate == Fate::on_time) call.output = std::move(done.output);
   call.is_nothing = done.cause == Cause::nothing;
   if (call.fate == Fate::on_time || call.fate > Fate::absent) {
+    const bool is_good =
+        call.fate == Fate::on_time && micros(done.run_time.value_or(Duration())) <= call.longest_run_us;
     report_.turns.push_back({call.program, call.key.chain, call.taken_us, call.key.period_us,
-                             call.fate == Fate::on_time ? TurnEnd::good : TurnEnd::bad, call.key.stage,
-                             call.is_on_trial});
+                             is_good ? TurnEnd::good : TurnEnd::bad, call.key.stage, call.is_on_trial});
   }
   if (done.run_time) note_run_time(call, *done.run_time);
   for (const protocol::Frame& frame : std::exchange(call.waiting, {})) answer(call, frame);

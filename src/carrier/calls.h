@@ -20,8 +20,9 @@ class Calls {
   // Plant times.
   struct Window {
     Micros start_us = 0;
-    Micros due_us = 0;     // the end of a stage's slots
-    Micros finish_us = 0;  // a later answer is of no use
+    Micros due_us = 0;           // the end of a stage's slots
+    Micros finish_us = 0;        // a later answer is of no use
+    Micros for_all_us = kNever;  // a later answer misses some branch of a graph
   };
 
   Calls(Host& host, Report& report) : host_(host), report_(report) {}
@@ -79,9 +80,10 @@ class Calls {
     attachment::Program program;
     Micros taken_us = 0;
     std::shared_ptr<Batch> batch;
-    Micros output_until_us = 0;  // for a copy that comes later
-    bool was_late = false;       // this host left the program less time than it is owed
-    bool is_on_trial = false;    // a failure is then put down to the new spec, and not to the program
+    Micros output_until_us = 0;      // for a copy that comes later
+    Micros longest_run_us = kNever;  // the result of a longer one is passed on, but counts against the program
+    bool was_late = false;           // this host left the program less time than it is owed
+    bool is_on_trial = false;        // a failure is then put down to the new spec, and not to the program
     absl::InlinedVector<protocol::Frame, 1> waiting;
     std::optional<Fate> fate;
     bool is_nothing = false;

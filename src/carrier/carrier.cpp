@@ -278,7 +278,8 @@ void Carrier::run(Depart task) {
   // A leap slot within a batch must not part a frame from those that it was booked with.
   const Micros start_us = task.pieces.front().at_us;
   const Micros due_us = step.seat != nullptr ? start_us + step.work * slot_us() : task.held.due_us;
-  const Calls::Window window{start_us, due_us, task.until_us};
+  const Calls::Window window{start_us, due_us, task.until_us,
+                             last_chance_for_all(*flow, task.held.frame, task.held.frame.hop + 1, slot_us())};
   calls_.call_stage(*flow, std::move(task.message), forwarder_.take_inputs(task.held.frame), window, now_);
 }
 

@@ -58,4 +58,11 @@ Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t p
   return std::min(latest_us, frame.release_us + flow.deadline_us);
 }
 
+Micros last_chance_for_all(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us) {
+  Micros earliest_us = kNever;
+  for (const std::size_t hop : flow.places[place].next)
+    earliest_us = std::min(earliest_us, last_chance_on(flow, frame, hop, slot_us));
+  return earliest_us;
+}
+
 }  // namespace hollowmere::carrier

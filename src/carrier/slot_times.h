@@ -20,5 +20,7 @@ Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_b
 
 // The latest time at which the frame can reach that place of the path and still be served.
 Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us);
+// The same for a stage's result, but served on every branch that leaves there.
+Micros last_chance_for_all(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us);
 
 }  // namespace hollowmere::carrier

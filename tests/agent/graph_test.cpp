@@ -152,6 +152,15 @@ TEST_P(Graphs, ALostCameraOrDisplayStopsNothingThatCanSpareIt) {
   EXPECT_GT((turns[{Cause::none, Cause::none}]), 80);
 }
 
+TEST_P(Graphs, AStageThatIsTooSlowForOneBranchOnlyHasFailedToo) {
+  admit({.protection = Protection::edge});
+  carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{call.program.node == "edge1" ? 2 * kMs : 0};
+  };
+  rig.run(kSecond);
+  EXPECT_THAT(misses(), ElementsAre(testing::Le(3), 0));
+}
+
 TEST_P(Graphs, AFallbackTakesTheFramesThatTwoNodesHaveKept) {
   admit({.protection = Protection::edge});
   silence(kEdge1, {.nodes = {"edge1"}}, kSecond);
