@@ -80,5 +80,7 @@ sink's program, and are in no count. The ledger cannot know yet where the source
 
 ## Still open
 
-`simulation --seed 1000 --runs 400 --with attached move` last gave 7 violations, which were not diagnosed: seeds 1253, 1272 and 1293 (a frame that
-the sink never heard of), 1099 (a miscount), 1311 (specs out of order), 1318 (`gap_us`) and 1397 (a lost frame).
+- `simulation --runs 1 --with attached move` fails at 3ba8a39 with `--seed` 1311 (a result of a former spec), 1318 (more lost than `gap_us` allows)
+  and 1397 (three cycles lost on a healthy path). None is diagnosed.
+- An edit that drops protection while the fallback carries the chain drops that fallback too, and loses cycles. Seen at 0127866 with
+  `simulation --with graphs protection --without attached --seed 615 --controllers 5`.
