@@ -98,7 +98,11 @@ bool is_replaced(const Tables& tables, const Chain& chain, const Ranked& fallbac
 // A fallback stays, drains and goes with the grant that it belongs to.
 void keep_fallbacks(const Tables& tables, const Chain& chain, std::vector<Holding>& grants) {
   for (const Holding& holding : chain.grants) {
-    if (!holding.grant->is_fallback() || holding.spec->protection == Protection::none) continue;
+    if (!holding.grant->is_fallback()) continue;
+    // An edit that gives up protection must not stop a chain that runs on its fallback.
+    if (holding.spec->protection == Protection::none &&
+        !(tables.has_rules_of(kRelease030) && is_carrying(tables, chain, holding)))
+      continue;
     const auto twin = std::ranges::find(grants, holding.twin, &Holding::id);
     const Ranked ranked = rank(tables, chain, holding);
     if (twin == grants.end() || ranked.grade >= Grade::stranded) continue;

@@ -236,6 +236,20 @@ TEST_F(Protected, AnEditThatGivesUpProtectionNoLongerWaitsForAFallback) {
   EXPECT_EQ(state("c"), State::running);
 }
 
+TEST_F(Protected, AnEditThatGivesUpProtectionKeepsAFallbackThatCarriesTheChain) {
+  judge(kEdgeA, Condition::down);
+  Spec spec = *ledger.find("a")->spec;
+  spec.protection = Protection::none;
+  const Put edit{.spec = share(spec), .keeps = present_grants(*ledger.find("a"))};
+  leader.apply({Decide{.steps = {edit}, .plant_version = 1}});
+  ASSERT_EQ(ledger.find("a")->spec->protection, Protection::none);
+  EXPECT_EQ(state("a"), State::running);
+  EXPECT_EQ(fallbacks("a"), (Grants{{kEdgeC, Phase::active}}));
+  judge_and_mend(kEdgeA, Condition::healthy);
+  EXPECT_EQ(state("a"), State::running);
+  EXPECT_EQ(fallbacks("a"), Grants{});
+}
+
 TEST_F(Protected, AfterTwoFailuresTheReserveGoesToTheHigherPriority) {
   for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge(edge, Condition::suspect);
   judge_and_mend(kEdgeB, Condition::failed);
