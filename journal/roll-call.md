@@ -79,3 +79,17 @@ processor time to other tenants. The packets were not limited to 1,500 bytes.
 After a restart, the last verdict on the stopped node came 3.3 and 5.2 s later, since 524 handshakes take that long on 2 cores. That is safe, but past the two seconds. Each
 controller does all of them, though one connection for each agent would be enough to go on. Dialling the others later might gain two thirds, unless the controllers start one
 after another, when all agents would crowd the first. I did not build it.
+
+## Controllers that fail in turn
+
+`simulation --rolling --controllers 5` failed 6 of seeds 1 to 1,000, which release 0.2.0 had passed. Its longest passing repair took 1,890 ms. There were three causes.
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 102, 461, 475, 721 | A dead switch was `down`, and its links had failed. Then a roll call gave it a new lease of 900 ms as one that had yet to answer, and the next roll call another. | A node that was silent already gets none. It waits only for the roll call's end. |
+| 284 | The leader was cut off from the agents. Two of them still subscribed to a silent controller, so nobody relayed them, and one cut link made both look dead. | A controller also relays an agent that nobody has relayed for 140 ms. |
+| 137 | Not the roll call. A chain ran on its fallback when an edit gave up its protection, and the ledger dropped that fallback. | A fallback stays while it carries. |
+
+I read the traces of all but 721. For 284 I weighed relaying every report of news instead. But relays leave in batches, so one end's report could still come alone.
+A change in the messages gives each seed another run, so a seed that passes proves little, and each cause has a unit test. With all three mended, the longest repair
+of those 1,000 seeds took 1,650 ms.

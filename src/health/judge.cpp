@@ -60,6 +60,10 @@ class Evaluation {
   [[nodiscard]] bool has_lease(NodeIndex node) const { return unheard_for(node) < timers::kLease; }
 
   [[nodiscard]] bool is_informed() const { return evidence_.is_informed(); }
+  // One that had been missed before the roll call is in no queue, so it gets no new lease from the others' answers.
+  [[nodiscard]] bool is_awaited(NodeIndex node) const {
+    return evidence_.awaits(node, now_) && !(is_informed() && is_silent(present(node_part(node)).condition));
+  }
 
   [[nodiscard]] const LinkReport* report_of(NodeIndex witness, LinkIndex link) const {
     return has_lease(witness) ? evidence_.of(witness).report_on(link) : nullptr;
@@ -152,8 +156,8 @@ class Evaluation {
         if (share_heartbeat(node, port.to)) continue;
         const Verdict& link = links_[port.link];
         // With no heartbeat to go by, every link must say so.
-        const bool is_awaited = evidence_.awaits(node, now_);
-        if ((is_awaited || !evidence_.of(node).exists()) && !is_silent(link.condition)) return Condition::healthy;
+        const bool may_wait = is_awaited(node);
+        if ((may_wait || !evidence_.of(node).exists()) && !is_silent(link.condition)) return Condition::healthy;
         if (!has_lease(port.to) || is_starting(port.to, port.link)) continue;
         if (!is_silent(link.condition)) {
           if (is_heard(port.to)) return Condition::healthy;
@@ -164,7 +168,7 @@ class Evaluation {
         const LinkReport* report = own.report_on(port.link);
         const bool outlived_it = (report != nullptr && report->state == LinkState::silent) ||
                                  own.sent() > link.since + timers::kHeartbeatEvery;
-        together |= !outlived_it && (is_awaited || link.since - own.sent() < timers::kOverdueAfter);
+        together |= !outlived_it && (may_wait || link.since - own.sent() < timers::kOverdueAfter);
       }
     }
     return together ? best : Condition::healthy;
@@ -256,7 +260,7 @@ class Evaluation {
     const PlantTime since = last.exists() ? last.sent() : evidence_.roll_called();
     const Duration silence = now_ - since;
     // Its word may be waiting to be read. If all its neighbours miss it, it takes no grant, but its chains stay.
-    if (evidence_.awaits(node, now_))
+    if (is_awaited(node))
       return is_silent(missed_[node]) && !is_silent(was.condition) ? Verdict{Condition::unreachable, since} : was;
 
     const bool island = fell_silent_with_most_of_the_plant(node);

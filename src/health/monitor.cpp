@@ -37,7 +37,7 @@ protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, con
   const PlantTime now = *clock_.read(at.now);
   hear(at, boot, heartbeat);
   evidence_.note_call(heartbeat, now);
-  if (heartbeat.controller == self_) relay_.items.push_back({boot, heartbeat});
+  if (heartbeat.controller == self_ || lacks_relay(heartbeat, at.now)) relay_.items.push_back({boot, heartbeat});
   // Out of touch with the leader, it would not notice a step of its own clock.
   const Offer service = offer(at);
   return service == Offer::none
@@ -50,6 +50,14 @@ void Monitor::hear(const Situation& at, std::uint64_t boot, const protocol::Hear
   const PlantTime now = *clock_.read(at.now);
   if (evidence_.hear(*at.tables->plant, boot, heartbeat, now)) note_news(at, heartbeat.links.reports);
   for (const Duration silence : evidence_.take_ended_silences()) alarm_delay_.learn(silence, now);
+}
+
+// An agent stays with a silent controller for three heartbeats, and asks the others meanwhile. Unless they pass that
+// on, a leader that has no connection to the agent takes it to be absent.
+bool Monitor::lacks_relay(const protocol::Heartbeat& heartbeat, HostTime now) const {
+  if (heartbeat.links.nodes.empty()) return false;
+  const auto last = relayed_at_.find(heartbeat.links.nodes.front());
+  return last == relayed_at_.end() || now - last->second > timers::kHeartbeatEvery + 2 * kRelayEvery;
 }
 
 void Monitor::relay(HostTime now) {
@@ -91,7 +99,10 @@ void Monitor::age_marks(HostTime now) {
 void Monitor::on_peer(const Situation& at, replica::Member from, PeerMessage message) {
   if (const Pong* answer = std::get_if<Pong>(&message)) return take(at, from, *answer);
   if (const Relay* relayed = std::get_if<Relay>(&message)) {
-    for (const auto& [boot, heartbeat] : relayed->items) hear(at, boot, heartbeat);
+    for (const auto& [boot, heartbeat] : relayed->items) {
+      hear(at, boot, heartbeat);
+      if (!heartbeat.links.nodes.empty()) relayed_at_[heartbeat.links.nodes.front()] = at.now;
+    }
     return;
   }
   const Ping& ping = std::get<Ping>(message);

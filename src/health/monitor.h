@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <optional>
 #include <utility>
@@ -83,6 +85,7 @@ class Monitor {
   void pong(const Situation& at, replica::Member to);
   void take(const Situation& at, replica::Member from, const Pong& pong);
   void hear(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat);
+  [[nodiscard]] bool lacks_relay(const protocol::Heartbeat& heartbeat, HostTime now) const;
   void relay(HostTime now);
   void note_news(const Situation& at, const std::vector<protocol::LinkReport>& reports);
   void keep_time(const Situation& at);
@@ -98,6 +101,7 @@ class Monitor {
   std::deque<Mark> marks_;      // oldest first
   replica::Index overdue_ = 0;  // of the last mark that has grown old
   Relay relay_;
+  absl::flat_hash_map<NodeIndex, HostTime> relayed_at_;  // by others, for each agent's first node
   HostTime next_relay_ = kLongAgo;
   Output out_;
   std::vector<VerdictRecord> committed_;  // since the last `work`

@@ -354,6 +354,15 @@ TEST_F(Verdicts, AHalfReadBacklogCondemnsNoNodeAtTheEndOfACutLink) {
   EXPECT_EQ(count(Condition::healthy), health.size() - 1);
 }
 
+TEST_F(Verdicts, ASwitchThatWasDownBeforeARollCallGetsNoNewLease) {
+  dead[sw(0)] = now;
+  pass(500ms);
+  ASSERT_EQ(node(sw(0)), Condition::down);
+  evidence.call_roll(now);
+  pass(400ms);
+  for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::failed);
+}
+
 TEST_F(Verdicts, AgentsThatKeepComingAndGoingCannotPutOffAVerdictForEver) {
   evidence.call_roll(now);
   dead[edge(0)] = now;

@@ -91,5 +91,19 @@ TEST_F(Offers, AFollowerRelaysItsSubscribersHeartbeatsAndALateOneUndoesNoNews) {
   EXPECT_EQ(monitors[0].agents(at(0)).front().controller, 2);
 }
 
+TEST_F(Offers, AFollowerAlsoRelaysAnAgentWhoseOwnControllerHasStoppedDoingSo) {
+  const auto leader_hears = [&](Micros local_us) {
+    const auto beat = protocol::Heartbeat{local_us, ask(0).clock.value().plant_us, {.nodes = {edge}}, 2};
+    monitors[1].on_heartbeat(at(1), 7, beat);
+    pass(30ms);
+    return !monitors[0].agents(at(0)).empty();
+  };
+  monitors[1].on_peer(at(1), 2, Relay{{{7, {1, ask(0).clock.value().plant_us, {.nodes = {edge}}, 2}}}});
+  pass(100ms);
+  EXPECT_FALSE(leader_hears(2));
+  pass(70ms);
+  EXPECT_TRUE(leader_hears(3));
+}
+
 }  // namespace
 }  // namespace hollowmere::health
