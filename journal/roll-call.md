@@ -93,3 +93,6 @@ after another, when all agents would crowd the first. I did not build it.
 I read the traces of all but 721. For 284 I weighed relaying every report of news instead. But relays leave in batches, so one end's report could still come alone.
 A change in the messages gives each seed another run, so a seed that passes proves little, and each cause has a unit test. With all three mended, the longest repair
 of those 1,000 seeds took 1,650 ms.
+
+The changed runs then showed a fourth fault, in `--drills --controllers 5 --seed 345`. A leader that could send but not receive got no relays, and called a healthy
+cell behind a failed switch `down`. Its successor committed that entry. A leader now calls the roll while it has not heard a majority for 140 ms.

@@ -16,6 +16,8 @@ using protocol::Offer;
 
 // Heartbeats that come closer together than this are relayed in one message. News does not go that way.
 constexpr Duration kRelayEvery = timers::kHeartbeatEvery / 5;
+// Whatever is sent at each heartbeat has stopped if none has come for so long.
+constexpr Duration kStoppedAfter = timers::kHeartbeatEvery + 2 * kRelayEvery;
 
 std::size_t count_agents(const ledger::Tables& tables) {
   absl::flat_hash_set<std::string_view> addresses;
@@ -57,7 +59,7 @@ void Monitor::hear(const Situation& at, std::uint64_t boot, const protocol::Hear
 bool Monitor::lacks_relay(const protocol::Heartbeat& heartbeat, HostTime now) const {
   if (heartbeat.links.nodes.empty()) return false;
   const auto last = relayed_at_.find(heartbeat.links.nodes.front());
-  return last == relayed_at_.end() || now - last->second > timers::kHeartbeatEvery + 2 * kRelayEvery;
+  return last == relayed_at_.end() || now - last->second > kStoppedAfter;
 }
 
 void Monitor::relay(HostTime now) {
@@ -97,6 +99,7 @@ void Monitor::age_marks(HostTime now) {
 }
 
 void Monitor::on_peer(const Situation& at, replica::Member from, PeerMessage message) {
+  peers_[from].last_message = at.now;
   if (const Pong* answer = std::get_if<Pong>(&message)) return take(at, from, *answer);
   if (const Relay* relayed = std::get_if<Relay>(&message)) {
     for (const auto& [boot, heartbeat] : relayed->items) {
@@ -106,7 +109,7 @@ void Monitor::on_peer(const Situation& at, replica::Member from, PeerMessage mes
     return;
   }
   const Ping& ping = std::get<Ping>(message);
-  peers_[from] = {ping.sender, at.now, ping.local_us};
+  peers_[from] = {ping.sender, at.now, ping.local_us, at.now};
   pong(at, from);
 }
 
@@ -136,6 +139,12 @@ void Monitor::keep_time(const Situation& at) {
   if (leads(at)) clock_.lead(plant_time(at.tables->time_us), at.now);
 }
 
+// It gets no relays, so all agents seem absent. Its verdicts may still reach the others, who would commit them.
+bool Monitor::is_deaf_leader(const Situation& at) const {
+  const auto is_heard = [&](const Peer& peer) { return at.now - peer.last_message <= kStoppedAfter; };
+  return leads(at) && std::ranges::count_if(peers_, is_heard) < std::ssize(peers_) / 2;
+}
+
 void Monitor::work(const Situation& at) {
   for (VerdictRecord& record : std::exchange(committed_, {}))
     out_.verdicts.emplace_back(std::move(record)).commit = at.now - ruled_at_;
@@ -146,7 +155,7 @@ void Monitor::work(const Situation& at) {
     const Duration gap = *now - std::exchange(last_work_, now).value_or(plant_time(-kNever));
     // What was heard would lie in the future.
     if (gap < -timers::kHeartbeatEvery) evidence_ = {};
-    if (std::chrono::abs(gap) > 2 * timers::kHeartbeatEvery) evidence_.call_roll(*now);
+    if (std::chrono::abs(gap) > 2 * timers::kHeartbeatEvery || is_deaf_leader(at)) evidence_.call_roll(*now);
   }
 
   // A new leader answers at once, since its followers can serve no agent before.

@@ -71,6 +71,7 @@ class Monitor {
     MemberStatus status;
     HostTime heard = kLongAgo;
     Micros echo_us = 0;  // from its last Ping
+    HostTime last_message = kLongAgo;
   };
   // The leader had applied so much, some time after this controller asked.
   struct Mark {
@@ -79,6 +80,7 @@ class Monitor {
   };
 
   [[nodiscard]] bool leads(const Situation& at) const { return at.caught_up && at.role.leader == self_; }
+  [[nodiscard]] bool is_deaf_leader(const Situation& at) const;
   [[nodiscard]] MemberStatus own_status(const Situation& at) const;
   void age_marks(HostTime now);
   [[nodiscard]] protocol::Offer offer(const Situation& at);

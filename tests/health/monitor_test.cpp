@@ -91,6 +91,14 @@ TEST_F(Offers, AFollowerRelaysItsSubscribersHeartbeatsAndALateOneUndoesNoNews) {
   EXPECT_EQ(monitors[0].agents(at(0)).front().controller, 2);
 }
 
+TEST_F(Offers, ALeaderThatHearsNoMajorityTakesNoAgentToBeAbsent) {
+  pass(1s);
+  EXPECT_FALSE(monitors[0].awaits_agents(now));
+  mute[1] = true;
+  pass(160ms);
+  EXPECT_TRUE(monitors[0].awaits_agents(now));
+}
+
 TEST_F(Offers, AFollowerAlsoRelaysAnAgentWhoseOwnControllerHasStoppedDoingSo) {
   const auto leader_hears = [&](Micros local_us) {
     const auto beat = protocol::Heartbeat{local_us, ask(0).clock.value().plant_us, {.nodes = {edge}}, 2};
