@@ -95,6 +95,9 @@ void Flows::resolve(const Moment& now) {
 
 // Finds the slots that they share, and the places where one keeps its frames for another.
 void Flows::relate(Siblings& siblings) {
+  // Stored grants of a line may have been booked as if all its messages were one. Beside a graph they share by message.
+  const bool are_lines =
+      std::ranges::all_of(siblings.flows, [](const Flow* one) { return one->grant().wiring.empty(); });
   for (Flow* flow : siblings.flows) {
     flow->fallbacks.clear();
     for (Flow::Place& place : flow->places) place.keeps = false;
@@ -112,8 +115,7 @@ void Flows::relate(Siblings& siblings) {
         if (flow->steps[hop].node == nullptr || !has_slot_of(*other, flow->grant().hops[hop])) continue;
         const std::size_t instances = std::min<Micros>(2 + micros(timers::kMaxLag) / flow->period_us, kMostInstances);
         Flow::Step& step = flow->steps[hop];
-        // Stored grants of a line may have been booked as if all its messages were one.
-        const Message message = flow->grant().wiring.empty() ? Message::none : flow->places[hop + 1].message;
+        const Message message = are_lines ? Message::none : flow->places[hop + 1].message;
         const std::tuple key{flow->grant().hops[hop].resource, message, step.seat == nullptr ? 0 : kind_of(*step.seat)};
         step.shared = &siblings.shared.try_emplace(key, instances).first->second;
       }

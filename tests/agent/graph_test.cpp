@@ -99,7 +99,7 @@ class Graphs : public testing::TestWithParam<bool> {
 
   static auto about(int count) { return testing::AllOf(testing::Ge(count - 3), testing::Le(count + 3)); }
 
-  Rig rig;
+  Rig rig{false, 1, {}, 1};  // one lane
   Carriers carriers{rig};
 };
 INSTANTIATE_TEST_SUITE_P(Attached, Graphs, testing::Bool());
@@ -133,6 +133,31 @@ TEST_P(Graphs, ASinkThatNoGrantReachesCountsWhatWasDueBeforeItHeardOfItsDutyButO
     rig.run(3 * kSecond);
     EXPECT_EQ(rig.delivery(row_id("c", 1)).lost, 50);
   }
+}
+
+// As around a change from one to the other, while both release.
+TEST_P(Graphs, ALineOfTheSameChainSharesItsSlots) {
+  admit({});
+  const Install graph = install({}, kEdge1);
+  Install line =
+      Way{.id = 3, .generation = 2, .deadline_us = 10 * kPeriod, .program = "p", .attached = GetParam()}.install(
+          rig.plant_time());
+  Grant grant{0, kPeriod};
+  for (const std::size_t hop : {0, 2, 4, 5, 6}) grant.hops.push_back(graph.holding.grant->hops[hop]);
+  bind_to_chain(grant, *line.holding.spec);
+  line.holding.grant = std::make_shared<Grant>(grant);
+  line.path = path_of(rig.plant(), grant);
+  rig.send(line);
+  rig.run(300 * kMs);
+  ASSERT_EQ(rig.started.back().grant, 3);
+  const BeginDuty duty = Way{.generation = 2, .deadline_us = 10 * kPeriod, .attached = GetParam()}.duty(
+      rig.plant_time() / kPeriod * kPeriod + kPeriod);
+  rig.send(duty);
+  rig.run(kSecond);
+  const Delivery delivery = rig.delivery();
+  EXPECT_GT(delivery.on_time, 40);
+  EXPECT_EQ(delivery.cycles(), delivery.on_time);
+  EXPECT_EQ(rig.delivery(row_id("c", 1)).no_grant, 0);
 }
 
 TEST_P(Graphs, AJoinNeedsAllOfItsInputs) {
