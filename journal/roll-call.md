@@ -96,3 +96,12 @@ of those 1,000 seeds took 1,650 ms.
 
 The changed runs then showed a fourth fault, in `--drills --controllers 5 --seed 345`. A leader that could send but not receive got no relays, and called a healthy
 cell behind a failed switch `down`. Its successor committed that entry. A leader now calls the roll while it has not heard a majority for 140 ms.
+
+Rolling seeds 236 and 254 then left a chain unprotected on an empty plant. I first blamed the retries' rest, but every retry ran and found no room.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 236 | The search for a standby did not find the one that the chain had lost. | That one is tried too, from `former_grants`. Only protected chains remember those. |
+| 254 | The promoted fallback held room that every new set of fallbacks needed, probably on a link of 20 Mbit/s. | A chain with no protection left goes back to its former grant alone, and is protected in a second step. |
+
+Both seeds kept their runs and now pass. These two causes have no unit test.

@@ -1,6 +1,7 @@
 #include "repair/protect_again.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 
 #include "analysis/suggested.h"
@@ -46,7 +47,35 @@ Grants by_example(const ledger::Tables& tables, planner::Planner& planner, const
   return grants != nullptr ? if_free(tables, planner, chain, *grants) : Grants();
 }
 
+bool is_same_way(const Grant& one, const Grant& other) {
+  return one.release_us == other.release_us && std::ranges::equal(one.hops, other.hops);
+}
+
+// A promoted fallback can hold the very room that the chain's fallbacks need. Then the chain first goes back to its
+// former grant alone, and gets its fallbacks when the room is free.
+Grants way_back(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const GrantPtr& present) {
+  Grants former = [&] {
+    Trial without_present(planner);
+    without_present.release(present);
+    return if_free(tables, planner, chain, chain.former_grants);
+  }();
+  if (former.empty() || former.front()->without.size() > chain.without.size() ||
+      is_same_way(*former.front(), *present) || !Trial(planner).book(former.front()))
+    return {};
+  return {former.front()};
+}
+
 }  // namespace
+
+planner::Plan standby_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+                            const GrantPtr& twin, bool explain) {
+  planner::Plan plan = planner.plan(*chain.spec, {.twin = twin, .explain = explain});
+  if (std::holds_alternative<Grants>(plan) || chain.former_grants.empty()) return plan;
+  Grants pair = if_free(tables, planner, chain, chain.former_grants);
+  std::erase_if(pair, std::mem_fn(&Grant::is_fallback));
+  const bool had_twin = std::erase_if(pair, [&](const GrantPtr& grant) { return is_same_way(*grant, *twin); }) == 1;
+  return had_twin && pair.size() == 1 ? pair : plan;
+}
 
 planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                             const ledger::Need& need, bool explain, GrantId& twin) {
@@ -65,6 +94,10 @@ planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& plan
         spec, {.release_us = need.best->grant->release_us, .may_lack = need.best->grant->without, .explain = explain});
     if (std::holds_alternative<Grants>(moved)) return moved;
     if (Grants grants = by_example(tables, planner, chain); !grants.empty()) return grants;
+    // With one grant alone, it has no protection to lose on the way.
+    if (sound.size() == 1) {
+      if (Grants grants = way_back(tables, planner, chain, need.best->grant); !grants.empty()) return grants;
+    }
     // Fallbacks that are too slow are better than none.
     if (added == nullptr || left.exposed.size() >= exposure_with(*tables.plant, spec, sound, {}).exposed.size())
       return moved;

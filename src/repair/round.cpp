@@ -42,7 +42,7 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   twin = 0;
   if (need.kind == Need::standby) {
     twin = need.best->id;
-    return planner.plan(*chain.spec, {.twin = need.best->grant, .explain = explain});
+    return standby_again(tables, planner, chain, need.best->grant, explain);
   }
   const Spec& spec = spec_for(chain, need);
   planner::PlanOptions options = options_for(tables, chain, need, explain);
