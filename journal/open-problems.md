@@ -55,5 +55,5 @@ Standbys as a level of protection, and the search for contested room, [were weig
 
 - Batches have run on no GPU, and the warning of real-time throttling has never fired.
 - The simulation has no HTTP server and no programs' sockets, so its rules for a hung process are a second copy. It does not find the entry that aborted 0.2.0 ([mixed-simulation](mixed-simulation.md#what-it-finds-in-020)).
-- CI drops the timed rules on a busy machine, and no test with real processes now demands that a dead switch is `suspect` with its links ([changed-tests](changed-tests.md)).
+- CI drops the timed rules on a busy machine ([changed-tests](changed-tests.md)).
 - [overload](overload.md) gives no run for its aims: 90% of the peak at five times the load, 20 ms at p99 beside refused clients, 50 ms beside a starved controller, and four changeovers of 5,000 at once.

@@ -30,10 +30,10 @@ class DeadRegions(ManualTest):
     def test_a_dead_switch_takes_no_grant_from_when_its_link_is_suspect(self):
         between_its_devices = chain(source="cam-0", sink="cam-1")
         self.run_chain("local", between_its_devices)
+        time.sleep(LONGER_THAN_ANY_VERDICT_S)  # a leader that has only just heard the last agent blames nobody yet
         with self.stopped("west"):
             first = self.until(lambda: "backbone" in (seen := self.conditions()) and seen)
-            # A leader that has only just heard the last agent doubts it, but does not blame it yet.
-            self.assertIn((first.get("west"), first.get("cam-0")), [(first["backbone"],) * 2, ("unreachable",) * 2])
+            self.assertEqual((first.get("west"), first.get("cam-0")), (first["backbone"],) * 2)
             self.assertEqual(self.put("new", between_its_devices, code=409)["reason"], "path_unhealthy")
             self.until(lambda: self.get("local")["state"] == "revoked")
 
