@@ -23,7 +23,8 @@ class PlantClock {
 
   // Returns whether a clock that was known has stepped.
   bool correct(const protocol::Clock& clock, Micros local) {
-    const Micros offset = protocol::corrected_offset(offset_, clock, local);
+    Micros offset = protocol::corrected_offset(offset_, clock, local);
+    if (offset_ && *offset_ - offset < kMostSlewed) offset = std::max(offset, *offset_ - kSlewAtOnce);
     const bool stepped = offset_ && std::abs(offset - *offset_) > kStep;
     if (stepped || !offset_) latest_ = local + offset;
     offset_ = offset;
@@ -31,6 +32,11 @@ class PlantClock {
   }
 
  private:
+  // After a vote the controllers' time is behind by a heartbeat's journey, and agents hear of that one after another.
+  // If each went back at once, real frames would miss their slots until the last has.
+  static constexpr Micros kMostSlewed = 5 * kMillisecond;
+  static constexpr Micros kSlewAtOnce = 50;
+
   std::optional<Micros> offset_;
   Micros latest_ = 0;
 };
