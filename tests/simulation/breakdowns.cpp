@@ -352,6 +352,12 @@ bool Breakdowns::explains(PartIndex part) const {
     const NodeIndex home = plant_->home(node);
     return host != nullptr && (home == host->node || !links_between(agents_.host_of(home), *host).empty());
   };
+  // A link that has really been bad stays degraded for a while, by its own fault.
+  const auto was_bad = [&](const Breakdown& each) {
+    return each.kind == Kind::bad_link && std::ranges::count(each.parts, part) > 0 &&
+           each.over_at > world_.now() - micros(timers::kHoldFor);
+  };
+  if (std::ranges::any_of(breakdowns_, was_bad)) return true;
   return std::ranges::any_of(present_, [&](const Breakdown* each) {
     const NodeIndex a = is_link_part(part) ? plant_->links()[index].a : index;
     const NodeIndex b = is_link_part(part) ? plant_->links()[index].b : index;
