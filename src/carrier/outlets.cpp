@@ -93,11 +93,14 @@ void Outlets::begin(const protocol::BeginDuty& begin, const Moment& now) {
   const Duty& duty = begin.duty;
   const Cycles cycles(duty);
   Outlet& outlet = outlet_of({begin.chain, duty.sink});
-  if (outlet.next == kNever) outlet.watched_from_us = now.plant;
-  follow(
-      outlet,
-      {duty.generation, duty.period_us, duty.rate, cycles.phase_of(duty.from_us), duty.deadline_us, duty.deadline_us},
-      std::max(duty.from_us, now.plant - duty.deadline_us));
+  const Micros phase_us = cycles.phase_of(duty.from_us);
+  Micros first_us = std::max(duty.from_us, now.plant - duty.deadline_us);
+  if (outlet.next == kNever && begin.tried_from_us > 0 && begin.tried_from_us < first_us) {
+    first_us = cycles.first_release(phase_us, begin.tried_from_us);
+  } else if (outlet.next == kNever && !closed_.contains(*outlet.key)) {
+    outlet.watched_from_us = now.plant;
+  }
+  follow(outlet, {duty.generation, duty.period_us, duty.rate, phase_us, duty.deadline_us, duty.deadline_us}, first_us);
   outlet.duty = duty.generation;
   outlet.until_us = kNever;
   advance(outlet, now);

@@ -161,8 +161,9 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
     tell_hosts(sinks, end, hold, now);
   }
   if (!after.duty) return;
+  const Micros tried_from_us = before && !before->duty ? before->handover_us.value_or(0) : 0;
   for (const Duty& duty : duties_of(*after.duty)) {
-    const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, after.spec->attached}; };
+    const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, after.spec->attached, tried_from_us}; };
     tell_hosts({&duty.sink, 1}, begin, hold, now);
   }
 }

@@ -165,7 +165,9 @@ struct BeginDuty {
   std::string chain;
   Duty duty;
   bool attached = false;
-  TAGS(chain = 1, duty = 2, attached = 3);
+  // Of a chain's first duty: its sources have had turns since then. A sink that no grant reaches has not heard of them.
+  Micros tried_from_us = 0;
+  TAGS(chain = 1, duty = 2, attached = 3, tried_from_us = 4);
 };
 
 // Periods that do not end by `until_us` were not due.

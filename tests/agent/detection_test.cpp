@@ -244,11 +244,11 @@ TEST(PlantTime, IgnoresSlowAnswersAndRunsBackwardsOnlyInAStep) {
   EXPECT_EQ(clock.at(96'000), 5);
 }
 
-TEST(PlantTime, GoesBackByAFewMillisecondsOnlyLittleByLittle) {
+TEST(PlantTime, GoesBackLittleByLittleAfterTheControllersWereSilent) {
   PlantClock clock;
   EXPECT_FALSE(clock.correct({0, 502'000}, 0));
   for (Micros answers = 1; answers < 50; ++answers) {
-    const Micros local = answers * 100'000;
+    const Micros local = kSecond + answers * 100'000;
     EXPECT_FALSE(clock.correct({local, local + 500'000}, local));
     EXPECT_EQ(clock.at(local) - local, std::max<Micros>(500'000, 502'000 - 50 * answers));
   }

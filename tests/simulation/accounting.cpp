@@ -65,8 +65,13 @@ class Accounting {
       const auto is_served = [&](const Sink& sink) {
         return has_word_of(heard[sink.node], sent) || breakdowns_.was_broken(sink.node, sent.at - kLongestWait, until);
       };
+      // For a source that cannot know it, a chain that has let go of its programs is as good as over.
+      const auto has_let_go = [&](const Chain& chain) {
+        return from + kLongestWait < sent.at && !chain.spec->attached && chain.duty &&
+               chain.duty->generation == chain.generation && chain.duty->from_us <= sent.instance_us;
+      };
       const auto is_settled = [&](const Chain& chain) {
-        return chain.over() || std::ranges::all_of(sinks_of(*chain.spec), is_served) ||
+        return chain.over() || has_let_go(chain) || std::ranges::all_of(sinks_of(*chain.spec), is_served) ||
                (chain.timed && (!chain.next().spec || std::ranges::all_of(sinks_of(**chain.next().spec), is_served))) ||
                std::ranges::any_of(chain.grants, [&](const Holding& holding) {
                  return std::ranges::all_of(sinks_of(*holding.spec), is_served);
