@@ -144,7 +144,7 @@ void Rig::serve(Process& process, const ToController& message, std::uint32_t con
     Table table{.at_us = plant_time(), .ended = ended};
     for (const auto& [id, install] : grants) table.grants.push_back(install);
     for (const auto& [generation, duty] : duties) {
-      if (&process == &at(duty.duty.sink)) table.duties.push_back(duty);
+      if (&process == &at(duty.duty.sink)) table.duties.push_back({duty.chain, duty.duty, duty.attached});
     }
     reply(Welcome{subscription.number, {std::nullopt, plant_time()}});
     reply(slice_for(process));

@@ -180,6 +180,12 @@ bool Record::check_timed(const ledger::Change& change, const ledger::Command* ca
     world_.count("timed changes that outlived a revocation");
     return true;
   }
+  if (cause != nullptr && std::holds_alternative<ledger::Retime>(cause->action) && was != nullptr && is != nullptr) {
+    world_.require(is->spec == was->spec && is->at.wall_us == was->at.wall_us && is->at.plant_us < was->at.plant_us &&
+                       after.spec == change.before->spec && after.state == change.before->state,
+                   "{} has changed by more than its plant time", after.id());
+    return true;
+  }
   const auto* decide = cause != nullptr ? std::get_if<ledger::Decide>(&cause->action) : nullptr;
   if (is != nullptr) {
     world_.require(decide != nullptr && decide->at, "{} has a timed change unasked", after.id());
