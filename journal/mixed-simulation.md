@@ -108,3 +108,32 @@ Seen once in other campaigns: a `readmit` chain whose distant timed put has no p
 
 Of 500 drills with `--rolling` on five controllers, 5 broke a rule. In three a chain stayed on its failed path for over 2 s; in the one that I traced, the final verdict
 came 1.5 s after the fault. In one, a cut link made the healthy switch behind it suspect. One passed `gap_us`.
+
+## Attached chains, once more
+
+This supersedes the attached rows of the table above. The trace now shows each turn of a source and each word to a sink, which made most of these plain
+within one screen. Each was replayed from its seed before and after the mend. They have no unit tests of their own, except the clock's.
+
+| Message | Cause | Mended by |
+|---|---|---|
+| never heard | The old duty ended before the instant of a timed spec, and the outlet stayed shut. | Asking at each cycle whether a grant of another spec covers it, and not once at the end of the duty |
+| never heard | Two grants were removed one after the other, and the one that was left for that moment had stopped. | A removed grant's cycles stay owed |
+| never heard | A sink that a graph's grant is without knew nothing until the first duty, and skipped a frame between two duties. | The first duty names the trial's instant. An outlet that was just closed knows what it has told. |
+| lost cycles, `overran` | The ledger seats frames by their first slot, and the carrier also by their end. A leap slot moved the end, so one booked batch ran as two and took another chain's lane. | Leaving leap slots out of a batch's end |
+| lost cycles, one at a timed change | The instant lay within a frame rate's cycle, the old spec had had the source's turn, and the new one was counted for it too. | The new duty begins with the next cycle |
+| lost cycles, `jitter` | After all controllers restart, the vote is behind by a heartbeat's journey, 2.4 ms in one seed. Agents went back one by one over 200 ms, and frames missed their slots meanwhile. | Going back by 50 us an answer |
+
+Slewing at all times was wrong: an agent's own step of 1.3 ms then lasted long enough to fail its node. So it holds only after the controllers were silent.
+It ends at 5 ms, since an agent that starts meanwhile takes the controllers' time at once, and would be out of step for over ten seconds. A vote that is
+further behind still costs frames. The better mend is a vote that knows its round trip, which needs a new message.
+
+The oracle was wrong three times. A link that has really lost datagrams stays degraded for five seconds by its own fault. A timed change may be retimed after plant
+time stood still. And a source that is out of touch cannot be answered once its chain is no longer attached, just as when it is retired.
+
+Still open, each seen once or twice in about 1,300 seeds:
+
+- A join whose one source is out of touch and keeps an older phase names the result by that source's instance.
+- After a retire and a put with another rate, a sink hears `lost` for an old cycle that overlaps the first new one.
+- A graph whose sources switch 400 ms after the named instant loses the cycles in between.
+- An agent that is out of touch makes a timed change that was dropped, and the oracle does not know that spec.
+- A stage that hangs is judged failed only after 1.9 s.
