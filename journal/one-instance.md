@@ -68,6 +68,9 @@ another 1,400 puts are refused for room or put off for a trial.
 - A sink that heard nothing around a change of period passed from one spec's cycles to the other's and back without end. It now tells one
   cycle before it passes on again.
 - A repeated `Install` that came with a probe's answer kept a new chain from starting at the release that it had reported.
+- A trial asked only for the results of the grant that was probed. With its program hung, a graph's fallback gave both sinks 18 good results, and
+  the put was taken back. Lines and failing programs had the same fault, hidden by a repair that came before the verdict. A fallback's result now
+  passes its twin's trial. Outside a trial it does not count, because a move must show that the new path itself works.
 
 ## What cannot be had
 

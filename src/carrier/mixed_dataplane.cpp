@@ -32,7 +32,6 @@ void MixedDataplane::install(const protocol::Install& install, Micros loaded_loc
   const Holding& holding = install.holding;
   if (!holding.spec->attached) return;
   Attached& grant = grants_[holding.id];
-  grant.is_flowing |= holding.grant->is_fallback();
   grant.has_other_sinks = !holding.spec->other_sinks.empty();
   if (holding.spec->protection != Protection::none && !std::exchange(grant.is_protected, true)) ++protected_;
   orders_.emplace_back(install);

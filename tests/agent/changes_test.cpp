@@ -309,6 +309,35 @@ TEST_F(Changes, AFallbackCarriesANewSpecWhoseStageFailsOnTrial) {
   run(2 * kSecond);
   const std::vector<Carriers::Heard> results = heard("c");
   EXPECT_LE(std::ranges::count(results, false, &Carriers::Heard::is_intact) * kPeriod, gap_us);
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+  EXPECT_FALSE(ledger.find("c")->failed_change);
+  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "v2"));
+}
+
+TEST_F(Changes, AGraphPassesItsTrialByAFallbackButOnlyByOneThatGivesAResult) {
+  Spec spec = spec_of("c");
+  spec.protection = Protection::edge;
+  spec.other_sinks = {{.node = kCam}};
+  attach(kCam, ProgramRole::sink, "c");
+  ASSERT_TRUE(put(spec));
+  run(400 * kMs);
+  spec.stages[0].program = "broken";
+  ASSERT_TRUE(put(spec));
+  run(2 * kSecond);
+  EXPECT_EQ(ledger.find("c")->spec->stages[0].program, "v1");
+
+  spec.stages[0].program = "v2";
+  ASSERT_TRUE(put(spec));
+  const ChainPtr chain = ledger.find("c");
+  const Grant& tried = *std::ranges::find(chain->grants, chain->generation, &Holding::generation)->grant;
+  const std::string first = ledger.plant().nodes()[tried.programs.at(0).node].id;
+  carriers.answer = [&](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.name == "v2" && call.program.node == first ? Cause::overran : Cause::none};
+  };
+  run(2 * kSecond);
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+  EXPECT_FALSE(ledger.find("c")->failed_change);
+  EXPECT_THAT(carriers.heard.back().programs, testing::ElementsAre("v2"));
 }
 
 TEST_F(Changes, APutSoonAfterTheFirstLosesNoFrame) {
