@@ -115,3 +115,14 @@ The aim was two cycles more than without batches, and only the single node comes
 takes about 150 µs to plan again. These runs shared 32 cores with builds, so they cannot compare the two ways to draft.
 Of the 280 ms of processor time for 882 chains, 120 are searches, 47 are the slots that a new grant shares with its old one, and 37 are the ledger.
 On a full plant, refusing all 835 chains of 40 nodes took 0.55 s of processor time.
+
+`bench/batched_outages.py` repeats this with the repository's own workloads. These are three runs on an idle 32-core machine, and none revoked a chain.
+
+| Outage p99, ms | One node | 8 nodes and the leader | A switch | 40 nodes |
+|---|---|---|---|---|
+| 3,000 plain chains | 70; 80; 70 | 110; 110; 110 | 130; 120; 120 | 140; 140; 130 |
+| 8,000 batched | 90; 90; 80 | 130; 140; 140 | 190; 190; 210 | 250; 280; 260 |
+| Chains displaced, plain and batched | 11 to 15, 14 to 26 | 61 to 63, 167 to 194 | 212 to 219, 562 to 601 | 299 to 309, 815 to 834 |
+
+So the busy machine was not the cause. The script's seed is fixed, because the twelve programs that it draws decide how many chains fit: seeds 2 and 3
+fill the plant before 8,000, as does `generate --programs 12`, and a failure then revokes hundreds.

@@ -183,3 +183,49 @@ draws from the declared profiles and from the measurements.
 The first row admits nothing because the wired data has only 1,000 samples; the limit in the second is an assumption. The
 measurements are the DETERMINISTIC6G project's (University of Stuttgart, CC BY-SA 4.0; Ericsson and Fraunhofer IPT,
 CC BY-ND 4.0), from github.com/DETERMINISTIC6G/deterministic6g_data. Nothing of them is kept here.
+
+## History
+
+After a plant's initial load, a change to a tenth of its chains and the loss of 40 edge nodes. Times are in milliseconds, as the median
+and the worst of 5, on a 32-core AMD EPYC virtual machine that other work kept busy.
+
+```sh
+hollowmere generate site --edge-nodes 10000 --seconds 0
+bench/history.py site
+```
+
+| Plant | Entries | `history` | `history --all` | `history CHAIN` |
+|---|---|---|---|---|
+| The steelworks | 3,635 | 50 / 56 | 72 / 75 | 17 / 19 |
+| The site | 82,136 | 985 / 1,048 | 1,215 / 1,648 | 105 / 134 |
+
+## Live pages
+
+Twenty open pages on the site's 75,000 chains, with 100 edits a second and one controller. Each figure is the range of three runs of 8 s, on a
+32-core virtual machine that other work kept busy. [`bench/api/pages.py`](../bench/api/pages.py) has the commands.
+
+| Each page shows | Cores | `/metrics` meanwhile, median | Worst |
+|---|---|---|---|
+| The overview | 0.26 to 0.28 | 12 to 14 ms | 17 to 25 ms |
+| A list of chains too | 0.66 to 0.74 | 14 to 19 ms | 22 to 87 ms |
+
+## Payloads
+
+`payload_bench` sends messages over one loopback link. The figures are Gbit/s for each core, with sender and receiver counted together,
+on a busy AMD EPYC virtual machine: the medians of three runs. Only the agents encrypt. With GSO and GRO, loopback makes no packets at all.
+
+| Message | Bare `sendmmsg` and `recvmmsg` | Bare, with GSO and GRO | Agents |
+|---|---|---|---|
+| 1 kB | 1.5 | 1.5 to 1.6 | 1.0 |
+| 60 kB | 2.4 to 2.7 | 54 to 61 | 14 to 16 |
+| 4 MB | 2.1 to 2.4 | 30 to 43 | 12 to 14 |
+
+## Paused agents
+
+`bench/agent_pauses.py` loads 20,000 protected chains on eight agents, and pauses the busiest for 20 to 300 ms. No run on that busy machine revoked a chain.
+
+| Plant | Chains that carry frames | Pauses | Longest stall of an agent, ms |
+|---|---|---|---|
+| One switch that all chains cross | 1% | 9 | 210 |
+| The same, at a period of 500 ms | All | 4 | 504 |
+| A site of rings and daisy chains, fully protected | 1% | 4 | 402 |

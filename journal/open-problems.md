@@ -36,6 +36,8 @@ Standbys as a level of protection, and the search for contested room, [were weig
 | Measure | Aim | Where |
 |---|---|---|
 | Outage p99 when 40 nodes fail | 110 ms | [Figures](../docs/figures.md#outages) |
+| Goodput at twice and five times the peak load: 70 to 81%, and 43 to 50%. At five times a 429 takes up to 1.1 s at p99. | 90%, and 100 ms | [overload](overload.md#too-much-load) |
+| The peak of fully protected decisions on 2 cores is 16 to 20% below 0.2.0's, for no known reason. | No loss | The same |
 | Outages of batched chains | Two cycles more than without batches | [batches](batches.md#live) |
 | Cycles that a fully protected chain loses to a ring's switch: up to 11 | 3 | [link-notices](link-notices.md#what-a-rings-switch-costs) has the floor and two cures. |
 | p99 at 20,000 changes a second with 1,000 agents | 20 ms on one machine. On a hundred, 50 ms, and 500 ms with the leader lost and a slow disk. | [agents-in-a-burst](agents-in-a-burst.md), [separate-machines](separate-machines.md) |
@@ -56,4 +58,4 @@ Standbys as a level of protection, and the search for contested room, [were weig
 - Batches have run on no GPU, and the warning of real-time throttling has never fired.
 - The simulation has no HTTP server and no programs' sockets, so its rules for a hung process are a second copy. It does not find the entry that aborted 0.2.0 ([mixed-simulation](mixed-simulation.md#what-it-finds-in-020)).
 - CI drops the timed rules on a busy machine ([changed-tests](changed-tests.md)).
-- [overload](overload.md) gives no run for its aims: 90% of the peak at five times the load, 20 ms at p99 beside refused clients, 50 ms beside a starved controller, and four changeovers of 5,000 at once.
+- Making room, large changeovers and sick controllers [were measured](overload.md#measured) on one machine only.

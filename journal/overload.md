@@ -44,3 +44,71 @@ elected a new leader, because the leader noticed its own a heartbeat before the 
 
 I first let a follower with a slow disk serve until it really lagged. It looked fine for 8 s, until the leader's window of 4 MiB was full. The requests
 that arrived in the half second before its lag showed then waited 2 s: p99 1,682 and 2,000 ms. Now one rule covers both ailments.
+
+## Measured
+
+All runs had a 32-core AMD EPYC virtual machine to themselves. Where both are given, 0.2.0 (796ca03) and the new version took turns, three times each.
+
+### Too much load
+
+`bench/overload.py --seed 78 overload`, at dcb0b65. The load is a multiple of each run's own peak.
+
+| | 0.2.0 | New |
+|---|---|---|
+| Peak, decisions a second | 6,582; 5,739; 5,553 | 5,258; 4,826; 4,572 |
+| Twice that: decided in time, of the peak | 0; 0; 0 | 80; 70; 81% |
+| p50 and p99 of those decisions, ms | | 479 to 521, and 1,287 to 1,559 |
+| p99 of a 429, ms | None was sent | 85; 64; 51 |
+| Clients that gave up | All | 897; 0; 0 |
+| Five times: decided in time, of the peak | No result within the 80 s that I allowed the script | 47; 43; 50% |
+| p50 and p99 of those decisions, ms | | 625 to 649, and 1,711 to 1,933 |
+| p99 of a 429, ms | | 420; 1,081; 462 |
+| Clients that gave up | | 476; 497; 22. The first run also had 1,707 answers of 503. |
+| Repair of an edge node, s | | 0.14; 0.21; 0.24 |
+
+The collapse is gone, but **the aim of 90% is missed at both loads, and that of a 429 within 100 ms at five times**. A likely cause is that some 20,000
+refusals a second share two cores with the planner. That was not profiled. Decisions also wait up to four times the half second that shedding aims at.
+
+**The peak itself is 16 to 20% lower than 0.2.0's** in each pair, and the ranges do not overlap. The cause is not known.
+
+The first form of this case moved 2,400 fully protected chains, with controllers on 4 cores. It had no stable peak, so it was rewritten.
+0.2.0 made 87 to 98 decisions a second, and had no goodput at five times that. The new version's peak was 3,403, 9,568 and 2,559, with 429s at a p99 of 7 to 13 ms
+and no timeouts. The exception was 48,000 a second offered: the Python clients were saturated, 21,587 timed out, and a repair was seen only after 7.7 s.
+
+### Crowds and sick controllers
+
+| `--seed 77 refusals`: another client's p99 beside 64 refused ones, ms | 0.2.0 | New, before refusals waited 10 ms for advice |
+|---|---|---|
+| No protection | 36.7; 31.7; 35.9 | 6.3; 6.6; 6.9 |
+| `"protection": "edge"` | 53.6; 80.3; 90.0 | 10.4; 10.6; 11.0 |
+
+The other cases ran with `--seed 78` at dcb0b65, once each. They were not run on 0.2.0.
+
+| Case | Result |
+|---|---|
+| `starved`: p50, p99 and the longest, ms | The leader: 1.4, 3.8, 7.6. A follower: 1.4, 3.5, 6.3. All were admitted, and both were named `starved`. |
+| `slow-disk` | The leader: 1.7, 3.9, 37. A follower: 1.7, 4.0, 7.2. All were admitted, and both were named `slow_disk`. |
+| `make-room` | The other client: 1.4, 3.6, 11 ms, and 85 ms for a changeover of 20. The crowd got 146 refusals, the slowest after 7.4 s, and 60,077 answers of 429. |
+| `changeovers` | All four were admitted, in 3.6 to 6.1 s. |
+
+### What it did to the main job
+
+`hollowmere bench --seed 7107 --part outage waits rate --clients 1024`, and `--part held` at eeca186. No run revoked a chain.
+
+| | 0.2.0 | New |
+|---|---|---|
+| Chains held on the tree | 4,528; 4,545; 4,519 | 4,521; 4,542; 4,522 |
+| On the ring | 1,158; 1,151; 1,156 | 1,151; 1,156; 1,162 |
+| On the line | 1,152; 1,148; 1,150 | 1,148; 1,147; 1,149 |
+| Outage p99, ms: one node | 80; 80; 70 | 80; 80; 80 |
+| Eight nodes and the leader | 110; 110; 120 | 110; 120; 120 |
+| A switch | 140; 140; 140 | 140; 140; 140 |
+| An area | 140; 160; 140 | 160; 150; 150 |
+| One client to `admitted`, ms: p50 | 1.8; 1.9; 1.7 | 2.0; 1.7; 1.8 |
+| p99 | 3.4; 4.2; 3.5 | 3.8; 3.4; 3.7 |
+| To `running`: p50 | 4.2; 4.6; 4.2 | 5.7; 4.3; 4.4 |
+| p99 | 7.8; 8.4; 8.1 | 9.1; 8.6; 8.0 |
+| Decisions a second | 47,335; 47,305; 51,033 | 43,029; 47,961; 43,046 |
+| Their p99, ms | 59; 55; 89 | 58; 55; 59 |
+
+The median rate is 9% lower, though the ranges overlap. The rest is within the runs' spread.
