@@ -8,6 +8,7 @@ build/bin/simulation --with graphs protection link_silent --without attached ful
 ```
 
 At dcb0b65, A broke a rule in 22 seeds. With the first mend and the first two corrections below, it did in 7. At 9c4d65e, B did in 4.
+At 4535d24, with everything below, `--with graphs --without attached --runs 1500` did in 2: seed 1283 stays on a failed path, and 1376 loses two cycles on a healthy one. Both are open.
 
 ## Mended in the product
 
