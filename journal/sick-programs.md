@@ -58,6 +58,15 @@ Results used to wait in the sink's socket, where the agent could neither see nor
 The engineer's script, with the previous release's Python module: 97 of the 98 stale results now come as `late`, 98 cycles count as missed, and the history dates both ends.
 The one that was already in the socket is marked only by the new module. In the same run the failing model cost its protected chain no frame, where it had cost 101.
 
+## A graph that never left
+
+Two branches of a graph called one program on one node, and only one branch's frames failed there. The graph stayed for good, and its cameras got the blame.
+The first guess was the streaks or the verdict, but both were right: the program was in doubt for that chain. Mending a graph kept each job whose program was
+*ready*, while the ledger takes only grants whose programs *serve* the chain. So every repair kept the same jobs and was refused. Mending now asks what the ledger asks.
+In one run with real programs on a busy machine, at 100 ms a frame, 13 results lacked the camera before the graph had moved.
+
+The fallback seemed unused, but its stages did run. The sink still got the grant's own result, whose join had gone on without the failed input. That is not mended.
+
 ## Smaller things
 
 - **"Nothing this period"** travels as an empty frame with a mark, and not as news of a fault. News is not kept for fallbacks, so during a failure the sink would have heard `lost`.

@@ -196,9 +196,9 @@ Outcome mend(GrantSearch& search, const Spec& spec, const Remnant& remnant, cons
   const auto stays = [&](const WalkedHop& hop) {
     const std::array parts{part_of(hop.resource), node_part(plant.from(hop.resource)),
                            node_part(plant.to(hop.resource))};
-    const bool can_run =
-        !hop.is_job() || !spec.attached ||
-        search.bookings().attached().is_ready(index_of_resource(hop.resource), program_key(spec, hop.stage()));
+    const bool can_run = !hop.is_job() || !spec.attached ||
+                         search.bookings().attached().serves(index_of_resource(hop.resource),
+                                                             program_key(spec, hop.stage()), grant.chain);
     return remnant.has(hop.message) && can_run &&
            std::ranges::none_of(parts, [&](PartIndex part) { return is_barred(search, terms.filter, part); });
   };

@@ -119,6 +119,23 @@ TEST_F(Programs, NoTwoCallsAreBookedOnOneProcessAtOnce) {
   EXPECT_FALSE(leader.apply({decide(attached("c"))}).again);
 }
 
+TEST_F(Programs, AGraphLeavesAProgramThatFailsOnItsFramesAlone) {
+  Spec spec = attached("a");
+  spec.deadline_us = 80'000;
+  spec.stages = {{.wcet_us = 1'000, .out_bytes = 64, .from = {sent_by(kCamera)}},
+                 {.wcet_us = 1'000, .out_bytes = 64, .from = {sent_by(kCamera)}},
+                 {.wcet_us = 1'000, .out_bytes = 64, .from = {made_by(0), made_by(1)}, .min_inputs = 1}};
+  for (Stage& stage : spec.stages) stage.program = "find";
+  attach(kEdgeA);
+  run(spec);
+  attach(kEdgeB);
+  AttachedProgram doubted{kEdgeA, ProgramRole::stage, "find", 3};
+  doubted.streaks = {{.chain = chain_key("a"), .goes_on = true, .stage = 1}};
+  leader.apply({SetHealth{.programs = {doubted}}});
+  leader.mend();
+  EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeB, Phase::installing), std::pair(kEdgeA, Phase::active)));
+}
+
 TEST_F(Programs, ADeadProgramDisplacesOnlyItsOwnChains) {
   attach(kEdgeA);
   attach(kEdgeA, "other");
