@@ -127,4 +127,5 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [reading-through](reading-through.md): what reading the whole tree in one go found.
 - [ci](ci.md): set-up, sanitizers and flaky tests.
 - [outside-check-2](outside-check-2.md): what a check from the manual alone found.
+- [outside-check-3](outside-check-3.md): the same for graphs, batches and sick programs together.
 - [changed-tests](changed-tests.md): a second reading of the tests that were changed for 0.3.0.

@@ -9,6 +9,7 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 |---|---|
 | The simulation of all features is not clean, and far from the aim of 200,000 clean runs. Nearly all that fails involves attached chains or graphs. Some of it may be the oracle's fault. | [mixed-simulation](mixed-simulation.md#what-is-open) has the kinds and their counts. |
 | A source can get two turns in a cycle: at a timed change of a `rate_hz` chain's phase, when its agent restarts within a period, or in a repair to another phase. After a failed first trial, a sink may not be told of one frame. | [one-instance](one-instance.md#still-open) |
+| A graph's spared stage that fails on one node stays there, if the same program serves another of its stages well. Otherwise it moves, but even a protected graph lacks that input for over a second. A drain waits for ever for a chain whose frames fail everywhere. | [outside-check-3](outside-check-3.md#what-broke) |
 | A retire or a revocation during a trial leaves a few cycles in no count. | [one-instance](one-instance.md#what-cannot-be-had) |
 | A source that is cut off less than 0.9 s before a cancel switches all the same. | [ready-now](ready-now.md#what-is-left) |
 | After all controllers restart with TLS, 524 handshakes put the last verdict off by 3 to 5 s. A lone vote on plant time takes 2.7 s. | [roll-call](roll-call.md#measured), [changed-tests](changed-tests.md) |

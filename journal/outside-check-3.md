@@ -37,10 +37,10 @@ Outside faults, one result came `late`, as two joins missed an input from the sa
 
 | Promise | Fault, and how to see it | Last seen |
 |---|---|---|
-| 7 | **A slow stage that feeds both a join and a sink is never an overrun.** Let `b` take 70 ms of its 7. Its sink gets `late` for nearly every frame, with no fallback and no move. The turn's `finish_by_us` is up to 200 ms away, which suits only the join. | Open on eeca186 |
-| 7 | **A spared stage that fails on one node stays there.** Let `a` and `b` be one program on one node, and fail only `a`'s frames there. The graph ran without that camera for nine minutes. `status` says that the stage is not to blame, and `history` names both cameras. | Open on eeca186 |
-| 7 | If `a` is a program of its own and fails every frame, a fully protected graph moves, but 12 or 13 results lack that camera. | Open on eeca186 |
-| 8 | **A good spec is taken back.** Put a protected graph, and pause the program on its first grant 0.1 s later. The fallback gives both sinks 18 good results, yet the put ends with `no_result`, and later frames get the old spec. A line keeps its new spec. | Open on 66fb268 |
+| 7 | **A slow stage that feeds both a join and a sink is never an overrun.** Let `b` take 70 ms of its 7. Its sink gets `late` for nearly every frame, with no fallback and no move. The turn's `finish_by_us` is up to 200 ms away, which suits only the join. | Mended: no miss in one run on 1923bbc |
+| 7 | **A spared stage that fails on one node stays there.** Let `a` and `b` be one program on one node, and fail only `a`'s frames there. The graph ran without that camera for nine minutes. `status` says that the stage is not to blame, and `history` names both cameras. | Open on 1923bbc |
+| 7 | If `a` is a program of its own and fails every frame, a fully protected graph moves, but 12 to 14 results lack that camera. | Open on 1923bbc |
+| 8 | **A good spec is taken back.** Put a protected graph, and pause the program on its first grant 0.1 s later. The fallback gives both sinks 18 good results, yet the put ends with `no_result`, and later frames get the old spec. A line keeps its new spec. | Mended: kept in one run on 1923bbc |
 | | `what-if` of a switch never ended while a graph's stage kept failing. It held a core for nine minutes, and the log grew by 200,000 entries meanwhile. | Mended |
 | 8 | When a change of phase met lost frames, the sink heard of instances that were never sent, and not of those that were. | Mended |
 | 8 | A graph's sink heard one instance twice, after its agent's pause. | Once, before its fix |
