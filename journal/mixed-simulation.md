@@ -130,10 +130,14 @@ further behind still costs frames. The better mend is a vote that knows its roun
 The oracle was wrong three times. A link that has really lost datagrams stays degraded for five seconds by its own fault. A timed change may be retimed after plant
 time stood still. And a source that is out of touch cannot be answered once its chain is no longer attached, just as when it is retired.
 
-Still open, each seen once or twice in about 1,300 seeds:
+After these, 13 of the first 1,500 seeds with all features broke a rule, where 34 had before; other mends came in between too. Still open, of that campaign and the one before:
 
 - A join whose one source is out of touch and keeps an older phase names the result by that source's instance.
 - After a retire and a put with another rate, a sink hears `lost` for an old cycle that overlaps the first new one.
 - A graph whose sources switch 400 ms after the named instant loses the cycles in between.
 - An agent that is out of touch makes a timed change that was dropped, and the oracle does not know that spec.
+- A timed change to another camera within a frame rate's cycle: both cameras send in that cycle, and the sink hears of the first only.
+- A sink that a graph's new grant is without hears nothing of the trial's frames. Letting its outlet go back to the start of the new duty did not mend
+  the seed, and was not kept. That campaign ran with it.
+- Not traced: single lost cycles, one of them an overrun, and a sink that heard of one instance twice.
 - A stage that hangs is judged failed only after 1.9 s.
