@@ -220,6 +220,8 @@ on a busy AMD EPYC virtual machine: the medians of three runs. Only the agents e
 | 60 kB | 2.4 to 2.7 | 54 to 61 | 14 to 16 |
 | 4 MB | 2.1 to 2.4 | 30 to 43 | 12 to 14 |
 
+Handing a frame to a stage and back takes a median of 87 µs from C and 103 µs from Python at 60 kB, and 93 and 101 µs at 4 MB.
+
 ## Paused agents
 
 `bench/agent_pauses.py` loads 20,000 protected chains on eight agents, and pauses the busiest for 20 to 300 ms. No run on that busy machine revoked a chain.
@@ -229,3 +231,17 @@ on a busy AMD EPYC virtual machine: the medians of three runs. Only the agents e
 | One switch that all chains cross | 1% | 9 | 210 |
 | The same, at a period of 500 ms | All | 4 | 504 |
 | A site of rings and daisy chains, fully protected | 1% | 4 | 402 |
+
+## Four sites
+
+| One run of `bench/scale/sites.py` | One site | Four sites, 300,000 chains |
+|---|---|---|
+| A decision at 200 changes a second: p50 and p99, ms | 2.1 and 8.7 | 4.2 and 29 |
+| The slowest repair of 40 edge nodes, ms | 118 | 183 |
+| A controller's memory, MiB | 802 | 2,357 |
+| From a crash of all controllers to the first decision, s | 0.7 | 4.3 |
+
+## False suspicions
+
+With `bench/failover/repairs.py --doubt 3 --seconds 300`, the site of rings had 100,861 suspicions in five minutes. It revoked nothing and kept its leader,
+other puts took 58 ms, and all chains ran 0.2 s after the last stall.

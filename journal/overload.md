@@ -58,13 +58,13 @@ All runs had a 32-core AMD EPYC virtual machine to themselves. Where both are gi
 | Peak, decisions a second | 6,582; 5,739; 5,553 | 5,258; 4,826; 4,572 |
 | Twice that: decided in time, of the peak | 0; 0; 0 | 80; 70; 81% |
 | p50 and p99 of those decisions, ms | | 479 to 521, and 1,287 to 1,559 |
-| p99 of a 429, ms | None was sent | 85; 64; 51 |
+| p99 of a 429, ms | None came in time | 85; 64; 51 |
 | Clients that gave up | All | 897; 0; 0 |
 | Five times: decided in time, of the peak | No result within the 80 s that I allowed the script | 47; 43; 50% |
 | p50 and p99 of those decisions, ms | | 625 to 649, and 1,711 to 1,933 |
 | p99 of a 429, ms | | 420; 1,081; 462 |
 | Clients that gave up | | 476; 497; 22. The first run also had 1,707 answers of 503. |
-| Repair of an edge node, s | | 0.14; 0.21; 0.24 |
+| Repair of one chain, s | | 0.14; 0.21; 0.24 |
 
 The collapse is gone, but **the aim of 90% is missed at both loads, and that of a 429 within 100 ms at five times**. A likely cause is that some 20,000
 refusals a second share two cores with the planner. That was not profiled. Decisions also wait up to four times the half second that shedding aims at.
@@ -81,6 +81,8 @@ and no timeouts. The exception was 48,000 a second offered: the Python clients w
 |---|---|---|
 | No protection | 36.7; 31.7; 35.9 | 6.3; 6.6; 6.9 |
 | `"protection": "edge"` | 53.6; 80.3; 90.0 | 10.4; 10.6; 11.0 |
+
+With that wait, at fea730f and with `--seed 78`, it was 6.2; 5.9; 6.6 ms, and 11.3; 10.6; 10.8 ms with protection. The refused clients' own p99 was 7 and 18 ms.
 
 The other cases ran with `--seed 78` at dcb0b65, once each. They were not run on 0.2.0.
 
