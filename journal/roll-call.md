@@ -105,3 +105,12 @@ Rolling seeds 236 and 254 then left a chain unprotected on an empty plant. I fir
 | 254 | The promoted fallback held room that every new set of fallbacks needed, probably on a link of 20 Mbit/s. | A chain with no protection left goes back to its former grant alone, and is protected in a second step. |
 
 Both seeds kept their runs and now pass. These two causes have no unit test.
+
+## Two more old words
+
+Both came from the mixed simulation, and both are a backlog's word taken for a present one.
+
+- An agent gave up its connection while that stood in line for a handshake of 275 ms. When its turn came, the old heartbeats on it counted as the agent's
+  call, so the controller stopped waiting for it, and a healthy node became `unreachable` (seed 298 without attached chains and graphs). Only a fresh word counts now.
+- All controllers restarted, and were paused for 2.9 s before their first count of the agents' clocks. The vote had closed by then, and half of the votes were a
+  backlog's, so plant time went back by 371 ms (seed 1467). A stall reopened the vote only between two counts. It now does before the first one too.

@@ -78,8 +78,13 @@ void Evidence::note_return(const Testimony& last, PlantTime now) {
 }
 
 void Evidence::note_call(const protocol::Heartbeat& heartbeat, PlantTime now) {
+  // An old word may come on a connection that its agent gave up while it stood in line, and the next stands there
+  // still.
+  const bool is_fresh = heartbeat.plant_us && *heartbeat.plant_us > micros(now - timers::kOverdueAfter);
   for (const NodeIndex node : heartbeat.links.nodes) {
-    if (node < nodes_.size() && !std::exchange(nodes_[node].has_called, true)) last_newcomer_ = now;
+    if (node >= nodes_.size() || nodes_[node].has_called) continue;
+    nodes_[node].has_called = is_fresh;
+    last_newcomer_ = now;
   }
 }
 

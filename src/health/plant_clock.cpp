@@ -74,7 +74,9 @@ std::vector<Micros> PlantClock::sorted_offsets(bool only_confirmed) const {
 }
 
 void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now) {
-  const bool was_stalled = now - std::exchange(counted_at_, now).value_or(now) >= timers::kOverdueAfter;
+  // A first count that comes after the close may follow a stall too, and the votes would then be a backlog's.
+  const HostTime last_count = std::exchange(counted_at_, now).value_or(closes_at_.value_or(now));
+  const bool was_stalled = now - last_count >= timers::kOverdueAfter;
   if (is_sure() || !closes_at_) return;
   if (was_stalled && confirmed_ < kQuorum) closes_at_ = now + timers::kLease;
   const auto is_final = [](const auto& each) { return each.second.is_confirmed || !each.second.offset_us; };

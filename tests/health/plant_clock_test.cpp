@@ -56,6 +56,19 @@ TEST(PlantClock, HeartbeatsThatHaveWaitedDoNotSetItBack) {
   EXPECT_EQ(clock.read(kStart), kTrue);
 }
 
+TEST(PlantClock, ABacklogAfterAPauseBeforeTheFirstCountSetsNoTime) {
+  PlantClock clock;
+  clock.take_vote(0, kTrue, kStart);
+  for (std::uint64_t boot = 1; boot < 4; ++boot) clock.take_vote(boot, kTrue + 2s, kStart + 3s);
+  clock.count_votes(4, kLogged, kStart + 3s);
+  EXPECT_FALSE(clock.is_sure());
+  for (auto since = 3'100ms; since <= 3'500ms; since += 100ms) {
+    for (std::uint64_t boot = 0; boot < 4; ++boot) clock.take_vote(boot, kTrue + since, kStart + since);
+    clock.count_votes(4, kLogged, kStart + since);
+  }
+  EXPECT_EQ(clock.read(kStart), kTrue);
+}
+
 TEST(PlantClock, NoAgentMovesARunningClockNorThatOfARestartedFollower) {
   PlantClock clock;
   for (std::uint64_t boot = 0; boot < 3; ++boot) clock.take_vote(boot, kTrue + 1h, kStart);
