@@ -75,7 +75,8 @@ class Protector {
   // Gives the part for whose loss there is no room, if any.
   std::optional<PartIndex> run() {
     const bool is_alone = std::ranges::count_if(grants_, std::not_fn(&Grant::is_fallback)) == 1;
-    if (is_alone && spec_.protection == Protection::full && is_line(spec_)) add_second_copy();
+    // A second copy shares its twin's edge nodes, and must not pass for a standby.
+    if (is_alone && !spec_.standby && spec_.protection == Protection::full && is_line(spec_)) add_second_copy();
     for (Parts parts = missing(); !parts.empty(); parts = missing()) {
       // A fallback for an edge node often avoids more, and one for a switch avoids its links.
       const PartIndex part = std::ranges::min(

@@ -65,16 +65,66 @@ Grants way_back(const ledger::Tables& tables, planner::Planner& planner, const C
   return {former.front()};
 }
 
+// The standby that the chain last had beside this grant, if its room is free.
+Grants former_standby(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Grant& twin) {
+  if (chain.former_grants.empty()) return {};
+  Grants pair = if_free(tables, planner, chain, chain.former_grants);
+  std::erase_if(pair, std::mem_fn(&Grant::is_fallback));
+  const bool had_twin = std::erase_if(pair, [&](const GrantPtr& grant) { return is_same_way(*grant, twin); }) == 1;
+  return had_twin && pair.size() == 1 ? pair : Grants();
+}
+
+// What protects the chain in full beside the booked grants, if anything does.
+Grants protection_beside(const Plant& plant, planner::Planner& planner, const Spec& spec, const Grants& kept) {
+  const planner::Plan plan = planner.plan(spec, {.protects = kept, .explain = false});
+  const auto* added = std::get_if<Grants>(&plan);
+  return added != nullptr && exposure_with(plant, spec, kept, *added).missing.empty() ? *added : Grants();
+}
+
+// A chain moves for its protection only once it has two grants. So it borrows one of a new pair, which shares a way
+// with its present grant, provided that the move is the next step and has room.
+Grants step_to_new_pair(const Plant& plant, planner::Planner& planner, const Spec& spec, Grants kept) {
+  const GrantPtr twin = kept.front();
+  const planner::PlanOptions move{.release_us = twin->release_us, .explain = false};
+  const planner::Plan plan = planner.plan(spec, move);
+  const auto* pair = std::get_if<Grants>(&plan);
+  if (pair == nullptr) return {};
+  const auto step = std::ranges::find_if(*pair, [&](const GrantPtr& grant) {
+    return !grant->is_fallback() && grant->release_us == twin->release_us &&
+           std::ranges::none_of(grant->hops, [&](const Hop& hop) {
+             return !is_link_resource(hop.resource) && uses(plant, *twin, part_of(hop.resource));
+           });
+  });
+  Trial trial(planner);
+  if (step == pair->end() || !trial.book(*step)) return {};
+  kept.push_back(*step);
+  const bool would_stay =
+      exposure_with(plant, spec, kept, {}).missing.empty() || !protection_beside(plant, planner, spec, kept).empty();
+  return !would_stay && std::holds_alternative<Grants>(planner.plan(spec, move)) ? Grants{*step} : Grants();
+}
+
+// A repair can leave a grant across the only way to the other nodes that have its programs. No room that comes free
+// brings a standby then, so the chain's protection must not wait for one.
+Grants without_standby(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+                       const GrantPtr& twin) {
+  if (!chain.protection_missing || !chain.spec->attached) return {};
+  const Grants sound = ledger::sound_grants(tables, chain);
+  if (sound.empty() || sound.front() != twin || std::ranges::count_if(sound, std::not_fn(&Grant::is_fallback)) > 1 ||
+      exposure_with(*tables.plant, *chain.spec, sound, {}).missing.empty())
+    return {};
+  const Grants fallbacks = protection_beside(*tables.plant, planner, *chain.spec, sound);
+  return !fallbacks.empty() ? fallbacks : step_to_new_pair(*tables.plant, planner, *chain.spec, sound);
+}
+
 }  // namespace
 
 planner::Plan standby_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                             const GrantPtr& twin, bool explain) {
   planner::Plan plan = planner.plan(*chain.spec, {.twin = twin, .explain = explain});
-  if (std::holds_alternative<Grants>(plan) || chain.former_grants.empty()) return plan;
-  Grants pair = if_free(tables, planner, chain, chain.former_grants);
-  std::erase_if(pair, std::mem_fn(&Grant::is_fallback));
-  const bool had_twin = std::erase_if(pair, [&](const GrantPtr& grant) { return is_same_way(*grant, *twin); }) == 1;
-  return had_twin && pair.size() == 1 ? pair : plan;
+  if (std::holds_alternative<Grants>(plan)) return plan;
+  if (Grants grants = former_standby(tables, planner, chain, *twin); !grants.empty()) return grants;
+  if (Grants grants = without_standby(tables, planner, chain, twin); !grants.empty()) return grants;
+  return plan;
 }
 
 planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,

@@ -6,7 +6,7 @@
 namespace hollowmere::repair {
 
 // A standby for the chain's booked grant. If the search finds none, the one that it last had beside that grant is
-// tried.
+// tried. Failing that, an attached chain that lacks protection gets fallbacks, or a first step to a new pair.
 planner::Plan standby_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                             const GrantPtr& twin, bool explain);
 

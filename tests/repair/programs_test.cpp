@@ -99,6 +99,57 @@ TEST_F(Programs, AStandbyOrAFallbackNeedsTheProgramOnASecondNode) {
   }
 }
 
+class NoWayForAStandby : public Programs {
+ protected:
+  void repair_across_the_way(std::optional<std::int32_t> survival_us) {
+    // The sink hangs on both switches, and edge-c on the second alone.
+    Layout layout = ledger.plant().layout();
+    const auto far = static_cast<NodeIndex>(layout.nodes.size());
+    layout.nodes.push_back({"far", NodeKind::network_switch});
+    layout.links[link_to(kEdgeC)].b = far;
+    layout.links.push_back({"trunk", kSwitch, far, 1'000, 1, 125'000});
+    layout.links.push_back({"far-to-plc", kPlc, far, 1'000, 1, 125'000});
+    Tables tables = genesis(std::make_shared<const Plant>(layout), 1, true);
+    tables.programs = std::make_shared<const AttachedPrograms>();
+    std::destroy_at(&leader);
+    ledger = Ledger(std::move(tables));
+    std::construct_at(&leader, ledger, 2);
+    attach(kEdgeA);
+    attach(kEdgeC);
+    Spec spec = attached("a");
+    spec.standby = true;
+    spec.protection = Protection::full;
+    spec.survival_us = survival_us;
+    run(spec);
+
+    // The repair on edge-a goes through the second switch. A standby could avoid that only on edge-b.
+    lose(kEdgeC, Condition::failed);
+    judge_and_mend(kPlc, Condition::failed);
+    start("a");
+    leader.pass(kSecond);
+    judge(kPlc, Condition::healthy);
+    ASSERT_TRUE(ledger.find("a")->protection_missing);
+    attach(kEdgeC);
+    leader.mend();
+    start("a");
+  }
+};
+
+TEST_F(NoWayForAStandby, FallbacksProtectTheChain) {
+  repair_across_the_way(std::nullopt);
+  EXPECT_FALSE(ledger.find("a")->protection_missing);
+  EXPECT_TRUE(ledger.find("a")->standby_missing);
+  EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeA, Phase::active)));
+}
+
+TEST_F(NoWayForAStandby, TheChainMovesIfFallbacksAreTooSlow) {
+  repair_across_the_way(0);
+  leader.pass(kSecond);
+  EXPECT_FALSE(ledger.find("a")->protection_missing);
+  EXPECT_FALSE(ledger.find("a")->standby_missing);
+  EXPECT_EQ(grants("a").size(), 2);
+}
+
 TEST_F(Programs, NoTwoCallsAreBookedOnOneProcessAtOnce) {
   attach(kEdgeA, "find", 1);
   Spec twin = attached("twin");
