@@ -66,6 +66,17 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
     if (entry.holding.spec->attached && entry.holding.phase != Phase::installing)
       entry.from_us = std::max(entry.from_us, now.plant + Cycles(*entry.holding.grant).length_us());
     entry.until_us = entry.holding.until_us != 0 ? entry.holding.until_us : kNever;
+    // A grant that joins a trial begins where its source has switched, which may be later than the ledger has named.
+    if (entry.holding.tenure == Tenure::on_trial && is_source(entry)) {
+      for (const auto& [old_id, old] : entries_) {
+        const bool hands_over = old.holding.grant->chain == entry.holding.grant->chain && old.holding.until_us != 0 &&
+                                old.holding.until_us == entry.holding.from_us && is_source(old);
+        if (!hands_over) continue;
+        entry.is_undecided |= old.is_undecided;
+        if (!old.is_undecided) entry.from_us = std::max(entry.from_us, old.until_us);
+      }
+      if (entry.is_undecided) starting_.push_back(id);
+    }
     load_programs(entry, now.local);
   } else {
     const bool stops = entry.holding.until_us != message.holding.until_us;
