@@ -278,6 +278,7 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
   Micros timer_us = open(outlet, now);
   const Timing timing = slowest(outlet);
   const Cycles cycles(timing);
+  const Micros began_us = now.plant - (now.local - began_local_.value_or(now.local));
   bool is_due = false;
   if (outlet.next != kNever) {
     outlet.next = std::max(outlet.next, cycles.containing(now.plant - timing.deadline_us - kMostCatchUp));
@@ -315,7 +316,7 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
       outlet.receipts[outlet.next] = std::make_shared<Receipt>(Receipt{Fate::host_lag});
     if (has_news) {
       tell(outlet, std::move(outlet.waiting.extract(heard).mapped()), now);
-    } else if (is_due && release_us >= outlet.watched_from_us) {
+    } else if (is_due && release_us >= std::max(outlet.watched_from_us, began_us)) {
       // In a change of phase the source has sent it on the oldest grant that was still to release.
       const auto sender = std::ranges::find_if(outlet.grants, [&](const auto& entry) {
         const Timing& grant = entry.second;
@@ -361,6 +362,7 @@ void Outlets::tell(Outlet& outlet, Heard heard, const Moment& now) {
 }
 
 void Outlets::poll(const Moment& now) {
+  if (!began_local_) began_local_ = now.local;
   while (next_poll() <= now.plant) advance(outlets_.at(timers_.begin()->second), now);
 }
 

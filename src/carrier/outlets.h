@@ -117,6 +117,7 @@ class Outlets {
   Host& host_;
   dataplane::Fabric& fabric_;
   Report& report_;
+  std::optional<Micros> began_local_;  // an earlier process may have told the sinks of what was released before
   std::uint64_t tags_ = 0;
   absl::btree_map<std::uint64_t, ReceiptPtr> awaited_;  // by tag
   std::map<Key, Outlet> outlets_;
