@@ -141,3 +141,12 @@ After these, 13 of the first 1,500 seeds with all features broke a rule, where 3
   the seed, and was not kept. That campaign ran with it.
 - Not traced: single lost cycles, one of them an overrun, and a sink that heard of one instance twice.
 - A stage that hangs is judged failed only after 1.9 s.
+
+## The last three, found by CI's own seeds
+
+- A grant that joined a trial took the ledger's instant, though its source had heard late and switched a period later. The sink counted one cycle as lost
+  (`--clocks --seed 18`). It now begins where the source really switched.
+- An attached chain with a standby and full protection stayed unprotected on an empty plant (seed 114). The topology had a way around a switch, but no node on it
+  had the program, so no standby ever fitted, and that need came before protection. It now takes fallbacks, or a standby that is not disjoint as a step towards a new pair.
+- With real processes, a sink heard an instance twice in about half of the runs in which its agent restarted just after the chain began. Two fixes for frames that
+  were never told had let an outlet begin in the past. Now no process calls a frame lost that was released before it began. The simulation's seeds had not shown it.

@@ -53,6 +53,18 @@ TEST(RecordedLogs, ReplayAsTheyDid) {
   for (const RecordedLog& log : logs) expect_same_replay(log, false);
 }
 
+TEST(RecordedLogs, HaveEveryCommand) {
+  std::set<std::size_t> kinds;
+  for (const RecordedLog& log : recorded_logs()) {
+    for (const std::string& bytes : log.entries) {
+      for (const Batch& batch : decode_entry(bytes).batches) {
+        for (const ledger::Command& command : batch.commands) kinds.insert(command.action.index());
+      }
+    }
+  }
+  EXPECT_THAT(kinds, ::testing::SizeIs(std::variant_size_v<decltype(ledger::Command::action)>));
+}
+
 TEST(RecordedLogs, ReplayTheSameThroughSnapshots) {
   for (const RecordedLog& log : recorded_logs()) expect_same_replay(log, true);
 }

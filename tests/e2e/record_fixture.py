@@ -1,6 +1,6 @@
 """Records a stopped controller's data directory as a fixture: python3 record_fixture.py NEW_FOLDER
 
-Run it once for each new storage format, with a folder in tests/replica/fixtures. Never record an old one again: each
+Run it once for each new storage format or feature version, with a folder in tests/replica/fixtures. Never record an old one again: each
 is there to show that later versions open what an earlier one wrote.
 """
 import copy
@@ -40,6 +40,12 @@ def churn(cluster: Cluster, tag: str, doomed: str) -> None:
     cluster.put(model, wait="running")
     cluster.put({**model, "priority": 7})
     cluster.put(chain(f"{tag}-camera", rate_hz=100, deadline_us=40_000), wait="running")
+    for name in ("a", "b"):
+        seat = {"program": "small", "wcet_us": [600, 700, 800], "out_bytes": 64}
+        cluster.put(chain(f"{tag}-seat-{name}", stages=[seat]), wait="running")
+    cluster.put({"id": f"{tag}-graph", "deadline_us": 40_000, "stages": [{"wcet_us": 300, "out_bytes": 64}],
+                 "sources": [{"node": "cam-1", "bytes": 900}, {"node": "cam-2", "bytes": 700}],
+                 "sinks": [{"node": "plc-1"}, {"node": "cam-2"}]}, wait="running")
     cluster.put(chain(f"{tag}-pinned", on=[doomed]), wait="running")
     cluster.put(chain(f"{tag}-old"), wait="running")
     cluster.put(chain(f"{tag}-old", wcet_us=1200), wait="running", interrupt="true")
