@@ -7,9 +7,11 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 
 | Problem | Where |
 |---|---|
-| The simulation of all features is not clean, and far from the aim of 200,000 clean runs. Nearly all that fails involves attached chains or graphs. Some of it may be the oracle's fault. | [mixed-simulation](mixed-simulation.md#what-is-open) has the kinds and their counts. |
+| The simulation of all features breaks a rule in 15 of CI's 1,549 seeds, which `--known` lets pass: 8 frames never told to a sink, 4 with lost cycles, 2 out of order and 1 repair past two seconds. The aim is 200,000 clean runs. Nearly all that fails involves attached chains or graphs. Some of it may be the oracle's fault. | [mixed-simulation](mixed-simulation.md#what-is-open) has the kinds and their counts. |
 | A source can get two turns in a cycle: at a timed change of a `rate_hz` chain's phase, when its agent restarts within a period, or in a repair to another phase. After a failed first trial, a sink may not be told of one frame. | [one-instance](one-instance.md#still-open) |
-| A graph's spared stage that fails on one node stays there, if the same program serves another of its stages well. Otherwise it moves, but even a protected graph lacks that input for over a second. A drain waits for ever for a chain whose frames fail everywhere. | [outside-check-3](outside-check-3.md#what-broke) |
+| When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. A drain waits for ever for a chain whose frames fail everywhere. | [outside-check-3](outside-check-3.md#what-broke) |
+| A torn graph is sometimes not repaired within two seconds, and a join that loses an input it can spare may stay on the failed part. | [graph-faults](graph-faults.md) |
+| On its way back to full protection, an attached chain may hold a standby that shares a switch with its twin. | [mixed-simulation](mixed-simulation.md#the-last-three-found-by-cis-own-seeds) |
 | A retire or a revocation during a trial leaves a few cycles in no count. | [one-instance](one-instance.md#what-cannot-be-had) |
 | A source that is cut off less than 0.9 s before a cancel switches all the same. | [ready-now](ready-now.md#what-is-left) |
 | After all controllers restart with TLS, 524 handshakes put the last verdict off by 3 to 5 s. A lone vote on plant time takes 2.7 s. | [roll-call](roll-call.md#measured), [changed-tests](changed-tests.md) |
@@ -39,6 +41,7 @@ Standbys as a level of protection, and the search for contested room, [were weig
 | Outage p99 when 40 nodes fail | 110 ms | [Figures](../docs/figures.md#outages) |
 | Goodput at twice and five times the peak load: 70 to 81%, and 43 to 50%. At five times a 429 takes up to 1.1 s at p99. | 90%, and 100 ms | [overload](overload.md#too-much-load) |
 | The peak of fully protected decisions on 2 cores is 16 to 20% below 0.2.0's, for no known reason. | No loss | The same |
+| Chains held with batches where links run out first: up to 3.5% fewer than with none | Never fewer | [batches](batches.md) |
 | Outages of batched chains | Two cycles more than without batches | [batches](batches.md#live) |
 | Cycles that a fully protected chain loses to a ring's switch: up to 11 | 3 | [link-notices](link-notices.md#what-a-rings-switch-costs) has the floor and two cures. |
 | p99 at 20,000 changes a second with 1,000 agents | 20 ms on one machine. On a hundred, 50 ms, and 500 ms with the leader lost and a slow disk. | [agents-in-a-burst](agents-in-a-burst.md), [separate-machines](separate-machines.md) |
@@ -60,3 +63,4 @@ Standbys as a level of protection, and the search for contested room, [were weig
 - The simulation has no HTTP server and no programs' sockets, so its rules for a hung process are a second copy. It does not find the entry that aborted 0.2.0 ([mixed-simulation](mixed-simulation.md#what-it-finds-in-020)).
 - CI drops the timed rules on a busy machine ([changed-tests](changed-tests.md)).
 - Making room, large changeovers and sick controllers [were measured](overload.md#measured) on one machine only.
+- The simulation no longer checks that readmission goes by priority. `check/` calls it a new revocation when a revoked chain's timed put is cancelled, which is the judge's fault.

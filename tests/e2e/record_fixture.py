@@ -1,7 +1,7 @@
 """Records a stopped controller's data directory as a fixture: python3 record_fixture.py NEW_FOLDER
 
-Run it once for each new storage format or feature version, with a folder in tests/replica/fixtures. Never record an old one again: each
-is there to show that later versions open what an earlier one wrote.
+Run it once for each new storage format or feature version, with a folder in tests/replica/fixtures. Never record an
+old one again: each is there to show that later versions open what an earlier one wrote.
 """
 import copy
 import json

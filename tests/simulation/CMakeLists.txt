@@ -32,8 +32,7 @@ endif()
 add_test(NAME simulation.all_features
          COMMAND simulation --runs ${runs} --threads 8 ${all_pairs}
                  --reach "frames of attached sources accounted for" "batches of attached frames"
-                 --known "never heard of frame" "had instance" "bytes of another frame" "cycles on a healthy path"
-                 "than its gap_us allows" "has counted" "on a failed path" "in doubt for no fault")
+                 --known "never heard of frame" "had instance" "cycles on a healthy path" "on a failed path")
 set_tests_properties(simulation.promises simulation.all_features PROPERTIES PROCESSORS 8 TIMEOUT 1800)
 add_test(NAME simulation.two_seconds
          COMMAND simulation --drills --runs ${drills} --threads 4
