@@ -7,7 +7,7 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 
 | Problem | Where |
 |---|---|
-| The simulation of all features breaks a rule in 15 of CI's 1,549 seeds, which `--known` lets pass: 8 frames never told to a sink, 4 with lost cycles, 2 out of order and 1 repair past two seconds. The aim is 200,000 clean runs. Nearly all that fails involves attached chains or graphs. Some of it may be the oracle's fault. | [mixed-simulation](mixed-simulation.md#what-is-open) has the kinds and their counts. |
+| The simulation of all features breaks a rule in 15 of CI's 1,549 seeds, which `--known` lets pass: 8 frames never told to a sink, 4 with lost cycles, 2 out of order and 1 repair past two seconds. Without attached chains and graphs it broke one in 7 of 3,000 new seeds (`--seed 7000001`: 753, 1487, 2052, 2250, 2272, 2554 and 2828 above 7,000,000), none traced. The aim is 200,000 clean runs. Most of what fails involves attached chains or graphs. Some of it may be the oracle's fault. | [mixed-simulation](mixed-simulation.md#what-is-open) has the kinds and their counts. |
 | A source can get two turns in a cycle: at a timed change of a `rate_hz` chain's phase, when its agent restarts within a period, or in a repair to another phase. After a failed first trial, a sink may not be told of one frame. | [one-instance](one-instance.md#still-open) |
 | When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. A drain waits for ever for a chain whose frames fail everywhere. | [outside-check-3](outside-check-3.md#what-broke) |
 | A torn graph is sometimes not repaired within two seconds, and a join that loses an input it can spare may stay on the failed part. | [graph-faults](graph-faults.md) |

@@ -53,3 +53,9 @@ These moved code and saved no lines. Two more steps were weighed and left:
 
 A source that is cut off less than a lease (0.9 s) before a cancel is not yet known to be, and switches all the same. Only an answer from the source
 could close that, and the cancel would have to wait for it.
+
+## Whoever resumes first
+
+Under ASan on a busy machine, a timed change was once not timed anew after a full stop. Only a controller that had itself found no agent with the time knew that
+plant time had stood still. By reading, the leader misses that if a follower counts first and hands it the time. Controllers now tell each other when they resumed.
+The race was not reproduced on demand.

@@ -114,9 +114,11 @@ void Monitor::on_peer(const Situation& at, replica::Member from, PeerMessage mes
 }
 
 void Monitor::pong(const Situation& at, replica::Member to) {
+  const std::optional<HostTime> resumed = clock_.resumed_at();
   out_.to_peers.emplace_back(to, Pong{{peers_[to].echo_us, micros(clock_.read(at.now).value_or(PlantTime()))},
                                       clock_.source(),
-                                      leads(at) ? std::optional(at.applied) : std::nullopt});
+                                      leads(at) ? std::optional(at.applied) : std::nullopt,
+                                      resumed ? std::optional(micros(at.now - *resumed)) : std::nullopt});
 }
 
 void Monitor::take(const Situation& at, replica::Member from, const Pong& pong) {
@@ -126,6 +128,8 @@ void Monitor::take(const Situation& at, replica::Member from, const Pong& pong) 
   if (asked > at.now || asked < first_ping_) return;
   const bool from_leader = pong.leader_applied && at.role.leader == from;
   clock_.hear(pong.clock, pong.source, from_leader, at.now);
+  if (pong.resumed_ago_us && is_instant(*pong.resumed_ago_us) && clock_.is_sure())
+    clock_.note_resumed(at.now - Duration(*pong.resumed_ago_us));
   if (from_leader) {
     age_marks(at.now);
     if (marks_.size() > timers::kMissedHeartbeats) marks_.pop_front();

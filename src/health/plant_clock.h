@@ -31,6 +31,8 @@ class PlantClock {
 
   // When it went on from the log because no agent knew the time, if it has. Plant time has then stood still.
   [[nodiscard]] std::optional<HostTime> resumed_at() const { return resumed_at_; }
+  // Another controller did.
+  void note_resumed(HostTime then) { resumed_at_ = resumed_at_.value_or(then); }
 
   // From another controller.
   void hear(const protocol::Clock& clock, TimeSource source, bool from_leader, HostTime now);
