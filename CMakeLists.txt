@@ -4,30 +4,41 @@ project(hollowmere VERSION 0.3.0 LANGUAGES CXX)
 include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
 
-# Each folder of src/ is a library, and uses only the folders before it.
-set(layers base model analysis ledger planner format simulator timetable replica protocol dataplane attachment carrier
-           agent planning health repair admission delivery feed controller legacy net server api client cluster)
-set(below third_party)
-foreach(layer IN LISTS layers)
-  file(GLOB sources CONFIGURE_DEPENDS src/${layer}/*.cpp)
-  if(sources)
+# Each folder of src/GROUP is a library, and uses only the folders before it and the groups that it is `above`.
+# A group's folder is an include root, so an agent cannot include a controller's header, nor the other way round.
+function(add_group group)
+  cmake_parse_arguments(PARSE_ARGV 1 "" "" "" "ABOVE;LAYERS")
+  add_library(hm_${group}_root INTERFACE)
+  target_include_directories(hm_${group}_root INTERFACE src/${group})
+  target_link_libraries(hm_${group}_root INTERFACE ${_ABOVE})
+  set(below hm_${group}_root)
+  foreach(layer IN LISTS _LAYERS)
+    file(GLOB sources CONFIGURE_DEPENDS src/${group}/${layer}/*.cpp)
     add_library(hm_${layer} STATIC ${sources})
     target_link_libraries(hm_${layer} PUBLIC ${below})
     set(below hm_${layer})
-  endif()
-endforeach()
+  endforeach()
+  add_library(hm_${group} ALIAS ${below})
+endfunction()
+
+add_group(common ABOVE third_party LAYERS base model analysis format simulator protocol net)
+add_group(agents ABOVE hm_common LAYERS dataplane attachment carrier agent agent_host)
+add_group(controllers ABOVE hm_common
+          LAYERS ledger planner replica job_pool health repair admission delivery feed controller legacy server api)
+# The one program has all three, and its offline commands plan with the controllers' own code.
+add_group(clients ABOVE hm_agents hm_controllers LAYERS timetable client cluster)
 
 # lab/ generates workloads, replays them and measures. It uses the product, whose libraries cannot include it.
 file(GLOB_RECURSE lab_sources CONFIGURE_DEPENDS lab/*.cpp)
 list(FILTER lab_sources EXCLUDE REGEX "/lab/commands/[^/]*$")
 add_library(hm_lab STATIC ${lab_sources})
 target_include_directories(hm_lab PUBLIC lab)
-target_link_libraries(hm_lab PUBLIC ${below})
+target_link_libraries(hm_lab PUBLIC hm_clients)
 
 add_library(hm_all INTERFACE)
 target_link_libraries(hm_all INTERFACE hm_lab)
 
-file(GLOB commands CONFIGURE_DEPENDS src/cli/*.cpp lab/commands/*.cpp)
+file(GLOB commands CONFIGURE_DEPENDS src/clients/cli/*.cpp lab/commands/*.cpp)
 add_executable(hollowmere ${commands})
 target_link_libraries(hollowmere PRIVATE hm_all allocator)
 target_compile_definitions(hollowmere PRIVATE HOLLOWMERE_VERSION="${PROJECT_VERSION}")

@@ -12,11 +12,11 @@
 #include <array>
 #include <vector>
 
+#include "agent_host/payload_socket.h"
 #include "base/check.h"
 #include "carrier/carrier.h"
 #include "carrier/segments.h"
 #include "net/datagram_sender.h"
-#include "server/payload_socket.h"
 
 namespace hollowmere::bench {
 namespace {
@@ -100,7 +100,7 @@ struct End final : carrier::Host {
   Buffer memory;
   net::Loop loop;
   net::KeyPair keys;
-  server::PayloadSocket socket{loop, {"127.0.0.1", 0}};
+  agent_host::PayloadSocket socket{loop, {"127.0.0.1", 0}};
   std::string contact = net::Contact{{"127.0.0.1", socket.port()}, socket.port(), keys.public_key()}.text();
   carrier::Carrier core{{}, *this};
   attachment::Events answers;

@@ -62,7 +62,7 @@ int main(int count, char** arguments) {
     return 2;
   }
   const PlantPtr plant = format::load_plant(arguments[1]);
-  planning::Progress progress;
+  job_pool::Progress progress;
   repair::Rehearsal rehearsal(ledger::genesis(plant, 1, true), progress);
   for (const Event& event : format::load_scenario(arguments[2], *plant)) {
     if (event.op == Event::Op::put)

@@ -38,7 +38,6 @@ if(NOT raft_minor EQUAL 22)
 endif()
 
 add_library(third_party INTERFACE)
-target_include_directories(third_party INTERFACE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(third_party INTERFACE -Wl,--start-group ${archives} ${abseil} -Wl,--end-group
                       Threads::Threads ${CMAKE_DL_LIBS})
 
@@ -46,6 +45,6 @@ add_library(allocator INTERFACE)
 if(NOT SANITIZE)
   find_library(jemalloc_ARCHIVE NAMES jemalloc_pic jemalloc REQUIRED)
   target_link_libraries(allocator INTERFACE -Wl,--undefined=mallctl,--wrap=mmap,--wrap=_Znwm ${jemalloc_ARCHIVE})
-  target_sources(allocator INTERFACE ${PROJECT_SOURCE_DIR}/src/allocator/pages.cpp
-                                     ${PROJECT_SOURCE_DIR}/src/allocator/ahead.cpp)
+  target_sources(allocator INTERFACE ${PROJECT_SOURCE_DIR}/src/common/allocator/pages.cpp
+                                     ${PROJECT_SOURCE_DIR}/src/common/allocator/ahead.cpp)
 endif()

@@ -43,7 +43,7 @@ An entry is a command, and its effect depends on the ledger's rules, which were 
 | Each member converts its whole directory as it opens it | Logs differ in their uncommitted tails, so members would start from different ledgers. |
 | Upgrade by backup and restore | It begins a new epoch, and the directories would not open whole. |
 
-So the old structs and rules are frozen in `src/legacy`, without indexes or archives, and consensus runs over old entries as over
+So the old structs and rules are frozen in `src/controllers/legacy`, without indexes or archives, and consensus runs over old entries as over
 any bytes. A filter on the notices replays what gets committed.
 
 The first idea was to convert at the first entry of a term that the new build leads. But a term opens with an empty entry, which

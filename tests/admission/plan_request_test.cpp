@@ -13,7 +13,7 @@ using namespace hollowmere::testing;
 TEST(PlanRequest, ANewGrantIsNotTakenForAnEqualOneThatHasDrainedMeanwhile) {
   const ledger::Ledger ledger(ledger::genesis(small_plant(), 1, true));
   planner::Planner planner(ledger.tables().plant);
-  planning::Progress progress;
+  job_pool::Progress progress;
   Request request{.decide = {.changeover = true}, .dry_run = true};
   for (const char* id : {"a", "b", "c", "d"}) request.decide.steps.emplace_back(ledger::Put{share(chain_spec(id))});
   read_ledger(ledger, request);

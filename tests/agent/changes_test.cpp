@@ -14,7 +14,7 @@
 #include "base/codec.h"
 #include "carriers.h"
 #include "feed/outlet.h"
-#include "planning/mirror.h"
+#include "job_pool/mirror.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -63,7 +63,7 @@ class Changes : public testing::Test {
       attach(kCam, ProgramRole::source, spec.id);
       attach(kPlc, ProgramRole::sink, spec.id);
     }
-    planner::Planner planner = planning::planner_for(ledger.tables());
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
     const ledger::Outcome outcome =
         ledger.apply({admission::plan_put(ledger, planner, std::make_shared<const Spec>(spec))});
     return !outcome.again && !outcome.refusal;
@@ -246,7 +246,7 @@ TEST_F(FullLane, ATrialLastsUntilItsInstantAlsoIfItsFramesAreSimulated) {
 
 TEST_F(FullLane, ATimedUpgradeIsTriedToo) {
   spec.stages[0].program = "broken";
-  planner::Planner planner = planning::planner_for(ledger.tables());
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
   ledger::Decide decide = admission::plan_put(ledger, planner, std::make_shared<const Spec>(spec));
   decide.at = {(rig.plant_time() / kSecond + 2) * kSecond, 1};
   ASSERT_FALSE(ledger.apply({decide}).refusal);

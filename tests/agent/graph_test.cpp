@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "protocol/agent_view.h"
+#include "feed/agent_view.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -57,7 +57,7 @@ class Graphs : public testing::TestWithParam<bool> {
     bind_to_chain(grant, spec);
     Holding holding{is_fallback ? 2U : 1U, 1, std::make_shared<Spec>(spec), std::make_shared<Grant>(grant)};
     holding.twin = is_fallback ? 1 : 0;
-    return {holding, path_of(rig.plant(), grant), rig.plant_time()};
+    return {holding, feed::path_of(rig.plant(), grant), rig.plant_time()};
   }
 
   void admit(const Station& station) {
@@ -146,7 +146,7 @@ TEST_P(Graphs, ALineOfTheSameChainSharesItsSlots) {
   for (const std::size_t hop : {0, 2, 4, 5, 6}) grant.hops.push_back(graph.holding.grant->hops[hop]);
   bind_to_chain(grant, *line.holding.spec);
   line.holding.grant = std::make_shared<Grant>(grant);
-  line.path = path_of(rig.plant(), grant);
+  line.path = feed::path_of(rig.plant(), grant);
   rig.send(line);
   rig.run(300 * kMs);
   ASSERT_EQ(rig.started.back().grant, 3);

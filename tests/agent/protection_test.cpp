@@ -84,7 +84,7 @@ TEST_P(Fallbacks, AFallbackCarriesOnlyWhileItsPartIsSilent) {
 }
 
 TEST_P(Fallbacks, TheyAlsoCarryInAClusterThatMayHaveOlderAgents) {
-  rig.feature_version = ledger::kRelease020;
+  rig.feature_version = kRelease020;
   const Way way = protected_way(1, "c");
   protect(way, fallback_for(way, 4, 0, link_part(2)));
   rig.run(200 * kMs);

@@ -46,7 +46,7 @@ TEST_F(Changeover, ADryRunIsAbandonedWhenItsClientHasGone) {
   std::optional<Client> leaver(server);
   leaver->request("POST", "/v1/changeovers?dry_run=true", R"({"changes": [{"op": "retire", "id": "c"}]})",
                   "Prefer: processing\r\n");
-  const planning::ProgressPtr progress = service.take_writes().at(0).write.progress;
+  const job_pool::ProgressPtr progress = service.take_writes().at(0).write.progress;
   EXPECT_FALSE(progress->abandoned);
   leaver.reset();
   EXPECT_TRUE(eventually([&] { return progress->abandoned.load(); }));

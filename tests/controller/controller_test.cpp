@@ -112,7 +112,7 @@ TEST_F(Controllers, RaiseTheFeatureVersionThatAllOfThemSupport) {
   for (const auto& member : members) member->on_notice(snapshot, now);
   pass(200 * kMillisecond);
   for (const auto& member : members) {
-    EXPECT_EQ(member->ledger()->tables().feature_version, ledger::supported_feature_version());
+    EXPECT_EQ(member->ledger()->tables().feature_version, kSupportedFeatureVersion);
   }
 }
 
@@ -214,11 +214,10 @@ TEST_F(Controllers, ARequestThatAFalseAlarmLeavesNoRoomForIsAdmittedAfterIt) {
 }
 
 TEST_F(Controllers, InAFloodANewGrantWaitsForItsAgentsNextWriteButARepairDoesNot) {
-  members[1]->on_agent(
-      1,
-      encode(protocol::ToController(
-          protocol::Hello{.nodes = {"sw"}, .address = "here", .feature_version = ledger::supported_feature_version()})),
-      now);
+  members[1]->on_agent(1,
+                       encode(protocol::ToController(protocol::Hello{
+                           .nodes = {"sw"}, .address = "here", .feature_version = kSupportedFeatureVersion})),
+                       now);
   members[1]->on_agent(1, encode(protocol::ToController(protocol::Subscribe{1})), now);
   pass(20 * kMillisecond);
   put(1, "c");

@@ -88,7 +88,7 @@ TEST(FeatureVersion, LastsInSnapshotsAndNeverFalls) {
 TEST(FeatureVersion, ABuildThatIsTooOldRefusesTheEntryAndTheSnapshot) {
   ledger::Tables tables = ledger::genesis(testing::small_plant(), 1);
   ledger::Ledger ledger(ledger::decode_tables(ledger::encode_tables(tables)));
-  tables.feature_version = ledger::supported_feature_version() + 1;
+  tables.feature_version = kSupportedFeatureVersion + 1;
   const auto refuses = ThrowsMessage<DecodeError>(HasSubstr("install a newer one"));
   EXPECT_THAT([&] { ledger.apply({ledger::RaiseFeatures{tables.feature_version}}); }, refuses);
   EXPECT_THAT([&] { ledger::decode_tables(ledger::encode_tables(tables)); }, refuses);

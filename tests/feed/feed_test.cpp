@@ -18,7 +18,7 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
  protected:
   Feeds() {
     feed.start_over(ledger.tables());
-    say(Hello{.nodes = {"sw"}, .address = "here", .feature_version = ledger::supported_feature_version()});
+    say(Hello{.nodes = {"sw"}, .address = "here", .feature_version = kSupportedFeatureVersion});
   }
 
   void propose(ledger::Command command, Done done) override {
@@ -69,7 +69,7 @@ TEST_F(Feeds, AnAgentOfAnEarlierFeatureVersionIsRejected) {
 }
 
 TEST_F(Feeds, AnAgentHoldsTheNextVersionBackUntilItSaysSoOrHasFailed) {
-  const std::uint32_t present = ledger::supported_feature_version();
+  const std::uint32_t present = kSupportedFeatureVersion;
   ledger.apply({ledger::Register{{kEdgeA}, "there"}});
   EXPECT_THAT(feed.nodes_below(present, ledger.tables()), ElementsAre(kEdgeA));
   ledger.apply({ledger::SetHealth{{{node_part(kEdgeA), Condition::failed}}}});

@@ -12,7 +12,7 @@ namespace {
 using namespace protocol;
 
 // A message from either, bytes that may be no message at all, or milliseconds that pass.
-using Step = std::variant<ToAgent, Record, std::string, std::uint8_t>;
+using Input = std::variant<ToAgent, Record, std::string, std::uint8_t>;
 
 void run_agent(std::string_view script) {
   Micros now = kSecond;
@@ -30,7 +30,7 @@ void run_agent(std::string_view script) {
   Decoder decoder(script);
   for (int steps = 0; steps < 60 && !decoder.done(); ++steps) {
     std::ignore = agent.poll(now);
-    std::visit(take, decoder.get<Step>());
+    std::visit(take, decoder.get<Input>());
   }
   std::ignore = agent.tallies(now);
 }
@@ -51,30 +51,30 @@ std::vector<std::string> agent_seeds() {
   const Duty duty{0, simulator::kPlc, holding.spec->period_us, holding.spec->deadline_us, 10'000};
   const std::uint8_t tick = 10;
   std::string script;
-  for (const Step& step : std::initializer_list<Step>{ToAgent(Ack{Offer::follower}),
-                                                      ToAgent(Welcome{1}),
-                                                      ToAgent(slice),
-                                                      ToAgent(Table{}),
-                                                      ToAgent(Install{holding, {0, 1, 2, 2, 1, 3}}),
-                                                      Record(KeepAlive{1, 9, 1}),
-                                                      Record(KeepAlive{1, 9, 3, 0, 0, 5, 7, 0, {{1, 4}}}),
-                                                      Record(Probe{7, 4, false, 1}),
-                                                      Record(Probe{7, 1, true, 1}),
-                                                      tick,
-                                                      ToAgent(Update{7, Phase::active, 10'000}),
-                                                      ToAgent(BeginDuty{"chain", duty}),
-                                                      tick,
-                                                      Record(Frame{7, 4, Fate::on_time, 0, 12'000, 700}),
-                                                      Record(Resend{1, 2}),
-                                                      Record(DefectNotice{7, 2, 1, {5, 9}, 1}),
-                                                      tick,
-                                                      ToAgent(Update{7, Phase::draining, 10'000, 40'000}),
-                                                      ToAgent(AskTallies{1}),
-                                                      tick,
-                                                      ToAgent(EndDuty{"chain", 0, 40'000}),
-                                                      ToAgent(Remove{7, 50'000}),
-                                                      tick,
-                                                      std::string("\x01\x01\x09")}) {
+  for (const Input& step : std::initializer_list<Input>{ToAgent(Ack{Offer::follower}),
+                                                        ToAgent(Welcome{1}),
+                                                        ToAgent(slice),
+                                                        ToAgent(Table{}),
+                                                        ToAgent(Install{holding, {0, 1, 2, 2, 1, 3}}),
+                                                        Record(KeepAlive{1, 9, 1}),
+                                                        Record(KeepAlive{1, 9, 3, 0, 0, 5, 7, 0, {{1, 4}}}),
+                                                        Record(Probe{7, 4, false, 1}),
+                                                        Record(Probe{7, 1, true, 1}),
+                                                        tick,
+                                                        ToAgent(Update{7, Phase::active, 10'000}),
+                                                        ToAgent(BeginDuty{"chain", duty}),
+                                                        tick,
+                                                        Record(Frame{7, 4, Fate::on_time, 0, 12'000, 700}),
+                                                        Record(Resend{1, 2}),
+                                                        Record(DefectNotice{7, 2, 1, {5, 9}, 1}),
+                                                        tick,
+                                                        ToAgent(Update{7, Phase::draining, 10'000, 40'000}),
+                                                        ToAgent(AskTallies{1}),
+                                                        tick,
+                                                        ToAgent(EndDuty{"chain", 0, 40'000}),
+                                                        ToAgent(Remove{7, 50'000}),
+                                                        tick,
+                                                        std::string("\x01\x01\x09")}) {
     Encoder(script).put(step);
   }
   return {script};

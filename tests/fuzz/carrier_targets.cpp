@@ -34,7 +34,7 @@ struct Parcel {
 };
 
 // A parcel, bytes that may be none, or tens of microseconds that pass.
-using Step = std::variant<Parcel, std::string, std::uint8_t>;
+using Input = std::variant<Parcel, std::string, std::uint8_t>;
 
 // Two grants share their slots. The agent has the switch and the devices, or else the edge node.
 void run_carrier(std::string_view script, bool has_edge) {
@@ -65,7 +65,7 @@ void run_carrier(std::string_view script, bool has_edge) {
                         [&](std::uint8_t tens) { now += 10 * tens; }};
   Decoder decoder(script);
   for (int steps = 0; steps < 60 && !decoder.done(); ++steps) {
-    std::visit(take, decoder.get<Step>());
+    std::visit(take, decoder.get<Input>());
     while (core.step(now)) core.on_programs(std::exchange(programs.answers, {}), now);
   }
 }
@@ -79,13 +79,13 @@ std::vector<std::string> carrier_seeds() {
     carrier::Label news = label;
     news.frame.release_us = 12'000;
     news.frame.fate = protocol::Fate::overran;
-    for (const Step& step : std::initializer_list<Step>{Parcel{{label, 5, 3}, "lo"}, Parcel{{label, 5, 0}, "hel"},
-                                                        Parcel{{copy, 5, 0, 7, hop, 20}}, Parcel{{news}},
-                                                        std::uint8_t{40}, std::uint8_t{30}}) {
+    for (const Input& step : std::initializer_list<Input>{Parcel{{label, 5, 3}, "lo"}, Parcel{{label, 5, 0}, "hel"},
+                                                          Parcel{{copy, 5, 0, 7, hop, 20}}, Parcel{{news}},
+                                                          std::uint8_t{40}, std::uint8_t{30}}) {
       Encoder(script).put(step);
     }
   }
-  for (int i = 0; i < 4; ++i) Encoder(script).put(Step(std::uint8_t{100}));
+  for (int i = 0; i < 4; ++i) Encoder(script).put(Input(std::uint8_t{100}));
   return {script};
 }
 

@@ -66,7 +66,7 @@ struct Said {
 };
 struct PutChain {};
 // Also bytes that may be no message at all, and hundredths of a second that pass.
-using Step = std::variant<Said, PutChain, std::string, std::uint8_t>;
+using Input = std::variant<Said, PutChain, std::string, std::uint8_t>;
 
 void play(LoneController& lone, std::string_view script) {
   const Overloaded take{[&](const Said& said) { lone.hear(said.second_agent, encode(said.message)); },
@@ -75,7 +75,7 @@ void play(LoneController& lone, std::string_view script) {
                         [&](std::uint8_t hundredths) { lone.wait(hundredths); }};
   Decoder decoder(script);
   for (int steps = 0; steps < 60 && !decoder.done(); ++steps) {
-    std::visit(take, decoder.get<Step>());
+    std::visit(take, decoder.get<Input>());
     lone.settle();
   }
 }
@@ -86,15 +86,9 @@ std::string script() {
   const Said also_calm{true, Heartbeat{1, kSecond, {{2}}}};
   const std::uint8_t tick = 6;
   std::string bytes;
-  for (const Step& step : std::initializer_list<Step>{
-           Said{
-               false,
-               Hello{
-                   .nodes = {"sw"}, .address = "a", .boot = 1, .feature_version = ledger::supported_feature_version()}},
-           Said{true, Hello{.nodes = {"edge"},
-                      .address = "b",
-                      .boot = 2,
-                      .feature_version = ledger::supported_feature_version()}},
+  for (const Input& step : std::initializer_list<Input>{
+           Said{false, Hello{.nodes = {"sw"}, .address = "a", .boot = 1, .feature_version = kSupportedFeatureVersion}},
+           Said{true, Hello{.nodes = {"edge"}, .address = "b", .boot = 2, .feature_version = kSupportedFeatureVersion}},
            Said{false, Subscribe{1}}, Said{true, Subscribe{1, true}}, tick, calm, also_calm, tick, calm, also_calm,
            tick, PutChain{}, Said{false, Started{"chain", 1, 200'000}}, Said{false, Tallies{1, {{"chain", 9}}}}, tick,
            Said{false, Heartbeat{2, kSecond, {{0, 1}, {{1, 1, LinkState::silent, 900'000}}}}}, tick,

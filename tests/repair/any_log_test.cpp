@@ -107,8 +107,8 @@ class AnyLog {
     if (kind == 1 || below(5) == 0) decide.steps.emplace_back(Retire{id});
     if (decide.steps.empty() || (decide.changeover && below(2) == 0))
       decide.steps.emplace_back(Put{.spec = any_spec(id), .interrupt = kind == 1 || kind == 3});
-    planner::Planner planner = planning::planner_for(ledger_.tables());
-    planning::Progress progress;
+    planner::Planner planner = job_pool::planner_for(ledger_.tables());
+    job_pool::Progress progress;
     admission::read_ledger(ledger_, request);
     admission::plan_request(planner, request, progress);
     send({std::move(decide)});

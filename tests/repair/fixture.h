@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "../ledger/fixture.h"
+#include "job_pool/mirror.h"
 #include "model/chain_diff.h"
-#include "planning/mirror.h"
 #include "repair/service.h"
 #include "support/inline_workers.h"
 
@@ -48,11 +48,11 @@ class Leader final : public CommandLog {
   bool plan() {
     while (proposed_.empty()) {
       service_.work(ledger_, now, true);
-      std::vector<planning::Finished> finished = workers_.run(pool_.take_tasks(micros(now)));
+      std::vector<job_pool::Finished> finished = workers_.run(pool_.take_tasks(micros(now)));
       jobs += finished.size();
       now += job_time * static_cast<int>(finished.size());
       if (finished.empty()) break;
-      for (planning::Finished& job : finished) pool_.on_finished(std::move(job));
+      for (job_pool::Finished& job : finished) pool_.on_finished(std::move(job));
     }
     return !proposed_.empty();
   }
@@ -86,7 +86,7 @@ class Leader final : public CommandLog {
   }
 
   Ledger& ledger_;
-  planning::Pool pool_;
+  job_pool::Pool pool_;
   Service service_{*this, pool_};
   InlineWorkers workers_;
   std::deque<std::pair<Command, Done>> proposed_;
@@ -101,9 +101,9 @@ class RepairTest : public ::testing::Test {
   Outcome put_on(NodeIndex edge, const std::string& id, std::uint8_t priority, std::int32_t wcet_us = 6'000) {
     Spec spec = chain_spec(id, wcet_us);
     spec.priority = priority;
-    planner::Planner planner = planning::planner_for(ledger.tables());
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
     for (const NodeIndex other : {kEdgeA, kEdgeB, kEdgeC}) planner.set_open(node_part(other), other == edge);
-    const Put put{.spec = share(spec), .grants = std::get<planning::Grants>(planner.plan(spec))};
+    const Put put{.spec = share(spec), .grants = std::get<job_pool::Grants>(planner.plan(spec))};
     return leader.apply({Decide{.steps = {put}, .plant_version = 1}});
   }
 

@@ -35,7 +35,7 @@ class GraphTest : public ::testing::TestWithParam<Protection> {
                    {.wcet_us = 6'000, .out_bytes = 64, .from = {sent_by(kLowCamera)}},
                    {.wcet_us = 1'000, .out_bytes = 64, .from = {made_by(0), made_by(1)}, .min_inputs = 1}};
     spec.other_sinks = {{kDisplay, Message::none, 200'000}};
-    const auto grants = std::get<planning::Grants>(planning::planner_for(ledger.tables()).plan(spec));
+    const auto grants = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec));
     leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = grants}}, .plant_version = 1}});
     settle();
   }

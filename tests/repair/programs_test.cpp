@@ -48,9 +48,9 @@ class Programs : public RepairTest {
     leader.mend();
   }
 
-  planner::Plan plan(const Spec& spec) { return planning::planner_for(ledger.tables()).plan(spec); }
+  planner::Plan plan(const Spec& spec) { return job_pool::planner_for(ledger.tables()).plan(spec); }
   Decide decide(const Spec& spec) {
-    return {.steps = {Put{.spec = share(spec), .grants = std::get<planning::Grants>(plan(spec))}}, .plant_version = 1};
+    return {.steps = {Put{.spec = share(spec), .grants = std::get<job_pool::Grants>(plan(spec))}}, .plant_version = 1};
   }
   void run(const Spec& spec) {
     attach(kCamera, spec.id, 1, ProgramRole::source);
@@ -311,7 +311,7 @@ class ProgramChurn : public Programs, public ::testing::WithParamInterface<int> 
     spec.priority = below(3);
     spec.standby = below(4) == 0;
     spec.protection = static_cast<Protection>(below(2));
-    if (std::holds_alternative<planning::Grants>(plan(spec))) leader.apply({decide(spec)});
+    if (std::holds_alternative<job_pool::Grants>(plan(spec))) leader.apply({decide(spec)});
   }
 
   // Each program that has gone is one step nearer to failed.
@@ -395,7 +395,7 @@ TEST_F(RepairTest, WithoutAgentsEveryProgramCountsAsReady) {
   spec.attached = true;
   spec.stages[0].program = "find";
   const Put put{.spec = share(spec),
-                .grants = std::get<planning::Grants>(planning::planner_for(ledger.tables()).plan(spec))};
+                .grants = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec))};
   leader.apply({Decide{.steps = {put}, .plant_version = 1}});
   start("a");
   EXPECT_EQ(state("a"), State::running);

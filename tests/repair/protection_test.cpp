@@ -21,12 +21,12 @@ class Protected : public RepairTest {
     Spec spec = chain_spec(id);
     spec.priority = priority;
     spec.protection = Protection::edge;
-    planner::Planner planner = planning::planner_for(ledger.tables());
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
     for (const NodeIndex other : {closed, kEdgeC}) planner.set_open(node_part(other), false);
-    planning::Grants grants = std::get<planning::Grants>(planner.plan(chain_spec(id)));
+    job_pool::Grants grants = std::get<job_pool::Grants>(planner.plan(chain_spec(id)));
     planner.book(grants.front());
     planner.set_open(node_part(kEdgeC), true);
-    std::ranges::copy(std::get<planning::Grants>(planner.plan(spec, {.protects = grants})), std::back_inserter(grants));
+    std::ranges::copy(std::get<job_pool::Grants>(planner.plan(spec, {.protects = grants})), std::back_inserter(grants));
     leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = grants}}, .plant_version = 1}});
     EXPECT_EQ(this->grants(id), (Grants{{edge, Phase::installing}}));
     start(id);
@@ -144,7 +144,7 @@ TEST_F(Protected, AStatusPromisesNoProtectionThatTheSpecStillRunningLacks) {
   Spec spec = chain_spec("c", 5'000);
   spec.protection = Protection::edge;
   spec.stages[0].on = {kEdgeB, kEdgeC};
-  planner::Planner planner = planning::planner_for(ledger.tables());
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
   leader.apply({admission::plan_put(ledger, planner, share(spec))});
   EXPECT_TRUE(lacks("c"));
   EXPECT_THAT(ledger.find("c")->exposed, ::testing::Contains(node_part(kEdgeA)));
@@ -186,8 +186,8 @@ TEST_F(Protected, AFirstFallbackThatIsReplacedBeforeItStartsHoldsUpNothing) {
   retire("b");
   Spec spec = chain_spec("c");
   spec.protection = Protection::edge;
-  planner::Planner planner = planning::planner_for(ledger.tables());
-  const auto planned = std::get<planning::Grants>(planner.plan(spec));
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
+  const auto planned = std::get<job_pool::Grants>(planner.plan(spec));
   leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = planned}}, .plant_version = 1}});
   leader.apply({SetMode{{node_part(fallbacks("c").front().first)}, Mode::draining}});
   leader.mend();
@@ -200,7 +200,7 @@ TEST_F(Protected, AChainIsProtectedAnewWhenThePlantGainsAWayAround) {
   retire("b");
   Spec spec = chain_spec("c", 1'000);
   spec.protection = Protection::full;
-  planner::Planner planner = planning::planner_for(ledger.tables());
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
   leader.apply({admission::plan_put(ledger, planner, share(spec))});
   start("c");
   const auto is_exposed = [&] {
@@ -227,7 +227,7 @@ TEST_F(Protected, AnEditThatGivesUpProtectionNoLongerWaitsForAFallback) {
   retire("a");
   Spec spec = chain_spec("c");
   spec.protection = Protection::edge;
-  planner::Planner planner = planning::planner_for(ledger.tables());
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
   leader.apply({admission::plan_put(ledger, planner, share(spec))});
   leader.apply({Started{"c", ledger.find("c")->grants.front().id, 0}});
   ASSERT_EQ(state("c"), State::admitted);

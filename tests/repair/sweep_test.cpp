@@ -27,7 +27,7 @@ Ids ids_of(const std::vector<ChainPtr>& chains) {
 ledger::Tables full_plant(const std::string& topology) {
   const workload::Workload made =
       workload::generate({.topology = topology, .edge_nodes = 12, .chains = 150, .seconds = 0});
-  planning::Progress progress;
+  job_pool::Progress progress;
   Rehearsal rehearsal(ledger::genesis(made.plant, 1, true), progress);
   for (std::size_t index = 0; index < made.scenario.size(); ++index) {
     Spec spec = *made.scenario[index].chain;
@@ -40,7 +40,7 @@ ledger::Tables full_plant(const std::string& topology) {
 }
 
 std::map<PartIndex, SingleFailure> sweep_of(const ledger::Tables& tables, std::size_t threads) {
-  planning::Progress progress;
+  job_pool::Progress progress;
   Sweep sweep(tables, progress);
   std::vector<std::jthread> workers(threads);
   for (std::jthread& worker : workers) worker = std::jthread([&] { sweep.work(); });
@@ -101,7 +101,7 @@ TEST(Connectivity, SaysTheSameFromNearbyAsFromTheWholePlant) {
 
 TEST(Sweep, StopsWhenNobodyWantsItsResult) {
   const ledger::Tables tables = full_plant("tree");
-  planning::Progress progress;
+  job_pool::Progress progress;
   Sweep sweep(tables, progress);
   progress.abandoned = true;
   sweep.work();

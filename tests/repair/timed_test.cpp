@@ -21,9 +21,9 @@ class TimedTest : public RepairTest {
   }
 
   Outcome put(const Spec& spec, NodeIndex edge, std::optional<Instant> at = {}) {
-    planner::Planner planner = planning::planner_for(ledger.tables());
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
     for (const NodeIndex other : {kEdgeA, kEdgeB, kEdgeC}) planner.set_open(node_part(other), other == edge);
-    const Put step{.spec = share(spec), .grants = std::get<planning::Grants>(planner.plan(spec))};
+    const Put step{.spec = share(spec), .grants = std::get<job_pool::Grants>(planner.plan(spec))};
     Outcome outcome = leader.apply({Decide{.steps = {step}, .plant_version = 1, .at = at}});
     if (!outcome.refusal) start(spec.id);
     return outcome;

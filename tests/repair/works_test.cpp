@@ -35,7 +35,7 @@ class Works {
 
  private:
   workload::Workload workload_;
-  planning::Progress progress_;
+  job_pool::Progress progress_;
   Rehearsal rehearsal_{genesis(workload_.plant, 1, true), progress_};
 };
 
@@ -76,7 +76,7 @@ TEST(RoomyWorks, OnlyARequestThatCompetesWithDisplacedChainsWaits) {
   for (int edge = 0; edge < 35; ++edge)
     area.verdicts.push_back({node_part(works.node("a0-edge" + std::to_string(edge))), Condition::suspect});
   ledger.apply({area});
-  planner::Planner planner = planning::planner_for(ledger.tables());
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
   const auto ask_like_one_in = [&](const std::string& zone) {
     const std::vector<ChainPtr> chains = ledger.tables().sorted_chains();
     Spec spec = *(*std::ranges::find_if(chains, [&](const ChainPtr& chain) {

@@ -67,7 +67,7 @@ add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice ${sou
 # The simulation again, with one source file of the product replaced by a copy that has a bug. It must report `symptom`.
 # The linker takes the copy's symbols first, and so never loads the library's own object.
 function(plant_bug name file right wrong symptom)
-  set(source ${PROJECT_SOURCE_DIR}/src/${file})
+  file(GLOB source ${PROJECT_SOURCE_DIR}/src/*/${file})
   set(copy ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
   add_custom_command(OUTPUT ${copy} DEPENDS ${source} plant_bug.cmake VERBATIM
                      COMMAND ${CMAKE_COMMAND} -DSOURCE=${source} -DCOPY=${copy} "-DRIGHT=${right}" "-DWRONG=${wrong}"

@@ -2,9 +2,9 @@
 
 #include <array>
 
+#include "job_pool/mirror.h"
 #include "model/protection.h"
 #include "model/timers.h"
-#include "planning/mirror.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -438,7 +438,7 @@ bool Breakdowns::may_stay(const Chain& chain, const Breakdown& breakdown) const 
   const ProgramKey key = key_of_name(breakdown.program->name);
   const AttachedProgram* program = tables.programs->find(node, ProgramRole::stage, key);
   return (program->ailment != Ailment::none || tables.programs->is_in_doubt(node, key, chain_key(chain.id()))) &&
-         std::holds_alternative<Refusal>(planning::planner_for(tables).plan(*chain.spec, {.explain = false}));
+         std::holds_alternative<Refusal>(job_pool::planner_for(tables).plan(*chain.spec, {.explain = false}));
 }
 
 void Breakdowns::check_two_seconds(const Breakdown& breakdown, std::vector<ChainPtr> hit) {

@@ -1,6 +1,6 @@
 #include "simulation/contest.h"
 
-#include "planning/mirror.h"
+#include "job_pool/mirror.h"
 #include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
@@ -101,7 +101,7 @@ void Contest::on_change(const ledger::Change& change) {
 // It is planned once more, on the plant as it is but without the lower priorities and the later requests.
 void Contest::require_no_place_for(const Contender& revoked) {
   const ledger::Tables& tables = record_.tables();
-  planner::Planner planner = planning::planner_for(tables);
+  planner::Planner planner = job_pool::planner_for(tables);
   std::vector<std::string> rivals;
   for (const ChainPtr& chain : tables.sorted_chains()) {
     const bool is_lower = std::ranges::any_of(contenders_, [&](const Contender& other) {

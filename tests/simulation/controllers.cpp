@@ -1,6 +1,6 @@
 #include "simulation/controllers.h"
 
-#include "planning/pool.h"
+#include "job_pool/pool.h"
 #include "replica/tally.h"
 
 namespace hollowmere::simulation {
@@ -41,8 +41,8 @@ void Controllers::boot(Member member) {
   for (OnFrame& on_frame : std::exchange(shells_[member].half_open, {}))
     world_.after(world_.between(kHop, kRetransmit), [on_frame = std::move(on_frame)] { on_frame(std::nullopt); });
   std::vector<Planner>& planners = shells_[member].planners;
-  for (const planning::Lane lane : planning::lanes_of_workers(settings.workers))
-    planners.push_back({planning::Worker(planners.size()), lane});
+  for (const job_pool::Lane lane : job_pool::lanes_of_workers(settings.workers))
+    planners.push_back({job_pool::Worker(planners.size()), lane});
 }
 
 void Controllers::crash(Member member) {
@@ -231,15 +231,15 @@ void Controllers::publish(Member member, controller::Outbox& outbox) {
 }
 
 // The work is done at once and its results come late, which is when they are most likely to be stale.
-void Controllers::plan(Member member, std::uint32_t number, std::vector<planning::Task> tasks) {
+void Controllers::plan(Member member, std::uint32_t number, std::vector<job_pool::Task> tasks) {
   // A background job stands for one of any length.
   constexpr Micros kSlowestInBackground = 300 * kMillisecond;
   Planner& planner = shells_[member].planners[number];
-  for (planning::Task& task : tasks) {
-    std::optional<planning::Finished> finished = planner.worker.run(std::move(task));
+  for (job_pool::Task& task : tasks) {
+    std::optional<job_pool::Finished> finished = planner.worker.run(std::move(task));
     if (!finished) continue;
     world_.count("jobs on planner threads");
-    const Micros slowest = planner.lane == planning::Lane::background ? kSlowestInBackground : slowest_plan_;
+    const Micros slowest = planner.lane == job_pool::Lane::background ? kSlowestInBackground : slowest_plan_;
     finished->took = world_.spread(20, slowest);
     planner.busy_until = std::max(planner.busy_until, world_.now()) + finished->took;
     group[member].process.give_after(planner.busy_until - world_.now(), [this, member, job = std::move(*finished)] {

@@ -56,8 +56,8 @@ class Controllers final : public Tenant {
 
  private:
   struct Planner {
-    planning::Worker worker;
-    planning::Lane lane;
+    job_pool::Worker worker;
+    job_pool::Lane lane;
     Micros busy_until = 0;
   };
   struct Shell;
@@ -84,7 +84,7 @@ class Controllers final : public Tenant {
   void read_sockets(Member member);
   void shake_hands(Member member);
   void publish(Member member, controller::Outbox& outbox);
-  void plan(Member member, std::uint32_t planner, std::vector<planning::Task> tasks);
+  void plan(Member member, std::uint32_t planner, std::vector<job_pool::Task> tasks);
   void count(const controller::Counters& counters);
 
   World& world_;

@@ -1,9 +1,9 @@
 #include "simulation/outages.h"
 
+#include "job_pool/mirror.h"
 #include "model/graph.h"
 #include "model/protection.h"
 #include "model/timers.h"
-#include "planning/mirror.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -297,7 +297,7 @@ void Outages::require_no_doubted_place(const Chain& before) const {
       doubted.push_back(part);
   }
   if (doubted.empty()) return;
-  planner::Planner planner = planning::planner_for(tables);
+  planner::Planner planner = job_pool::planner_for(tables);
   const auto has_place = [&] {
     return !std::holds_alternative<Refusal>(planner.plan(*before.spec, {.alone = true, .explain = false}));
   };

@@ -5,7 +5,7 @@
 #include "admission/plant_change.h"
 #include "admission/rebalance.h"
 #include "format/read.h"
-#include "planning/mirror.h"
+#include "job_pool/mirror.h"
 #include "simulation/clients.h"
 #include "simulation/small_plant.h"
 
@@ -118,8 +118,8 @@ std::optional<ledger::Command> Clients::plant_change() {
 
 ledger::Command Clients::rebalance() {
   const ledger::Tables& tables = record_.tables();
-  planner::Planner planner = planning::planner_for(tables);
-  planning::Progress progress;
+  planner::Planner planner = job_pool::planner_for(tables);
+  job_pool::Progress progress;
   return {ledger::Decide{.plant_version = tables.plant_version,
                          .moves = admission::plan_rebalance(planner, tables, progress)}};
 }

@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "planning/mirror.h"
+#include "job_pool/mirror.h"
 #include "replica/tally.h"
 #include "simulation/accounting.h"
 #include "simulation/contest.h"
@@ -140,7 +140,7 @@ class Run {
     for (const ChainPtr& chain : record_.tables().sorted_chains()) {
       const SpecPtr spec = record_.spec_in_force(chain->id());
       if (!spec || !spec->readmit || (chain->state != State::revoked && !chain->is_waiting())) continue;
-      if (!planner) planner = planning::planner_for(record_.tables());
+      if (!planner) planner = job_pool::planner_for(record_.tables());
       if (fits(*planner, *spec)) return chain->id();
       world_.count("revoked chains that had no room to come back");
     }

@@ -1,6 +1,6 @@
 #include <array>
 
-#include "planning/mirror.h"
+#include "job_pool/mirror.h"
 #include "simulation/scenes.h"
 
 namespace hollowmere::simulation {
@@ -26,7 +26,7 @@ Agents::Impairment draw(World& world, const Grade& grade) {
 
 // Beside its present grants, since it may lose no cycle for the move.
 bool could_leave(const Scene& scene, const Chain& chain, const std::vector<PartIndex>& parts) {
-  planner::Planner planner = planning::planner_for(scene.record.tables());
+  planner::Planner planner = job_pool::planner_for(scene.record.tables());
   for (const PartIndex part : parts) planner.set_open(part, false);
   return !std::holds_alternative<Refusal>(planner.plan(*chain.spec, {.explain = false}));
 }

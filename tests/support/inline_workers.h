@@ -2,18 +2,18 @@
 
 #include <vector>
 
-#include "planning/worker.h"
+#include "job_pool/worker.h"
 
 namespace hollowmere::testing {
 
 // A pool's workers, on the test's own thread.
 class InlineWorkers {
  public:
-  std::vector<planning::Finished> run(std::vector<std::vector<planning::Task>> tasks) {
-    std::vector<planning::Finished> all;
-    for (planning::WorkerIndex worker = 0; worker < tasks.size(); ++worker) {
+  std::vector<job_pool::Finished> run(std::vector<std::vector<job_pool::Task>> tasks) {
+    std::vector<job_pool::Finished> all;
+    for (job_pool::WorkerIndex worker = 0; worker < tasks.size(); ++worker) {
       if (worker == workers_.size()) workers_.emplace_back(worker);
-      for (planning::Task& task : tasks[worker]) {
+      for (job_pool::Task& task : tasks[worker]) {
         if (auto finished = workers_[worker].run(std::move(task))) all.push_back(std::move(*finished));
       }
     }
@@ -21,7 +21,7 @@ class InlineWorkers {
   }
 
  private:
-  std::vector<planning::Worker> workers_;
+  std::vector<job_pool::Worker> workers_;
 };
 
 }  // namespace hollowmere::testing

@@ -1,0 +1,355 @@
+#include "agent/agent.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "agent/clocks.h"
+#include "agent/link_monitor.h"
+#include "agent/link_notices.h"
+#include "agent/path_probe.h"
+#include "agent/program_watch.h"
+#include "agent/protection.h"
+#include "agent/stopwatch.h"
+#include "base/codec.h"
+#include "carrier/mixed_dataplane.h"
+#include "model/timers.h"
+#include "protocol/grants.h"
+#include "protocol/tallies.h"
+#include "simulator/physics.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using dataplane::Moment;
+
+void require(bool condition, const char* complaint) {
+  if (!condition) throw DecodeError(complaint);
+}
+
+void check_duty(const protocol::BeginDuty& begin) {
+  require(begin.duty.rate.is_valid_for(begin.duty.period_us) && is_instant(begin.duty.from_us),
+          "a duty is not consistent");
+}
+
+void check_end(const protocol::EndDuty& end) { require(is_instant(end.until_us), "the time is out of range"); }
+
+}  // namespace
+
+// Passes each event to the part that it concerns.
+class Agent::Parts final : private dataplane::Listener {
+ public:
+  // Each process has a phase of its own, so that a machine's agents do not all wake together.
+  Parts(Settings given, Micros now)
+      : settings(std::move(given)),
+        now_{.local = now},
+        next_tick_(now + static_cast<Micros>(simulator::mix(settings.boot) % settings.tick_us)) {}
+
+  // A host's clock that steps back is not followed, or nothing would happen until it had caught up.
+  const Moment& advance(Micros host_now) {
+    set_back_us_ = std::max(set_back_us_, now_.local - host_now);
+    const Micros gap = host_now + set_back_us_ - now_.local;
+    // Loading a very large table is no reason to ask for it again.
+    const bool was_stalled = gap > micros(timers::kLongStall) && has_table_ && table_local_ != now_.local;
+    now_.local += gap;
+    now_.plant = clock_.at(now_.local);
+    if (was_stalled) refresh(gap);
+    return now_;
+  }
+
+  [[nodiscard]] bool serving() const { return has_table_ && now_.local >= stale_until_; }
+
+  void on_controller(std::uint32_t controller, std::string_view bytes) {
+    speaker_ = controller;
+    try {
+      for (Decoder decoder(bytes); !decoder.done();) {
+        auto message = decoder.get<protocol::ToAgent>();
+        if (session.accept(controller, message)) std::visit([this](auto& held) { take(std::move(held)); }, message);
+      }
+    } catch (const DecodeError& error) {
+      output_.remarks.push_back(fmt::format("Controller {} makes no sense: {}.", controller, error.what()));
+      session.failed(controller, host_time(now_.local));
+    }
+  }
+
+  void on_fault(const Fault& fault) {
+    if (fault.kind == Fault::Kind::cut) return session.set_cut(true);
+    monitor.watch_inner_links(now_);
+    dataplane.inject(fault);
+    if (fault.kind == Fault::Kind::restore && (!fault.nodes.empty() || fault.links.empty())) session.set_cut(false);
+  }
+
+  void on_program(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes) {
+    next_defect_ = now_.local;
+    programs_.set(role, node, name, processes, now_.local);
+    session.note_news();
+  }
+
+  void on_carrier(const carrier::Report& report) {
+    dataplane.count(report.outcomes, now_);
+    probe.note(report.outcomes);
+    for (const carrier::TurnEnd& turn : report.turns) {
+      programs_.note(turn, now_.local);
+      if (turn.kind == carrier::TurnEnd::bad) next_defect_ = now_.local;
+    }
+    for (const auto& [program, processes, hangs] : report.presence) {
+      const auto role = static_cast<ProgramRole>(program.role);
+      on_program(role, program.node, program.name, static_cast<std::int32_t>(processes));
+      if (hangs) programs_.set_hung(role, program.node, program.name, now_);
+    }
+    for (const carrier::PortUse& use : report.port_uses) {
+      if (!use.has_sent || all_know_new_records_) dataplane.note(use, now_);
+    }
+    for (const ResourceIndex port : report.lossy_ports) monitor.degrade(port, now_);
+    for (const auto& [link, jitter_us, allowed_us] : report.delays) {
+      stopwatch_.add({link}, jitter_us, now_.local);
+      if (jitter_us > allowed_us) monitor.note_late_frame(protocol::reversed(link), allowed_us, now_);
+    }
+    for (const carrier::RunTime& run : report.run_times) {
+      stopwatch_.add({node_resource(run.node)}, run.jitter_us, now_.local);
+      const std::uint8_t frames = run.frames > 1 ? run.frames : 0;
+      stopwatch_.add({node_resource(run.node), run.chain, run.stage, run.program, frames}, run.us, now_.local);
+    }
+  }
+
+  Output poll() {
+    grants.end_batch(now_);
+    const Micros late_us = now_.local - next_tick_;
+    const bool tick = late_us >= 0;
+    if (tick) next_tick_ += (late_us / settings.tick_us + 1) * settings.tick_us;
+    if (tick) monitor.tick(late_us, now_);
+    if (tick) notices.tick(now_);
+    notices.on_changes(grants.take_changed_twins());
+    if (serving()) {
+      probe.poll(now_);
+      if (tick) monitor.send_keep_alives(now_, session.expects_table());
+      if (tick || now_.local >= next_defect_) {
+        monitor.take_defects(now_, [this](ResourceIndex link, const protocol::Defect& defect) {
+          all_know_new_records_ ? notices.on_defect(link, defect, now_) : protection.on_defect(link, defect, now_);
+        });
+        if (dataplane.protects_real_frames()) protection.check_programs(programs_, now_);
+        next_defect_ = dataplane.protects_real_frames() ? monitor.next_defect(now_) : kNever;
+      }
+      dataplane.poll(now_, tick, output_.datagrams);
+      if (tick || now_.local >= monitor.next_look()) monitor.judge(now_);
+    }
+    if (monitor.take_news()) session.note_news();
+    if (session.heartbeat_due(host_time(now_.local))) {
+      session.report(reports(), host_time(now_.local),
+                     clock_.known() ? std::optional(plant_time(now_.plant)) : std::nullopt);
+    }
+    if (session.take_newcomer()) stopwatch_.report_now();
+    if (auto timings = stopwatch_.take_report(now_.local)) session.send_to_all(std::move(*timings));
+    session.poll(host_time(now_.local), output_);
+    tell_time(false);
+    output_.for_carrier = dataplane.take_orders();
+    return std::exchange(output_, {});
+  }
+
+  [[nodiscard]] Micros next_poll() const {
+    const Micros for_links = serving() ? std::min({probe.next_poll(), monitor.next_look(), next_defect_}) : kNever;
+    return std::min({next_tick_, micros(session.next_poll()), for_links}) - set_back_us_;
+  }
+
+  [[nodiscard]] bool listens() const {
+    return probe.expects_probe() || monitor.awaits_keep_alive(now_.local) || dataplane.has_long_paths() ||
+           dataplane.protects_real_frames();
+  }
+
+  [[nodiscard]] Counters counters() const {
+    return {dataplane.counters(), monitor.silences(), stalls_, tables_, monitor.usual_stall_us()};
+  }
+
+  const Settings settings;
+  Session session{settings};
+  carrier::MixedDataplane dataplane{settings.boot, settings.traffic, *this};
+  GrantTable grants{dataplane, settings.traffic};
+  PathProbe probe{grants, dataplane, session};
+  ProtectionSwitch protection{grants, dataplane};
+  LinkNotices notices{grants, dataplane};
+  LinkMonitor monitor{settings, dataplane};
+
+ private:
+  void on_keep_alive(dataplane::PortIndex port, const protocol::KeepAlive& keep_alive,
+                     const dataplane::Arrival& arrival) override {
+    monitor.receive(port, keep_alive, arrival, now_);
+    if (keep_alive.deaf_ms > 0 && dataplane.protects_real_frames()) next_defect_ = now_.local;
+  }
+
+  void on_blocked(ResourceIndex link) override { monitor.degrade(link, now_); }
+
+  void on_probe(const protocol::Probe& message) override { probe.receive(message, now_); }
+
+  void on_notice(const protocol::DefectNotice& notice) override { protection.receive(notice, now_); }
+
+  void on_notice(const protocol::LinkNotice& notice) override { notices.receive(notice, now_); }
+
+  protocol::LinkReports reports() {
+    if (!has_table_) return {};
+    protocol::LinkReports reports = monitor.reports(now_);
+    reports.programs = programs_.reports(now_);
+    return reports;
+  }
+
+  void tell_time(bool stepped) { dataplane.set_clock({now_.plant - now_.local + set_back_us_, stepped, serving()}); }
+
+  // Its nodes may have been given up, and their grants freed, so it serves them again only with the current table.
+  void refresh(Micros stall_us) {
+    ++stalls_;
+    output_.remarks.push_back(fmt::format("This process was stalled for {} ms.", stall_us / kMillisecond));
+    session.renew();
+    stale_until_ = now_.local + micros(timers::kTableWait);
+  }
+
+  void take(protocol::Rejected message) {
+    output_.rejected = std::move(message.message);
+    session.failed(speaker_, host_time(now_.local));
+  }
+
+  void take(const protocol::Ack& ack) {
+    if (!ack.clock) return;
+    take(*ack.clock);
+    all_know_new_records_ = ack.feature_version >= kRelease030;
+  }
+
+  void take(const protocol::Welcome& welcome) { take(welcome.clock); }
+
+  void take(const protocol::Clock& message) {
+    require(message.is_valid(), "the time is out of range");
+    const Micros before = now_.plant;
+    const bool stepped = clock_.correct(message, now_.local);
+    now_.plant = clock_.at(now_.local);
+    tell_time(stepped);
+    if (!stepped) return;
+    output_.remarks.push_back(fmt::format("Plant time has stepped by {} ms.", (now_.plant - before) / kMillisecond));
+    if (now_.plant < before) told_ = told_on_time_;
+    dataplane.on_clock_step(before, now_);
+  }
+
+  void take(const protocol::Slice& slice) {
+    dataplane.configure(slice, now_);
+    grants.set_nodes(slice);
+    programs_.set_nodes(slice);
+    monitor.configure(slice, now_);
+    has_slice_ = true;
+  }
+
+  void take(protocol::Table table) {
+    require(has_slice_ && clock_.known(), "the table came before the clock or the plant");
+    require(is_instant(table.at_us), "the time is out of range");
+    std::ranges::for_each(table.duties, check_duty);
+    std::ranges::for_each(table.ended, check_end);
+    absl::flat_hash_set<GrantId> kept;
+    for (const protocol::Install& install : table.grants) kept.insert(install.holding.id);
+    for (const GrantId grant : grants.ids()) {
+      if (!kept.contains(grant)) grants.remove(grant, table.at_us, now_);
+    }
+    for (protocol::Install& install : table.grants) take(std::move(install));
+    dataplane.set_duties(table, now_);
+    ++tables_;
+    if (!std::exchange(has_table_, true)) counting_from_ = now_.plant;
+    session.note_news();
+    table_local_ = now_.local;
+    stale_until_ = -kNever;
+    output_.remarks.push_back(fmt::format("Following controller {} from revision {}, with {} grants.", speaker_,
+                                          table.revision, table.grants.size()));
+  }
+
+  void take(protocol::Install install) { probe.follow(grants.install(std::move(install), now_), now_); }
+
+  void take(const protocol::Update& update) {
+    if (const GrantTable::Entry* entry = grants.update(update, now_)) probe.follow(*entry, now_);
+  }
+
+  void take(const protocol::Remove& remove) { grants.remove(remove.grant, remove.at_us, now_); }
+
+  void take(const protocol::BeginDuty& begin) {
+    check_duty(begin);
+    dataplane.begin_duty(begin, now_);
+  }
+
+  void take(const protocol::EndDuty& end) {
+    check_end(end);
+    dataplane.end_duty(end);
+  }
+
+  // A sink takes cycles back when it learns that they were not due, but a client may have been shown them already.
+  void take(const protocol::AskTallies& ask) {
+    std::vector<Delivery> rows = protocol::follow_tallies(told_, dataplane.tallies(now_, ask.known_us));
+    told_ = rows;
+    // Otherwise the question was slow, or this clock has jumped ahead and the controller will drop the answer.
+    if (now_.plant - micros(timers::kMaxLag) <= ask.plant_us) told_on_time_ = rows;
+    session.send(protocol::Tallies{ask.query, std::move(rows), counting_from_, now_.plant, settings.traffic});
+  }
+
+  ProgramWatch programs_;
+  Stopwatch stopwatch_;
+  PlantClock clock_;
+  Moment now_;
+  Micros set_back_us_ = 0;  // the local clock less the host's
+  Micros next_tick_;
+  Micros next_defect_ = kNever;
+  Output output_;
+  std::uint32_t speaker_ = 0;  // the controller whose frame is being read
+
+  bool all_know_new_records_ = false;
+  bool has_slice_ = false;
+  bool has_table_ = false;
+  Micros table_local_ = 0;
+  Micros counting_from_ = 0;
+  std::vector<Delivery> told_;
+  std::vector<Delivery> told_on_time_;
+  Micros stale_until_ = -kNever;
+  std::uint64_t stalls_ = 0;
+  std::uint64_t tables_ = 0;
+};
+
+Agent::Agent(Settings settings, Micros now) : parts_(std::make_unique<Parts>(std::move(settings), now)) {}
+Agent::~Agent() = default;
+
+void Agent::on_controller(std::uint32_t controller, std::string_view bytes, Micros now) {
+  parts_->advance(now);
+  parts_->on_controller(controller, bytes);
+}
+
+void Agent::on_controller_closed(std::uint32_t controller, Micros now) {
+  parts_->session.failed(controller, host_time(parts_->advance(now).local));
+}
+
+void Agent::on_controller_confirmed(std::uint32_t controller) { parts_->session.confirm(controller); }
+
+void Agent::on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us) {
+  parts_->dataplane.on_datagram(from, bytes, parts_->advance(now), waited_us);
+}
+
+void Agent::on_carrier(const carrier::Report& report, Micros now) {
+  parts_->advance(now);
+  parts_->on_carrier(report);
+}
+
+void Agent::on_fault(const Fault& fault, Micros now) {
+  parts_->advance(now);
+  parts_->on_fault(fault);
+}
+
+void Agent::on_program(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes,
+                       Micros now) {
+  parts_->advance(now);
+  parts_->on_program(role, node, name, processes);
+}
+
+Output Agent::poll(Micros now, bool has_backlog) {
+  parts_->monitor.set_backlog(has_backlog, parts_->advance(now).local);
+  return parts_->poll();
+}
+
+Micros Agent::next_poll() const { return parts_->next_poll(); }
+bool Agent::listens() const { return parts_->listens(); }
+bool Agent::serving() const { return parts_->serving(); }
+std::vector<GrantId> Agent::grants() const { return parts_->grants.ids(); }
+std::vector<Delivery> Agent::tallies(Micros now) { return parts_->dataplane.tallies(parts_->advance(now), kNever); }
+std::vector<LinkMeasurement> Agent::links(Micros now) { return parts_->monitor.measurements(parts_->advance(now)); }
+Counters Agent::counters() const { return parts_->counters(); }
+
+}  // namespace hollowmere::agent

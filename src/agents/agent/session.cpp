@@ -1,0 +1,219 @@
+#include "agent/session.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "model/timers.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using protocol::Offer;
+
+// In heartbeats sent since a controller's last answer. With one, that answer is only on its way.
+constexpr int kPrompt = 1;
+constexpr int kTolerated = timers::kMissedHeartbeats - 1;
+constexpr int kDirect = timers::kDirectEvery / timers::kHeartbeatEvery;
+constexpr int kGivenUp = timers::kConnectionTimeout / timers::kHeartbeatEvery;
+
+std::uint64_t lot_of(const Settings& settings, std::uint64_t draw) {
+  CHECK(!settings.nodes.empty());
+  return XXH3_64bits_withSeed(settings.nodes.front().data(), settings.nodes.front().size(), draw);
+}
+
+// How long until one of the silences, or of the programs that have gone, is old enough for its next verdict.
+Duration until_next_verdict(const protocol::LinkReports& links, PlantTime now) {
+  Duration least(kNever);
+  const auto consider = [&](Micros since_us) {
+    const Duration age = now - plant_time(since_us);
+    if (age < timers::kFailAfter)
+      least = std::min(least, (age < timers::kDownAfter ? timers::kDownAfter : timers::kFailAfter) - age);
+  };
+  for (const protocol::LinkReport& report : links.reports) {
+    if (report.state == protocol::LinkState::silent) consider(report.since_us);
+  }
+  for (const AttachedProgram& program : links.programs) {
+    if (program.processes == 0) consider(program.since_us);
+  }
+  return least;
+}
+
+}  // namespace
+
+Offer Session::Line::offer(int most_missed) const {
+  return missed <= most_missed ? said.value_or(Offer::none) : Offer::none;
+}
+
+Session::Session(const Settings& settings)
+    : settings_(settings),
+      lines_(settings.controllers),
+      preference_(settings.controllers),
+      stretch_(1 + std::ldexp(static_cast<double>(lot_of(settings, settings.controllers)), -64)) {
+  CHECK(settings.controllers > 0);
+  std::iota(preference_.begin(), preference_.end(), 0);
+  std::ranges::sort(preference_, {}, [&](std::uint32_t controller) { return lot_of(settings, controller); });
+}
+
+Offer Session::own_offer(int most_missed) const { return own_ ? lines_[*own_].offer(most_missed) : Offer::none; }
+
+Duration Session::stretched(Duration duration) const {
+  return std::chrono::duration_cast<Duration>(duration * stretch_);
+}
+
+bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message) {
+  Line& line = lines_[controller];
+  if (!line.open) return false;
+  if (std::holds_alternative<protocol::Rejected>(message)) return true;
+  line.missed = line.unconfirmed = 0;
+  if (const auto* ack = std::get_if<protocol::Ack>(&message)) {
+    if (ack->offer > Offer::follower) throw DecodeError("an offer is unknown");
+    has_newcomer_ |= !line.said;
+    line.said = ack->offer;
+    line.asked = false;
+    return controller == own_;
+  }
+  if (controller != own_) return false;
+  if (stage_ == Stage::subscribed) {
+    const auto* welcome = std::get_if<protocol::Welcome>(&message);
+    if (welcome == nullptr || welcome->number != subscriptions_) return false;
+    stage_ = Stage::welcomed;
+  } else if (std::holds_alternative<protocol::Table>(message)) {
+    stage_ = Stage::current;
+    had_table_ = true;
+  } else if (!current() && !std::holds_alternative<protocol::Slice>(message)) {
+    throw DecodeError("a change came before the table");
+  }
+  return true;
+}
+
+void Session::failed(std::uint32_t controller, HostTime now) {
+  Line& line = lines_[controller];
+  if (!line.open) return;
+  line = {.connected = line.connected, .closed_at = now};
+  if (controller != own_) return;
+  own_.reset();
+  stage_ = Stage::subscribed;
+}
+
+void Session::renew() {
+  if (own_) subscribe(*own_);
+}
+
+void Session::set_cut(bool cut) {
+  if (std::exchange(cut_, cut) == cut) return;
+  for (std::uint32_t controller = 0; controller < lines_.size(); ++controller) failed(controller, kLongAgo);
+}
+
+void Session::tell(std::uint32_t controller, const protocol::ToController& message) {
+  Encoder(lines_[controller].outgoing).put(message);
+}
+
+void Session::send(const protocol::ToController& message) {
+  if (current()) tell(*own_, message);
+}
+
+void Session::send_to_all(const protocol::ToController& message) {
+  for (const std::uint32_t controller : preference_) {
+    if (lines_[controller].open && lines_[controller].said) tell(controller, message);
+  }
+}
+
+void Session::report(protocol::LinkReports links, HostTime now, std::optional<PlantTime> plant_now) {
+  if (now >= next_beat_) {
+    next_beat_ = now + timers::kHeartbeatEvery - (now - next_beat_) % timers::kHeartbeatEvery;
+    for (Line& line : lines_) {
+      line.missed += line.said ? 1 : 0;
+      line.unconfirmed += line.said ? 1 : 0;
+    }
+  }
+  const bool is_news = now >= next_news_;
+  asks_now_ = false;
+  next_news_ = plant_now ? now + until_next_verdict(links, *plant_now) : host_time(kNever);
+  protocol::ToController message = protocol::Heartbeat{
+      micros(now), plant_now ? std::optional(micros(*plant_now)) : std::nullopt, std::move(links), own_};
+  bool preferred = true;
+  for (const std::uint32_t controller : preference_) {
+    Line& line = lines_[controller];
+    const bool asks = controller == own_ || is_worth_asking(line, preferred);
+    preferred &= controller != own_;
+    // A controller that is paused for long would only wake to a backlog of old words.
+    if (!line.open || !(asks || is_news) || line.missed >= kGivenUp) continue;
+    std::get<protocol::Heartbeat>(message).wants_ack = asks;
+    line.asked |= asks;
+    tell(controller, message);
+  }
+}
+
+// When controllers are overloaded, all agents look for another at once. Their questions must not add much to the load.
+bool Session::is_worth_asking(const Line& line, bool preferred) const {
+  if (line.asked) return false;
+  if (!line.said || line.missed >= kDirect) return true;
+  const Offer own = own_offer(kPrompt);
+  if (own != Offer::none) return line.said == Offer::follower && (preferred || own == Offer::leader);
+  const bool own_answers = own_ && lines_[*own_].missed <= kPrompt;
+  return line.said != Offer::none || !own_answers || line.missed >= timers::kMissedHeartbeats;
+}
+
+void Session::subscribe(std::uint32_t controller) {
+  if (own_ && own_ != controller) tell(*own_, protocol::Unsubscribe{});
+  own_ = controller;
+  stage_ = Stage::subscribed;
+  tell(controller, protocol::Subscribe{++subscriptions_, had_table_});
+}
+
+void Session::choose(HostTime now) {
+  const auto offer_of = [&](std::uint32_t controller) {
+    return lines_[controller].offer(controller == own_ ? kTolerated : kPrompt);
+  };
+  const std::uint32_t best = *std::ranges::max_element(preference_, {}, offer_of);
+  const bool served = own_offer(kTolerated) != Offer::none;
+  if (std::exchange(served_, served) != served) {
+    outbid_since_.reset();
+    asks_now_ |= !served;
+  }
+  leaving_ = false;
+  if (best == own_ || offer_of(best) == Offer::none) return outbid_since_.reset();
+  if (!outbid_since_) outbid_since_ = now;
+  // When the leader has stalled, it is the first to offer service again. The followers' offers come a heartbeat later.
+  const Duration for_followers = offer_of(best) == Offer::leader ? timers::kHeartbeatEvery * 3 / 2 : Duration::zero();
+  const HostTime due = *outbid_since_ + (served ? stretched(timers::kRebalanceAfter) : for_followers);
+  leaving_ = own_ && now >= due;
+  // A keep-alive with the warning leaves first.
+  if (now >= due + (own_ ? 2 * Duration(settings_.tick_us) : Duration::zero())) subscribe(best);
+}
+
+void Session::dial(HostTime now, Output& output) {
+  const Duration pause = stretched(served_ ? timers::kRedialAfter : timers::kHeartbeatEvery / 2);
+  for (const std::uint32_t controller : preference_) {
+    Line& line = lines_[controller];
+    if (line.unconfirmed >= kGivenUp) failed(controller, kLongAgo);
+    if (line.open) continue;
+    if (std::exchange(line.connected, false)) output.hang_up.push_back(controller);
+    if (now - line.closed_at < pause) continue;
+    line = {.open = true, .connected = true};
+    output.connect.push_back(controller);
+    tell(controller, protocol::Hello{.nodes = settings_.nodes,
+                                     .address = settings_.address,
+                                     .boot = settings_.boot,
+                                     .feature_version = kSupportedFeatureVersion});
+  }
+}
+
+void Session::poll(HostTime now, Output& output) {
+  if (cut_) return;
+  choose(now);
+  dial(now, output);
+  asks_now_ |= !served_ && !output.connect.empty();
+  for (const std::uint32_t controller : preference_) {
+    std::string& outgoing = lines_[controller].outgoing;
+    if (!outgoing.empty()) output.to_controllers.emplace_back(controller, std::exchange(outgoing, {}));
+  }
+}
+
+}  // namespace hollowmere::agent

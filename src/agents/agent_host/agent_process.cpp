@@ -1,0 +1,228 @@
+#include "agent_host/agent_process.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <boost/json/serialize.hpp>
+
+#include "agent_host/agent_socket.h"
+#include "agent_host/carrier_thread.h"
+#include "base/error.h"
+#include "base/log.h"
+#include "format/document.h"
+#include "format/fields.h"
+#include "net/command_socket.h"
+#include "net/connection.h"
+#include "net/credentials_watcher.h"
+
+namespace hollowmere::agent_host {
+namespace {
+
+constexpr Micros kComplainEvery = 10 * kSecond;
+constexpr Micros kLongestInjectedDelay = 10 * kSecond;  // all that a link carries meanwhile is kept in memory
+
+// From Linux 6.12 on, a task with a short time slice runs soon after it wakes, though it gets no greater share.
+// On a busy machine that keeps keep-alives on time. Older kernels ignore it.
+void ask_for_short_slices() {
+  struct {
+    std::uint32_t size, policy;
+    std::uint64_t flags;
+    std::int32_t nice;
+    std::uint32_t priority;
+    std::uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{.size = sizeof attributes, .nice = getpriority(PRIO_PROCESS, 0), .runtime_ns = 300'000};
+  if (sched_getscheduler(0) == SCHED_OTHER) syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+// Agents on one machine then share timer interrupts, and find the kernel's code still in the cache.
+void allow_late_timers() {
+  constexpr unsigned long kSlackNs = 1'000'000;
+  prctl(PR_SET_TIMERSLACK, kSlackNs);
+}
+
+std::vector<std::string> names_in(const format::Fields& fields, std::string_view key) {
+  std::vector<std::string> names;
+  if (const auto list = fields.find(key)) {
+    for (const format::Field name : list->items()) names.emplace_back(name.text());
+  }
+  return names;
+}
+
+agent::Settings completed(const AgentOptions& options, const std::string& address) {
+  agent::Settings settings = options.settings;
+  settings.address = address;
+  settings.controllers = options.controllers.size();
+  settings.boot = net::random_number();
+  return settings;
+}
+
+class AgentProcess {
+ public:
+  AgentProcess(const AgentOptions& options, net::Credentials credentials)
+      : options_(options),
+        credentials_(std::move(credentials)),
+        payloads_(loop_, {options.listen.host, options.payload_port}),
+        socket_(loop_, options.listen, options.advertise, options.controllers, keys_, payloads_.port()),
+        carrier_(loop_, payloads_, keys_, socket_.contact(), {net::random_number(), options.injects_jitter},
+                 options.programs),
+        agent_(completed(options, socket_.contact()), monotonic_now()) {
+    if (!options.fault_socket.empty()) {
+      faults_.emplace(loop_, options.fault_socket, [this](std::string_view line) { return obey(line); });
+    }
+  }
+
+  void run() {
+    loop_.stop_on_signals();
+    log(Level::info, "agent_started", {{"address", socket_.address()}, {"nodes", options_.settings.nodes.size()}});
+    while (!loop_.stopped()) {
+      // Taken before the socket is read: whatever was sent by this time is seen before anyone is accused.
+      const Micros now = monotonic_now();
+      const bool is_read = socket_.drain(now + options_.settings.tick_us / 2,
+                                         [&](std::string_view from, std::string_view bytes, Micros arrived) {
+                                           agent_.on_datagram(from, bytes, now, now - arrived);
+                                         });
+      hear_carrier(now);
+      if (now >= next_look_at_connections_) look_at_connections(now);
+      carry_out(agent_.poll(now, !is_read));
+      socket_.wake_on_datagram(agent_.listens());
+      loop_.turn(is_read ? agent_.next_poll() : now);
+    }
+    log(Level::info, "agent_stopped", counters());
+  }
+
+ private:
+  void hear_carrier(Micros now) {
+    std::optional<CarrierThread::Report> report = carrier_.take_report();
+    if (!report) return;
+    agent_.on_carrier(*report, now);
+    carried_ = {{.counters = report->counters}, report->parcels_unopened, report->parcels_unsent};
+  }
+
+  void look_at_connections(Micros now) {
+    next_look_at_connections_ = now + micros(timers::kConnectionTimeout) / 5;
+    for (std::uint32_t controller = 0; controller < connections_.size(); ++controller) {
+      const net::ConnectionPtr& connection = connections_[controller];
+      if (connection && connection->is_confirmed()) agent_.on_controller_confirmed(controller);
+    }
+  }
+
+  void carry_out(agent::Output output) {
+    carrier_.give(std::move(output.for_carrier));
+    socket_.send(output.datagrams);
+    if (output.rejected) throw InputError("a controller rejects this agent: " + *output.rejected);
+    for (const std::uint32_t controller : output.hang_up) std::exchange(connections_[controller], nullptr)->close();
+    for (const std::uint32_t controller : output.connect) dial(controller);
+    for (const auto& [controller, frame] : output.to_controllers) connections_[controller]->send(frame);
+    for (const std::string& remark : output.remarks) log(Level::info, "agent", {{"message", remark}});
+  }
+
+  void dial(std::uint32_t controller) {
+    net::Handlers handlers;
+    handlers.on_frame = [this, controller](std::string_view frame) {
+      // It may be asked for its counts.
+      hear_carrier(monotonic_now());
+      agent_.on_controller(controller, frame, monotonic_now());
+    };
+    handlers.on_close = std::bind_front(&AgentProcess::on_close, this, controller);
+    connections_[controller] = net::connect(loop_, options_.controllers[controller], net::Channel::agent, credentials_,
+                                            net::Limits{}, std::move(handlers));
+  }
+
+  void on_close(std::uint32_t controller, const std::string& why) {
+    const Micros now = monotonic_now();
+    agent_.on_controller_closed(controller, now);
+    if (now < quiet_until_) return;
+    quiet_until_ = now + kComplainEvery;
+    log(Level::warning, "no_connection", {{"controller", options_.controllers[controller].text()}, {"cause", why}});
+  }
+
+  std::string obey(std::string_view line) {
+    const boost::json::value document = format::parse_json(line);
+    const format::Fields fields(format::Field(document), {"op", "nodes", "links", "offset_us", "loss", "delay_us"});
+    const format::Field op = fields.get("op");
+    const auto kind =
+        static_cast<agent::Fault::Kind>(op.one_of({"silence", "skew", "cut", "restore", "impair", "status"}));
+    if (op.text() == "status") return status();
+    agent::Fault fault{kind, names_in(fields, "nodes"), names_in(fields, "links")};
+    if (kind == agent::Fault::Kind::skew) {
+      fault.offset_us = fields.get("offset_us").integer(-format::kMaxTimeUs, format::kMaxTimeUs);
+    }
+    if (const auto loss = fields.find("loss")) fault.loss = loss->number(0, 1);
+    if (const auto delay = fields.find("delay_us")) fault.delay_us = delay->integer(0, kLongestInjectedDelay);
+    agent_.on_fault(fault, monotonic_now());
+    return "ok";
+  }
+
+  [[nodiscard]] std::string status() {
+    boost::json::object status = counters();
+    const std::vector<GrantId> grants = agent_.grants();
+    status["serving"] = agent_.serving();
+    status["grants"] = boost::json::array(grants.begin(), grants.end());
+    boost::json::array& links = status["links"].emplace_array();
+    for (const auto& [id, link] : agent_.links(monotonic_now())) {
+      constexpr std::array kStates{"up", "starting", "held", "degraded", "silent"};
+      links.push_back({{"id", id},
+                       {"state", kStates.at(static_cast<std::size_t>(link.state))},
+                       {"loss", link.loss_ppm / 1e6},
+                       {"delay_us", link.delay_us},
+                       {"offset_us", link.offset_us}});
+    }
+    return boost::json::serialize(status);
+  }
+
+  [[nodiscard]] boost::json::object counters() const {
+    const agent::Counters counters = agent_.counters();
+    return {{"released", counters.released},
+            {"hops_served", counters.hops_served},
+            {"frames_switched", counters.frames_switched},
+            {"datagrams_unopened", socket_.unopened()},
+            {"datagrams_unsent", socket_.unsent()},
+            {"datagrams_refused", counters.datagrams_refused},
+            {"datagrams_missed", counters.datagrams_missed},
+            {"messages_sent", carried_.counters.messages_sent},
+            {"messages_switched", carried_.counters.messages_switched},
+            {"parcels_unopened", carried_.parcels_unopened},
+            {"parcels_unsent", carried_.parcels_unsent},
+            {"parcels_refused", carried_.counters.parcels_refused},
+            {"worst_wake_us", carried_.counters.worst_wake_us},
+            {"accusations", counters.silences},
+            {"stalls", counters.stalls},
+            {"tables", counters.tables},
+            {"usual_stall_us", counters.usual_stall_us},
+            {"worst_lag_us", counters.worst_lag_us}};
+  }
+
+  const AgentOptions& options_;
+  net::Loop loop_;
+  net::Credentials credentials_;
+  net::KeyPair keys_;
+  PayloadSocket payloads_;
+  AgentSocket socket_;
+  CarrierThread carrier_;
+  CarrierThread::Report carried_;  // only its counters
+  agent::Agent agent_;
+  std::optional<net::CommandSocket> faults_;
+  std::vector<net::ConnectionPtr> connections_{options_.controllers.size()};
+  Micros next_look_at_connections_ = 0;
+  Micros quiet_until_ = 0;
+};
+
+}  // namespace
+
+void run_agent(const AgentOptions& options) {
+  net::Credentials credentials(options.credentials);
+  credentials.require_safe(options.listen);
+  for (const net::Address& controller : options.controllers) credentials.require_safe(controller);
+  std::optional<net::CredentialsWatcher> watcher;
+  if (credentials.tls()) watcher.emplace([credentials] { return credentials.reload(); });
+  ask_for_short_slices();
+  allow_late_timers();
+  AgentProcess(options, std::move(credentials)).run();
+}
+
+}  // namespace hollowmere::agent_host

@@ -1,0 +1,288 @@
+#include "agent_host/carrier_thread.h"
+
+#include <poll.h>
+#include <pthread.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "base/check.h"
+#include "base/log.h"
+
+namespace hollowmere::agent_host {
+namespace {
+
+using attachment::Attachments;
+
+// When the other thread held the lock.
+constexpr Micros kRetryAfter = 200;
+// Timers that are due are served for so long before the sockets are read again.
+constexpr Micros kLongestStretch = 200;
+constexpr int kRealTimePriority = 20;  // below the kernel's interrupt threads
+
+// Where that is allowed, no ordinary process can then make a frame late, and that includes a stage that spins.
+bool ask_for_exact_timers() {
+  prctl(PR_SET_TIMERSLACK, 1);
+  const sched_param priority{.sched_priority = kRealTimePriority};
+  return pthread_setschedparam(pthread_self(), SCHED_FIFO, &priority) == 0;
+}
+
+template <class Item>
+void move_to(std::vector<Item>& all, std::vector<Item>& more) {
+  std::ranges::move(more, std::back_inserter(all));
+  more.clear();
+}
+
+std::vector<std::string> nodes_with_programs(const protocol::Slice& slice) {
+  std::vector<std::string> nodes;
+  for (const auto& hosted : slice.nodes) {
+    if (hosted.node.kind != NodeKind::network_switch) nodes.push_back(hosted.node.id);
+  }
+  return nodes;
+}
+
+struct Mailbox {
+  std::mutex mutex;
+  std::vector<carrier::Order> orders;
+  std::optional<CarrierThread::Report> report;
+  std::exception_ptr failure;
+  std::atomic<bool> stopping = false;
+  Descriptor bell{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+};
+
+// The thread's own side.
+class Runner final : private carrier::Host {
+ public:
+  Runner(const carrier::Settings& settings, Mailbox& mailbox, PayloadSocket& socket, Attachments* programs)
+      : mailbox_(mailbox), socket_(socket), programs_(programs), carrier_(settings, *this) {}
+
+  void run() {
+    for (Ready ready{.orders = true}; !mailbox_.stopping; ready = wait()) {
+      if (ready.orders) {
+        eventfd_t rings = 0;
+        eventfd_read(mailbox_.bell.get(), &rings);
+        has_mail_ = true;
+      }
+      if (ready.parcels) {
+        socket_.read([this](std::string_view from, std::string_view bytes, Micros waited_us) {
+          carrier_.on_parcel(from, bytes, monotonic_now(), waited_us);
+        });
+      }
+      const Micros now = monotonic_now();
+      socket_.poll(now);
+      if (programs_ != nullptr && (ready.programs || micros(programs_->next_poll()) <= now))
+        carrier_.on_programs(programs_->poll(host_time(now)), now);
+      carrier_.on_programs(std::exchange(unanswered_, {}), now);
+      for (Micros at = monotonic_now(); carrier_.step(at) && at < now + kLongestStretch;) at = monotonic_now();
+      exchange_mail();
+      // One at a time, so that a large table holds up no frame.
+      if (!orders_.empty()) obey_next();
+    }
+  }
+
+ private:
+  struct Ready {
+    bool orders = false;
+    bool parcels = false;
+    bool programs = false;
+  };
+
+  Ready wait() {
+    const Micros now = monotonic_now();
+    Micros until = std::min(carrier_.next_step(), programs_ == nullptr ? kNever : micros(programs_->next_poll()));
+    until = std::min(until, socket_.next_poll());
+    if (has_mail_ || has_report()) until = std::min(until, now + kRetryAfter);
+    if (!orders_.empty() || !unanswered_.done.empty() || !unanswered_.taken.empty()) until = now;
+    const Micros wait_us = std::clamp<Micros>(until - now, 0, 3'600 * kSecond);
+    const timespec timeout{wait_us / kSecond, wait_us % kSecond * 1'000};
+    std::array<pollfd, 3> watched{{{mailbox_.bell.get(), POLLIN},
+                                   {socket_.descriptor(), POLLIN},
+                                   {programs_ == nullptr ? -1 : programs_->descriptor(), POLLIN}}};
+    ppoll(watched.data(), watched.size(), &timeout, nullptr);
+    return {watched[0].revents != 0, watched[1].revents != 0, watched[2].revents != 0};
+  }
+
+  [[nodiscard]] bool has_report() {
+    const carrier::Report& report = carrier_.report();
+    return !report.outcomes.empty() || !report.presence.empty() || !report.delays.empty() ||
+           !report.run_times.empty() || !report.turns.empty() || !report.lossy_ports.empty() ||
+           !report.port_uses.empty();
+  }
+
+  void exchange_mail() {
+    const std::unique_lock lock(mailbox_.mutex, std::try_to_lock);
+    if (!lock) return;
+    has_mail_ = false;
+    std::ranges::move(std::exchange(mailbox_.orders, {}), std::back_inserter(orders_));
+    carrier::Report& news = carrier_.report();
+    CarrierThread::Report& all = mailbox_.report ? *mailbox_.report : mailbox_.report.emplace();
+    move_to(all.outcomes, news.outcomes);
+    move_to(all.presence, news.presence);
+    move_to(all.delays, news.delays);
+    move_to(all.run_times, news.run_times);
+    move_to(all.turns, news.turns);
+    move_to(all.lossy_ports, news.lossy_ports);
+    move_to(all.port_uses, news.port_uses);
+    all.counters = news.counters;
+    all.parcels_unopened = socket_.unopened();
+    all.parcels_unsent = socket_.unsent();
+  }
+
+  void obey_next() {
+    if (const auto* slice = std::get_if<protocol::Slice>(&orders_.front())) {
+      std::vector<std::string> contacts;
+      for (const auto& port : slice->ports) {
+        const NodeIndex far = port.node == port.link.a ? port.link.b : port.link.a;
+        if (std::ranges::count(slice->nodes, far, &protocol::Slice::Hosted::index) == 0)
+          contacts.push_back(port.far_address);
+      }
+      socket_.set_neighbours(contacts);
+      if (programs_ != nullptr) programs_->set_nodes(nodes_with_programs(*slice));
+    }
+    carrier_.obey(orders_.front(), monotonic_now());
+    orders_.pop_front();
+  }
+
+  void send(const std::string& to, std::string_view head, std::span<const std::byte> payload) override {
+    socket_.send(to, head, payload);
+  }
+  attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) override {
+    return programs_ == nullptr ? attachment::Buffer(size) : programs_->buffer_for(program, size);
+  }
+  void call(const attachment::Program& program, attachment::Turn turn) override {
+    if (programs_ == nullptr) return unanswered_.done.push_back({turn.tag, attachment::Cause::absent});
+    programs_->call(program, std::move(turn), host_time(monotonic_now()));
+  }
+  void deliver(const attachment::Program& sink, attachment::Result result) override {
+    if (programs_ == nullptr) return unanswered_.taken.push_back({result.tag, attachment::Cause::absent});
+    programs_->deliver(sink, std::move(result), host_time(monotonic_now()));
+  }
+
+  Mailbox& mailbox_;
+  PayloadSocket& socket_;
+  Attachments* programs_;  // null if none can attach
+  attachment::Events unanswered_;
+  std::deque<carrier::Order> orders_;
+  bool has_mail_ = false;
+  carrier::Carrier carrier_;
+};
+
+}  // namespace
+
+class CarrierThread::State : public std::enable_shared_from_this<State> {
+ public:
+  State(net::Loop& loop, PayloadSocket& socket, net::KeyPair& keys, std::string contact,
+        const carrier::Settings& settings, const attachment::Settings& programs)
+      : socket_(socket), keys_(keys), contact_(std::move(contact)), settings_(settings), watcher_(loop.context()) {
+    if (!programs.socket.empty()) programs_.emplace(programs);
+  }
+
+  void watch_for_programs() {
+    if (!programs_) return;
+    watcher_.assign(programs_->descriptor());
+    watcher_.async_wait(boost::asio::posix::stream_descriptor::wait_read,
+                        [weak = weak_from_this()](const boost::system::error_code& error) {
+                          if (const auto self = weak.lock(); self && !error && !self->mailbox_) self->start();
+                        });
+  }
+
+  ~State() {
+    if (watcher_.is_open()) watcher_.release();
+    if (!mailbox_) return;
+    mailbox_->stopping = true;
+    eventfd_write(mailbox_->bell.get(), 1);
+    thread_.join();
+  }
+
+  void give(std::vector<carrier::Order> orders) {
+    while (!mailbox_ && !orders.empty()) {
+      if (put_by(orders.front())) {
+        orders.erase(orders.begin());
+      } else {
+        start();
+      }
+    }
+    if (orders.empty()) return;
+    {
+      const std::lock_guard lock(mailbox_->mutex);
+      move_to(mailbox_->orders, orders);
+    }
+    eventfd_write(mailbox_->bell.get(), 1);
+  }
+
+  std::optional<Report> take_report() {
+    if (!mailbox_) return std::nullopt;
+    const std::lock_guard lock(mailbox_->mutex);
+    if (mailbox_->failure) std::rethrow_exception(mailbox_->failure);
+    return std::exchange(mailbox_->report, std::nullopt);
+  }
+
+ private:
+  // Keeps an order that is no reason to start the thread.
+  bool put_by(carrier::Order& order) {
+    if (auto* slice = std::get_if<protocol::Slice>(&order)) {
+      if (programs_) programs_->set_nodes(nodes_with_programs(*slice));
+      slice_ = std::move(*slice);
+    } else if (const auto* clock = std::get_if<carrier::SetClock>(&order)) {
+      clock_ = *clock;
+    } else if (std::holds_alternative<dataplane::Fault>(order)) {
+      faults_.push_back(std::move(order));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void start() {
+    if (watcher_.is_open()) watcher_.release();
+    mailbox_.emplace();
+    CHECK(mailbox_->bell);
+    mailbox_->orders.emplace_back(clock_);
+    if (slice_) mailbox_->orders.emplace_back(*std::exchange(slice_, std::nullopt));
+    move_to(mailbox_->orders, faults_);
+    thread_ = std::thread([this] { run(); });
+  }
+
+  void run() try {
+    pthread_setname_np(pthread_self(), "carrier");
+    socket_.open(keys_, contact_);
+    log(Level::info, "carrier_started", {{"real_time_priority", ask_for_exact_timers()}});
+    Runner(settings_, *mailbox_, socket_, programs_ ? &*programs_ : nullptr).run();
+  } catch (const std::exception&) {
+    const std::lock_guard lock(mailbox_->mutex);
+    mailbox_->failure = std::current_exception();
+  }
+
+  PayloadSocket& socket_;
+  net::KeyPair& keys_;
+  std::string contact_;
+  carrier::Settings settings_;
+  std::optional<Attachments> programs_;
+  boost::asio::posix::stream_descriptor watcher_;
+  // These three until the thread starts.
+  carrier::SetClock clock_;
+  std::optional<protocol::Slice> slice_;
+  std::vector<carrier::Order> faults_;
+  std::optional<Mailbox> mailbox_;
+  std::thread thread_;
+};
+
+CarrierThread::CarrierThread(net::Loop& loop, PayloadSocket& socket, net::KeyPair& keys, std::string contact,
+                             const carrier::Settings& settings, const attachment::Settings& programs)
+    : state_(std::make_shared<State>(loop, socket, keys, std::move(contact), settings, programs)) {
+  state_->watch_for_programs();
+}
+CarrierThread::~CarrierThread() = default;
+
+void CarrierThread::give(std::vector<carrier::Order> orders) { state_->give(std::move(orders)); }
+std::optional<CarrierThread::Report> CarrierThread::take_report() { return state_->take_report(); }
+
+}  // namespace hollowmere::agent_host

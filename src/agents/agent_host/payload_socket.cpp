@@ -1,0 +1,220 @@
+#include "agent_host/payload_socket.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+#include <deque>
+
+#include "agent_host/flood_guard.h"
+#include "base/check.h"
+#include "carrier/message.h"
+#include "carrier/segments.h"
+#include "model/timers.h"
+#include "net/credentials.h"
+#include "net/datagram_sender.h"
+
+namespace hollowmere::agent_host {
+namespace {
+
+constexpr std::size_t kBatch = 4;
+// Either is about 0.1 ms of work, after which a timer gets its turn.
+constexpr std::size_t kMostBatches = 12;
+constexpr std::size_t kEnoughBytes = 100'000;
+constexpr std::size_t kMostRead = 65'536;
+// A stock buffer holds 0.3 ms of a link of 10 Gbit/s.
+constexpr Micros kRetryAfter = 100;
+// As for a host that does not answer. No frame that is so late is still of use.
+constexpr Micros kLongestWait = micros(timers::kMaxLag);
+
+static_assert(kFramePayload - carrier::kSegmentBodyBytes + net::kSealBytes + carrier::kUsualParcelHead ==
+              kPacketHeaders);
+static_assert(carrier::kMostParcelHead + carrier::kMostParcelPayload + net::kSealBytes <= carrier::kMostSealedBytes);
+
+struct alignas(cmsghdr) Control {
+  std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> bytes;
+};
+
+// What the kernel says of one read.
+struct Remarks {
+  std::size_t segment_bytes = 0;  // of the datagrams that it has joined
+  Micros waited_us = 0;
+};
+
+Remarks remarks_on(mmsghdr& message) {
+  Remarks remarks{message.msg_len};
+  for (cmsghdr* one = CMSG_FIRSTHDR(&message.msg_hdr); one != nullptr; one = CMSG_NXTHDR(&message.msg_hdr, one)) {
+    if (one->cmsg_level == SOL_UDP) {
+      int bytes = 0;
+      std::memcpy(&bytes, CMSG_DATA(one), sizeof bytes);
+      remarks.segment_bytes = bytes;
+    } else {
+      timespec came{};
+      timespec now{};
+      std::memcpy(&came, CMSG_DATA(one), sizeof came);
+      clock_gettime(CLOCK_REALTIME, &now);
+      // The stamp is by the wall clock, which may have stepped. That can only excuse a host's lateness, or fail to.
+      const Micros waited_us = (now.tv_sec - came.tv_sec) * kSecond + (now.tv_nsec - came.tv_nsec) / 1'000;
+      remarks.waited_us = std::clamp<Micros>(waited_us, 0, kSecond);
+    }
+  }
+  return remarks;
+}
+
+}  // namespace
+
+struct PayloadSocket::Neighbour {
+  struct Waiting {
+    std::string segments;
+    Micros since = 0;
+  };
+
+  net::Sealer::Peer* peer = nullptr;
+  std::string address;
+  FloodGuard::Mark mark = 0;
+  std::deque<Waiting> backlog;
+  std::size_t backlog_bytes = 0;
+};
+
+struct PayloadSocket::Open {
+  Open(net::KeyPair& keys, const std::string& contact, int descriptor, const std::string& host)
+      : sealer(keys, contact, net::Purpose::payloads),
+        sender(loop, descriptor, boost::asio::ip::make_address(host)),
+        guard(descriptor, FloodGuard::mark_of(keys.public_key())) {}
+
+  net::Loop loop;  // never turned: it only owns the sender's sockets
+  net::Sealer sealer;
+  net::DatagramSender sender;
+  FloodGuard guard;
+  absl::flat_hash_map<std::string, Neighbour> neighbours;
+  Micros retry_at = kNever;
+  std::uint32_t number =
+      static_cast<std::uint32_t>(net::random_number());  // so that two neighbours' parcels do not mix
+  carrier::Reassembly reassembly;
+  std::array<char, carrier::kMostSealedBytes> sealed;
+  std::array<char, carrier::kMostSegments * carrier::kSegmentBytes> segments;
+  std::array<std::array<char, kMostRead>, kBatch> packets;
+};
+
+PayloadSocket::PayloadSocket(net::Loop& loop, const net::Address& listen) {
+  boost::asio::ip::udp::socket socket = net::bind_datagrams(loop, listen);
+  host_ = socket.local_endpoint().address().to_string();
+  port_ = socket.local_endpoint().port();
+  descriptor_ = Descriptor(socket.release());
+}
+
+PayloadSocket::~PayloadSocket() = default;
+
+void PayloadSocket::open(net::KeyPair& keys, const std::string& own_contact) {
+  open_ = std::make_unique<Open>(keys, own_contact, descriptor(), host_);
+  const int on = 1;
+  CHECK(setsockopt(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on) == 0);
+  // Without it, each packet comes by itself.
+  setsockopt(descriptor(), SOL_UDP, UDP_GRO, &on, sizeof on);
+}
+
+void PayloadSocket::set_neighbours(const std::vector<std::string>& contacts) {
+  auto former = std::exchange(open_->neighbours, {});
+  for (const std::string& text : contacts) {
+    open_->neighbours.insert(former.extract(text));
+    const std::optional<net::Contact> contact = net::parse_contact(text);
+    if (net::Sealer::Peer* peer = contact ? open_->sealer.meet(text) : nullptr) {
+      const net::Address address{contact->address.host, contact->payload_port};
+      open_->neighbours.try_emplace(text, Neighbour{peer, address.text(), FloodGuard::mark_of(contact->key)});
+    }
+  }
+  for (const auto& [text, neighbour] : former) open_->sealer.forget(text);
+}
+
+void PayloadSocket::send(const std::string& to, std::string_view head, std::span<const std::byte> payload) {
+  Open& open = *open_;
+  const auto neighbour = open.neighbours.find(to);
+  if (neighbour == open.neighbours.end()) return void(++unsent_);
+  Neighbour& far = neighbour->second;
+  const std::array parts{head, std::string_view(reinterpret_cast<const char*>(payload.data()), payload.size())};
+  const auto sealed = std::span(open.sealed).first(open.sealer.seal(*far.peer, parts, open.sealed));
+  const auto number = std::bit_cast<std::uint64_t>(std::array{far.mark, ++open.number});
+  const std::string_view segments(open.segments.data(), carrier::cut_into_segments(number, sealed, open.segments));
+  const Micros now = monotonic_now();
+  send_backlog(far, now);
+  const std::optional<std::size_t> left =
+      far.backlog.empty() ? open.sender.send_segments(far.address, segments, carrier::kSegmentBytes, now)
+                          : segments.size();
+  if (!left || far.backlog_bytes + *left > net::kDatagramBufferBytes) return void(++unsent_);
+  if (*left == 0) return;
+  far.backlog.push_back({std::string(segments.substr(segments.size() - *left)), now});
+  far.backlog_bytes += *left;
+  open.retry_at = std::min(open.retry_at, now + kRetryAfter);
+}
+
+void PayloadSocket::send_backlog(Neighbour& to, Micros now) {
+  for (; !to.backlog.empty(); to.backlog.pop_front()) {
+    auto& [segments, since] = to.backlog.front();
+    const std::optional<std::size_t> left =
+        now - since > kLongestWait ? std::nullopt
+                                   : open_->sender.send_segments(to.address, segments, carrier::kSegmentBytes, now);
+    if (!left) ++unsent_;
+    const std::size_t done = segments.size() - left.value_or(0);
+    to.backlog_bytes -= done;
+    if (!segments.erase(0, done).empty()) return;
+  }
+}
+
+void PayloadSocket::poll(Micros now) {
+  open_->guard.poll(now);
+  if (std::exchange(open_->retry_at, kNever) == kNever) return;
+  for (auto& [contact, neighbour] : open_->neighbours) {
+    send_backlog(neighbour, now);
+    if (!neighbour.backlog.empty()) open_->retry_at = now + kRetryAfter;
+  }
+}
+
+Micros PayloadSocket::next_poll() const { return std::min(open_->retry_at, open_->guard.next_poll()); }
+
+void PayloadSocket::read(Take take) {
+  std::size_t bytes = 0;
+  for (std::size_t batch = 0; batch < kMostBatches && bytes < kEnoughBytes; ++batch) {
+    if (!read_batch(take, bytes)) return;
+  }
+}
+
+bool PayloadSocket::read_batch(Take take, std::size_t& bytes) {
+  Open& open = *open_;
+  std::array<iovec, kBatch> parts{};
+  std::array<Control, kBatch> controls{};
+  std::array<mmsghdr, kBatch> messages{};
+  for (std::size_t i = 0; i < kBatch; ++i) {
+    parts[i] = {open.packets[i].data(), kMostRead};
+    messages[i].msg_hdr = {
+        .msg_iov = &parts[i], .msg_iovlen = 1, .msg_control = &controls[i], .msg_controllen = sizeof(Control)};
+  }
+  const int count = recvmmsg(descriptor(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
+  for (int i = 0; i < count; ++i) {
+    bytes += messages[i].msg_len;
+    const auto [step, waited_us] = remarks_on(messages[i]);
+    std::span rest = std::span(open.packets[i]).first(messages[i].msg_len);
+    do {
+      const std::span datagram = rest.first(std::min(rest.size(), step));
+      rest = rest.subspan(datagram.size());
+      take_datagram(datagram, waited_us, take);
+    } while (!rest.empty());
+  }
+  return count == static_cast<int>(kBatch);
+}
+
+void PayloadSocket::take_datagram(std::span<char> datagram, Micros waited_us, Take take) {
+  const bool is_marked = open_->guard.is_marked(datagram);
+  if (!is_marked) open_->guard.note_unmarked(monotonic_now());
+  const std::span parcel = open_->reassembly.add(datagram);
+  if (parcel.empty()) return;
+  const auto opened = open_->sealer.open(parcel);
+  if (!opened) return void(++unopened_);
+  if (!is_marked) open_->guard.note_unmarked_neighbour(monotonic_now());
+  take(opened->from, {opened->bytes.data(), opened->bytes.size()}, waited_us);
+}
+
+}  // namespace hollowmere::agent_host

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/descriptor.h"
+#include "net/address.h"
+#include "net/loop.h"
+#include "net/sealer.h"
+
+namespace hollowmere::agent_host {
+
+// The UDP socket for real frames. Each parcel is sealed for its neighbour, and is one write to the kernel, which cuts
+// it into packets. Where the kernel has joined them again, it is one read too.
+class PayloadSocket {
+ public:
+  // Only binds, so that an agent without attached chains needs no more. Throws std::runtime_error.
+  PayloadSocket(net::Loop& loop, const net::Address& listen);
+  ~PayloadSocket();
+
+  [[nodiscard]] std::uint16_t port() const { return port_; }
+  [[nodiscard]] int descriptor() const { return descriptor_.get(); }
+
+  // This and all that follow are for one thread, which need not be the loop's.
+  void open(net::KeyPair& keys, const std::string& own_contact);
+  // By their contacts. Nobody else is heard.
+  void set_neighbours(const std::vector<std::string>& contacts);
+
+  // What finds the kernel's buffer full waits here, for a short while.
+  void send(const std::string& to, std::string_view head, std::span<const std::byte> payload);
+  // Sends what has waited. These times are the host's monotonic clock.
+  void poll(Micros now);
+  [[nodiscard]] Micros next_poll() const;
+  // Hands over a few of the parcels that are waiting.
+  using Take = absl::FunctionRef<void(std::string_view from, std::string_view bytes, Micros waited_us)>;
+  void read(Take take);
+
+  // Parcels that were damaged, repeated or from no neighbour, and those that the host would not send.
+  [[nodiscard]] std::uint64_t unopened() const { return unopened_; }
+  [[nodiscard]] std::uint64_t unsent() const { return unsent_; }
+
+ private:
+  struct Open;
+  struct Neighbour;
+
+  void send_backlog(Neighbour& to, Micros now);
+  void take_datagram(std::span<char> datagram, Micros waited_us, Take take);
+  // Adds to `bytes`, and returns whether more may be waiting.
+  bool read_batch(Take take, std::size_t& bytes);
+
+  Descriptor descriptor_;
+  std::string host_;
+  std::uint16_t port_ = 0;
+  std::unique_ptr<Open> open_;
+  std::uint64_t unopened_ = 0;
+  std::uint64_t unsent_ = 0;
+};
+
+}  // namespace hollowmere::agent_host

@@ -1,0 +1,43 @@
+#pragma once
+
+// The records of sdk/hollowmere.h, as the agent reads and writes them.
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <variant>
+
+#include "../../../sdk/hollowmere.h"
+#include "attachment/attachments.h"
+
+namespace hollowmere::attachment {
+
+struct Attach {
+  Program program;
+  bool takes_details = false;
+};
+
+struct Ready {};
+
+struct Answer {
+  std::uint64_t number = 0;
+  hm_outcome outcome = HM_MADE;
+  std::uint64_t length = 0;
+};
+
+using Request = std::variant<Attach, Ready, Answer>;
+inline constexpr std::size_t kLongestRequest = sizeof(hm_attach_record);
+
+// Throws InputError, with a sentence for the program.
+Request read_request(std::string_view bytes);
+
+hm_agent_record record_of(hm_kind kind, std::string_view text = {});
+hm_agent_record record_of(hm_kind kind, const Instance& instance, HostTime end);
+
+hm_origin_record record_of(const Origin& origin, std::size_t input_offset);
+
+// Never waits. False if the program has gone, or its socket is full.
+bool send_record(int socket, const hm_agent_record& record, bool with_details = false,
+                 std::span<const int> descriptors = {});
+
+}  // namespace hollowmere::attachment

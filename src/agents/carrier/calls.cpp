@@ -1,0 +1,220 @@
+#include "carrier/calls.h"
+
+#include <algorithm>
+
+namespace hollowmere::carrier {
+namespace {
+
+using attachment::Cause;
+
+constexpr Micros kAwaitOverrun = 2 * kSecond;
+
+Fate fate_of(Cause cause, bool host_was_late) {
+  switch (cause) {
+    case Cause::none:
+    case Cause::nothing:
+      return Fate::on_time;
+    case Cause::absent:
+      return Fate::absent;
+    case Cause::overran:
+      return host_was_late ? Fate::host_lag : Fate::overran;
+    case Cause::too_large:
+      return Fate::too_large;
+    default:
+      return Fate::failed;
+  }
+}
+
+// The id of the node that sends or makes the message. Those that the grant is without come after its places.
+std::string maker_of(const Flow& flow, hollowmere::Message message) {
+  const auto place = std::ranges::find(flow.places, message, &Flow::Place::message);
+  if (!is_from_source(message)) return place == flow.places.end() ? "" : id_at(flow, place - flow.places.begin());
+  const std::vector<NodeIndex>& nodes = place == flow.places.end() ? flow.grant().without : flow.path;
+  const std::size_t index = std::ranges::find(nodes, source_of(message)) - nodes.begin();
+  return id_at(flow, place == flow.places.end() ? flow.path.size() + index : index);
+}
+
+// What a stage is told of each of its inputs.
+std::vector<attachment::Origin> origins_of(const Flow& flow, std::size_t stage, std::span<const Message> inputs) {
+  const Spec& spec = *flow.holding.spec;
+  std::vector<attachment::Origin> origins;
+  for (const hollowmere::Message wanted : inputs_of(spec, stage)) {
+    attachment::Origin& origin = origins.emplace_back();
+    origin.name = origin.node = maker_of(flow, wanted);
+    if (!is_from_source(wanted)) {
+      const Stage& maker = spec.stages[stage_of(wanted)];
+      origin.name = maker.name.empty() ? maker.program : maker.name;
+      origin.stage = static_cast<std::uint8_t>(stage_of(wanted) + 1);
+    }
+    const auto input = std::ranges::find_if(
+        inputs, [&](const Message& one) { return flow.places[one.label.frame.hop].message == wanted; });
+    const bool is_carried = std::ranges::count(flow.places, wanted, &Flow::Place::message) > 0;
+    origin.cause = input != inputs.end() ? input->cause() : is_carried ? Cause::lost : Cause::no_grant;
+    if (input != inputs.end()) origin.input = input->payload;
+  }
+  return origins;
+}
+
+}  // namespace
+
+void Calls::call_source(const Flow& flow, Message message, Micros finish_us, const Moment& now) {
+  const Micros release_us = message.label.taken_us = message.label.frame.release_us;
+  const attachment::Program source{attachment::Role::source, flow.places[message.label.frame.hop].node->spec.id,
+                                   flow.holding.spec->id};
+  call(flow, source, message, {}, {release_us - flow.period_us / 2, release_us, finish_us}, now);
+}
+
+void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> inputs, const Window& window,
+                       const Moment& now) {
+  const std::uint32_t hop = message.label.frame.hop;
+  if (flow.legs[hop].inputs <= 1) {
+    const auto leads_here = [&](const Flow::Place& place) { return std::ranges::count(place.next, hop) > 0; };
+    inputs.emplace_back(message).label.frame.hop = std::ranges::find_if(flow.places, leads_here) - flow.places.begin();
+  }
+  const std::size_t stage = stage_of(flow.places[hop + 1].message);
+  std::vector<attachment::Origin> origins = origins_of(flow, stage, inputs);
+  const auto first = std::ranges::find(origins, Cause::none, &attachment::Origin::cause);
+  if (first == origins.end()) {
+    if (!message.is_nothing()) message.drop(Fate::host_lag);  // its inputs have been let go
+    report_.turns.push_back({stage_on(flow, hop), flow.grant().chain, message.label.taken_us, flow.period_us,
+                             TurnEnd::spared, static_cast<std::uint8_t>(stage + 1)});
+    return answered_.push_back({std::move(message)});
+  }
+  message.payload = first->input;
+  call(flow, stage_on(flow, hop), message, std::move(origins), window, now);
+}
+
+// A source has one turn in a period, and its turns ascend, whichever grants ask for them.
+bool Calls::has_passed(const Key& source, Micros release_us) const {
+  const auto has_had_it = [&](const auto& entry) {
+    const auto& [key, tag] = entry;
+    const bool is_same_period = key.cycle_us == source.cycle_us && key.period_us == source.period_us;
+    return key.stage == 0 && key.node == source.node && (is_same_period || calls_.at(tag).taken_us >= release_us);
+  };
+  return std::any_of(by_key_.lower_bound({source.chain, source.cycle_us}), by_key_.lower_bound({source.chain, kNever}),
+                     has_had_it);
+}
+
+void Calls::call(const Flow& flow, const attachment::Program& program, const Message& message,
+                 std::vector<attachment::Origin> origins, const Window& window, const Moment& now) {
+  const Spec& spec = *flow.holding.spec;
+  const protocol::Frame& frame = message.label.frame;
+  const bool is_source = program.role == attachment::Role::source;
+  const std::size_t place = is_source ? frame.hop : frame.hop + 1;  // of its output
+  const std::size_t stage = is_source ? 0 : stage_of(flow.places[place].message) + 1;
+  const Micros cycle_us = frame.release_us - flow.release_us;
+  const Key key{.chain = flow.grant().chain,
+                .cycle_us = cycle_us,
+                .period_us = flow.period_us,
+                .node = flow.path[place],
+                .stage = static_cast<std::uint8_t>(stage),
+                .generation_or_bytes = stage == 0 ? most_bytes(flow, place) : flow.holding.generation};
+  if (is_source && !by_key_.contains(key) && has_passed(key, frame.release_us)) return;
+  const auto [known, is_new] = by_key_.try_emplace(key, tags_ + 1);
+  if (!is_new) {
+    Call& call = calls_.at(known->second);
+    return call.fate ? answer(call, frame) : call.waiting.push_back(frame);
+  }
+  const Micros for_copies_us = stage == 0                        ? cycle_us + flow.period_us
+                               : flow.siblings->flows.size() > 1 ? deadline_of(flow, message.label)
+                                                                 : -kNever;
+  calls_[++tags_] = {.key = key,
+                     .program = program,
+                     .taken_us = message.label.taken_us,
+                     .output_until_us = for_copies_us,
+                     .longest_run_us = window.for_all_us - window.start_us,
+                     .was_late = window.finish_us - now.plant < window.due_us - window.start_us,
+                     .is_on_trial = flow.holding.tenure == Tenure::on_trial,
+                     .waiting = {frame}};
+  if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
+  const Micros taken_us = message.label.taken_us;
+  attachment::Turn turn{.tag = tags_,
+                        .instance = {spec.id, plant_time(taken_us), on_host(taken_us, now), Duration(flow.period_us)},
+                        .stage = key.stage,
+                        .finish_by = on_host(window.finish_us, now),
+                        .input = message.payload,
+                        .output_bytes = most_bytes(flow, place),
+                        .origins = std::move(origins)};
+  if (stage == 0) return host_.call(program, std::move(turn));
+  const Seating seating{program, window.start_us, window.due_us, flow.grant().hops[frame.hop].seats};
+  seating.seats > 1 ? seated_[seating].push_back(std::move(turn)) : start(seating, {&turn, 1}, now);
+}
+
+// They fill one batch after another, as the ledger has booked them.
+void Calls::start_batches(const Moment& now) {
+  for (auto& [seating, turns] : std::exchange(seated_, {})) {
+    for (std::size_t first = 0; first < turns.size(); first += seating.seats)
+      start(seating, std::span(turns).subspan(first, std::min(seating.seats, turns.size() - first)), now);
+  }
+}
+
+void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now) {
+  const auto batch = std::make_shared<Batch>(Batch{.allowed_us = seating.due_us - now.plant});
+  for (attachment::Turn& turn : turns) {
+    Call& call = calls_.at(turn.tag);
+    call.batch = batch;
+    batch->run_times.push_back({.chain = turn.instance.chain,
+                                .stage = static_cast<std::uint8_t>(turn.stage - 1),
+                                .program = call.program.name,
+                                .node = call.key.node,
+                                .frames = static_cast<std::uint8_t>(turns.size())});
+    turn.frames_after = turns.size() - batch->run_times.size();
+    host_.call(seating.program, std::move(turn));
+  }
+}
+
+void Calls::on_done(attachment::Done done, const Moment& now) {
+  const auto found = calls_.find(done.tag);
+  if (found == calls_.end() || found->second.fate) return;
+  Call& call = found->second;
+  call.fate = fate_of(done.cause, call.was_late);
+  if (call.fate == Fate::on_time) call.output = std::move(done.output);
+  call.is_nothing = done.cause == Cause::nothing;
+  if (call.fate == Fate::on_time || call.fate > Fate::absent) {
+    const bool is_good =
+        call.fate == Fate::on_time && micros(done.run_time.value_or(Duration())) <= call.longest_run_us;
+    report_.turns.push_back({call.program, call.key.chain, call.taken_us, call.key.period_us,
+                             is_good ? TurnEnd::good : TurnEnd::bad, call.key.stage, call.is_on_trial});
+  }
+  if (done.run_time) note_run_time(call, *done.run_time);
+  for (const protocol::Frame& frame : std::exchange(call.waiting, {})) answer(call, frame);
+  const Micros overrun_us = done.cause == Cause::overran ? now.plant + kAwaitOverrun : -kNever;
+  expiries_.emplace(std::max(call.output_until_us, overrun_us), done.tag);
+}
+
+void Calls::on_overrun(const attachment::Overrun& overrun) {
+  const auto found = calls_.find(overrun.tag);
+  if (found != calls_.end()) note_run_time(found->second, overrun.run_time);
+}
+
+void Calls::answer(const Call& call, protocol::Frame frame) {
+  frame.fate = *call.fate;
+  answered_.push_back(
+      {{{frame, call.taken_us, call.is_nothing ? kNothing : call.key.stage}, call.output}, call.key.stage == 0});
+}
+
+void Calls::note_run_time(const Call& call, Duration run_time) {
+  if (!call.batch || ++call.batch->answered < call.batch->run_times.size()) return;
+  for (RunTime& one : call.batch->run_times) {
+    one.us = micros(run_time);
+    one.jitter_us = std::max<Micros>(0, one.us - call.batch->allowed_us);
+    report_.run_times.push_back(std::move(one));
+  }
+}
+
+void Calls::sweep(Micros now_plant) {
+  while (!expiries_.empty() && expiries_.begin()->first < now_plant) {
+    by_key_.erase(calls_.extract(expiries_.begin()->second).mapped().key);
+    expiries_.erase(expiries_.begin());
+  }
+}
+
+void Calls::clear() {
+  calls_.clear();
+  by_key_.clear();
+  expiries_.clear();
+  seated_.clear();
+  answered_.clear();
+}
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,379 @@
+#include "carrier/carrier.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+#include "base/error.h"
+#include "protocol/grants.h"
+
+namespace hollowmere::carrier {
+namespace {
+
+using dataplane::Passage;
+using dataplane::Port;
+using protocol::Frame;
+
+// A neighbour's clock may be so far ahead.
+constexpr Micros kMostEarly = 100 * kMillisecond;
+constexpr Micros kMostInjected = 10 * kSecond;
+
+// A spec with a longer period gets its first turn only after the last turn of the one before it.
+Micros first_turn(const dataplane::Flows& flows, const Flow& flow) {
+  Micros turn_us = -kNever;
+  if (flow.has_released) return turn_us;
+  for (const Flow* other : flows.all()) {
+    if (other->grant().chain == flow.grant().chain && other->stop_us <= flow.next_release_us)
+      turn_us = std::max(turn_us, other->stop_us - Cycles(*other).length_us());
+  }
+  return turn_us;
+}
+
+}  // namespace
+
+Carrier::Carrier(const Settings& settings, Host& host)
+    : settings_(settings), host_(host), draws_(settings.seed), fabric_(settings.seed) {}
+
+void Carrier::obey(const Order& order, Micros now) {
+  set_time(now);
+  std::visit([this](const auto& held) { take(held); }, order);
+}
+
+void Carrier::take(const SetClock& clock) {
+  clock_ = clock;
+  set_time(now_.local);
+  if (!clock.stepped) return;
+  tasks_.clear();
+  crossings_.clear();
+  inbox_.clear();
+  calls_.clear();
+  fabric_.reset_meters();
+  outlets_.restart(now_);
+  forwarder_.restart(now_);
+  for (Flow* flow : flows_.all()) schedule_source(*flow);
+}
+
+void Carrier::take(const protocol::Slice& slice) {
+  fabric_.configure(slice, now_);
+  flows_.resolve(now_);
+}
+
+void Carrier::take(const dataplane::Fault& fault) try {
+  fabric_.inject(fault);
+  forwarder_.drop_silenced();
+} catch (const InputError&) {
+  // It was given before this thread started, and the plant has lost that part since.
+}
+
+void Carrier::take(const protocol::Install& install) {
+  const GrantId grant = install.holding.id;
+  // After a backup has been restored, the id may come again with another path.
+  if (const Flow* old = flows_.find(grant); old != nullptr && old->removed()) {
+    std::erase_if(tasks_, [grant](const auto& entry) {
+      const auto* depart = std::get_if<Depart>(&entry.second);
+      return depart != nullptr && depart->message.label.frame.grant == grant;
+    });
+  }
+  flows_.install(install, -kNever, now_);
+  const Flow& flow = *flows_.find(grant);
+  outlets_.install(flow, now_);
+}
+
+void Carrier::take(const Start& start) {
+  if (Flow* flow = flows_.start(start.grant, start.first_release_us)) schedule_source(*flow);
+}
+
+void Carrier::take(const SwitchOver& order) {
+  if (clock_.serving) forwarder_.switch_over(order.fallback, order.defect, order.avoids_far_node, now_);
+}
+
+void Carrier::take(const protocol::Remove& remove) {
+  const Flow* flow = flows_.find(remove.grant);
+  if (flow == nullptr) return;
+  forwarder_.remove(remove.grant, remove.at_us, now_);
+  outlets_.remove(*flow, now_);
+}
+
+bool Carrier::step(Micros now) {
+  set_time(now);
+  if (tasks_.empty() || tasks_.begin()->first > now_.plant) {
+    // Only now, since a result that was among the tasks beats the news that there is none.
+    outlets_.poll(now_);
+    sweep();
+    return false;
+  }
+  auto task = tasks_.extract(tasks_.begin());
+  report_.counters.worst_wake_us = std::max(report_.counters.worst_wake_us, now_.plant - task.key());
+  std::visit([this](auto& held) { run(std::move(held)); }, task.mapped());
+  if (tasks_.empty() || tasks_.begin()->first > now_.plant) calls_.start_batches(now_);
+  take_answers();
+  return true;
+}
+
+Micros Carrier::next_step() const {
+  const Micros at_us = std::min(tasks_.empty() ? kNever : tasks_.begin()->first, outlets_.next_poll());
+  return at_us == kNever ? kNever : at_us - clock_.offset_us;
+}
+
+void Carrier::sweep() {
+  forwarder_.sweep(now_);
+  inbox_.sweep(now_.plant);
+  calls_.sweep(now_.plant);
+  while (!crossings_.empty() && crossings_.front().until_us < now_.plant) crossings_.pop_front();
+}
+
+void Carrier::schedule(Micros at_us, Task task) { tasks_.emplace(std::max(at_us, now_.plant), std::move(task)); }
+
+// A source gets its turn a period ahead. Its frame waits for the release, and may be as late as the first hop allows.
+void Carrier::schedule_source(Flow& flow) {
+  const Micros release_us = flow.upcoming_release(now_.plant);
+  if (release_us != kNever) schedule(Cycles(flow).after(release_us, -1), CallSource{flow.holding.id, release_us});
+}
+
+void Carrier::run(CallSource task) {
+  Flow* flow = flows_.find(task.grant);
+  if (flow == nullptr || flow->next_release_us != task.release_us) return;
+  if (const Micros turn_us = first_turn(flows_, *flow); turn_us > now_.plant) return schedule(turn_us, task);
+  const bool is_due = flow->upcoming_release(now_.plant) == task.release_us;
+  if (is_due) flow->take_release();
+  schedule_source(*flow);
+  for (const protocol::PlaceIndex place : flow->sources) {
+    const Frame frame{.grant = task.grant, .hop = place, .release_us = task.release_us};
+    if (!is_due || flow_at_place(frame) == nullptr) continue;
+    calls_.call_source(*flow, {{frame}}, std::max(task.release_us, last_chance(*flow, frame, place, slot_us())), now_);
+  }
+}
+
+void Carrier::on_programs(attachment::Events events, Micros now) {
+  set_time(now);
+  for (attachment::Done& done : events.done) calls_.on_done(std::move(done), now_);
+  for (const attachment::Overrun& overrun : events.overruns) calls_.on_overrun(overrun);
+  for (const attachment::Taken& taken : events.taken) outlets_.on_taken(taken);
+  std::ranges::move(events.presence, std::back_inserter(report_.presence));
+  take_answers();
+}
+
+void Carrier::take_answers() {
+  for (auto& [message, by_source] : calls_.take_answered()) {
+    Frame& frame = message.label.frame;
+    if (!by_source) ++frame.hop;
+    const Flow* flow = flow_at_place(frame);
+    if (flow == nullptr || (by_source && frame.release_us >= flow->stop_us)) continue;
+    const Micros injected_us = injected(flow->places[frame.hop].node->spec.jitter);
+    // A source's frame may take its place before the release, since no slot begins earlier. That saves a timer.
+    const bool goes_at_once = injected_us == 0 && message.is_alive();
+    const Micros at_us = goes_at_once ? now_.plant : std::max(now_.plant, frame.release_us) + injected_us;
+    schedule(at_us, Arrive{std::move(message), at_us});
+  }
+}
+
+Flow* Carrier::flow_at_place(const Frame& frame) {
+  Flow* flow = clock_.serving ? flows_.find(frame.grant) : nullptr;
+  return flow == nullptr || frame.hop >= flow->places.size() || is_stopped(flow->places[frame.hop].node) ? nullptr
+                                                                                                         : flow;
+}
+
+Flow* Carrier::flow_at_hop(const Frame& frame) {
+  Flow* flow = clock_.serving ? flows_.find(frame.grant) : nullptr;
+  return flow == nullptr || frame.hop >= flow->hops() || is_stopped(flow->legs[frame.hop].node) ? nullptr : flow;
+}
+
+void Carrier::on_parcel(std::string_view from, std::string_view bytes, Micros now, Micros waited_us) {
+  set_time(now);
+  try {
+    receive(from, bytes, now_.plant - waited_us);
+  } catch (const DecodeError&) {
+    ++report_.counters.parcels_refused;
+  }
+}
+
+void Carrier::receive(std::string_view from, std::string_view bytes, Micros came_us) {
+  Decoder decoder(bytes);
+  const auto head = decoder.get<ParcelHead>();
+  const auto payload = decoder.get<std::string_view>();
+  const Frame& frame = head.label.frame;
+  if (!is_instant(frame.release_us) || !is_instant(frame.age_us) || !is_instant(head.label.taken_us) ||
+      frame.fate > Fate::on_time || head.injected_us < 0 || head.injected_us > kMostInjected || !decoder.done())
+    throw DecodeError("a parcel makes no sense");
+  const Port* port = fabric_.port(protocol::reversed(head.link));
+  if (port != nullptr && port->channel != nullptr && port->channel->address() == from &&
+      note_use({port->out, false}).losses.arrive(head.number))
+    report_.lossy_ports.push_back(port->out);
+  const Flow* flow = flow_at_place(frame);
+  if (flow == nullptr) return;
+  const Port* entry = flow->places[frame.hop].entry;
+  if (entry == nullptr || entry->channel == nullptr || entry->channel->address() != from)
+    throw DecodeError("a parcel is from the wrong neighbour");
+  // These limits bound the memory that a neighbour can take.
+  const Micros deadline_us = deadline_of(*flow, head.label);
+  if (frame.release_us > now_.plant + kMostEarly || deadline_us < now_.plant - dataplane::kMaxCatchUp ||
+      protocol::first_release(flow->grant(), frame.release_us) != frame.release_us)
+    throw DecodeError("a parcel is of no current instance");
+
+  std::optional<Message> message;
+  if (frame.fate == Fate::on_time && now_.plant <= deadline_us) {
+    message = inbox_.add(*flow, head, payload);
+  } else if (head.same_as != 0 || head.offset + payload.size() == head.size) {
+    message = Message{head.label};
+  }
+  if (message && !is_lost_on(*entry)) cross(*flow, std::move(*message), came_us + head.injected_us + entry->delay_us);
+}
+
+// The message is whole at the far end of a link. If it came after its deadline, it has no payload.
+void Carrier::cross(const Flow& flow, Message message, Micros at_us) {
+  const Frame& frame = message.label.frame;
+  if (message.is_alive()) {
+    const Link& link = flow.places[frame.hop].entry->link;
+    const Micros planned_us = frame.release_us + frame.age_us + link.delay_us;
+    report_.delays.push_back({flow.grant().hops[frame.hop - 1].resource, std::max<Micros>(0, at_us - planned_us),
+                              simulator::draw_jitter(fabric_.jitter(link.jitter), kMaxMiss)});
+    if (now_.plant > deadline_of(flow, message.label)) message.drop(Fate::jitter);
+  }
+  schedule(at_us, Arrive{std::move(message), at_us});
+}
+
+void Carrier::run(Arrive task) {
+  // If this host is late with a message that came in time, the lateness counts on the next hop.
+  if (Flow* flow = flow_at_place(task.message.label.frame))
+    forwarder_.arrive(*flow, std::move(task.message), task.at_us, now_);
+}
+
+void Carrier::deliver(Flow& flow, Message message, const Moment& now) {
+  outlets_.arrive(flow, std::move(message), now);
+}
+
+void Carrier::hold(Flow& flow, Message message, const Flow::Held& held) {
+  Depart task{.message = std::move(message), .held = held};
+  task.pieces = pieces_of(flow, held, task.message.payload.size(), slot_us());
+  task.until_us = last_chance(flow, held.frame, held.frame.hop + 1, slot_us());
+  const Micros at_us = task.pieces.front().at_us;
+  schedule(at_us, std::move(task));
+}
+
+void Carrier::run(Depart task) {
+  Flow* flow = flow_at_hop(task.message.label.frame);
+  if (flow == nullptr) return;
+  Frame& frame = task.message.label.frame;
+  const Flow::Leg& leg = flow->legs[frame.hop];
+  if (task.sent == 0) {
+    if (leg.inputs == 0 && frame.release_us >= flow->stop_us) return;
+    const Passage passage = forwarder_.take_slots(*flow, task.held, now_.plant > task.until_us, frame);
+    if (passage == Passage::repeated) return;
+    if (passage == Passage::dropped) return pass_news(*flow, std::move(task.message));
+    if (leg.is_link && leg.port->twin == nullptr && leg.shared != nullptr)
+      share_crossing(*flow, task, passage == Passage::own);
+    if (leg.is_link && is_lost_on(*leg.port)) return;
+    if (task.head.same_as != 0 && task.held.due_us > now_.plant) {
+      // By the end of the slots the sibling has sent all of its pieces.
+      task.sent = task.pieces.size();
+      const Micros at_us = task.held.due_us;
+      return schedule(at_us, std::move(task));
+    }
+  }
+  if (now_.plant > task.until_us) {
+    task.message.drop(Fate::host_lag);
+    return pass_news(*flow, std::move(task.message));
+  }
+  if (leg.is_link) return send_piece(*flow, std::move(task));
+  // A leap slot within a batch must not part a frame from those that it was booked with.
+  const Micros start_us = task.pieces.front().at_us;
+  const Micros due_us = leg.seat != nullptr ? start_us + leg.work * slot_us() : task.held.due_us;
+  const Calls::Window window{start_us, due_us, task.until_us,
+                             last_chance_for_all(*flow, task.held.frame, task.held.frame.hop + 1, slot_us())};
+  calls_.call_stage(*flow, std::move(task.message), forwarder_.take_inputs(task.held.frame), window, now_);
+}
+
+void Carrier::share_crossing(const Flow& flow, Depart& task, bool has_own_slots) {
+  const Frame& frame = task.held.frame;
+  const hollowmere::Message message = flow.places[frame.hop + 1].message;
+  const auto has_same_bytes = [&](const Crossing& earlier) {
+    const Flow* other = earlier.frame.release_us == frame.release_us ? flow_at_hop(earlier.frame) : nullptr;
+    return other != nullptr && other->siblings == flow.siblings && earlier.size == task.message.payload.size() &&
+           other->legs[earlier.frame.hop].port == flow.legs[frame.hop].port &&
+           other->places[earlier.frame.hop + 1].message == message &&
+           (is_from_source(message) || other->holding.generation == flow.holding.generation);
+  };
+  const auto earlier = has_own_slots ? crossings_.end() : std::ranges::find_if(crossings_, has_same_bytes);
+  if (earlier == crossings_.end())
+    return crossings_.push_back({deadline_of(flow, task.message.label), frame, task.message.payload.size()});
+  task.head.same_as = earlier->frame.grant;
+  task.head.same_hop = earlier->frame.hop + 1;
+}
+
+void Carrier::send_piece(Flow& flow, Depart task) {
+  const Port& port = *flow.legs[task.held.frame.hop].port;
+  ParcelHead& head = task.head;
+  head.label = task.message.label;
+  head.label.frame.age_us = task.held.due_us - head.label.frame.release_us;
+  ++head.label.frame.hop;
+  head.size = task.message.payload.size();
+  const bool is_last = head.same_as != 0 || task.sent + 1 == task.pieces.size();
+  if (is_last) {
+    ++report_.counters.messages_sent;
+    head.injected_us = port.delay_us + injected(port.link.jitter);
+    if (settings_.injects_jitter)
+      head.injected_us += std::max<Micros>(0, task.held.due_us - now_.plant) + port.link.delay_us;
+    head.injected_us = std::min(head.injected_us, kMostInjected);
+  }
+  if (port.twin != nullptr)
+    return cross(flow, {head.label, std::move(task.message.payload)}, now_.plant + head.injected_us);
+  if (head.same_as != 0) return transmit(port, head, {});
+
+  const std::size_t end = task.pieces[task.sent++].end;
+  do {
+    const std::size_t count = std::min(end - head.offset, kMostParcelPayload);
+    transmit(port, head, task.message.payload.bytes().subspan(head.offset, count));
+    head.offset += count;
+  } while (head.offset < end);
+  if (is_last) return;
+  const Micros at_us = task.pieces[task.sent].at_us;
+  schedule(at_us, std::move(task));
+}
+
+// News needs no slot.
+void Carrier::pass_news(Flow& flow, Message message) {
+  message.payload = {};
+  const Flow::Leg& leg = flow.legs[message.label.frame.hop++];
+  if (leg.node == nullptr) return;
+  if (leg.is_link && is_lost_on(*leg.port)) return;
+  if (leg.is_link && leg.port->twin == nullptr) return transmit(*leg.port, {message.label}, {});
+  schedule(now_.plant, Arrive{std::move(message), now_.plant});
+}
+
+// The payload follows the head as a string would, after its length.
+void Carrier::transmit(const Port& port, ParcelHead head, std::span<const std::byte> bytes) {
+  if (port.channel == nullptr) return;
+  head.link = port.out;
+  head.number = ++note_use({port.out, true}).parcels_sent;
+  head_.clear();
+  Encoder encoder(head_);
+  encoder.put(head);
+  encoder.put(bytes.size());
+  CHECK(head_.size() <= kMostParcelHead);
+  host_.send(port.channel->address(), head_, bytes);
+}
+
+Carrier::Traffic& Carrier::note_use(const PortUse& use) {
+  Traffic& traffic = traffic_[use.port];
+  Micros& told_local = traffic.told_local[use.has_sent ? 1 : 0];
+  if (now_.local - told_local >= dataplane::kTellOfParcelsEvery) {
+    told_local = now_.local;
+    report_.port_uses.push_back(use);
+  }
+  return traffic;
+}
+
+bool Carrier::is_lost_on(const Port& port) {
+  const bool is_lost = port.loss > 0 && simulator::uniform(simulator::mix(++draws_)) <= port.loss;
+  // A link that is cut is silent, not lossy.
+  if (is_lost && port.loss < 1 && traffic_[port.out].losses.lose()) report_.lossy_ports.push_back(port.out);
+  return is_lost;
+}
+
+Micros Carrier::injected(JitterIndex profile) {
+  if (!settings_.injects_jitter) return 0;
+  const double draw = simulator::uniform(simulator::mix(++draws_));
+  return std::min(simulator::draw_jitter(fabric_.jitter(profile), draw), kMostInjected);
+}
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,68 @@
+#include "carrier/slot_times.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/check.h"
+#include "dataplane/budget.h"
+
+namespace hollowmere::carrier {
+namespace {
+
+Micros last_chance_on(const Flow& flow, const protocol::Frame& frame, std::size_t hop, Micros slot_us) {
+  if (flow.grant().hops[hop].runs.empty()) return kNever;
+  const Flow::Leg& leg = flow.legs[hop];
+  const Run& last = flow.grant().hops[hop].runs.back();
+  const auto end =
+      static_cast<std::int32_t>(std::clamp<std::int64_t>(std::int64_t{last.first} + last.count, 0, INT32_MAX));
+  // What another agent's hop needs is not known here, so all of its slots count.
+  const auto has_chance = [&](std::int64_t ready) { return leg.node == nullptr || done_from(flow, leg, ready); };
+  const auto slots = std::views::iota(std::int32_t{0}, end);
+  const std::int64_t ready = std::ranges::partition_point(slots, has_chance) - slots.begin() - 1;
+  return dataplane::FrameSlots(flow, frame, slot_us).in_plant_time(ready) * slot_us;
+}
+
+}  // namespace
+
+Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_bytes, Micros slot_us) {
+  const Flow::Leg& leg = flow.legs[held.frame.hop];
+  const dataplane::FrameSlots slots(flow, held.frame, slot_us);
+  const auto start_of = [&](std::int64_t slot) { return slots.in_plant_time(slot) * slot_us - leg.node->skew_us; };
+  if (!leg.is_link) return {{start_of(held.done - leg.work)}};
+
+  constexpr std::int64_t kMostOnWire = wire_bytes(kMostParcelPayload);
+  const std::int64_t in_a_frame = kFramePayload - (flow.grant().books_headers ? kPacketHeaders : 0);
+  Pieces pieces;
+  std::int64_t on_wire = 0;
+  const auto add = [&](std::int64_t slot, std::int64_t bytes) {
+    on_wire += bytes;
+    const std::size_t in_whole_frames = on_wire / kFullFrame * in_a_frame;
+    const std::size_t end = on_wire >= leg.work ? payload_bytes : std::min(payload_bytes, in_whole_frames);
+    if (pieces.empty() || end > pieces.back().end) pieces.push_back({start_of(slot), end});
+  };
+  simulator::send(leg.runs, held.ready, leg.work, framing_of(flow, leg),
+                  [&](std::int64_t slot, std::int64_t bytes, std::int64_t amount) {
+                    for (std::int64_t first = 0; first < bytes; first += kMostOnWire)
+                      add(slot + first / amount, std::min(bytes - first, kMostOnWire));
+                  });
+  CHECK(!pieces.empty());
+  // Within the process nothing is copied, so only the last one matters.
+  if (leg.port->twin != nullptr) return {pieces.back()};
+  return pieces;
+}
+
+Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us) {
+  Micros latest_us = flow.places[place].is_sink() ? frame.release_us + flow.places[place].deadline_us : -kNever;
+  for (const std::size_t hop : flow.places[place].next)
+    latest_us = std::max(latest_us, last_chance_on(flow, frame, hop, slot_us));
+  return std::min(latest_us, frame.release_us + flow.deadline_us);
+}
+
+Micros last_chance_for_all(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us) {
+  Micros earliest_us = kNever;
+  for (const std::size_t hop : flow.places[place].next)
+    earliest_us = std::min(earliest_us, last_chance_on(flow, frame, hop, slot_us));
+  return earliest_us;
+}
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,310 @@
+#include "dataplane/reserve_arbiter.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <algorithm>
+#include <cstdlib>
+#include <numeric>
+#include <span>
+
+#include "model/pattern.h"
+#include "model/sharing.h"
+#include "model/timers.h"
+
+namespace hollowmere::dataplane {
+namespace {
+
+constexpr std::int32_t kMostSlots = 1 << 16;  // more than any hyperperiod has
+constexpr std::int32_t kStretch = 16;         // slots
+constexpr Micros kConfirmed = 128;
+constexpr Micros kAvoidsFarNode = 64;
+
+bool is_booked(const Flow& flow) { return !flow.is_fallback && !flow.removed(); }
+
+// The flow's runs on the resource other than seats, less what its chain's grants hold there. Of two grants, the earlier
+// holds the slot.
+std::vector<Run> own_runs(const Flow& flow, ResourceIndex resource) {
+  std::vector<const Grant*> others;
+  const bool shares =
+      flow.is_fallback || std::ranges::any_of(flow.legs, [](const Flow::Leg& leg) { return leg.shared != nullptr; });
+  for (const Flow* other : flow.siblings->flows) {
+    if (shares && is_booked(*other) && (flow.is_fallback || other->holding.id < flow.holding.id))
+      others.push_back(&other->grant());
+  }
+  const std::vector<Hop> beyond = others.empty() ? std::vector<Hop>() : budget_beyond(flow.grant(), others);
+  std::vector<Run> runs;
+  for (const Hop& hop : others.empty() ? flow.grant().hops : beyond) {
+    if (hop.resource == resource && hop.seats == 0)
+      for_each_in_pattern(flow.rate, hop.runs, [&](const Run& run) { runs.push_back(run); });
+  }
+  return runs;
+}
+
+// The seats on that resource of a chain's grants, or what its fallback needs besides.
+std::vector<TakenSeat> seats_on(ResourceIndex resource, const Flow& flow, const Timing& timing) {
+  if (is_link_resource(resource)) return {};
+  std::vector<const Grant*> grants;
+  for (const Flow* other : flow.siblings->flows) {
+    if (is_booked(*other) || other == &flow) grants.push_back(&other->grant());
+  }
+  std::vector<TakenSeat> seats = seats_taken_by(grants, timing.slot_us);
+  const PartIndex part = flow.is_fallback ? flow.grant().covers.front() : kGranted;
+  std::erase_if(seats,
+                [&](const TakenSeat& seat) { return node_resource(seat.node) != resource || seat.part != part; });
+  return seats;
+}
+
+// Summed over all instances. `slot` counts from the start of plant time.
+std::int64_t amount_in(std::span<const Run> runs, std::int64_t period, std::int64_t slot) {
+  std::int64_t amount = 0;
+  for (const Run& run : runs) {
+    amount += run.amount *
+              (ceil_div(std::int64_t{run.first} + run.count - slot, period) - ceil_div(run.first - slot, period));
+  }
+  return amount;
+}
+
+std::int32_t period_of(const Flow& flow, const Timing& timing) {
+  return std::max(1, pattern_slots(flow.grant(), timing.slot_us));
+}
+
+std::int64_t modulo(std::int64_t slot, std::int64_t period) { return (slot % period + period) % period; }
+
+// Calls `take` with each slot of the hyperperiod that an instance of the run falls on.
+void for_each_slot(const Run& run, std::int64_t period, std::int64_t hyperperiod, auto take) {
+  for (std::int64_t own = run.first; own < std::int64_t{run.first} + run.count; ++own) {
+    for (std::int64_t slot = modulo(own, period); slot < hyperperiod; slot += period) take(slot);
+  }
+}
+
+// Ascending. All of them, if its instances are not evenly spaced within each hyperperiod.
+std::vector<std::int64_t> stretches_of(const Flow& flow, ResourceIndex resource, std::int32_t period,
+                                       std::int32_t hyperperiod) {
+  std::vector<bool> is_met(ceil_div(hyperperiod, kStretch), static_cast<bool>(flow.rate) || hyperperiod % period != 0);
+  for (const Hop& hop : flow.grant().hops) {
+    for (const Run& run : hop.resource == resource ? std::span<const Run>(hop.runs) : std::span<const Run>())
+      for_each_slot(run, period, hyperperiod, [&](std::int64_t slot) { is_met[slot / kStretch] = true; });
+  }
+  std::vector<std::int64_t> stretches(is_met.size());
+  std::iota(stretches.begin(), stretches.end(), 0);
+  std::erase_if(stretches, [&](std::int64_t stretch) { return !is_met[stretch]; });
+  return stretches;
+}
+
+}  // namespace
+
+// What some fallbacks need of one slot together.
+class ReserveArbiter::Demand {
+ public:
+  Demand(const Batches& granted, std::int64_t slot) : granted_(granted), slot_(slot) {}
+
+  // Returns how much more that is with this one.
+  std::int64_t add(const Claim& claim) {
+    const std::int64_t amount = amount_in(claim.need, claim.period, slot_);
+    std::int64_t held = 0;
+    for (const auto& [other, theirs] : added_) {
+      // The fallbacks of one chain's old and new spec carry each instance once between them.
+      if (other == &claim || (other->siblings == claim.siblings && other->generation != claim.generation))
+        held = std::max(held, theirs);
+    }
+    added_.emplace_back(&claim, amount);
+    std::int64_t more = std::max<std::int64_t>(0, amount - held);
+    for (const TakenSeat& taken : claim.seats) {
+      std::int64_t start = taken.first + (ceil_div(slot_ + 1 - taken.first, taken.period) - 1) * taken.period;
+      for (; start + taken.seat->lengths.back() > slot_; start -= taken.period)
+        more += seat({claim.siblings, &taken, start});
+    }
+    return more;
+  }
+
+ private:
+  struct Seated {
+    const Siblings* siblings;
+    const TakenSeat* taken;
+    std::int64_t start;
+  };
+
+  std::int64_t seat(const Seated& one) {
+    const Seat& kind = *one.taken->seat;
+    const Batch* batch = one.start < 0 ? nullptr : granted_.find(kind.program, one.start, kind.lengths);
+    std::int32_t frames = batch == nullptr ? 0 : batch->frames;
+    for (const auto& [siblings, taken, start] : seated_) {
+      if (start != one.start || taken->seat->program != kind.program || taken->seat->lengths != kind.lengths) continue;
+      if (siblings == one.siblings && taken->stage == one.taken->stage) return 0;
+      ++frames;
+    }
+    seated_.push_back(one);
+    return amount_in(lanes_added(kind.lengths, frames, frames + 1), kind.lengths.back(), slot_ - one.start);
+  }
+
+  const Batches& granted_;
+  std::int64_t slot_;
+  absl::InlinedVector<std::pair<const Claim*, std::int64_t>, 8> added_;  // with their amounts
+  absl::InlinedVector<Seated, 8> seated_;
+};
+
+// A silent link may be a dead node. Then the reserve is meant for the fallbacks that avoid that node, and the others
+// are of no use.
+std::uint8_t ReserveArbiter::urgency_of(const protocol::Defect& defect, bool avoids_far_node) {
+  const Micros lasted_ms = std::clamp<Micros>((defect.until_us - defect.from_us) / kMillisecond, 0, kAvoidsFarNode - 1);
+  return static_cast<std::uint8_t>((defect.confirmed ? kConfirmed : lasted_ms) +
+                                   (avoids_far_node ? kAvoidsFarNode : 0));
+}
+
+std::int32_t ReserveArbiter::hyperperiod() const {
+  return std::clamp(timing_.hyperperiod_us / timing_.slot_us, 1, kMostSlots);
+}
+
+ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow::Held& held, ResourceIndex index) {
+  Resource& resource = resources_[index];
+  if (std::abs(held.due_us - resource.swept_us) > kSecond) {
+    resource.swept_us = held.due_us;
+    const auto is_old = [&](const Claim* claim) { return claim->until_us < held.due_us - 2 * micros(timers::kMaxLag); };
+    for (std::vector<Claim*>& claims : resource.by_stretch) std::erase_if(claims, is_old);
+    absl::erase_if(resource.claims, [&](const auto& each) { return is_old(&each.second); });
+  }
+  const GrantId id = fallback.holding.id;
+  const auto [found, is_new] = resource.claims.try_emplace(id, Claim{.grant = id, .until_us = -kNever});
+  resource.by_stretch.resize(ceil_div(hyperperiod(), kStretch));
+  if (is_new) {
+    for (const std::int64_t stretch : stretches_of(fallback, index, period_of(fallback, timing_), hyperperiod()))
+      resource.by_stretch[stretch].push_back(&found->second);
+  }
+  update(found->second, index);
+  return found->second;
+}
+
+// A need changes with the chain's other grants, as when its slots have become a grant.
+void ReserveArbiter::update(Claim& claim, ResourceIndex index) {
+  if (std::exchange(claim.version, flows_.version()) == flows_.version()) return;
+  const Flow* flow = flows_.find(claim.grant);
+  claim.need = flow == nullptr ? std::vector<Run>() : own_runs(*flow, index);
+  claim.seats = flow == nullptr ? std::vector<TakenSeat>() : seats_on(index, *flow, timing_);
+  if (flow == nullptr) return;
+  claim.siblings = flow->siblings.get();
+  claim.generation = flow->holding.generation;
+  claim.priority = flow->holding.spec->priority;
+  claim.period = period_of(*flow, timing_);
+}
+
+void ReserveArbiter::claim(const Flow& fallback, const Flow::Held& held) {
+  Claim& claim = claim_of(fallback, held, fallback.grant().hops[held.frame.hop].resource);
+  if (held.due_us > claim.until_us) claim.since_us = held.due_us;
+  claim.urgency = held.frame.urgency;
+  // Its next frame may come later than a rival's, and at a rate it may also wait for its instance. What may be a false
+  // alarm is soon forgotten.
+  const Micros length_us = Cycles(fallback).length_us();
+  const Micros late_us = claim.urgency >= kConfirmed ? micros(timers::kMaxLag) : 2 * micros(timers::kTick);
+  const Micros lasts_us = length_us + fallback.rate.wait_us(length_us) + late_us;
+  claim.until_us = std::max(claim.until_us, held.due_us + lasts_us);
+}
+
+bool ReserveArbiter::is_outranked(const Flow& fallback, const Flow::Held& held) {
+  return claim_of(fallback, held, fallback.grant().hops[held.frame.hop].resource).outranked;
+}
+
+const std::vector<std::int64_t>& ReserveArbiter::booked_on(ResourceIndex index) {
+  if (std::exchange(version_, flows_.version()) != version_) {
+    for (auto& [each, resource] : resources_) resource.grants.clear(), resource.booked.clear();
+    for (const Flow* flow : flows_.all()) {
+      for (std::size_t hop = 0; is_booked(*flow) && hop < flow->hops(); ++hop) {
+        if (flow->legs[hop].node == nullptr) continue;
+        std::vector<const Flow*>& grants = resources_[flow->grant().hops[hop].resource].grants;
+        if (grants.empty() || grants.back() != flow) grants.push_back(flow);
+      }
+    }
+  }
+  Resource& resource = resources_[index];
+  if (!resource.booked.empty()) return resource.booked;
+  resource.booked.resize(hyperperiod());
+  const auto book = [&](std::span<const Run> runs, std::int64_t period, std::int32_t shift) {
+    for (Run run : runs) {
+      run.first += shift;
+      for_each_slot(run, period, hyperperiod(), [&](std::int64_t slot) { resource.booked[slot] += run.amount; });
+    }
+  };
+  resource.batches = {};
+  absl::flat_hash_set<const Siblings*> seated;
+  for (const Flow* flow : resource.grants) {
+    book(own_runs(*flow, index), period_of(*flow, timing_), 0);
+    if (flow->grant().seats.empty() || !seated.insert(flow->siblings.get()).second) continue;
+    Batches::Change unused;
+    for (const TakenSeat& seat : seats_on(index, *flow, timing_)) resource.batches.take(seat, 1, unused);
+  }
+  for (const Batch& batch : resource.batches.all())
+    book(lanes_added(batch.lengths, 0, batch.frames), resource.batches.slots(), batch.first);
+  return resource.booked;
+}
+
+bool ReserveArbiter::Claim::meets(Slots slots) const {
+  const auto repeats_within = [&](std::int64_t first, std::int64_t count) {
+    return ceil_div(slots.first + 1 - first - count, period) < ceil_div(slots.end - first, period);
+  };
+  return std::ranges::any_of(need, [&](const Run& run) { return repeats_within(run.first, run.count); }) ||
+         std::ranges::any_of(seats,
+                             [&](const TakenSeat& one) { return repeats_within(one.first, one.seat->lengths.back()); });
+}
+
+absl::InlinedVector<ReserveArbiter::Rival, 8> ReserveArbiter::rivals_of(const Claim& own, ResourceIndex index,
+                                                                        Slots wanted) {
+  const Resource& resource = resources_[index];
+  std::vector<Claim*> nearby;
+  std::int64_t last = -1;
+  for (std::int64_t slot = wanted.first; slot < wanted.end; ++slot) {
+    const std::int64_t stretch = modulo(slot, hyperperiod()) / kStretch;
+    if (std::exchange(last, stretch) == stretch) continue;
+    nearby.insert(nearby.end(), resource.by_stretch[stretch].begin(), resource.by_stretch[stretch].end());
+  }
+  std::ranges::sort(nearby, {}, &Claim::grant);
+  nearby.erase(std::ranges::unique(nearby).begin(), nearby.end());
+  absl::InlinedVector<Rival, 8> rivals;
+  for (Claim* claim : nearby) {
+    Claim& other = *claim;
+    update(other, index);
+    if (&other == &own || !other.meets(wanted)) continue;
+    Rival rival{&other};
+    const Flow* flow = !other.outranked && other.rank() > own.rank() ? flows_.find(other.grant) : nullptr;
+    if (flow != nullptr) rival.first_until_us = std::min(other.until_us, flow->until_us);
+    for (const Slots& used : other.used) {
+      if (used.first < wanted.end && wanted.first < used.end) rival.used.push_back(used);
+    }
+    if (wanted.first * timing_.slot_us < rival.first_until_us || !rival.used.empty())
+      rivals.push_back(std::move(rival));
+  }
+  return rivals;
+}
+
+bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const FrameSlots& slots) {
+  const Flow::Leg& leg = fallback.legs[held.frame.hop];
+  const ResourceIndex index = fallback.grant().hops[held.frame.hop].resource;
+  const std::vector<std::int64_t>& booked = booked_on(index);
+  Claim& own = claim_of(fallback, held, index);
+  const Resource& resource = resources_[index];
+  const std::int64_t first = leg.is_link ? std::max(held.ready, leg.runs.front().first) : held.done - leg.work;
+  const Slots wanted{slots.in_plant_time(first), slots.in_plant_time(held.done)};
+  const auto rivals = rivals_of(own, index, wanted);
+  bool is_taken = false;
+  own.outranked = false;
+  for (std::int64_t slot = wanted.first; slot < wanted.end && !own.outranked; ++slot) {
+    Demand demand(resource.batches, slot);
+    const std::int64_t need = demand.add(own);
+    // A frame with a seat may lengthen its batch anywhere, depending on who else comes.
+    if (need == 0 && (leg.seat == nullptr || own.seats.empty())) continue;
+    const std::int64_t capacity = leg.is_link ? leg.port->capacity_at(slot * timing_.slot_us) : leg.node->spec.lanes;
+    std::int64_t room = capacity - booked[static_cast<std::uint64_t>(slot) % booked.size()] - need;
+    for (const Rival& rival : rivals)
+      room -= slot * timing_.slot_us < rival.first_until_us ? demand.add(*rival.claim) : 0;
+    // Frames are served at ticks, and not in the order of their slots, so a lower rank may have been here first.
+    const auto has_slot = [&](const Slots& used) { return used.first <= slot && slot < used.end; };
+    std::int64_t taken = 0;
+    for (const Rival& rival : rivals) taken += std::ranges::any_of(rival.used, has_slot) ? demand.add(*rival.claim) : 0;
+    own.outranked = room < 0;
+    is_taken |= room < taken;
+  }
+  if (is_taken) return false;
+  const std::int64_t forgotten = wanted.end - 2 * micros(timers::kMaxLag) / timing_.slot_us;
+  std::erase_if(own.used, [&](const Slots& old) { return old.end < forgotten; });
+  own.used.push_back(wanted);
+  return true;
+}
+
+}  // namespace hollowmere::dataplane

@@ -1,0 +1,205 @@
+#include "dataplane/virtual_driver.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/prefetch.h"
+#include "model/timers.h"
+#include "simulator/physics.h"
+
+namespace hollowmere::dataplane {
+namespace {
+
+using protocol::Fate;
+using protocol::Frame;
+
+constexpr Micros kMaxLag = micros(timers::kMaxLag);
+constexpr std::size_t kLineLength = 12;
+
+void prefetch_parts(const Flow::Leg& leg) {
+  if (leg.node == nullptr) return;
+  if (leg.shared != nullptr) prefetch(leg.shared);
+  prefetch(leg.node);
+  if (leg.port != nullptr) prefetch(leg.port);
+}
+
+}  // namespace
+
+// Each stage uses only what the stage before it has fetched, two flows earlier.
+void VirtualDriver::prefetch_after(std::size_t index) const {
+  const std::vector<Flow*>& flows = flows_.all();
+  // At the start nothing is on its way yet, so each stage has some to catch up on.
+  const auto ahead = [&](std::size_t by) {
+    const std::size_t end = std::min(index + by + 1, flows.size());
+    const std::size_t first = std::min(index == 0 ? 0 : index + by, end);
+    return std::span(flows).subspan(first, end - first);
+  };
+  const auto is_busy = [](const Flow* flow) { return !flow->held.empty() || flow->next_release_us != kNever; };
+  for (const Flow* flow : ahead(6)) prefetch(flow);
+  for (const Flow* flow : ahead(4) | std::views::filter(is_busy)) {
+    prefetch(flow->held.data(), flow->held.size());
+    prefetch(flow->runs.data(), flow->runs.size());
+    for (const protocol::PlaceIndex place : flow->sources) prefetch(&flow->places[place]);
+    for (const std::size_t hop : flow->hops_here) {
+      prefetch(&flow->legs[hop]);
+      prefetch(&flow->places[hop + 1]);
+    }
+    if (flow->sinks_here != 0) sinks_.prefetch({flow->holding.generation, 0});
+  }
+  for (const Flow* flow : ahead(2) | std::views::filter(is_busy)) {
+    for (const std::size_t hop : flow->hops_here) prefetch_parts(flow->legs[hop]);
+  }
+}
+
+void VirtualDriver::tick(const Moment& now) {
+  forwarder_.sweep(now);
+  const std::vector<Flow*>& flows = flows_.all();
+  for (std::size_t index = 0; index < flows.size(); ++index) {
+    prefetch_after(index);
+    Flow& flow = *flows[index];
+    if (flow.next_release_us <= now.plant) release(flow, now);
+    line_up_due(flow, now);
+    serve_line(kLineLength, now);
+  }
+  serve_line(0, now);
+}
+
+void VirtualDriver::line_up_due(Flow& flow, const Moment& now) {
+  std::erase_if(flow.held, [&](const Flow::Held& held) {
+    if (held.due_us <= now.plant) line_up(flow, held);
+    return held.due_us <= now.plant;
+  });
+}
+
+void VirtualDriver::line_up(Flow& flow, const Flow::Held& held) {
+  line_.emplace_back(&flow, held);
+  const Flow::Leg& leg = flow.legs[held.frame.hop];
+  if (leg.node == nullptr || leg.runs.empty()) return;
+  if (leg.shared != nullptr) leg.shared->prefetch(held.frame.release_us / flow.period_us);
+  const std::int64_t end = held.due_us / fabric_.timing().slot_us;
+  leg.is_link ? leg.port->bytes.prefetch(end, leg.runs.front().count) : leg.node->lanes.prefetch(end, leg.work);
+}
+
+void VirtualDriver::serve_line(std::size_t left, const Moment& now) {
+  // A frame whose next hop is here too may pass several hops in one tick.
+  serving_until_ = now.plant;
+  for (; line_.size() > left; line_.pop_front()) depart(*line_.front().first, line_.front().second, now);
+  serving_until_ = -kNever;
+}
+
+void VirtualDriver::release(Flow& flow, const Moment& now) {
+  while (flow.upcoming_release(now.plant) <= now.plant) {
+    const Micros release_us = flow.take_release();
+    for (const protocol::PlaceIndex place : flow.sources) {
+      const SimulatedNode& source = *flow.places[place].node;
+      Frame frame{.grant = flow.holding.id, .hop = place, .release_us = release_us, .age_us = -source.skew_us};
+      add_jitter(frame, source.spec.jitter);
+      arrive(flow, frame, now);
+      ++counters_.released;
+    }
+  }
+}
+
+void VirtualDriver::receive(const Channel& from, const Frame& frame, const Moment& now) {
+  if (!is_instant(frame.release_us) || !is_instant(frame.age_us) || frame.release_us > now.plant + kSecond) return;
+  if (frame.fate > Fate::on_time) return;
+  flows_.prefetch(frame.grant);
+  incoming_.push_back({&from, frame});
+  if (incoming_.size() == kWave) take_in(now);
+}
+
+void VirtualDriver::take_in(const Moment& now) {
+  for (Incoming& one : incoming_) {
+    one.flow = flows_.find(one.frame.grant);
+    if (one.flow != nullptr) prefetch(one.flow);
+  }
+  std::erase_if(incoming_, [](const Incoming& one) { return one.flow == nullptr || one.frame.hop > one.flow->hops(); });
+  for (const auto& [from, frame, flow] : incoming_) {
+    prefetch(&flow->places[frame.hop]);
+    prefetch<Access::write>(flow->held.data() + flow->held.size(), flow->held.capacity() > 0 ? 1 : 0);
+  }
+  for (const auto& [from, frame, flow] : incoming_) {
+    const Flow::Place& place = flow->places[frame.hop];
+    if (place.entry == nullptr) continue;
+    prefetch(place.entry);
+    for (const std::uint32_t hop : place.next) prefetch(&flow->legs[hop]);
+  }
+  for (const auto& [from, frame, flow] : incoming_) {
+    for (const std::uint32_t hop : flow->places[frame.hop].next) {
+      prefetch(flow->legs[hop].runs.data(), flow->legs[hop].runs.size());
+      prefetch_parts(flow->legs[hop]);
+    }
+  }
+  for (const auto& [from, frame, flow] : incoming_) {
+    Port* entry = flow->places[frame.hop].entry;
+    if (entry == nullptr || entry->channel != from || !fabric_.lets_in(*entry, frame, now.local)) continue;
+    arrive(*flow, frame, now);
+    if (flow->is_long) line_up_due(*flow, now);
+  }
+  incoming_.clear();
+  serve_line(0, now);
+}
+
+void VirtualDriver::receive_delayed(const Frame& frame, const Moment& now) {
+  Flow* flow = flows_.find(frame.grant);
+  if (flow != nullptr && frame.hop <= flow->hops()) arrive(*flow, frame, now);
+}
+
+void VirtualDriver::arrive(Flow& flow, const Frame& frame, const Moment& now) {
+  forwarder_.arrive(flow, frame, frame.release_us + frame.age_us, now);
+}
+
+void VirtualDriver::hold(Flow& flow, Frame /*frame*/, const Flow::Held& held) {
+  if (held.due_us <= serving_until_) return line_up(flow, held);
+  if (flow.held.size() < kMaxHeld) flow.held.push_back(held);
+}
+
+void VirtualDriver::deliver(Flow& flow, Frame frame, const Moment& now) {
+  const Flow::Place& place = flow.places[frame.hop];
+  if (frame.fate == Fate::on_time && frame.age_us > place.deadline_us) frame.fate = Fate::jitter;
+  if (frame.fate == Fate::on_time && lags(frame.release_us + frame.age_us, now)) frame.fate = Fate::host_lag;
+  sinks_.arrive({flow.holding.generation, place.sink}, frame.release_us, frame.fate, now.plant);
+}
+
+void VirtualDriver::depart(Flow& flow, const Flow::Held& held, const Moment& now) {
+  Frame frame = held.frame;
+  const Flow::Leg& leg = flow.legs[frame.hop];
+  Port* port = leg.port;
+  if (leg.node == nullptr || (port == nullptr && now.local < flow.loaded_local)) return;
+  if (frame.fate == Fate::on_time &&
+      forwarder_.take_slots(flow, held, lags(held.due_us, now), frame) == Passage::repeated)
+    return;
+  if (frame.fate == Fate::on_time) {
+    ++counters_.hops_served;
+    frame.age_us = held.due_us - frame.release_us;
+    if (port != nullptr) frame.age_us += Micros{port->link.delay_us} + fabric_.timing().clock_error_us;
+    add_jitter(frame, port != nullptr ? port->link.jitter : leg.node->spec.jitter);
+  }
+  ++frame.hop;
+  if (flow.is_long && port != nullptr && port->channel != nullptr) port->channel->hurry();
+  if (port == nullptr || fabric_.send(*port, frame, now.local)) arrive(flow, frame, now);
+}
+
+bool VirtualDriver::lags(Micros due_us, const Moment& now) {
+  counters_.worst_lag_us = std::max(counters_.worst_lag_us, now.plant - due_us);
+  return now.plant - due_us > kMaxLag;
+}
+
+void VirtualDriver::add_jitter(Frame& frame, JitterIndex profile) {
+  if (profile == kNoJitter) return;
+  const Micros delay = simulator::draw_jitter(fabric_.jitter(profile), simulator::uniform(simulator::mix(++draws_)));
+  if (is_instant(delay)) {
+    frame.age_us += delay;
+  } else {
+    frame.fate = Fate::jitter;
+  }
+}
+
+void VirtualDriver::drop_silenced() {
+  forwarder_.drop_silenced();
+  for (Flow* flow : flows_.all()) {
+    std::erase_if(flow->held, [flow](const Flow::Held& held) { return is_stopped(flow->legs[held.frame.hop].node); });
+  }
+}
+
+}  // namespace hollowmere::dataplane

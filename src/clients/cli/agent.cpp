@@ -1,0 +1,57 @@
+#include "agent_host/agent_process.h"
+#include "base/error.h"
+#include "cli/command.h"
+#include "net/loop.h"
+
+namespace hollowmere::cli {
+namespace {
+
+agent::Settings settings_of(const Arguments& arguments) {
+  return {.nodes = arguments.list("--nodes"),
+          .traffic = arguments.number("--traffic", 0, 1),
+          .tick_us = arguments.integer("--tick-ms", 1, 20) * kMillisecond,
+          .silent_ticks = static_cast<std::int32_t>(arguments.integer("--silent-ticks", 2, 25))};
+}
+
+int run_agent(const Arguments& arguments) {
+  agent_host::AgentOptions options{
+      .settings = settings_of(arguments),
+      .controllers = net::parse_addresses(arguments.text("--controllers"), net::kClusterPort),
+      .listen = net::parse_address(arguments.text("--listen"), 0),
+      .credentials = arguments.text("--credentials"),
+      .fault_socket = arguments.text("--fault-socket"),
+      .programs = {arguments.text("--program-socket"), arguments.text("--program-group")}};
+  if (arguments.has("--advertise")) options.advertise = net::parse_address(arguments.text("--advertise"), 0);
+  options.payload_port = arguments.integer("--payload-port", 0, UINT16_MAX);
+  options.injects_jitter = arguments.has("--inject-jitter");
+  if (options.settings.nodes.empty()) throw InputError("--nodes must name at least one switch or edge node");
+  net::raise_open_file_limit();
+  agent_host::run_agent(options);
+  return kOk;
+}
+
+const Registration kAgent({
+    "Real machines",
+    "agent",
+    "Run the agent of one or more switches and edge nodes",
+    {{"--controllers", "Every controller's HOST:PORT, with commas between", Option::required},
+     {"--nodes", "The switches and edge nodes that it hosts; devices follow their first switch", Option::list},
+     {"--credentials", "The directory with the cluster's secret and this agent's certificate", Option::required},
+     {"--listen", "HOST:PORT for UDP from its neighbours; port 0 picks a free one", Option::optional, "127.0.0.1:0"},
+     {"--advertise", "HOST:PORT at which its neighbours reach it [default: --listen]"},
+     {"--traffic", "The share of chains that carry frames; the same on every agent", Option::optional, "1.0"},
+     {"--program-socket",
+      "A Unix socket for sources, stages and sinks; each node gets a link to it in the same folder"},
+     {"--program-group", "A group whose members may use that socket [default: only the agent's user]"},
+     {"--payload-port", "The UDP port for attached chains' frames; 0 picks a free one", Option::optional, "0"},
+     {"--inject-jitter", "Add the plant's delays and jitter to the real ones of attached chains", Option::flag},
+     {"--fault-socket", "A Unix socket through which `replay` can simulate faults"},
+     {"--tick-ms", "How often frames and keep-alives are sent; the same on every agent", Option::optional,
+      std::to_string(agent::Settings{}.tick_us / kMillisecond)},
+     {"--silent-ticks", "After how many ticks without a keep-alive a link is reported", Option::optional,
+      std::to_string(agent::Settings{}.silent_ticks)}},
+    run_agent,
+});
+
+}  // namespace
+}  // namespace hollowmere::cli

@@ -1,0 +1,17 @@
+#pragma once
+
+// Controllers of two releases must reach the same state from the same log. So a release that adds a command, a field
+// that matters or a rule takes the next feature version, and uses the novelty only once the cluster has reached it.
+
+#include <cstdint>
+
+namespace hollowmere {
+
+// Each feature version is named for the release that brought it.
+inline constexpr std::uint32_t kRelease020 = 1;
+inline constexpr std::uint32_t kRelease030 = 2;
+
+// The highest that this build supports.
+inline constexpr std::uint32_t kSupportedFeatureVersion = kRelease030;
+
+}  // namespace hollowmere

@@ -1,0 +1,84 @@
+#pragma once
+
+// The one kind of Connection. Only this folder includes it, to keep Asio out of the rest.
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <optional>
+
+#include "net/connection.h"
+#include "net/dial.h"
+
+namespace hollowmere::net {
+
+class TcpConnection final : public Connection, public std::enable_shared_from_this<TcpConnection> {
+ public:
+  using Socket = boost::asio::ip::tcp::socket;
+
+  TcpConnection(Socket socket, Credentials credentials, const Limits& limits, Handlers handlers);
+
+  // One of these starts it.
+  void dial(const Address& address, Channel channel);
+  void answer(const std::string& greeting, std::function<Handlers(const ConnectionPtr&)> adopt);
+
+  void send(std::string_view frame) override;
+  void close() override;
+  void finish() override;
+  [[nodiscard]] bool is_confirmed() override;
+  [[nodiscard]] const Identity& identity() const override { return identity_; }
+
+ private:
+  enum class State : std::uint8_t { opening, open, closed };
+  using Continuation = std::function<void()>;
+  using Completion = std::function<void(const boost::system::error_code&, std::size_t)>;
+
+  void greet(Channel channel);
+  void tune();
+  void secure(Continuation next);
+  [[nodiscard]] std::string proof(bool of_dialer) const;
+  void check_proof(Continuation next);
+  void open();
+
+  // False if that has closed the connection.
+  bool review();
+  void review_regularly();
+  void take_revocations(std::string_view keys);
+  void queue(std::string_view frame, std::uint32_t flag);
+
+  void read_frames();
+  void deliver();
+  void write_queued();
+
+  // Goes on with `next` unless the operation failed or the connection was closed meanwhile.
+  Completion then(Continuation next);
+  void read_exactly(std::size_t count, Continuation next);
+  void write_all(std::string bytes, Continuation next);
+  void give_up_after(Micros limit, const char* why);
+  void fail(const std::string& why);
+
+  Socket socket_;
+  std::weak_ptr<Dial> dial_;
+  Credentials credentials_;
+  Credentials::Tls context_;
+  std::optional<boost::asio::ssl::stream<Socket&>> tls_;
+  Certificate certificate_;  // of the far end
+  std::shared_ptr<void> use_;
+  std::uint64_t reviewed_ = 0;  // the credentials' version
+  std::size_t revocations_told_ = 0;
+  Micros ends_at_ = kNever;
+  boost::asio::steady_timer timer_;
+  Limits limits_;
+  Handlers handlers_;
+  Identity identity_;
+  State state_ = State::opening;
+  bool dialer_ = false;
+  bool muted_ = false;  // its owner has let go of it
+  std::string transcript_;
+  std::string input_;
+  std::size_t filled_ = 0;  // of input_
+  std::string queued_;
+  std::string writing_;
+};
+
+}  // namespace hollowmere::net

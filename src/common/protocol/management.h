@@ -1,0 +1,202 @@
+#pragma once
+
+// What agents and controllers say to each other. An agent keeps one ordered connection to each controller, tells its
+// news on all of them, and subscribes to its table on one. A frame holds any number of messages, encoded one
+// after another. All instants are plant time unless their name says otherwise.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/tags.h"
+#include "model/chain.h"
+#include "model/delivery.h"
+#include "model/feature_version.h"
+#include "protocol/clock.h"
+#include "protocol/link_report.h"
+#include "protocol/timings.h"
+
+namespace hollowmere::protocol {
+
+inline constexpr std::uint32_t kVersion = 3;
+
+// The first message on each connection.
+struct Hello {
+  std::uint32_t version = kVersion;
+  std::vector<std::string> nodes;               // switches and edge nodes; devices follow their Plant::home
+  std::string address;                          // where its neighbours send frames
+  std::uint64_t boot = 0;                       // random for each start of the process
+  std::uint32_t feature_version = kRelease020;  // the highest that it supports
+  TAGS(version = 1, nodes = 2, address = 3, boot = 4, feature_version = 9);
+};
+
+// Sent at a fixed pace, and at once when a link's state changes or its silence reaches the age of a verdict.
+struct Heartbeat {
+  Micros local_us = 0;                      // the agent's monotonic clock
+  std::optional<Micros> plant_us;           // once it has been told the time
+  LinkReports links;                        // empty until it has had a Table
+  std::optional<std::uint32_t> controller;  // the one that it subscribes to
+  bool wants_ack = false;
+  TAGS(local_us = 1, plant_us = 2, links = 3, controller = 4, wants_ack = 5);
+};
+
+// The answer is Rejected, or a Welcome, a Slice and a Table that is at least as new as anything committed before this
+// message, and from then on every change. So an agent never goes back, whichever controller it turns to.
+struct Subscribe {
+  std::uint64_t number = 0;  // counts up
+  bool had_table = false;    // since the process started
+  TAGS(number = 1, had_table = 2);
+};
+
+struct Unsubscribe {};
+
+// Sent by the source's agent until the grant is active or removed: again after each Table, and every half second, or
+// every tenth for a rescue.
+struct Started {
+  std::string chain;
+  GrantId grant = 0;
+  Micros first_release_us = 0;
+  std::optional<Micros> switched_us;  // for a grant on trial, which it reports once more when results flow
+  TAGS(chain = 1, grant = 2, first_release_us = 3, switched_us = 4);
+};
+
+// Sent by a sink's agent, at each probe, once a grant on trial has had its time.
+struct NoResult {
+  std::string chain;
+  GrantId grant = 0;
+  std::string cause;  // for the client
+  TAGS(chain = 1, grant = 2, cause = 3);
+};
+
+// What this process's sinks have counted since it started, for chains that have ended too.
+struct Tallies {
+  std::uint64_t query = 0;
+  std::vector<Delivery> chains;
+  Micros from_us = 0;  // its first Table
+  Micros at_us = 0;
+  double traffic = 1;  // the share of chains that it counts
+  TAGS(query = 1, chains = 2, from_us = 3, at_us = 4, traffic = 5);
+};
+
+using ToController = std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies, Timings, NoResult>;
+
+// The Hello is wrong, for example because it names a node that the plant lacks.
+struct Rejected {
+  std::string message;
+  TAGS(message = 1);
+};
+
+// Whether a controller should be subscribed to. The better offer is the greater.
+enum class Offer : std::uint8_t {
+  none,      // its ledger is not current
+  leader,    // it is, but the leader has other work, and its agents would be lost with it just when repairs are due
+  follower,  // it is
+};
+
+struct Ack {
+  Offer offer = Offer::none;
+  std::optional<Clock> clock;                   // with any offer
+  std::uint32_t feature_version = kRelease020;  // the cluster's, with any offer
+  TAGS(offer = 1, clock = 2, feature_version = 3);
+};
+
+// What came before it on this connection, other than an Ack, belongs to an earlier subscription.
+struct Welcome {
+  std::uint64_t number = 0;  // of the Subscribe
+  Clock clock;
+  TAGS(number = 1, clock = 2);
+};
+
+// The agent's share of the plant. Sent again when that, or a neighbour's address, changes.
+struct Slice {
+  struct Hosted {
+    NodeIndex index = 0;
+    Node node;
+    TAGS(index = 1, node = 2);
+  };
+  // One end of a link at a hosted node. A link between two hosted nodes is listed from both ends.
+  struct Port {
+    NodeIndex node = 0;
+    LinkIndex index = 0;
+    Link link;
+    std::string far_address;  // empty while the far node's agent has never been heard
+    TAGS(node = 1, index = 2, link = 3, far_address = 4);
+  };
+
+  Timing timing;
+  std::vector<Jitter> profiles;
+  std::vector<Hosted> nodes;
+  std::vector<Port> ports;
+  TAGS(timing = 1, profiles = 2, nodes = 3, ports = 4);
+};
+
+// A grant that passes a hosted node. `path` has the node of each of its places (protocol/places.h).
+struct Install {
+  Holding holding;
+  std::vector<NodeIndex> path;
+  Micros at_us = 0;       // the budget may have been another's until then, so nothing is released earlier
+  bool rescue = false;    // its chain is displaced, so the source releases without waiting for the probe's answer
+  bool in_flood = false;  // one of so many that its probe wakes nobody, and moves on at each agent's tick
+  std::vector<std::string>
+      ids;  // of an attached chain: those of the path's nodes, and then of those that it is without
+  TAGS(holding = 1, path = 2, at_us = 3, rescue = 4, in_flood = 5, ids = 10);
+};
+
+// Sent to the agents of the source and the sink, and of the node that keeps frames for a fallback.
+struct Update {
+  GrantId grant = 0;
+  Phase phase = Phase::active;
+  Micros start_us = 0;
+  Micros stop_us = 0;
+  TAGS(grant = 1, phase = 2, start_us = 3, stop_us = 4);
+};
+
+// Slots before `at_us` were still the grant's, which matters to a frame on a host that lags. Later ones are not.
+struct Remove {
+  GrantId grant = 0;
+  Micros at_us = 0;
+  TAGS(grant = 1, at_us = 2);
+};
+
+// A repeat changes nothing.
+struct BeginDuty {
+  std::string chain;
+  Duty duty;
+  bool attached = false;
+  // Of a chain's first duty: its sources have had turns since then. A sink that no grant reaches has not heard of them.
+  Micros tried_from_us = 0;
+  TAGS(chain = 1, duty = 2, attached = 3, tried_from_us = 4);
+};
+
+// Periods that do not end by `until_us` were not due.
+struct EndDuty {
+  std::string chain;
+  Revision generation = 0;
+  Micros until_us = 0;
+  TAGS(chain = 1, generation = 2, until_us = 3);
+};
+
+// Everything that the agent should hold. Whatever else it holds ended at some unknown time before `at_us`.
+struct Table {
+  std::uint64_t epoch = 0;
+  Revision revision = 0;
+  Micros at_us = 0;
+  std::vector<Install> grants;
+  std::vector<BeginDuty> duties;
+  std::vector<EndDuty> ended;  // the recent ones whose time is known
+  TAGS(epoch = 1, revision = 2, at_us = 3, grants = 4, duties = 5, ended = 6);
+};
+
+struct AskTallies {
+  std::uint64_t query = 0;
+  Micros known_us = 0;  // it has been told of every duty that ended before then, so a later miss may not have been due
+  Micros plant_us = 0;  // when it was asked
+  TAGS(query = 1, known_us = 2, plant_us = 3);
+};
+
+using ToAgent =
+    std::variant<Rejected, Ack, Welcome, Slice, Table, Install, Update, Remove, BeginDuty, EndDuty, AskTallies>;
+
+}  // namespace hollowmere::protocol

@@ -1,0 +1,367 @@
+#include "admission/admissions.h"
+
+#include <algorithm>
+
+#include "admission/make_room.h"
+#include "base/codec.h"
+#include "base/prefetch.h"
+#include "ledger/features.h"
+#include "model/timers.h"
+
+namespace hollowmere::admission {
+namespace {
+
+using ledger::CommitResult;
+using ledger::Decide;
+using ledger::Put;
+
+constexpr std::size_t kStartsAtOnce = 512;
+// A request with more puts than this could keep a short one waiting, and is planned in the background.
+constexpr std::size_t kFewPuts = 8;
+// With more requests here than this, the other controllers probably have some too.
+constexpr std::size_t kCrowd = 4;
+// For all controllers together. Whatever is proposed is applied before any later repair, so a flood has to wait here
+// instead. This many are some tens of milliseconds of work.
+constexpr std::size_t kMostProposed = 1'536;
+// Every planner reaches for the same best gap, and the leader's gets there first. A request that has lost so many races
+// looks at a random phase instead, where nobody else is looking.
+constexpr int kRacesBeforeScatter = 3;
+constexpr int kMostRaces = 32;
+// A repair, or a failure, can spoil the room that was made.
+constexpr std::size_t kMostNominations = 3 * std::size_t{kMostWaves};
+constexpr Micros kWaitForFrames = timers::kMaxLag.count() + 10 * kMillisecond;
+
+bool is_put(const ledger::Step& step) { return std::holds_alternative<Put>(step); }
+std::size_t count_puts(const Decide& decide) { return std::ranges::count_if(decide.steps, is_put); }
+
+}  // namespace
+
+bool Admissions::Pending::is_long() const { return puts > kFewPuts || lacked_room; }
+
+void Admissions::turn_away(RequestId id, std::string why) {
+  context_.answer(id, {make_refusal(Reason::busy, std::move(why))});
+}
+
+void Admissions::add(RequestId id, Write write) {
+  // Upkeep and tokens are rare, and may be what ends the overload.
+  const bool is_upkeep = !std::holds_alternative<Decide>(write.command.action);
+  if (!is_upkeep && !write.bulk) {
+    if (ready_.is_full()) return turn_away(id, "requests come faster than this controller decides them; try again");
+    if (write.make_room && pool_.background_wait() > Queue::kLongestWait)
+      return turn_away(id, "too many requests are waiting for room to be made; try again");
+  }
+  Pending pending{.write = std::move(write), .arrived = context_.now(), .since = context_.now()};
+  if (Decide* decide = std::get_if<Decide>(&pending.write.command.action)) {
+    pending.puts = count_puts(*decide);
+    if (pending.puts > 0 || pending.write.dry_run)
+      pending.request = std::make_shared<Request>(
+          Request{std::move(*decide), pending.write.dry_run, pending.write.make_room, !pending.write.draft});
+  }
+  enqueue(by_id_[id] = pending_.emplace_hint(pending_.end(), id, std::move(pending)), is_upkeep);
+}
+
+Admissions::Iterator Admissions::find(RequestId id) {
+  const auto found = by_id_.find(id);
+  return found == by_id_.end() ? pending_.end() : found->second;
+}
+
+void Admissions::forget(Iterator entry) {
+  by_id_.erase(entry->first);
+  answered_.push_back(pending_.extract(entry));
+}
+
+void Admissions::enqueue(Iterator entry, bool first) { ready_.push(entry->first, entry->second.write.bulk, first); }
+
+bool Admissions::has_work() const {
+  return !ready_.empty() && context_.serving() && proposed_ * members_ < kMostProposed &&
+         pool_.free_thread(job_pool::Lane::admission);
+}
+
+void Admissions::work() {
+  advisor_.expire();
+  for (std::size_t started = 0; started < kStartsAtOnce && has_work(); ++started) {
+    if (const auto entry = find(ready_.pop()); entry != pending_.end()) start(entry);
+  }
+}
+
+void Admissions::start(Iterator entry) {
+  auto& [id, pending] = *entry;
+  if (waits_for_moves(pending)) return defer(id);
+  if (pending.request) return plan(entry);
+  if (!pending.moved.empty())
+    return finish(entry, {.revision = context_.ledger().tables().revision, .moved = std::move(pending.moved)});
+  if (auto* change = std::get_if<ledger::SetPlant>(&pending.write.command.action)) {
+    if (plant_changes_.has(id)) {
+      plant_changes_.end(id, context_.ledger(), *change);
+    } else if (plant_changes_.begin(id, context_.ledger(), *change)) {
+      return defer(id, {context_.now() + kWaitForFrames});
+    }
+  }
+  propose(entry, pending.write.command, nullptr);
+}
+
+void Admissions::note_moves(Pending& pending, const std::vector<std::string>& ids) {
+  for (const std::string& id : ids) {
+    const ChainPtr chain = context_.ledger().find(id);
+    if (chain)
+      pending.moving_until = std::max(pending.moving_until, context_.now() + ledger::longest_move(*chain->spec));
+  }
+  pending.moving = ids;
+  std::ranges::sort(pending.moving);
+  std::vector<std::string> moved;
+  std::ranges::set_union(pending.moved, pending.moving, std::back_inserter(moved));
+  pending.moved = std::move(moved);
+}
+
+// The ledger says which chains are making room, so a retry at another controller waits for the same ones.
+bool Admissions::waits_for_moves(Pending& pending) {
+  const ledger::Ledger& ledger = context_.ledger();
+  if (pending.request && pending.write.make_room && !pending.write.dry_run) {
+    for (const ledger::NominationPtr& nomination : ledger.nominations_of(pending.request->decide)) {
+      if (std::ranges::count(pending.nominations, nomination) == 0)
+        note_moves(pending, pending.nominations.emplace_back(nomination)->moved);
+    }
+  }
+  for (; !pending.moving.empty(); pending.moving.pop_back()) {
+    pending.since = context_.now();
+    const ChainPtr chain = ledger.find(pending.moving.back());
+    if (chain && ledger::is_changing(*chain) && context_.now() < pending.moving_until) return true;
+  }
+  return false;
+}
+
+void Admissions::plan(Iterator entry) {
+  const ledger::Ledger& ledger = context_.ledger();
+  Pending& pending = entry->second;
+  Request& request = *pending.request;
+  if (RefusalPtr refusal = ledger::premature(ledger.tables(), request.decide))
+    return finish(entry, {std::move(refusal)});
+  ++counters_.plans;
+  read_ledger(ledger, request);
+  request.decide.basis = pending.caught_up ? std::nullopt : std::optional(ledger.tables().openings);
+  if (pending.puts == 1 && (pending_.size() > kCrowd || pending.races > 0)) {
+    request.shares = members_;
+    request.share = self_;
+  }
+  if (pending.races >= kRacesBeforeScatter) request.scatter = (counters_.plans * members_) + self_;
+
+  if (pending.nominations.size() >= kMostNominations) request.make_room = false;
+
+  // Most requests fit, so only one that has not gets a view, which is not free. A long dry run gives its own advice.
+  job_pool::Job job{.size = pending.lacked_room ? pending.puts * kPlansToMakeRoom : pending.puts,
+                    .wants_view = request.explain && pending.is_long() && (request.make_room || request.dry_run)};
+  if (!pending.is_long()) {
+    const auto put = std::ranges::find_if(request.decide.steps, is_put);
+    const auto zone = pending.puts > 0 ? ledger.plant().zone_of(std::get<Put>(*put).spec->source) : 0;
+    job.lane = job_pool::Lane::admission;
+    // Chains from one zone compete for the same slots, so they go to one thread, which sees its own plans.
+    job.thread = pool_.free_thread(job.lane, zone);
+  }
+  const auto previewed =
+      request.dry_run ? std::make_shared<Answer>(Answer{.revision = ledger.tables().revision}) : nullptr;
+  const ledger::Command& asked = pending.write.command;
+  pending.planned = std::make_shared<ledger::Command>(ledger::Command{{}, asked.claim, asked.author, asked.token});
+  job.work = [request = pending.request, planned = pending.planned, previewed](job_pool::Workspace& workspace) {
+    job_pool::Grants booked = workspace.view
+                                  ? plan_among_chains(workspace.planner, *workspace.view, *request, workspace.progress)
+                                  : plan_request(workspace.planner, *request, workspace.progress);
+    if (workspace.progress.abandoned) return booked;
+    if (!previewed) {
+      planned->action = request->decide;
+      planned->encoded.value = encode(*planned);
+      return booked;
+    }
+    if (request->explain) {
+      previewed->results = preview(*request);
+    } else {
+      previewed->draft = {request, &request->decide};
+    }
+    for (const ledger::Move& move : request->decide.moves) previewed->moved.push_back(move.id);
+    std::ranges::sort(previewed->moved);
+    return booked;
+  };
+  job.done = [this, id = entry->first, previewed](job_pool::Hold hold) { on_planned(id, std::move(hold), previewed); };
+  pending.job = pool_.submit(std::move(job));
+}
+
+void Admissions::on_planned(RequestId id, job_pool::Hold hold, const std::shared_ptr<Answer>& previewed) {
+  const auto entry = find(id);
+  if (entry == pending_.end()) return;
+  Pending& pending = entry->second;
+  prefetch<Access::write>(pending.planned.get());
+  prefetch(&pending.request->decide);
+  pending.job = nullptr;
+  if (pending.is_long()) pending.since = context_.now();
+  if (!hold || (previewed == nullptr && !context_.serving())) return enqueue(entry, true);
+  const Decide& decide = pending.request->decide;
+  if (previewed == nullptr) {
+    if (context_.ledger().must_wait(decide)) return defer(id);
+    // A retry may have been refused for the room that its own first attempt holds.
+    if (ledger::first_refused(decide) != nullptr && is_key_proposed(pending)) return defer(id);
+    if (const auto deferral = deferrals_.of(decide, pending.arrived)) return defer(id, *deferral);
+  }
+  if (const Request& request = *pending.request; request.explain && lacks_room(request)) {
+    if (request.make_room && !pending.is_long()) {
+      pending.lacked_room = true;
+      return enqueue(entry, true);
+    }
+    if (!request.make_room && !(request.dry_run && pending.is_long())) {
+      return advisor_.ask(request, [this, id, hold, previewed](const std::vector<Result>& advised) {
+        go_on(id, hold, previewed.get(), advised);
+      });
+    }
+  }
+  go_on(id, std::move(hold), previewed.get(), {});
+}
+
+// The advice goes into the log, since a key must give the same answer each time.
+void Admissions::go_on(RequestId id, job_pool::Hold hold, Answer* previewed, const std::vector<Result>& advised) {
+  const auto entry = find(id);
+  if (entry == pending_.end()) return;
+  Pending& pending = entry->second;
+  if (previewed != nullptr) {
+    for (std::size_t step = 0; step < advised.size(); ++step)
+      previewed->results[step].refusal = with_advice(previewed->results[step].refusal, advised[step]);
+    return finish(entry, std::move(*previewed));
+  }
+  auto& decide = std::get<Decide>(pending.planned->action);
+  if (!pending.is_long() && right_of_way_.must_yield(pending.request->decide, context_.now())) return defer(id);
+  for (std::size_t step = 0; step < advised.size(); ++step) {
+    Put* put = std::get_if<Put>(&decide.steps[step]);
+    if (put != nullptr && put->refusal) put->refusal = with_advice(*put->refusal, advised[step]);
+    pending.planned->encoded.value.clear();
+  }
+  propose(entry, std::move(*pending.planned), std::move(hold));
+}
+
+bool Admissions::is_key_proposed(const Pending& pending) const {
+  const std::optional<ledger::Claim>& own = pending.write.command.claim;
+  return own && std::ranges::any_of(pending_, [&](const auto& other) {
+           const std::optional<ledger::Claim>& claim = other.second.write.command.claim;
+           return other.second.proposed && claim && claim->key_low == own->key_low && claim->key_high == own->key_high;
+         });
+}
+
+void Admissions::propose(Iterator entry, ledger::Command command, job_pool::Hold hold) {
+  ++proposed_;
+  entry->second.proposed = true;
+  log_.propose(std::move(command), [this, id = entry->first, hold = std::move(hold)](CommitResult result) {
+    on_committed(id, std::move(result));
+  });
+}
+
+void Admissions::on_committed(RequestId id, CommitResult result) {
+  --proposed_;
+  const auto entry = find(id);
+  if (entry == pending_.end()) return;
+  Pending& pending = entry->second;
+  pending.proposed = false;
+  if (result.kind == CommitResult::unknown) {
+    // Its first attempt may still be on its way, so no other answer would be safe.
+    return finish(entry,
+                  {make_refusal(Reason::timed_out,
+                                "this controller fell behind; the outcome is unknown, so retry with the same key")});
+  }
+  if (result.kind == CommitResult::applied) {
+    if (!result.outcome.again || result.outcome.refusal) return answer(entry, std::move(result.outcome));
+    pending.caught_up = true;
+    if (pending.request) pending.request->resumes = result.outcome.nominated.value;
+    if (result.outcome.nominated.value) return enqueue(entry, true);
+    if (result.outcome.waits) return defer(id);
+    ++counters_.lost_races;
+    if (++pending.races > kMostRaces)
+      return finish(entry, {make_refusal(Reason::busy, "other requests kept taking the same slots; try again")});
+  }
+  enqueue(entry, true);
+}
+
+void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
+  Pending& pending = entry->second;
+  Answer answer{outcome.refusal.value_or(nullptr), outcome.revision, outcome.repeated.value};
+  const Decide* decide =
+      pending.request ? &pending.request->decide : std::get_if<Decide>(&pending.write.command.action);
+  if (decide != nullptr && decide->steps.empty() && !outcome.statuses.empty()) {
+    std::vector<std::string> ids;
+    ids.reserve(outcome.statuses.size());
+    for (const ChainPtr& status : outcome.statuses) ids.push_back(status->id());
+    note_moves(pending, ids);
+    return enqueue(entry, true);
+  }
+  answer.moved = std::move(pending.moved);
+  if (decide != nullptr) answer.results.resize(decide->steps.size());
+  if (answer.refusal && outcome.refused_step < answer.results.size())
+    answer.results[outcome.refused_step].refusal = answer.refusal;
+  for (std::size_t step = 0; step < outcome.statuses.size() && step < answer.results.size(); ++step)
+    answer.results[step].status = std::move(outcome.statuses[step]);
+  if (!pending.write.wait_running) return finish(entry, std::move(answer));
+  starts_.hold(entry->first, std::move(answer), pending.since);
+  forget(entry);
+}
+
+void Admissions::finish(Iterator entry, Answer answer) {
+  if (entry->second.job) entry->second.job->abandoned = true;
+  plant_changes_.forget(entry->first);
+  context_.answer(entry->first, std::move(answer));
+  forget(entry);
+}
+
+std::shared_ptr<const void> Admissions::take_garbage() {
+  constexpr std::size_t kWorthWaking = 32;
+  const auto is_long = [](const auto& node) { return node.mapped().is_long(); };
+  if (answered_.size() < kWorthWaking && std::ranges::none_of(answered_, is_long)) return nullptr;
+  return std::make_shared<const decltype(answered_)>(std::exchange(answered_, {}));
+}
+
+void Admissions::on_applied(const ledger::Command& command, const ledger::Outcome& outcome) {
+  nominated_.follow(context_.ledger().tables());
+  const Decide* decide = std::get_if<Decide>(&command.action);
+  if (decide != nullptr && count_puts(*decide) > kFewPuts) right_of_way_.on_applied(*decide, outcome, context_.now());
+}
+
+void Admissions::on_change(const ChainPtr& chain) {
+  plant_changes_.on_change(context_.ledger(), *chain);
+  starts_.on_change(chain);
+}
+
+void Admissions::on_new_ledger() {
+  nominated_.forget();
+  nominated_.follow(context_.ledger().tables());
+  plant_changes_.spoil_all();
+  deferrals_.on_new_ledger();
+  starts_.recheck();
+}
+
+void Admissions::tend() {
+  answered_.clear();
+  ready_.measure(context_.now(), context_.serving());
+  if (context_.serving()) nominated_.follow(context_.ledger().tables());
+  std::erase_if(deferred_, [&](const auto& deferred) {
+    const auto entry = find(deferred.first);
+    if (entry != pending_.end() && !deferrals_.is_over(deferred.second)) return false;
+    if (entry != pending_.end()) enqueue(entry, true);
+    return true;
+  });
+  for (auto next = pending_.begin(); next != pending_.end();) {
+    const auto entry = next++;
+    const Pending& pending = entry->second;
+    if (pending.job && pending.is_long()) {
+      watch_long_job(entry);
+    } else if (RefusalPtr refusal = context_.overdue(pending.since)) {
+      finish(entry, {std::move(refusal)});
+    }
+  }
+  starts_.expire();
+  if (!context_.serving()) ready_.erase_if([&](RequestId id) { return !by_id_.contains(id); });
+}
+
+// It has no time limit, since its search has one. It ends early only if its client has gone.
+void Admissions::watch_long_job(Iterator entry) {
+  const Pending& pending = entry->second;
+  const job_pool::ProgressPtr& shown = pending.write.progress;
+  if (!shown) return;
+  shown->total = pending.request->present.size();
+  shown->done = pending.job->done.load();
+  if (shown->abandoned) finish(entry, {make_refusal(Reason::busy, "the request was given up before it was planned")});
+}
+
+}  // namespace hollowmere::admission

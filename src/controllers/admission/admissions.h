@@ -1,0 +1,120 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <vector>
+
+#include "admission/advisor.h"
+#include "admission/deferral.h"
+#include "admission/nominated_room.h"
+#include "admission/plan_request.h"
+#include "admission/plant_change.h"
+#include "admission/queue.h"
+#include "admission/right_of_way.h"
+#include "admission/starts.h"
+#include "job_pool/pool.h"
+#include "ledger/command_log.h"
+
+namespace hollowmere::admission {
+
+// Takes clients' writes from their arrival to their answer. There is one way into the log: a planner thread plans, this
+// proposes, and the ledger rechecks in log order. A plan that has lost a race takes the same way again.
+class Admissions {
+ public:
+  struct Counters {
+    std::uint64_t plans = 0;
+    std::uint64_t lost_races = 0;
+  };
+
+  // This is controller `self` of `members`.
+  Admissions(Context& context, ledger::CommandLog& log, job_pool::Pool& pool, std::uint32_t self, std::uint32_t members)
+      : context_(context), log_(log), pool_(pool), self_(self), members_(members) {}
+
+  // A dry run sees the ledger as it is here, so the caller first lets it catch up.
+  void add(RequestId id, Write write);
+  // For every command in the log.
+  void on_applied(const ledger::Command& command, const ledger::Outcome& outcome);
+  void on_change(const ChainPtr& chain);
+  // Their health may have changed.
+  void on_parts(std::span<const PartIndex> parts) { deferrals_.on_parts(parts); }
+  void on_new_ledger();
+
+  // Starts a bounded number of the waiting requests.
+  void work();
+  [[nodiscard]] bool has_work() const;
+  // When work() next has an answer to give, though nothing happens.
+  [[nodiscard]] Micros next_due() const { return advisor_.next_expiry(); }
+  // Some tens of times a second: wakes deferred requests, refuses overdue ones, and passes progress on.
+  void tend();
+
+  // What is left of the answered requests, if that is enough to be worth freeing on another thread.
+  [[nodiscard]] std::shared_ptr<const void> take_garbage();
+
+  [[nodiscard]] std::size_t size() const { return pending_.size() + starts_.size(); }
+  [[nodiscard]] const Counters& counters() const { return counters_; }
+
+ private:
+  struct Pending {
+    Write write;
+    std::shared_ptr<Request> request;          // has taken over the write's Decide, if that has puts
+    std::shared_ptr<ledger::Command> planned;  // made from the request by the planner thread
+    std::size_t puts = 0;
+    job_pool::ProgressPtr job;  // while a planner thread has the request
+    Micros arrived = 0;
+    Micros since = 0;                                // when it arrived, or came back from a long job
+    int races = 0;                                   // lost
+    bool caught_up = false;                          // the ledger here is known to be newer than the request
+    bool lacked_room = false;                        // and asks for it, so it is planned among the other chains
+    std::vector<ledger::NominationPtr> nominations;  // that it has waited for
+    std::vector<std::string> moved;                  // for it, so far
+    std::vector<std::string> moving;                 // those that it still waits for
+    Micros moving_until = 0;
+
+    bool proposed = false;
+
+    [[nodiscard]] bool is_long() const;
+  };
+  using Iterator = std::map<RequestId, Pending>::iterator;
+
+  [[nodiscard]] Iterator find(RequestId id);
+  void forget(Iterator entry);
+  void enqueue(Iterator entry, bool first);
+  // By default until the next call of tend().
+  void defer(RequestId id, Deferral deferral = {}) { deferred_.emplace_back(id, deferral); }
+  void start(Iterator entry);
+  void note_moves(Pending& pending, const std::vector<std::string>& ids);
+  [[nodiscard]] bool waits_for_moves(Pending& pending);
+  void turn_away(RequestId id, std::string why);
+  void plan(Iterator entry);
+  void on_planned(RequestId id, job_pool::Hold hold, const std::shared_ptr<Answer>& previewed);
+  void go_on(RequestId id, job_pool::Hold hold, Answer* previewed, const std::vector<Result>& advised);
+  void propose(Iterator entry, ledger::Command command, job_pool::Hold hold);
+  [[nodiscard]] bool is_key_proposed(const Pending& pending) const;
+  void on_committed(RequestId id, ledger::CommitResult result);
+  void answer(Iterator entry, ledger::Outcome outcome);
+  void watch_long_job(Iterator entry);
+  void finish(Iterator entry, Answer answer);
+
+  Context& context_;
+  ledger::CommandLog& log_;
+  job_pool::Pool& pool_;
+  std::uint32_t self_;
+  std::uint32_t members_;
+
+  std::map<RequestId, Pending> pending_;
+  absl::flat_hash_map<RequestId, Iterator> by_id_;  // a search of the tree would wait for memory at every level
+  std::vector<decltype(pending_)::node_type> answered_;
+  Queue ready_;
+  std::vector<std::pair<RequestId, Deferral>> deferred_;
+  std::size_t proposed_ = 0;
+  Deferrals deferrals_{context_};
+  RightOfWay right_of_way_;
+  NominatedRoom nominated_{pool_};
+  Advisor advisor_{context_, pool_};
+  PlantChanges plant_changes_;
+  Starts starts_{context_};
+  Counters counters_;
+};
+
+}  // namespace hollowmere::admission

@@ -1,0 +1,68 @@
+#include "admission/advice.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <algorithm>
+
+#include "admission/make_room.h"
+#include "admission/together.h"
+
+namespace hollowmere::admission {
+namespace {
+
+constexpr std::size_t kMostNamed = 20;
+constexpr std::size_t kNamedInMessage = 3;
+// A refusal must stay cheap, so only so many puts are tried, each with the beginning of the real search.
+constexpr int kMostTrials = 8;
+constexpr std::int64_t kPlansInATrial = 40;
+
+void name_holders(const Holders& holders, const Spec& spec, Refusal& refusal) {
+  const std::optional<ResourceIndex> resource = resource_at_fault(refusal);
+  const std::vector<const Chain*> chains = resource ? holders.of(*resource) : std::vector<const Chain*>();
+  if (chains.empty()) return;
+  for (const Chain* chain : std::span(chains).first(std::min(chains.size(), kMostNamed)))
+    refusal.chains.push_back(chain->id());
+  std::vector<std::string_view> names;
+  for (const std::string& id : std::span(refusal.chains).first(std::min(chains.size(), kNamedInMessage)))
+    names.push_back(id == spec.id ? std::string_view("this chain itself") : id);
+  refusal.message +=
+      fmt::format("; {} is held by {}", holders.tables().plant->part_id(part_of(*resource)), fmt::join(names, ", "));
+  if (chains.size() > names.size()) refusal.message += fmt::format(" and {} more", chains.size() - names.size());
+}
+
+bool fits_without_itself(planner::Planner& planner, const Spec& spec, const Chain& present) {
+  const Unbooked own(planner, hollowmere::grants_of(present));
+  return !try_plan(planner, spec).empty();
+}
+
+}  // namespace
+
+void advise(planner::Planner& planner, const Holders& holders, Request& request, job_pool::Progress& progress) {
+  std::vector<ledger::Step>& steps = request.decide.steps;
+  const auto put_that_lacks_room = [](ledger::Step& step) {
+    auto* put = std::get_if<ledger::Put>(&step);
+    return put != nullptr && put->refusal && lacks_room(**put->refusal) ? put : nullptr;
+  };
+  const bool tries = std::ranges::count_if(steps, put_that_lacks_room) <= kMostTrials;
+  std::optional<Request> with_room;
+  if (tries && !request.make_room) make_room(planner, holders, with_room.emplace(request), progress, kPlansInATrial);
+
+  for (std::size_t index = 0; index < steps.size(); ++index) {
+    ledger::Put* put = put_that_lacks_room(steps[index]);
+    if (put == nullptr) continue;
+    Refusal refusal = **put->refusal;
+    name_holders(holders, *put->spec, refusal);
+    // Without a move, it is the ledger that has changed since the refusal.
+    refusal.make_room_helps =
+        with_room && !with_room->decide.moves.empty() && !std::get<ledger::Put>(with_room->decide.steps[index]).refusal;
+    const ChainPtr& present = request.present[index];
+    refusal.interrupt_helps = tries && steps.size() == 1 && !request.decide.changeover && !put->interrupt && present &&
+                              !present->grants.empty() && fits_without_itself(planner, *put->spec, *present);
+    if (request.decide.at) refusal.message += "; a timed change must fit beside all that runs until then";
+    if (refusal.make_room_helps) refusal.message += "; it would fit with make_room";
+    if (refusal.interrupt_helps) refusal.message += "; it would fit with interrupt, at the cost of a gap";
+    put->refusal = std::make_shared<const Refusal>(std::move(refusal));
+  }
+}
+
+}  // namespace hollowmere::admission

@@ -1,0 +1,278 @@
+#include "admission/plan_request.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <fmt/core.h>
+#include <algorithm>
+#include <random>
+
+#include "admission/edit.h"
+#include "admission/together.h"
+#include "analysis/suggested.h"
+#include "model/protection.h"
+
+namespace hollowmere::admission {
+namespace {
+
+// One request's changes to a planner's bookings.
+class Attempt {
+ public:
+  Attempt(planner::Planner& planner, const Request& request, job_pool::Progress& progress)
+      : planner_(planner), request_(request), progress_(progress), own_nominations_(planner, request.nominated) {}
+
+  // False if the put still needs a place.
+  bool edit(ledger::Put& put, const ChainPtr& present) {
+    return present && plan_edit(planner_, *request_.plant, *present, put) && book(put.grants);
+  }
+
+  bool place(ledger::Put& put) {
+    if (!put.grants.empty() && (book(put.grants) || (reuse() && book(put.grants)))) return true;
+    planner::PlanOptions options{.is_new_spec = true, .shares = request_.shares, .share = request_.share};
+    options.near = put.grants.empty() ? nullptr : put.grants.front();
+    if (request_.scatter) options.release_us = random_phase(*put.spec);
+    options.explain = !can_reuse() && request_.explain;
+    put.grants.clear();
+    planner::Plan plan = planner_.plan(*put.spec, options);
+    if (std::holds_alternative<Refusal>(plan) && reuse())
+      plan = planner_.plan(*put.spec, {.is_new_spec = true, .explain = request_.explain});
+    if (Refusal* refusal = std::get_if<Refusal>(&plan)) {
+      put.refusal = std::make_shared<const Refusal>(std::move(*refusal));
+      return false;
+    }
+    put.grants = std::move(std::get<Grants>(plan));
+    for (const GrantPtr& grant : put.grants) planner_.book(booked_.emplace_back(grant));
+    return true;
+  }
+
+  bool place_together(const std::vector<ledger::Put*>& puts) {
+    std::vector<Applicant> applicants;
+    applicants.reserve(puts.size());
+    for (ledger::Put* put : puts) applicants.push_back({put->spec, std::exchange(put->grants, {})});
+    const std::vector<Applicant> as_given = can_reuse() ? applicants : std::vector<Applicant>();
+    const auto is_placed = [](const Applicant& applicant) { return !applicant.grants.empty(); };
+    plan_together(planner_, applicants, {request_.is_all_or_none(), can_reuse()}, progress_);
+    if (!std::ranges::all_of(applicants, is_placed) && can_reuse()) {
+      for (std::size_t index = 0; index < puts.size(); ++index) {
+        release_all(planner_, applicants[index].grants);
+        if (!as_given[index].grants.empty()) applicants[index] = as_given[index];
+      }
+      // Only now: a reusable grant may have drained meanwhile, and a new one that equals it must not be taken for it.
+      reuse();
+      plan_together(planner_, applicants, {request_.is_all_or_none()}, progress_);
+    }
+    for (std::size_t index = 0; index < puts.size(); ++index) {
+      puts[index]->grants = applicants[index].grants;
+      booked_.insert(booked_.end(), puts[index]->grants.begin(), puts[index]->grants.end());
+    }
+    // The others are planned once more, now for the reason.
+    bool placed = true;
+    for (ledger::Put* put : puts) {
+      if (put->grants.empty() && !progress_.abandoned) placed &= place(*put);
+    }
+    return placed;
+  }
+
+  Grants finish(bool keep) {
+    if (!keep) release_all(planner_, std::exchange(booked_, {}));
+    return std::move(booked_);
+  }
+
+ private:
+  [[nodiscard]] std::int32_t random_phase(const Spec& spec) const {
+    std::mt19937_64 random(*request_.scatter + booked_.size());
+    const std::int32_t slot_us = request_.plant->timing().slot_us;
+    return static_cast<std::int32_t>(random() % (spec.period_us / slot_us)) * slot_us;
+  }
+
+  bool book(const Grants& grants) {
+    const bool fits = book_all(planner_, grants);
+    if (fits) booked_.insert(booked_.end(), grants.begin(), grants.end());
+    return fits;
+  }
+
+  [[nodiscard]] bool can_reuse() const { return !reused_ && !request_.reusable.empty(); }
+
+  // Reusing a grant stops its chain without draining, so that is tried last. False if it would free nothing more.
+  bool reuse() {
+    if (!can_reuse()) return false;
+    reused_.emplace(planner_, request_.reusable);
+    return true;
+  }
+
+  planner::Planner& planner_;
+  const Request& request_;
+  job_pool::Progress& progress_;
+  Unbooked own_nominations_;
+  std::optional<Unbooked> reused_;
+  Grants booked_;
+};
+
+// Then it needs a new grant, though its slots may do.
+bool loads_anew(const Spec& before, const Spec& spec) {
+  const auto load = [](const Stage& stage) { return std::tie(stage.program, stage.memory_mb); };
+  return before.stages.size() == spec.stages.size() && !std::ranges::equal(before.stages, spec.stages, {}, load, load);
+}
+
+// A node may have no memory for both the program that a chain has there and its successor.
+RefusalPtr with_way_to_swap(const Refusal& refusal, const Chain& present) {
+  if (refusal.reason != Reason::no_room || !refusal.field.ends_with(".memory_mb")) return nullptr;
+  for (const Holding& holding : present.grants) {
+    for (const ProgramUse& use : holding.grant->programs) {
+      if (use.memory_mb == 0 || refusal.part != node_part(use.node)) continue;
+      const auto stage = std::ranges::find(holding.spec->stages, use.program,
+                                           [](const Stage& one) { return key_of_name(one.program); });
+      Refusal advised = refusal;
+      advised.message += fmt::format(
+          "; {} takes {} MB there. To swap it, change all the chains that use it there in one atomic changeover that "
+          "may interrupt them (apply --atomic --interrupt). They are then out until the new program has started",
+          stage != holding.spec->stages.end() ? stage->program : "its present program", use.memory_mb);
+      return std::make_shared<const Refusal>(std::move(advised));
+    }
+  }
+  return nullptr;
+}
+
+void note_exposure(const Plant& plant, Chain& chain) {
+  std::vector<const Grant*> grants;
+  grants.reserve(chain.grants.size());
+  for (const Holding& holding : chain.grants) grants.push_back(holding.grant.get());
+  Exposure exposure = exposure_of(plant, *chain.spec, grants);
+  chain.exposed = std::move(exposure.exposed);
+  chain.gap_us = exposure.gap_us;
+}
+
+// A request that comes back to its nomination, perhaps at another controller, takes the grants that were kept for it.
+void read_nominations(const ledger::Ledger& ledger, Request& request) {
+  const std::vector<ledger::NominationPtr> nominations = ledger.nominations_of(request.decide);
+  request.nominated = ledger::grants_of(nominations);
+  request.nomination = nominations.empty() ? nullptr : nominations.front();
+  if (nominations.empty()) return;
+  absl::flat_hash_map<std::string_view, const ledger::Put*> nominees;
+  for (const ledger::NominationPtr& nomination : nominations) {
+    for (const ledger::Put& put : nomination->puts) nominees.emplace(put.spec->id, &put);
+  }
+  const auto is_open = [&](const GrantPtr& grant) { return ledger.tables().takes_grant(*grant); };
+  for (ledger::Step& step : request.decide.steps) {
+    auto* put = std::get_if<ledger::Put>(&step);
+    const auto found = nominees.find(ledger::id_of(step));
+    if (put == nullptr || found == nominees.end()) continue;
+    const ledger::Put& nominee = *found->second;
+    if (*nominee.spec == *put->spec && nominee.keeps.empty() && std::ranges::all_of(nominee.grants, is_open))
+      put->grants = nominee.grants;
+  }
+}
+
+}  // namespace
+
+void read_ledger(const ledger::Ledger& ledger, Request& request) {
+  const ledger::Tables& tables = ledger.tables();
+  ledger::Decide& decide = request.decide;
+  const auto takes = [&](const GrantPtr& grant) { return tables.takes_grant(*grant); };
+  const auto is_open = [&](const GrantPtr& grant) {
+    return decide.plant_version == tables.plant_version && takes(grant);
+  };
+  request.present.clear();
+  request.mismatches.clear();
+  request.closed.clear();
+  absl::flat_hash_set<std::string_view> retired;
+  for (ledger::Step& step : decide.steps) {
+    request.present.push_back(retired.contains(ledger::id_of(step)) ? nullptr : ledger.find(ledger::id_of(step)));
+    if (request.dry_run) {
+      const RefusalPtr mismatch = ledger.mismatch(step);
+      request.mismatches.push_back(mismatch ? mismatch : ledger.untimely(decide, request.mismatches.size()));
+    }
+    ledger::Put* put = std::get_if<ledger::Put>(&step);
+    if (put == nullptr && decide.changeover) retired.insert(ledger::id_of(step));
+    if (put == nullptr) continue;
+    if (const ChainPtr& chain = request.present.back(); chain && tables.closed_parts > 0) {
+      for (const Holding& holding : chain->grants) {
+        if (!takes(holding.grant)) request.closed.insert(holding.id);
+      }
+    }
+    put->refusal.reset();
+    if (!std::exchange(put->keeps, {}).empty() || !std::ranges::all_of(put->grants, is_open)) put->grants.clear();
+    if (!std::ranges::all_of(put->suggested.value, takes)) put->suggested.value.clear();
+  }
+  decide.moves.clear();
+  read_nominations(ledger, request);
+  decide.plant_version = tables.plant_version;
+  decide.seen_below = tables.next_grant;
+  request.plant = tables.plant;
+  request.unchanged = ledger.unchanged(decide);
+  request.reusable = ledger.reusable(decide);
+}
+
+std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, job_pool::Progress& progress) {
+  std::vector<ledger::Step>& steps = request.decide.steps;
+  progress.total = steps.size();
+  Attempt attempt(planner, request, progress);
+  std::vector<ledger::Put*> puts;
+  for (std::size_t index = 0; index < steps.size(); ++index) {
+    ledger::Put* put = std::get_if<ledger::Put>(&steps[index]);
+    if (put == nullptr) continue;
+    if (request.unchanged[index]) put->grants.clear();
+    const ChainPtr& present = request.present[index];
+    if (request.unchanged[index] || (!request.decide.at && attempt.edit(*put, present))) continue;
+    if (!std::exchange(put->keeps, {}).empty()) put->grants.clear();
+    const Grants suggested = std::exchange(put->suggested.value, {});
+    if (put->grants.empty()) put->grants = analysis::accept_suggested(*request.plant, *put->spec, suggested);
+    if (put->grants.empty() && present &&
+        (request.decide.at || present->timed || loads_anew(*present->spec, *put->spec) ||
+         changes_real_sizes(*present->spec, *put->spec)))
+      put->grants = analysis::copy_own_grants(*request.plant, *put->spec, *present, request.closed);
+    puts.push_back(put);
+  }
+  const bool placed = puts.size() == 1 ? attempt.place(*puts.front()) : attempt.place_together(puts);
+  for (std::size_t index = 0; !placed && index < steps.size(); ++index) {
+    ledger::Put* put = std::get_if<ledger::Put>(&steps[index]);
+    if (put == nullptr || !put->refusal || !request.present[index]) continue;
+    if (RefusalPtr advised = with_way_to_swap(**put->refusal, *request.present[index])) put->refusal = advised;
+  }
+  progress.done = steps.size();
+  return attempt.finish(placed && !request.dry_run && !progress.abandoned);
+}
+
+int turn_of(const ledger::Step& drafted) {
+  const auto* put = std::get_if<ledger::Put>(&drafted);
+  return put == nullptr || !put->grants.empty() || !put->keeps.empty() ? 0 : 10 - put->spec->priority;
+}
+
+std::vector<GrantPtr> grants_of(const ledger::Decide& decide) {
+  std::vector<GrantPtr> grants;
+  for (const ledger::Step& step : decide.steps) {
+    if (const auto* put = std::get_if<ledger::Put>(&step))
+      grants.insert(grants.end(), put->grants.begin(), put->grants.end());
+  }
+  for (const ledger::Move& move : decide.moves) grants.insert(grants.end(), move.grants.begin(), move.grants.end());
+  return grants;
+}
+
+std::vector<Result> preview(const Request& request) {
+  std::vector<Result> results;
+  for (std::size_t index = 0; index < request.decide.steps.size(); ++index) {
+    const auto* put = std::get_if<ledger::Put>(&request.decide.steps[index]);
+    Result& result = results.emplace_back(Result{.refusal = request.mismatches[index]});
+    if (!result.refusal && put != nullptr && put->refusal) result.refusal = *put->refusal;
+    if (result.refusal) continue;
+    const ChainPtr& present = request.present[index];
+    if (present && (put != nullptr ? request.unchanged[index] : present->state == State::retired)) {
+      result.status = present;
+    } else if (put == nullptr) {
+      result.status = std::make_shared<const Chain>(Chain{present->spec, State::retired});
+    } else {
+      Chain planned{put->spec};
+      for (const GrantId id : put->keeps) {
+        planned.state = present->state;
+        planned.grants.push_back(*std::ranges::find(present->grants, id, &Holding::id));
+        planned.grants.back().spec = put->spec;
+        planned.grants.back().generation = planned.generation;
+      }
+      for (const GrantPtr& grant : put->grants) planned.grants.push_back({.spec = put->spec, .grant = grant});
+      if (put->spec->protection != Protection::none) note_exposure(*request.plant, planned);
+      result.status = std::make_shared<const Chain>(std::move(planned));
+    }
+  }
+  return results;
+}
+
+}  // namespace hollowmere::admission

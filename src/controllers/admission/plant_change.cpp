@@ -1,0 +1,185 @@
+#include "admission/plant_change.h"
+
+#include <fmt/format.h>
+#include <algorithm>
+
+#include "admission/together.h"
+#include "admission/ways_around.h"
+#include "analysis/proof.h"
+#include "job_pool/mirror.h"
+#include "model/plant_change.h"
+
+namespace hollowmere::admission {
+namespace {
+
+// A spoilt change is proposed for this version, which no plant has. Its answer then comes from the log, which knows its
+// key, and not from a ledger that may be behind.
+constexpr std::uint64_t kNoPlant = 0;
+
+std::vector<PartIndex> sorted_alterations(const Plant& present, const Plant& next) {
+  std::vector<PartIndex> parts = altered_parts(present, next);
+  std::ranges::sort(parts);
+  return parts;
+}
+
+bool touches(const Plant& present, const Holding& holding, const std::vector<PartIndex>& altered) {
+  const auto is_altered = [&](PartIndex part) { return std::ranges::binary_search(altered, part); };
+  return any_part(present, *holding.grant, is_altered) ||
+         std::ranges::any_of(holding.grant->without, is_altered, node_part);
+}
+
+// Why a grant would not hold in the next plant. `booked` has at least every grant on an altered part.
+std::optional<std::string> break_of(const Plant& present, const Plant& next, const Occupancy& booked,
+                                    const Holding& holding) {
+  const Grant& grant = *holding.grant;
+  PartIndex gone = 0;
+  if (any_part(present, grant, [&](PartIndex part) { return !next.has_part(gone = part); }))
+    return fmt::format("it uses {}", next.part_id(gone));
+  if (auto fault = analysis::proof_fault(next, *holding.spec, grant)) return fault;
+  for (const Hop& hop : grant.hops) {
+    const std::int32_t capacity = next.capacity(hop.resource);
+    if (capacity >= present.capacity(hop.resource)) continue;
+    if (booked.row(hop.resource).empty()) continue;
+    if (const std::int32_t most = std::ranges::max(booked.row(hop.resource)); most > capacity)
+      return fmt::format("{} would hold {} of {} in a slot", next.part_id(part_of(hop.resource)), most, capacity);
+  }
+  for (const ProgramUse& use : grant.programs) {
+    const Node& node = next.nodes()[use.node];
+    if (const auto used = booked.programs().used_mb(use.node); node.memory_mb && used > *node.memory_mb)
+      return fmt::format("{} would hold programs of {} MB in {} MB", node.id, used, *node.memory_mb);
+  }
+  return std::nullopt;
+}
+
+// In the next plant, as if the leaving chains still had those of their grants whose parts are there.
+Grants plan_beside(planner::Planner& planner, const Plant& next, const Spec& spec,
+                   const std::vector<ChainPtr>& leaving) {
+  Grants booked;
+  for (const ChainPtr& chain : leaving) {
+    for (const Holding& holding : chain->grants) {
+      if (!any_part(next, *holding.grant, [&](PartIndex part) { return !next.has_part(part); }))
+        planner.book(booked.emplace_back(holding.grant));
+    }
+  }
+  Grants grants = try_plan(planner, spec);
+  release_all(planner, booked);
+  return grants;
+}
+
+}  // namespace
+
+std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& tables, const Layout& wanted) {
+  const Plant& present = *tables.plant;
+  if (wanted.timing.slot_us != present.timing().slot_us ||
+      wanted.timing.hyperperiod_us != present.timing().hyperperiod_us) {
+    Refusal refusal{Reason::bad_input, "slot_us and hyperperiod_us cannot change while a cluster runs"};
+    refusal.field = wanted.timing.slot_us != present.timing().slot_us ? "slot_us" : "hyperperiod_us";
+    return std::make_shared<const Refusal>(std::move(refusal));
+  }
+  const auto layout = std::make_shared<const Layout>(renumber(present, wanted));
+  const Plant next(*layout);
+  const std::vector<PartIndex> altered = sorted_alterations(present, next);
+
+  Occupancy booked(tables.plant);
+  std::vector<const Holding*> touched;
+  for (const ChainPtr& chain : altered.empty() ? std::vector<ChainPtr>() : tables.sorted_chains()) {
+    for (const Holding& holding : chain->grants) {
+      if (touches(present, holding, altered)) booked.book(touched.emplace_back(&holding)->grant);
+    }
+  }
+  Refusal refusal{Reason::breaks_grants};
+  for (const Holding* holding : touched) {
+    const std::string& id = holding->spec->id;
+    if (!refusal.chains.empty() && refusal.chains.back() == id) continue;
+    const std::optional<std::string> fault = break_of(present, next, booked, *holding);
+    if (!fault) continue;
+    if (refusal.chains.empty()) refusal.message = fmt::format("{} ({})", id, *fault);
+    refusal.chains.push_back(id);
+  }
+  if (refusal.chains.empty())
+    return ledger::SetPlant{layout, tables.plant_version, tables.next_grant, changed_ways_around(tables, next)};
+  refusal.message =
+      fmt::format("the change would break {} chain{}, such as {}; drain the parts or move the chains first",
+                  refusal.chains.size(), refusal.chains.size() == 1 ? "" : "s", refusal.message);
+  return std::make_shared<const Refusal>(std::move(refusal));
+}
+
+std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& tables, const Layout& wanted) {
+  const Plant& present = *tables.plant;
+  const auto next = std::make_shared<const Plant>(renumber(present, wanted));
+  const std::vector<PartIndex> altered = sorted_alterations(present, *next);
+  planner::Planner now = job_pool::planner_for(tables);
+  for (const PartIndex part : altered) now.set_open(part, false);
+  planner::Planner then(next);
+  then.set_attached(tables.programs);
+  then.set_books_headers(tables.has_rules_of(kRelease030));
+  for (PartIndex part = 0; part < next->part_bound(); ++part) {
+    const bool is_old = part < present.part_bound() && present.has_part(part);
+    if (next->has_part(part)) then.set_open(part, is_old && tables.health[part].takes_grants());
+  }
+
+  // Where a part shrinks, the higher priorities stay.
+  std::vector<ChainPtr> chains = tables.sorted_chains();
+  std::ranges::stable_sort(chains, std::greater(), [](const ChainPtr& chain) { return chain->spec->priority; });
+  const Occupancy nothing(tables.plant);
+  std::erase_if(chains, [&](const ChainPtr& chain) {
+    const auto breaks = [&](const Holding& holding) {
+      return touches(present, holding, altered) && break_of(present, *next, nothing, holding);
+    };
+    return std::ranges::none_of(chain->grants, breaks) && book_all(then, grants_of(*chain));
+  });
+
+  // A new grant must hold in both plants, and in the present one beside the old grants.
+  std::vector<ledger::Move> moves;
+  for (const ChainPtr& chain : chains) {
+    const Spec& spec = *chain->spec;
+    const auto take = [&](const Grants& grants) {
+      const auto holds = [&](const GrantPtr& grant) {
+        return tables.takes_grant(*grant) && !analysis::proof_fault(present, spec, *grant) &&
+               !analysis::proof_fault(*next, spec, *grant);
+      };
+      if (grants.empty() || !std::ranges::all_of(grants, holds) || !book_all(now, grants)) return false;
+      const bool fits = book_all(then, grants);
+      fits ? moves.push_back({spec.id, chain->revision, grants}) : release_all(now, grants);
+      return fits;
+    };
+    if (!is_movable(tables, *chain)) return std::nullopt;
+    if (!take(try_plan(now, spec)) && !take(try_plan(then, spec)) && !take(plan_beside(then, *next, spec, chains)))
+      return std::nullopt;
+  }
+  return moves;
+}
+
+bool PlantChanges::begin(RequestId id, const ledger::Ledger& ledger, const ledger::SetPlant& change) {
+  if (change.plant_version != ledger.tables().plant_version) return false;
+  const auto next = std::make_shared<const Plant>(*change.layout);
+  Waiting waiting{next, sorted_alterations(ledger.plant(), *next), change.plant_version, change.proven_below};
+  if (waiting.altered.empty()) return false;
+  for (const ChainPtr& chain : ledger.chains_on(waiting.altered)) waiting.check(ledger, *chain);
+  waiting_.emplace(id, std::move(waiting));
+  return true;
+}
+
+void PlantChanges::end(RequestId id, const ledger::Ledger& ledger, ledger::SetPlant& change) {
+  change.proven_below = ledger.tables().next_grant;
+  if (waiting_.extract(id).mapped().spoilt) change.plant_version = kNoPlant;
+}
+
+void PlantChanges::on_change(const ledger::Ledger& ledger, const Chain& chain) {
+  for (auto& [id, waiting] : waiting_) waiting.check(ledger, chain);
+}
+
+void PlantChanges::spoil_all() {
+  for (auto& [id, waiting] : waiting_) waiting.spoilt = true;
+}
+
+void PlantChanges::Waiting::check(const ledger::Ledger& ledger, const Chain& chain) {
+  const Plant& present = ledger.plant();
+  const auto breaks = [&](const Holding& holding) {
+    return holding.id >= proven_below && touches(present, holding, altered) &&
+           break_of(present, *next, ledger.occupancy(), holding);
+  };
+  spoilt = spoilt || plant_version != ledger.tables().plant_version || std::ranges::any_of(chain.grants, breaks);
+}
+
+}  // namespace hollowmere::admission

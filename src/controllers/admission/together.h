@@ -1,0 +1,53 @@
+#pragma once
+
+// Plans several chains as a whole. The planner places one chain at a time, and this searches for the order.
+
+#include <span>
+#include <vector>
+
+#include "job_pool/job.h"
+#include "planner/planner.h"
+
+namespace hollowmere::admission {
+
+using job_pool::Grants;
+
+// Books all of them, or none if they do not fit.
+bool book_all(planner::Planner& planner, std::span<const GrantPtr> grants);
+void release_all(planner::Planner& planner, std::span<const GrantPtr> grants);
+
+// For as long as it lives, the grants are not booked. Those that the planner does not have are left alone.
+class Unbooked {
+ public:
+  Unbooked(planner::Planner& planner, std::span<const GrantPtr> grants);
+  ~Unbooked();
+  Unbooked(const Unbooked&) = delete;
+  Unbooked& operator=(const Unbooked&) = delete;
+
+ private:
+  planner::Planner& planner_;
+  Grants grants_;
+};
+
+// Empty if the planner refuses, which it need not explain. Books nothing.
+Grants try_plan(planner::Planner& planner, const Spec& spec, planner::PlanOptions options = {});
+
+struct Applicant {
+  SpecPtr spec;
+  Grants grants;  // tried first if they fit, and so they must be proven; afterwards its place, or none
+};
+
+// For one that has no grants: plans it once more. It then has a place, which is booked, or the reason is returned.
+RefusalPtr place_or_explain(planner::Planner& planner, Applicant& applicant);
+
+struct TogetherOptions {
+  bool all_or_none = false;  // the search may stop once it knows that one has no place
+  bool one_order = false;
+};
+
+// Places as many as it can of the highest priority, then of the next, and so on. It never does worse than planning
+// them by priority in the order given. Their grants stay booked.
+void plan_together(planner::Planner& planner, std::span<Applicant> applicants, TogetherOptions options,
+                   job_pool::Progress& progress);
+
+}  // namespace hollowmere::admission

@@ -1,0 +1,49 @@
+#pragma once
+
+// A client's change of the ledger, and the answer to it.
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "job_pool/progress.h"
+#include "ledger/command.h"
+
+namespace hollowmere::admission {
+
+using RequestId = std::uint64_t;
+
+inline constexpr std::size_t kMaxAtomicSteps = 10'000;
+
+// A Decide with only moves is answered when they are over, and gives `moved`.
+// Otherwise it is a Decide without plans, a SetMode or a SetPlant. A changeover that is not atomic is one Write for
+// each change, unless it is a dry run. Gives `results`, one for each step; on a refusal only the step at fault has one.
+struct Write {
+  ledger::Command command;
+  // Plans every step of a Decide, goes on past refusals, and reserves nothing. A planned status has revision 0;
+  // a step that would change nothing gives the present status. `refusal` is left unset.
+  bool dry_run = false;
+  bool wait_running = false;  // answers once its chains run, or have been replaced or ended
+  bool bulk = false;          // one of many that a client sent together, so other clients' writes go first
+  // May be null. It counts the planned steps of a long request, and abandoning it ends the planning.
+  job_pool::ProgressPtr progress;
+  bool make_room = false;  // other chains may be moved so that its puts fit; gives `moved`
+  bool draft = false;      // a dry run that explains no refusal, and gives `draft` instead of results
+};
+
+struct Result {
+  ChainPtr status;
+  RefusalPtr refusal;
+};
+
+struct Answer {
+  RefusalPtr refusal;  // null on success
+  Revision revision = 0;
+  bool repeated = false;  // this is the first decision for a key, told again
+  std::vector<Result> results;
+  std::vector<std::string> moved;               // the other chains that were moved, or would be
+  std::shared_ptr<const ledger::Decide> draft;  // with the grants that were found
+};
+
+}  // namespace hollowmere::admission

@@ -1,0 +1,208 @@
+#include "api/attention.h"
+
+#include <absl/time/clock.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <span>
+#include <utility>
+
+#include "api/parts.h"
+#include "api/programs.h"
+#include "api/timed.h"
+#include "api/timings.h"
+#include "ledger/features.h"
+
+namespace hollowmere::api {
+namespace {
+
+void judge_controllers(std::vector<Problem>& problems, const controller::Cluster& cluster) {
+  problems.push_back(
+      {"cluster", "no_leader", true, "no controller leads, so nothing can be decided", cluster.role.leader ? 0U : 1U});
+  constexpr std::pair<std::string_view, std::string_view> kWords[]{{"unreachable", "unreachable"},
+                                                                   {"quarantined", "catching up"},
+                                                                   {"starved", "short of processor time"},
+                                                                   {"slow_disk", "with a slow disk"},
+                                                                   {"lagging", "lagging behind the others"}};
+  for (const auto& [kind, words] : kWords) {
+    Problem& problem = problems.emplace_back(Problem{"controller", kind, false, words});
+    for (std::size_t index = 0; index < cluster.members.size(); ++index) {
+      if (health_of(cluster.members[index]) == kind) problem.add(fmt::to_string(index));
+    }
+  }
+}
+
+// An open connection outlives its certificate, so nothing else shows the danger until one breaks.
+void judge_certificates(std::vector<Problem>& problems, std::span<const net::Certificate> certificates) {
+  constexpr Micros kNotice = 30 * 86'400 * kSecond;
+  const Micros now_us = absl::ToUnixMicros(absl::Now());
+  Problem expired{"certificate", "expired", true, "expired"};
+  Problem expiring{"certificate", "expiring", false, "about to expire"};
+  for (const net::Certificate& one : certificates) {
+    const Micros notice_us = std::min(kNotice, (one.not_after_us - one.not_before_us) / 3);
+    if (one.not_after_us - now_us < notice_us) (one.not_after_us < now_us ? expired : expiring).add(one.name);
+  }
+  problems.insert(problems.end(), {expired, expiring});
+}
+
+void judge_chains(std::vector<Problem>& problems, const ledger::Tables& tables, const Census& census) {
+  const std::vector<Shortfall> all = shortfalls(tables, census);
+  const std::size_t first = problems.size();
+  for (const Shortfall& one : all) problems.push_back({"chain", one.kind, one.urgent, one.words});
+  for (const ChainPtr& chain : census.of_note) {
+    for (std::size_t index = 0; index < all.size(); ++index) {
+      if (all[index].applies(*chain)) problems[first + index].add(chain->id());
+    }
+  }
+}
+
+void judge_upgrade(std::vector<Problem>& problems, const controller::Cluster& cluster, const ledger::Tables& tables) {
+  const bool is_unfinished = tables.feature_version < kSupportedFeatureVersion;
+  problems.push_back({"cluster", "upgrade_unfinished", false,
+                      "the upgrade is not finished: a controller or an agent is not known to run this release",
+                      is_unfinished ? 1U : 0U});
+  Problem old{"node", "not_upgraded", false, "with an agent that is not upgraded, or not heard"};
+  for (const NodeIndex node : cluster.not_upgraded) old.add(tables.plant->nodes()[node].id);
+  problems.push_back(std::move(old));
+}
+
+void judge_set_times(std::vector<Problem>& problems, const ledger::Tables& tables, const Census& census,
+                     std::optional<Micros> plant_us) {
+  Problem off_time{"changeover", "off_time", false, "that would miss its time of day; cancel it and apply it again"};
+  std::set<Micros> times;
+  const Instant now = present_of(tables, plant_us);
+  for (const ChainPtr& chain : census.of_note) {
+    if (chain->timed && plant_us && is_off_time(chain->next().at, *tables.plant, now))
+      times.insert(chain->next().at.wall_us);
+  }
+  for (const Micros wall_us : times)
+    off_time.add(absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMicros(wall_us), absl::UTCTimeZone()));
+  problems.push_back(std::move(off_time));
+}
+
+void judge_parts(std::vector<Problem>& problems, const ledger::Tables& tables) {
+  const std::vector<PartIndex> parts = parts_of_note(tables);
+  for (auto condition = Condition::failed; condition != Condition::healthy;
+       condition = static_cast<Condition>(static_cast<int>(condition) - 1)) {
+    Problem nodes{"node", name_of(condition), false, name_of(condition)};
+    Problem links{"link", name_of(condition), false, name_of(condition)};
+    for (const PartIndex part : parts) {
+      if (tables.health[part].condition != condition || !is_at_fault(tables, part)) continue;
+      (is_link_part(part) ? links : nodes).add(tables.plant->part_id(part));
+    }
+    problems.insert(problems.end(), {nodes, links});
+  }
+}
+
+void judge_timings(std::vector<Problem>& problems, const controller::Reply& reply, const Census& census) {
+  Problem stages{"stage", "over_wcet", false, "slower than wcet_us and the node's profile allow"};
+  Problem nodes{"node", "broken_profile", false, "with more jitter than declared"};
+  Problem links{"link", nodes.kind, false, nodes.words};
+  std::optional<PartIndex> last;  // a link's two directions are neighbours
+  for (const Comparison& one : compare_timings(reply, census)) {
+    if (!one.breach) continue;
+    const PartIndex part = part_of(one.subject().resource);
+    const std::string& id = reply.view->plant->part_id(part);
+    if (one.is_stage()) {
+      stages.add(fmt::format("{} of {} on {}", one.subject().program, one.subject().chain, id));
+    } else if (std::exchange(last, part) != part) {
+      (is_link_part(part) ? links : nodes).add(id);
+    }
+  }
+  problems.insert(problems.end(), {stages, nodes, links});
+}
+
+std::function<bool(const Chain&)> is_on_draining_part(const ledger::Tables& tables) {
+  const std::vector<PartIndex> parts = draining_parts(tables);
+  if (parts.empty()) return [](const Chain& /*chain*/) { return false; };
+  return [&plant = *tables.plant, set = PartSet(*tables.plant, parts)](const Chain& chain) {
+    return set.carries(plant, chain);
+  };
+}
+
+// Only stored data has such a grant, and it is replaced as soon as there is room.
+bool cuts_frames(const Chain& chain) {
+  return std::ranges::any_of(chain.grants,
+                             [](const Holding& one) { return one.phase != Phase::draining && one.grant->cuts_frames; });
+}
+
+}  // namespace
+
+std::vector<Shortfall> shortfalls(const ledger::Tables& tables, const Census& census) {
+  return {
+      {"revoked", true, "revoked",
+       [](const Chain& chain) { return chain.state == State::revoked || (chain.is_waiting() && chain.trouble); }},
+      {"displaced", true, "displaced", [](const Chain& chain) { return chain.state == State::displaced; }},
+      {"unheard", true, "unheard", [](const Chain& chain) { return chain.unheard; }},
+      {"without_source", true, "without a program as the source",
+       [](const Chain& chain) { return chain.source_missing; }},
+      {"without_sink", true, "without a program as the sink", [](const Chain& chain) { return chain.sink_missing; }},
+      {"without_some_ends", true, "without some sources or sinks",
+       [](const Chain& chain) { return !chain.without.empty(); }},
+      {"failing_frames", true, "whose frames keep failing in a stage that is not to blame", has_failing_frames(tables)},
+      {"below_promise", true, "below 99.9% in the last 5 minutes",
+       [&tables](const Chain& chain) {
+         return !chain.over() && tables.below_promise && (*tables.below_promise)->until(chain.id()) > tables.time_us;
+       }},
+      {"timed_change_at_risk", false, "whose timed change has lost its place",
+       [](const Chain& chain) { return chain.hindrance.has_value(); }},
+      {"without_protection", false, "without protection", [](const Chain& chain) { return chain.protection_missing; }},
+      {"without_standby", false, "without standby", [](const Chain& chain) { return chain.standby_missing; }},
+      {"short_of_processes", false, "with too few processes of a program",
+       is_short_of_processes(tables, census.of_note)},
+      {"on_degraded_links", false, "on degraded links", [](const Chain& chain) { return chain.degraded.has_value(); }},
+      {"on_draining_parts", false, "still on draining parts", is_on_draining_part(tables)},
+      {"cutting_frames", false, "with an old grant that cuts frames", cuts_frames},
+  };
+}
+
+std::string_view health_of(const health::MemberStatus& member) {
+  if (!member.heard) return "unreachable";
+  if (member.ailment != replica::Ailment::none) return name_of(member.ailment);
+  if (member.quarantined) return "quarantined";
+  return member.lags ? "lagging" : "healthy";
+}
+
+void Problem::add(std::string_view name) {
+  if (std::binary_search(names.begin(), names.end(), name)) return;
+  ++count;
+  if (names.size() == kMostNames && name >= names.back()) return;
+  names.emplace(std::lower_bound(names.begin(), names.end(), name), name);
+  names.resize(std::min(names.size(), kMostNames));
+}
+
+std::string Problem::message() const {
+  constexpr std::size_t kSpoken = 3;
+  if (names.empty()) return std::string(words);
+  return fmt::format("{} {}{} {} ({}{})", count, subject, count == 1 ? "" : "s", words,
+                     count > kSpoken ? "such as " : "",
+                     fmt::join(std::span(names).first(std::min(kSpoken, names.size())), ", "));
+}
+
+std::vector<Problem> find_problems(const controller::Reply& reply, const Census& census,
+                                   std::span<const net::Certificate> certificates) {
+  std::vector<Problem> problems;
+  judge_controllers(problems, *reply.cluster);
+  judge_certificates(problems, certificates);
+  if (reply.view) {
+    judge_chains(problems, *reply.view, census);
+    judge_parts(problems, *reply.view);
+    judge_programs(problems, *reply.view, census.of_note);
+    judge_upgrade(problems, *reply.cluster, *reply.view);
+    judge_set_times(problems, *reply.view, census, reply.cluster->plant_us);
+    judge_timings(problems, reply, census);
+  }
+  std::ranges::stable_partition(problems, &Problem::urgent);
+  return problems;
+}
+
+bool is_at_fault(const ledger::Tables& tables, PartIndex part) {
+  if (tables.health[part].condition == Condition::healthy) return false;
+  if (!is_link_part(part)) return true;
+  const Link& link = tables.plant->links()[index_of_part(part)];
+  return !is_silent(tables.health[node_part(link.a)].condition) &&
+         !is_silent(tables.health[node_part(link.b)].condition);
+}
+
+}  // namespace hollowmere::api

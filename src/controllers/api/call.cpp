@@ -1,0 +1,242 @@
+#include "api/call.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/json/monotonic_resource.hpp>
+
+#include "api/json.h"
+#include "base/error.h"
+#include "format/document.h"
+#include "format/lines.h"
+#include "format/write.h"
+
+namespace hollowmere::api {
+namespace {
+
+constexpr std::size_t kPieceBytes = 256 << 10;
+
+// Whether a list of entity tags names the revision. Proxies that compress an answer mark its tag as weak.
+bool names_revision(std::string_view tags, Revision revision, bool weak_too) {
+  return std::ranges::any_of(split(tags, ','), [&](std::string_view tag) {
+    tag = format::trimmed(tag);
+    if (weak_too && tag.starts_with("W/")) tag.remove_prefix(2);
+    return tag == "*" || tag == fmt::format("\"{}\"", revision) || tag == fmt::to_string(revision);
+  });
+}
+
+// The controller words its 503 for a change, whose outcome is then unknown.
+RefusalPtr unanswered_question(Reason reason) {
+  return make_refusal(reason, fmt::format("{}; nothing was changed, so ask again",
+                                          reason == Reason::timed_out
+                                              ? "no answer came in time"
+                                              : "no majority of controllers answers, or this one is catching up"));
+}
+
+}  // namespace
+
+unsigned status_of(Reason reason) {
+  switch (reason) {
+    case Reason::bad_input:
+      return 400;
+    case Reason::unauthorized:
+      return 401;
+    case Reason::forbidden:
+      return 403;
+    case Reason::not_found:
+      return 404;
+    case Reason::history_gone:
+      return 410;
+    case Reason::stale_revision:
+      return 412;
+    case Reason::too_large:
+      return 413;
+    case Reason::busy:
+      return 429;
+    case Reason::no_quorum:
+    case Reason::timed_out:
+      return 503;
+    default:
+      return 409;
+  }
+}
+
+void write_error(std::string& out, const Refusal& refusal, const Plant* plant, std::optional<Revision> revision) {
+  static const Plant kNoPlant{Layout{}};
+  format::write_refusal(out, refusal, plant != nullptr ? *plant : kNoPlant, revision);
+}
+
+void write_chain_error(std::string& out, std::string_view id, const Refusal& refusal, const Plant* plant) {
+  write_error(out, refusal, plant);
+  Object::reopen(out).add("id", id);
+}
+
+http::Response error_response(const Refusal& refusal, const Plant* plant, std::optional<Revision> revision) {
+  http::Response response{status_of(refusal.reason)};
+  // Without a decision there is no revision to speak of.
+  write_error(response.body, refusal, plant, response.status < 429 ? revision : std::nullopt);
+  if (response.status >= 429) response.headers.emplace_back("Retry-After", "1");
+  if (response.status == 401) response.headers.emplace_back("WWW-Authenticate", "Bearer");
+  return response;
+}
+
+Call::Call(const Context& context, http::Request request, Target target, http::Exchange exchange)
+    : context(context),
+      request(std::move(request)),
+      target(std::move(target)),
+      exchange(std::move(exchange)),
+      executor(this->exchange.loop()) {}
+
+const boost::json::value& Call::json() {
+  if (!json_)
+    json_.emplace(format::parse_json(body, boost::json::make_shared_resource<boost::json::monotonic_resource>()));
+  return *json_;
+}
+
+void Call::forget_body() {
+  json_.reset();
+  std::string().swap(body);
+}
+
+void Call::run(const Continuation& step) {
+  try {
+    step(*this);
+  } catch (const InputError& error) {
+    const bool too_large = dynamic_cast<const TooLarge*>(&error) != nullptr;
+    refuse(
+        {.reason = too_large ? Reason::too_large : Reason::bad_input, .message = error.what(), .field = error.field()});
+  }
+}
+
+void Call::post(Continuation step) {
+  executor->post([self = shared_from_this(), step = std::move(step)] { self->run(step); });
+}
+
+void Call::sign(ledger::Command& command) const {
+  command.author = author;
+  command.token = caller.token;
+}
+
+void Call::turn_away_revoked() {
+  if (!has_written_) return refuse(Reason::unauthorized, "this token is revoked");
+  refuse(Reason::timed_out, "this token was revoked during the call, so the outcome is unknown");
+}
+
+void Call::ask_anyway(controller::Request question, OnReply then) {
+  auto* write = std::get_if<controller::Write>(&question);
+  if (write != nullptr) sign(write->command);
+  const bool is_logged = write != nullptr && !write->dry_run;
+  has_written_ |= is_logged;
+  // The ledger checks a change's token in the log's order. Any other reply can tell of what came after a revocation.
+  const bool is_checked = is_logged && !write->wait_running;
+  context.service.call(std::move(question), [self = shared_from_this(), then = std::move(then),
+                                             is_checked](auto reply) mutable {
+    // Everything moves on, so that the controller's thread frees none of it.
+    const ExecutorPtr executor = self->executor;
+    executor->post([self = std::move(self), then = std::move(then), reply = std::move(reply), is_checked]() mutable {
+      const bool was_refused = reply.refusal && reply.refusal->reason == Reason::unauthorized;
+      if (!is_checked && !was_refused && self->context.gate.is_revoked(self->caller)) return self->turn_away_revoked();
+      if (!self->changes && reply.refusal && status_of(reply.refusal->reason) == 503) {
+        reply.refusal = unanswered_question(reply.refusal->reason);
+      }
+      self->run([&](Call& call) { then(call, reply); });
+    });
+  });
+}
+
+void Call::ask(controller::Request question, OnReply then) {
+  ask_anyway(std::move(question), [then = std::move(then)](Call& call, controller::Reply& reply) {
+    reply.refusal ? call.refuse(*reply.refusal, reply.plant.get(), reply.revision) : then(call, reply);
+  });
+}
+
+void Call::with_ledger(std::function<void(Call&, const ledger::View&)> then) {
+  ask(controller::ReadLedger{}, [then = std::move(then)](Call& call, auto& reply) { then(call, reply.view); });
+}
+
+void Call::with_plant(std::function<void(Call&, const PlantPtr&)> step) {
+  const PlantPtr tried = context.service.plant();
+  std::exception_ptr fault;
+  try {
+    if (tried) return step(*this, tried);
+  } catch (const InputError&) {
+    fault = std::current_exception();
+  }
+  ask(controller::ReadRevision{}, [tried, fault, step = std::move(step)](Call& call, controller::Reply& reply) {
+    if (reply.plant == tried) std::rethrow_exception(fault);
+    step(call, reply.plant);
+  });
+}
+
+bool Call::fails_condition(http::Response& response, std::optional<Revision> etag) const {
+  if (!etag) return false;
+  response.headers.emplace_back("ETag", fmt::format("\"{}\"", *etag));
+  if (request.method != "GET") return false;
+  if (request.if_match && !names_revision(*request.if_match, *etag, false)) {
+    response = error_response({Reason::stale_revision, fmt::format("If-Match: the present ETag is \"{}\"", *etag)});
+    return true;
+  }
+  if (!request.if_none_match || !names_revision(*request.if_none_match, *etag, true)) return false;
+  response.status = 304;
+  response.body.clear();
+  return true;
+}
+
+void Call::answer(std::string json, std::optional<Revision> etag) {
+  answer(http::Response{200, std::move(json)}, etag);
+}
+
+void Call::answer(http::Response response, std::optional<Revision> etag) {
+  fails_condition(response, etag);
+  ++context.tally.answers.at(response.status);
+  if (response.content_type == "application/json" && !response.body.empty()) response.body += '\n';
+  exchange.respond(std::move(response));
+}
+
+void Call::refuse(const Refusal& refusal, const Plant* plant, std::optional<Revision> revision) {
+  answer(error_response(refusal, plant, revision));
+}
+
+void Call::refuse(Reason reason, std::string message, std::optional<Revision> revision) {
+  refuse({reason, std::move(message)}, nullptr, revision);
+}
+
+struct Call::Listing {
+  std::size_t count = 0;
+  WriteItem write_item;
+  std::size_t next = 0;
+
+  // Says whether that was the end.
+  bool write_piece(std::string& out) {
+    for (; next < count && out.size() < kPieceBytes; ++next) {
+      if (next > 0) out += ',';
+      write_item(out, next);
+    }
+    if (next == count) out += "]}";
+    return next == count;
+  }
+};
+
+void Call::answer_list(http::Response start, std::string_view key, std::size_t count, WriteItem write_item,
+                       std::optional<Revision> etag) {
+  if (fails_condition(start, etag)) return answer(std::move(start));
+  start.body.pop_back();
+  start.body += fmt::format(",\"{}\":[", key);
+  const auto listing = std::make_shared<Listing>(Listing{count, std::move(write_item)});
+  if (listing->write_piece(start.body)) return answer(std::move(start));
+  ++context.tally.answers.at(start.status);
+  executor = context.pool;
+  exchange.begin(std::move(start), [self = shared_from_this(), listing] { self->continue_list(listing); });
+}
+
+void Call::continue_list(const std::shared_ptr<Listing>& listing) {
+  post([listing](Call& call) {
+    if (listing->next == listing->count) return call.exchange.end();
+    auto piece = std::make_shared<std::string>();
+    piece->reserve(kPieceBytes + kPieceBytes / 16);
+    if (listing->write_piece(*piece)) *piece += '\n';
+    call.exchange.send({std::move(piece)}, [self = call.shared_from_this(), listing] { self->continue_list(listing); });
+  });
+}
+
+}  // namespace hollowmere::api

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "api/gate.h"
+#include "api/http.h"
+#include "api/tally.h"
+#include "api/target.h"
+#include "server/service.h"
+
+namespace hollowmere::api {
+
+class Activity;
+class CountsCache;
+class Feed;
+class Pages;
+class Surveys;
+
+// What the calls of one server share. It outlives every task of the server's executors.
+struct Context {
+  server::Service& service;
+  ExecutorPtr pool;
+  Tally& tally;
+  Feed& feed;
+  Pages& pages;
+  Surveys& surveys;
+  CountsCache& counts;
+  Activity& activity;
+  const Gate& gate;
+  const Settings& settings;
+};
+
+// An error as docs/api.md describes it. The plant may be null if the refusal names no part.
+void write_error(std::string& out, const Refusal& refusal, const Plant* plant, std::optional<Revision> revision = {});
+// The same with the chain's id.
+void write_chain_error(std::string& out, std::string_view id, const Refusal& refusal, const Plant* plant);
+unsigned status_of(Reason reason);
+http::Response error_response(const Refusal& refusal, const Plant* plant = nullptr,
+                              std::optional<Revision> revision = {});
+
+// One request, from its head to its answer. It moves on in steps, one at a time, each on the call's executor: the
+// one that its route's weight picks. A step that throws InputError answers with it.
+class Call : public std::enable_shared_from_this<Call> {
+ public:
+  using Continuation = std::function<void(Call&)>;
+  using OnReply = std::function<void(Call&, controller::Reply&)>;
+
+  Call(const Context& context, http::Request request, Target target, http::Exchange exchange);
+
+  const Context& context;
+  const http::Request request;
+  const Target target;
+  const http::Exchange exchange;
+  Gate::Caller caller;
+  std::string id;                   // the placeholder of the route's path
+  bool changes = false;             // it is neither a read nor a dry run
+  std::optional<AuthorPtr> author;  // of a call that may change something
+  std::string body;
+  ExecutorPtr executor;
+  job_pool::ProgressPtr progress;              // set if the call may take long
+  std::vector<std::shared_ptr<void>> tickets;  // its shares of the server's bounds
+
+  // Parses the body the first time.
+  const boost::json::value& json();
+  void forget_body();
+
+  void run(const Continuation& step);
+  void post(Continuation step);
+
+  // Says in the command who asks for it.
+  void sign(ledger::Command& command) const;
+  // Goes on with the controller's reply, unless that is a refusal, which is then the answer.
+  void ask(controller::Request question, OnReply then);
+  // Goes on with any reply.
+  void ask_anyway(controller::Request question, OnReply then);
+  // Goes on with the ledger as it is now.
+  void with_ledger(std::function<void(Call&, const ledger::View&)> then);
+  // For a step that reads input against the plant, and does nothing before it has. This controller's plant may lag,
+  // so an InputError stands only once the plant is known to be the newest; otherwise the step runs again.
+  void with_plant(std::function<void(Call&, const PlantPtr&)> step);
+
+  // A revision in `etag` must determine the body, which a client that has it then does not get again.
+  void answer(std::string json, std::optional<Revision> etag = {});
+  void answer(http::Response response, std::optional<Revision> etag = {});
+  void refuse(const Refusal& refusal, const Plant* plant = nullptr, std::optional<Revision> revision = {});
+  void refuse(Reason reason, std::string message, std::optional<Revision> revision = {});
+
+  // Answers with the object in `start`, and a list under `key` as its last member. A long list is written a piece at
+  // a time, as fast as the client reads it.
+  using WriteItem = std::function<void(std::string& out, std::size_t index)>;
+  void answer_list(http::Response start, std::string_view key, std::size_t count, WriteItem write_item,
+                   std::optional<Revision> etag = {});
+
+ private:
+  struct Listing;
+
+  // Adds the ETag. If a condition of a read is false, this turns the response into its 304 or 412, and says so.
+  bool fails_condition(http::Response& response, std::optional<Revision> etag) const;
+  void continue_list(const std::shared_ptr<Listing>& listing);
+
+  void turn_away_revoked();
+
+  std::optional<boost::json::value> json_;
+  bool has_written_ = false;
+};
+
+using CallPtr = std::shared_ptr<Call>;
+
+}  // namespace hollowmere::api

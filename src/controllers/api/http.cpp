@@ -1,0 +1,450 @@
+#include "api/http.h"
+
+#include <absl/strings/match.h>
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/resource.h>
+
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <ctime>
+
+#include "base/error.h"
+
+namespace hollowmere::api::http {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+namespace {
+
+constexpr std::uint32_t kMaxHeadBytes = 16 << 10;
+constexpr std::size_t kSmallRead = 4 << 10;
+constexpr std::size_t kLargeRead = 128 << 10;
+// Between requests, and while an answer is being worked out, a connection is given this many timeouts.
+constexpr int kIdleTimeouts = 20;
+constexpr Micros kReportEvery = kSecond;
+// Otherwise the kernel takes megabytes for each client that does not read. Thousands of those use up its memory for
+// TCP, which stalls every other connection of the machine.
+constexpr int kMostUnsentBytes = 32 << 10;
+
+// What a listener's connections have in common.
+struct Site {
+  Handler& handler;
+  Micros timeout = 0;
+  std::optional<net::Credentials> credentials;
+  std::atomic<std::size_t> connections = 0;
+};
+
+// A header that is repeated is one list, so that none of its values goes unseen.
+std::optional<std::string> header(const beast::http::fields& fields, beast::string_view name) {
+  std::optional<std::string> value;
+  for (auto [field, end] = fields.equal_range(name); field != end; ++field) {
+    value = (value ? *value + ", " : "") + std::string(field->value());
+  }
+  return value;
+}
+
+// Formatted once a second on each thread, since a thread may give 50,000 answers in that time.
+std::string_view date_line() {
+  thread_local std::time_t second = 0;
+  thread_local std::string line;
+  const std::time_t now = std::time(nullptr);
+  if (std::exchange(second, now) != now) line = fmt::format("Date: {:%a, %d %b %Y %T} GMT\r\n", fmt::gmtime(now));
+  return line;
+}
+
+}  // namespace
+
+// Lives on one thread, and is owned by its pending reads, writes and timer.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(std::shared_ptr<Site> site, ExecutorPtr loop, tcp::socket socket)
+      : site_(std::move(site)), loop_(std::move(loop)), socket_(std::move(socket)), timer_(socket_.get_executor()) {
+    ++site_->connections;
+  }
+  ~Connection() { --site_->connections; }
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+
+  void start() {
+    error_code ignored;
+    socket_.set_option(tcp::no_delay(true), ignored);
+    setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMostUnsentBytes, sizeof kMostUnsentBytes);
+    allow(1);
+    watch_deadline();
+    if (site_->credentials) context_ = site_->credentials->api_tls();
+    if (!context_) return next_request();
+    tls_.emplace(socket_, *context_);
+    tls_->async_handshake(asio::ssl::stream_base::server, [self = shared_from_this()](error_code error) {
+      error ? self->close() : self->next_request();
+    });
+  }
+
+  void resume(Verdict verdict) {
+    if (auto* refusal = std::get_if<Response>(&verdict)) {
+      keep_alive_ = keep_alive_ && parser_->is_done();
+      return respond(std::move(*refusal));
+    }
+    welcome_ = std::get<Welcome>(std::move(verdict));
+    if (parser_->content_length().value_or(0) > welcome_->body_limit) return reject_body();
+    if (parser_->is_done() || !chunked_ ||
+        !beast::iequals(parser_->get()[beast::http::field::expect], "100-continue")) {
+      return parse();
+    }
+    head_ = "HTTP/1.1 100 Continue\r\n\r\n";
+    write({asio::buffer(head_)}, [this] { parse(); });
+  }
+
+  void respond(Response response) {
+    progress_ = nullptr;
+    if (reporting_) {
+      after_report_ = [this, response = std::move(response)]() mutable { respond(std::move(response)); };
+      return;
+    }
+    write_head(response, response.status == 304 ? "" : fmt::format("Content-Length: {}\r\n", response.body.size()));
+    if (!head_only_) body_ = std::move(response.body);
+    write({asio::buffer(head_), asio::buffer(body_)}, [this] { finish(); });
+  }
+
+  void begin(Response start, Executor::Task sent) {
+    progress_ = nullptr;
+    if (reporting_) {
+      after_report_ = [this, start = std::move(start), sent = std::move(sent)] { begin(start, sent); };
+      return;
+    }
+    keep_alive_ = keep_alive_ && chunked_;
+    write_head(start, chunked_ ? "Transfer-Encoding: chunked\r\n" : "");
+    if (head_only_) return write({asio::buffer(head_)}, [this] { finish(); });
+    write_chunk({std::make_shared<const std::string>(std::move(start.body))}, std::move(sent));
+  }
+
+  void send(std::vector<Piece> pieces, Executor::Task sent) {
+    head_.clear();
+    write_chunk(std::move(pieces), std::move(sent));
+  }
+
+  void end() {
+    if (!chunked_) return finish();
+    head_ = "0\r\n\r\n";
+    write({asio::buffer(head_)}, [this] { finish(); });
+  }
+
+ private:
+  void next_request() {
+    parser_.emplace();
+    parser_->header_limit(kMaxHeadBytes);
+    parser_->body_limit(std::numeric_limits<std::uint64_t>::max());
+    head_only_ = false;
+    welcome_.reset();
+    parse();
+  }
+
+  void parse() {
+    while (!parser_->is_done() && input_.size() > 0) {
+      // Some clients end a body with a line break that they do not count.
+      const char first = *static_cast<const char*>(input_.data().data());
+      if (!parser_->got_some() && (first == '\r' || first == '\n')) {
+        input_.consume(1);
+        continue;
+      }
+      error_code error;
+      input_.consume(parser_->put(input_.data(), error));
+      if (error == beast::http::error::need_more) {
+        // The parser would wait without end for a chunk's size line or its trailer.
+        if (input_.size() > kMaxHeadBytes) return reject(413, "the framing of the body is too large");
+        break;
+      }
+      if (error == beast::http::error::header_limit) return reject(413, "the headers are larger than 16 KiB");
+      if (error) return reject(400, "this is not a valid HTTP/1.1 request: " + error.message());
+      if (!welcome_ && parser_->is_header_done()) return screen();
+      if (welcome_ && parser_->get().body().size() > welcome_->body_limit) return reject_body();
+    }
+    if (!parser_->is_done()) return read();
+    allow(kIdleTimeouts);
+    progress_ = welcome_->progress;
+    changes_ = welcome_->changes;
+    if (progress_) report_later();
+    std::exchange(welcome_, {})->run(std::move(parser_->get().body()));
+  }
+
+  void report_later() {
+    loop_->post_after(kReportEvery, [weak = weak_from_this(), progress = progress_] {
+      const auto self = weak.lock();
+      if (self && self->progress_ == progress) self->report();
+    });
+  }
+
+  bool has_closed_its_end() {
+    pollfd watched{socket_.native_handle(), POLLRDHUP, 0};
+    return poll(&watched, 1, 0) > 0;
+  }
+
+  // A client that has closed its end may still be reading. Only a write tells, and HTTP/1.0 has nothing to write.
+  void report() {
+    allow(kIdleTimeouts);
+    if (!wants_reports_ && !changes_ && has_closed_its_end()) {
+      if (!chunked_) return close();
+      wants_reports_ = true;
+    }
+    if (!wants_reports_) return report_later();
+    head_ = fmt::format("HTTP/1.1 102 Processing\r\nProgress: {}/{}\r\n\r\n", progress_->done.load(),
+                        progress_->total.load());
+    reporting_ = true;
+    write({asio::buffer(head_)}, [this] {
+      reporting_ = false;
+      after_report_ ? std::exchange(after_report_, nullptr)() : report_later();
+    });
+  }
+
+  void screen() {
+    const auto& message = parser_->get();
+    head_only_ = message.method() == beast::http::verb::head;
+    keep_alive_ = parser_->keep_alive();
+    chunked_ = message.version() >= 11;
+    wants_reports_ = chunked_ && absl::StrContains(header(message, "Prefer").value_or(""), "processing");
+    // With any other coding the body could not be read, and might be taken for the next request.
+    if (const auto coding = header(message, "Transfer-Encoding"); coding && !beast::iequals(*coding, "chunked")) {
+      return reject(400, "Transfer-Encoding: only chunked is supported");
+    }
+    Request request;
+    request.method = head_only_ ? "GET" : std::string(message.method_string());
+    request.target = message.target();
+    request.authorization = message[beast::http::field::authorization];
+    request.idempotency_key = header(message, "Idempotency-Key");
+    request.if_match = header(message, "If-Match");
+    request.if_none_match = header(message, "If-None-Match");
+    if (!parser_->chunked()) request.content_length = parser_->content_length().value_or(0);
+    if (auto verdict = site_->handler.on_head(std::move(request), Exchange(loop_, weak_from_this())))
+      resume(std::move(*verdict));
+  }
+
+  void reject_body() { reject(413, fmt::format("this call takes a body of at most {} bytes", welcome_->body_limit)); }
+
+  void reject(unsigned status, std::string message) {
+    keep_alive_ = false;
+    welcome_.reset();
+    respond(site_->handler.on_fault(status, std::move(message)));
+  }
+
+  template <class Done>
+  void read_some(std::size_t bytes, Done done) {
+    const auto space = input_.prepare(bytes);
+    tls_ ? tls_->async_read_some(space, std::move(done)) : socket_.async_read_some(space, std::move(done));
+  }
+
+  // A head must come whole within one timeout of its first byte; a body must only keep coming.
+  void read() {
+    if (welcome_) allow(1);
+    const bool first = !parser_->got_some();
+    const bool large = welcome_ && parser_->content_length_remaining().value_or(kLargeRead) > kSmallRead;
+    read_some(large ? kLargeRead : kSmallRead, [self = shared_from_this(), first](error_code error, std::size_t bytes) {
+      if (error) return self->close();
+      if (first) self->allow(1);
+      self->input_.commit(bytes);
+      self->parse();
+    });
+  }
+
+  void write_head(const Response& response, std::string_view framing) {
+    const auto phrase = beast::http::obsolete_reason(beast::http::int_to_status(response.status));
+    head_.clear();
+    fmt::format_to(std::back_inserter(head_), "HTTP/1.1 {} {}\r\nContent-Type: {}\r\n{}", response.status,
+                   std::string_view(phrase), response.content_type, framing);
+    head_ += date_line();
+    for (const auto& [name, value] : response.headers) head_.append(name).append(": ").append(value).append("\r\n");
+    if (!keep_alive_) head_ += "Connection: close\r\n";
+    if (keep_alive_ && !chunked_) head_ += "Connection: keep-alive\r\n";
+    head_ += "\r\n";
+  }
+
+  // After whatever head_ holds. The pieces are not all empty, since an empty chunk ends the answer.
+  void write_chunk(std::vector<Piece> pieces, Executor::Task sent) {
+    pieces_ = std::move(pieces);
+    std::vector<asio::const_buffer> buffers(1);
+    for (const Piece& piece : pieces_) buffers.push_back(asio::buffer(*piece));
+    if (chunked_) {
+      head_ += fmt::format("{:x}\r\n", asio::buffer_size(buffers));
+      buffers.emplace_back("\r\n", 2);
+    }
+    buffers.front() = asio::buffer(head_);
+    write(buffers, std::move(sent));
+  }
+
+  void write(const std::vector<asio::const_buffer>& buffers, Executor::Task sent) {
+    const auto progress = [this](error_code error, std::size_t /*bytes*/) -> std::size_t {
+      allow(1);
+      return error ? 0 : kLargeRead;
+    };
+    auto done = [self = shared_from_this(), sent = std::move(sent)](error_code error, std::size_t /*bytes*/) {
+      if (error) return self->close();
+      self->pieces_.clear();
+      self->allow(kIdleTimeouts);
+      sent();
+    };
+    tls_ ? asio::async_write(*tls_, buffers, progress, std::move(done))
+         : asio::async_write(socket_, buffers, progress, std::move(done));
+  }
+
+  void finish() {
+    std::string().swap(body_);
+    if (keep_alive_) return next_request();
+    // Closing with input unread would reset the connection, and the client could lose the answer.
+    error_code ignored;
+    socket_.shutdown(tcp::socket::shutdown_send, ignored);
+    allow(1);
+    discard();
+  }
+
+  void discard() {
+    read_some(kLargeRead, [self = shared_from_this()](error_code error, std::size_t /*bytes*/) {
+      error ? self->close() : self->discard();
+    });
+  }
+
+  // Moving the deadline costs no system call: the timer only looks at it now and then.
+  void allow(int timeouts) { deadline_ = monotonic_now() + timeouts * site_->timeout; }
+
+  void watch_deadline() {
+    timer_.expires_after(std::chrono::microseconds(site_->timeout / 4));
+    timer_.async_wait([self = shared_from_this()](error_code /*error*/) {
+      self->socket_.is_open() && monotonic_now() < self->deadline_ ? self->watch_deadline() : self->close();
+    });
+  }
+
+  void close() {
+    if (progress_) std::exchange(progress_, nullptr)->abandoned = true;
+    error_code ignored;
+    socket_.close(ignored);
+    timer_.cancel();
+  }
+
+  std::shared_ptr<Site> site_;
+  ExecutorPtr loop_;
+  tcp::socket socket_;
+  net::Credentials::Tls context_;
+  std::optional<asio::ssl::stream<tcp::socket&>> tls_;
+  asio::steady_timer timer_;
+  Micros deadline_ = 0;
+
+  beast::flat_buffer input_;
+  std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
+  std::optional<Welcome> welcome_;
+  bool keep_alive_ = false;
+  bool chunked_ = true;  // the client knows HTTP/1.1
+  bool head_only_ = false;
+
+  job_pool::ProgressPtr progress_;  // until the answer of a call that may take long begins
+  bool changes_ = false;
+  bool wants_reports_ = false;
+  bool reporting_ = false;  // a report is being written, so the answer has to wait
+  Executor::Task after_report_;
+
+  std::string head_;
+  std::string body_;
+  std::vector<Piece> pieces_;
+};
+
+template <class Continuation>
+void Exchange::on_connection(Continuation step) const {
+  // Only its own thread may come to hold the last reference to a connection.
+  loop_->post([weak = connection_, step = std::move(step)]() mutable {
+    if (const auto connection = weak.lock()) step(*connection);
+  });
+}
+
+void Exchange::respond(Response response) const {
+  if (loop_->runs_this_thread()) {
+    if (const auto connection = connection_.lock()) connection->respond(std::move(response));
+    return;
+  }
+  on_connection([response = std::move(response)](Connection& to) mutable { to.respond(std::move(response)); });
+}
+
+void Exchange::resume(Verdict verdict) const {
+  on_connection([verdict = std::move(verdict)](Connection& to) mutable { to.resume(std::move(verdict)); });
+}
+
+void Exchange::begin(Response start, Executor::Task sent) const {
+  on_connection([start = std::move(start), sent = std::move(sent)](Connection& to) mutable {
+    to.begin(std::move(start), std::move(sent));
+  });
+}
+
+void Exchange::send(std::vector<Piece> pieces, Executor::Task sent) const {
+  on_connection([pieces = std::move(pieces), sent = std::move(sent)](Connection& to) mutable {
+    to.send(std::move(pieces), std::move(sent));
+  });
+}
+
+void Exchange::end() const {
+  on_connection([](Connection& to) { to.end(); });
+}
+
+namespace {
+
+// Deals new connections out to the loops in turn.
+class Acceptor : public std::enable_shared_from_this<Acceptor> {
+ public:
+  Acceptor(Executor& thread, const tcp::endpoint& address, std::shared_ptr<Site> site, std::vector<ExecutorPtr> loops)
+      : thread_(thread), acceptor_(thread.context(), address), site_(std::move(site)), loops_(std::move(loops)) {
+    // Clients must not take the descriptors that the store, the peers and the agents need.
+    rlimit files{};
+    getrlimit(RLIMIT_NOFILE, &files);
+    most_connections_ = files.rlim_cur / 2;
+  }
+
+  [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
+
+  void accept() {
+    if (site_->connections >= most_connections_) return pause();
+    const ExecutorPtr& loop = loops_[turn_++ % loops_.size()];
+    acceptor_.async_accept(loop->context(), [self = shared_from_this(), loop](error_code error, tcp::socket socket) {
+      if (error) return self->pause();
+      loop->post(
+          [connection = std::make_shared<Connection>(self->site_, loop, std::move(socket))] { connection->start(); });
+      self->accept();
+    });
+  }
+
+ private:
+  void pause() {
+    thread_.post_after(20 * kMillisecond, [self = shared_from_this()] { self->accept(); });
+  }
+
+  Executor& thread_;
+  tcp::acceptor acceptor_;
+  std::shared_ptr<Site> site_;
+  std::vector<ExecutorPtr> loops_;
+  std::size_t turn_ = 0;
+  std::size_t most_connections_ = 0;
+};
+
+}  // namespace
+
+Listener::Listener(const Settings& settings, std::vector<ExecutorPtr> loops, Handler& handler) {
+  const std::shared_ptr<Site> site(new Site{handler, settings.timeout, settings.credentials});
+  try {
+    const tcp::endpoint address(asio::ip::make_address(settings.host), settings.port);
+    auto acceptor = std::make_shared<Acceptor>(thread_, address, site, std::move(loops));
+    port_ = acceptor->port();
+    thread_.post([acceptor] { acceptor->accept(); });
+  } catch (const boost::system::system_error& error) {
+    throw InputError(fmt::format("cannot listen on {}:{}: {}", settings.host, settings.port, error.code().message()));
+  }
+}
+
+Listener::~Listener() = default;
+
+}  // namespace hollowmere::api::http

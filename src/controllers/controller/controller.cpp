@@ -1,0 +1,428 @@
+#include "controller/controller.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "admission/admissions.h"
+#include "admission/merger.h"
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "base/prefetch.h"
+#include "controller/proposer.h"
+#include "controller/reads.h"
+#include "controller/standing.h"
+#include "delivery/collector.h"
+#include "feed/feed.h"
+#include "health/monitor.h"
+#include "ledger/features.h"
+#include "repair/service.h"
+
+namespace hollowmere::controller {
+namespace {
+
+constexpr Micros kTick = 10 * kMillisecond;
+constexpr std::size_t kSlowToFree = 2'048;  // bytes of an entry
+constexpr Micros kRetimeWithin = 10 * kSecond;
+constexpr Micros kChoresEvery = 50 * kMillisecond;
+
+}  // namespace
+
+// Passes each event to the parts that it concerns, and decides what is worked on first.
+class Controller::Parts final : private admission::Context {
+ public:
+  Parts(const Settings& given, delivery::Checkpoint notes)
+      : settings(given),
+        deliveries(settings.self, settings.members,
+                   {[this](replica::Member to, delivery::Message message) { send(to, std::move(message)); },
+                    [this](delivery::Message message) { send_to_all(std::move(message)); },
+                    [this](const protocol::AskTallies& ask) { feed.ask_tallies(ask); },
+                    [this](NodeIndex node) { return monitor.absent_at(node); },
+                    [this] { return monitor.awaits_agents(host_time(standing.now)); }},
+                   std::move(notes)) {}
+
+  void on_role(const replica::Role& role) {
+    if (role.leader && role.term != std::exchange(led_term_, role.term)) ++counters.leader_changes;
+    standing.role = role;
+  }
+
+  void on_snapshot(const replica::Snapshot& snapshot) {
+    proposer.on_snapshot();
+    auto loaded = std::make_unique<ledger::Ledger>(ledger::decode_tables(*snapshot.data), settings.remembered);
+    if (standing.ledger && standing.tables().epoch != loaded->tables().epoch) monitor.forget_evidence();
+    agreement.forget();
+    out_.garbage.emplace_back(std::exchange(standing.ledger, std::move(loaded)));
+    deliveries.on_snapshot(standing.tables());
+    standing.applied = snapshot.index;
+    standing.applied_term = snapshot.term;
+    ++counters.snapshots_loaded;
+    out_.events.clear();
+    out_.history_restart = standing.tables().revision;
+    out_.compact.reset();
+    log_bytes_ = log_entries_ = 0;
+    outages_.on_new_ledger();
+    pool.on_new_ledger(*standing.ledger);
+    on_new_plant();
+    admissions.on_new_ledger();
+    repairs.reset(*standing.ledger);
+    merger.on_new_ledger(standing.tables(), standing.now);
+  }
+
+  void on_entry(const replica::Entry& logged, std::optional<LogEntry> decoded) {
+    if (std::exchange(standing.applied_term, logged.term) != logged.term) proposer.on_term(logged.term);
+    standing.applied = logged.index;
+    const ledger::AccessPtr access = standing.tables().access;
+    if (!logged.data->empty()) {
+      const Micros before_us = standing.tables().time_us;
+      std::shared_ptr<const LogEntry> entry = proposer.read(logged.data, std::move(decoded));
+      standing.ledger->advance(entry->plant_us, entry->wall_us);
+      spread_changes();
+      for (const Batch& batch : entry->batches) apply(batch);
+      if (standing.serving()) {
+        if (auto hashing = agreement.on_entry(*standing.ledger, logged.index, before_us))
+          out_.chores.push_back(std::move(*hashing));
+      }
+      if (logged.data->size() >= kSlowToFree) out_.garbage.push_back(std::move(entry));
+    }
+    log_bytes_ += logged.data->size();
+    const bool is_due = ++log_entries_ >= settings.snapshot_entries || log_bytes_ >= settings.snapshot_bytes;
+    // Until it has caught up, a restarted controller knows tokens and revoked keys only from its snapshot.
+    if (!is_due && standing.tables().access == access) return;
+    log_bytes_ = log_entries_ = 0;
+    out_.compact = {logged.index, standing.ledger->view()};
+    ++counters.snapshots_taken;
+  }
+
+  void on_gossip(replica::Member from, Gossip gossip) {
+    std::visit(
+        Overloaded{[&](Proposal& proposal) { proposer.on_proposal(std::move(proposal)); },
+                   [&](FeatureOffer offer) { features.on_offer(from, offer, standing.now); },
+                   [&](Fingerprint fingerprint) { agreement.on_peer(from, fingerprint); },
+                   [&](health::PeerMessage& message) { monitor.on_peer(situation(), from, std::move(message)); },
+                   [&](const delivery::Message& message) { deliveries.on_message(from, message, standing.tables()); }},
+        gossip);
+  }
+
+  void on_request(RequestId id, Request request) {
+    const std::size_t waiting = admissions.size() + reads.size() + deliveries.readers();
+    Write* write = std::get_if<Write>(&request);
+    if (const auto* read = std::get_if<ReadCluster>(&request)) {
+      auto cluster = std::make_shared<Cluster>(describe());
+      if (read->with_view) cluster->agents = monitor.agents(situation());
+      if (read->with_view && standing.ledger) cluster->timings = feed.timings(standing.tables());
+      if (const std::uint32_t version = kSupportedFeatureVersion;
+          standing.ledger && standing.tables().feature_version < version)
+        cluster->not_upgraded = feed.nodes_below(version, standing.tables());
+      cluster->waiting = waiting;
+      const bool caught_up = standing.ledger && !standing.role.quarantined;
+      reply(id,
+            {.view = caught_up && read->with_view ? standing.ledger->view() : nullptr, .cluster = std::move(cluster)});
+    } else if (RefusalPtr unfit = write != nullptr && write->bulk ? nullptr : standing.unfit()) {
+      reply(id, {std::move(unfit)});
+    } else if (waiting >= settings.max_waiting) {
+      reply(id, {make_refusal(Reason::busy, "too many requests are waiting at this controller; try again")});
+    } else if (write != nullptr && !write->dry_run) {
+      admissions.add(id, std::move(*write));
+    } else {
+      reads.add({id, std::move(request), standing.now});
+    }
+  }
+
+  Outbox poll() {
+    if (standing.now >= next_chores_) do_chores();
+    if (standing.ledger) {
+      monitor.work(situation());
+      standing.lags = monitor.lags(situation());
+      if (standing.serving()) feed.work(*standing.ledger, host_time(standing.now), plant_time(standing.plant_now()));
+      repairs.work(*standing.ledger, host_time(standing.now), standing.leading());
+      admissions.work();
+      if (auto garbage = admissions.take_garbage()) out_.garbage.push_back(std::move(garbage));
+      if (standing.serving()) reads.work();
+      out_.notes = deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now());
+      free_drained();
+      out_.submit = proposer.flush();
+      std::ranges::move(standing.ledger->take_chores(), std::back_inserter(out_.chores));
+    }
+    collect_output();
+    counters.lost_proposals = proposer.lost();
+    counters.ledgers_compared = agreement.comparisons();
+    counters.ledgers_differed = agreement.differences();
+    counters.plans = admissions.counters().plans;
+    counters.lost_races = admissions.counters().lost_races;
+    out_.tasks = pool.take_tasks(standing.now);
+    return std::exchange(out_, {});
+  }
+
+  [[nodiscard]] Micros next_poll() const {
+    if (admissions.has_work()) return standing.now;
+    const bool expecting = standing.ledger && (standing.ledger->next_expiry() != kNever || !proposer.is_idle());
+    const Micros due = std::min({next_chores_, admissions.next_due(), micros(monitor.next_work()),
+                                 micros(repairs.next_due().value_or(host_time(kNever)))});
+    return expecting ? std::min(standing.now + kTick, due) : due;
+  }
+
+  const Settings settings;
+  Standing standing{settings.self};
+  Counters counters;
+  job_pool::Pool pool{settings.workers};
+  Proposer proposer{standing, settings.boot, pool,
+                    [this](replica::Member to, Proposal proposal) { send(to, std::move(proposal)); }};
+  FeatureGate features{settings.self, settings.members, kSupportedFeatureVersion, proposer,
+                       [this](replica::Member to, FeatureOffer offer) { send(to, offer); }};
+  Agreement agreement{settings.self, settings.members, [this](Fingerprint fingerprint) { send_to_all(fingerprint); }};
+  health::Monitor monitor{settings.self, settings.members, proposer, standing.clock};
+  delivery::Collector deliveries;
+  feed::Feed feed{proposer,
+                  deliveries.store(),
+                  {[this](std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
+                     return monitor.on_heartbeat(situation(), boot, heartbeat);
+                   },
+                   [this](std::uint64_t boot, const std::vector<NodeIndex>& nodes, protocol::Tallies tallies) {
+                     deliveries.on_tallies(boot, nodes, std::move(tallies), standing.plant_now());
+                   }}};
+  admission::Admissions admissions{*this, proposer, pool, settings.self, settings.members};
+  Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
+  repair::Service repairs{proposer, pool};
+  admission::Merger merger{proposer, pool};
+
+ private:
+  [[nodiscard]] const ledger::Ledger& ledger() const override { return *standing.ledger; }
+  [[nodiscard]] Micros now() const override { return standing.now; }
+  [[nodiscard]] Micros plant_now() const override { return standing.plant_now(); }
+  [[nodiscard]] bool serving() const override { return standing.serving(); }
+  [[nodiscard]] RefusalPtr overdue(Micros since) const override { return standing.overdue(since); }
+  void answer(RequestId id, admission::Answer answer) override {
+    reply(id, {.refusal = std::move(answer.refusal),
+               .revision = answer.revision,
+               .repeated = answer.repeated,
+               .results = std::move(answer.results),
+               .moved = std::move(answer.moved),
+               .draft = std::move(answer.draft)});
+  }
+
+  void send(replica::Member to, Gossip gossip) {
+    out_.to_peers.emplace_back(to, encode(Envelope{standing.tables().epoch, std::move(gossip)}));
+  }
+
+  void send_to_all(Gossip gossip) {
+    const std::string bytes = encode(Envelope{standing.tables().epoch, std::move(gossip)});
+    for (replica::Member member = 0; member < settings.members; ++member) {
+      if (member != settings.self) out_.to_peers.emplace_back(member, bytes);
+    }
+  }
+
+  // Adds the plant, and the revision if the reply has none.
+  void reply(RequestId id, Reply reply) {
+    if (reply.refusal && reply.refusal->reason == Reason::busy) ++counters.turned_away;
+    if (standing.ledger && !standing.role.quarantined) {
+      reply.plant = standing.tables().plant;
+      if (reply.revision == 0) reply.revision = standing.tables().revision;
+    }
+    out_.replies.emplace_back(id, std::move(reply));
+  }
+
+  [[nodiscard]] health::Monitor::Situation situation() const {
+    return {host_time(standing.now), standing.ledger ? &standing.tables() : nullptr,
+            standing.role,           standing.applied,
+            standing.caught_up(),    feed.subscribers()};
+  }
+
+  [[nodiscard]] Cluster describe() const {
+    Cluster cluster{.self = settings.self,
+                    .role = standing.role,
+                    .unfit = standing.unfit(),
+                    .members = monitor.members(situation()),
+                    .counters = counters};
+    if (const auto now = standing.clock.read(host_time(standing.now))) cluster.plant_us = micros(*now);
+    if (!standing.serving()) cluster.role.leader.reset();
+    return cluster;
+  }
+
+  void collect_output() {
+    health::Monitor::Output health = monitor.take_output();
+    for (auto& [peer, message] : health.to_peers) send(peer, std::move(message));
+    out_.verdicts = std::move(health.verdicts);
+    out_.hurry = health.hurry;
+    out_.to_agents = feed.take_orders();
+  }
+
+  void answer_reads(std::vector<Reads::Read>&& ready) {
+    ledger::View view;
+    for (auto& [id, request, arrived] : ready) {
+      if (Write* dry_run = std::get_if<Write>(&request)) {
+        admissions.add(id, std::move(*dry_run));
+      } else if (const auto* counts_read = std::get_if<ReadDelivery>(&request)) {
+        deliveries.read(counts_read->lasting, [this, id = id](const delivery::Counts& counts) {
+          reply(id, {.tallies = counts.tallies, .unheard_agents = counts.unheard_agents});
+        });
+      } else if (const auto* wanted = std::get_if<ReadChain>(&request)) {
+        Result result{standing.ledger->find(wanted->id)};
+        if (!result.status)
+          result.refusal = make_refusal(Reason::not_found, fmt::format("there is no chain {}", wanted->id));
+        reply(id, {.refusal = result.refusal, .results = {result}});
+      } else if (std::holds_alternative<ReadLedger>(request)) {
+        if (!view) view = standing.ledger->view();
+        reply(id, {.view = view});
+      } else {
+        reply(id, {});
+      }
+    }
+  }
+
+  void apply(const Batch& batch) {
+    Proposer::Callbacks callbacks = proposer.take_callbacks(batch);
+    auto next = callbacks.of_commands.begin();
+    in_waves(batch.commands, [&](std::span<const ledger::Command> commands) {
+      standing.ledger->prefetch(commands);
+      for (const ledger::Command& command : commands) {
+        ledger::Outcome outcome = apply(command);
+        // Its hold ends with it, right after the ledger has booked the same, which spares the planners both.
+        if (const auto done = std::exchange(*next++, {})) done({CommitResult::applied, std::move(outcome)});
+      }
+    });
+    for (const auto& done : callbacks.barriers) done();
+  }
+
+  ledger::Outcome apply(const ledger::Command& command) {
+    if (const auto* set = std::get_if<ledger::SetHealth>(&command.action)) {
+      outages_.on_verdicts(*set, standing.tables());
+    }
+    const std::uint64_t plant_version = standing.tables().plant_version;
+    ledger::Outcome outcome = standing.ledger->apply(command);
+    admissions.on_applied(command, outcome);
+    spread_changes();
+    const std::vector<PartIndex> parts = ledger::parts_changed_by(command, standing.ledger->plant());
+    deliveries.on_verdicts(standing.tables(), parts);
+    pool.on_parts(parts);
+    admissions.on_parts(parts);
+    repairs.on_parts(*standing.ledger, parts, host_time(standing.now));
+    if (const auto* agent = std::get_if<ledger::Register>(&command.action)) feed.on_registered(agent->nodes);
+    if (standing.tables().plant_version != plant_version) {
+      pool.on_new_plant();
+      on_new_plant();
+    }
+    return outcome;
+  }
+
+  void spread_changes() {
+    std::vector<ledger::Change> changes = standing.ledger->take_changes();
+    pool.on_changes(changes);
+    for (ledger::Change& change : changes) {
+      repairs.on_change(*standing.ledger, *change.after);
+      admissions.on_change(change.after);
+      merger.on_change(change, standing.now);
+      outages_.on_change(change);
+      out_.events.push_back(change.after);
+      feed.on_change(std::move(change));
+    }
+  }
+
+  void on_new_plant() {
+    feed.start_over(standing.tables());
+    out_.plant = standing.tables().plant;
+  }
+
+  // Any entry moves the ledger's time on, and that is what frees a drained grant.
+  void free_drained() {
+    if (freeing_ || !standing.leading() || standing.ledger->next_expiry() > standing.plant_now() - kTick / 2) return;
+    freeing_ = true;
+    proposer.barrier([this] { freeing_ = false; });
+  }
+
+  // Only just after an outage does the wall clock count, so one that jumps later cannot move a changeover.
+  void retime_changes() {
+    const std::optional<HostTime> resumed_at = standing.clock.resumed_at();
+    if (!resumed_at || standing.now > micros(*resumed_at) + kRetimeWithin || standing.wall_us == 0 ||
+        !standing.tables().has_rules_of(kRelease030) || std::exchange(has_retimed_, true))
+      return;
+    for (const Instant& at : standing.ledger->instants())
+      proposer.propose({ledger::Retime{{standing.plant_now() + at.wall_us - standing.wall_us, at.wall_us}}}, {});
+  }
+
+  void do_chores() {
+    next_chores_ = standing.now + kChoresEvery;
+    if (standing.serving()) {
+      features.tend(standing.tables().feature_version, *standing.role.leader, standing.now,
+                    [&](std::uint32_t version) { return feed.nodes_below(version, standing.tables()).empty(); });
+    }
+    agreement.tend();
+    if (standing.leading()) retime_changes();
+    admissions.tend();
+    merger.tend(standing.now, standing.ledger && standing.leading());
+    reads.expire([this](const Reads::Read& read) {
+      const RefusalPtr refusal = standing.overdue(read.arrived);
+      if (refusal) reply(read.id, {refusal});
+      return refusal != nullptr;
+    });
+  }
+
+  Outbox out_;
+  OutageCounter outages_{counters};
+  replica::Term led_term_ = 0;
+  std::size_t log_bytes_ = 0;
+  std::size_t log_entries_ = 0;
+  Micros next_chores_ = 0;
+  bool freeing_ = false;
+  bool has_retimed_ = false;
+};
+
+Controller::Controller(const Settings& settings, delivery::Checkpoint notes)
+    : parts_(std::make_unique<Parts>(settings, std::move(notes))) {}
+
+Controller::~Controller() = default;
+
+void Controller::on_notice(const replica::Notice& notice, Micros now, std::optional<LogEntry> decoded) {
+  parts_->standing.now = now;
+  std::visit(Overloaded{[&](const replica::Entry& entry) { parts_->on_entry(entry, std::move(decoded)); },
+                        [&](const replica::Snapshot& snapshot) { parts_->on_snapshot(snapshot); },
+                        [&](const replica::Role& role) { parts_->on_role(role); }},
+             notice);
+}
+
+void Controller::on_peer(replica::Member from, Envelope envelope, Micros now) {
+  Standing& standing = parts_->standing;
+  standing.now = now;
+  if (!standing.ledger || from >= parts_->settings.members) return;
+  if (envelope.epoch == standing.tables().epoch) parts_->on_gossip(from, std::move(envelope.gossip));
+}
+
+void Controller::on_request(RequestId id, Request request, Micros now) {
+  parts_->standing.now = now;
+  parts_->on_request(id, std::move(request));
+}
+
+void Controller::on_agent(SessionId session, std::string_view bytes, Micros now) {
+  parts_->standing.now = now;
+  parts_->feed.on_frame(session, bytes);
+}
+
+void Controller::on_agent_closed(SessionId session, Micros now) {
+  parts_->standing.now = now;
+  parts_->feed.on_closed(session);
+}
+
+void Controller::on_planned(job_pool::Finished finished, Micros now) {
+  parts_->standing.now = now;
+  parts_->pool.on_finished(std::move(finished));
+}
+
+void Controller::on_notes_saved(Micros polled) { parts_->deliveries.on_saved(polled); }
+
+Outbox Controller::poll(Micros now, Micros wall_us) {
+  parts_->standing.wall_us = wall_us;
+  parts_->standing.now = now;
+  return parts_->poll();
+}
+
+Micros Controller::next_poll() const {
+  return std::min(parts_->next_poll(), parts_->standing.serving() ? micros(parts_->feed.next_work()) : kNever);
+}
+
+const ledger::Ledger* Controller::ledger() const { return parts_->standing.ledger.get(); }
+
+std::shared_ptr<const delivery::Checkpoint> Controller::notes() const {
+  return ledger() != nullptr ? parts_->deliveries.checkpoint() : nullptr;
+}
+
+const Counters& Controller::counters() const { return parts_->counters; }
+
+}  // namespace hollowmere::controller

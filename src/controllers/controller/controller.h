@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "controller/log_entry.h"
+#include "controller/outbox.h"
+#include "ledger/ledger.h"
+
+namespace hollowmere::controller {
+
+struct Settings {
+  replica::Member self = 0;
+  std::uint32_t members = 3;
+  std::uint64_t boot = 0;     // random for each start of the process
+  std::uint32_t workers = 0;  // as for job_pool::Pool
+  std::size_t max_waiting = 20'000;
+  std::size_t remembered = ledger::kRemembered;  // the same on every member
+  std::size_t snapshot_bytes = 48 << 20;         // of log between snapshots
+  std::size_t snapshot_entries = 100'000;
+};
+
+// One controller's logic, without I/O. Feed it whatever has happened, then poll it. `now` is the host's monotonic
+// clock.
+class Controller {
+ public:
+  explicit Controller(const Settings& settings, delivery::Checkpoint notes = {});
+  ~Controller();
+
+  // The host may have decoded an entry already, by decode_entry with this controller's boot number.
+  void on_notice(const replica::Notice& notice, Micros now, std::optional<LogEntry> decoded = std::nullopt);
+  void on_peer(replica::Member from, Envelope envelope, Micros now);
+  // Every request gets exactly one reply.
+  void on_request(RequestId id, Request request, Micros now);
+  // One frame. A session begins with its first frame; one that makes no sense is closed.
+  void on_agent(SessionId session, std::string_view bytes, Micros now);
+  void on_agent_closed(SessionId session, Micros now);
+  void on_planned(job_pool::Finished finished, Micros now);
+  // The notes from the poll at that time are on the disk. Reads of the delivery counts wait for this.
+  void on_notes_saved(Micros polled);
+
+  [[nodiscard]] Outbox poll(Micros now, Micros wall_us = 0);
+  // When to poll again if nothing happens. Not after `now` while work is left over.
+  [[nodiscard]] Micros next_poll() const;
+
+  // These two are null until the first snapshot.
+  [[nodiscard]] const ledger::Ledger* ledger() const;
+  [[nodiscard]] std::shared_ptr<const delivery::Checkpoint> notes() const;
+  [[nodiscard]] const Counters& counters() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace hollowmere::controller

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "controller/gossip.h"
+#include "controller/request.h"
+#include "feed/outlet.h"
+#include "health/verdict_log.h"
+#include "job_pool/worker.h"
+
+namespace hollowmere::controller {
+
+// The shell numbers requests and agents' connections, and never uses a number twice.
+using admission::RequestId;
+using feed::SessionId;
+
+// What the controller wants done.
+struct Outbox {
+  struct Submit {
+    replica::Term term = 0;
+    replica::Bytes entry;
+  };
+  struct Compact {
+    replica::Index index = 0;
+    ledger::View view;
+  };
+
+  std::optional<Submit> submit;                                   // to the replica
+  bool hurry = false;                                             // for Replica::hurry: chains are out
+  std::vector<std::pair<replica::Member, std::string>> to_peers;  // may be lost, repeated or reordered
+  feed::Orders to_agents;                                         // for every feed::Outlet, in order
+  std::vector<std::vector<job_pool::Task>> tasks;                 // for each worker; may be empty
+  // For watchers, before any reply goes out: a restart drops the kept history, and the events follow that revision.
+  std::optional<Revision> history_restart;
+  std::vector<ChainPtr> events;
+  PlantPtr plant;  // set when it has changed; before the events
+  std::vector<std::pair<RequestId, Reply>> replies;
+  // Encode it with ledger::encode_tables, off this thread, and hand it to the replica. One that comes while the last is
+  // still being saved may be dropped.
+  std::optional<Compact> compact;
+  std::shared_ptr<const delivery::Checkpoint> notes;  // for the next start, in place of the last
+  std::vector<health::VerdictRecord> verdicts;        // to be logged, off this thread
+  // Large things that the controller no longer needs, to be let go of off this thread.
+  std::vector<std::shared_ptr<const void>> garbage;
+  std::vector<ledger::Chore> chores;  // off this thread too
+};
+
+}  // namespace hollowmere::controller

@@ -1,0 +1,27 @@
+#pragma once
+
+// The ledger, as agents are told of it.
+
+#include <absl/container/inlined_vector.h>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "ledger/ledger.h"
+#include "protocol/management.h"
+
+namespace hollowmere::feed {
+
+// The nodes named, and the devices that live with them.
+std::vector<NodeIndex> hosted_by(const Plant& plant, const std::vector<NodeIndex>& named);
+
+protocol::Slice slice_for(const ledger::Tables& tables, std::span<const NodeIndex> hosted);
+
+// The nodes at which it starts, each once.
+absl::InlinedVector<NodeIndex, 4> starts_of(const Plant& plant, const Grant& grant);
+// The node of each place (protocol/places.h). Of a line, that is the node before each hop, and then the sink.
+std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant);
+// Install::ids.
+std::vector<std::string> ids_for(const Plant& plant, const Grant& grant);
+
+}  // namespace hollowmere::feed

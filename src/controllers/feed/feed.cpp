@@ -1,0 +1,352 @@
+#include "feed/feed.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "base/prefetch.h"
+#include "feed/agent_view.h"
+#include "feed/welcome.h"
+#include "ledger/handover.h"
+#include "ledger/prefetch.h"
+#include "model/graph.h"
+#include "model/timers.h"
+
+namespace hollowmere::feed {
+namespace {
+
+// Tables cost a scan of the ledger, so agents that come together share one.
+constexpr Duration kJoinEvery = std::chrono::milliseconds(10);
+// When a controller stalls, all its agents come at once. Making all their tables in one go would stall this one too.
+constexpr std::size_t kNodesJoinedAtOnce = 1'300;
+
+}  // namespace
+
+bool Feed::Session::is_registered(const ledger::Tables& tables) const {
+  return std::ranges::all_of(named, [&](NodeIndex node) { return tables.addresses[node] == hello.address; });
+}
+
+void Feed::on_frame(SessionId id, std::string_view bytes) try {
+  for (Decoder in(bytes); !in.done();) {
+    auto message = in.get<protocol::ToController>();
+    const auto found = sessions_.find(id);
+    if (std::holds_alternative<protocol::Hello>(message) != (found == sessions_.end())) return close(id);
+    const Overloaded take{[&](protocol::Hello& hello) { greet(id, std::move(hello)); },
+                          [&](protocol::Heartbeat& heartbeat) { hear(found->second, std::move(heartbeat)); },
+                          [&](const protocol::Subscribe& subscription) { subscribe(found->second, subscription); },
+                          [&](protocol::Unsubscribe) {
+                            stop_feeding(found->second);
+                            found->second.subscription.reset();
+                          },
+                          [&](protocol::Started& started) {
+                            starts_.push_back({id, std::move(started)});
+                          },
+                          [&](protocol::NoResult& report) { failures_.emplace_back(id, std::move(report)); },
+                          [&](protocol::Tallies& tallies) {
+                            listeners_.tallies(found->second.hello.boot, found->second.named, std::move(tallies));
+                          },
+                          [&](protocol::Timings& timings) { keep(found->second, std::move(timings)); }};
+    std::visit(take, message);
+  }
+} catch (const DecodeError&) {
+  close(id);
+}
+
+void Feed::greet(SessionId id, protocol::Hello hello) {
+  if (hello.version != protocol::kVersion) {
+    return reject(
+        id, fmt::format("the agent speaks version {}, and this controller {}", hello.version, protocol::kVersion));
+  }
+  Session& session = sessions_.emplace(id, Session{id, std::move(hello)}).first->second;
+  look_up_nodes(session);
+  reject_if_old(session);
+}
+
+void Feed::reject_if_old(const Session& session) {
+  if (session.hello.feature_version >= feature_version_) return;
+  reject(session.id, fmt::format("the cluster uses feature version {}, and this agent supports up to {}; install a "
+                                 "newer release of Hollowmere",
+                                 feature_version_, session.hello.feature_version));
+}
+
+std::vector<NodeIndex> Feed::nodes_below(std::uint32_t version, const ledger::Tables& tables) const {
+  std::vector<std::optional<std::uint32_t>> least(tables.addresses.size());
+  for (const auto& [id, session] : sessions_) {
+    for (const NodeIndex node : session.named)
+      least[node] = std::min(least[node].value_or(version), session.hello.feature_version);
+  }
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < least.size(); ++node) {
+    const bool may_run = !tables.addresses[node].empty() && tables.plant->has_part(node_part(node)) &&
+                         tables.health[node_part(node)].condition != Condition::failed;
+    if (least[node] ? *least[node] < version : may_run) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+void Feed::look_up_nodes(Session& session) const {
+  if (!plant_) return;
+  session.named.clear();
+  for (const std::string& name : session.hello.nodes) {
+    const std::optional<NodeIndex> node = plant_->find_node(name);
+    if (node && plant_->home(*node) == *node) session.named.push_back(*node);
+  }
+  std::ranges::sort(session.named);
+  session.hosted = hosted_by(*plant_, session.named);
+}
+
+void Feed::hear(Session& session, protocol::Heartbeat heartbeat) {
+  if (heartbeat.links.nodes != session.hosted) {
+    std::erase_if(heartbeat.links.nodes,
+                  [&](NodeIndex node) { return !std::ranges::binary_search(session.hosted, node); });
+  }
+  const protocol::Ack ack = listeners_.heartbeat(session.hello.boot, heartbeat);
+  if (heartbeat.wants_ack) tell(session, ack);
+}
+
+void Feed::keep(Session& session, protocol::Timings timings) const {
+  std::erase_if(timings.all, [&](const protocol::Measurement& one) {
+    const ResourceIndex resource = one.subject.resource;
+    return !plant_ || !plant_->has_part(part_of(resource)) ||
+           !std::ranges::binary_search(session.hosted, plant_->to(resource)) || !one.recent.is_valid() ||
+           !one.total.is_valid();
+  });
+  session.timings = std::make_shared<const protocol::Timings>(std::move(timings));
+}
+
+std::vector<protocol::TimingsPtr> Feed::timings(const ledger::Tables& tables) const {
+  std::vector<protocol::TimingsPtr> all;
+  for (const auto& [id, session] : sessions_) {
+    if (session.timings && session.is_registered(tables)) all.push_back(session.timings);
+  }
+  return all;
+}
+
+void Feed::subscribe(Session& session, const protocol::Subscribe& subscription) {
+  stop_feeding(session);
+  session.subscription = subscription;
+  session.confirmed = false;
+  log_.barrier([this, id = session.id, number = subscription.number] { admitting_.emplace_back(id, number); });
+}
+
+Feed::Session* Feed::find_subscriber(SessionId id, std::uint64_t number) {
+  const auto found = sessions_.find(id);
+  if (found == sessions_.end()) return nullptr;
+  Session& session = found->second;
+  return session.subscription && session.subscription->number == number ? &session : nullptr;
+}
+
+// Only after the barrier is this controller's plant surely the present one.
+void Feed::admit(Session& session, const ledger::Tables& tables) {
+  // An agent goes on without a node that a plant change has removed, or that a restored backup lacks.
+  if (!session.subscription->had_table) {
+    const std::vector<std::string>& names = session.hello.nodes;
+    for (const std::string& name : names) {
+      if (!plant_->find_node(name) && std::ranges::find(plant_->nodes(), name, &Node::id) == plant_->nodes().end())
+        return reject(session.id, fmt::format("the plant has no node {}", name));
+    }
+    if (session.named.empty()) {
+      return reject(session.id, fmt::format("the plant has no switch or edge node {}",
+                                            names.empty() ? "(none named)" : names.back()));
+    }
+  }
+  if (session.is_registered(tables)) {
+    session.confirmed = true;
+    return joining_.push_back(session.id);
+  }
+  log_.propose({ledger::Register{session.named, session.hello.address}},
+               [this, id = session.id, number = session.subscription->number](const ledger::CommitResult&) {
+                 admitting_.emplace_back(id, number);
+               });
+}
+
+void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
+  if (std::exchange(feature_version_, ledger.tables().feature_version) != feature_version_) {
+    for (auto next = sessions_.begin(); next != sessions_.end();) reject_if_old((next++)->second);
+  }
+  in_waves(starts_, [&](std::span<Start> wave) {
+    ledger::Wave::List<std::string_view> ids;
+    for (const Start& start : wave) ids.push_back(start.started.chain);
+    ledger.prefetch(ids);
+    for (Start& start : wave) propose_start(ledger, std::move(start), plant_now);
+  });
+  starts_.clear();
+  for (auto& [id, report] : std::exchange(failures_, {})) propose_failure(ledger, id, std::move(report));
+  for (const auto& [id, number] : std::exchange(admitting_, {})) {
+    if (Session* session = find_subscriber(id, number)) admit(*session, ledger.tables());
+  }
+  if (!joining_.empty() && now >= next_join_) join(ledger, now, plant_now);
+  for (const SessionId id : std::exchange(old_slices_, {})) {
+    const auto found = sessions_.find(id);
+    if (found == sessions_.end()) continue;
+    Session& session = found->second;
+    session.slice_is_old = false;
+    if (!session.fed) continue;
+    // A dead process's registration may have overtaken its successor's, which makes another when it comes back.
+    session.is_registered(ledger.tables()) ? tell(session, slice_for(ledger.tables(), session.hosted)) : close(id);
+  }
+}
+
+void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime now) {
+  protocol::Started& started = start.started;
+  const ChainPtr chain = ledger.find(started.chain);
+  if (!chain || !is_instant(started.first_release_us)) return;
+  const auto holding = std::ranges::find(chain->grants, started.grant, &Holding::id);
+  if (holding == chain->grants.end() || !ledger::is_news(*holding, started.switched_us)) return;
+  if (!is_common(*holding->grant, start, now)) return;
+  // A source whose clock has jumped ahead must not put its chain's start, and the end of the old grant, into the
+  // future.
+  const Cycles cycles(*holding->spec);
+  Micros& first_us = started.first_release_us;
+  const Micros latest_us = std::max(micros(now), holding->from_us) + cycles.length_us();
+  if (first_us - latest_us > micros(timers::kOverdueAfter))
+    first_us = cycles.first_release(cycles.phase_of(first_us), latest_us);
+  log_.propose(
+      {ledger::Started{std::move(started.chain), started.grant, started.first_release_us, started.switched_us}}, {});
+}
+
+bool Feed::is_common(const Grant& grant, Start& start, PlantTime now) {
+  const auto session = sessions_.find(start.session);
+  if (session == sessions_.end()) return false;
+  const auto sources = starts_of(*plant_, grant);
+  const auto is_its_own = [&](NodeIndex node) { return std::ranges::binary_search(session->second.hosted, node); };
+  const Session* first = owners_[sources.front()];
+  if (std::ranges::all_of(sources, is_its_own)) return first == &session->second;
+
+  // Agents repeat their reports until the grant has started or gone, so old ones can be forgotten. Ids ascend.
+  while (!partial_starts_.empty() && partial_starts_.begin()->second.began + timers::kPromise < now)
+    partial_starts_.erase(partial_starts_.begin());
+  protocol::Started& started = start.started;
+  const auto known =
+      partial_starts_.try_emplace({started.grant, started.switched_us.has_value()}, PartialStart{now}).first;
+  for (const NodeIndex node : sources) {
+    if (is_its_own(node)) known->second.by_source[node] = started;
+  }
+  if (first == nullptr || known->second.by_source.size() < sources.size()) return false;
+  for (const auto& [node, other] : known->second.by_source) {
+    started.first_release_us = std::max(started.first_release_us, other.first_release_us);
+    started.switched_us = std::max(started.switched_us, other.switched_us);
+  }
+  partial_starts_.erase(known);
+  return true;
+}
+
+void Feed::propose_failure(const ledger::Ledger& ledger, SessionId id, protocol::NoResult report) {
+  constexpr std::size_t kLongestCause = 400;
+  const ChainPtr chain = ledger.find(report.chain);
+  const auto is_theirs = [&](const Sink& sink) {
+    return owners_[sink.node] != nullptr && owners_[sink.node]->id == id;
+  };
+  if (chain && ledger::is_on_trial(*chain) && report.cause.size() <= kLongestCause &&
+      std::ranges::any_of(sinks_of(*chain->spec), is_theirs))
+    log_.propose({ledger::FailTrial{std::move(report.chain), report.grant, std::move(report.cause)}}, {});
+}
+
+void Feed::join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
+  next_join_ = now + kJoinEvery;
+  std::size_t nodes = 0;
+  std::vector<SessionId> joined;
+  // The newest session of an agent wins over one that it has left behind.
+  std::ranges::sort(joining_);
+  for (const SessionId id : std::exchange(joining_, {})) {
+    const auto found = sessions_.find(id);
+    if (found == sessions_.end()) continue;
+    Session& session = found->second;
+    if (!session.subscription || !session.confirmed || session.fed) continue;
+    if (!session.is_registered(ledger.tables())) {
+      close(id);
+      continue;
+    }
+    if (nodes >= kNodesJoinedAtOnce) {
+      joining_.push_back(id);
+      continue;
+    }
+    for (const NodeIndex node : session.hosted) {
+      if (owners_[node] != nullptr) close(owners_[node]->id);
+      owners_[node] = &session;
+    }
+    session.fed = true;
+    ++subscribers_;
+    orders_.emplace_back(order::Attach{id, session.hosted});
+    nodes += session.hosted.size();
+    joined.push_back(id);
+  }
+  std::erase_if(joined, [&](SessionId id) { return !sessions_.contains(id); });
+  std::vector<Joiner> joiners;
+  for (const SessionId id : joined) {
+    Session& session = sessions_.at(id);
+    const bool has_counted = std::exchange(session.subscription->had_table, true) && has_devices(session);
+    joiners.push_back({id, session.hosted, has_counted ? counts_.informed_until(session.hello.boot) : kNever});
+    tell(session, protocol::Welcome{session.subscription->number, {std::nullopt, micros(plant_now)}});
+    tell(session, slice_for(ledger.tables(), session.hosted));
+  }
+  if (!joiners.empty()) orders_.emplace_back(std::make_shared<const Welcome>(ledger, std::move(joiners), counts_));
+}
+
+void Feed::on_change(ledger::Change change) {
+  if (subscribers_ > 0) orders_.emplace_back(std::move(change));
+}
+
+void Feed::on_registered(const std::vector<NodeIndex>& nodes) {
+  const auto renew = [&](Session* session) {
+    if (session != nullptr && !std::exchange(session->slice_is_old, true)) old_slices_.push_back(session->id);
+  };
+  for (const NodeIndex node : hosted_by(*plant_, nodes)) {
+    renew(owners_[node]);
+    for (const Plant::Port& port : plant_->ports(node)) renew(owners_[port.to]);
+  }
+}
+
+void Feed::start_over(const ledger::Tables& tables) {
+  plant_ = tables.plant;
+  std::vector<SessionId> leaving;
+  for (auto& [id, session] : sessions_) {
+    stop_feeding(session);
+    look_up_nodes(session);
+    if (!session.subscription || !session.confirmed) continue;
+    // Its address must be registered again. It may be dead and replaced by now, so it has to ask for that itself.
+    (session.is_registered(tables) ? joining_ : leaving).push_back(id);
+  }
+  for (const SessionId id : leaving) close(id);
+  owners_.assign(plant_->nodes().size(), nullptr);
+  orders_.emplace_back(plant_);
+  next_join_ = kLongAgo;
+}
+
+void Feed::ask_tallies(const protocol::AskTallies& ask) {
+  for (auto& [id, session] : sessions_) {
+    if (session.fed && (ask.query != 0 || has_devices(session))) tell(session, ask);
+  }
+}
+
+bool Feed::has_devices(const Session& session) const {
+  return std::ranges::any_of(session.hosted,
+                             [&](NodeIndex node) { return plant_->nodes()[node].kind == NodeKind::device; });
+}
+
+void Feed::reject(SessionId id, std::string why) {
+  orders_.emplace_back(order::Tell{id, encode(protocol::ToAgent(protocol::Rejected{std::move(why)}))});
+  close(id);
+}
+
+void Feed::close(SessionId id) {
+  if (const auto found = sessions_.find(id); found != sessions_.end()) {
+    stop_feeding(found->second);
+    sessions_.erase(found);
+  }
+  orders_.emplace_back(order::Close{id});
+}
+
+void Feed::stop_feeding(Session& session) {
+  if (!std::exchange(session.fed, false)) return;
+  for (const NodeIndex node : session.hosted) owners_[node] = nullptr;
+  --subscribers_;
+  orders_.emplace_back(order::Detach{session.id});
+}
+
+void Feed::tell(const Session& session, const protocol::ToAgent& message) {
+  orders_.emplace_back(order::Tell{session.id, encode(message)});
+}
+
+}  // namespace hollowmere::feed

@@ -1,0 +1,194 @@
+#include "feed/outlet.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "base/prefetch.h"
+#include "feed/agent_view.h"
+#include "ledger/lifecycle.h"
+#include "ledger/prefetch.h"
+#include "model/chain_diff.h"
+#include "model/graph.h"
+#include "model/walk.h"
+#include "protocol/management.h"
+
+namespace hollowmere::feed {
+
+namespace {
+
+void prefetch_statuses(std::span<const Order> orders) {
+  ledger::Wave::List<const Chain*> chains;
+  for (const Order& order : orders) {
+    const auto* change = std::get_if<ledger::Change>(&order);
+    if (change != nullptr && change->before) chains.push_back(change->before.get());
+    if (change != nullptr) chains.push_back(change->after.get());
+  }
+  ledger::prefetch_to_read(chains);
+}
+
+// The nodes that go by a grant's phase: its ends, and those that keep frames for it if it is a fallback.
+Ends followers_of(const Plant& plant, const Holding& holding) {
+  Ends nodes = ends_of(*holding.spec);
+  const Grant& grant = *holding.grant;
+  if (!grant.is_fallback()) return nodes;
+  for (const WalkedHop& hop : walk(plant, grant)) {
+    const bool follows_twin = std::ranges::any_of(hop.after(), [&](HopIndex one) { return one < grant.kept_at; });
+    if (hop.index >= grant.kept_at && follows_twin) nodes.push_back(plant.from(hop.resource));
+  }
+  return nodes;
+}
+
+}  // namespace
+
+void Outlet::take(std::span<const Order> orders, HostTime now) {
+  const Overloaded obey{[&](const ledger::Change& change) { on_change(change, now); },
+                        [&](const order::Tell& tell) {
+                          if (Session* session = find(tell.session)) outgoing(*session) += tell.messages;
+                        },
+                        [&](const order::Attach& order) { attach(order); },
+                        [&](const order::Detach& order) { detach(order.session); },
+                        [&](const order::Close& order) { close(order.session); },
+                        [&](const std::shared_ptr<const Welcome>& order) { welcome(*order); },
+                        [&](const PlantPtr& plant) {
+                          plant_ = plant;
+                          owners_.assign(plant->nodes().size(), nullptr);
+                        }};
+  in_waves(orders, [&](std::span<const Order> wave) {
+    prefetch_statuses(wave);
+    for (const Order& order : wave) std::visit(obey, order);
+  });
+}
+
+Outlet::Session* Outlet::find(SessionId id) {
+  return !serves_ || serves_(id) ? &sessions_.try_emplace(id, Session{id}).first->second : nullptr;
+}
+
+void Outlet::attach(const order::Attach& attach) {
+  ++subscribers_;
+  Session* session = find(attach.session);
+  if (session == nullptr) return;
+  session->nodes = attach.nodes;
+  for (const NodeIndex node : session->nodes) owners_[node] = session;
+}
+
+void Outlet::detach(SessionId id) {
+  --subscribers_;
+  Session* session = find(id);
+  if (session == nullptr) return;
+  for (const NodeIndex node : std::exchange(session->nodes, {})) owners_[node] = nullptr;
+}
+
+void Outlet::close(SessionId id) {
+  Session* session = find(id);
+  if (session == nullptr) return;
+  if (session->unsent) release(*session);
+  out_.close.push_back(id);
+  sessions_.erase(id);
+}
+
+void Outlet::welcome(const Welcome& welcome) {
+  for (const auto& [id, table] : welcome.tables([&](SessionId id) { return find(id) != nullptr; }))
+    outgoing(*find(id)) += table;
+}
+
+// The message waits for at most `hold`, or with none until the next one, and goes sooner if a later one does.
+template <class Make>
+void Outlet::tell_hosts(std::span<const NodeIndex> nodes, Make make, std::optional<Duration> hold, HostTime now) {
+  absl::InlinedVector<Session*, 16> told;
+  for (const NodeIndex node : nodes) {
+    Session* session = owners_[node];
+    if (session != nullptr && std::ranges::find(told, session) == told.end()) told.push_back(session);
+  }
+  if (told.empty()) return;
+  message_.clear();
+  Encoder(message_).put(protocol::ToAgent(make()));
+  for (Session* session : told) {
+    (hold == Duration::zero() ? outgoing(*session) : session->out) += message_;
+    if (hold > Duration::zero() && !session->held_until)
+      held_.emplace_back(session->held_until.emplace(now + *hold), session->id);
+  }
+}
+
+void Outlet::on_change(const ledger::Change& change, HostTime now) {
+  const ChainPtr& before = change.before;
+  const Chain& after = *change.after;
+  const bool rescue = after.state == State::displaced;
+  const bool was_out = before && before->state == State::displaced;
+  const Duration usual_hold = std::max(least_hold_, Duration(flood_.hold(subscribers_, micros(now))));
+  const Duration hold = rescue || was_out ? Duration::zero() : usual_hold;
+  const auto install = [&](const Holding& holding) {
+    const std::vector<NodeIndex> path = path_of(*plant_, *holding.grant);
+    const bool in_flood = micros(hold) >= FloodGauge::kLongHold;
+    tell_hosts(
+        path,
+        [&] {
+          return protocol::Install{holding, path, after.changed_us, rescue, in_flood, ids_for(*plant_, *holding.grant)};
+        },
+        hold, now);
+  };
+  // What is freed goes first, since what is added may take its slots.
+  for_each_only_in(before, change.after, [&](const Holding& holding) {
+    // A grant that has drained carries nothing, so that news is not worth waking an agent: it goes with the next.
+    const bool drained = holding.phase == Phase::draining && ledger::drained_at(holding) <= after.changed_us;
+    const auto remove = [&] { return protocol::Remove{holding.id, after.changed_us}; };
+    tell_hosts(path_of(*plant_, *holding.grant), remove, drained ? std::nullopt : std::optional(hold), now);
+  });
+  for_each_only_in(change.after, before, [&](const Holding& holding) {
+    install(holding);
+    if (!rescue) flood_.count_grant(micros(now));
+  });
+  if (!before) return;
+  for (const Holding& holding : after.grants) {
+    const auto was = std::ranges::find(before->grants, holding.id, &Holding::id);
+    if (was == before->grants.end()) continue;
+    const auto terms = [](const Holding& one) { return std::tie(one.spec, one.from_us, one.until_us, one.tenure); };
+    if (terms(*was) != terms(holding)) install(holding);
+    if (was->phase == holding.phase) continue;
+    const auto update = [&] { return protocol::Update{holding.id, holding.phase, holding.start_us, holding.stop_us}; };
+    tell_hosts(followers_of(*plant_, holding), update, hold, now);
+  }
+  if (before->duty == after.duty) return;
+  const auto end = [&] {
+    return protocol::EndDuty{after.id(), before->duty->generation, ledger::end_of_duty(*before, after)};
+  };
+  if (before->duty && (!after.duty || after.duty->generation != before->duty->generation)) {
+    Ends sinks;
+    for (const Duty& duty : duties_of(*before->duty)) sinks.push_back(duty.sink);
+    tell_hosts(sinks, end, hold, now);
+  }
+  if (!after.duty) return;
+  const Micros tried_from_us = before && !before->duty ? before->handover_us.value_or(0) : 0;
+  for (const Duty& duty : duties_of(*after.duty)) {
+    const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, after.spec->attached, tried_from_us}; };
+    tell_hosts({&duty.sink, 1}, begin, hold, now);
+  }
+}
+
+Outlet::Output Outlet::take_output(HostTime now) {
+  for (const SessionId id : unsent_) {
+    const auto found = sessions_.find(id);
+    if (found != sessions_.end()) release(found->second);
+  }
+  unsent_.clear();
+  for (; !held_.empty() && held_.front().first <= now; held_.pop_front()) {
+    const auto found = sessions_.find(held_.front().second);
+    if (found != sessions_.end() && found->second.held_until == held_.front().first) release(found->second);
+  }
+  return std::exchange(out_, {});
+}
+
+void Outlet::release(Session& session) {
+  session.unsent = false;
+  session.held_until.reset();
+  out_.frames.emplace_back(session.id, std::exchange(session.out, {}));
+}
+
+std::string& Outlet::outgoing(Session& session) {
+  if (!std::exchange(session.unsent, true)) unsent_.push_back(session.id);
+  return session.out;
+}
+
+}  // namespace hollowmere::feed

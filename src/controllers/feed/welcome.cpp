@@ -1,0 +1,105 @@
+#include "feed/welcome.h"
+
+#include "base/codec.h"
+#include "base/prefetch.h"
+#include "feed/agent_view.h"
+#include "ledger/prefetch.h"
+
+namespace hollowmere::feed {
+namespace {
+
+struct Draft {
+  const Joiner* joiner = nullptr;
+  protocol::Table table;
+};
+
+// Null for the nodes of other agents.
+using DraftsByNode = std::vector<Draft*>;
+
+void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& drafts) {
+  for (const Holding& holding : chain.grants) {
+    const std::vector<NodeIndex> path = path_of(plant, *holding.grant);
+    const bool rescue = chain.state == State::displaced && holding.phase == Phase::installing;
+    for (const NodeIndex node : path) {
+      if (drafts[node] == nullptr) continue;
+      std::vector<protocol::Install>& grants = drafts[node]->table.grants;
+      if (grants.empty() || grants.back().holding.id != holding.id)
+        grants.push_back({holding, path, chain.changed_us, rescue, false, ids_for(plant, *holding.grant)});
+    }
+  }
+  if (!chain.duty) return;
+  for (const Duty& duty : duties_of(*chain.duty)) {
+    if (Draft* sink = drafts[duty.sink]) sink->table.duties.push_back({chain.id(), duty, chain.spec->attached});
+  }
+}
+
+std::string finish(Draft draft) {
+  std::string bytes;
+  const auto tell = [&](const protocol::ToAgent& message) { Encoder(bytes).put(message); };
+  const auto end_of = [](const ledger::EndedDuty& ended) {
+    return protocol::EndDuty{ended.chain, ended.duty.generation, ended.until_us};
+  };
+  for (const ledger::EndedDuty& ended : draft.joiner->missed) draft.table.ended.push_back(end_of(ended));
+  tell(std::move(draft.table));
+  // A duty may also have begun while the agent was out of touch.
+  for (const ledger::EndedDuty& ended : draft.joiner->missed) {
+    tell(protocol::BeginDuty{ended.chain, ended.duty});
+    tell(end_of(ended));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Welcome::Welcome(const ledger::Ledger& ledger, std::vector<Joiner> all, const delivery::Store& counts)
+    : plant(ledger.tables().plant),
+      epoch(ledger.tables().epoch),
+      revision(ledger.tables().revision),
+      time_us(ledger.tables().time_us),
+      joiners(std::move(all)) {
+  std::vector<Joiner*> by_node(plant->nodes().size());
+  std::vector<PartIndex> parts;
+  Micros earliest_us = kNever;
+  for (Joiner& joiner : joiners) {
+    earliest_us = std::min(earliest_us, joiner.informed_until);
+    for (const NodeIndex node : joiner.hosted) {
+      by_node[node] = &joiner;
+      parts.push_back(node_part(node));
+    }
+  }
+  chains = ledger.chains_on(parts);
+  ledger.tables().for_each_ended(earliest_us, [&](const ledger::EndedDuty& ended) {
+    for (const Duty& duty : duties_of(ended.duty)) {
+      Joiner* sink = by_node.at(duty.sink);
+      if (sink != nullptr && ended.logged_us >= sink->informed_until && counts.is_counted(ended.chain))
+        sink->missed.emplace_back(ended).duty = duty;
+    }
+  });
+}
+
+std::vector<std::pair<SessionId, std::string>> Welcome::tables(absl::FunctionRef<bool(SessionId)> wanted) const {
+  std::vector<Draft> drafts;
+  drafts.reserve(joiners.size());
+  DraftsByNode by_node(plant->nodes().size());
+  for (const Joiner& joiner : joiners) {
+    if (!wanted(joiner.session)) continue;
+    drafts.push_back({&joiner, {epoch, revision, time_us}});
+    for (const NodeIndex node : joiner.hosted) by_node[node] = &drafts.back();
+  }
+  if (drafts.empty()) return {};
+  in_waves(chains, [&](std::span<const ChainPtr> wave) {
+    ledger::Wave::List<const Chain*> statuses;
+    for (const ChainPtr& chain : wave) statuses.push_back(chain.get());
+    ledger::prefetch_to_read(statuses);
+    for (const Chain* chain : statuses) add_chain(*plant, *chain, by_node);
+  });
+  std::vector<std::pair<SessionId, std::string>> messages;
+  messages.reserve(drafts.size());
+  for (Draft& draft : drafts) {
+    const SessionId session = draft.joiner->session;
+    messages.emplace_back(session, finish(std::move(draft)));
+  }
+  return messages;
+}
+
+}  // namespace hollowmere::feed

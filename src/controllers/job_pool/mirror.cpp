@@ -1,0 +1,71 @@
+#include "job_pool/mirror.h"
+
+#include <absl/container/inlined_vector.h>
+#include <algorithm>
+
+#include "base/prefetch.h"
+
+#include "model/chain_diff.h"
+
+namespace hollowmere::job_pool {
+namespace {
+
+void prefetch_for(const planner::Planner& planner, std::span<const Update* const> wave) {
+  absl::InlinedVector<const Grant*, kWave> grants;
+  for (const Update* update : wave) grants.push_back(update->grant.get());
+  prefetch_hops(grants);
+  planner.prefetch(grants);
+}
+
+void follow_all(planner::Planner& planner, const std::vector<Update>& updates) {
+  std::vector<const Update*> all;
+  all.reserve(updates.size());
+  for (const Update& update : updates) all.push_back(&update);
+  follow(planner, all);
+}
+
+}  // namespace
+
+void add_updates(std::span<const ledger::Change> changes, std::vector<Update>& updates) {
+  for (const auto& [before, after] : changes) {
+    for_each_only_in(before, after, [&](const Holding& holding) { updates.push_back({holding.grant, false}); });
+    for_each_only_in(after, before, [&](const Holding& holding) { updates.push_back({holding.grant, true}); });
+  }
+}
+
+void follow(planner::Planner& planner, std::span<const Update* const> updates) {
+  in_waves(updates, [&](std::span<const Update* const> wave) {
+    prefetch_for(planner, wave);
+    for (const Update* update : wave) {
+      if (update->books) {
+        planner.book(update->grant);
+      } else {
+        planner.release(*update->grant);
+      }
+    }
+  });
+}
+
+void follow(planner::Planner& planner, std::span<const ledger::Change> changes) {
+  std::vector<Update> updates;
+  add_updates(changes, updates);
+  follow_all(planner, updates);
+}
+
+planner::Planner planner_for(const ledger::Tables& tables) {
+  planner::Planner planner(tables.plant);
+  std::vector<Update> updates;
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    if (!chain) return;
+    for (const Holding& holding : chain->grants) updates.push_back({holding.grant, true});
+  });
+  planner.set_attached(tables.programs);
+  planner.set_books_headers(tables.has_rules_of(kRelease030));
+  follow_all(planner, updates);
+  for (PartIndex part = 0; part < tables.health.size(); ++part) {
+    if (!tables.health[part].takes_grants()) planner.set_open(part, false);
+  }
+  return planner;
+}
+
+}  // namespace hollowmere::job_pool

@@ -1,0 +1,53 @@
+#include "job_pool/worker.h"
+
+#include "base/overloaded.h"
+#include "job_pool/mirror.h"
+
+namespace hollowmere::job_pool {
+
+std::optional<Finished> Worker::run(Task task) {
+  std::optional<Finished> finished;
+  std::visit(
+      Overloaded{[&](const task::Load& view) { load(view); }, [&](const task::Updates& updates) { catch_up(*updates); },
+                 [&](const task::SetOpen& set) {
+                   for (const auto& [part, open] : set.parts) planner_->set_open(part, open);
+                   planner_->set_attached(set.programs);
+                   planner_->set_books_headers(set.books_headers);
+                 },
+                 [&](const task::Run& job) { finished = run_job(job); }},
+      task);
+  return finished;
+}
+
+void Worker::load(const task::Load& load) {
+  planner_.reset();  // first, so that two never take memory together
+  if (!load.view) return;
+  planner_ = planner_for(*load.view);
+  sees_holds_ = load.held.has_value();
+  for (const GrantPtr& grant : load.held.value_or(Grants())) planner_->book(grant);
+}
+
+bool Worker::concerns_it(const Update& update) const {
+  if (!sees_holds_) return update.owner != Update::hold;
+  return update.owner != Update::ledger_after_hold && update.planned_by != index_;
+}
+
+void Worker::catch_up(const std::vector<Update>& updates) {
+  std::vector<const Update*> own;
+  own.reserve(updates.size());
+  for (const Update& update : updates) {
+    if (concerns_it(update)) own.push_back(&update);
+  }
+  follow(*planner_, own);
+}
+
+Finished Worker::run_job(const task::Run& job) {
+  if (job.progress->abandoned) return {job.id};
+  Workspace workspace{*planner_, job.view, *job.progress};
+  Finished finished{job.id, job.work(workspace)};
+  if (sees_holds_) return finished;
+  for (const GrantPtr& grant : finished.booked) planner_->release(*grant);
+  return finished;
+}
+
+}  // namespace hollowmere::job_pool

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "job_pool/job.h"
+#include "job_pool/mirror.h"
+
+namespace hollowmere::job_pool {
+
+using JobId = std::uint64_t;
+
+// What the pool tells a worker.
+namespace task {
+
+// Starts afresh from a view. Without one the worker lets go of its planner.
+struct Load {
+  ledger::View view;
+  std::optional<Grants> held;  // unset if it is to mirror the ledger alone
+};
+
+// Every worker reads the same list, so handing it out costs the controller's thread little.
+using Updates = std::shared_ptr<const std::vector<Update>>;
+
+struct SetOpen {
+  std::vector<std::pair<PartIndex, bool>> parts;
+  AttachedProgramsPtr programs;
+  bool books_headers = true;
+};
+
+struct Run {
+  JobId id = 0;
+  Work work;
+  ledger::View view;
+  ProgressPtr progress;
+};
+
+}  // namespace task
+
+using Task = std::variant<task::Load, task::Updates, task::SetOpen, task::Run>;
+
+struct Finished {
+  JobId id = 0;
+  Grants booked;
+  Micros took = 0;  // by the clock of the host, which sets it
+};
+
+// A planner that mirrors the ledger, for a thread of its own.
+class Worker {
+ public:
+  explicit Worker(WorkerIndex index) : index_(index) {}
+
+  // Takes its tasks in the order in which the pool gave them. What it returns goes to Pool::on_finished.
+  std::optional<Finished> run(Task task);
+
+ private:
+  void load(const task::Load& load);
+  [[nodiscard]] bool concerns_it(const Update& update) const;
+  void catch_up(const std::vector<Update>& updates);
+  Finished run_job(const task::Run& job);
+
+  WorkerIndex index_;
+  bool sees_holds_ = false;
+  std::optional<planner::Planner> planner_;
+};
+
+}  // namespace hollowmere::job_pool

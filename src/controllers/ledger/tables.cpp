@@ -1,0 +1,298 @@
+#include "ledger/tables.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+#include <ranges>
+
+#include "base/codec.h"
+#include "ledger/features.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+constexpr std::size_t kPieceBytes = 1 << 20;
+
+constexpr std::uint32_t kVersion = 3;
+
+// The part of the tables that comes before the long lists. A new counter or a new small table goes here.
+struct Head {
+  std::uint64_t epoch = 0;
+  Revision revision = 0;
+  Micros time_us = 0;
+  GrantId next_grant = 0;
+  std::uint64_t plant_version = 0;
+  std::uint64_t openings = 0;
+  std::uint32_t feature_version = 0;
+  std::uint64_t reliefs = 0;
+  std::vector<NominationPtr> nominations;
+  AccessPtr access;
+  std::uint64_t history_count = 0;
+  AttachedProgramsPtr programs;
+  std::optional<BelowPromisePtr> below_promise;
+  TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7,
+       reliefs = 8, nominations = 9, access = 20, history_count = 21, programs = 25, below_promise = 60);
+};
+
+// Of a Head or of Tables.
+template <class Self>
+auto head_of(Self& self) {
+  return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings,
+                  self.feature_version, self.reliefs, self.nominations, self.access, self.programs, self.below_promise);
+}
+
+template <class T>
+void put_all(Encoder& out, const SharedVector<T>& items) {
+  out.put(items.size());
+  items.for_each([&](const T& item) { out.put(item); });
+}
+
+template <class Read>
+void read_all(Decoder& in, Read read) {
+  for (auto left = in.get<std::size_t>(); left > 0; --left) read();
+}
+
+// The encoding repeats a spec for each grant. One copy in memory is enough, but a grant that drains through an edit
+// keeps the spec that it had.
+ChainPtr read_chain(Decoder& in) {
+  auto chain = std::make_shared<Chain>();
+  in.read(*chain);
+  for (Holding& holding : chain->grants) {
+    if (holding.generation == chain->generation && holding.phase != Phase::draining) holding.spec = chain->spec;
+  }
+  return chain;
+}
+
+// Null if the decision is no changeover, or its results are forgotten.
+const Outcome* changeover_at(const Tables& tables, std::size_t position) {
+  const auto& kept = tables.changeovers;
+  const std::size_t at = *std::ranges::partition_point(std::views::iota(kept.begin_position(), kept.end_position()),
+                                                       [&](std::size_t one) { return kept[one].position < position; });
+  return at < kept.end_position() && kept[at].position == position ? kept[at].outcome.get() : nullptr;
+}
+
+// Keeps a ledger that is being read small.
+void do_chores(Tables& tables) {
+  for (const Chore& chore : tables.take_chores()) chore();
+}
+
+}  // namespace
+
+void Tables::add_decision(const Claim& claim, Outcome outcome) {
+  if (outcome.statuses.size() < 2) return decisions.push_back(claim, std::move(outcome));
+  const Revision made = outcome.revision;
+  changeover_statuses += outcome.statuses.size();
+  changeovers.push_back({decisions.end_position(), std::make_shared<const Outcome>(std::move(outcome))});
+  const RefusalPtr forgotten =
+      make_refusal(Reason::history_gone,
+                   fmt::format("this changeover was made at revision {}; its results are no longer kept", made));
+  decisions.push_back(claim, {.revision = made, .refusal = forgotten, .refused_step = Outcome::kNoStep});
+}
+
+Outcome Tables::outcome_at(std::size_t position) const {
+  const Outcome* whole = changeover_at(*this, position);
+  return whole != nullptr ? *whole : decisions.item(position);
+}
+
+void Tables::forget_decision() {
+  if (changeovers.size() > 0 && changeovers[changeovers.begin_position()].position == decisions.begin_position()) {
+    forget_changeover();
+  }
+  decisions.pop_front();
+}
+
+void Tables::forget_changeover() {
+  changeover_statuses -= changeovers[changeovers.begin_position()].outcome->statuses.size();
+  changeovers.pop_front();
+}
+
+void Tables::set_health(PartIndex part, const Health& value) {
+  closed_parts -= health[part].takes_grants() ? 0 : 1;
+  closed_parts += value.takes_grants() ? 0 : 1;
+  health.edit(part) = value;
+}
+
+Health Tables::health_of(PartIndex part, std::optional<ProgramKey> program) const {
+  if (!program) return health[part];
+  if (programs->assumed) return {};
+  const AttachedProgram* known = programs->find(index_of_part(part), ProgramRole::stage, *program);
+  return known != nullptr ? Health{.condition = known->condition, .since_us = known->since_us}
+                          : Health{.condition = Condition::failed, .since_us = time_us};
+}
+
+bool Tables::takes_grant(const Grant& grant) const {
+  if (!programs->can_run(grant)) return false;
+  return closed_parts == 0 || !any_part(*plant, grant, [&](PartIndex part) { return !health[part].takes_grants(); });
+}
+
+std::vector<ChainPtr> Tables::sorted_chains() const {
+  std::vector<std::pair<std::string_view, const ChainPtr*>> by_id;
+  by_id.reserve(chains.size());
+  chains.for_each([&](const ChainPtr& chain) {
+    if (chain) by_id.emplace_back(chain->id(), &chain);
+  });
+  std::ranges::sort(by_id);
+  std::vector<ChainPtr> sorted;
+  sorted.reserve(by_id.size());
+  for (const auto& [id, chain] : by_id) sorted.push_back(*chain);
+  return sorted;
+}
+
+std::vector<ChainPtr> Tables::retired_chains() const {
+  std::vector<ChainPtr> found;
+  for (std::size_t position = retired.begin_position(); position < retired.end_position(); ++position) {
+    if (!retired.label(position).empty()) found.push_back(retired.item(position));
+  }
+  return found;
+}
+
+void Tables::for_each_ended(Micros since_us, absl::FunctionRef<void(const EndedDuty&)> visit) const {
+  for (std::size_t end = ended.end_position(); end > ended.begin_position() && ended[end - 1].logged_us >= since_us;
+       --end)
+    visit(ended[end - 1]);
+}
+
+std::vector<Chore> Tables::take_chores() {
+  std::vector<Chore> chores;
+  retired.take_chores(chores);
+  decisions.take_chores(chores);
+  for (auto& entries : history.topics) entries.take_chores(chores);
+  return chores;
+}
+
+Tables genesis(PlantPtr plant, std::uint64_t epoch, bool without_agents) {
+  Tables tables{.epoch = epoch, .plant = std::move(plant)};
+  tables.feature_version = kSupportedFeatureVersion;
+  tables.programs = std::make_shared<const AttachedPrograms>(AttachedPrograms{.assumed = without_agents});
+  tables.health.grow(tables.plant->part_bound());
+  tables.addresses.grow(tables.plant->nodes().size());
+  for (NodeIndex node = 0; !without_agents && node < tables.plant->nodes().size(); ++node) {
+    tables.set_health(node_part(node), {.condition = Condition::unreachable});
+  }
+  return tables;
+}
+
+void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor) {
+  tables.epoch = epoch;
+  tables.ended = {};
+  tables.nominations.clear();
+  tables.revision = std::max(tables.revision, floor);
+  tables.next_grant = std::max(tables.next_grant, floor);
+  // A client may hold a later revision of a chain from the old history. Its status must not seem to go backwards.
+  const auto renumbered = [&](const ChainPtr& before) {
+    auto chain = std::make_shared<Chain>(*before);
+    chain->revision = ++tables.revision;
+    return chain;
+  };
+  const auto retired = std::exchange(tables.retired, {});
+  for (std::size_t position = retired.begin_position(); position < retired.end_position(); ++position) {
+    const std::string& id = retired.label(position);
+    tables.retired.push_back(id, id.empty() ? retired.item(position) : renumbered(retired.item(position)));
+  }
+  for (std::size_t position = 0; position < tables.chains.end_position(); ++position) {
+    if (const ChainPtr chain = tables.chains[position]) tables.chains.edit(position) = renumbered(chain);
+  }
+}
+
+std::string encode_tables(const Tables& tables, Form form) {
+  // Pages that stay unwritten cost nothing, while growing would hold two copies for a moment.
+  constexpr std::size_t kRoomyStatus = 1024;
+  std::string bytes;
+  bytes.reserve((tables.chains.size() + tables.decisions.size()) * kRoomyStatus);
+  encode_tables(
+      tables, [&](std::string_view piece) { bytes += piece; }, form);
+  return bytes;
+}
+
+void encode_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece, Form form) {
+  std::string piece;
+  Encoder out(piece);
+  const auto put_each = [&](std::size_t begin, std::size_t end, const auto& put_one) {
+    out.put(end - begin);
+    for (std::size_t position = begin; position < end; ++position) {
+      put_one(position);
+      if (piece.size() < kPieceBytes) continue;
+      take_piece(piece);
+      piece.clear();
+    }
+  };
+  Head head{.history_count = tables.history.count};
+  head_of(head) = head_of(tables);
+  out.put(kVersion);
+  out.put(head);
+  out.put(tables.plant->layout());
+  put_all(out, tables.health);
+  put_all(out, tables.addresses);
+  const std::vector<ChainPtr> chains = tables.sorted_chains();
+  put_each(0, chains.size(), [&](std::size_t position) { out.put(chains[position]); });
+  put_each(tables.retired.begin_position(), tables.retired.end_position(), [&](std::size_t position) {
+    const bool stands = !tables.retired.label(position).empty();
+    out.put(stands);
+    if (stands) tables.retired.write_item(position, piece);
+  });
+  put_each(tables.decisions.begin_position(), tables.decisions.end_position(), [&](std::size_t position) {
+    out.put(tables.decisions.label(position));
+    const Outcome* whole = changeover_at(tables, position);
+    whole != nullptr ? out.put(*whole) : tables.decisions.write_item(position, piece);
+  });
+  put_each(form == Form::snapshot ? tables.ended.begin_position() : tables.ended.end_position(),
+           tables.ended.end_position(), [&](std::size_t position) { out.put(tables.ended[position]); });
+  for (std::size_t topic = 0; tables.history.count > 0 && topic < History::kTopics; ++topic) {
+    const auto& entries = tables.history.topics[topic];
+    out.put(tables.history.forgotten_us[topic]);
+    put_each(entries.begin_position(), entries.end_position(), [&](std::size_t position) {
+      out.put(entries.label(position));
+      entries.write_item(position, piece);
+    });
+  }
+  take_piece(piece);
+}
+
+Tables decode_tables(std::string_view bytes) {
+  Decoder in(bytes);
+  if (const auto version = in.get<std::uint32_t>(); version != kVersion) {
+    throw DecodeError(fmt::format("the ledger has format {}, and this program reads up to {}", version, kVersion));
+  }
+  Tables tables;
+  const auto head = in.get<Head>();
+  require_support(head.feature_version);
+  head_of(tables) = head_of(head);
+  auto layout = in.get<Layout>();
+  for (const Link& link : layout.links) {
+    if (std::max(link.a, link.b) >= layout.nodes.size()) throw DecodeError("a link leads to no node");
+  }
+  tables.plant = std::make_shared<const Plant>(std::move(layout));
+  read_all(in, [&] {
+    tables.health.push_back({});
+    tables.set_health(tables.health.size() - 1, in.get<Health>());
+  });
+  read_all(in, [&] { tables.addresses.push_back(in.get<std::string>()); });
+  read_all(in, [&] { tables.chains.push_back(read_chain(in)); });
+  const auto blank = std::make_shared<const Chain>(Chain{std::make_shared<const Spec>()});
+  read_all(in, [&] {
+    const ChainPtr chain = in.get<bool>() ? read_chain(in) : blank;
+    tables.retired.push_back(chain->id(), chain);
+    do_chores(tables);
+  });
+  read_all(in, [&] {
+    const auto claim = in.get<Claim>();
+    tables.add_decision(claim, in.get<Outcome>());
+    do_chores(tables);
+  });
+  read_all(in, [&] { tables.ended.push_back(in.get<EndedDuty>()); });
+  tables.history.count = head.history_count;
+  for (std::size_t topic = 0; tables.history.count > 0 && topic < History::kTopics; ++topic) {
+    in.read(tables.history.forgotten_us[topic]);
+    read_all(in, [&] {
+      const auto label = in.get<History::Label>();
+      tables.history.topics[topic].push_back(label, in.get<HistoryEntry>());
+      do_chores(tables);
+    });
+  }
+  if (!in.done() || tables.health.size() != tables.plant->part_bound() ||
+      tables.addresses.size() != tables.plant->nodes().size()) {
+    throw DecodeError("the ledger's tables do not match its plant");
+  }
+  return tables;
+}
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "job_pool/job.h"
+#include "ledger/ledger.h"
+#include "repair/connectivity.h"
+#include "repair/trial.h"
+
+namespace hollowmere::repair {
+
+// What a round does for one chain.
+struct Task {
+  enum class Result : std::uint8_t {
+    untried,  // it goes back into the queue
+    placed,
+    no_room,
+    cut_off,
+    in_doubt,  // its only place is on a part that may yet turn out to work
+  };
+
+  ChainPtr chain;
+  ledger::Need need;      // means nothing if the task is to explain a revocation
+  bool may_wait = false;  // for a doubt to be settled, rather than be revoked
+
+  Result result = Result::untried;
+  job_pool::Grants grants;
+  GrantId twin = 0;
+  std::vector<GrantId> replaces;
+  RefusalPtr why;  // it has no place, if that is known
+
+  [[nodiscard]] bool only_explains() const { return chain->over() && need.kind < ledger::Need::upcoming; }
+};
+
+// A provisional grant that gives way if a chain of the round would otherwise be revoked.
+struct Victim {
+  ChainPtr chain;
+  GrantId id = 0;
+  GrantPtr grant;
+};
+
+// The planning of one Repair command, in two steps.
+//
+// First any number of threads draft plans for groups of chains, each group as if it were alone. Then one thread merges
+// the drafts in the order of the tasks, and plans again those that collide. So an earlier task never loses room to a
+// later one, and the result does not depend on the number of threads.
+//
+// Each step leaves its planner as it found it. That planner must have booked just what the ledger held when the round
+// was made, or last refreshed.
+class Round {
+ public:
+  struct Options {
+    // Most are expected to find no place. Each is then a group by itself, since a "no" collides with nothing.
+    // Otherwise a group is the chains of one zone or of one batched program, which would all reach for the same room.
+    bool sifts = false;
+    bool explains = false;  // a chain without room gets the numbers, at the cost of several more searches
+    // What a chain may use rather than be revoked, apart from its own grants.
+    std::vector<Victim> victims;  // the last to give way first
+    std::vector<PartIndex> held;
+    std::vector<PartIndex> doubted;  // it cannot use these, but may wait for them
+  };
+
+  using Share = std::pair<std::uint32_t, std::uint32_t>;  // `shares` and `share` of planner::PlanOptions
+
+  Round(const ledger::Tables& tables, std::vector<Task> tasks, Options options);
+
+  // How many threads its drafting can keep busy.
+  [[nodiscard]] std::size_t width() const { return groups_.empty() ? 0 : tasks_.size() / groups_.front().size(); }
+  // Drafts groups until none is left. Several threads may call it at once.
+  void draft(job_pool::Workspace& workspace);
+  // Leaves out the chains that have changed since the round was made.
+  void refresh(const ledger::Ledger& ledger);
+  void merge(job_pool::Workspace& workspace);
+  // Instead of the steps that are left: nothing has been tried.
+  void discard();
+
+  [[nodiscard]] const std::vector<Task>& tasks() const { return tasks_; }
+  [[nodiscard]] const ledger::Repair& command() const { return command_; }
+
+ private:
+  enum class Means : std::uint8_t { usual, last_resort };
+
+  [[nodiscard]] bool has_last_resort(const ledger::Tables& tables, const Task& task) const;
+  void draft_group(job_pool::Workspace& workspace, const std::vector<std::size_t>& group);
+  std::vector<Task*> merge_drafts(job_pool::Workspace& workspace, Trial& trial);
+  void use_last_resort(job_pool::Workspace& workspace, Trial& trial, const std::vector<Task*>& tasks);
+  static bool place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Share share = {});
+  void write_command(job_pool::Workspace& workspace);
+
+  std::vector<Task> tasks_;
+  Options options_;
+  std::vector<std::vector<std::size_t>> groups_;  // of tasks; the largest first
+  std::vector<std::size_t> group_of_;
+  std::vector<bool> stale_;  // beside the tasks
+  std::atomic<std::size_t> next_group_ = 0;
+  std::once_flag surveyed_;
+  std::optional<Connectivity> connectivity_;
+  std::vector<const Victim*> preempted_;
+  ledger::Repair command_;
+};
+
+// Searches once more for what the chain needs, and says what is short. Null if it finds a place after all.
+RefusalPtr explain(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+                   const ledger::Need& need);
+
+}  // namespace hollowmere::repair

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/clocks.h"
+#include "job_pool/pool.h"
+#include "ledger/command_log.h"
+#include "repair/queue.h"
+
+namespace hollowmere::repair {
+
+// A controller's repairs: it runs the queue's rounds on the planner threads, and proposes their commands. Every
+// controller keeps the queue, so that a new leader can go on at once; only the leader works on it.
+class Service {
+ public:
+  Service(ledger::CommandLog& log, job_pool::Pool& pool) : log_(log), pool_(pool) {}
+
+  void reset(const ledger::Ledger& ledger);
+  void on_change(const ledger::Ledger& ledger, const Chain& chain) { queue_.on_change(ledger.tables(), chain); }
+  // Their health or mode has changed.
+  void on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts, HostTime now);
+
+  // Takes the next step, if one is due.
+  void work(const ledger::Ledger& ledger, HostTime now, bool leading);
+  // When work() has something to do though nothing else happens.
+  [[nodiscard]] std::optional<HostTime> next_due() const { return next_due_; }
+
+ private:
+  // A round on its way. Callbacks note what has happened, and work() acts on it.
+  struct Run {
+    enum class Phase : std::uint8_t { drafting, merging, committing };
+
+    std::shared_ptr<Round> round;
+    job_pool::ProgressPtr progress = std::make_shared<job_pool::Progress>();
+    Phase phase = Phase::drafting;
+    std::size_t pending = 0;  // jobs, or the command
+    bool waits = false;
+    // Reports are still gathering. It is planned in case no more come, and is proposed only once that is clear.
+    bool is_early = false;
+  };
+
+  [[nodiscard]] HostTime gathered_at(const ledger::Tables& tables);
+  void start(const std::shared_ptr<Round>& round);
+  void submit(job_pool::Work work, std::size_t thread);
+  void advance(const ledger::Ledger& ledger, HostTime now);
+
+  ledger::CommandLog& log_;
+  job_pool::Pool& pool_;
+  Queue queue_;
+  std::shared_ptr<Run> run_;
+  std::optional<HostTime> next_due_;
+
+  // The links whose reports are gathering, and when the first and the last were reported.
+  std::vector<LinkIndex> reported_;
+  HostTime first_report_;
+  HostTime last_report_;
+};
+
+}  // namespace hollowmere::repair

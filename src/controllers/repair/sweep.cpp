@@ -1,0 +1,113 @@
+#include "repair/sweep.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <algorithm>
+#include <functional>
+#include <optional>
+#include <tuple>
+
+#include "model/remnant.h"
+#include "repair/rehearsal.h"
+#include "repair/what_if.h"
+
+namespace hollowmere::repair {
+namespace {
+
+// Loading a thread's ledger and planner takes as long as some dozen rehearsals.
+constexpr std::size_t kCasesForAThread = 32;
+constexpr std::size_t kMostBytes = std::size_t{1} << 30;
+
+// Only switches forward, so such a part carries the chains that begin or end at the device, and no others.
+std::optional<NodeIndex> device_behind(const Plant& plant, PartIndex part) {
+  const auto is_device = [&](NodeIndex node) { return plant.nodes()[node].kind == NodeKind::device; };
+  const std::uint32_t index = index_of_part(part);
+  if (!is_link_part(part)) return is_device(index) ? std::optional(index) : std::nullopt;
+  for (const NodeIndex end : {plant.links()[index].a, plant.links()[index].b}) {
+    if (is_device(end) && plant.ports(end).size() == 1) return end;
+  }
+  return std::nullopt;
+}
+
+SingleFailure without_reasons(Forecast forecast) {
+  SingleFailure failure{.covered = std::move(forecast.covered),
+                        .replaced = std::move(forecast.replaced),
+                        .gap_us = forecast.longest_gap_us()};
+  for (const Forecast::Loss& loss : forecast.lost)
+    (loss.unavoidable ? failure.unavoidable : failure.lost).push_back(loss.chain);
+  for (const Forecast::Reduced& graph : forecast.reduced) failure.reduced.push_back(graph.chain);
+  return failure;
+}
+
+SingleFailure failure_of_end(PartIndex part, NodeIndex device, const std::vector<ChainPtr>& chains) {
+  SingleFailure failure{.part = part, .at_an_end = true};
+  for (const ChainPtr& chain : chains) {
+    std::vector<NodeIndex> lost = chain->without;
+    lost.push_back(device);
+    (remnant_of(*chain->spec, lost).sinks.empty() ? failure.unavoidable : failure.reduced).push_back(chain);
+  }
+  return failure;
+}
+
+}  // namespace
+
+Sweep::Sweep(const ledger::Tables& tables, job_pool::Progress& progress) : tables_(tables), progress_(progress) {
+  const Plant& plant = *tables.plant;
+  std::vector<std::size_t> riders(plant.part_bound());
+  std::vector<std::vector<ChainPtr>> by_end(plant.nodes().size());
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    if (!chain || chain->over() || chain->is_waiting()) return;
+    for (const NodeIndex end : ends_of(*chain->spec)) by_end[end].push_back(chain);
+    for (const Holding& holding : chain->grants)
+      any_part(plant, *holding.grant, [&](PartIndex part) { return ++riders[part], false; });
+  });
+
+  absl::flat_hash_map<std::vector<PartIndex>, std::size_t> by_silence;
+  for (PartIndex part = 0; part < plant.part_bound(); ++part) {
+    if (!plant.has_part(part)) continue;
+    if (const auto device = device_behind(plant, part)) {
+      if (!by_end[*device].empty()) ends_.push_back(failure_of_end(part, *device, by_end[*device]));
+      continue;
+    }
+    std::vector<PartIndex> silent = silenced_by(plant, {part});
+    if (std::ranges::all_of(silent, [&](PartIndex each) { return riders[each] == 0; })) continue;
+    const auto [known, is_new] = by_silence.try_emplace(std::move(silent), cases_.size());
+    (is_new ? cases_.emplace_back() : cases_[known->second]).parts.push_back(part);
+  }
+  // The longest go first, so that the threads end together.
+  std::ranges::stable_sort(cases_, std::greater(), [&](const Case& one) { return riders[one.parts.front()]; });
+  progress.done = 0;
+  progress.total = cases_.size();
+}
+
+std::size_t Sweep::width() const {
+  const Plant& plant = *tables_.plant;
+  // The ledger and the planner each have a copy of every slot.
+  const std::size_t thread_bytes = 2 * sizeof(std::int32_t) * plant.resource_bound() * plant.timing().slots();
+  return std::max<std::size_t>(std::min(cases_.size() / kCasesForAThread, kMostBytes / (thread_bytes + 1)), 1);
+}
+
+void Sweep::work() {
+  if (next_ >= cases_.size()) return;
+  job_pool::Progress of_one_failure;
+  Rehearsal rehearsal(scratch_copy(tables_, true), of_one_failure, 0);
+  for (std::size_t index = next_++; index < cases_.size() && !progress_.abandoned; index = next_++) {
+    cases_[index].result = without_reasons(forecast_failure(rehearsal, {cases_[index].parts.front()}));
+    ++progress_.done;
+  }
+}
+
+std::vector<SingleFailure> Sweep::finish() && {
+  std::vector<SingleFailure> failures = std::move(ends_);
+  for (const auto& [parts, result] : cases_) {
+    if (result.replaced.empty() && result.reduced.empty() && result.lost.empty() && result.unavoidable.empty())
+      continue;
+    for (const PartIndex part : parts) failures.emplace_back(result).part = part;
+  }
+  std::ranges::sort(failures, std::greater(), [](const SingleFailure& one) {
+    return std::tuple(one.lost.size(), !one.at_an_end, one.unavoidable.size(), one.gap_us, one.replaced.size(),
+                      -std::int64_t{one.part});
+  });
+  return failures;
+}
+
+}  // namespace hollowmere::repair

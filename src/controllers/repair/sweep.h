@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <vector>
+
+#include "job_pool/job.h"
+#include "ledger/tables.h"
+
+namespace hollowmere::repair {
+
+// What the failure of one part would do, as `what_if` says it but without the reasons.
+struct SingleFailure {
+  PartIndex part = 0;
+  bool at_an_end = false;  // it is a device, or a device's only link
+  std::vector<ChainPtr> covered;
+  std::vector<ChainPtr> replaced;
+  std::vector<ChainPtr> reduced;
+  std::vector<ChainPtr> lost;         // for lack of room or time
+  std::vector<ChainPtr> unavoidable;  // lost, since the topology has no way around the part
+  Micros gap_us = 0;                  // the longest of the covered and the replaced
+};
+
+// Fails every node and link by itself.
+class Sweep {
+ public:
+  // Both must outlive this.
+  Sweep(const ledger::Tables& tables, job_pool::Progress& progress);
+
+  // How many threads it can keep busy, each with its own ledger and planner.
+  [[nodiscard]] std::size_t width() const;
+  // Rehearses failures until none is left. Several threads may call it at once, and the result is the same.
+  void work();
+  // The parts whose failure would stop a chain, for a while or for good; the worst first.
+  [[nodiscard]] std::vector<SingleFailure> finish() &&;
+
+ private:
+  // Parts that silence the same ones, such as an edge node and its only link.
+  struct Case {
+    std::vector<PartIndex> parts;
+    SingleFailure result;
+  };
+
+  const ledger::Tables& tables_;
+  job_pool::Progress& progress_;
+  std::vector<SingleFailure> ends_;
+  std::vector<Case> cases_;
+  std::atomic<std::size_t> next_ = 0;
+};
+
+}  // namespace hollowmere::repair

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "planner/planner.h"
+
+namespace hollowmere::repair {
+
+// Changes to a planner's bookings that are undone when the trial ends.
+class Trial {
+ public:
+  explicit Trial(planner::Planner& planner) : planner_(planner) {}
+  Trial(const Trial&) = delete;
+  Trial& operator=(const Trial&) = delete;
+  ~Trial() { undo_to(0); }
+
+  [[nodiscard]] planner::Planner& planner() { return planner_; }
+
+  // Books even past the capacity, and says whether the grant fitted.
+  bool book(const GrantPtr& grant) {
+    undos_.push_back({grant, true});
+    return planner_.book(grant);
+  }
+  void release(const GrantPtr& grant) {
+    undos_.push_back({grant, false});
+    planner_.release(*grant);
+  }
+
+  [[nodiscard]] std::size_t mark() const { return undos_.size(); }
+  void undo_to(std::size_t mark) {
+    for (; undos_.size() > mark; undos_.pop_back()) {
+      const auto& [grant, booked] = undos_.back();
+      booked ? planner_.release(*grant) : void(planner_.book(grant));
+    }
+  }
+
+ private:
+  struct Undo {
+    GrantPtr grant;
+    bool booked = false;
+  };
+
+  planner::Planner& planner_;
+  std::vector<Undo> undos_;
+};
+
+}  // namespace hollowmere::repair

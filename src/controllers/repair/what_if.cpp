@@ -1,0 +1,141 @@
+#include "repair/what_if.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <algorithm>
+#include <optional>
+
+#include "model/protection.h"
+#include "model/walk.h"
+#include "repair/connectivity.h"
+#include "repair/rehearsal.h"
+
+namespace hollowmere::repair {
+namespace {
+
+// From a failure until the first result on a grant that was made at the first alarm, as docs/figures.md measures it.
+constexpr Micros kUsualRepair = 100 * kMillisecond;
+
+// For a chain that goes on without a controller.
+Micros switch_over_gap(const Plant& plant, const Chain& chain, const std::vector<PartIndex>& silent) {
+  const auto is_silent = [&](PartIndex part) { return std::ranges::binary_search(silent, part); };
+  std::optional<Micros> least;
+  for (const Holding& holding : chain.grants) {
+    const Grant& grant = *holding.grant;
+    if (holding.phase == Phase::draining || chain.is_upcoming(holding) || any_part(plant, grant, is_silent)) continue;
+    if (!grant.is_fallback()) return 0;
+    const auto twin = std::ranges::find(chain.grants, holding.twin, &Holding::id);
+    if (twin == chain.grants.end() || std::ranges::none_of(grant.covers, is_silent)) continue;
+    Micros gap = 0;
+    for (const PartIndex part : grant.covers) {
+      if (is_silent(part)) gap = std::max(gap, gap_us(plant, *twin->grant, grant, part));
+    }
+    least = std::min(least.value_or(gap), gap);
+  }
+  return least.value_or(chain.gap_us);
+}
+
+// The stages load side by side, and only where their program is not there already.
+Micros loading_time(const LoadedPrograms& loaded, const Holding& holding) {
+  const Spec& spec = *holding.spec;
+  Micros longest = 0;
+  for (const WalkedHop& job : jobs_of(*holding.grant)) {
+    if (!loaded.find(index_of_resource(job.resource), program_key(spec, job.stage())))
+      longest = std::max<Micros>(longest, spec.stages[job.stage()].startup_us);
+  }
+  return longest;
+}
+
+Micros in_whole_periods(const Grant& grant, Micros us) {
+  const Cycles cycles(grant);
+  return cycles.start_of(cycles.containing(us - 1) + 1);
+}
+
+void mark_unavoidable(const PlantPtr& plant, const std::vector<PartIndex>& silent, std::vector<Forecast::Loss>& lost) {
+  if (lost.empty()) return;
+  const auto otherwise_sound = std::make_shared<ledger::Tables>(ledger::genesis(plant, 1, true));
+  for (const PartIndex part : silent) otherwise_sound->set_health(part, {Condition::failed});
+  const Connectivity left(otherwise_sound);
+  for (Forecast::Loss& loss : lost) loss.unavoidable = left.why_cut_off(*loss.chain->spec).has_value();
+}
+
+Forecast forecast_drain(Rehearsal& rehearsal, const std::vector<PartIndex>& parts, job_pool::Progress& progress) {
+  const ledger::Ledger& ledger = rehearsal.ledger();
+  const std::vector<ChainPtr> riders = ledger.chains_on(parts);
+  rehearsal.apply({ledger::SetMode{parts, Mode::draining}});
+  const std::vector<ChainPtr> left = ledger.chains_on(parts);
+  absl::flat_hash_set<std::string_view> stuck;
+  Forecast forecast;
+  for (const ChainPtr& chain : left) {
+    const auto need = need_of(ledger.tables(), *chain);
+    if (!need || progress.abandoned) continue;
+    RefusalPtr why;
+    if (stuck.size() < Rehearsal::kMostExplained) why = explain(ledger.tables(), rehearsal.planner(), *chain, *need);
+    if (!why) why = make_refusal(Reason::no_room, "there is no room elsewhere now");
+    stuck.insert(chain->id());
+    forecast.lost.push_back({chain, why});
+    ++progress.done;
+  }
+  std::ranges::copy_if(riders, std::back_inserter(forecast.replaced),
+                       [&](const ChainPtr& chain) { return !chain->over() && !stuck.contains(chain->id()); });
+  return forecast;
+}
+
+}  // namespace
+
+Micros Forecast::longest_gap_us() const { return gaps.empty() ? 0 : std::ranges::max(gaps, {}, &Gap::us).us; }
+
+Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& parts) {
+  const ledger::Ledger& ledger = rehearsal.ledger();
+  const Micros since_us = ledger.tables().time_us;
+  struct Fate {
+    ChainPtr at_alarm;
+    ChainPtr at_end;
+    Micros placed_us;
+  };
+  std::vector<Fate> fates;
+  rehearsal.mark();
+  for (const ChainPtr& hit : rehearsal.fail(parts)) {
+    if (hit->over()) continue;
+    const ChainPtr after = ledger.find(hit->id());
+    Micros placed_us = kNever;
+    for (const Holding& holding : after->grants)
+      placed_us = std::min(placed_us, rehearsal.made_at(holding.id).value_or(kNever));
+    fates.push_back({hit, after, placed_us == kNever ? since_us : placed_us});
+  }
+  rehearsal.undo();
+
+  const std::vector<PartIndex> silent = silenced_by(ledger.plant(), parts);
+  Forecast forecast;
+  for (const auto& [at_alarm, at_end, placed_us] : fates) {
+    const ChainPtr chain = ledger.find(at_alarm->id());
+    const Spec& spec = *chain->spec;
+    if (at_end->state == State::revoked || (at_end->is_waiting() && !chain->is_waiting())) {
+      forecast.lost.push_back({chain, *at_end->trouble});
+    } else if (at_end->without.size() > chain->without.size()) {
+      forecast.reduced.push_back({chain, at_end->without});
+    } else if (at_alarm->state == State::displaced || at_alarm->without != chain->without) {
+      forecast.replaced.push_back(chain);
+      if (at_end->grants.empty()) continue;  // it was waiting for the verdict on another part
+      const Holding& best = at_end->grants.front();
+      const Micros us = placed_us - since_us + kUsualRepair + loading_time(ledger.occupancy().programs(), best);
+      forecast.gaps.push_back({chain, in_whole_periods(*best.grant, us)});
+    } else if (spec.standby || spec.protection != Protection::none) {
+      forecast.covered.push_back(chain);
+      forecast.gaps.push_back({chain, switch_over_gap(ledger.plant(), *chain, silent)});
+    }
+  }
+  mark_unavoidable(ledger.tables().plant, silent, forecast.lost);
+  return forecast;
+}
+
+Forecast what_if(const ledger::Tables& tables, const std::vector<PartIndex>& parts, bool drain,
+                 job_pool::Progress* progress) {
+  job_pool::Progress unwatched;
+  job_pool::Progress& watched = progress != nullptr ? *progress : unwatched;
+  // A drain waits for chains that are displaced, and their verdict would never come here.
+  Rehearsal rehearsal(scratch_copy(tables, !drain), watched);
+  watched.total = rehearsal.ledger().chains_on(parts).size();
+  return drain ? forecast_drain(rehearsal, parts, watched) : forecast_failure(rehearsal, parts);
+}
+
+}  // namespace hollowmere::repair

@@ -1,0 +1,296 @@
+#include "server/controller_host.h"
+
+#include <absl/time/clock.h>
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/log.h"
+#include "base/prefetch.h"
+#include "base/priority.h"
+#include "ledger/prefetch.h"
+#include "server/backup.h"
+
+namespace hollowmere::server {
+namespace {
+
+// Less than this is not worth waking another thread for.
+constexpr std::size_t kFewBytes = 4 << 10;
+constexpr std::size_t kFewResults = 8;
+// So long the log is applied before the results go out. Longer, and the requests move in one convoy, for which each
+// thread waits in turn.
+constexpr Micros kSlice = 300;
+
+delivery::Checkpoint notes_in(const replica::Store& store) {
+  const std::optional<std::string> bytes = store.read_notes();
+  return bytes ? decode<delivery::Checkpoint>(*bytes) : delivery::Checkpoint{};
+}
+
+}  // namespace
+
+ControllerHost::ControllerHost(const std::filesystem::path& directory, const Membership& membership,
+                               const Threads& threads)
+    : credentials_(membership.credentials),
+      planners_(threads.planners, [this] { thread_.post([] {}); }),
+      cuts_(membership.addresses.size()),
+      replica_(directory, membership, cuts_),
+      peers_(thread_.loop(), net::Channel::control, membership, cuts_,
+             [this](replica::Member from, std::string_view bytes) { read(from, bytes); }),
+      sessions_(threads.agents, cuts_, thread_.loop(), [this](const Sessions::Arrival& arrival) { hear(arrival); }),
+      self_(membership.self),
+      boot_(net::random_number()),
+      core_({.self = membership.self,
+             .members = static_cast<std::uint32_t>(membership.addresses.size()),
+             .boot = boot_,
+             .workers = threads.planners},
+            notes_in(replica_.idle_store())) {}
+
+ControllerHost::~ControllerHost() {
+  replica_.stop();
+  entry_reader_.stop();
+  thread_.stop();
+  proposal_reader_.stop();
+  courier_.stop();
+  sessions_.stop();
+  planners_.stop();
+  sweeper_.stop();
+  archiver_.stop();
+  history_archiver_.stop();
+  try {
+    if (const auto notes = core_.notes()) replica_.idle_store().save_notes(encode(*notes));
+  } catch (const replica::StoreError& error) {
+    log(Level::warning, "counts_not_saved", {{"cause", error.what()}});
+  }
+}
+
+void ControllerHost::start(const OnFatal& on_fatal) {
+  planners_.start(on_fatal);
+  sweeper_.start("sweeper", on_fatal);
+  for (LoopThread* archiver : {&archiver_, &history_archiver_}) {
+    archiver->start("archiver", on_fatal);
+    archiver->post([] { set_thread_priority(Priority::lower); });
+  }
+  entry_reader_.start("reader", on_fatal);
+  proposal_reader_.start("reader", on_fatal);
+  courier_.start("courier", on_fatal);
+  sessions_.start(on_fatal);
+  thread_.start("controller", on_fatal, [this] { return round(); });
+  replica_.start([this](std::vector<replica::Notice> notices) { read(std::move(notices)); }, on_fatal);
+}
+
+// A leader has its entries decoded already.
+void ControllerHost::read(std::vector<replica::Notice> notices) {
+  for (replica::Notice& notice : notices) {
+    if (const auto* role = std::get_if<replica::Role>(&notice)) leading_ = role->leader == self_;
+    const auto* entry = std::get_if<replica::Entry>(&notice);
+    const replica::Bytes bytes =
+        entry != nullptr && !leading_ && entry->data->size() >= kFewBytes ? entry->data : nullptr;
+    entry_reader_.run(!bytes, [this, bytes, notice = std::move(notice)] {
+      auto decoded = bytes ? std::optional(controller::decode_entry(*bytes, boot_)) : std::nullopt;
+      thread_.post([this, notice, decoded = std::move(decoded)]() mutable {
+        unapplied_.push_back({notice, std::move(decoded)});
+      });
+    });
+  }
+}
+
+void ControllerHost::read(replica::Member from, std::string_view bytes) {
+  proposal_reader_.run(bytes.size() < kFewBytes, [this, from, bytes = std::string(bytes)] {
+    std::optional<controller::Envelope> envelope = controller::read_envelope(bytes);
+    if (!envelope) return;
+    thread_.post([this, from, envelope = std::move(*envelope)]() mutable {
+      core_.on_peer(from, std::move(envelope), monotonic_now());
+    });
+  });
+}
+
+net::Route ControllerHost::route(net::Channel channel) {
+  if (channel == net::Channel::agent) return sessions_.route();
+  return channel == net::Channel::control ? peers_.route() : replica_.route(channel);
+}
+
+void ControllerHost::simulate(std::string_view fault) {
+  cuts_.obey(fault);
+  sessions_.cuts_changed();
+}
+
+void ControllerHost::call(controller::Request request, std::function<void(controller::Reply)> done) {
+  std::unique_lock lock(calls_mutex_);
+  calls_.push_back({std::move(request), std::move(done)});
+  if (calls_.size() > 1) return;
+  lock.unlock();
+  thread_.post([] {});
+}
+
+PlantPtr ControllerHost::plant() const {
+  const std::lock_guard lock(plant_mutex_);
+  return plant_;
+}
+
+ledger::AccessPtr ControllerHost::access() const {
+  const std::lock_guard lock(plant_mutex_);
+  return access_;
+}
+
+std::optional<std::vector<ChainPtr>> ControllerHost::events(Revision after, std::size_t most) const {
+  return history_.read(after, most);
+}
+
+std::string ControllerHost::backup(const ledger::Tables& tables) const {
+  return encode_backup(status().lineage.cluster, tables);
+}
+
+Micros ControllerHost::round() {
+  apply_some();
+  take_plans();
+  take_calls(monotonic_now());
+  const Micros polled = monotonic_now();
+  controller::Outbox outbox = core_.poll(polled, absl::ToUnixMicros(absl::Now()));
+  if (outbox.submit) replica_.submit(outbox.submit->term, std::move(outbox.submit->entry));
+  if (outbox.hurry) replica_.hurry();
+  replica_.applier_ran();
+  for (const auto& [peer, bytes] : outbox.to_peers) peers_.send(peer, bytes);
+  if (outbox.notes) {
+    replica_.save_notes([notes = std::move(outbox.notes)] { return encode(*notes); },
+                        [this, polled] { thread_.post([this, polled] { core_.on_notes_saved(polled); }); });
+  }
+  if (outbox.compact) take_snapshot(*std::exchange(outbox.compact, {}));
+  if (next_snapshot_ && saving_.expired()) take_snapshot(*std::exchange(next_snapshot_, {}));
+  publish(outbox);
+  hand_over(std::move(outbox));
+  const Micros now = monotonic_now();
+  return std::min(unapplied_.empty() ? core_.next_poll() : now, peers_.redial(now));
+}
+
+// With a backlog, the log gets at least as much time as all else has taken.
+void ControllerHost::apply_some() {
+  Micros now = monotonic_now();
+  for (const Micros until = now + std::max(kSlice, now - paused_at_); !unapplied_.empty() && now < until;) {
+    core_.on_notice(unapplied_.front().notice, now, std::move(unapplied_.front().decoded));
+    unapplied_.pop_front();
+    now = monotonic_now();
+  }
+  paused_at_ = unapplied_.empty() ? kNever : now;
+}
+
+void ControllerHost::take_plans() {
+  std::vector<job_pool::Finished> all = planners_.take_finished();
+  in_waves(all, [&](std::span<job_pool::Finished> wave) {
+    for (const job_pool::Finished& finished : wave) prefetch(finished.booked.data());
+    ledger::Wave::List<const Grant*> grants;
+    for (const job_pool::Finished& finished : wave) {
+      if (!finished.booked.empty()) grants.push_back(finished.booked.front().get());
+    }
+    prefetch_hops(grants);
+    const Micros now = monotonic_now();
+    for (job_pool::Finished& finished : wave) core_.on_planned(std::move(finished), now);
+  });
+}
+
+void ControllerHost::sweep(controller::Outbox& outbox) {
+  if (!outbox.verdicts.empty()) {
+    sweeper_.post([verdicts = std::move(outbox.verdicts)] {
+      for (const health::VerdictRecord& verdict : verdicts) log(Level::info, "verdict", describe(verdict));
+    });
+  }
+  if (!outbox.garbage.empty()) sweeper_.post([garbage = std::move(outbox.garbage)] {});
+  for (ledger::Chore& chore : history_.take_chores()) history_archiver_.post(std::move(chore));
+  for (ledger::Chore& chore : outbox.chores) archiver_.post(std::move(chore));
+}
+
+void ControllerHost::take_calls(Micros now) {
+  std::vector<Call> calls;
+  {
+    const std::lock_guard lock(calls_mutex_);
+    calls.swap(calls_);
+  }
+  in_waves(calls, [&](std::span<Call> wave) {
+    prefetch(wave.data(), wave.size());
+    ledger::Wave::List<const ledger::Decide*> decides;
+    for (const Call& call : wave) {
+      const auto* write = std::get_if<controller::Write>(&call.request);
+      const auto* decide = write != nullptr ? std::get_if<ledger::Decide>(&write->command.action) : nullptr;
+      if (decide != nullptr) decides.push_back(decide);
+    }
+    if (core_.ledger() != nullptr) core_.ledger()->prefetch(ledger::wave_of(decides).ids);
+    for (Call& call : wave) {
+      waiting_.emplace(next_request_, std::move(call.done));
+      core_.on_request(next_request_++, std::move(call.request), now);
+    }
+  });
+}
+
+void ControllerHost::publish(controller::Outbox& outbox) {
+  if (outbox.plant) {
+    const std::lock_guard lock(plant_mutex_);
+    outbox.garbage.push_back(std::exchange(plant_, outbox.plant));
+  }
+  if (const ledger::Ledger* ledger = core_.ledger(); ledger != nullptr && ledger->tables().access != access_) {
+    std::vector<std::string> revoked;
+    for (const ledger::RevokedKey& key : ledger->tables().access->revoked) revoked.push_back(key.sha256);
+    credentials_.revoke(revoked);
+    const std::lock_guard lock(plant_mutex_);
+    access_ = ledger->tables().access;
+  }
+}
+
+// One wake-up of the courier stands for a dozen of other threads.
+void ControllerHost::hand_over(controller::Outbox outbox) {
+  std::vector<Done> waiters;
+  waiters.reserve(outbox.replies.size());
+  for (const auto& [request, reply] : outbox.replies) {
+    auto waiter = waiting_.extract(request);
+    CHECK(waiter);
+    waiters.push_back(std::move(waiter.mapped()));
+  }
+  std::size_t results = waiters.size() + outbox.events.size();
+  for (const std::vector<job_pool::Task>& tasks : outbox.tasks) results += tasks.size();
+  courier_.run(results <= kFewResults, [this, outbox = std::move(outbox), waiters = std::move(waiters)]() mutable {
+    deliver(outbox, waiters);
+  });
+}
+
+// A client that has its reply must find that revision in the history.
+void ControllerHost::deliver(controller::Outbox& outbox, const std::vector<Done>& waiters) {
+  planners_.give(std::move(outbox.tasks));
+  const bool news = outbox.history_restart || !outbox.events.empty();
+  if (outbox.history_restart) history_.restart(*outbox.history_restart, outbox.garbage);
+  if (news) history_.append(std::move(outbox.events), outbox.garbage);
+  for (std::size_t index = 0; index < waiters.size(); ++index) waiters[index](std::move(outbox.replies[index].second));
+  if (news) wake_watchers_();
+  sessions_.send(std::move(outbox.to_agents));
+  sweep(outbox);
+}
+
+// A view keeps old statuses alive, so a second one waits for a slow disk only if it has other tokens.
+void ControllerHost::take_snapshot(controller::Outbox::Compact compact) {
+  sweeper_.post([outdated = std::exchange(next_snapshot_, {})] {});
+  if (!saving_.expired()) {
+    if (compact.view->access == saved_access_) return sweeper_.post([dropped = std::move(compact)] {});
+    next_snapshot_ = std::move(compact);
+    return;
+  }
+  saved_access_ = compact.view->access;
+  const replica::Index index = compact.index;
+  auto state = std::make_shared<replica::Source::element_type>([index, view = std::move(compact.view)](auto& sink) {
+    const Micros began = monotonic_now();
+    std::size_t bytes = 0;
+    ledger::encode_tables(*view, [&](std::string_view piece) {
+      sink(piece);
+      bytes += piece.size();
+    });
+    log(Level::info, "snapshot_taken", {{"index", index}, {"bytes", bytes}, {"took_us", monotonic_now() - began}});
+  });
+  saving_ = state;
+  replica_.compact(index, std::move(state));
+}
+
+void ControllerHost::hear(const Sessions::Arrival& arrival) {
+  if (arrival.frame) {
+    core_.on_agent(arrival.session, *arrival.frame, monotonic_now());
+  } else {
+    core_.on_agent_closed(arrival.session, monotonic_now());
+  }
+}
+
+}  // namespace hollowmere::server

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <deque>
+#include <filesystem>
+#include <mutex>
+
+#include "controller/controller.h"
+#include "server/history.h"
+#include "server/planner_threads.h"
+#include "server/relay.h"
+#include "server/replica_host.h"
+#include "server/service.h"
+#include "server/sessions.h"
+
+namespace hollowmere::server {
+
+struct Threads {
+  std::uint32_t planners = 0;  // as for job_pool::Pool
+  std::uint32_t agents = 1;    // for their connections
+};
+
+// The controller's core on its thread, with every thread that works for it.
+class ControllerHost final : public Service {
+ public:
+  // Throws replica::StoreError.
+  ControllerHost(const std::filesystem::path& directory, const Membership& membership, const Threads& threads);
+  ~ControllerHost() override;
+
+  // Calls made before this wait for it.
+  void start(const OnFatal& on_fatal);
+
+  [[nodiscard]] net::Route route(net::Channel channel);
+  // A line for Cuts::obey.
+  void simulate(std::string_view fault);
+
+  void call(controller::Request request, std::function<void(controller::Reply)> done) override;
+  [[nodiscard]] PlantPtr plant() const override;
+  [[nodiscard]] ledger::AccessPtr access() const override;
+  [[nodiscard]] std::optional<std::vector<ChainPtr>> events(Revision after, std::size_t most) const override;
+  void on_events(std::function<void()> wake) override { wake_watchers_ = std::move(wake); }
+  [[nodiscard]] std::string backup(const ledger::Tables& tables) const override;
+  [[nodiscard]] replica::Status status() const override { return replica_.status(); }
+
+ private:
+  using Done = std::function<void(controller::Reply)>;
+  struct Call {
+    controller::Request request;
+    Done done;
+  };
+  struct Notice {
+    replica::Notice notice;
+    std::optional<controller::LogEntry> decoded;
+  };
+
+  void read(std::vector<replica::Notice> notices);
+  void read(replica::Member from, std::string_view bytes);
+  Micros round();
+  void apply_some();
+  void take_plans();
+  void take_calls(Micros now);
+  void publish(controller::Outbox& outbox);
+  void hand_over(controller::Outbox outbox);
+  void deliver(controller::Outbox& outbox, const std::vector<Done>& waiters);
+  void sweep(controller::Outbox& outbox);
+  void take_snapshot(controller::Outbox::Compact compact);
+  void hear(const Sessions::Arrival& arrival);
+
+  net::Credentials credentials_;
+  LoopThread thread_;
+  LoopThread sweeper_;
+  LoopThread archiver_;          // of the ledger
+  LoopThread history_archiver_;  // and of the revisions
+  Relay entry_reader_;           // decodes for the replica's thread
+  Relay proposal_reader_;        // and for the controller's
+  Relay courier_;                // takes each round's results to the other threads
+  PlannerThreads planners_;
+  Cuts cuts_;
+  ReplicaHost replica_;
+  Peers peers_;
+  Sessions sessions_;
+  History history_{ledger::kRemembered};
+  std::function<void()> wake_watchers_ = [] {};
+
+  const replica::Member self_;
+  const std::uint64_t boot_;
+  bool leading_ = false;  // for the replica's thread alone
+
+  // For the controller's thread alone.
+  controller::Controller core_;
+  std::deque<Notice> unapplied_;
+  Micros paused_at_ = kNever;  // when applying last left some for later
+  replica::Source::weak_type saving_;
+  ledger::AccessPtr saved_access_;  // of the last snapshot that was begun
+  std::optional<controller::Outbox::Compact> next_snapshot_;
+  controller::RequestId next_request_ = 1;
+  absl::flat_hash_map<controller::RequestId, Done> waiting_;
+
+  std::mutex calls_mutex_;
+  std::vector<Call> calls_;
+  mutable std::mutex plant_mutex_;
+  PlantPtr plant_;
+  ledger::AccessPtr access_;  // under the same lock
+};
+
+}  // namespace hollowmere::server
