@@ -1,4 +1,4 @@
-"""Promise 2: books every revision again by the contract's rules, with none of the product's code."""
+"""Promise 2: books every revision again by the rules of docs/model.md, with none of the product's code."""
 import json
 import subprocess
 from collections import Counter, defaultdict

@@ -16,11 +16,11 @@ def answers_are_well_formed(history):
     for call in history.entries["call"]:
         code, reply = call["code"], call["reply"]
         if code not in EXPECTED_CODES:
-            yield Violation("contract", f"op {call['op']} was a good request, and got {code}: {reply}")
+            yield Violation("well formed", f"op {call['op']} was a good request, and got {code}: {reply}")
         elif code and code >= 400 and not (isinstance(reply, dict) and reply.get("reason") and reply.get("message")):
-            yield Violation("contract", f"op {call['op']} got {code} without a reason and a message")
+            yield Violation("well formed", f"op {call['op']} got {code} without a reason and a message")
         elif code == 404 and "revision" not in reply:
-            yield Violation("contract", f"op {call['op']} got 404 without the ledger's revision")
+            yield Violation("well formed", f"op {call['op']} got 404 without the ledger's revision")
 
 
 def _contains(whole, part):

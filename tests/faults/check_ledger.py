@@ -28,7 +28,7 @@ def statuses_are_whole(history):
     for before, status in history.transitions():
         state, where = status["state"], f"{status['id']} at revision {status['revision']}"
         if state not in STATES:
-            yield Violation("contract", f"{where} has the state {state}")
+            yield Violation("well formed", f"{where} has the state {state}")
         if state in ("displaced", "revoked") and not (status.get("reason") and status.get("message")):
             yield Violation("revocations are told", f"{where} is {state} without a reason and a message")
         if state == "revoked" and (status["grants"] or fallbacks(status)):

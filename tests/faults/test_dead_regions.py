@@ -4,7 +4,7 @@ import time
 from contextlib import contextmanager
 
 import arena
-from test_contract import chain
+from test_http_api import chain
 from test_manual import ManualTest, job
 
 LONGER_THAN_ANY_VERDICT_S = 2

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 
 import arena
 from local_cluster import BINARY
-from test_contract import PATIENCE_S, PERIOD_US, ContractTest, chain
+from test_http_api import PATIENCE_S, PERIOD_US, ApiTest, chain
 
 
 def job(*nodes, wcet_us=500, **changes):
@@ -18,7 +18,7 @@ def parts(grant):
     return {hop.get("link") or hop["node"] for hop in grant["hops"]}
 
 
-class ManualTest(ContractTest):
+class ManualTest(ApiTest):
     def tearDown(self):
         super().tearDown()
         self.until(lambda: self.expect(200, "GET", "/v1/cluster")["ready"])

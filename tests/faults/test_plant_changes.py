@@ -3,7 +3,7 @@ import time
 
 import arena
 from endpoint import wait_for
-from test_contract import PATIENCE_S
+from test_http_api import PATIENCE_S
 from test_manual import ManualTest, job
 
 ROUNDS = 15

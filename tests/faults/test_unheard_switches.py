@@ -4,7 +4,7 @@ import time
 from contextlib import contextmanager
 
 import arena
-from test_contract import chain
+from test_http_api import chain
 from test_manual import ManualTest, parts
 
 SECOND_LINK = {"id": "cam-0.rack-a", "a": "cam-0", "b": "rack-a", "mbps": 1000}

@@ -1,4 +1,4 @@
-"""Holds a live cluster to the HTTP API's contract, one sentence at a time, spreading the requests over controllers."""
+"""Holds a live cluster to docs/api.md, one sentence at a time, spreading the requests over controllers."""
 import itertools
 import signal
 import tempfile
@@ -22,12 +22,12 @@ def heavy(**changes):
     return chain(stages=[{"wcet_us": 6000, "out_bytes": 64, "on": ["busy"]}], **changes)
 
 
-class ContractTest(unittest.TestCase):
+class ApiTest(unittest.TestCase):
     CONTROLLERS = 3
 
     @classmethod
     def setUpClass(cls):
-        folder = cls.enterClassContext(tempfile.TemporaryDirectory(prefix="hollowmere-contract-"))
+        folder = cls.enterClassContext(tempfile.TemporaryDirectory(prefix="hollowmere-api-"))
         cls.cluster = cls.enterClassContext(LocalCluster(folder, arena.plant(), cls.CONTROLLERS))
         cls.turns = itertools.cycle(range(cls.CONTROLLERS))
 
@@ -76,7 +76,7 @@ class ContractTest(unittest.TestCase):
         self.until(lambda: not any(status["grants"] for status in self.ledger()["chains"]))
 
 
-class Requests(ContractTest):
+class Requests(ApiTest):
     def test_each_request_but_healthz_needs_the_token(self):
         before = self.ledger()
         calls = [("PUT", "/v1/chains/x", {"id": "x", **chain()}), ("DELETE", "/v1/chains/x", None),
@@ -305,7 +305,7 @@ class Requests(ContractTest):
             self.assertEqual((len(cluster["controllers"]), len(cluster["agents"])), (3, len(self.cluster.agents)))
 
 
-class AwayControllers(ContractTest):
+class AwayControllers(ApiTest):
     def test_a_watcher_can_resume_on_a_controller_that_is_behind(self):
         behind = (self.cluster.leader() + 1) % 3
         self.cluster.controllers[behind].command("cut peers")
