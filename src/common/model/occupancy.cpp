@@ -33,6 +33,7 @@ Occupancy::Occupancy(PlantPtr plant, bool is_blind) : is_blind_(is_blind) { set_
 
 void Occupancy::set_plant(PlantPtr plant) {
   plant_ = std::move(plant);
+  last_chain_ = kNoChain;
   rows_.resize(plant_->resource_bound());
   for (ResourceIndex resource = 0; resource < rows_.size(); ++resource)
     rows_[resource].capacity = plant_->capacity(resource);
@@ -45,12 +46,13 @@ bool Occupancy::book(const GrantPtr& grant) {
     within = add(grant->hops, *grant, 1);
   } else {
     auto& booked = by_chain_[grant->chain];
-    const std::vector<Draw> before = draws_of(booked);
+    const std::vector<Draw> before = present_draws(grant->chain, booked);
     within = add_beside(*grant, booked, 1);
     booked.push_back(grant);
     if (!grant->seats.empty()) change_seats(seats_of(std::span(booked).first(booked.size() - 1)), seats_of(booked));
-    if (const std::vector<Draw> after = draws_of(booked); after != before || !grant->seats.empty()) {
-      change_draws(before, after);
+    last_draws_ = draws_of(booked);
+    if (last_draws_ != before || !grant->seats.empty()) {
+      change_draws(before, last_draws_);
       within = is_within(*grant);
     } else if (booked.size() > 1 && !is_blind_) {
       // It must not inherit a slot that its chain overbooks.
@@ -83,14 +85,19 @@ void Occupancy::release(const Grant& grant) {
   const auto own =
       std::ranges::find_if(booked, [&](const GrantPtr& one) { return one.get() == &grant || *one == grant; });
   CHECK(own != booked.end());
-  const std::vector<Draw> before = draws_of(booked);
+  const std::vector<Draw> before = present_draws(grant.chain, booked);
   const std::vector<TakenSeat> seated = grant.seats.empty() ? std::vector<TakenSeat>() : seats_of(booked);
   const GrantPtr kept_alive = std::move(*own);
   booked.erase(own);
   if (!grant.seats.empty()) change_seats(seated, seats_of(booked));
   add_beside(grant, booked, -1);
-  if (!before.empty() || std::ranges::any_of(booked, &Grant::is_fallback)) change_draws(before, draws_of(booked));
+  last_draws_ = draws_of(booked);
+  if (last_draws_ != before) change_draws(before, last_draws_);
   if (booked.empty()) by_chain_.erase(chain);
+}
+
+std::vector<Draw> Occupancy::present_draws(ChainKey chain, std::span<const GrantPtr> siblings) {
+  return std::exchange(last_chain_, chain) == chain ? std::move(last_draws_) : draws_of(siblings);
 }
 
 std::vector<Draw> Occupancy::draws_of(std::span<const GrantPtr> siblings) const {

@@ -65,6 +65,7 @@ class Occupancy {
 
   bool add_beside(const Grant& grant, std::span<const GrantPtr> siblings, std::int32_t sign);
   bool add(std::span<const Hop> hops, const Grant& grant, std::int32_t sign);
+  std::vector<Draw> present_draws(ChainKey chain, std::span<const GrantPtr> siblings);
   [[nodiscard]] std::vector<Draw> draws_of(std::span<const GrantPtr> siblings) const;
   [[nodiscard]] std::vector<TakenSeat> seats_of(std::span<const GrantPtr> siblings) const;
   void change_seats(const std::vector<TakenSeat>& before, const std::vector<TakenSeat>& after);
@@ -81,6 +82,9 @@ class Occupancy {
   absl::flat_hash_map<ChainKey, absl::InlinedVector<GrantPtr, 1>> by_chain_;
   absl::flat_hash_map<ResourceIndex, Reserve> reserves_;
   absl::flat_hash_map<NodeIndex, Batches> batches_;
+  // A chain's grants come and go one after another, so the draws of the last one that changed are kept.
+  ChainKey last_chain_ = kNoChain;
+  std::vector<Draw> last_draws_;
   LoadedPrograms programs_;
   // For each program on a node, the attached chains that call it, with the number of their uses of it.
   absl::flat_hash_map<std::pair<NodeIndex, ProgramKey>, absl::flat_hash_map<ChainKey, std::int32_t>> callers_;

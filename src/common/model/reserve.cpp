@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <iterator>
+#include <numeric>
+#include <optional>
 #include <utility>
 
 #include "base/check.h"
@@ -17,11 +19,15 @@ std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t sl
   }
   const std::size_t ordinary = carrying.size();
   for (auto fallback = grants.begin(); fallback != grants.end(); ++fallback) {
+    // Mostly all of its parts have the same grants beside it.
+    std::optional<decltype(carrying)> beside;
+    std::vector<Hop> beyond;
     for (const PartIndex part : (*fallback)->covers) {
       carrying.resize(ordinary);
       std::copy_if(grants.begin(), fallback, std::back_inserter(carrying),
                    [&](const Grant* earlier) { return std::ranges::binary_search(earlier->covers, part); });
-      for (const Hop& hop : sharing.budget_beyond(**fallback, carrying)) {
+      if (beside != carrying) beyond = sharing.budget_beyond(**fallback, beside.emplace(carrying));
+      for (const Hop& hop : beyond) {
         if (hop.seats > 0) continue;
         for_each_in_pattern((*fallback)->rate, hop.runs, [&](const Run& run) {
           draws.push_back({hop.resource, part, pattern_slots(**fallback, slot_us), run.first, run.count, run.amount});
@@ -60,6 +66,7 @@ void Reserve::add(std::span<const Draw> draws, std::int32_t slots) {
   thread_local std::vector<std::int32_t> drawn;
   add_up(all, drawn);
   for (std::int32_t slot = 0; slot < slots; ++slot) most_[slot] = std::max(most_[slot], drawn[slot]);
+  total_ = std::accumulate(most_.begin(), most_.end(), std::int64_t{0});
 }
 
 // Only the slots in which this part drew the most can fall, and mostly another part is soon found to draw as much.
@@ -89,6 +96,7 @@ void Reserve::remove(std::span<const Draw> draws) {
       return (most_[was.first] = std::max(most_[was.first], drawn[was.first])) == was.second;
     });
   }
+  total_ = std::accumulate(most_.begin(), most_.end(), std::int64_t{0});
 }
 
 }  // namespace hollowmere

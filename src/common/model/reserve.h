@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <compare>
 #include <cstdint>
-#include <numeric>
 #include <span>
 #include <vector>
 
@@ -36,7 +35,7 @@ class Reserve {
   [[nodiscard]] bool empty() const { return by_part_.empty(); }
   // It repeats over the hyperperiod.
   [[nodiscard]] std::span<const std::int32_t> row() const { return most_; }
-  [[nodiscard]] std::int64_t total() const { return std::accumulate(most_.begin(), most_.end(), std::int64_t{0}); }
+  [[nodiscard]] std::int64_t total() const { return total_; }
   // What this part's failure would draw on each slot of the row.
   void read_draws(PartIndex part, std::vector<std::int32_t>& drawn) const;
 
@@ -46,6 +45,7 @@ class Reserve {
   // A row for each part would be mostly zeros, and a large plant has millions of pairs of a part and a resource.
   absl::flat_hash_map<PartIndex, std::vector<Draw>> by_part_;
   std::vector<std::int32_t> most_;
+  std::int64_t total_ = 0;
 };
 
 }  // namespace hollowmere

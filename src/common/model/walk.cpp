@@ -16,23 +16,23 @@ void for_each_hop(NodeIndex first_source, const Grant& grant, Visit visit) {
     const Hop& hop = grant.hops[index];
     const Wire* wire = index < grant.wiring.size() ? &grant.wiring[index] : nullptr;
     if (!is_link_resource(hop.resource)) message = made_by(jobs++);
-    visit(WalkedHop(hop, index, wire != nullptr ? wire->message : message, wire));
+    visit(hop, index, wire != nullptr ? wire->message : message, wire);
   }
 }
 
 }  // namespace
 
-Walk walk(NodeIndex first_source, const Grant& grant) {
+[[gnu::flatten]] Walk walk(NodeIndex first_source, const Grant& grant) {
   Walk hops;
   hops.reserve(grant.hops.size());
-  for_each_hop(first_source, grant, [&](const WalkedHop& hop) { hops.push_back(hop); });
+  for_each_hop(first_source, grant, [&](const auto&... parts) { hops.emplace_back(parts...); });
   return hops;
 }
 
 Walk jobs_of(const Grant& grant) {
   Walk jobs;
-  for_each_hop(0, grant, [&](const WalkedHop& hop) {
-    if (hop.is_job()) jobs.push_back(hop);
+  for_each_hop(0, grant, [&](const Hop& hop, const auto&... place) {
+    if (!is_link_resource(hop.resource)) jobs.emplace_back(hop, place...);
   });
   return jobs;
 }

@@ -133,6 +133,7 @@ void Bookings::release(const Grant& grant) {
 
 // After the grant has been booked or released.
 void Bookings::count(const Grant& grant, std::int32_t sign) {
+  forget_answers();
   if (grant.is_fallback() || !grant.seats.empty()) meter_reserve(grant);
   if (grant.is_fallback()) return;
   open_batches_.count_jobs(grant, sign);
@@ -287,8 +288,37 @@ Bookings::Surveys& Bookings::surveys_for(std::int32_t period, const Rate& rate) 
   return surveys_by_period_[rate ? std::pair(rate.slots, rate.instances) : std::pair(period, 1)];
 }
 
+void Bookings::forget_answers() {
+  const auto clear = [](auto&... maps) { ((maps.empty() ? void() : maps.clear()), ...); };
+  clear(answers_.lent, answers_.vacancies, answers_.calls, answers_.longest_calls);
+}
+
+void Bookings::set_attached(AttachedProgramsPtr programs) {
+  attached_ = std::move(programs);
+  forget_answers();
+}
+
+void Bookings::lend(const Borrowing* borrowing) {
+  borrowing_ = borrowing;
+  forget_answers();
+}
+
+std::span<const std::int32_t> Bookings::lent(ResourceIndex resource) const {
+  const auto [entry, is_new] = answers_.lent.try_emplace(resource, period_, 0);
+  if (is_new) borrowing_->add_to(resource, rate_, entry->second);
+  return entry->second;
+}
+
+std::span<const std::int32_t> Bookings::calls(NodeIndex node, ProgramKey program, const Spec& spec) const {
+  const ChainKey chain = chain_key(spec.id);
+  const auto [entry, is_new] = answers_.calls.try_emplace({node, program, chain});
+  if (is_new) entry->second = occupancy_.calls(node, program, chain);
+  return entry->second;
+}
+
 void Bookings::focus(const Spec& spec, bool spares_batches) {
   const std::int32_t period = spec.period_us / topology_.plant().timing().slot_us;
+  if (period != period_ || spec.rate != rate_ || spares_batches != spares_batches_) forget_answers();
   if (period != period_ || spec.rate != rate_) {
     period_ = period;
     rate_ = spec.rate;
@@ -357,10 +387,10 @@ void Bookings::read_free(ResourceIndex resource, std::span<std::int32_t> free, E
     fold_free(row, topology_.plant().capacity(resource), free);
   }
   if (borrowing_ != nullptr) {
-    borrowing_->add_to(resource, rate_, free);
     // While plans race a slot can be overbooked, and what it lends is then more than it has.
     const std::int32_t capacity = topology_.plant().capacity(resource);
-    for (std::int32_t& amount : free) amount = std::min(amount, capacity);
+    std::ranges::transform(free, lent(resource), free.begin(),
+                           [&](std::int32_t own, std::int32_t more) { return std::min(own + more, capacity); });
   }
   effort.spend(20 + slots_ / 8);
 }
@@ -371,30 +401,37 @@ void Bookings::limit_to_processes(const Spec& spec, std::size_t stage, NodeIndex
   const std::int32_t processes = attached_->processes(node, ProgramRole::stage, program);
   if (processes >= topology_.plant().capacity(node_resource(node))) return;
   std::vector<std::int32_t> idle(free.size());
-  fold_free(occupancy_.calls(node, program, chain_key(spec.id)), processes, idle);
+  fold_free(calls(node, program, spec), processes, idle);
   for (std::size_t slot = 0; slot < free.size(); ++slot) free[slot] = std::min(free[slot], std::max(idle[slot], 0));
   effort.spend(20 + slots_ / 8);
 }
 
 std::int32_t Bookings::longest_call(const Spec& spec, std::size_t stage, NodeIndex node, Effort& effort) const {
-  std::vector<std::int32_t> free(period_);
-  read_free(node_resource(node), free, effort);
-  limit_to_processes(spec, stage, node, free, effort);
-  Gaps gaps;
-  find_gaps(free, gaps);
-  return gaps.empty() ? 0 : std::ranges::max(gaps, {}, &Gap::length).length;
+  const auto [entry, is_new] = answers_.longest_calls.try_emplace({node, program_key(spec, stage), chain_key(spec.id)});
+  auto& [longest, work] = entry->second;
+  if (is_new) {
+    Effort counted;
+    std::vector<std::int32_t> free(period_);
+    read_free(node_resource(node), free, counted);
+    limit_to_processes(spec, stage, node, free, counted);
+    Gaps gaps;
+    find_gaps(free, gaps);
+    longest = gaps.empty() ? 0 : std::ranges::max(gaps, {}, &Gap::length).length;
+    work = -counted.left();
+  }
+  effort.spend(work);
+  return longest;
 }
 
 const Bookings::Vacancy& Bookings::borrowed_vacancy(NodeIndex edge) {
+  const auto [entry, is_new] = answers_.vacancies.try_emplace(edge);
+  Vacancy& vacancy = entry->second;
+  if (!is_new) return vacancy;
   const bool borrows = borrowing_->has_any(node_resource(edge));
-  if (borrows || borrowing_->adds_compute()) {
-    survey(edge, borrowed_);
-  } else {
-    borrowed_ = {};
-  }
-  borrowed_.is_last_choice = !borrows;
-  if (borrows) borrowed_.home_period = period_;
-  return borrowed_;
+  if (borrows || borrowing_->adds_compute()) survey(edge, vacancy);
+  vacancy.is_last_choice = !borrows;
+  if (borrows) vacancy.home_period = period_;
+  return vacancy;
 }
 
 void Bookings::survey(NodeIndex edge, Vacancy& vacancy) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -46,15 +47,19 @@ class Bookings {
   bool book(const GrantPtr& grant);
   void release(const Grant& grant);
 
-  void set_attached(AttachedProgramsPtr programs) { attached_ = std::move(programs); }
+  void set_attached(AttachedProgramsPtr programs);
   [[nodiscard]] const AttachedPrograms& attached() const { return *attached_; }
 
   // Sets the period to which everything below refers, and whether the lanes that open batches need to fill up are free.
   void focus(const Spec& spec, bool spares_batches = false);
   // Until this is called with null, everything below counts the borrowed room as free, and nothing may be booked.
-  void lend(const Borrowing* borrowing) { borrowing_ = borrowing; }
+  void lend(const Borrowing* borrowing);
   [[nodiscard]] const Borrowing* borrowing() const { return borrowing_; }
 
+  // What is borrowed in each slot of the period. Valid until the next call.
+  [[nodiscard]] std::span<const std::int32_t> lent(ResourceIndex resource) const;
+  // As Occupancy::calls, without the spec's own. Valid until the next call.
+  [[nodiscard]] std::span<const std::int32_t> calls(NodeIndex node, ProgramKey program, const Spec& spec) const;
   // What a new grant can take in each slot of the period, in every repeat of it.
   void read_free(ResourceIndex resource, std::span<std::int32_t> free, Effort& effort) const;
   // Lowers a node's free lanes to the processes that are idle for a stage of an attached chain.
@@ -165,11 +170,20 @@ class Bookings {
     LaneSurveys lanes_beside_batches;
     absl::flat_hash_map<std::uint32_t, LinkSurvey> links;  // only those that are nearly full
   };
+  // One search asks for these many times. They hold until anything is booked, lent or brought into focus.
+  struct Answers {
+    using Caller = std::tuple<NodeIndex, ProgramKey, ChainKey>;
+    absl::flat_hash_map<ResourceIndex, absl::InlinedVector<std::int32_t, 40>> lent;
+    absl::flat_hash_map<NodeIndex, Vacancy> vacancies;  // with what is lent
+    absl::flat_hash_map<Caller, std::vector<std::int32_t>> calls;
+    absl::flat_hash_map<Caller, std::pair<std::int32_t, std::int64_t>> longest_calls;  // with their effort
+  };
   struct Mean {
     std::int64_t sum = 0;
     std::int64_t count = 0;
   };
 
+  void forget_answers();
   Surveys& surveys_for(std::int32_t period, const Rate& rate);
   void fold_free(std::span<const std::int32_t> row, std::int32_t capacity, std::span<std::int32_t> free) const;
   void count(const Grant& grant, std::int32_t sign);
@@ -220,7 +234,7 @@ class Bookings {
   mutable std::vector<std::int32_t> pattern_;
   mutable std::vector<std::int32_t> filled_;
   const Borrowing* borrowing_ = nullptr;
-  Vacancy borrowed_;
+  mutable Answers answers_;
 };
 
 // For as long as it lives, searches see the borrowed room as free.

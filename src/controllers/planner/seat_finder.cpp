@@ -183,17 +183,15 @@ std::int32_t SeatFinder::start_of(const Batch& batch) const {
 }
 
 void SeatFinder::read_limits(NodeIndex node) {
-  lent_.clear();
-  if (const Borrowing* borrowing = bookings_.borrowing()) {
-    lent_.resize(period_);
-    borrowing->add_to(node_resource(node), spec_->rate, lent_);
+  lent_ = calls_ = {};
+  if (bookings_.borrowing() != nullptr) {
+    lent_ = bookings_.lent(node_resource(node));
     effort_.spend(20 + period_);
   }
-  calls_.clear();
   if (!spec_->attached) return;
   processes_ = bookings_.attached().processes(node, ProgramRole::stage, program_);
   if (processes_ >= topology_.plant().capacity(node_resource(node))) return;
-  calls_ = bookings_.occupancy().calls(node, program_, chain_key(spec_->id));
+  calls_ = bookings_.calls(node, program_, *spec_);
   effort_.spend(20 + std::ssize(calls_) / 8);
 }
 

@@ -85,8 +85,8 @@ class SeatFinder {
   absl::InlinedVector<Opening, 8> openings_;
 
   // Of the node that is being looked at, for each slot of the period; empty if there is nothing to say.
-  std::vector<std::int32_t> lent_;
-  std::vector<std::int32_t> calls_;  // over the hyperperiod
+  std::span<const std::int32_t> lent_;
+  std::span<const std::int32_t> calls_;  // over the hyperperiod
   std::int32_t processes_ = 0;
 };
 
