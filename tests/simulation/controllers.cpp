@@ -19,7 +19,9 @@ Controllers::Controllers(World& world, const Mix& mix, std::uint32_t members, co
       settings_{.members = members,
                 .workers = world.below(5),
                 .max_waiting = world.percent(20) ? 6U : 1000U,
-                .snapshot_entries = static_cast<std::size_t>(world.spread(40, 400))},
+                .snapshot_entries = static_cast<std::size_t>(world.spread(40, 400)),
+                // It only words a refusal, with the search that requests to make room go through in full.
+                .plans_for_advice = world.percent(3) ? admission::kPlansForAdvice : 0},
       least_hold_(world.percent(25) ? 60 * kMillisecond : 0),
       slowest_plan_(world.spread(100, 10 * kMillisecond)),
       handshake_time_(mix.has(Feature::slow_handshakes) ? world.spread(3 * kMillisecond, 400 * kMillisecond) : 0),

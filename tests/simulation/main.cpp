@@ -3,6 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <array>
 #include <atomic>
+#include <csetjmp>
+#include <csignal>
 #include <mutex>
 #include <thread>
 
@@ -51,6 +53,17 @@ struct Plan {
   std::vector<std::string> reach;
   std::vector<std::string> known;
 };
+
+thread_local sigjmp_buf after_a_crash;
+
+// A run that crashes is a violation like any other, and its memory is lost. A sanitizer says more, so it keeps its
+// turn.
+void survive_crashes() {
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+  for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT})
+    std::signal(signal, [](int number) { siglongjmp(after_a_crash, number); });
+#endif
+}
 
 class Campaign {
  public:
@@ -123,11 +136,13 @@ class Campaign {
       std::ranges::any_of(plan_.known, names) ? ++counts_["violations of a known kind"] : ++violations_;
       fmt::print("--seed {} --controllers {} {}: {}\n", seed, members,
                  kFlags[static_cast<std::size_t>(plan_.kind)].name, violation);
+      std::fflush(stdout);
       if (!plan_.expect.empty() && names(plan_.expect)) caught_ = true;
     }
   }
 
   std::string attempt(World& world, std::uint64_t seed, std::uint32_t members, Meetings& meetings) const {
+    if (sigsetjmp(after_a_crash, 1) != 0) return fmt::format("the run has crashed (at {} us)", world.now());
     try {
       meetings = run_cluster(world, members, plan_.kind, plan_.choice,
                              plan_.keep_logs.empty() ? "" : fmt::format("{}/seed-{}", plan_.keep_logs, seed));
@@ -186,5 +201,6 @@ int main(int count, char** arguments) {
   hollowmere::simulation::add_features(app, "--without", plan.choice.without, "Features that no mix has");
   app.add_flag("--all-pairs", plan.all_pairs, "Go on until every pair of features has met, or fail after 10,000 runs");
   CLI11_PARSE(app, count, arguments);
+  if (plan.runs > 1) hollowmere::simulation::survive_crashes();
   return hollowmere::simulation::Campaign(plan).run() ? 0 : 1;
 }

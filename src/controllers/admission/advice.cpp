@@ -14,7 +14,6 @@ constexpr std::size_t kMostNamed = 20;
 constexpr std::size_t kNamedInMessage = 3;
 // A refusal must stay cheap, so only so many puts are tried, each with the beginning of the real search.
 constexpr int kMostTrials = 8;
-constexpr std::int64_t kPlansInATrial = 40;
 
 void name_holders(const Holders& holders, const Spec& spec, Refusal& refusal) {
   const std::optional<ResourceIndex> resource = resource_at_fault(refusal);
@@ -45,7 +44,8 @@ void advise(planner::Planner& planner, const Holders& holders, Request& request,
   };
   const bool tries = std::ranges::count_if(steps, put_that_lacks_room) <= kMostTrials;
   std::optional<Request> with_room;
-  if (tries && !request.make_room) make_room(planner, holders, with_room.emplace(request), progress, kPlansInATrial);
+  if (tries && !request.make_room)
+    make_room(planner, holders, with_room.emplace(request), progress, request.plans_for_advice);
 
   for (std::size_t index = 0; index < steps.size(); ++index) {
     ledger::Put* put = put_that_lacks_room(steps[index]);

@@ -22,6 +22,7 @@ void Advisor::ask(const Request& refused, Then then) {
   ++ration.running;
   const auto request = std::make_shared<Request>(refused);
   request->dry_run = true;
+  request->plans_for_advice = context_.plans_for_advice();
   read_ledger(context_.ledger(), *request);
   const auto advised = std::make_shared<std::vector<Result>>();
   job_pool::Job job{.size = kPlansToMakeRoom, .wants_view = true};

@@ -13,12 +13,16 @@
 
 namespace hollowmere::admission {
 
+// Advice makes so many plans to see whether making room would help.
+inline constexpr std::int64_t kPlansForAdvice = 40;
+
 // A request, with all that its planning needs to know of the ledger besides what is booked.
 struct Request {
   ledger::Decide decide;  // gets its grants or refusals
   bool dry_run = false;
   bool make_room = false;
   bool explain = true;  // as in planner::PlanOptions
+  std::int64_t plans_for_advice = kPlansForAdvice;
 
   bool resumes = false;  // the ledger has taken its last plan, so the later waves of that plan still stand
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string_view>
 
+#include "admission/plan_request.h"
 #include "controller/log_entry.h"
 #include "controller/outbox.h"
 #include "ledger/ledger.h"
@@ -18,6 +19,7 @@ struct Settings {
   std::size_t remembered = ledger::kRemembered;  // the same on every member
   std::size_t snapshot_bytes = 48 << 20;         // of log between snapshots
   std::size_t snapshot_entries = 100'000;
+  std::int64_t plans_for_advice = admission::kPlansForAdvice;
 };
 
 // One controller's logic, without I/O. Feed it whatever has happened, then poll it. `now` is the host's monotonic
