@@ -44,6 +44,21 @@ TEST_F(Protected, AStatusSaysWhatTheChainIsExposedTo) {
   EXPECT_EQ(std::ranges::count(chain->exposed, node_part(kEdgeA)), 0);
 }
 
+TEST_F(Protected, WhatNoRoomCanBringIsNotSearchedAgainUntilAPartIsBack) {
+  retire("b");
+  for (const NodeIndex edge : {kEdgeB, kEdgeC}) judge_and_mend(edge, Condition::failed);
+  ASSERT_TRUE(lacks("a"));
+  const std::size_t jobs = leader.jobs;
+  for (int change = 0; change < 5; ++change) {
+    ASSERT_FALSE(put_on(kEdgeA, "small", 5, 1'000).again);
+    retire("small");
+    leader.mend();
+  }
+  EXPECT_EQ(leader.jobs, jobs);
+  judge_and_mend(kEdgeB, Condition::healthy);
+  EXPECT_EQ(fallbacks("a"), (Grants{{kEdgeB, Phase::installing}}));
+}
+
 TEST_F(Protected, AFallbackCarriesItsChainThroughAFalseAlarm) {
   const Holding own = ledger.find("a")->grants.front();
   for (const Condition condition : {Condition::suspect, Condition::down, Condition::healthy}) {

@@ -190,6 +190,17 @@ TEST_F(ReadmissionTest, ASlowRoundKeepsNoChainFromALinkThatComesBack) {
   EXPECT_EQ(state("low"), State::admitted);
 }
 
+TEST_F(ReadmissionTest, NorFromANodeThatIsUncordoned) {
+  leader.apply({SetMode{{node_part(kEdgeA)}, Mode::cordoned}});
+  judge(kEdgeA, Condition::healthy);
+  leader.job_time = std::chrono::seconds(2);
+  leader.mend();
+  ASSERT_EQ(state("high"), State::revoked);
+  leader.apply({SetMode{{node_part(kEdgeA)}, Mode::open}});
+  leader.mend();
+  EXPECT_EQ(state("high"), State::admitted);
+}
+
 TEST_F(ReadmissionTest, ADisplacedChainComesFirstEvenIfTheOtherWasPlannedEarlier) {
   judge(kEdgeA, Condition::healthy);
   ASSERT_TRUE(leader.plan());

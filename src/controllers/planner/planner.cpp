@@ -34,15 +34,28 @@ class Planner::Impl {
     return plan;
   }
 
+  bool fits_when_empty(const Spec& spec) {
+    std::vector<PartIndex> closed;
+    for (PartIndex part = 0; part < plant_->part_bound(); ++part) {
+      if ((search_.marks()[part] & kClosed) != 0) closed.push_back(part);
+    }
+    const Marking marking(empty().search_.marks(), std::move(closed), kClosed);
+    return empty().try_as(spec, {}).has_value();
+  }
+
  private:
   using Grants = std::vector<GrantPtr>;
+
+  Impl& empty() {
+    if (!empty_) empty_ = std::make_unique<Impl>(plant_);
+    return *empty_;
+  }
 
   // A refusal for room says that the chain would fit on the empty plant. For one path the diagnosis has shown that.
   // Several grants or branches can be in each other's way, which shows only by planning them all.
   Refusal checked_on_empty_plant(const Spec& spec, Refusal refusal) {
-    if (!empty_) empty_ = std::make_unique<Impl>(plant_);
-    empty_->allow_effort(spec, {});
-    Plan healthy = empty_->plan_as(spec, {}, Detail::full);
+    empty().allow_effort(spec, {});
+    Plan healthy = empty().plan_as(spec, {}, Detail::full);
     if (Refusal* cause = std::get_if<Refusal>(&healthy)) {
       // What is on offer is so beside the other chains.
       if (refusal.best_survival_us || cause->best_survival_us) *cause = refusal;
@@ -52,13 +65,7 @@ class Planner::Impl {
       cause->message = "even on an empty plant, " + cause->message;
       return std::move(*cause);
     }
-    if (!search_.marks().any_closed()) return refusal;
-    std::vector<PartIndex> closed;
-    for (PartIndex part = 0; part < plant_->part_bound(); ++part) {
-      if ((search_.marks()[part] & kClosed) != 0) closed.push_back(part);
-    }
-    const Marking marking(empty_->search_.marks(), std::move(closed), kClosed);
-    if (!empty_->try_as(spec, {})) {
+    if (search_.marks().any_closed() && !fits_when_empty(spec)) {
       refusal.reason = Reason::path_unhealthy;
       refusal.message += "; it needs parts that are failed, doubted or cordoned";
     }
@@ -210,6 +217,8 @@ bool Planner::is_booked(const Grant& grant) const {
 }
 
 void Planner::set_open(PartIndex part, bool open) { impl_->search().marks().set(part, kClosed, !open); }
+
+bool Planner::fits_when_empty(const Spec& spec) { return impl_->fits_when_empty(spec); }
 
 GrantSearch& Planner::search() { return impl_->search(); }
 

@@ -68,6 +68,9 @@ class Planner {
   // Books nothing. Every grant has passed analysis::proof_fault.
   [[nodiscard]] Plan plan(const Spec& spec, const PlanOptions& options = {});
 
+  // Whether it would have a place on the open parts if nothing were booked. If not, no room that comes free can help.
+  [[nodiscard]] bool fits_when_empty(const Spec& spec);
+
   // The parts from which plans are made, for measurements.
   [[nodiscard]] GrantSearch& search();
 

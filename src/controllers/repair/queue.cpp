@@ -21,7 +21,7 @@ constexpr std::size_t kQuickStages = 256;
 // For chains that are not out of service. A failure should not wait long for such a round, and it is worth explaining
 // so few revocations before they are made.
 constexpr std::size_t kSmallRound = 16;
-// Retries rest for so many times as long as they took, so that a stuck drain idles on a busy plant too.
+// Retries in vain rest for so many times as long as they took, so that a stuck drain idles on a busy plant too.
 // Rest that they have had in advance counts, so a few in a row are not held up.
 constexpr int kRestFactor = 20;
 constexpr Duration kLongestRest = std::chrono::seconds(10);
@@ -54,6 +54,7 @@ Queue::Urgency Queue::urgency_of(Class rank, const Chain& chain) {
 
 void Queue::reset(const ledger::Ledger& ledger) {
   *this = Queue(explanations_left_, time_passes_);
+  for (const PartIndex part : parts_where(ledger.tables(), std::not_fn(&Health::takes_grants))) closed_.insert(part);
   ledger.tables().chains.for_each([&](const ChainPtr& chain) {
     if (chain) on_change(ledger.tables(), *chain);
   });
@@ -63,6 +64,7 @@ void Queue::remove(const std::string& id) {
   const auto entry = entries_.find(id);
   due_.erase(entry->second.urgency);
   for (Parked& parked : parked_) parked.ids.erase(id);
+  cut_off_.erase(id);
   doubtful_.erase(id);
   entries_.erase(entry);
 }
@@ -111,11 +113,14 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
 void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts) {
   if (parts.empty()) return;
   retries_start_over_ = true;
-  // A part that is back ends their rest, which a round that met a pause of this controller can have made long.
-  if (std::ranges::any_of(parts, [&](PartIndex part) {
-        return is_link_part(part) && ledger.plant().has_part(part) && ledger.tables().health[part].takes_grants();
-      }))
-    parked_[1].rest_until = kLongAgo;
+  for (const PartIndex part : parts) {
+    if (!ledger.tables().health[part].takes_grants()) {
+      closed_.insert(part);
+      continue;
+    }
+    wake_cut_off();
+    if (closed_.erase(part) > 0) parked_[1].rest_until = kLongAgo;
+  }
   if (round_) round_->parts_changed = true;
   wake_doubtful();
   std::vector<std::string> ids;
@@ -132,7 +137,7 @@ void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>&
 
 std::optional<HostTime> Queue::next_due(const ledger::Tables& tables) const {
   if (round_) return std::nullopt;
-  if (!due_.empty()) return kLongAgo;
+  if (!due_.empty() || (!cut_off_.empty() && plant_version_ != tables.plant_version)) return kLongAgo;
   std::optional<HostTime> due = doubtful_.empty() ? std::nullopt : std::optional(doubts_end_);
   for (std::size_t line = 0; line < parked_.size(); ++line) {
     const Parked& parked = parked_[line];
@@ -154,6 +159,13 @@ void Queue::wake_doubtful() {
     entry.stage = Entry::Stage::due;
     due_.insert(entry.urgency);
   }
+}
+
+// They are tried together with those that lack room, so that their priorities decide.
+void Queue::wake_cut_off() {
+  if (cut_off_.empty()) return;
+  parked_[1].ids.merge(cut_off_);
+  parked_[1].seen = UINT64_MAX;
 }
 
 // They are woken all together, once everything more urgent has been tried.
@@ -255,6 +267,8 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
 std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime now) {
   if (round_) return nullptr;
   if (now >= doubts_end_) wake_doubtful();
+  if (plant_version_ != ledger.tables().plant_version) wake_cut_off();
+  plant_version_ = ledger.tables().plant_version;
   wake_parked(ledger.tables(), now);
   if (due_.empty()) {
     mostly_refused_ = false;
@@ -275,6 +289,8 @@ void Queue::park(const Task& task) {
   Entry& entry = entries_.at(task.chain->id());
   entry.stage = Entry::Stage::parked;
   entry.refused = true;
+  if (line == 1 && task.result == Result::cut_off && !round_->parts_changed)
+    return void(cut_off_.insert(task.chain->id()));
   if (parked_[line].ids.empty()) parked_[line].seen = round_->counts[line];
   parked_[line].ids.insert(task.chain->id());
 }
@@ -288,7 +304,9 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
       std::min(2 * (settled < round.tasks().size() ? settled : std::max(settled, useful_size_)), kLargestRound);
   if (round_->rank == Class::waiting_retry || round_->rank == Class::retry) {
     HostTime& until = parked_[round_->rank == Class::retry ? 1 : 0].rest_until;
-    until = std::min(std::max(until, now - kLongestRest) + kRestFactor * (now - round_->at), now + kLongestRest);
+    const auto tasks = std::max<std::int64_t>(std::ssize(round.tasks()), 1);
+    const Duration in_vain = (now - round_->at) * (tasks - (waits ? 0 : count(Result::placed))) / tasks;
+    until = std::min(std::max(until, now - kLongestRest) + kRestFactor * in_vain, now + kLongestRest);
   }
   // If nothing has changed, a place that the ledger did not take has lost no race, and would only be found again.
   const bool was_in_vain = ledger.tables().revision == round_->revision && !round_->parts_changed;

@@ -19,8 +19,8 @@ namespace hollowmere::repair {
 
 // The repair policy: which chains are planned next, and with what means. The leader, what-if and schedule all use it.
 //
-// A chain is tried once at each step of its verdict. One that finds no place is then parked until room has opened.
-// It has one round under way at a time, and searches nothing itself.
+// A chain is tried once at each step of its verdict. One that finds no place is then parked until room has opened, or
+// until a part is back if no room can help. It has one round under way at a time, and searches nothing itself.
 class Queue {
  public:
   // Revocations that are too many to explain at once get their numbers afterwards, up to so many in all.
@@ -89,6 +89,7 @@ class Queue {
   void remove(const std::string& id);
   void park(const Task& task);
   void wake_doubtful();
+  void wake_cut_off();
   void wake_parked(const ledger::Tables& tables, HostTime now);
   [[nodiscard]] std::vector<Victim> provisional_grants(const ledger::Ledger& ledger, int below_priority);
   [[nodiscard]] std::vector<Task> take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now,
@@ -97,6 +98,9 @@ class Queue {
   absl::flat_hash_map<std::string, Entry> entries_;
   absl::btree_set<Urgency> due_;
   std::array<Parked, 2> parked_;               // those that wait for a verdict, and the others
+  absl::flat_hash_set<std::string> cut_off_;   // parked until a part or a program is back, or the plant changes
+  std::uint64_t plant_version_ = 0;            // in which they are cut off
+  absl::flat_hash_set<PartIndex> closed_;      // the parts that take no grants
   absl::flat_hash_set<std::string> doubtful_;  // parked until any part's health changes, or until this time
   HostTime doubts_end_ = host_time(kNever);
   absl::flat_hash_set<std::string> repaired_;  // every chain with a provisional grant, and some that had one

@@ -66,6 +66,23 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   return plan;
 }
 
+// Whether what it lacks cannot be had on the open parts, however empty they were.
+bool awaits_a_part(const ledger::Tables& tables, planner::Planner& planner, const Task& task) {
+  const Need::Kind kind = task.need.kind;
+  if (tables.closed_parts == 0 || (kind != Need::standby && kind != Need::protection && kind != Need::readmission))
+    return false;
+  // It may keep a grant that no new chain could get, do without some ends, or make do with less than it asks for.
+  Spec least = spec_for(*task.chain, task.need);
+  const auto is_open = [&](const GrantPtr& grant) { return tables.takes_grant(*grant); };
+  if (kind != Need::readmission) {
+    if (!std::ranges::all_of(ledger::sound_grants(tables, *task.chain), is_open)) return false;
+    if (kind == Need::standby && task.chain->protection_missing && least.attached) return false;
+    if (kind == Need::standby) least.protection = Protection::none;
+    least.survival_us.reset();
+  }
+  return ends_to_spare(tables, *task.chain, task.need).empty() && !planner.fits_when_empty(least);
+}
+
 RefusalPtr revocation_of(const Task& task) {
   const Refusal& cause = **task.chain->trouble;
   Refusal refusal = task.why ? *task.why : Refusal{};
@@ -211,7 +228,9 @@ void Round::draft_group(job_pool::Workspace& workspace, const std::vector<std::s
     if (task.result == Result::cut_off) continue;
     const bool placed =
         place(*workspace.view, trial, task, task.need.is_last_chance() ? Means::last_resort : Means::usual, share);
-    task.result = placed ? Result::placed : Result::no_room;
+    task.result = placed                                                    ? Result::placed
+                  : awaits_a_part(*workspace.view, workspace.planner, task) ? Result::cut_off
+                                                                            : Result::no_room;
     refusals += placed ? 0 : 1;
   }
 }

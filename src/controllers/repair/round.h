@@ -20,7 +20,7 @@ struct Task {
     untried,  // it goes back into the queue
     placed,
     no_room,
-    cut_off,
+    cut_off,   // no room can help it until a part or a program is back
     in_doubt,  // its only place is on a part that may yet turn out to work
   };
 
