@@ -238,13 +238,17 @@ GrantPtr Detours::find_line(const Spec& sooner, SearchFilter filter, std::span<c
 }
 
 const Route* Detours::route_beside(const Spec& pinned) const {
-  const std::vector<Hop> own = own_budget(0);
-  const Borrowing borrowing(search_.bookings().occupancy(), own, {}, false);
-  const Lent lent(search_.bookings(), borrowing);
   std::vector<PartIndex> parts = parts_on(plant_, twin_);
   std::erase_if(parts, [&](PartIndex part) {
     return std::ranges::binary_search(twin_.unavoidable, part) || is_named_by(Protection::edge, plant_, part);
   });
+  for (const WalkedHop& job : jobs_of(twin_)) {
+    for (const PartIndex gate : search_.topology().gates_of(index_of_resource(job.resource))) std::erase(parts, gate);
+  }
+  if (parts.empty()) return nullptr;
+  const std::vector<Hop> own = own_budget(0);
+  const Borrowing borrowing(search_.bookings().occupancy(), own, {}, false);
+  const Lent lent(search_.bookings(), borrowing);
   const Marking penalized(search_.marks(), std::move(parts), kPenalized);
   return search_.any_route(pinned, {});
 }

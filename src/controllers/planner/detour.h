@@ -29,7 +29,7 @@ class Detours {
   // A search for any way that leaves `late` periods to spare. Parts to keep off must be banned.
   [[nodiscard]] std::optional<Grant> searched(const Spec& pinned, std::span<const PartIndex> covers, std::int32_t late,
                                               bool adds_compute) const;
-  // A route through the same edge nodes, on as few of the twin's other parts as can be.
+  // A route through the same edge nodes, on as few of the twin's other parts as can be. Null if it needs them all.
   [[nodiscard]] const Route* route_beside(const Spec& pinned) const;
 
   // Makes a way into a fallback whose own hops start so many periods late.

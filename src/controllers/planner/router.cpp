@@ -158,20 +158,33 @@ void Router::find_hosts() {
   }
 }
 
+// The outermost switch that every way from an edge node to the sink passes. Once it is reached, nothing outside can help.
+// Otherwise a penalty behind it would be paid only after the whole plant had been searched. Where time counts, a way
+// that reaches it later may still be the better one.
+NodeIndex Router::last_gate() const {
+  if (layer_ == 0 || costs_.aim() != Aim::any || is_edge(spec_->sink)) return Topology::kNoSwitch;
+  const auto gates = topology_.gates_of(spec_->sink);
+  return gates.empty() ? Topology::kNoSwitch : index_of_part(gates.back());
+}
+
 // A switch's links that lead no closer to the sink cost at least one hop more, so they wait in the queue as one entry.
 // Mostly the sink is reached before their turn.
 void Router::find_sink() {
+  const NodeIndex gate = last_gate();
   for (int thoughts = 0, passed = 0; !switches_.empty() && !effort_.spent();) {
     const Entry entry = pop(switches_);
     const std::uint32_t number = labels_[entry.label].number;
     if (!entry.detours && entry.key > visits_[number].key) continue;
     if (entry.key >= best_key_ || (!thorough_ && !seeds_.empty() && ++thoughts > kSecondThoughts)) return;
     if (is_in_vain(++passed)) return;
+    const bool is_gate = labels_[entry.label].node == gate;
+    if (is_gate && !entry.detours) switches_.clear();
     const Topology::Exits& exits = topology_.exits(labels_[entry.label].node);
     const std::uint16_t distance = to_sink_[number];
     effort_.spend(static_cast<std::int64_t>(60 + 8 * exits.switches.size()));
     for (const Arc& arc :
          std::span(exits.switches).first(entry.detours && !thorough_ ? exits.trunks : exits.switches.size())) {
+      if (is_gate && topology_.entrance_of(arc.to) != gate) continue;
       if ((to_sink_[arc.to_number] >= distance) == entry.detours) reach_switch(entry.label, arc);
     }
     if (entry.detours) continue;

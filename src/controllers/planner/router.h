@@ -67,6 +67,7 @@ class Router {
   void begin_layer(std::size_t layer);
   void find_hosts();
   void find_sink();
+  [[nodiscard]] NodeIndex last_gate() const;
   void expand(LabelIndex index);
   void reach_switch(LabelIndex from, const Arc& arc);
   void reach_sink(LabelIndex from);

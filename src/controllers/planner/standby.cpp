@@ -54,6 +54,12 @@ class Overlap {
  public:
   Overlap(GrantSearch& search, const Spec& spec) : search_(search), plant_(search.plant()) {
     for (Line& line : lines_of(spec)) shapes_.push_back(shape_of(std::move(line.spec)));
+    // A search that looks for a way around one of these goes through the whole plant.
+    for (const Spec& shape : shapes_) {
+      if (shape.stages.empty()) continue;
+      for (const NodeIndex device : {shape.source, shape.sink})
+        std::ranges::copy(search.topology().gates_of(device), std::back_inserter(unavoidable_));
+    }
     for (const NodeIndex device : ends_of(spec)) {
       if (plant_.ports(device).size() != 1) continue;
       unavoidable_.push_back(link_part(plant_.ports(device).front().link));

@@ -200,8 +200,7 @@ void Topology::find_exits() {
   }
 }
 
-// A pocket is a group of switches without edge nodes that hangs on one other switch, such as a ring of cells. Returns
-// that switch for each switch in a pocket. This is Tarjan's search for articulation points.
+// Gives the entrances. This is Tarjan's search for articulation points.
 std::vector<NodeIndex> Topology::find_pockets() const {
   struct Open {
     NodeIndex node;
@@ -244,7 +243,7 @@ std::vector<NodeIndex> Topology::find_pockets() const {
 }
 
 void Topology::sort_exits() {
-  const std::vector<NodeIndex> entrances = find_pockets();
+  entrances_ = find_pockets();
   std::vector<bool> spurs(exits_.size());
   for (NodeIndex node = 0; node < exits_.size(); ++node) spurs[node] = is_switch(node) && is_spur(node);
   for (NodeIndex node = 0; node < exits_.size(); ++node) {
@@ -254,8 +253,23 @@ void Topology::sort_exits() {
         std::stable_partition(first, exits.switches.end(), [&](const Arc& out) { return !spurs[out.to]; });
     exits.trunks = static_cast<std::uint32_t>(trunks_end - first);
     exits.towards_edges = static_cast<std::uint32_t>(
-        std::stable_partition(first, trunks_end, [&](const Arc& out) { return entrances[out.to] != node; }) - first);
+        std::stable_partition(first, trunks_end, [&](const Arc& out) { return entrances_[out.to] != node; }) - first);
   }
+}
+
+absl::InlinedVector<PartIndex, 8> Topology::gates_of(NodeIndex node) const {
+  const std::span<const Plant::Port> ports = plant_->ports(node);
+  if (ports.size() != 1 || !is_switch(ports.front().to)) return {};
+  NodeIndex gate = ports.front().to;
+  absl::InlinedVector<PartIndex, 8> gates{link_part(ports.front().link), node_part(gate)};
+  for (; entrances_[gate] != kNoSwitch; gate = entrances_[gate]) {
+    const std::vector<Arc>& arcs = exits_[gate].switches;
+    const auto leads_out = [&](const Arc& out) { return entrances_[out.to] != gate; };
+    if (std::ranges::count_if(arcs, leads_out) == 1)
+      gates.push_back(part_of(std::ranges::find_if(arcs, leads_out)->resource));
+    gates.push_back(node_part(entrances_[gate]));
+  }
+  return gates;
 }
 
 void Topology::number_resources() {

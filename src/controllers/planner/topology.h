@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -77,6 +78,13 @@ class Topology {
   // An edge node with the district's labels. Districts with the same labels have the same one.
   [[nodiscard]] NodeIndex sample_of(std::uint32_t district) const { return samples_[district]; }
 
+  // A pocket is a group of switches without edge nodes that hangs on one other switch, such as a ring of cells. This
+  // gives that switch, for the innermost pocket, or kNoSwitch.
+  [[nodiscard]] NodeIndex entrance_of(NodeIndex node) const { return entrances_[node]; }
+  // Links and switches that every way between this node and any other edge node passes, from the node outwards.
+  // There may be more.
+  [[nodiscard]] absl::InlinedVector<PartIndex, 8> gates_of(NodeIndex node) const;
+
   // Valid until the next call. Worked out when first asked for, and shared by the devices behind the same links.
   Distances distances_to(NodeIndex device);
   // The same measure, from a switch to the nearest edge node.
@@ -115,6 +123,7 @@ class Topology {
   std::vector<std::uint32_t> transit_distances_;
   std::vector<TransitId> transit_after_;  // by resource
   std::vector<Exits> exits_;
+  std::vector<NodeIndex> entrances_;
   std::vector<std::uint32_t> districts_;
   std::vector<std::vector<NodeIndex>> members_;  // by district
   std::vector<NodeIndex> samples_;               // by district
