@@ -130,6 +130,73 @@ TEST(LinkNotices, OneAtEachTickServesAllTheGrantsThatCrossASilentLink) {
   EXPECT_NEAR(notices_in(rig, 200 * kMs), 19, 1);
 }
 
+TEST(LongRounds, KeepAlivesLeaveFirstAndNoFrameIsLeftOut) {
+  Rig rig;
+  rig.run(200 * kMs);
+  constexpr std::uint64_t kChains = 6'000;
+  for (GrantId id = 1; id <= kChains; ++id) {
+    Install install = Way{.id = id, .generation = id, .chain = std::to_string(id)}.install(rig.plant_time());
+    install.holding.phase = Phase::active;
+    rig.send(install);
+  }
+  rig.run(100 * kMs);
+  const Agent& source = *rig.at(kSw1).agent;
+  const std::uint64_t at_first = source.counters().released;
+  std::uint64_t released = at_first;
+  std::uint64_t most = 0;
+  rig.after_poll = [&](Rig::Process&, const Output&) {
+    most = std::max(most, source.counters().released - std::exchange(released, source.counters().released));
+  };
+  rig.run(200 * kMs);
+  EXPECT_LT(most, kChains / 3);
+  EXPECT_NEAR(released - at_first, 20 * kChains, kChains);
+  EXPECT_EQ(rig.silences(), std::vector<std::string>());
+}
+
+TEST(LongRounds, AnAgentThatInstallsGrantsForLongIsNotMissed) {
+  Rig rig;
+  rig.run(200 * kMs);
+  std::string frame;
+  for (GrantId id = 1; id <= 200; ++id)
+    Encoder(frame).put(ToAgent(Way{.id = id, .chain = std::to_string(id)}.install(0)));
+  Rig::Process& busy = rig.at(kSw1);
+  busy.paused = true;
+  busy.agent->on_controller(busy.controller, frame, rig.now(), [&] {
+    rig.run(kMs);
+    for (const Datagram& datagram : busy.agent->keep_alives(rig.now()))
+      rig.at(std::stoi(datagram.to)).datagrams.emplace_back(Rig::address_of(busy), rig.now(), datagram.bytes);
+  });
+  busy.paused = false;
+  rig.run(200 * kMs);
+  EXPECT_EQ(busy.agent->grants().size(), 200);
+  for (const NodeIndex node : {kSw1, kEdge1, kEdge2}) EXPECT_EQ(rig.at(node).agent->counters().silences, 0);
+}
+
+TEST(LinkNotices, AHostThatKeepsStallingSetsOffNoFallbackButItsDeathCostsNoMoreForThat) {
+  Rig rig;
+  rig.run(50 * kMs);
+  const Way way = protected_way(1, "c");
+  rig.admit(way);
+  rig.send(fallback_for(way, 2));
+  rig.run(100 * kMs);
+  const auto switched_in_stalls = [&] {
+    const std::uint64_t before = rig.at(kSw1).agent->counters().frames_switched;
+    for (int stall = 0; stall < 5; ++stall) {
+      rig.at(kEdge1).paused = true;
+      rig.run(30 * kMs);
+      rig.at(kEdge1).paused = false;
+      rig.run(43 * kMs);
+    }
+    return rig.at(kSw1).agent->counters().frames_switched - before;
+  };
+  EXPECT_GT(switched_in_stalls(), 0);
+  EXPECT_EQ(switched_in_stalls(), 0);
+  rig.at(kEdge1).paused = true;
+  rig.run(kSecond);
+  EXPECT_GT(rig.delivery().on_time, 150);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
 TEST(LinkNotices, ThoseThatWereHeldUpDoNotCircleOnARing) {
   Rig rig;
   rig.run(200 * kMs);
@@ -201,9 +268,9 @@ TEST_P(Fallbacks, NoGapIsLongerThanStatedAndAFrameWhoseTurnHasPassedIsLost) {
         longest = std::max(longest, missed(rig.delivery()));
       }
       EXPECT_LE(longest * kPeriod, stated) << part << " " << late;
-      if (late == 0) {
-        EXPECT_GE(longest, 2) << part;
-      }
+      // A frame has cleared the part 3 ms after its turn, and the keeping node knows 15 ms after the last keep-alive.
+      // The time for which simulated frames wait for ticks costs nothing.
+      EXPECT_EQ(longest, std::max(0, 2 - late)) << part << " " << late;
     }
   }
 }

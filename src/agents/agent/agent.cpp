@@ -60,8 +60,9 @@ class Agent::Parts final : private dataplane::Listener {
 
   [[nodiscard]] bool serving() const { return has_table_ && now_.local >= stale_until_; }
 
-  void on_controller(std::uint32_t controller, std::string_view bytes) {
+  void on_controller(std::uint32_t controller, std::string_view bytes, absl::FunctionRef<void()> meanwhile) {
     speaker_ = controller;
+    meanwhile_.emplace(meanwhile);
     try {
       for (Decoder decoder(bytes); !decoder.done();) {
         auto message = decoder.get<protocol::ToAgent>();
@@ -113,24 +114,24 @@ class Agent::Parts final : private dataplane::Listener {
     }
   }
 
+  std::vector<Datagram> keep_alives(Micros host_now) {
+    std::vector<Datagram> datagrams;
+    if (!serving() || host_now + set_back_us_ < next_tick_) return datagrams;
+    monitor.set_backlog(true, advance(host_now).local);
+    begin_tick();
+    dataplane.flush(now_, datagrams);
+    return datagrams;
+  }
+
   Output poll() {
     grants.end_batch(now_);
-    const Micros late_us = now_.local - next_tick_;
-    const bool tick = late_us >= 0;
-    if (tick) next_tick_ += (late_us / settings.tick_us + 1) * settings.tick_us;
-    if (tick) monitor.tick(late_us, now_);
-    if (tick) notices.tick(now_);
+    if (now_.local >= next_tick_) begin_tick();
+    const bool tick = std::exchange(has_begun_tick_, false);
     notices.on_changes(grants.take_changed_twins());
+    notices.poll(now_);
     if (serving()) {
       probe.poll(now_);
-      if (tick) monitor.send_keep_alives(now_, session.expects_table());
-      if (tick || now_.local >= next_defect_) {
-        monitor.take_defects(now_, [this](ResourceIndex link, const protocol::Defect& defect) {
-          all_know_new_records_ ? notices.on_defect(link, defect, now_) : protection.on_defect(link, defect, now_);
-        });
-        if (dataplane.protects_real_frames()) protection.check_programs(programs_, now_);
-        next_defect_ = dataplane.protects_real_frames() ? monitor.next_defect(now_) : kNever;
-      }
+      if (tick || now_.local >= next_defect_) look_for_defects();
       dataplane.poll(now_, tick, output_.datagrams);
       if (tick || now_.local >= monitor.next_look()) monitor.judge(now_);
     }
@@ -148,6 +149,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   [[nodiscard]] Micros next_poll() const {
+    if (notices.is_learning() || (serving() && dataplane.is_in_round())) return now_.local - set_back_us_;
     const Micros for_links = serving() ? std::min({probe.next_poll(), monitor.next_look(), next_defect_}) : kNever;
     return std::min({next_tick_, micros(session.next_poll()), for_links}) - set_back_us_;
   }
@@ -184,6 +186,24 @@ class Agent::Parts final : private dataplane::Listener {
   void on_notice(const protocol::DefectNotice& notice) override { protection.receive(notice, now_); }
 
   void on_notice(const protocol::LinkNotice& notice) override { notices.receive(notice, now_); }
+
+  void begin_tick() {
+    const Micros late_us = now_.local - next_tick_;
+    next_tick_ += (late_us / settings.tick_us + 1) * settings.tick_us;
+    has_begun_tick_ = true;
+    monitor.tick(late_us, now_);
+    if (serving()) monitor.send_keep_alives(now_, session.expects_table());
+  }
+
+  void look_for_defects() {
+    const bool has_real_frames = dataplane.protects_real_frames();
+    next_defect_ = now_.local;
+    if (monitor.has_backlog()) return;
+    for (const protocol::LinkNotice& notice : monitor.take_defects(now_, !has_real_frames))
+      all_know_new_records_ ? notices.receive(notice, now_) : protection.on_defect(notice.failed, notice.defect, now_);
+    if (has_real_frames) protection.check_programs(programs_, now_);
+    next_defect_ = has_real_frames ? monitor.next_defect(now_) : kNever;
+  }
 
   protocol::LinkReports reports() {
     if (!has_table_) return {};
@@ -240,6 +260,7 @@ class Agent::Parts final : private dataplane::Listener {
     require(is_instant(table.at_us), "the time is out of range");
     std::ranges::for_each(table.duties, check_duty);
     std::ranges::for_each(table.ended, check_end);
+    table_local_ = now_.local;
     absl::flat_hash_set<GrantId> kept;
     for (const protocol::Install& install : table.grants) kept.insert(install.holding.id);
     for (const GrantId grant : grants.ids()) {
@@ -256,13 +277,19 @@ class Agent::Parts final : private dataplane::Listener {
                                           table.revision, table.grants.size()));
   }
 
-  void take(protocol::Install install) { probe.follow(grants.install(std::move(install), now_), now_); }
+  void take(protocol::Install install) {
+    (*meanwhile_)();
+    probe.follow(grants.install(std::move(install), now_), now_);
+  }
 
   void take(const protocol::Update& update) {
     if (const GrantTable::Entry* entry = grants.update(update, now_)) probe.follow(*entry, now_);
   }
 
-  void take(const protocol::Remove& remove) { grants.remove(remove.grant, remove.at_us, now_); }
+  void take(const protocol::Remove& remove) {
+    (*meanwhile_)();
+    grants.remove(remove.grant, remove.at_us, now_);
+  }
 
   void take(const protocol::BeginDuty& begin) {
     check_duty(begin);
@@ -291,7 +318,9 @@ class Agent::Parts final : private dataplane::Listener {
   Micros next_tick_;
   Micros next_defect_ = kNever;
   Output output_;
-  std::uint32_t speaker_ = 0;  // the controller whose frame is being read
+  bool has_begun_tick_ = false;  // the next poll does the rest
+  std::uint32_t speaker_ = 0;    // these two are of the controller's frame that is being read
+  std::optional<absl::FunctionRef<void()>> meanwhile_;
 
   bool all_know_new_records_ = false;
   bool has_slice_ = false;
@@ -308,10 +337,13 @@ class Agent::Parts final : private dataplane::Listener {
 Agent::Agent(Settings settings, Micros now) : parts_(std::make_unique<Parts>(std::move(settings), now)) {}
 Agent::~Agent() = default;
 
-void Agent::on_controller(std::uint32_t controller, std::string_view bytes, Micros now) {
+void Agent::on_controller(std::uint32_t controller, std::string_view bytes, Micros now,
+                          absl::FunctionRef<void()> meanwhile) {
   parts_->advance(now);
-  parts_->on_controller(controller, bytes);
+  parts_->on_controller(controller, bytes, meanwhile);
 }
+
+std::vector<Datagram> Agent::keep_alives(Micros now) { return parts_->keep_alives(now); }
 
 void Agent::on_controller_closed(std::uint32_t controller, Micros now) {
   parts_->session.failed(controller, host_time(parts_->advance(now).local));

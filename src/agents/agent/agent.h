@@ -3,6 +3,7 @@
 // One agent's logic, without I/O. Feed it whatever has happened, then poll it. `now` is the host's monotonic clock.
 // The same inputs always give the same outputs.
 
+#include <absl/functional/function_ref.h>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -51,8 +52,12 @@ class Agent {
   Agent(const Agent&) = delete;
   Agent& operator=(const Agent&) = delete;
 
-  // One frame. One that makes no sense ends the connection.
-  void on_controller(std::uint32_t controller, std::string_view bytes, Micros now);
+  // One frame. One that makes no sense ends the connection. It may hold thousands of grants, so `meanwhile` is called
+  // before each, and may call `keep_alives`.
+  void on_controller(
+      std::uint32_t controller, std::string_view bytes, Micros now, absl::FunctionRef<void()> meanwhile = [] {});
+  // Those that are due, for a process that is too busy for a poll.
+  [[nodiscard]] std::vector<Datagram> keep_alives(Micros now);
   // The connection has closed, or could not be opened.
   void on_controller_closed(std::uint32_t controller, Micros now);
   // The controller's host has acknowledged all that was sent to it. Without this, a silent connection is soon given up.

@@ -85,7 +85,9 @@ void LinkMonitor::note_lateness(const Moment& now) {
 
 void LinkMonitor::set_backlog(bool has_backlog, Micros now_local) {
   backlog_since_ = has_backlog ? std::min(backlog_since_, now_local) : kNever;
-  shared_.has_backlog = has_backlog && now_local - backlog_since_ < micros(timers::kMostPatience);
+  if (!has_backlog) all_read_local_ = now_local;
+  const bool excuses = has_backlog && now_local - backlog_since_ < micros(timers::kMostPatience);
+  shared_.unread_us = excuses ? std::max<Micros>(1, now_local - all_read_local_) : 0;
 }
 
 void LinkMonitor::tick(Micros late_us, const Moment& now) {
@@ -133,8 +135,8 @@ void LinkMonitor::note_late_frame(ResourceIndex link, Micros allowed_us, const M
 
 void LinkMonitor::judge(const Moment& now) {
   const MonitorTime time = time_at(now, now.local);
-  next_look_ = shared_.has_backlog ? now.local : kNever;
-  if (shared_.has_backlog) return;
+  next_look_ = has_backlog() ? now.local : kNever;
+  if (has_backlog()) return;
   for (const PortIndex port : active_) {
     std::optional<LinkSession>& session = sessions_[port];
     if (!session) continue;
@@ -149,24 +151,26 @@ void LinkMonitor::judge(const Moment& now) {
   }
 }
 
-void LinkMonitor::take_defects(const Moment& now,
-                               absl::FunctionRef<void(ResourceIndex, const protocol::Defect&)> take) {
-  if (shared_.has_backlog) return;
+std::vector<protocol::LinkNotice> LinkMonitor::take_defects(const Moment& now, bool may_wait) {
   const MonitorTime time = time_at(now, now.local);
   std::vector<std::pair<PortIndex, protocol::Defect>> defects;
   std::map<NodeIndex, std::size_t> missed;
   for (const PortIndex port : active_) {
     const auto defect = sessions_[port] ? sessions_[port]->take_defect(shared_, time) : std::nullopt;
     if (!defect) continue;
-    defects.emplace_back(port, *defect);
     if (!defect->ended) ++missed[ports_[port].node];
+    if (!may_wait || !sessions_[port]->may_be_stall(*defect, shared_)) defects.emplace_back(port, *defect);
   }
   // A node that misses all of several neighbours is itself the failed part. Fallbacks around those would only take the
   // reserve from the ones around it.
+  std::vector<protocol::LinkNotice> notices;
   for (const auto& [port, defect] : defects) {
     const NodeIndex node = ports_[port].node;
-    if (missed[node] < 2 || missed[node] < port_counts_.at(node)) take(protocol::way_out(ports_[port]), defect);
+    if (missed[node] >= 2 && missed[node] >= port_counts_.at(node)) continue;
+    const ResourceIndex link = protocol::way_out(ports_[port]);
+    notices.push_back({link, link, defect, ports_[port].index, sessions_[port]->heard_before(defect, shared_)});
   }
+  return notices;
 }
 
 Micros LinkMonitor::next_defect(const Moment& now) const {

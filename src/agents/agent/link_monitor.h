@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -45,8 +44,11 @@ class LinkMonitor {
   // A silence has just been reported. If it ends now, the controllers should know before they act on it.
   [[nodiscard]] bool awaits_keep_alive(Micros now_local) const { return now_local < awaited_until_; }
 
-  // Call it at each tick. `take` gets the direction that leaves this end.
-  void take_defects(const dataplane::Moment& now, absl::FunctionRef<void(ResourceIndex, const protocol::Defect&)> take);
+  // Call it at each tick, once there is no backlog. Each notice names the direction that leaves this end.
+  // Simulated frames can be switched after the event. So with `may_wait`, a silence is told only once it is too long
+  // for a stall of either host: a false switch would add to the load that makes them late.
+  [[nodiscard]] std::vector<protocol::LinkNotice> take_defects(const dataplane::Moment& now, bool may_wait);
+  [[nodiscard]] bool has_backlog() const { return shared_.unread_us > 0; }
 
   // When the next defect begins unless a keep-alive comes, by the local clock.
   [[nodiscard]] Micros next_defect(const dataplane::Moment& now) const;
@@ -84,6 +86,7 @@ class LinkMonitor {
   Micros awake_ = 0;             // these two at the last tick
   Micros tick_local_ = 0;
   Micros backlog_since_ = kNever;
+  Micros all_read_local_ = -kNever;
   Micros next_look_ = kNever;
   Micros awaited_until_ = -kNever;
   bool has_news_ = false;

@@ -12,8 +12,8 @@ namespace {
 using dataplane::Moment;
 using protocol::Defect;
 
-// A few milliseconds of work. A simulated frame can still be switched 25 ticks later.
-constexpr std::size_t kLooksInATick = 2'000;
+// About a millisecond of work. What is learnt later takes effect at the next notice.
+constexpr std::size_t kHopsInAPoll = 10'000;
 
 // Notices of one defect can come by several ways, and the grants' paths together may form a ring. So a node
 // passes on only what is newer than all before it. Otherwise notices that had been held up would multiply.
@@ -27,13 +27,10 @@ bool is_repeat(const Defect& defect, const Defect& last, const Moment& now) {
 
 }  // namespace
 
-void LinkNotices::on_defect(ResourceIndex link, const Defect& defect, const Moment& now) {
-  receive({link, link, defect}, now);
-}
-
 void LinkNotices::receive(const protocol::LinkNotice& notice, const Moment& now) {
   if (grants_.protected_on(notice.failed).empty() || !is_instant(notice.defect.from_us) ||
-      !is_instant(notice.defect.until_us) || std::abs(notice.defect.until_us - now.plant) > micros(timers::kMaxLag))
+      !is_instant(notice.heard_us) || !is_instant(notice.defect.until_us) ||
+      std::abs(notice.defect.until_us - now.plant) > micros(timers::kMaxLag))
     return;
   Failure& failure = failure_of(notice.failed);
   failure.told_local = now.local;
@@ -41,12 +38,17 @@ void LinkNotices::receive(const protocol::LinkNotice& notice, const Moment& now)
   if (found == failure.responses.end() || is_repeat(notice.defect, found->second.last, now)) return;
   Response& response = found->second;
   response.last = notice.defect;
-  absl::erase_if(response.switches,
-                 [&](const auto& each) { return !each.second.apply(grants_, dataplane_, notice.defect, now); });
+  absl::erase_if(response.switches, [&](const auto& each) {
+    const auto& [one, clearance] = each.second;
+    if (!one.apply(grants_, dataplane_, notice.defect, now)) return true;
+    if (notice.defect.until_us - notice.heard_us < micros(timers::kMaxLag))
+      dataplane_.make_up(one.fallback, clearance, notice.heard_us, now);
+    return false;
+  });
   // A copy, since a notice to a node in this process comes back here before `send` returns.
   for (const ResourceIndex link : std::vector(response.upstream.begin(), response.upstream.end())) {
-    dataplane_.send(protocol::reversed(link),
-                    protocol::LinkNotice{notice.failed, link, notice.defect, index_of_resource(link)}, now);
+    const protocol::LinkNotice passed{notice.failed, link, notice.defect, index_of_resource(link), notice.heard_us};
+    dataplane_.send(protocol::reversed(link), passed, now);
   }
 }
 
@@ -61,24 +63,32 @@ LinkNotices::Failure& LinkNotices::failure_of(ResourceIndex link) {
       }
     }
   }
-  for (; !failure.unseen.empty() && looks_ < kLooksInATick; failure.unseen.pop_back(), ++looks_) {
-    const GrantTable::Entry* entry = grants_.find(failure.unseen.back());
-    for (HopIndex hop = 0; entry != nullptr && hop < entry->hops().size(); ++hop) {
-      if (entry->hops()[hop].resource == link) learn(failure, *entry, hop, {link, place_before(*entry, hop)});
-    }
-  }
+  learn(link, failure);
   return failure;
 }
 
+void LinkNotices::learn(ResourceIndex link, Failure& failure) {
+  for (; !failure.unseen.empty() && hops_seen_ < kHopsInAPoll; failure.unseen.pop_back()) {
+    const GrantTable::Entry* entry = grants_.find(failure.unseen.back());
+    for (HopIndex hop = 0; entry != nullptr && hop < entry->hops().size(); ++hop, ++hops_seen_) {
+      if (entry->hops()[hop].resource != link) continue;
+      const FailedHop failed(grants_, *entry, hop);
+      follow(failure, *entry, failed, {link, failed.near_place()});
+    }
+  }
+}
+
 // Follows the news along one grant, from the failure to wherever it is settled.
-void LinkNotices::learn(Failure& failure, const GrantTable::Entry& entry, HopIndex failed, Switching::Upstream at) {
-  const Switching switching = switching_at(grants_, entry, failed, at.place);
+void LinkNotices::follow(Failure& failure, const GrantTable::Entry& entry, const FailedHop& failed,
+                         Switching::Upstream at) {
+  const Switching switching = failed.switching_at(at.place);
   if (grants_.has_node(entry.path[at.place])) {
     Response& response = failure.responses[at.link];
-    for (const Switch& each : switching.switches) response.switches.insert_or_assign(each.fallback, each);
+    for (const Switch& each : switching.switches)
+      response.switches.insert_or_assign(each.fallback, std::pair(each, failed.clearance()));
     for (const Switching::Upstream& next : switching.upstream) response.upstream.insert(next.link);
   }
-  for (const Switching::Upstream& next : switching.upstream) learn(failure, entry, failed, next);
+  for (const Switching::Upstream& next : switching.upstream) follow(failure, entry, failed, next);
 }
 
 void LinkNotices::on_changes(const std::vector<GrantId>& twins) {
@@ -93,9 +103,14 @@ void LinkNotices::on_changes(const std::vector<GrantId>& twins) {
   }
 }
 
-void LinkNotices::tick(const Moment& now) {
-  looks_ = 0;
+void LinkNotices::poll(const Moment& now) {
   std::erase_if(failures_, [&](const auto& each) { return now.local - each.second.told_local > kSecond; });
+  for (auto& [link, failure] : failures_) learn(link, failure);
+  hops_seen_ = 0;
+}
+
+bool LinkNotices::is_learning() const {
+  return std::ranges::any_of(failures_, [](const auto& each) { return !each.second.unseen.empty(); });
 }
 
 }  // namespace hollowmere::agent

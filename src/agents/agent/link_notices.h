@@ -12,22 +12,23 @@ namespace hollowmere::agent {
 // Takes the news of a silent link upstream, in one notice for all the protected grants that cross it.
 //
 // At the first news of a link, it works out what each node here must do about it. That takes a look at each of those
-// grants, so it looks at only so many in a tick. Afterwards a notice costs only the switches that it causes.
+// grants, so it looks at only so many between two polls. Afterwards a notice costs only the switches that it causes.
 class LinkNotices {
  public:
   LinkNotices(const GrantTable& grants, dataplane::Dataplane& dataplane) : grants_(grants), dataplane_(dataplane) {}
 
-  // `link` is the direction that leaves the node which has missed it.
-  void on_defect(ResourceIndex link, const protocol::Defect& defect, const dataplane::Moment& now);
+  // From a neighbour, or from the node here that has missed the link.
   void receive(const protocol::LinkNotice& notice, const dataplane::Moment& now);
   // These grants, or their fallbacks, have changed.
   void on_changes(const std::vector<GrantId>& twins);
-  void tick(const dataplane::Moment& now);
+  void poll(const dataplane::Moment& now);
+  // It should be polled again at once.
+  [[nodiscard]] bool is_learning() const;
 
  private:
   // Of one node, to a notice that comes over one of its links.
   struct Response {
-    absl::btree_map<GrantId, Switch> switches;  // by fallback
+    absl::btree_map<GrantId, std::pair<Switch, dataplane::Clearance>> switches;  // by fallback
     absl::btree_set<ResourceIndex> upstream;
     protocol::Defect last{.until_us = -kNever};
   };
@@ -38,12 +39,13 @@ class LinkNotices {
   };
 
   Failure& failure_of(ResourceIndex link);
-  void learn(Failure& failure, const GrantTable::Entry& entry, HopIndex failed, Switching::Upstream at);
+  void learn(ResourceIndex link, Failure& failure);
+  void follow(Failure& failure, const GrantTable::Entry& entry, const FailedHop& failed, Switching::Upstream at);
 
   const GrantTable& grants_;
   dataplane::Dataplane& dataplane_;
   std::map<ResourceIndex, Failure> failures_;
-  std::size_t looks_ = 0;  // in this tick
+  std::size_t hops_seen_ = 0;  // since the last poll
 };
 
 }  // namespace hollowmere::agent

@@ -12,6 +12,8 @@ using protocol::LinkState;
 
 // The next stall may be so many times longer than those seen.
 constexpr Micros kStallMargin = 4;
+// A frame that is switched so much later can still reach its sink before it lags too far.
+constexpr Micros kLongestWait = micros(timers::kMaxLag) / 4;
 // Lost datagrams are asked for again. Up to this share, that keeps the promise on a path of any length.
 constexpr double kBearableLoss = 0.02;
 // Errors beyond that share which make a link degraded. At a loss of 5% that takes under 3 s, and at 1% many hours.
@@ -56,9 +58,9 @@ LinkSession::LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link
 
 protocol::KeepAlive LinkSession::keep_alive(const MonitorSettings& settings, const MonitorTime& now) const {
   Micros deaf_ms = 0;
-  if (refusing_ || (!settings.has_backlog && now.awake >= detection_time_after(received_awake_, settings))) {
+  if (refusing_ || now.awake - settings.unread_us >= detection_time_after(received_awake_, settings)) {
     deaf_ms = std::clamp<Micros>((now.local - heard_local_) / kMillisecond, 1, UINT16_MAX);
-  } else if (!settings.has_backlog && !inner_ && echo_ && now.local > missed_at(arrived_local_, settings)) {
+  } else if (!inner_ && echo_ && now.local - settings.unread_us > missed_at(arrived_local_, settings)) {
     deaf_ms = std::min(ceil_div(now.local - arrived_local_, kMillisecond), least_deafness_ms(settings) - 1);
   }
   return {.link = link_,
@@ -182,12 +184,16 @@ Micros LinkSession::due(const MonitorSettings& settings) const {
   return detection_time_after(confirmed_awake_, settings);
 }
 
+Micros LinkSession::stalls_us(const MonitorSettings& settings) const {
+  return inner_ ? 0 : std::max(settings.stalls_us, far_stalls_ms_ * kMillisecond);
+}
+
 bool LinkSession::judge(const MonitorSettings& settings, const MonitorTime& now) {
   // Only a keep-alive ends a silence, not more patience.
   if (state_ == LinkState::silent || now.awake < due(settings)) return false;
-  const Micros stalls_us = inner_ ? 0 : std::max(settings.stalls_us, far_stalls_ms_ * kMillisecond);
   const Micros most_us = micros(timers::kMostPatience);
-  if (now.local - confirmed_local_ <= std::min(most_us, settings.tick_us + kStallMargin * stalls_us)) return false;
+  if (now.local - confirmed_local_ <= std::min(most_us, settings.tick_us + kStallMargin * stalls_us(settings)))
+    return false;
   // An end that has slept through most of a silence must still wait for the rest, since the other may be waking too.
   return enter(LinkState::silent, std::max(worked_local_, now.local - most_us));
 }
@@ -203,6 +209,15 @@ std::optional<protocol::Defect> LinkSession::take_defect(const MonitorSettings& 
   // A simulated link's own delay does not hold up a keep-alive, but a real one's would.
   return protocol::Defect{std::exchange(defect_from_, kNever) + now.correction_us + link_delay_us_,
                           defect_until_ + now.correction_us, state_ == LinkState::silent, !goes_on};
+}
+
+bool LinkSession::may_be_stall(const protocol::Defect& defect, const MonitorSettings& settings) const {
+  const Micros wait_us = std::min(kStallMargin / 2 * stalls_us(settings) - micros(timers::kSwitchMargin), kLongestWait);
+  return !defect.ended && !defect.confirmed && defect.until_us - defect.from_us + link_delay_us_ < wait_us;
+}
+
+Micros LinkSession::heard_before(const protocol::Defect& defect, const MonitorSettings& settings) const {
+  return defect.from_us - link_delay_us_ - missed_at(0, settings);
 }
 
 Micros LinkSession::overdue_at(const MonitorSettings& settings) const { return missed_at(heard_local_, settings) + 1; }

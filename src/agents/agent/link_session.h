@@ -25,7 +25,7 @@ struct MonitorSettings {
   Micros clock_error_us = 0;
   Micros stalls_us = 0;            // how late this host has made the process of late
   Micros resumed_local = -kNever;  // when it last was late enough for a neighbour to miss it
-  bool has_backlog = false;        // keep-alives may have come that it has yet to read
+  Micros unread_us = 0;            // keep-alives of so long a time may have come that it has yet to read
 };
 
 // Lets errors through at a steady rate, and overflows when they come faster for long enough.
@@ -64,6 +64,10 @@ class LinkSession {
   // Since the last call: when a keep-alive was overdue by even a little. That is too early to tell a controller, but
   // not to use a fallback. Call it at each tick.
   std::optional<protocol::Defect> take_defect(const MonitorSettings& settings, const MonitorTime& now);
+  // It goes on, but is not much longer than the recent stalls of the two hosts.
+  [[nodiscard]] bool may_be_stall(const protocol::Defect& defect, const MonitorSettings& settings) const;
+  // When the link last worked, in plant time.
+  [[nodiscard]] Micros heard_before(const protocol::Defect& defect, const MonitorSettings& settings) const;
 
   // From when it would give one, by the local clock.
   [[nodiscard]] Micros overdue_at(const MonitorSettings& settings) const;
@@ -77,6 +81,7 @@ class LinkSession {
   void set_link_delay(Micros delay_us) { link_delay_us_ = delay_us; }
 
  private:
+  [[nodiscard]] Micros stalls_us(const MonitorSettings& settings) const;
   // Returns whether it is newer than all before it.
   bool count_losses(std::uint16_t sequence, const MonitorSettings& settings, const MonitorTime& now);
   void note_far_deafness(Micros deaf_us, Micros arrived_local, const MonitorSettings& settings);

@@ -14,7 +14,8 @@ using protocol::DefectNotice;
 void ProtectionSwitch::on_defect(ResourceIndex link, const protocol::Defect& defect, const Moment& now) {
   for (const auto& [id, entry] : grants_.protected_on(link)) {
     for (HopIndex hop = 0; hop < entry->hops().size(); ++hop) {
-      if (entry->hops()[hop].resource == link) pass(*entry, {id, hop, place_before(*entry, hop), defect}, now);
+      if (entry->hops()[hop].resource == link)
+        pass(*entry, {id, hop, FailedHop(grants_, *entry, hop).near_place(), defect}, now);
     }
   }
 }
@@ -55,7 +56,7 @@ void ProtectionSwitch::receive(const DefectNotice& notice, const Moment& now) {
 }
 
 void ProtectionSwitch::pass(const GrantTable::Entry& entry, DefectNotice notice, const Moment& now) {
-  const Switching switching = switching_at(grants_, entry, notice.hop, notice.place);
+  const Switching switching = FailedHop(grants_, entry, notice.hop).switching_at(notice.place);
   for (const Switch& each : switching.switches) each.apply(grants_, dataplane_, notice.defect, now);
   for (const auto& [link, place] : switching.upstream) {
     notice.link = index_of_resource(link);

@@ -2,51 +2,11 @@
 
 #include <algorithm>
 
+#include "model/timers.h"
+
 namespace hollowmere::agent {
-namespace {
 
 using protocol::PlaceIndex;
-
-Walk walk_of(const GrantTable::Entry& entry) { return walk(*entry.holding.spec, *entry.holding.grant); }
-
-// Nobody can tell a dead link from a dead node beyond it. A fallback that avoids that node serves in both cases.
-// Returns whether that settles it.
-bool add_switches(const GrantTable& grants, const GrantTable::Entry& entry, HopIndex failed, PlaceIndex place,
-                  Switching& out) {
-  const auto switch_for = [&](PartIndex part, bool avoids_far_node, bool has_reserve) {
-    bool found = false;
-    for (const GrantTable::Entry* fallback : grants.fallbacks_of(entry.holding.id)) {
-      const Grant& grant = *fallback->holding.grant;
-      if (!std::ranges::binary_search(grant.covers, part)) continue;
-      const auto keepings = protocol::keepings_of(fallback->path, grant, entry.path, *entry.holding.grant);
-      const auto is_here = [&](const protocol::Keeping& one) { return one.needs_notice && one.twin_place == place; };
-      if (std::ranges::none_of(keepings, is_here)) continue;
-      out.switches.push_back({fallback->holding.id, entry.holding.id, avoids_far_node, has_reserve});
-      // One that is still loading may be the successor of one that is ready further upstream.
-      // And a graph's may be kept at further places.
-      found |= fallback->holding.phase != Phase::installing && keepings.size() == 1;
-    }
-    return found;
-  };
-  if (switch_for(node_part(entry.path[failed + 1]), true, true)) return true;
-  if (switch_for(part_of(entry.hops()[failed].resource), false, true)) return false;
-  // The way around an edge node also avoids the link out of it. No reserve is kept for that, so it comes last.
-  const Walk hops = walk_of(entry);
-  const PlaceIndex near = place_before(entry, failed);
-  if (!hops[failed].after().empty() && hops[near - 1].is_job()) switch_for(node_part(entry.path[near]), false, false);
-  return false;
-}
-
-void add_place(const GrantTable& grants, const GrantTable::Entry& entry, HopIndex failed, PlaceIndex place,
-               Switching& out) {
-  if (add_switches(grants, entry, failed, place, out) || place == 0 || place > entry.hops().size()) return;
-  const WalkedHop crossed = walk_of(entry)[place - 1];
-  for (const PlaceIndex before : protocol::places_before(entry.path, *entry.holding.grant, crossed))
-    crossed.is_job() ? add_place(grants, entry, failed, before, out)
-                     : out.upstream.push_back({crossed.resource, before});
-}
-
-}  // namespace
 
 bool Switch::apply(const GrantTable& grants, dataplane::Dataplane& dataplane, protocol::Defect defect,
                    const dataplane::Moment& now) const {
@@ -58,14 +18,80 @@ bool Switch::apply(const GrantTable& grants, dataplane::Dataplane& dataplane, pr
   return true;
 }
 
-Switching switching_at(const GrantTable& grants, const GrantTable::Entry& entry, HopIndex failed, PlaceIndex place) {
+FailedHop::FailedHop(const GrantTable& grants, const GrantTable::Entry& entry, HopIndex failed)
+    : entry_(entry),
+      failed_(failed),
+      hops_(walk(*entry.holding.spec, *entry.holding.grant)),
+      around_far_node_(ways_around(grants, node_part(entry.path[failed + 1]))),
+      around_link_(ways_around(grants, part_of(hops_[failed].resource))) {
+  if (!hops_[failed].after().empty() && hops_[near_place() - 1].is_job())
+    around_near_node_ = ways_around(grants, node_part(entry.path[near_place()]));
+}
+
+FailedHop::Ways FailedHop::ways_around(const GrantTable& grants, PartIndex part) const {
+  Ways ways;
+  for (const GrantTable::Entry* fallback : grants.fallbacks_of(entry_.holding.id)) {
+    const Grant& grant = *fallback->holding.grant;
+    if (std::ranges::binary_search(grant.covers, part))
+      ways.push_back({fallback, protocol::keepings_of(fallback->path, grant, entry_.path, *entry_.holding.grant)});
+  }
+  return ways;
+}
+
+PlaceIndex FailedHop::near_place() const {
+  return protocol::places_before(entry_.path, *entry_.holding.grant, hops_[failed_]).front();
+}
+
+// Nobody can tell a dead link from a dead node beyond it. A fallback that avoids that node serves in both cases.
+// Returns whether that settles it.
+bool FailedHop::add_switches(PlaceIndex place, Switching& out) const {
+  const auto switch_to = [&](const Ways& ways, bool avoids_far_node, bool has_reserve) {
+    bool found = false;
+    for (const auto& [fallback, keepings] : ways) {
+      const auto is_here = [&](const protocol::Keeping& one) { return one.needs_notice && one.twin_place == place; };
+      if (std::ranges::none_of(keepings, is_here)) continue;
+      out.switches.push_back({fallback->holding.id, entry_.holding.id, avoids_far_node, has_reserve});
+      // One that is still loading may be the successor of one that is ready further upstream.
+      // And a graph's may be kept at further places.
+      found |= fallback->holding.phase != Phase::installing && keepings.size() == 1;
+    }
+    return found;
+  };
+  if (switch_to(around_far_node_, true, true)) return true;
+  // The way around an edge node also avoids the link out of it. No reserve is kept for that, so it comes last.
+  if (!switch_to(around_link_, false, true)) switch_to(around_near_node_, false, false);
+  return false;
+}
+
+void FailedHop::add_place(PlaceIndex place, Switching& out) const {
+  if (add_switches(place, out) || place == 0 || place > hops_.size()) return;
+  const WalkedHop& crossed = hops_[place - 1];
+  for (const PlaceIndex before : protocol::places_before(entry_.path, *entry_.holding.grant, crossed))
+    crossed.is_job() ? add_place(before, out) : out.upstream.push_back({crossed.resource, before});
+}
+
+Switching FailedHop::switching_at(PlaceIndex place) const {
   Switching switching;
-  add_place(grants, entry, failed, place, switching);
+  add_place(place, switching);
   return switching;
 }
 
-PlaceIndex place_before(const GrantTable::Entry& entry, HopIndex link) {
-  return protocol::places_before(entry.path, *entry.holding.grant, walk_of(entry)[link]).front();
+dataplane::Clearance FailedHop::clearance() const {
+  dataplane::Clearance clearance;
+  absl::InlinedVector<Micros, 32> lags;
+  for (const WalkedHop& hop : hops_) {
+    Micros lag_us = 0;
+    bool is_hit = hop.index == failed_;
+    for (const HopIndex before : hop.after()) {
+      lag_us = std::max(lag_us, lags[before]);
+      is_hit |= entry_.path[before + 1] == entry_.path[failed_ + 1];
+    }
+    lags.push_back(lag_us + (hop.is_job() ? 0 : micros(timers::kTick + timers::kTickSlack)));
+    if (!is_hit || hop.runs().empty()) continue;
+    clearance = {std::max(clearance.slot, std::int64_t{hop.runs().back().first} + hop.runs().back().count),
+                 std::max(clearance.lag_us, lags.back())};
+  }
+  return clearance;
 }
 
 }  // namespace hollowmere::agent

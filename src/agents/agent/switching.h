@@ -1,6 +1,6 @@
 #pragma once
 
-// What one node does for one protected grant when a hop further on has failed.
+// What the nodes of a protected grant do when a hop further on has failed.
 
 #include <absl/container/inlined_vector.h>
 
@@ -20,6 +20,7 @@ struct Switch {
              const dataplane::Moment& now) const;
 };
 
+// Of one node.
 struct Switching {
   // A link of the grant that leads to the node, and the place before it.
   struct Upstream {
@@ -31,10 +32,34 @@ struct Switching {
   absl::InlinedVector<Upstream, 2> upstream;  // where the news must go on to, since the switches do not settle it
 };
 
-// For the node at that place, back through its stages.
-Switching switching_at(const GrantTable& grants, const GrantTable::Entry& entry, HopIndex failed,
-                       protocol::PlaceIndex place);
+// A link of a grant that has fallen silent. Valid until the table changes.
+class FailedHop {
+ public:
+  FailedHop(const GrantTable& grants, const GrantTable::Entry& entry, HopIndex failed);
 
-protocol::PlaceIndex place_before(const GrantTable::Entry& entry, HopIndex link);
+  [[nodiscard]] protocol::PlaceIndex near_place() const;
+  // For the node at that place, back through its stages.
+  [[nodiscard]] Switching switching_at(protocol::PlaceIndex place) const;
+  // Of the grant's frames, from the link and the node beyond it.
+  [[nodiscard]] dataplane::Clearance clearance() const;
+
+ private:
+  struct Way {
+    const GrantTable::Entry* fallback = nullptr;
+    absl::InlinedVector<protocol::Keeping, 2> keepings;
+  };
+  using Ways = absl::InlinedVector<Way, 1>;
+
+  [[nodiscard]] Ways ways_around(const GrantTable& grants, PartIndex part) const;
+  bool add_switches(protocol::PlaceIndex place, Switching& out) const;
+  void add_place(protocol::PlaceIndex place, Switching& out) const;
+
+  const GrantTable::Entry& entry_;
+  HopIndex failed_;
+  Walk hops_;
+  Ways around_far_node_;
+  Ways around_link_;
+  Ways around_near_node_;
+};
 
 }  // namespace hollowmere::agent

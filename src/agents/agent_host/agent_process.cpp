@@ -24,6 +24,7 @@ namespace hollowmere::agent_host {
 namespace {
 
 constexpr Micros kComplainEvery = 10 * kSecond;
+constexpr Micros kLongestRead = micros(timers::kSwitchMargin) / 4;  // a keep-alive may be waiting to be sent
 constexpr Micros kLongestInjectedDelay = 10 * kSecond;  // all that a link carries meanwhile is kept in memory
 
 // From Linux 6.12 on, a task with a short time slice runs soon after it wakes, though it gets no greater share.
@@ -82,10 +83,10 @@ class AgentProcess {
     while (!loop_.stopped()) {
       // Taken before the socket is read: whatever was sent by this time is seen before anyone is accused.
       const Micros now = monotonic_now();
-      const bool is_read = socket_.drain(now + options_.settings.tick_us / 2,
-                                         [&](std::string_view from, std::string_view bytes, Micros arrived) {
-                                           agent_.on_datagram(from, bytes, now, now - arrived);
-                                         });
+      const bool is_read =
+          socket_.drain(now + kLongestRead, [&](std::string_view from, std::string_view bytes, Micros arrived) {
+            agent_.on_datagram(from, bytes, now, now - arrived);
+          });
       hear_carrier(now);
       if (now >= next_look_at_connections_) look_at_connections(now);
       carry_out(agent_.poll(now, !is_read));
@@ -126,7 +127,8 @@ class AgentProcess {
     handlers.on_frame = [this, controller](std::string_view frame) {
       // It may be asked for its counts.
       hear_carrier(monotonic_now());
-      agent_.on_controller(controller, frame, monotonic_now());
+      agent_.on_controller(controller, frame, monotonic_now(),
+                           [this] { socket_.send(agent_.keep_alives(monotonic_now())); });
     };
     handlers.on_close = std::bind_front(&AgentProcess::on_close, this, controller);
     connections_[controller] = net::connect(loop_, options_.controllers[controller], net::Channel::agent, credentials_,

@@ -37,6 +37,12 @@ struct Arrival {
   Micros card_transit_us = 0;
 };
 
+// When a grant's frames have left a part behind.
+struct Clearance {
+  std::int64_t slot = 0;  // from the start of their period
+  Micros lag_us = 0;  // how much later a simulated frame may really pass there, since it waits for each agent's tick
+};
+
 // Since the process started.
 struct Counters {
   std::uint64_t released = 0;
@@ -89,6 +95,9 @@ class Dataplane {
   // turn on the fallback lies within the defect. If that has ended, it also sends those that came before its end.
   virtual void switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node,
                            const Moment& now) = 0;
+  // A simulated frame can die in a part that it had left behind by its own time. This sends on the kept copies of those
+  // that had done so while the part was still heard, in the turns that they would have had.
+  virtual void make_up(GrantId fallback, const Clearance& clearance, Micros heard_us, const Moment& now) = 0;
   // Slots before `at_us` were still the grant's.
   virtual void remove(GrantId grant, Micros at_us, const Moment& now) = 0;
 
@@ -102,7 +111,7 @@ class Dataplane {
   // `waited_us` is how long before `now` it came.
   virtual void on_datagram(std::string_view from, std::string_view bytes, const Moment& now, Micros waited_us) = 0;
   virtual void on_clock_step(Micros before_us, const Moment& now) = 0;
-  // Does all that is due if this is a tick, and otherwise only sends what is urgent.
+  // A tick sends the keep-alives and begins all that is due. Other polls go on with that, and send what is urgent.
   virtual void poll(const Moment& now, bool tick, std::vector<Datagram>& out) = 0;
 
   [[nodiscard]] virtual const Counters& counters() const = 0;

@@ -91,6 +91,17 @@ class Forwarder {
     const auto found = kept_.find(grant);
     if (found != kept_.end()) std::erase_if(found->second, [&](Kept& kept) { return send_on(*fallback, kept, now); });
   }
+  void make_up(GrantId grant, const Clearance& clearance, Micros heard_us, const Moment& now) {
+    Flow* fallback = flows_.find(grant);
+    const auto found = kept_.find(grant);
+    if (fallback == nullptr || found == kept_.end()) return;
+    std::erase_if(found->second, [&](Kept& kept) {
+      const FrameSlots slots(*fallback, frame_in(kept.input.message), timing_.slot_us);
+      const Micros cleared_us = slots.in_plant_time(clearance.slot) * timing_.slot_us;
+      if (cleared_us > heard_us || cleared_us + clearance.lag_us < heard_us) return false;
+      return kept.turn.from_us < fallback->defect.from_us && send_from(*fallback, kept, kept.input.at_us, now);
+    });
+  }
   void remove(GrantId grant, Micros at_us, const Moment& now) {
     flows_.remove(grant, at_us, now);
     kept_.erase(grant);
@@ -175,12 +186,15 @@ class Forwarder {
   // Returns whether the frame has gone on. It waits for its turn, by which most false alarms are over, and it stays if
   // its last chance had passed before the node could know of the defect.
   bool send_on(Flow& fallback, Kept& kept, const Moment& now) {
-    protocol::Frame& frame = frame_in(kept.input.message);
     const protocol::Defect& defect = fallback.defect;
     // A defect that goes on is told again at each tick, and a real frame cannot wait to learn that it has.
     const Micros foresight_us = pace_ == Pace::real ? 2 * micros(timers::kTick) : 0;
     if ((defect.ended ? kept.input.at_us : kept.turn.from_us - foresight_us) > defect.until_us) return false;
-    const Micros known_us = pace_ == Pace::real ? now.plant : defect.from_us;
+    return send_from(fallback, kept, pace_ == Pace::real ? now.plant : defect.from_us, now);
+  }
+
+  bool send_from(Flow& fallback, Kept& kept, Micros known_us, const Moment& now) {
+    protocol::Frame& frame = frame_in(kept.input.message);
     if (is_stopped(fallback.legs[kept.hop].node) ||
         !place_in_budget(fallback, on_hop(frame, kept.hop), known_us, timing_.slot_us))
       return false;

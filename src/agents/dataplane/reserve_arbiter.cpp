@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <numeric>
+#include <ranges>
 #include <span>
 
 #include "model/pattern.h"
@@ -65,6 +66,10 @@ std::int64_t amount_in(std::span<const Run> runs, std::int64_t period, std::int6
 
 std::int32_t period_of(const Flow& flow, const Timing& timing) {
   return std::max(1, pattern_slots(flow.grant(), timing.slot_us));
+}
+
+std::int64_t capacity_of(const Flow::Leg& leg, Micros at_us) {
+  return leg.is_link ? leg.port->capacity_at(at_us) : leg.node->spec.lanes;
 }
 
 std::int64_t modulo(std::int64_t slot, std::int64_t period) { return (slot % period + period) % period; }
@@ -156,21 +161,36 @@ std::int32_t ReserveArbiter::hyperperiod() const {
 
 ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow::Held& held, ResourceIndex index) {
   Resource& resource = resources_[index];
-  if (std::abs(held.due_us - resource.swept_us) > kSecond) {
+  if (std::abs(held.due_us - resource.swept_us) > kSecond || std::ssize(resource.claimed) != hyperperiod()) {
     resource.swept_us = held.due_us;
     const auto is_old = [&](const Claim* claim) { return claim->until_us < held.due_us - 2 * micros(timers::kMaxLag); };
     for (std::vector<Claim*>& claims : resource.by_stretch) std::erase_if(claims, is_old);
     absl::erase_if(resource.claims, [&](const auto& each) { return is_old(&each.second); });
+    resource.claimed.assign(hyperperiod(), 0);
+    for (const auto& [id, claim] : resource.claims) add_budget(resource, claim);
   }
   const GrantId id = fallback.holding.id;
   const auto [found, is_new] = resource.claims.try_emplace(id, Claim{.grant = id, .until_us = -kNever});
   resource.by_stretch.resize(ceil_div(hyperperiod(), kStretch));
   if (is_new) {
-    for (const std::int64_t stretch : stretches_of(fallback, index, period_of(fallback, timing_), hyperperiod()))
-      resource.by_stretch[stretch].push_back(&found->second);
+    Claim& claim = found->second;
+    claim.period = period_of(fallback, timing_);
+    for (const Hop& hop : fallback.grant().hops) {
+      if (hop.resource == index)
+        for_each_in_pattern(fallback.rate, hop.runs, [&](const Run& run) { claim.budget.push_back(run); });
+    }
+    add_budget(resource, claim);
+    for (const std::int64_t stretch : stretches_of(fallback, index, claim.period, hyperperiod()))
+      resource.by_stretch[stretch].push_back(&claim);
   }
-  update(found->second, index);
   return found->second;
+}
+
+void ReserveArbiter::add_budget(Resource& resource, const Claim& claim) const {
+  // Instances that are not evenly spaced within each hyperperiod may fall on any slot.
+  const std::int64_t period = std::gcd(claim.period, hyperperiod());
+  for (const Run& run : claim.budget)
+    for_each_slot(run, period, hyperperiod(), [&](std::int64_t slot) { resource.claimed[slot] += run.amount; });
 }
 
 // A need changes with the chain's other grants, as when its slots have become a grant.
@@ -183,7 +203,6 @@ void ReserveArbiter::update(Claim& claim, ResourceIndex index) {
   claim.siblings = flow->siblings.get();
   claim.generation = flow->holding.generation;
   claim.priority = flow->holding.spec->priority;
-  claim.period = period_of(*flow, timing_);
 }
 
 void ReserveArbiter::claim(const Flow& fallback, const Flow::Held& held) {
@@ -281,15 +300,31 @@ bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const 
   const Resource& resource = resources_[index];
   const std::int64_t first = leg.is_link ? std::max(held.ready, leg.runs.front().first) : held.done - leg.work;
   const Slots wanted{slots.in_plant_time(first), slots.in_plant_time(held.done)};
+  own.outranked = false;
+  // Mostly there is room for all, and ranking them would cost the square of their number.
+  const bool has_room_for_all = std::ranges::all_of(std::views::iota(wanted.first, wanted.end), [&](std::int64_t slot) {
+    const std::size_t at = static_cast<std::uint64_t>(slot) % booked.size();
+    return booked[at] + resource.claimed[at] <= capacity_of(leg, slot * timing_.slot_us);
+  });
+  if (!has_room_for_all && !wins(own, leg, index, wanted)) return false;
+  const std::int64_t forgotten = wanted.end - 2 * micros(timers::kMaxLag) / timing_.slot_us;
+  std::erase_if(own.used, [&](const Slots& old) { return old.end < forgotten; });
+  own.used.push_back(wanted);
+  return true;
+}
+
+bool ReserveArbiter::wins(Claim& own, const Flow::Leg& leg, ResourceIndex index, Slots wanted) {
+  const Resource& resource = resources_[index];
+  const std::vector<std::int64_t>& booked = resource.booked;
+  update(own, index);
   const auto rivals = rivals_of(own, index, wanted);
   bool is_taken = false;
-  own.outranked = false;
   for (std::int64_t slot = wanted.first; slot < wanted.end && !own.outranked; ++slot) {
     Demand demand(resource.batches, slot);
     const std::int64_t need = demand.add(own);
     // A frame with a seat may lengthen its batch anywhere, depending on who else comes.
     if (need == 0 && (leg.seat == nullptr || own.seats.empty())) continue;
-    const std::int64_t capacity = leg.is_link ? leg.port->capacity_at(slot * timing_.slot_us) : leg.node->spec.lanes;
+    const std::int64_t capacity = capacity_of(leg, slot * timing_.slot_us);
     std::int64_t room = capacity - booked[static_cast<std::uint64_t>(slot) % booked.size()] - need;
     for (const Rival& rival : rivals)
       room -= slot * timing_.slot_us < rival.first_until_us ? demand.add(*rival.claim) : 0;
@@ -300,11 +335,7 @@ bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const 
     own.outranked = room < 0;
     is_taken |= room < taken;
   }
-  if (is_taken) return false;
-  const std::int64_t forgotten = wanted.end - 2 * micros(timers::kMaxLag) / timing_.slot_us;
-  std::erase_if(own.used, [&](const Slots& old) { return old.end < forgotten; });
-  own.used.push_back(wanted);
-  return true;
+  return !is_taken;
 }
 
 }  // namespace hollowmere::dataplane

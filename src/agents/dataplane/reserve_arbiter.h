@@ -49,6 +49,7 @@ class ReserveArbiter {
     std::int32_t period = 0;  // in slots
     Micros since_us = 0;
     Micros until_us = 0;
+    std::vector<Run> budget;    // all that its fallback has here
     std::vector<Slots> used;    // by its recent frames, which need only a part of its budget
     std::uint64_t version = 0;  // of the flows, for `need`
     std::vector<Run> need;      // these two beyond its own chain's grants
@@ -63,6 +64,7 @@ class ReserveArbiter {
     absl::node_hash_map<GrantId, Claim> claims;
     // Those that may need a stretch of the hyperperiod, so that a frame meets only the few around its own slots.
     std::vector<std::vector<Claim*>> by_stretch;
+    std::vector<std::int64_t> claimed;  // the sum of their budgets, in each slot of the hyperperiod
     Micros swept_us = 0;
   };
 
@@ -74,6 +76,9 @@ class ReserveArbiter {
   };
 
   [[nodiscard]] absl::InlinedVector<Rival, 8> rivals_of(const Claim& own, ResourceIndex index, Slots wanted);
+  // Whether the frame's slots are free of higher ranks, and of what lower ones have taken.
+  bool wins(Claim& own, const Flow::Leg& leg, ResourceIndex index, Slots wanted);
+  void add_budget(Resource& resource, const Claim& claim) const;
   Claim& claim_of(const Flow& fallback, const Flow::Held& held, ResourceIndex index);
   void update(Claim& claim, ResourceIndex index);
   [[nodiscard]] std::int32_t hyperperiod() const;

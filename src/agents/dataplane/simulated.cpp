@@ -99,6 +99,10 @@ void SimulatedDataplane::switch_over(GrantId fallback, const protocol::Defect& d
   driver_.forwarder().switch_over(fallback, defect, avoids_far_node, now);
 }
 
+void SimulatedDataplane::make_up(GrantId fallback, const Clearance& clearance, Micros heard_us, const Moment& now) {
+  driver_.forwarder().make_up(fallback, clearance, heard_us, now);
+}
+
 void SimulatedDataplane::remove(GrantId grant, Micros at_us, const Moment& now) {
   driver_.forwarder().remove(grant, at_us, now);
 }
@@ -160,13 +164,20 @@ void SimulatedDataplane::poll(const Moment& now, bool tick, std::vector<Datagram
                           [&](const auto& other) { hand_over(port, other, arrived_local, now); }},
                record);
   });
-  if (tick) driver_.tick(now);
+  if (tick) driver_.begin_round(now);
+  const bool steps = driver_.is_in_round();
+  if (steps) driver_.step(now);
+  const bool ends_round = steps && !driver_.is_in_round();
   for (auto& [address, channel] : fabric_.channels()) {
-    if (tick || channel.hurried()) channel.flush(now.local, out);
+    if (tick || ends_round || channel.hurried()) channel.flush(now.local, out);
   }
   if (now.local < next_sweep_) return;
   next_sweep_ = now.local + kSweepEvery;
   sinks_.sweep(now.plant);
+}
+
+void SimulatedDataplane::flush(const Moment& now, std::vector<Datagram>& out) {
+  for (auto& [address, channel] : fabric_.channels()) channel.flush(now.local, out);
 }
 
 void SimulatedDataplane::inject(const Fault& fault) {

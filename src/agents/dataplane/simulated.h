@@ -26,6 +26,7 @@ class SimulatedDataplane : public Dataplane {
   void start(GrantId grant, Micros first_release_us) override;
   void stop(GrantId grant, Micros stop_us) override;
   void switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node, const Moment& now) override;
+  void make_up(GrantId fallback, const Clearance& clearance, Micros heard_us, const Moment& now) override;
   void remove(GrantId grant, Micros at_us, const Moment& now) override;
 
   void begin_duty(const protocol::BeginDuty& begin, const Moment& now) override;
@@ -37,8 +38,12 @@ class SimulatedDataplane : public Dataplane {
   void on_clock_step(Micros before_us, const Moment& now) override;
   void poll(const Moment& now, bool tick, std::vector<Datagram>& out) override;
 
+  // Sends what waits for the tick, and does nothing else.
+  void flush(const Moment& now, std::vector<Datagram>& out);
   // Not for a cut. Throws InputError, and changes nothing, if it names a node or a link that is not here.
   void inject(const Fault& fault);
+  // It should be polled again at once.
+  [[nodiscard]] bool is_in_round() const { return driver_.is_in_round(); }
   // Their frames should be read as they come.
   [[nodiscard]] bool has_long_paths() const { return flows_.has_long(); }
   [[nodiscard]] const Counters& counters() const override { return counters_; }

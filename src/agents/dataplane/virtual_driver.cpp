@@ -15,6 +15,8 @@ using protocol::Frame;
 
 constexpr Micros kMaxLag = micros(timers::kMaxLag);
 constexpr std::size_t kLineLength = 12;
+constexpr std::size_t kWorkInAStep = 3'000;   // about a millisecond
+constexpr std::size_t kWorkOfAFallback = 10;  // whose frames pass the arbiter
 
 void prefetch_parts(const Flow::Leg& leg) {
   if (leg.node == nullptr) return;
@@ -51,12 +53,19 @@ void VirtualDriver::prefetch_after(std::size_t index) const {
   }
 }
 
-void VirtualDriver::tick(const Moment& now) {
+void VirtualDriver::begin_round(const Moment& now) {
   forwarder_.sweep(now);
+  if (!is_in_round()) next_flow_ = 0;
+  unvisited_ = flows_.all().size();
+}
+
+void VirtualDriver::step(const Moment& now) {
   const std::vector<Flow*>& flows = flows_.all();
-  for (std::size_t index = 0; index < flows.size(); ++index) {
-    prefetch_after(index);
-    Flow& flow = *flows[index];
+  unvisited_ = std::min(unvisited_, flows.size());
+  for (work_ = 0; is_in_round() && work_ < kWorkInAStep; --unvisited_, ++work_) {
+    if (next_flow_ >= flows.size()) next_flow_ = 0;
+    prefetch_after(next_flow_);
+    Flow& flow = *flows[next_flow_++];
     if (flow.next_release_us <= now.plant) release(flow, now);
     line_up_due(flow, now);
     serve_line(kLineLength, now);
@@ -73,6 +82,7 @@ void VirtualDriver::line_up_due(Flow& flow, const Moment& now) {
 
 void VirtualDriver::line_up(Flow& flow, const Flow::Held& held) {
   line_.emplace_back(&flow, held);
+  work_ += flow.is_fallback ? kWorkOfAFallback : 1;
   const Flow::Leg& leg = flow.legs[held.frame.hop];
   if (leg.node == nullptr || leg.runs.empty()) return;
   if (leg.shared != nullptr) leg.shared->prefetch(held.frame.release_us / flow.period_us);

@@ -25,8 +25,11 @@ class VirtualDriver final : private Forwarder<protocol::Frame>::Driver {
   void take_in(const Moment& now);
   // One that a slow link has held back.
   void receive_delayed(const protocol::Frame& frame, const Moment& now);
-  // Releases and passes on all whose time has come.
-  void tick(const Moment& now);
+  // Each tick begins a round of the flows, which releases and passes on all whose time has come. A long one is done in
+  // steps, so that no keep-alive waits for it. One that is overtaken by the next goes on from where it is.
+  void begin_round(const Moment& now);
+  void step(const Moment& now);
+  [[nodiscard]] bool is_in_round() const { return unvisited_ > 0; }
 
   // A node or link that falls silent loses what it holds.
   void drop_silenced();
@@ -58,6 +61,9 @@ class VirtualDriver final : private Forwarder<protocol::Frame>::Driver {
   std::uint64_t draws_;
   Forwarder<protocol::Frame> forwarder_{Pace::simulated, fabric_.timing(), flows_, *this, counters_.frames_switched};
   std::vector<Incoming> incoming_;
+  std::size_t next_flow_ = 0;
+  std::size_t unvisited_ = 0;  // flows, in this round
+  std::size_t work_ = 0;       // in this step: flows visited, and frames passed on
   // Within a tick, frames that are due wait here for a few others while the memory of their slots is fetched.
   std::deque<std::pair<Flow*, Flow::Held>> line_;
   Micros serving_until_ = -kNever;  // while the line is served: a frame that is due by then joins it at once

@@ -94,7 +94,8 @@ struct LinkNotice {
   ResourceIndex failed = 0;
   ResourceIndex towards = 0;  // the direction in which those grants cross `link`
   Defect defect;
-  LinkIndex link = 0;  // that it is crossing
+  LinkIndex link = 0;   // that it is crossing
+  Micros heard_us = 0;  // when the failed one last worked
   PACKED_FIELDS;
 };
 
