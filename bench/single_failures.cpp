@@ -22,7 +22,7 @@ namespace {
 int fail_each_part(const ledger::Ledger& ledger, int thread_count) {
   const ledger::Tables& tables = ledger.tables();
   const Plant& plant = *tables.plant;
-  std::atomic<PartIndex> next = 0;
+  std::atomic<std::uint32_t> next = 0;
   std::atomic<std::size_t> parts = 0, covered = 0, replaced = 0, revoked = 0, broken_promises = 0;
   const auto work = [&] {
     for (PartIndex part = next++; part < plant.part_bound(); part = next++) {

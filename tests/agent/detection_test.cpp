@@ -146,7 +146,8 @@ TEST_P(Detection, ALinkFlapsForAWhileAfterItsThirdOutage) {
     rig.fault(kSw1, {Fault::Kind::restore, {}, {"l1"}});
     rig.run(100 * kMs);
   }
-  for (const NodeIndex end : {kSw1, kEdge1}) EXPECT_GE(std::ranges::count(rig.links_in(end, LinkState::held), 1), 1);
+  for (const NodeIndex end : {kSw1, kEdge1})
+    EXPECT_GE(std::ranges::count(rig.links_in(end, LinkState::held), LinkIndex(1)), 1);
   rig.run(micros(timers::kHoldFor));
   EXPECT_TRUE(rig.links_in(kSw1, LinkState::held).empty());
 }

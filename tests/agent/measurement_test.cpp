@@ -146,7 +146,7 @@ TEST_F(Measurement, ASkewOfAFewMicrosecondsIsFoundHoweverSlowTheHostsAre) {
 TEST_F(Measurement, ALinkThatTurnsSlowNeverSeemsWellAfterItsFirstSilence) {
   rig.delay = [](const Datagram&) { return 180 * kMs; };
   rig.run(70 * kMs);
-  const auto is_in = [&](LinkState state) { return std::ranges::count(rig.links_in(kSw1, state), 1) == 1; };
+  const auto is_in = [&](LinkState state) { return std::ranges::count(rig.links_in(kSw1, state), LinkIndex(1)) == 1; };
   for (int look = 0; look < 200; ++look, rig.run(5 * kMs))
     ASSERT_TRUE(is_in(LinkState::silent) || is_in(LinkState::degraded)) << look;
   EXPECT_TRUE(is_in(LinkState::degraded));

@@ -15,7 +15,7 @@
 
 namespace hollowmere::agent {
 
-enum : NodeIndex { kCam, kSw1, kEdge1, kEdge2, kSw2, kPlc };
+inline constexpr NodeIndex kCam = 0, kSw1 = 1, kEdge1 = 2, kEdge2 = 3, kSw2 = 4, kPlc = 5;
 inline constexpr Micros kPeriod = 10 * kMillisecond;
 
 // A chain from the camera through one edge node to the PLC. Each hop has one millisecond of its own.

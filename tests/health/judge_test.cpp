@@ -20,7 +20,7 @@ constexpr NodeIndex kCells = 6;
 constexpr NodeIndex sw(NodeIndex cell) { return 3 * (cell % kCells); }
 constexpr NodeIndex edge(NodeIndex cell) { return sw(cell) + 1; }
 constexpr NodeIndex cam(NodeIndex cell) { return sw(cell) + 2; }
-constexpr LinkIndex ring_link(NodeIndex cell) { return sw(cell); }  // to the next switch
+constexpr LinkIndex ring_link(NodeIndex cell) { return std::uint32_t{sw(cell)}; }  // to the next switch
 constexpr LinkIndex edge_link(NodeIndex cell) { return sw(cell) + 1; }
 
 Plant ring() {
@@ -55,7 +55,7 @@ class Verdicts : public ::testing::Test {
   }
 
   void beat(NodeIndex home) {
-    protocol::LinkReports links{home == sw(home / 3) ? std::vector{home, home + 2} : std::vector{home}};
+    protocol::LinkReports links{home == sw(home / 3) ? std::vector<NodeIndex>{home, home + 2} : std::vector{home}};
     for (const Plant::Port& port : plant.ports(home)) {
       std::optional<PlantTime> since;
       if (cut.contains(port.link)) since = cut.at(port.link);

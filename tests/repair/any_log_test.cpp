@@ -131,7 +131,7 @@ class AnyLog {
   }
 
   void judge() {
-    const NodeIndex node = below(8) == 0 ? below(3) : any_edge();
+    const NodeIndex node = below(8) == 0 ? NodeIndex(below(3)) : any_edge();
     const PartIndex part = node == kSwitch || below(2) == 0 ? node_part(node) : link_part(link_to(node));
     send({SetHealth{{{part, static_cast<Condition>(std::max(0, below(24) - 16)), now()}}}});
   }

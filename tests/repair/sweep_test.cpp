@@ -85,7 +85,7 @@ TEST(Sweep, SaysOfEachPartWhatAFreshRehearsalDoes) {
 TEST(Connectivity, SaysTheSameFromNearbyAsFromTheWholePlant) {
   const workload::Workload made = workload::generate({.topology = "ring", .chains = 300, .seconds = 0});
   const auto tables = std::make_shared<ledger::Tables>(ledger::genesis(made.plant, 1, true));
-  for (PartIndex part = 0; part < made.plant->part_bound(); part += 23) tables->set_health(part, {Condition::failed});
+  for (std::size_t part = 0; part < made.plant->part_bound(); part += 23) tables->set_health(part, {Condition::failed});
   // One that has been asked often has no allowance left for looking nearby.
   const Connectivity surveyed(tables);
   for (const Event& event : made.scenario) std::ignore = surveyed.why_cut_off(*event.chain);

@@ -94,8 +94,7 @@ Breakdowns::Breakdown* Breakdowns::strike_part(Kind kind, const Holding* aim) {
   const NodeIndex cell = world_.below(cells_of(*plant_));
   const std::uint32_t index = !parts.empty() ? index_of_part(world_.any_of(parts))
                               : of_a_link    ? world_.below(plant_->links().size())
-                              : of_an_edge   ? edge_of(cell)
-                                             : switch_of(cell);
+                                             : std::uint32_t{of_an_edge ? edge_of(cell) : switch_of(cell)};
   switch (kind) {
     case Kind::silence_link:
       return inflict(kind, plant_->links()[index].a, index);
@@ -359,8 +358,8 @@ bool Breakdowns::explains(PartIndex part) const {
   };
   if (std::ranges::any_of(breakdowns_, was_bad)) return true;
   return std::ranges::any_of(present_, [&](const Breakdown* each) {
-    const NodeIndex a = is_link_part(part) ? plant_->links()[index].a : index;
-    const NodeIndex b = is_link_part(part) ? plant_->links()[index].b : index;
+    const NodeIndex a = is_link_part(part) ? plant_->links()[index].a : NodeIndex(index);
+    const NodeIndex b = is_link_part(part) ? plant_->links()[index].b : NodeIndex(index);
     // An edge node's neighbours do not depend on it.
     if (plant_->nodes()[each->host->node].kind == NodeKind::edge && each->other == nullptr)
       return plant_->home(a) == each->host->node || plant_->home(b) == each->host->node;

@@ -13,7 +13,7 @@ std::vector<NodeIndex> depth_first(const Plant& plant) {
   std::vector<NodeIndex> hosts;
   std::vector<bool> seen(plant.nodes().size());
   std::vector<NodeIndex> stack;
-  for (auto node = static_cast<NodeIndex>(plant.nodes().size()); node-- > 0;) stack.push_back(node);
+  for (std::size_t node = plant.nodes().size(); node-- > 0;) stack.emplace_back(node);
   while (!stack.empty()) {
     const NodeIndex node = stack.back();
     stack.pop_back();

@@ -32,7 +32,7 @@ Micros transit_us(const Plant& plant, ResourceIndex port) {
 // no node has.
 std::size_t far_end(const Plant& plant, ResourceIndex port) {
   const auto first = std::ranges::find(plant.ports(plant.from(port)), plant.to(port), &Plant::Port::to);
-  return first->out == port ? plant.to(port) : plant.nodes().size() + index_of_resource(port);
+  return first->out == port ? std::size_t{plant.to(port)} : plant.nodes().size() + index_of_resource(port);
 }
 
 bool can_forward(const Plant& plant, ResourceIndex port, ResourceIndex next) {

@@ -29,6 +29,7 @@
 #include <variant>
 
 #include "base/check.h"
+#include "base/index.h"
 #include "base/tags.h"
 
 namespace hollowmere {
@@ -50,7 +51,7 @@ concept Sequence = requires(T items) { items.emplace_back(); };
 template <class T>
 concept Text = std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>;
 template <class T>
-concept Integer = std::is_integral_v<T> || std::is_enum_v<T>;
+concept Integer = std::is_integral_v<T> || std::is_enum_v<T> || kIs<T, IndexOf>;
 template <class T>
 concept Packed = T::kPacked;
 template <class T>
@@ -398,6 +399,8 @@ class Decoder {
       return bits != 0;
     } else if constexpr (std::is_enum_v<T>) {
       return static_cast<T>(narrow<std::make_unsigned_t<std::underlying_type_t<T>>>(bits));
+    } else if constexpr (codec::kIs<T, IndexOf>) {
+      return narrow<std::uint32_t>(bits);
     } else if constexpr (std::is_unsigned_v<T>) {
       return narrow<T>(bits);
     } else {

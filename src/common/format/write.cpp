@@ -33,8 +33,8 @@ void put(std::string& out, std::string_view key, const std::vector<std::string>&
   write_list(out, texts, [&](const std::string& text) { write_string(out, text); });
 }
 
-template <class Part>
-void put_ids(std::string& out, std::string_view key, const std::vector<std::uint32_t>& indices,
+template <class Index, class Part>
+void put_ids(std::string& out, std::string_view key, const std::vector<Index>& indices,
              const std::vector<Part>& parts) {
   if (indices.empty()) return;
   out += key;

@@ -10,26 +10,27 @@
 #include <string_view>
 #include <vector>
 
+#include "base/index.h"
 #include "base/tags.h"
 #include "base/time.h"
 
 namespace hollowmere {
 
 // An index stays valid for the life of a cluster: a change of the plant appends parts, or marks them removed.
-using NodeIndex = std::uint32_t;
-using LinkIndex = std::uint32_t;
+using NodeIndex = IndexOf<struct NodeTag>;
+using LinkIndex = IndexOf<struct LinkTag>;
 using JitterIndex = std::int32_t;
 inline constexpr JitterIndex kNoJitter = -1;
 
 // A part is what can fail or be cordoned: a node or a link.
-using PartIndex = std::uint32_t;
+using PartIndex = IndexOf<struct PartTag>;
 constexpr PartIndex node_part(NodeIndex node) { return 2 * node; }
 constexpr PartIndex link_part(LinkIndex link) { return 2 * link + 1; }
 constexpr bool is_link_part(PartIndex part) { return part % 2 == 1; }
 constexpr std::uint32_t index_of_part(PartIndex part) { return part / 2; }
 
 // A resource is what has slots: an edge node's lanes, or one direction of a link.
-using ResourceIndex = std::uint32_t;
+using ResourceIndex = IndexOf<struct ResourceTag>;
 constexpr ResourceIndex node_resource(NodeIndex node) { return 3 * node; }
 constexpr ResourceIndex link_resource(LinkIndex link, bool from_b) { return 3 * link + (from_b ? 2 : 1); }
 constexpr bool is_link_resource(ResourceIndex resource) { return resource % 3 != 0; }
@@ -173,7 +174,8 @@ class Plant {
 
  private:
   [[nodiscard]] NodeIndex end_of(ResourceIndex resource, std::uint32_t end) const {
-    return is_link_resource(resource) ? ends_[index_of_resource(resource)][end] : index_of_resource(resource);
+    return is_link_resource(resource) ? ends_[index_of_resource(resource)][end]
+                                      : NodeIndex(index_of_resource(resource));
   }
 
   Layout layout_;

@@ -43,7 +43,7 @@ using Walk = absl::InlinedVector<WalkedHop, 16>;
 Walk walk(NodeIndex first_source, const Grant& grant);
 inline Walk walk(const Spec& spec, const Grant& grant) { return walk(spec.source, grant); }
 inline Walk walk(const Plant& plant, const Grant& grant) {
-  return walk(grant.hops.empty() ? 0 : plant.from(grant.hops.front().resource), grant);
+  return walk(grant.hops.empty() ? NodeIndex() : plant.from(grant.hops.front().resource), grant);
 }
 
 // Only the hops that run a stage.

@@ -19,7 +19,7 @@ VerdictRecord record_of(const ledger::SetHealth::Verdict& verdict, const Plant& 
     }
     record.witnesses.push_back(std::move(witness));
   };
-  cite(record.is_link ? plant.links()[index].a : index);
+  cite(record.is_link ? plant.links()[index].a : NodeIndex(index));
   if (record.is_link) cite(plant.links()[index].b);
   return record;
 }

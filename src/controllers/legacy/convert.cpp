@@ -81,7 +81,7 @@ live::SpecPtr today(const Spec& old) {
                            .startup_us = one.startup_us,
                            .written = today(one.written),
                            .needs = one.needs,
-                           .on = one.on});
+                           .on = {one.on.begin(), one.on.end()}});
   }
   return std::make_shared<const live::Spec>(std::move(spec));
 }
@@ -186,7 +186,7 @@ delivery::SinkRecord today(const SinkRecord& old) {
   };
   // The cycles of its silence are among the unseen already, and are not to be counted again.
   return {.boot = old.boot,
-          .nodes = old.nodes,
+          .nodes = {old.nodes.begin(), old.nodes.end()},
           .from_us = old.from_us,
           .counted_us = old.counted_us,
           .presumed_us = old.unseen.empty() ? 0 : kNever / 8,

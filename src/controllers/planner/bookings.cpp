@@ -166,7 +166,7 @@ void Bookings::count_batch_lengths(const Grant& grant, Surveys& surveys, std::in
       continue;
     }
     // Of two stages on one node this may name the other, which only blurs the estimate.
-    const auto use = std::ranges::find(grant.programs, index_of_resource(hop.resource), &ProgramUse::node);
+    const auto use = std::ranges::find(grant.programs, NodeIndex(index_of_resource(hop.resource)), &ProgramUse::node);
     lengths.add(use == grant.programs.end() ? std::nullopt : std::optional(use->program),
                 std::span(&hop.runs.front().count, 1), sign);
   }
