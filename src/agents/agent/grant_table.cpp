@@ -62,9 +62,6 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
     entry = {std::move(message)};
     entry.branches = protocol::branches_of(entry);
     entry.from_us = entry.holding.from_us;
-    // The process before this one has handed out its source's turns up to a period ahead.
-    if (entry.holding.spec->attached && entry.holding.phase != Phase::installing)
-      entry.from_us = std::max(entry.from_us, now.plant + Cycles(*entry.holding.grant).length_us());
     entry.until_us = entry.holding.until_us != 0 ? entry.holding.until_us : kNever;
     // A grant that joins a trial begins where its source has switched, which may be later than the ledger has named.
     if (entry.holding.tenure == Tenure::on_trial && is_source(entry)) {

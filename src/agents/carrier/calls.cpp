@@ -84,15 +84,13 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
   call(flow, stage_on(flow, hop), message, std::move(origins), window, now);
 }
 
-// A source has one turn in a period, and its turns ascend, whichever grants ask for them.
-bool Calls::has_passed(const Key& source, Micros release_us) const {
-  const auto has_had_it = [&](const auto& entry) {
-    const auto& [key, tag] = entry;
-    const bool is_same_period = key.cycle_us == source.cycle_us && key.period_us == source.period_us;
-    return key.stage == 0 && key.node == source.node && (is_same_period || calls_.at(tag).taken_us >= release_us);
-  };
-  return std::any_of(by_key_.lower_bound({source.chain, source.cycle_us}), by_key_.lower_bound({source.chain, kNever}),
-                     has_had_it);
+void Calls::inherit(const Flow& flow, const Moment& now) {
+  const Cycles cycles(flow);
+  const Instance ahead(cycles, now.plant + cycles.length_us());
+  for (const protocol::PlaceIndex place : flow.sources) {
+    Instance& last = last_turns_[{flow.grant().chain, flow.path[place]}];
+    if (ahead.name_us > last.name_us) last = ahead;
+  }
 }
 
 void Calls::call(const Flow& flow, const attachment::Program& program, const Message& message,
@@ -109,13 +107,18 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                 .node = flow.path[place],
                 .stage = static_cast<std::uint8_t>(stage),
                 .generation_or_bytes = stage == 0 ? most_bytes(flow, place) : flow.holding.generation};
-  if (is_source && !by_key_.contains(key) && has_passed(key, frame.release_us)) return;
+  const Instance instance(Cycles(flow), frame.release_us);
+  if (is_source && !by_key_.contains(key)) {
+    Instance& last = last_turns_[{key.chain, key.node}];
+    if (!instance.follows(last)) return;
+    last = instance;
+  }
   const auto [known, is_new] = by_key_.try_emplace(key, tags_ + 1);
   if (!is_new) {
     Call& call = calls_.at(known->second);
     return call.fate ? answer(call, frame) : call.waiting.push_back(frame);
   }
-  const Micros for_copies_us = stage == 0                        ? cycle_us + flow.period_us
+  const Micros for_copies_us = stage == 0                        ? instance.end_us
                                : flow.siblings->flows.size() > 1 ? deadline_of(flow, message.label)
                                                                  : -kNever;
   calls_[++tags_] = {.key = key,
@@ -207,11 +210,17 @@ void Calls::sweep(Micros now_plant) {
     by_key_.erase(calls_.extract(expiries_.begin()->second).mapped().key);
     expiries_.erase(expiries_.begin());
   }
+  if (now_plant < swept_us_ + dataplane::kMaxCatchUp) return;
+  swept_us_ = now_plant;
+  absl::erase_if(last_turns_,
+                 [&](const auto& last) { return last.second.end_us < now_plant - dataplane::kMaxCatchUp; });
 }
 
 void Calls::clear() {
   calls_.clear();
   by_key_.clear();
+  last_turns_.clear();
+  swept_us_ = -kNever;
   expiries_.clear();
   seated_.clear();
   answered_.clear();

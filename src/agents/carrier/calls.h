@@ -9,12 +9,14 @@
 #include <vector>
 
 #include "carrier/host.h"
+#include "carrier/instance.h"
 #include "carrier/message.h"
 #include "carrier/orders.h"
 
 namespace hollowmere::carrier {
 
-// Calls sources and stages: each once for an instance, however many of the chain's grants pass it.
+// Calls sources and stages: each once for an instance, however many of the chain's grants pass it. A source gets
+// a turn only if it follows its last one.
 class Calls {
  public:
   // Plant times.
@@ -27,6 +29,8 @@ class Calls {
 
   Calls(Host& host, Report& report) : host_(host), report_(report) {}
 
+  // The process before this one may have given the flow's sources their turns, up to a period ahead.
+  void inherit(const Flow& flow, const Moment& now);
   // The message will be among `take_answered`, with the program's output or its fault. Its hop does not change.
   void call_source(const Flow& flow, Message message, Micros finish_us, const Moment& now);
   // At a join, `inputs` are those that have come, each with its place. Otherwise the message is the only one.
@@ -92,7 +96,6 @@ class Calls {
 
   void call(const Flow& flow, const attachment::Program& program, const Message& message,
             std::vector<attachment::Origin> origins, const Window& window, const Moment& now);
-  [[nodiscard]] bool has_passed(const Key& source, Micros release_us) const;
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
   void answer(const Call& call, protocol::Frame frame);
   void note_run_time(const Call& call, Duration run_time);
@@ -103,6 +106,8 @@ class Calls {
   absl::btree_map<std::uint64_t, Call> calls_;  // by tag; one that overran stays a while, for its run time
   absl::btree_map<Key, std::uint64_t> by_key_;
   absl::btree_multimap<Micros, std::uint64_t> expiries_;
+  absl::flat_hash_map<std::pair<ChainKey, NodeIndex>, Instance> last_turns_;  // of each source
+  Micros swept_us_ = -kNever;
   absl::btree_map<Seating, std::vector<attachment::Turn>> seated_;
   std::vector<Answered> answered_;
 };

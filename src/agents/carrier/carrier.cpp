@@ -41,6 +41,7 @@ void Carrier::obey(const Order& order, Micros now) {
 
 void Carrier::take(const SetClock& clock) {
   clock_ = clock;
+  has_served_ |= clock.serving;
   set_time(now_.local);
   if (!clock.stepped) return;
   tasks_.clear();
@@ -76,6 +77,7 @@ void Carrier::take(const protocol::Install& install) {
   }
   flows_.install(install, -kNever, now_);
   const Flow& flow = *flows_.find(grant);
+  if (!has_served_) calls_.inherit(flow, now_);
   outlets_.install(flow, now_);
 }
 

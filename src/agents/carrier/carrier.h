@@ -123,6 +123,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   Host& host_;
   std::uint64_t draws_;
   SetClock clock_;
+  bool has_served_ = false;  // the grants that come before are those of the agent's first table
   Moment now_;
   Report report_;
   dataplane::Fabric fabric_;

@@ -12,8 +12,6 @@ using attachment::Cause;
 // After a longer stall the sink is not told of each cycle that it has missed.
 constexpr Micros kMostCatchUp = 2 * kSecond;
 
-constexpr std::size_t kMostClosed = 1'024;
-
 // The chance that a result comes after the sink was told of its absence, if the last link keeps to its profile.
 constexpr double kNegligible = 1e-9;
 
@@ -38,20 +36,18 @@ std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& mess
 }  // namespace
 
 // A deadline may lie many periods after the last slot. To wait for it would leave the sink without a word for so long.
-Outlets::Timing Outlets::timing_of(const Flow& flow, std::size_t place) const {
+Forecast::Way Outlets::way_of(const Flow& flow, std::size_t place) const {
   const Micros deadline_us = flow.places[place].deadline_us;
-  Timing timing{flow.holding.generation, flow.period_us, flow.rate, flow.release_us, deadline_us, deadline_us};
-  timing.from_us = flow.holding.from_us;
-  if (flow.holding.until_us != 0) timing.until_us = flow.holding.until_us;
+  Forecast::Way way{flow.release_us, deadline_us, deadline_us};
   const dataplane::Port* entry = flow.places[place].entry;
-  if (entry == nullptr || flow.grant().hops[place - 1].runs.empty()) return timing;
+  if (entry == nullptr || flow.grant().hops[place - 1].runs.empty()) return way;
   const Run& last = flow.grant().hops[place - 1].runs.back();
   const Micros sent_us = (Micros{last.first} + last.count) * fabric_.timing().slot_us - flow.release_us;
   const Micros crossing_us = Micros{entry->link.delay_us} + fabric_.timing().clock_error_us +
                              simulator::draw_jitter(fabric_.jitter(entry->link.jitter), kNegligible);
   const Micros wait_us = flow.rate ? flow.rate.wait_us(deadline_us) : 0;
-  timing.patience_us = std::min(deadline_us, sent_us + wait_us + crossing_us + flow.period_us / 2);
-  return timing;
+  way.patience_us = std::min(deadline_us, sent_us + wait_us + crossing_us + flow.period_us / 2);
+  return way;
 }
 
 Outlets::Outlet& Outlets::outlet_of(Key key) {
@@ -60,172 +56,101 @@ Outlets::Outlet& Outlets::outlet_of(Key key) {
   return outlet;
 }
 
+Micros Outlets::began_us(const Moment& now) {
+  if (!began_local_) began_local_ = now.local;
+  return now.plant - (now.local - *began_local_);
+}
+
 void Outlets::install(const Flow& flow, const Moment& now) {
   for (std::size_t place = 0; place < flow.places.size(); ++place) {
     if (!flow.places[place].is_sink() || flow.places[place].node == nullptr) continue;
     Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path[place]});
-    if (outlet.grants.empty() && outlet.timing.generation == flow.holding.generation) outlet.until_us = kNever;
-    Timing& timing = outlet.grants[flow.holding.id] = timing_of(flow, place);
-    // Its first frame may be lost without a trace. That of a grant which is ready may be on its way already.
-    const Micros oldest_us = now.plant - (flow.holding.phase == Phase::installing ? 0 : timing.deadline_us);
-    if (flow.holding.tenure == Tenure::on_trial || (timing.from_us != 0 && timing.from_us > oldest_us))
-      timing.opens_us = std::max(timing.from_us, oldest_us);
-    advance(outlet, now);
+    outlet.forecast.install(flow.holding, way_of(flow, place));
+    wake(outlet, now.plant);
   }
 }
 
 void Outlets::remove(const Flow& flow, const Moment& now) {
   for (std::size_t place = 0; place < flow.places.size(); ++place) {
-    if (!flow.places[place].is_sink()) continue;
-    Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path[place]});
-    outlet.timing = slowest(outlet);
-    outlet.grants.erase(flow.holding.id);
-    // Whatever becomes of its duty, it still tells of the frames that the source has had its turn for.
-    const bool was_releasing = flow.holding.until_us == 0 || flow.holding.until_us > now.plant;
-    const Micros owed_us = was_releasing ? Cycles(outlet.timing).after(now.plant, 2) : flow.holding.until_us;
-    if (outlet.until_us == kNever && flow.holding.from_us < owed_us) outlet.owed_us = std::max(outlet.owed_us, owed_us);
-    if (outlet.grants.empty() && outlet.until_us == kNever && outlet.duty == 0) outlet.until_us = outlet.owed_us;
-    advance(outlet, now);
+    const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
+    if (!flow.places[place].is_sink() || found == outlets_.end()) continue;
+    found->second.forecast.remove(flow.holding, now.plant);
+    wake(found->second, now.plant);
   }
 }
 
 void Outlets::begin(const protocol::BeginDuty& begin, const Moment& now) {
-  const Duty& duty = begin.duty;
-  const Cycles cycles(duty);
-  Outlet& outlet = outlet_of({begin.chain, duty.sink});
-  const Micros phase_us = cycles.phase_of(duty.from_us);
-  Micros first_us = std::max(duty.from_us, now.plant - duty.deadline_us);
-  if (outlet.next == kNever && begin.tried_from_us > 0 && begin.tried_from_us < first_us) {
-    first_us = cycles.first_release(phase_us, begin.tried_from_us);
-  } else if (outlet.next == kNever && !closed_.contains(*outlet.key)) {
-    outlet.watched_from_us = now.plant;
-  }
-  follow(outlet, {duty.generation, duty.period_us, duty.rate, phase_us, duty.deadline_us, duty.deadline_us}, first_us);
-  outlet.duty = duty.generation;
-  outlet.until_us = kNever;
-  advance(outlet, now);
+  Outlet& outlet = outlet_of({begin.chain, begin.duty.sink});
+  outlet.forecast.begin(begin);
+  wake(outlet, now.plant);
 }
 
 void Outlets::end(const protocol::EndDuty& end, const Moment& now) {
-  for (auto found = outlets_.lower_bound({end.chain, 0}); found != outlets_.end() && found->first.first == end.chain;) {
-    Outlet& outlet = (found++)->second;
-    if (outlet.duty != end.generation) continue;
-    outlet.ended = std::exchange(outlet.duty, 0);
-    if (outlet.timing.generation <= end.generation)
-      outlet.until_us = std::max(end.until_us, outlet.grants.empty() ? outlet.owed_us : -kNever);
-    advance(outlet, now);
+  for (auto found = outlets_.lower_bound({end.chain, 0}); found != outlets_.end() && found->first.first == end.chain;
+       ++found) {
+    found->second.forecast.end(end);
+    wake(found->second, now.plant);
   }
 }
 
-// A newer generation goes on where the older one is, unless it has another period.
-void Outlets::follow(Outlet& outlet, const Timing& timing, Micros release_us) {
-  const bool is_newer = timing.generation > outlet.timing.generation;
-  if (outlet.next == kNever) {
-    outlet.next = Cycles(timing).containing(release_us);
-    if (const auto before = closed_.extract(*outlet.key))
-      outlet.next = std::max(outlet.next, Cycles(timing).containing(before.mapped()) + 1);
-  } else if (!timing.has_cycles_of(outlet.timing)) {
-    // An older one comes back after a failed trial.
-    const bool is_back = (timing.from_us != 0 || timing.until_us != kNever) && release_us > outlet.told_us;
-    if (!outlet.successor && (is_newer || is_back)) outlet.successor = {timing, release_us};
-    if (outlet.successor && timing.has_cycles_of(outlet.successor->timing))
-      outlet.successor->release_us = std::min(outlet.successor->release_us, release_us);
-    return;
-  } else if (!is_newer) {
-    return;
-  }
-  outlet.timing = timing;
-  outlet.until_us = kNever;
-}
-
-// Whether the next cycle, of which nothing has come, belongs to a spec with other cycles.
-bool Outlets::has_ended(Outlet& outlet, bool is_overdue) {
-  const Micros start_us = Cycles(outlet.timing).start_of(outlet.next);
-  const Timing* other = nullptr;
-  bool has_stopped = true;
-  std::optional<Micros> named_us;
-  for (const auto& [id, grant] : outlet.grants) {
-    if (grant.has_cycles_of(outlet.timing)) {
-      // Its first cycle may have started before the instant.
-      const bool has_begun = grant.from_us <= start_us + grant.phase_us;
-      if (grant.until_us != kNever) named_us = std::max(named_us.value_or(0), grant.until_us);
-      has_stopped &=
-          grant.until_us == kNever ? outlet.successor || !has_begun : grant.until_us <= start_us + grant.phase_us;
-    } else if (grant.from_us != 0 && grant.from_us <= start_us && grant.until_us > start_us) {
-      other = &grant;
-    }
-  }
-  if (!outlet.successor && other != nullptr && has_stopped && is_overdue && outlet.next != outlet.first)
-    outlet.successor = {*other, Cycles(*other).first_release(other->phase_us, start_us)};
-  if (!outlet.successor || !outlet.waiting.empty()) return false;
-  const Micros first_us = outlet.successor->release_us;
-  // A source that has heard late has kept to these cycles up to the one in which the successor begins.
-  const bool was_on_time = named_us.value_or(start_us) > Cycles(outlet.successor->timing).after(first_us, -1);
-  return has_stopped && (was_on_time || Cycles(outlet.timing).start_of(outlet.next + 1) > first_us);
-}
-
-void Outlets::pass_to_successor(Outlet& outlet) {
-  Successor successor = *std::exchange(outlet.successor, std::nullopt);
-  const Cycles cycles(successor.timing);
-  // At a frame rate the instant may lie within the last old cycle.
-  const Micros untold_us =
-      successor.timing.from_us != 0 ? outlet.told_us + 1 : Cycles(outlet.timing).start_of(outlet.next);
-  outlet.next = std::max(cycles.containing(successor.release_us),
-                         cycles.containing(cycles.first_release(successor.timing.phase_us, untold_us)));
-  outlet.first = outlet.next;
-  outlet.timing = successor.timing;
-  outlet.until_us = kNever;
-  outlet.receipts.clear();
-  for (Arrival& arrival : successor.arrivals) take(outlet, arrival);
+bool Outlets::is_news(const Outlet& outlet, const Word& word, const Moment& now) {
+  const Forecast::Frame& frame = word.frame;
+  // The process before this one may have called it lost, or have had another copy.
+  if (frame.start_us < began_us(now) && (!word.message.is_alive() || outlet.forecast.chances_of(frame).has_other_grant))
+    return false;
+  // A former camera that has heard late does not bring the old spec back.
+  const bool is_superseded =
+      frame.generation < outlet.serving && outlet.forecast.is_in_term(outlet.serving, frame.name_us);
+  return frame.follows(outlet.last) && !is_superseded;
 }
 
 void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
-  const std::size_t place = message.label.frame.hop;
-  const Micros deadline_us = message.label.frame.release_us + flow.places[place].deadline_us;
-  if (message.is_alive() && now.plant > deadline_us) message.drop(Fate::jitter);
+  const Label& label = message.label;
+  const std::size_t place = label.frame.hop;
+  const Revision generation = flow.holding.generation;
+  const Forecast::Frame frame{{Cycles(flow), label.taken_us},
+                              generation,
+                              label.frame.grant,
+                              flow.period_us,
+                              label.frame.release_us + flow.places[place].deadline_us};
+  if (message.is_alive() && now.plant > frame.deadline_us) message.drop(Fate::jitter);
   const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
   if (message.is_alive() && found == outlets_.end()) message.drop(Fate::no_grant);
   // The sink has heard by now that it is lost, and no declared jitter explains that.
-  if (found != outlets_.end() && message.label.frame.fate == Fate::jitter && found->second.next != kNever &&
-      message.label.frame.release_us < Cycles(found->second.timing).start_of(found->second.next))
+  if (found != outlets_.end() && label.frame.fate == Fate::jitter && !frame.follows(found->second.last))
     message.drop(Fate::host_lag);
-  const protocol::Frame frame = message.label.frame;
-  const Outcome outcome{frame.grant, flow.holding.generation, frame.release_us,
-                        frame.fate,  message.culprit(),       static_cast<std::uint8_t>(flow.places[place].sink)};
+  const Outcome outcome{label.frame.grant, generation,        label.frame.release_us,
+                        label.frame.fate,  message.culprit(), static_cast<std::uint8_t>(flow.places[place].sink)};
   if (!message.is_alive()) report_.outcomes.push_back(outcome);
   if (found == outlets_.end()) return;
 
   Outlet& outlet = found->second;
-  const Timing timing = timing_of(flow, place);
-  // Until a chain's source has sent something, there is nothing to tell. Nor is there of one that has ended.
-  const bool was_sent = frame.fate != Fate::absent || message.culprit() != 0;
-  if (outlet.next != kNever ? message.is_alive() || timing.from_us != 0 : was_sent && !flow.removed())
-    follow(outlet, timing, frame.release_us);
-  Arrival arrival{timing, {message, deadline_us, origins_of(flow, message)}, outcome};
-  if (outlet.successor && timing.has_cycles_of(outlet.successor->timing)) {
-    outlet.successor->arrivals.push_back(std::move(arrival));
-  } else {
-    take(outlet, arrival);
-  }
+  // Until a spec's source has sent something, there is nothing to tell.
+  if (outcome.fate == Fate::absent && outcome.culprit == 0 && !outlet.forecast.has_begun(generation)) return;
+  outlet.forecast.open(generation, frame.name_us);
+  const bool is_alive = message.is_alive();
+  const ReceiptPtr receipt = take(outlet, {frame, message, origins_of(flow, message)}, now);
+  if (is_alive) receipt->copies.push_back(outcome);
+  count(*receipt);
   advance(outlet, now);
 }
 
-void Outlets::take(Outlet& outlet, Arrival& arrival) {
-  auto& [timing, heard, outcome] = arrival;
-  const Message& message = heard.message;
-  const std::int64_t cycle = Cycles(timing).containing(outcome.release_us);
-  const bool is_followed = timing.has_cycles_of(outlet.timing);
-  const bool is_news = is_followed && cycle >= outlet.next;
-  if (message.is_alive() && (is_news || (is_followed && outlet.receipts.contains(cycle)))) {
-    Receipt& receipt = *outlet.receipts.try_emplace(cycle, std::make_shared<Receipt>()).first->second;
-    receipt.copies.push_back(outcome);
-    count(receipt);
-  } else if (message.is_alive()) {
-    report_.outcomes.push_back(outcome);
+// Returns the receipt of the word that stands for it.
+Outlets::ReceiptPtr Outlets::take(Outlet& outlet, Word word, const Moment& now) {
+  if (!is_news(outlet, word, now)) {
+    const auto later = outlet.receipts.lower_bound(word.frame.end_us);
+    return later != outlet.receipts.begin() ? std::prev(later)->second
+                                            : std::make_shared<Receipt>(Receipt{Fate::on_time});
   }
-  const auto known = outlet.waiting.find(cycle);
-  if (is_news && (known == outlet.waiting.end() || outcome.fate > known->second.message.label.frame.fate))
-    outlet.waiting[cycle] = std::move(arrival.heard);
+  const auto known = std::ranges::find_if(outlet.waiting, [&](const auto& entry) {
+    return entry.first == word.frame.name_us || entry.second.frame.has_cycle_of(word.frame);
+  });
+  if (known != outlet.waiting.end()) {
+    if (word.message.label.frame.fate <= known->second.message.label.frame.fate) return known->second.receipt;
+    outlet.waiting.erase(known);
+  }
+  const Micros name_us = word.frame.name_us;
+  return outlet.waiting.emplace(name_us, std::move(word)).first->second.receipt;
 }
 
 void Outlets::on_taken(const attachment::Taken& taken) {
@@ -244,121 +169,75 @@ void Outlets::count(Receipt& receipt) {
     report_.outcomes.emplace_back(copy).fate = *receipt.fate;
 }
 
-// The grant that may bring a cycle's result last.
-Outlets::Timing Outlets::slowest(const Outlet& outlet) {
-  Timing slowest = outlet.timing;
-  Micros latest_us = -kNever;
-  for (const auto& [id, grant] : outlet.grants) {
-    if (!grant.has_cycles_of(outlet.timing) || grant.phase_us + grant.patience_us <= latest_us) continue;
-    latest_us = grant.phase_us + grant.patience_us;
-    slowest.phase_us = grant.phase_us;
-    slowest.deadline_us = grant.deadline_us;
-    slowest.patience_us = grant.patience_us;
+Outlets::Next Outlets::next_word(const Outlet& outlet, Micros from_us) {
+  const Forecast& forecast = outlet.forecast;
+  const std::optional<Forecast::Frame> due = forecast.next(outlet.last, from_us);
+  const std::optional<Forecast::Frame> unchanged = forecast.unchanged(outlet.last, from_us);
+  const Word* first = outlet.waiting.empty() ? nullptr : &outlet.waiting.begin()->second;
+  // A source has its next frame only when the cycle of the last is over, whatever their specs.
+  const auto fits = [&](const std::optional<Forecast::Frame>& frame) {
+    return frame && (first == nullptr || frame->end_us <= first->frame.name_us);
+  };
+  if (first != nullptr && (!fits(due) || (unchanged && first->frame.has_cycle_of(*unchanged)))) {
+    const Forecast::Chances chances = forecast.chances_of(first->frame);
+    // Another grant may do better than bad news.
+    return {first->message.is_alive() || !chances.has_other_grant ? -kNever : chances.until_us + 1};
   }
-  return slowest;
+  if (!due) return {kNever};
+  const Micros for_unchanged_us = fits(unchanged) ? forecast.chances_of(*unchanged).until_us : -kNever;
+  return {std::max(forecast.chances_of(*due).until_us, for_unchanged_us) + 1, due};
 }
 
-// Bad news is, if no other grant could do better.
-bool Outlets::is_final(const Outlet& outlet, const Message& message) {
-  return message.is_alive() || outlet.grants.size() == outlet.grants.count(message.label.frame.grant);
-}
-
-// Begins an outlet that has heard nothing yet. Returns when to try again.
-Micros Outlets::open(Outlet& outlet, const Moment& now) {
-  if (outlet.next != kNever || outlet.grants.empty()) return kNever;
-  const Timing& first =
-      std::ranges::min_element(outlet.grants, {}, [](const auto& grant) { return grant.second.opens_us; })->second;
-  if (first.opens_us > now.plant) return first.opens_us;
-  follow(outlet, first, Cycles(first).first_release(first.phase_us, first.opens_us));
-  return kNever;
-}
-
-// Tells all that is decided, sets the timer, and erases an outlet that has nothing more to tell.
+// Tells all that is decided, sets the timer, and erases an outlet that has long had nothing to tell.
 void Outlets::advance(Outlet& outlet, const Moment& now) {
-  Micros timer_us = open(outlet, now);
-  const Timing timing = slowest(outlet);
-  const Cycles cycles(timing);
-  const Micros began_us = now.plant - (now.local - began_local_.value_or(now.local));
-  bool is_due = false;
-  if (outlet.next != kNever) {
-    outlet.next = std::max(outlet.next, cycles.containing(now.plant - timing.deadline_us - kMostCatchUp));
-    outlet.waiting.erase(outlet.waiting.begin(), outlet.waiting.lower_bound(outlet.next));
-    const std::int64_t oldest = std::min(outlet.next, cycles.containing(now.plant - timing.deadline_us) - 1);
-    outlet.receipts.erase(outlet.receipts.begin(), outlet.receipts.lower_bound(oldest));
-  }
-  for (; outlet.next != kNever; ++outlet.next) {
-    const Micros release_us = cycles.start_of(outlet.next) + timing.phase_us;
-    // After a timed change the next spec releases, though it may have no duty yet.
-    const auto takes_over = [&](const auto& entry) {
-      const Timing& grant = entry.second;
-      const Micros own_us = cycles.start_of(outlet.next) + grant.phase_us;
-      return grant.generation != outlet.ended && grant.from_us != 0 && grant.from_us <= own_us &&
-             own_us < grant.until_us;
-    };
-    if (outlet.until_us != kNever && std::ranges::any_of(outlet.grants, takes_over)) outlet.until_us = kNever;
-    is_due = outlet.until_us == kNever ? outlet.duty != 0 || !outlet.grants.empty()
-                                       : release_us + timing.period_us <= outlet.until_us;
-    // The chain may be passing to another sink.
-    const auto goes_on = [&](const auto& grant) { return grant.second.until_us > cycles.start_of(outlet.next); };
-    is_due &= outlet.grants.empty() || release_us < outlet.owed_us || std::ranges::any_of(outlet.grants, goes_on);
-    const auto heard = outlet.waiting.find(outlet.next);
-    const bool has_news = heard != outlet.waiting.end();
-    const bool is_overdue = now.plant > release_us + timing.patience_us;
-    if (!has_news && has_ended(outlet, is_overdue)) {
-      pass_to_successor(outlet);
-      return advance(outlet, now);
+  const Micros deadline_us = outlet.forecast.longest_deadline_us();
+  const Micros memory_us = deadline_us + kMostCatchUp;
+  const Micros from_us = std::max(now.plant - memory_us, began_us(now));
+  Next next = next_word(outlet, from_us);
+  for (; next.at_us <= now.plant; next = next_word(outlet, from_us)) {
+    if (!next.missing) {
+      tell(outlet, std::move(outlet.waiting.extract(outlet.waiting.begin()).mapped()), now);
+      continue;
     }
-    if (!is_overdue && !(has_news && is_final(outlet, heard->second.message))) {
-      timer_us = release_us + timing.patience_us + 1;
-      break;
-    }
-    if (!has_news || !heard->second.message.is_alive())
-      outlet.receipts[outlet.next] = std::make_shared<Receipt>(Receipt{Fate::host_lag});
-    if (has_news) {
-      tell(outlet, std::move(outlet.waiting.extract(heard).mapped()), now);
-    } else if (is_due && release_us >= std::max(outlet.watched_from_us, began_us)) {
-      // In a change of phase the source has sent it on the oldest grant that was still to release.
-      const auto sender = std::ranges::find_if(outlet.grants, [&](const auto& entry) {
-        const Timing& grant = entry.second;
-        const Micros own_us = cycles.start_of(outlet.next) + grant.phase_us;
-        return grant.has_cycles_of(timing) && grant.from_us <= own_us && own_us < grant.until_us;
-      });
-      const Timing& named = sender != outlet.grants.end() ? sender->second : timing;
-      const Label nothing{.frame = {.fate = outlet.grants.empty() ? Fate::no_grant : Fate::lost},
-                          .taken_us = cycles.start_of(outlet.next) + named.phase_us};
-      tell(outlet, {{nothing}, nothing.taken_us + named.deadline_us}, now);
-    }
+    const Fate fate = outlet.forecast.chances_of(*next.missing).has_other_grant ? Fate::lost : Fate::no_grant;
+    tell(outlet, {*next.missing, {{.frame = {.fate = fate}}}}, now);
   }
-  const bool is_over = outlet.grants.empty() && outlet.duty == 0 && !is_due && outlet.waiting.empty();
-  if (is_over) timer_us = kNever;
-  if (timer_us != outlet.timer_us) {
-    timers_.erase({std::exchange(outlet.timer_us, timer_us), *outlet.key});
-    if (timer_us != kNever) timers_.emplace(timer_us, *outlet.key);
-  }
-  if (!is_over) return;
-  if (closed_.size() == kMostClosed)
-    closed_.erase(std::ranges::min_element(closed_, {}, [](const auto& one) { return one.second; }));
-  if (outlet.told_us != -kNever) closed_[*outlet.key] = outlet.told_us;
-  outlets_.erase(Key(*outlet.key));
+  auto& receipts = outlet.receipts;
+  while (receipts.size() > 1 && std::next(receipts.begin())->first < now.plant - 2 * deadline_us)
+    receipts.erase(receipts.begin());
+  const Micros over_us = outlet.forecast.forget(now.plant - memory_us);
+  wake(outlet, std::min(next.at_us, over_us == kNever ? kNever : over_us + memory_us + 1));
+  if (outlet.timer_us == kNever && outlet.forecast.empty()) outlets_.erase(Key(*outlet.key));
 }
 
-void Outlets::tell(Outlet& outlet, Heard heard, const Moment& now) {
+void Outlets::wake(Outlet& outlet, Micros at_us) {
+  if (at_us == outlet.timer_us) return;
+  timers_.erase({std::exchange(outlet.timer_us, at_us), *outlet.key});
+  if (at_us != kNever) timers_.emplace(at_us, *outlet.key);
+}
+
+void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
   const auto& [chain, sink] = *outlet.key;
+  const Forecast::Frame& frame = word.frame;
   const dataplane::SimulatedNode* node = fabric_.node(sink);
-  if (node == nullptr || node->silent) return;
-  const Label& label = heard.message.label;
-  outlet.told_us = label.taken_us;
+  const bool is_told = node != nullptr && !node->silent && is_news(outlet, word, now);
+  if (frame.follows(outlet.last)) outlet.last = frame;
+  outlet.receipts[frame.name_us] = word.receipt;
+  if (!is_told || !word.message.is_alive()) word.receipt->fate = Fate::host_lag;
+  if (!is_told) return count(*word.receipt);
   ++tags_;
-  if (heard.message.is_alive()) awaited_[tags_] = outlet.receipts.at(outlet.next);
-  host_.deliver(
-      {attachment::Role::sink, node->spec.id, chain},
-      {.instance = {chain, plant_time(label.taken_us), on_host(label.taken_us, now), Duration(outlet.timing.period_us)},
-       .deadline = on_host(heard.deadline_us, now),
-       .cause = heard.message.cause(),
-       .stage = heard.message.culprit(),
-       .payload = std::move(heard.message.payload),
-       .origins = std::move(heard.origins),
-       .tag = tags_});
+  if (word.message.is_alive()) {
+    awaited_[tags_] = word.receipt;
+    outlet.serving = frame.generation;
+  }
+  host_.deliver({attachment::Role::sink, node->spec.id, chain},
+                {.instance = {chain, plant_time(frame.name_us), on_host(frame.name_us, now), Duration(frame.period_us)},
+                 .deadline = on_host(frame.deadline_us, now),
+                 .cause = word.message.cause(),
+                 .stage = word.message.culprit(),
+                 .payload = std::move(word.message.payload),
+                 .origins = std::move(word.origins),
+                 .tag = tags_});
 }
 
 void Outlets::poll(const Moment& now) {
@@ -367,15 +246,13 @@ void Outlets::poll(const Moment& now) {
 }
 
 void Outlets::restart(const Moment& now) {
-  closed_.clear();
-  for (auto found = outlets_.begin(); found != outlets_.end();) {
-    Outlet& outlet = (found++)->second;
-    if (outlet.next != kNever) outlet.next = Cycles(outlet.timing).containing(now.plant) + 1;
-    outlet.told_us = -kNever;
+  began_local_ = now.local;
+  for (auto& [key, outlet] : outlets_) {
+    outlet.forecast.open(outlet.last.generation, now.plant);
+    outlet.last = {};
     outlet.waiting.clear();
     outlet.receipts.clear();
-    if (outlet.successor) outlet.successor->arrivals.clear();
-    advance(outlet, now);
+    wake(outlet, now.plant);
   }
 }
 

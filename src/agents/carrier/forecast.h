@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "carrier/instance.h"
+#include "protocol/management.h"
+
+namespace hollowmere::carrier {
+
+// Which frames a chain's source sends to one sink, as far as the ledger has said. Each spec has a term, from the
+// instant at which it was to take the source over until the one at which it was to stop. Where terms overlap, the
+// newest spec has the source. A source that hears late keeps to its spec for longer, which only its frames show.
+class Forecast {
+ public:
+  // How a grant brings its results.
+  struct Way {
+    Micros phase_us = 0;
+    Micros deadline_us = 0;
+    Micros patience_us = 0;  // from the release, and no longer than the deadline
+  };
+
+  struct Frame : Instance {
+    Revision generation = 0;
+    GrantId grant = 0;  // that it has come on
+    std::int32_t period_us = 0;
+    Micros deadline_us = 0;  // in plant time
+  };
+
+  // Of the grants that may bring a frame.
+  struct Chances {
+    bool has_other_grant = false;  // than the one that it has come on, if any
+    Micros until_us = -kNever;     // then the last of them is overdue
+  };
+
+  void install(const Holding& holding, const Way& way);
+  void remove(const Holding& holding, Micros now);
+  void begin(const protocol::BeginDuty& begin);
+  void end(const protocol::EndDuty& end);
+  // That spec has had the source by then, whether or not an instant was named for it.
+  void open(Revision generation, Micros from_us);
+
+  // The first frame that is due after `last`, of a cycle that starts at `from_us` or later.
+  [[nodiscard]] std::optional<Frame> next(const Frame& last, Micros from_us) const;
+  // The one that follows `last` if the source keeps to that spec, as it can while the spec has a grant.
+  [[nodiscard]] std::optional<Frame> unchanged(const Frame& last, Micros from_us) const;
+  [[nodiscard]] Chances chances_of(const Frame& frame) const;
+  // Whether the time lies in that spec's term.
+  [[nodiscard]] bool is_in_term(Revision generation, Micros time) const;
+  [[nodiscard]] bool has_begun(Revision generation) const;
+  [[nodiscard]] Micros longest_deadline_us() const;
+
+  // Forgets the specs that were over before then. Returns when the next one is.
+  Micros forget(Micros before_us);
+  [[nodiscard]] bool empty() const { return terms_.empty(); }
+
+ private:
+  struct Held {
+    Way way;
+    Micros until_us = kNever;
+  };
+
+  struct Term {
+    Cycles cycles;
+    std::int32_t period_us = 0;
+    Micros from_us = kNever;
+    Micros until_us = kNever;
+    std::map<GrantId, Held> grants;
+    Way way;                   // of its oldest grant, or of the last that it had
+    Micros gone_us = -kNever;  // its source has had turns up to then on grants that have gone
+    bool has_duty = false;
+    bool has_ended = false;  // its duty has, so `until_us` is final
+
+    // No frame is released from then on, however late its source hears.
+    [[nodiscard]] Micros over_us() const { return has_duty || !grants.empty() ? kNever : gone_us; }
+    [[nodiscard]] Micros end_us() const { return std::min(until_us, over_us()); }
+    [[nodiscard]] Micros release_from(Micros time) const { return cycles.first_release(way.phase_us, time); }
+    void follow_grants();
+  };
+
+  static Frame frame_of(Revision generation, const Term& term, Micros release_us);
+
+  std::map<Revision, Term, std::greater<>> terms_;  // by generation, the newest first
+};
+
+}  // namespace hollowmere::carrier
