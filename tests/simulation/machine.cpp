@@ -68,7 +68,9 @@ Micros Machine::take_lane(Crew& crew, Micros run_time, Micros finish_by) {
   Micros& process = *std::ranges::min_element(crew.free_at);
   Micros& lane = *std::ranges::min_element(lane_free_at_);
   const Micros start = std::max({process_.now(), process, lane});
-  return start >= finish_by ? kNever : process = lane = start + run_time;
+  // As attachment::Workers, it does not hand a process that comes free a turn which that cannot finish.
+  const bool is_in_vain = start >= finish_by || (process > process_.now() && process + run_time > finish_by);
+  return is_in_vain ? kNever : process = lane = start + run_time;
 }
 
 void Machine::call(const Program& program, attachment::Turn turn) {

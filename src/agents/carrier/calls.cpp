@@ -152,8 +152,15 @@ void Calls::start_batches(const Moment& now) {
 }
 
 void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now) {
-  const auto batch = std::make_shared<Batch>(Batch{.allowed_us = seating.due_us - now.plant});
+  const auto batch = std::make_shared<Batch>(
+      Batch{.allowed_us = seating.due_us - now.plant, .due_us = seating.due_us, .open = turns.size()});
+  auto& [processes, busy] = crews_[seating.program];
+  std::erase_if(busy, [&](const auto& other) { return other->open == 0 || other->due_us <= seating.start_us; });
+  // The process that it was booked with has gone. It may wait for another, but not into other chains' slots.
+  const bool must_wait = busy.size() >= processes;
+  busy.push_back(batch);
   for (attachment::Turn& turn : turns) {
+    if (must_wait) turn.finish_by = std::min(turn.finish_by, on_host(seating.due_us, now));
     Call& call = calls_.at(turn.tag);
     call.batch = batch;
     batch->run_times.push_back({.chain = turn.instance.chain,
@@ -171,6 +178,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (found == calls_.end() || found->second.fate) return;
   Call& call = found->second;
   call.fate = fate_of(done.cause, call.was_late);
+  if (call.batch) --call.batch->open;
   if (call.fate == Fate::on_time) call.output = std::move(done.output);
   call.is_nothing = done.cause == Cause::nothing;
   if (call.fate == Fate::on_time || call.fate > Fate::absent) {
@@ -188,6 +196,12 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
 void Calls::on_overrun(const attachment::Overrun& overrun) {
   const auto found = calls_.find(overrun.tag);
   if (found != calls_.end()) note_run_time(found->second, overrun.run_time);
+}
+
+void Calls::on_presence(const attachment::Presence& presence) {
+  if (presence.program.role != attachment::Role::stage) return;
+  presence.processes == 0 ? void(crews_.erase(presence.program))
+                          : void(crews_[presence.program].processes = presence.processes);
 }
 
 void Calls::answer(const Call& call, protocol::Frame frame) {
@@ -223,6 +237,7 @@ void Calls::clear() {
   swept_us_ = -kNever;
   expiries_.clear();
   seated_.clear();
+  for (auto& [program, crew] : crews_) crew.busy.clear();
   answered_.clear();
 }
 

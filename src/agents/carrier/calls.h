@@ -41,6 +41,7 @@ class Calls {
 
   void on_done(attachment::Done done, const Moment& now);
   void on_overrun(const attachment::Overrun& overrun);
+  void on_presence(const attachment::Presence& presence);
 
   struct Answered {
     Message message;
@@ -68,6 +69,14 @@ class Calls {
     std::vector<RunTime> run_times;  // one for each frame, to be filled in when the last is answered
     std::size_t answered = 0;
     Micros allowed_us = 0;  // from the hand-over to the end of its slots
+    Micros due_us = 0;
+    std::size_t open = 0;  // turns that have not ended
+  };
+
+  // Of a stage's program.
+  struct Crew {
+    std::size_t processes = SIZE_MAX;
+    std::vector<std::shared_ptr<const Batch>> busy;  // those that were in their slots when the last one started
   };
 
   // The frames that have come for the batches of a program that begin and end at the same times.
@@ -109,6 +118,7 @@ class Calls {
   absl::flat_hash_map<std::pair<ChainKey, NodeIndex>, Instance> last_turns_;  // of each source
   Micros swept_us_ = -kNever;
   absl::btree_map<Seating, std::vector<attachment::Turn>> seated_;
+  absl::btree_map<attachment::Program, Crew> crews_;
   std::vector<Answered> answered_;
 };
 

@@ -62,21 +62,25 @@ Forecast::Frame Forecast::frame_of(Revision generation, const Term& term, Micros
   return {{term.cycles, release_us}, generation, 0, term.period_us, release_us + term.way.deadline_us};
 }
 
+// At which the source is that term's, or never.
+Micros Forecast::first_release(const Term& term, Micros from_us) const {
+  from_us = std::max(from_us, term.from_us);
+  if (from_us >= term.end_us()) return kNever;
+  const Micros release_us = term.release_from(from_us);
+  for (const auto& [generation, other] : terms_) {
+    if (other.supersedes(term, release_us)) return first_release(term, other.end_us());
+  }
+  return term.contains(release_us) ? release_us : kNever;
+}
+
 std::optional<Forecast::Frame> Forecast::next(const Frame& last, Micros from_us) const {
   const auto present = terms_.find(last.generation);
   const bool is_late = present != terms_.end() && last.name_us >= present->second.until_us;
   std::optional<Frame> first = is_late ? unchanged(last, from_us) : std::nullopt;
   if (first) return first;
-  for (auto entry = terms_.begin(); entry != terms_.end(); ++entry) {
-    const Term& term = entry->second;
-    if (term.from_us == kNever) continue;
-    Micros release_us = term.release_from(std::max({last.end_us, term.from_us, term.cycles.first_release(0, from_us)}));
-    for (auto newer = std::make_reverse_iterator(entry); newer != terms_.rend() && release_us != kNever; ++newer) {
-      const Micros end_us = newer->second.end_us();
-      if (is_in_term(newer->first, release_us)) release_us = end_us == kNever ? kNever : term.release_from(end_us);
-    }
-    if (release_us < term.end_us() && (!first || release_us < first->name_us))
-      first = frame_of(entry->first, term, release_us);
+  for (const auto& [generation, term] : terms_) {
+    const Micros release_us = first_release(term, std::max(last.end_us, term.cycles.first_release(0, from_us)));
+    if (release_us < (first ? first->name_us : kNever)) first = frame_of(generation, term, release_us);
   }
   return first;
 }
@@ -95,7 +99,7 @@ Forecast::Chances Forecast::chances_of(const Frame& frame) const {
     chances.until_us = std::max(chances.until_us, frame.start_us + way.phase_us + way.patience_us);
   };
   for (const auto& [generation, term] : terms_) {
-    const bool overlaps = is_in_term(generation, frame.name_us) && frame.has_cycle_of({term.cycles, frame.name_us});
+    const bool overlaps = term.contains(frame.name_us) && frame.has_cycle_of({term.cycles, frame.name_us});
     if (generation != frame.generation && !overlaps) continue;
     add(term.way);
     for (const auto& [id, held] : term.grants) add(held.way);
@@ -104,9 +108,9 @@ Forecast::Chances Forecast::chances_of(const Frame& frame) const {
   return chances;
 }
 
-bool Forecast::is_in_term(Revision generation, Micros time) const {
-  const auto found = terms_.find(generation);
-  return found != terms_.end() && found->second.from_us <= time && time < found->second.end_us();
+bool Forecast::is_superseded(const Frame& frame, Revision other) const {
+  return terms_.contains(frame.generation) && terms_.contains(other) &&
+         terms_.at(other).supersedes(terms_.at(frame.generation), frame.name_us);
 }
 
 bool Forecast::has_begun(Revision generation) const {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <optional>
 
@@ -11,7 +10,8 @@ namespace hollowmere::carrier {
 
 // Which frames a chain's source sends to one sink, as far as the ledger has said. Each spec has a term, from the
 // instant at which it was to take the source over until the one at which it was to stop. Where terms overlap, the
-// newest spec has the source. A source that hears late keeps to its spec for longer, which only its frames show.
+// one that began last has the source. A source that hears late keeps to its spec for longer, which only its frames
+// show.
 class Forecast {
  public:
   // How a grant brings its results.
@@ -46,8 +46,8 @@ class Forecast {
   // The one that follows `last` if the source keeps to that spec, as it can while the spec has a grant.
   [[nodiscard]] std::optional<Frame> unchanged(const Frame& last, Micros from_us) const;
   [[nodiscard]] Chances chances_of(const Frame& frame) const;
-  // Whether the time lies in that spec's term.
-  [[nodiscard]] bool is_in_term(Revision generation, Micros time) const;
+  // Whether the other spec has the source at that frame's time, in place of its own.
+  [[nodiscard]] bool is_superseded(const Frame& frame, Revision other) const;
   [[nodiscard]] bool has_begun(Revision generation) const;
   [[nodiscard]] Micros longest_deadline_us() const;
 
@@ -75,13 +75,18 @@ class Forecast {
     // No frame is released from then on, however late its source hears.
     [[nodiscard]] Micros over_us() const { return has_duty || !grants.empty() ? kNever : gone_us; }
     [[nodiscard]] Micros end_us() const { return std::min(until_us, over_us()); }
+    [[nodiscard]] bool contains(Micros time) const { return from_us <= time && time < end_us(); }
+    [[nodiscard]] bool supersedes(const Term& other, Micros time) const {
+      return from_us > other.from_us && contains(time);
+    }
     [[nodiscard]] Micros release_from(Micros time) const { return cycles.first_release(way.phase_us, time); }
     void follow_grants();
   };
 
+  [[nodiscard]] Micros first_release(const Term& term, Micros from_us) const;
   static Frame frame_of(Revision generation, const Term& term, Micros release_us);
 
-  std::map<Revision, Term, std::greater<>> terms_;  // by generation, the newest first
+  std::map<Revision, Term> terms_;  // by generation
 };
 
 }  // namespace hollowmere::carrier

@@ -99,9 +99,7 @@ bool Outlets::is_news(const Outlet& outlet, const Word& word, const Moment& now)
   if (frame.start_us < began_us(now) && (!word.message.is_alive() || outlet.forecast.chances_of(frame).has_other_grant))
     return false;
   // A former camera that has heard late does not bring the old spec back.
-  const bool is_superseded =
-      frame.generation < outlet.serving && outlet.forecast.is_in_term(outlet.serving, frame.name_us);
-  return frame.follows(outlet.last) && !is_superseded;
+  return frame.follows(outlet.last) && !outlet.forecast.is_superseded(frame, outlet.serving);
 }
 
 void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {

@@ -115,15 +115,17 @@ bool makes_sense(const AttachedProgram& told) {
 
 AttachedProgram as_gone(AttachedProgram program, const Testimony& last) {
   const AttachedProgram* told = last.programs.find(program.node, program.role, key_of_name(program.name));
+  const bool hangs = told != nullptr && told->ailment == Ailment::hangs && is_instant(told->ailing_since_us);
   // An agent that has restarted knows nothing of it, and it gets the usual time to come back.
   if (program.processes > 0 || program.condition == Condition::degraded) {
     program.since_us = told != nullptr ? told->since_us : last.sent_us;
+    // A stage that hangs has had that time before its agent gives it up.
+    if (hangs && program.role == ProgramRole::stage) program.since_us -= micros(timers::kHungAfter);
     program.condition = Condition::suspect;
   }
   program.processes = 0;
   program.streaks.clear();
   program.condition = std::max(program.condition, condition_after(last.sent() - plant_time(program.since_us)));
-  const bool hangs = told != nullptr && told->ailment == Ailment::hangs && is_instant(told->ailing_since_us);
   program.set_ailment(hangs ? Ailment::hangs : Ailment::none, hangs ? told->ailing_since_us : 0);
   return program;
 }
