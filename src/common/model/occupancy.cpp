@@ -14,11 +14,7 @@ namespace {
 
 // The draw's period divides the row's length.
 void add_draw(const Draw& draw, std::int32_t sign, std::span<std::int32_t> row) {
-  for (std::size_t start = draw.first % draw.period; start < row.size(); start += draw.period) {
-    std::size_t slot = start;
-    for (std::int32_t left = draw.count; left > 0; --left, slot = slot + 1 == row.size() ? 0 : slot + 1)
-      row[slot] += sign * draw.amount;
-  }
+  for_each_slot(draw, row.size(), [&](std::int32_t slot) { row[slot] += sign * draw.amount; });
 }
 
 absl::InlinedVector<const Grant*, 8> pointers_to(std::span<const GrantPtr> grants) {
@@ -158,27 +154,10 @@ void Occupancy::change_reserve(std::span<const Draw> draws, bool adds) {
   const ResourceIndex resource = draws.front().resource;
   Row& row = rows_[resource];
   for (const Draw& draw : draws) row.make_room_for(draw.period);
-  Reserve& reserve = reserves_[resource];
-  const auto add_to_row = [&](std::int64_t sign) {
-    const std::span<const std::int32_t> most = reserve.row();
-    for (std::int32_t start = 0; !most.empty() && start < row.slots; start += std::ssize(most)) {
-      for (std::size_t slot = 0; slot < most.size(); ++slot)
-        row.amounts[start + slot] = static_cast<std::int32_t>(row.amounts[start + slot] + sign * most[slot]);
-    }
-  };
-  add_to_row(-1);
-  for (auto first = draws.begin(); first != draws.end();) {
-    const auto last = std::find_if(first, draws.end(), [&](const Draw& draw) { return draw.part != first->part; });
-    const std::span<const Draw> of_part(std::exchange(first, last), last);
-    adds ? reserve.add(of_part, row.slots) : reserve.remove(of_part);
-  }
-  add_to_row(1);
-  if (reserve.empty()) reserves_.erase(resource);
-}
-
-const Reserve* Occupancy::reserve(ResourceIndex resource) const {
-  const auto found = reserves_.find(resource);
-  return found == reserves_.end() ? nullptr : &found->second;
+  if (!row.reserve) row.reserve = std::make_unique<Reserve>();
+  const std::span<std::int32_t> booked(row.amounts.get(), row.slots);
+  adds ? row.reserve->add(draws, booked) : row.reserve->remove(draws, booked);
+  if (row.reserve->empty()) row.reserve.reset();
 }
 
 bool Occupancy::is_within(const Grant& grant) const {
@@ -271,12 +250,19 @@ std::span<const std::int32_t> Occupancy::row(ResourceIndex resource) const {
     for (const Hop& hop : grant->hops) {
       const std::int32_t* row = rows_[hop.resource].amounts.get();
       if (rows_[hop.resource].slots < period) continue;
+      if (grant->is_fallback() && reserve(hop.resource) != nullptr) hollowmere::prefetch(reserve(hop.resource));
       for (const Run& run : hop.runs) {
         const std::int32_t first = run.first % period;
         const std::int32_t count = std::min(run.count, kMostSlots);
         hollowmere::prefetch<Access::write>(row + first, std::min(count, period - first));
         if (first + count > period) hollowmere::prefetch<Access::write>(row, first + count - period);
       }
+    }
+  }
+  for (const Grant* grant : grants) {
+    if (!grant->is_fallback()) continue;
+    for (const Hop& hop : std::span(grant->hops).subspan(std::min<std::size_t>(grant->kept_at, grant->hops.size()))) {
+      if (const Reserve* held = reserve(hop.resource)) held->prefetch();
     }
   }
 }

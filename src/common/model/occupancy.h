@@ -40,7 +40,7 @@ class Occupancy {
   [[nodiscard]] bool is_overbooked(ResourceIndex resource) const;
   [[nodiscard]] Sharing sharing() const { return is_blind_ ? Sharing::blind() : Sharing(*plant_); }
   // Null if there is none. Valid until the next change.
-  [[nodiscard]] const Reserve* reserve(ResourceIndex resource) const;
+  [[nodiscard]] const Reserve* reserve(ResourceIndex resource) const { return rows_[resource].reserve.get(); }
   // Null if nobody has a seat there. Valid until the next change.
   [[nodiscard]] const Batches* batches(NodeIndex node) const;
   [[nodiscard]] const LoadedPrograms& programs() const { return programs_; }
@@ -57,6 +57,7 @@ class Occupancy {
  private:
   struct Row {
     std::unique_ptr<std::int32_t[]> amounts;
+    std::unique_ptr<Reserve> reserve;
     std::int32_t capacity = 0;  // the plant's, kept here to save a cache miss
     std::int32_t slots = 0;
 
@@ -80,7 +81,6 @@ class Occupancy {
   bool is_blind_;
   std::vector<Row> rows_;
   absl::flat_hash_map<ChainKey, absl::InlinedVector<GrantPtr, 1>> by_chain_;
-  absl::flat_hash_map<ResourceIndex, Reserve> reserves_;
   absl::flat_hash_map<NodeIndex, Batches> batches_;
   // A chain's grants come and go one after another, so the draws of the last one that changed are kept.
   ChainKey last_chain_ = kNoChain;

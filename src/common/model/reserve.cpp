@@ -2,14 +2,31 @@
 
 #include <algorithm>
 #include <iterator>
-#include <numeric>
 #include <optional>
 #include <utility>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "model/pattern.h"
 
 namespace hollowmere {
+namespace {
+
+void add_to(std::span<std::int32_t> sums, const Draw& draw) {
+  static constexpr std::int64_t kCeiling = 1 << 30;  // past any capacity, and safe to add to
+  for_each_slot(draw, sums.size(), [sums, amount = std::int64_t{draw.amount}](std::int32_t slot) {
+    sums[slot] = static_cast<std::int32_t>(std::min(sums[slot] + amount, kCeiling));
+  });
+}
+
+// All zeros, and to be left so. Clearing the few slots that were used is cheaper than clearing a row.
+std::span<std::int32_t> blank_row(std::size_t slots) {
+  thread_local std::vector<std::int32_t> row;
+  if (row.size() < slots) row.resize(slots);
+  return std::span(row).first(slots);
+}
+
+}  // namespace
 
 std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t slot_us, Sharing sharing) {
   std::vector<Draw> draws;
@@ -19,84 +36,111 @@ std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t sl
   }
   const std::size_t ordinary = carrying.size();
   for (auto fallback = grants.begin(); fallback != grants.end(); ++fallback) {
+    if (!(*fallback)->is_fallback()) continue;
+    const std::int32_t period = pattern_slots(**fallback, slot_us);
     // Mostly all of its parts have the same grants beside it.
     std::optional<decltype(carrying)> beside;
-    std::vector<Hop> beyond;
+    absl::InlinedVector<Draw, 64> beyond;
+    const auto note = [&](const Hop& hop, std::span<const Run> runs) {
+      if (hop.seats > 0) return;
+      for_each_in_pattern((*fallback)->rate, runs, [&](const Run& run) {
+        beyond.push_back({hop.resource, 0, period, run.first % period, run.count, run.amount});
+      });
+    };
     for (const PartIndex part : (*fallback)->covers) {
       carrying.resize(ordinary);
       std::copy_if(grants.begin(), fallback, std::back_inserter(carrying),
                    [&](const Grant* earlier) { return std::ranges::binary_search(earlier->covers, part); });
-      if (beside != carrying) beyond = sharing.budget_beyond(**fallback, beside.emplace(carrying));
-      for (const Hop& hop : beyond) {
-        if (hop.seats > 0) continue;
-        for_each_in_pattern((*fallback)->rate, hop.runs, [&](const Run& run) {
-          draws.push_back({hop.resource, part, pattern_slots(**fallback, slot_us), run.first, run.count, run.amount});
-        });
+      if (beside != carrying) {
+        beyond.clear();
+        sharing.for_each_beyond(**fallback, beside.emplace(carrying), note);
       }
+      for (Draw& draw : beyond) draw.part = part;
+      draws.insert(draws.end(), beyond.begin(), beyond.end());
     }
   }
   std::ranges::sort(draws);
   return draws;
 }
 
-void Reserve::add_up(std::span<const Draw> draws, std::vector<std::int32_t>& sums) const {
-  const auto slots = static_cast<std::int32_t>(most_.size());
-  sums.assign(slots, 0);
-  for (const Draw& draw : draws) {
-    for (std::int32_t start = draw.first % draw.period; start < slots; start += draw.period) {
-      for (std::int32_t left = draw.count, slot = start; left > 0; --left, slot = slot + 1 == slots ? 0 : slot + 1) {
-        // Past any capacity, and safe to add to.
-        sums[slot] = static_cast<std::int32_t>(std::min<std::int64_t>(std::int64_t{sums[slot]} + draw.amount, 1 << 30));
-      }
-    }
-  }
+std::span<const Reserve::Entry> Reserve::entries_for(PartIndex part) const {
+  return std::ranges::equal_range(entries_, part, {}, &Entry::part);
 }
 
 void Reserve::read_draws(PartIndex part, std::vector<std::int32_t>& drawn) const {
-  const auto found = by_part_.find(part);
-  add_up(found == by_part_.end() ? std::span<const Draw>() : found->second, drawn);
+  drawn.assign(most_.size(), 0);
+  for (const Entry& entry : entries_for(part)) add_to(drawn, entry.draw);
 }
 
-void Reserve::add(std::span<const Draw> draws, std::int32_t slots) {
+void Reserve::prefetch() const {
+  hollowmere::prefetch(entries_.data(), std::min<std::size_t>(entries_.size(), 16));
+  hollowmere::prefetch(most_.data(), std::min<std::size_t>(most_.size(), 80));
+}
+
+Reserve::Slots Reserve::slots_of(const Draw& draw) const {
+  Slots slots = 0;
+  for_each_slot(draw, most_.size(), [&](std::int32_t slot) { slots |= Slots{1} << (slot & 63); });
+  return slots;
+}
+
+void Reserve::lengthen(std::size_t slots) {
   const std::size_t known = most_.size();
+  if (slots == known) return;
   most_.resize(slots);
-  for (std::size_t slot = known; known > 0 && slot < most_.size(); ++slot) most_[slot] = most_[slot - known];
-  std::vector<Draw>& all = by_part_[draws.front().part];
-  all.insert(all.end(), draws.begin(), draws.end());
-  thread_local std::vector<std::int32_t> drawn;
-  add_up(all, drawn);
-  for (std::int32_t slot = 0; slot < slots; ++slot) most_[slot] = std::max(most_[slot], drawn[slot]);
-  total_ = std::accumulate(most_.begin(), most_.end(), std::int64_t{0});
+  for (std::size_t slot = known; known > 0 && slot < slots; ++slot) total_ += most_[slot] = most_[slot - known];
+  for (Entry& entry : entries_) entry.slots = slots_of(entry.draw);
 }
 
-// Only the slots in which this part drew the most can fall, and mostly another part is soon found to draw as much.
-void Reserve::remove(std::span<const Draw> draws) {
-  const auto entry = by_part_.find(draws.front().part);
-  CHECK(entry != by_part_.end());
-  thread_local std::vector<std::int32_t> drawn;
-  thread_local std::vector<std::int32_t> removed;
-  add_up(entry->second, drawn);
-  add_up(draws, removed);
-  for (const Draw& draw : draws) {
-    const auto found = std::ranges::find(entry->second, draw);
-    CHECK(found != entry->second.end());
-    *found = entry->second.back();
-    entry->second.pop_back();
-  }
-  if (entry->second.empty()) by_part_.erase(entry);
+void Reserve::set(std::int32_t slot, std::int32_t amount, std::span<std::int32_t> booked) {
+  const std::int64_t more = std::int64_t{amount} - std::exchange(most_[slot], amount);
+  booked[slot] = static_cast<std::int32_t>(booked[slot] + more);
+  total_ += more;
+}
 
-  thread_local std::vector<std::pair<std::size_t, std::int32_t>> falling;  // slots, with what they held
-  falling.clear();
-  for (std::size_t slot = 0; slot < most_.size(); ++slot) {
-    if (removed[slot] > 0 && drawn[slot] == most_[slot]) falling.emplace_back(slot, std::exchange(most_[slot], 0));
+// Leaves each changed slot with at least what any of these parts draws on it.
+void Reserve::raise_to(std::span<const Entry> entries, Slots changed, std::span<std::int32_t> booked) {
+  const std::span<std::int32_t> sums = blank_row(most_.size());
+  absl::InlinedVector<const Draw*, 32> of_part;
+  const auto end_part = [&] {
+    for (; !of_part.empty(); of_part.pop_back()) {
+      for_each_slot(*of_part.back(), sums.size(), [&](std::int32_t slot) {
+        if (const std::int32_t sum = std::exchange(sums[slot], 0); sum > most_[slot]) set(slot, sum, booked);
+      });
+    }
+  };
+  for (const Entry& entry : entries) {
+    if ((entry.slots & changed) == 0) continue;
+    if (!of_part.empty() && of_part.back()->part != entry.part()) end_part();
+    add_to(sums, *of_part.emplace_back(&entry.draw));
   }
-  for (auto other = by_part_.begin(); other != by_part_.end() && !falling.empty(); ++other) {
-    add_up(other->second, drawn);
-    std::erase_if(falling, [&](const auto& was) {
-      return (most_[was.first] = std::max(most_[was.first], drawn[was.first])) == was.second;
-    });
+  end_part();
+}
+
+void Reserve::add(std::span<const Draw> draws, std::span<std::int32_t> booked) {
+  lengthen(booked.size());
+  for (auto next = draws.begin(); next != draws.end();) {
+    const PartIndex part = next->part;
+    absl::InlinedVector<Entry, 8> added;
+    Slots changed = 0;
+    for (; next != draws.end() && next->part == part; ++next)
+      changed |= added.emplace_back(Entry{*next, slots_of(*next)}).slots;
+    entries_.insert(std::ranges::upper_bound(entries_, part, {}, &Entry::part), added.begin(), added.end());
+    raise_to(entries_for(part), changed, booked);
   }
-  total_ = std::accumulate(most_.begin(), most_.end(), std::int64_t{0});
+}
+
+void Reserve::remove(std::span<const Draw> draws, std::span<std::int32_t> booked) {
+  lengthen(booked.size());
+  Slots changed = 0;
+  for (const Draw& draw : draws) {
+    const auto of_part = std::ranges::lower_bound(entries_, draw.part, {}, &Entry::part);
+    const auto found = std::ranges::find(of_part, entries_.end(), draw, &Entry::draw);
+    CHECK(found != entries_.end());
+    changed |= found->slots;
+    entries_.erase(found);
+    for_each_slot(draw, most_.size(), [&](std::int32_t slot) { set(slot, 0, booked); });
+  }
+  raise_to(entries_, changed, booked);
 }
 
 }  // namespace hollowmere

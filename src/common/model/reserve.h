@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <compare>
 #include <cstdint>
 #include <span>
@@ -21,6 +20,17 @@ struct Draw {
   auto operator<=>(const Draw&) const = default;
 };
 
+// Calls `visit` with each slot that the draw takes in a row, whose length its period divides.
+template <class Visit>
+void for_each_slot(const Draw& draw, std::size_t row_slots, Visit visit) {
+  const auto slots = static_cast<std::int32_t>(row_slots);
+  for (std::int32_t start = draw.first < draw.period ? draw.first : draw.first % draw.period; start < slots;
+       start += draw.period) {
+    for (std::int32_t left = draw.count, slot = start; left > 0; --left, slot = slot + 1 == slots ? 0 : slot + 1)
+      visit(slot);
+  }
+}
+
 // What one chain's fallbacks need beyond its grants, for each part that they cover, apart from seats. Sorted.
 std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t slot_us, Sharing sharing);
 
@@ -28,22 +38,39 @@ std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t sl
 // taken one at a time, so all of them share it.
 class Reserve {
  public:
-  // The draws are for one part, and each of their periods divides `slots`, which never shrinks.
-  void add(std::span<const Draw> draws, std::int32_t slots);
-  void remove(std::span<const Draw> draws);
+  // The draws are sorted. `booked` is the resource's row, which includes the reserve and changes with it. Each draw's
+  // period divides its length, which never shrinks.
+  void add(std::span<const Draw> draws, std::span<std::int32_t> booked);
+  void remove(std::span<const Draw> draws, std::span<std::int32_t> booked);
 
-  [[nodiscard]] bool empty() const { return by_part_.empty(); }
+  [[nodiscard]] bool empty() const { return entries_.empty(); }
   // It repeats over the hyperperiod.
   [[nodiscard]] std::span<const std::int32_t> row() const { return most_; }
   [[nodiscard]] std::int64_t total() const { return total_; }
   // What this part's failure would draw on each slot of the row.
   void read_draws(PartIndex part, std::vector<std::int32_t>& drawn) const;
+  // Starts fetching from memory what a change will read.
+  void prefetch() const;
 
  private:
-  void add_up(std::span<const Draw> draws, std::vector<std::int32_t>& sums) const;
+  // A bit for each slot of the row, modulo 64. Draws without a common bit have no common slot.
+  using Slots = std::uint64_t;
+  struct Entry {
+    Draw draw;
+    Slots slots = 0;
 
-  // A row for each part would be mostly zeros, and a large plant has millions of pairs of a part and a resource.
-  absl::flat_hash_map<PartIndex, std::vector<Draw>> by_part_;
+    [[nodiscard]] PartIndex part() const { return draw.part; }
+  };
+
+  [[nodiscard]] std::span<const Entry> entries_for(PartIndex part) const;
+  [[nodiscard]] Slots slots_of(const Draw& draw) const;
+  void lengthen(std::size_t slots);
+  void set(std::int32_t slot, std::int32_t amount, std::span<std::int32_t> booked);
+  void raise_to(std::span<const Entry> entries, Slots changed, std::span<std::int32_t> booked);
+
+  // Sorted by part. A row for each would be mostly zeros, and a large plant has millions of pairs of a part and a
+  // resource.
+  std::vector<Entry> entries_;
   std::vector<std::int32_t> most_;
   std::int64_t total_ = 0;
 };

@@ -3,6 +3,7 @@
 // A message passes a slot once, however many of its chain's grants name that slot for it. So a camera sends each frame
 // once during a move, or with a standby, and the slot holds the largest of the amounts. Different messages add up.
 
+#include <absl/functional/function_ref.h>
 #include <span>
 #include <vector>
 
@@ -33,6 +34,9 @@ class Sharing {
   // What the grant needs beyond the most that any of the `others` holds for the same instance and message. The hops
   // form no path. Seats in a batch are left as they are, and count for nothing in the others.
   [[nodiscard]] std::vector<Hop> budget_beyond(const Grant& grant, std::span<const Grant* const> others) const;
+  // The same, as the runs that are left of each hop.
+  using Visit = absl::FunctionRef<void(const Hop& hop, std::span<const Run> runs)>;
+  void for_each_beyond(const Grant& grant, std::span<const Grant* const> others, Visit visit) const;
   // The grant's hops, each with the message by which it is compared.
   [[nodiscard]] Walk hops_of(const Grant& grant) const;
 
