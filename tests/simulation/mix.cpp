@@ -109,7 +109,7 @@ Features draw_features(World& world) {
   return drawn;
 }
 
-Mix::Mix(World& world, Features features) : world_(world), features_(features) {
+Mix::Mix(World& world, Features features, Features aims) : world_(world), features_(features), aims_(aims) {
   std::string names;
   for (Features left = features; left != 0; left &= left - 1)
     names += fmt::format(" {}", kNames[std::countr_zero(left)]);

@@ -100,9 +100,11 @@ Features draw_features(World& world);
 // within two seconds of each other, and to the same chain unless one of them concerns the whole cluster.
 class Mix {
  public:
-  Mix(World& world, Features features);
+  // The campaign `aims` at some of them.
+  Mix(World& world, Features features, Features aims);
 
   [[nodiscard]] bool has(Feature feature) const { return (features_ & bit_of(feature)) != 0; }
+  [[nodiscard]] bool aims_at(Feature feature) const { return (aims_ & bit_of(feature)) != 0; }
   [[nodiscard]] bool has_any(Features group) const { return (features_ & group) != 0; }
   [[nodiscard]] bool percent(Feature feature, unsigned chance) const { return has(feature) && world_.percent(chance); }
   // The run must have one of the group.
@@ -126,6 +128,7 @@ class Mix {
 
   World& world_;
   Features features_;
+  Features aims_;
   Scope cluster_;
   std::map<std::string, Scope> chains_;
   Meetings meetings_{};

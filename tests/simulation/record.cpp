@@ -19,6 +19,24 @@ bool retires(const ledger::Command* command, const std::string& id) {
          });
 }
 
+// Such as " s0(cam0 cam1)/1@edge2 plc0(s0)", for a stage that needs one input and is bound to a node.
+std::string shape_of(const Plant& plant, const Spec& spec) {
+  const auto name = [&](Message message) {
+    return is_from_source(message) ? plant.nodes()[source_of(message)].id : fmt::format("s{}", stage_of(message));
+  };
+  std::string text;
+  for (std::size_t index = 0; index < spec.stages.size(); ++index) {
+    const Stage& stage = spec.stages[index];
+    std::vector<std::string> inputs;
+    for (const Message input : inputs_of(spec, index)) inputs.push_back(name(input));
+    text += fmt::format(" s{}({})", index, fmt::join(inputs, " "));
+    if (stage.min_inputs > 0) text += fmt::format("/{}", stage.min_inputs);
+    for (const NodeIndex node : stage.on) text += "@" + plant.nodes()[node].id;
+  }
+  for (const Sink& sink : sinks_of(spec)) text += fmt::format(" {}({})", plant.nodes()[sink.node].id, name(sink.from));
+  return text;
+}
+
 }  // namespace
 
 std::vector<Holding> new_holdings(const ledger::Change& change) {
@@ -66,6 +84,10 @@ void Record::apply(const ledger::Command& command) {
       world_.trace("  {} {} on {} is {}, with {} processes", name_of(program.role), program.name,
                    ledger_.plant().nodes()[program.node].id, name_of(program.condition), program.processes);
     }
+  }
+  if (const auto* set = std::get_if<ledger::SetMode>(&command.action); set != nullptr && !outcome.refusal) {
+    for (const PartIndex part : set->parts)
+      world_.trace("  {} is {}", ledger_.plant().part_id(part), name_of(set->mode));
   }
   take_changes(&command);
 }
@@ -128,7 +150,8 @@ void Record::trace(const Chain& chain) const {
                                  spec.attached ? " attached" : "", spec.standby ? " standby" : "",
                                  spec.protection != Protection::none ? fmt::format(" gap {}", chain.gap_us) : "",
                                  startup_of(spec) > 0 ? fmt::format(" loads {}", startup_of(spec)) : "");
-  if (!is_line(spec)) text += " graph";
+  if (!is_line(spec)) text += " graph" + shape_of(plant, spec);
+  for (const NodeIndex node : chain.without) text += " -" + plant.nodes()[node].id;
   if (chain.handover_us) text += fmt::format(" hands over at {}", *chain.handover_us);
   if (chain.protection_missing) text += " unprotected";
   if (chain.duty) text += fmt::format(" duty {} from {}", chain.duty->generation, chain.duty->from_us);
@@ -141,8 +164,9 @@ void Record::trace(const Chain& chain) const {
     for (const PartIndex part : holding.grant->covers) text += " !" + plant.part_id(part);
     for (const NodeIndex node : holding.grant->without) text += " -" + plant.nodes()[node].id;
     for (const WalkedHop& job : jobs_of(*holding.grant)) {
-      text += fmt::format(" [{} {}+{}{}]", holding.spec->stages[job.stage()].program, job.runs().front().first,
-                          job.runs().front().count, job.hop->seats > 1 ? fmt::format(" {} seats", job.hop->seats) : "");
+      text += fmt::format(" [s{} {}@{} {}+{}{}]", job.stage(), holding.spec->stages[job.stage()].program,
+                          plant.part_id(part_of(job.resource)), job.runs().front().first, job.runs().front().count,
+                          job.hop->seats > 1 ? fmt::format(" {} seats", job.hop->seats) : "");
     }
     any_part(plant, *holding.grant, [&](PartIndex part) { return text += " " + plant.part_id(part), false; });
   }

@@ -134,23 +134,26 @@ class Run {
     world_.require(!clients_.ask({retire}).refusal, "a retire is refused after healing");
   }
 
-  // The id of a chain that has asked to come back, is out, and has room. Empty if there is none.
+  // Says which chain has room and is out, though it has asked to come back, or is a graph that lacks an end. Empty if
+  // there is none.
   [[nodiscard]] std::string left_out() const {
     std::optional<planner::Planner> planner;
     for (const ChainPtr& chain : record_.tables().sorted_chains()) {
       const SpecPtr spec = record_.spec_in_force(chain->id());
-      if (!spec || !spec->readmit || (chain->state != State::revoked && !chain->is_waiting())) continue;
+      const bool is_out = spec && spec->readmit && (chain->state == State::revoked || chain->is_waiting());
+      const auto is_installing = [](const Holding& holding) { return holding.phase == Phase::installing; };
+      if (!is_out && (chain->without.empty() || std::ranges::any_of(chain->grants, is_installing))) continue;
       if (!planner) planner = job_pool::planner_for(record_.tables());
-      if (fits(*planner, *spec)) return chain->id();
-      world_.count("revoked chains that had no room to come back");
+      if (fits(*planner, *spec)) return fmt::format("{} is not {} again", chain->id(), is_out ? "admitted" : "whole");
+      world_.count(is_out ? "revoked chains that had no room to come back" : "graphs that had no room for an end");
     }
     return {};
   }
 
   void require_readmitted() {
     const Micros end = world_.now() + kReadmittedWithin;
-    for (std::string id = left_out(); !id.empty(); id = left_out()) {
-      world_.require(world_.now() < end, "{} is not admitted again, though there is room", id);
+    for (std::string what = left_out(); !what.empty(); what = left_out()) {
+      world_.require(world_.now() < end, "{}, though there is room", what);
       world_.run_for(250 * kMillisecond);
     }
   }
@@ -236,7 +239,7 @@ Layout plant_for(World& world, const Mix& mix, Kind kind) {
 
 Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choice& choice,
                      const std::filesystem::path& keep_log_as) {
-  Mix mix(world, kind == Kind::mix ? (draw_features(world) | choice.with) & ~choice.without : kPlain);
+  Mix mix(world, kind == Kind::mix ? (draw_features(world) | choice.with) & ~choice.without : kPlain, choice.with);
   Run run(world, mix, members, plant_for(world, mix, kind));
   run.start();
   kind == Kind::mix ? run.storm() : run.drill(kind);

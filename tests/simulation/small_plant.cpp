@@ -29,6 +29,8 @@ void state_batches(World& world, Stage& stage) {
 
 // Any shape: forks, joins, inputs that may be lacking, and sinks on sources and inner stages.
 void make_graph(World& world, NodeIndex cells, Spec& spec) {
+  spec.other_sources.clear();
+  spec.other_sinks.clear();
   std::vector<Message> made{sent_by(spec.source)};
   for (NodeIndex cell = 0; cell < cells; ++cell) {
     if (camera_of(cell) == spec.source || spec.stages.empty() || !world.percent(35)) continue;
@@ -39,6 +41,8 @@ void make_graph(World& world, NodeIndex cells, Spec& spec) {
   for (std::size_t index = 0; index < spec.stages.size(); ++index) {
     Stage& stage = spec.stages[index];
     stage.name = fmt::format("s{}", index);
+    stage.from.clear();
+    stage.min_inputs = 0;
     for (const Message input : made) {
       const bool is_last_chance = index + 1 == spec.stages.size() && std::ranges::count(unused, input) > 0;
       if (is_last_chance || world.percent(25)) stage.from.push_back(input);
@@ -136,7 +140,8 @@ Spec random_spec(World& world, const Mix& mix, NodeIndex cells, std::string id, 
                                                               : (world.percent(10) ? 0 : 1));
   for (Stage& stage : spec.stages) stage = random_stage(world, mix, cells, spec);
   // A protected graph takes long to plan.
-  if (mix.percent(Feature::graphs, spec.protection == Protection::none ? 45 : 20)) make_graph(world, cells, spec);
+  const unsigned graphs = mix.aims_at(Feature::graphs) ? 90 : spec.protection == Protection::none ? 45 : 20;
+  if (mix.percent(Feature::graphs, graphs)) make_graph(world, cells, spec);
   return spec;
 }
 
@@ -148,6 +153,8 @@ SpecPtr edited_spec(World& world, const Mix& mix, NodeIndex cells, Spec spec, st
   if (!has_graph_form(spec)) {
     if (mix.percent(Feature::other_camera, 30)) spec.source = camera_of(world.below(cells));
     if (world.percent(5)) spec.sink = plc_of(world.below(cells));
+  } else if (world.percent(15)) {
+    make_graph(world, cells, spec);
   }
   if (!spec.stages.empty() && world.percent(40)) {
     Stage& stage = spec.stages[world.below(spec.stages.size())];
