@@ -19,8 +19,9 @@ bool has_loaded(const Chain& chain, const ProgramUse& use) {
 }
 
 Micros time_on_the_way(const Grant& grant, const Plant& plant) {
-  const Run& last = grant.hops.back().runs.back();
-  return Micros{last.first + last.count} * plant.timing().slot_us - grant.release_us;
+  Micros end = 0;
+  for (const Hop& hop : grant.hops) end = std::max<Micros>(end, hop.runs.back().first + hop.runs.back().count);
+  return end * plant.timing().slot_us - grant.release_us;
 }
 
 }  // namespace

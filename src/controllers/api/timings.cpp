@@ -8,6 +8,7 @@
 #include "api/parts.h"
 #include "api/routes.h"
 #include "api/survey.h"
+#include "model/walk.h"
 
 namespace hollowmere::api {
 namespace {
@@ -25,7 +26,9 @@ std::optional<Micros> declared_time(const Plant& plant, const Chain& chain, cons
   const Stage& stage = chain.spec->stages[subject.stage];
   const NodeIndex node = index_of_resource(subject.resource);
   const auto runs_there = [&](const Holding& holding) {
-    return *holding.spec == *chain.spec && holding.grant->programs.at(subject.stage).node == node;
+    return *holding.spec == *chain.spec && std::ranges::any_of(jobs_of(*holding.grant), [&](const WalkedHop& job) {
+      return job.stage() == subject.stage && job.resource == subject.resource;
+    });
   };
   if (stage.program != subject.program || std::ranges::none_of(chain.grants, runs_there)) return std::nullopt;
   const std::vector<std::int32_t> times = batch_times_on(stage, plant.nodes()[node]);
