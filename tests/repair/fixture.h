@@ -98,6 +98,8 @@ class RepairTest : public ::testing::Test {
  protected:
   using Grants = std::vector<std::pair<NodeIndex, Phase>>;
 
+  explicit RepairTest(const PlantPtr& plant = small_plant()) : ledger(genesis(plant, 1, true)) {}
+
   Outcome put_on(NodeIndex edge, const std::string& id, std::uint8_t priority, std::int32_t wcet_us = 6'000) {
     Spec spec = chain_spec(id, wcet_us);
     spec.priority = priority;
@@ -144,7 +146,7 @@ class RepairTest : public ::testing::Test {
     return found;
   }
 
-  Ledger ledger{genesis(small_plant(), 1, true)};
+  Ledger ledger;
   Leader leader{ledger, 2};
 };
 

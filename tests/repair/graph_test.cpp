@@ -150,6 +150,29 @@ TEST_P(GraphTest, ShedsNothingForADrain) {
   EXPECT_THAT(chain()->without, IsEmpty());
 }
 
+TEST_P(GraphTest, IsMendedAndTakesAnEndBackBesideACordon) {
+  leader.apply({SetMode{{node_part(kSwitch), node_part(host_of(0))}, Mode::cordoned}});
+  judge(kDisplay, Condition::failed);
+  settle();
+  for (const Holding& holding : chain()->grants) EXPECT_THAT(holding.grant->without, ElementsAre(kDisplay));
+  judge(kDisplay, Condition::healthy);
+  settle();
+  EXPECT_THAT(chain()->without, IsEmpty());
+}
+
+TEST_P(GraphTest, LendsItsGrantsToNoSpecWithFewerSinks) {
+  Spec next = *chain()->spec;
+  next.other_sinks.clear();
+  EXPECT_THAT(analysis::copy_grants(ledger.plant(), next, grants_of(*chain())), IsEmpty());
+}
+
+TEST_P(GraphTest, IsNotCancelledWhileAnyOfItsSourcesCannotHearOfThat) {
+  const Instant at{3'600 * kSecond, 3'600 * kSecond};
+  leader.apply({Decide{.steps = {Retire{"strip"}}, .plant_version = 1, .at = at}});
+  leader.apply({SetHealth{{{node_part(kLowCamera), Condition::unreachable}}}});
+  EXPECT_TRUE(leader.apply({Cancel{at.wall_us}}).refusal);
+}
+
 TEST_P(GraphTest, OldGrantDrainsUntilItsLatestSinksDeadline) {
   leader.apply({Decide{.steps = {Retire{"strip"}}}});
   leader.pass(150 * kMillisecond);
@@ -161,6 +184,98 @@ TEST_P(GraphTest, WhatIfSaysWhatItWouldLack) {
   ASSERT_EQ(forecast.reduced.size(), 1);
   EXPECT_THAT(forecast.reduced.front().without, ElementsAre(kDisplay));
   EXPECT_THAT(forecast.lost, IsEmpty());
+}
+
+// The camera feeds a stage, and also something that does not need that stage.
+class TornGraph : public RepairTest {
+ protected:
+  TornGraph() : RepairTest(station_plant()) { leader.apply({SetMode{{node_part(kEdgeD)}, Mode::cordoned}}); }
+
+  // The stage is bound to its node, and the verdict can spare it.
+  void run_diamond(NodeIndex verdict_on) {
+    Spec spec = chain_spec("strip", 3'000);
+    spec.stages[0].on = {kEdgeA};
+    spec.stages.push_back({.wcet_us = 1'000, .from = {sent_by(kCamera), made_by(0)}, .min_inputs = 1});
+    Spec placed = spec;
+    placed.stages[1].on = {verdict_on};
+    run(spec, placed);
+  }
+
+  // The PLC needs the stage, and the display does not.
+  void run_fork(std::uint8_t priority) {
+    Spec spec = chain_spec("strip");
+    spec.priority = priority;
+    spec.other_sinks = {{kDisplay, sent_by(kCamera)}};
+    Spec placed = spec;
+    placed.stages[0].on = {kEdgeA};
+    run(spec, placed);
+  }
+
+  void run(const Spec& spec, const Spec& placed) {
+    const auto grants = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(placed));
+    leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = grants}}, .plant_version = 1}});
+    start("strip");
+  }
+
+  void judge_all(std::initializer_list<NodeIndex> edges, Condition condition) {
+    for (const NodeIndex edge : edges) judge(edge, condition);
+    leader.mend();
+    for (const ChainPtr& chain : ledger.tables().sorted_chains()) start(chain->id());
+    leader.pass(100 * kMillisecond);
+  }
+
+  [[nodiscard]] std::vector<NodeIndex> without() const { return ledger.find("strip")->without; }
+  [[nodiscard]] bool is_on(NodeIndex edge) const {
+    return uses(ledger.plant(), *ledger.find("strip")->grants.front().grant, node_part(edge));
+  }
+};
+
+TEST_F(TornGraph, LeavesAStageThatItCanSpareAndNamesItsSource) {
+  run_diamond(kEdgeB);
+  judge_all({kEdgeA}, Condition::failed);
+  EXPECT_EQ(state("strip"), State::running);
+  EXPECT_FALSE(is_on(kEdgeA));
+  EXPECT_THAT(without(), ElementsAre(kCamera));
+  judge_all({kEdgeA}, Condition::healthy);
+  EXPECT_TRUE(is_on(kEdgeA));
+  EXPECT_THAT(without(), IsEmpty());
+}
+
+TEST_F(TornGraph, IsNotRevokedForAStageThatItCanSpare) {
+  run_diamond(kEdgeA);
+  judge_all({kEdgeA}, Condition::failed);
+  EXPECT_EQ(state("strip"), State::running);
+  EXPECT_THAT(without(), ElementsAre(kCamera));
+}
+
+TEST_F(TornGraph, ComesBeforeALowerPriorityIfItHasLostASink) {
+  run_fork(9);
+  run_on(kEdgeB, "line", 1);
+  judge_all({kEdgeA, kEdgeB}, Condition::suspect);
+  EXPECT_TRUE(is_on(kEdgeC));
+  EXPECT_THAT(without(), IsEmpty());
+}
+
+TEST_F(TornGraph, TakesTheNewPlaceOfALowerPriorityOnceTheFailureIsFinal) {
+  run_fork(9);
+  run_on(kEdgeB, "line", 1);
+  judge_all({kEdgeB}, Condition::suspect);
+  for (const Condition condition : {Condition::suspect, Condition::down}) judge_all({kEdgeA, kEdgeB}, condition);
+  EXPECT_THAT(without(), ElementsAre(kPlc));
+  EXPECT_EQ(state("line"), State::running);
+  judge_all({kEdgeA, kEdgeB}, Condition::failed);
+  EXPECT_THAT(without(), IsEmpty());
+  EXPECT_EQ(state("line"), State::revoked);
+}
+
+TEST_F(TornGraph, LeavesTheRoomToAHigherPriorityAndTheFailedPartAtOnce) {
+  run_fork(1);
+  run_on(kEdgeB, "line", 9);
+  judge_all({kEdgeA, kEdgeB}, Condition::suspect);
+  EXPECT_FALSE(is_on(kEdgeA));
+  judge_all({kEdgeA, kEdgeB}, Condition::failed);
+  EXPECT_THAT(without(), ElementsAre(kPlc));
+  EXPECT_EQ(state("line"), State::running);
 }
 
 }  // namespace

@@ -126,6 +126,17 @@ class Follower {
     return lacking.empty() || (!grant_.without.empty() && job.after().size() >= inputs_needed(spec_, job.stage()));
   }
 
+  [[nodiscard]] bool has_dead_end(const Sinks& sinks) const {
+    absl::InlinedVector<bool, 32> is_taken(hops_.size());
+    for (const WalkedHop& hop : hops_) {
+      for (const HopIndex before : hop.after()) is_taken[before] = true;
+    }
+    for (const Sink& sink : sinks) {
+      if (const std::optional<HopIndex> arrival = arrival_at(plant_, hops_, sink)) is_taken[*arrival] = true;
+    }
+    return std::ranges::count(is_taken, false) > 0;
+  }
+
   [[nodiscard]] Fault ends_fault() const {
     const Sinks sinks = sinks_of(spec_);
     std::size_t served = 0;
@@ -139,6 +150,7 @@ class Follower {
       ++served;
     }
     if (served == 0) return "it serves no sink";
+    if (!grant_.wiring.empty() && has_dead_end(sinks)) return "a branch leads to no sink";
     for (const Source& source : served == sinks.size() ? sources_of(spec_) : Sources()) {
       if (!is_without(source.node) && std::ranges::count(hops_, sent_by(source.node), &WalkedHop::message) == 0)
         return fmt::format("it leaves out {} without saying so", plant_.nodes()[source.node].id);

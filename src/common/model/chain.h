@@ -135,7 +135,7 @@ struct Chain {
   std::optional<std::shared_ptr<const Refusal>> trouble;  // why it is displaced or revoked
   bool standby_missing = false;                           // it asks for a standby and has no working one
   Revision spec_revision = 0;                             // the revision at which this spec was admitted
-  std::optional<Displacement> displacement;               // while it is displaced
+  std::optional<Displacement> displacement;               // while it is displaced, or has lost a sink by it
   std::optional<LinkIndex> degraded;  // a link on its path that is worse than it can bear, until it has left
   bool unheard = false;               // no node of its path is heard, so nobody knows whether it runs
   // Of a protected chain, by the grants and fallbacks that work and are ready.

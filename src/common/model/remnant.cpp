@@ -8,27 +8,25 @@ namespace {
 
 bool contains(const auto& items, const auto& item) { return std::ranges::find(items, item) != std::ranges::end(items); }
 
-// The messages on which the sinks depend, of those that pass the test.
-template <class Test>
-Messages upstream_of(const Spec& spec, const Sinks& sinks, Test test) {
-  Messages messages;
-  const auto add = [&](Message message) {
-    if (!contains(messages, message) && test(message)) messages.push_back(message);
+// `remnant` has its sinks and the lost nodes. Adds what leads to those sinks, and what is missing.
+void complete(const Spec& spec, Remnant& remnant, absl::FunctionRef<bool(const StageInput&)> comes) {
+  const auto add = [](Messages& messages, Message message) {
+    if (!contains(messages, message)) messages.push_back(message);
   };
-  for (const Sink& sink : sinks) add(sink.from);
+  for (const Sink& sink : sinks_of(spec))
+    contains(remnant.sinks, sink) ? add(remnant.messages, sink.from) : remnant.without.push_back(sink.node);
+  Messages missed;
   for (std::size_t stage = spec.stages.size(); stage-- > 0;) {
-    if (contains(messages, made_by(stage))) std::ranges::for_each(inputs_of(spec, stage), add);
+    for (const Message input : inputs_of(spec, stage)) {
+      if (contains(missed, made_by(stage))) add(missed, input);
+      if (!remnant.has(made_by(stage))) continue;
+      const bool is_spared = !comes({stage, input});
+      add(is_spared ? missed : remnant.messages, input);
+      if (is_spared) remnant.spared.push_back({stage, input});
+    }
   }
-  return messages;
-}
-
-// `remnant` has its sinks, its messages and the lost nodes.
-void list_the_missing(const Spec& spec, Remnant& remnant) {
-  for (const Sink& sink : sinks_of(spec)) {
-    if (!contains(remnant.sinks, sink)) remnant.without.push_back(sink.node);
-  }
-  for (const Message wanted : upstream_of(spec, remnant.sinks, [](Message /*any*/) { return true; })) {
-    if (is_from_source(wanted) && !remnant.has(wanted)) remnant.without.push_back(source_of(wanted));
+  for (const Message message : missed) {
+    if (is_from_source(message)) remnant.without.push_back(source_of(message));
   }
   std::ranges::sort(remnant.without);
   remnant.without.erase(std::unique(remnant.without.begin(), remnant.without.end()), remnant.without.end());
@@ -71,22 +69,21 @@ Line line_through(const Spec& spec, std::span<const Edge> edges, Edge first, abs
 
 }  // namespace
 
-Remnant remnant_of(const Spec& spec, std::span<const NodeIndex> lost) {
+Remnant remnant_of(const Spec& spec, std::span<const NodeIndex> lost, std::span<const StageInput> cut) {
   Messages made;
   for (const Source& source : sources_of(spec)) {
     if (!contains(lost, source.node)) made.push_back(sent_by(source.node));
   }
-  const auto is_made = [&](Message message) { return contains(made, message); };
+  const auto comes = [&](const StageInput& input) { return contains(made, input.message) && !contains(cut, input); };
   for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
-    if (std::cmp_greater_equal(std::ranges::count_if(inputs_of(spec, stage), is_made), inputs_needed(spec, stage)))
-      made.push_back(made_by(stage));
+    const auto inputs = std::ranges::count_if(inputs_of(spec, stage), [&](Message one) { return comes({stage, one}); });
+    if (std::cmp_greater_equal(inputs, inputs_needed(spec, stage))) made.push_back(made_by(stage));
   }
   Remnant remnant{.without = {lost.begin(), lost.end()}};
   for (const Sink& sink : sinks_of(spec)) {
-    if (!contains(lost, sink.node) && is_made(sink.from)) remnant.sinks.push_back(sink);
+    if (!contains(lost, sink.node) && contains(made, sink.from)) remnant.sinks.push_back(sink);
   }
-  remnant.messages = upstream_of(spec, remnant.sinks, is_made);
-  list_the_missing(spec, remnant);
+  complete(spec, remnant, comes);
   return remnant;
 }
 
@@ -94,26 +91,22 @@ Remnant remnant_of(const Plant& plant, const Spec& spec, const Grant& grant,
                    absl::FunctionRef<bool(PartIndex)> is_dead) {
   const Walk hops = walk(spec, grant);
   std::vector<bool> passes(hops.size());
+  absl::InlinedVector<StageInput, 16> come;
   for (const WalkedHop& hop : hops) {
     const std::size_t inputs = std::ranges::count_if(hop.after(), [&](HopIndex before) { return passes[before]; });
     passes[hop.index] = inputs >= (hop.is_job() ? inputs_needed(spec, hop.stage()) : hop.after().size()) &&
                         !is_dead(part_of(hop.resource)) && !is_dead(node_part(plant.from(hop.resource))) &&
                         !is_dead(node_part(plant.to(hop.resource)));
+    for (const HopIndex before : hop.after()) {
+      if (hop.is_job() && passes[before]) come.push_back({hop.stage(), hops[before].message});
+    }
   }
   Remnant remnant{.without = grant.without};
-  std::vector<bool> serves(hops.size());
   for (const Sink& sink : sinks_of(spec)) {
-    const std::optional<HopIndex> arrival = arrival_at(plant, hops, sink);
-    if (!arrival || !passes[*arrival]) continue;
-    remnant.sinks.push_back(sink);
-    serves[*arrival] = true;
+    if (const std::optional<HopIndex> arrival = arrival_at(plant, hops, sink); arrival && passes[*arrival])
+      remnant.sinks.push_back(sink);
   }
-  for (const WalkedHop& hop : std::views::reverse(hops)) {
-    if (!serves[hop.index]) continue;
-    if (!remnant.has(hop.message)) remnant.messages.push_back(hop.message);
-    for (const HopIndex before : hop.after()) serves[before] = passes[before];
-  }
-  list_the_missing(spec, remnant);
+  complete(spec, remnant, [&](const StageInput& input) { return contains(come, input); });
   return remnant;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// What is left of a graph that has lost some of its sources and sinks.
+// What is left of a graph that has lost some of its sources, sinks or ways.
 
 #include <absl/functional/function_ref.h>
 #include <algorithm>
@@ -12,16 +12,28 @@
 
 namespace hollowmere {
 
+// One of a stage's inputs.
+struct StageInput {
+  std::size_t stage = 0;
+  Message message = Message::none;
+  bool operator==(const StageInput&) const = default;
+};
+
 struct Remnant {
-  Sinks sinks;        // that still get a result
-  Messages messages;  // that lead to one of those
-  // The lost nodes, the sinks that get no result, and the sources of which a served sink has to do without. Ascending.
+  Sinks sinks;                     // that still get a result
+  Messages messages;               // that lead to one of those
+  std::vector<StageInput> spared;  // that the stages among those run without
+  // The lost nodes, the sinks that get no result, and the sources that lead to a spared input. Ascending.
   std::vector<NodeIndex> without;
 
   [[nodiscard]] bool has(Message message) const { return std::ranges::count(messages, message) > 0; }
+  [[nodiscard]] bool has(const StageInput& input) const {
+    return has(made_by(input.stage)) && std::ranges::count(spared, input) == 0;
+  }
 };
 
-Remnant remnant_of(const Spec& spec, std::span<const NodeIndex> lost = {});
+// `cut` are inputs that have no way, though their messages may reach others.
+Remnant remnant_of(const Spec& spec, std::span<const NodeIndex> lost = {}, std::span<const StageInput> cut = {});
 
 // What a grant still delivers while the parts that `is_dead` names carry nothing.
 Remnant remnant_of(const Plant& plant, const Spec& spec, const Grant& grant,

@@ -143,7 +143,8 @@ void Chronicle::record_revision(const Chain* before, Chain& after) const {
   if (const Holding* stood_in = upset == HistoryEntry::moved ? former_stand_in_of(tables_, *before) : nullptr)
     left = stood_in;
   entry.was_on = edge_nodes_of(left);
-  std::optional<Displacement> cause = after.displacement ? after.displacement : before->displacement;
+  std::optional<Displacement> cause = before->trouble ? before->displacement : std::nullopt;
+  if (after.trouble && after.displacement) cause = after.displacement;
   if (!cause && left != nullptr) cause = worst_on(tables_, *left->grant);
   if (cause) {
     entry.parts = {cause->cause};

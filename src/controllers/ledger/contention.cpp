@@ -95,6 +95,7 @@ void Contention::on_new_plant(const Plant& plant) {
   pools_.clear();
   bytes_at_.clear();
   sizes_.clear();
+  priorities_.clear();
   for (const auto& [id, spec] : waiting_) count(plant, *spec, 1);
 }
 
@@ -112,6 +113,7 @@ void Contention::count(const Plant& plant, const Spec& spec, std::int64_t sign) 
   }
   const std::int64_t size = instances * wire_bytes(bytes);
   add_to(sizes_, size, sign);
+  add_to(priorities_, spec.priority, sign);
   const auto count_end = [&](NodeIndex end) {
     for (const NodeIndex node : {end, plant.home(end)}) add_to(bytes_at_, node, sign * size);
   };

@@ -24,6 +24,9 @@ class Contention {
   void on_new_plant(const Plant& plant);
 
   [[nodiscard]] bool empty() const { return waiting_.empty(); }
+  [[nodiscard]] bool has_priority_above(int priority) const {
+    return priorities_.upper_bound(priority) != priorities_.end();
+  }
   [[nodiscard]] bool is_contested(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const;
 
  private:
@@ -45,6 +48,7 @@ class Contention {
   absl::btree_map<std::pair<std::vector<std::string>, std::vector<NodeIndex>>, Pool> pools_;
   Amounts bytes_at_;                                   // the chains' sources and sinks, and the homes of those
   absl::btree_map<std::int64_t, std::int64_t> sizes_;  // how many chains send each amount
+  absl::btree_map<int, std::int64_t> priorities_;      // how many have each
 };
 
 }  // namespace hollowmere::ledger

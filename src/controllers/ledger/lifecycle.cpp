@@ -149,15 +149,17 @@ void note_exposure(const Tables& tables, const Roster& roster, Chain& chain) {
     add_exposure(tables, earlier, true, chain);
 }
 
+bool is_still_the_cause(const Tables& tables, const Chain& chain, const Ranked& best) {
+  return chain.displacement && lasts(tables, *chain.displacement) &&
+         (best.grade == Grade::stranded || uses(*tables.plant, *best.holding->grant, chain.displacement->cause));
+}
+
 // Once a displaced chain has seen its path fail, that stays its reason: the two seconds do not start again.
 void explain_displacement(const Tables& tables, const Roster& roster, Chain& chain) {
+  if (!chain.trouble) chain.displacement.reset();
   if (roster.grants.empty()) return;
-  if (const Ranked& best = roster.grants[0]; !best.works()) {
-    const bool is_known =
-        chain.displacement && lasts(tables, *chain.displacement) &&
-        (best.grade == Grade::stranded || uses(*tables.plant, *best.holding->grant, chain.displacement->cause));
-    if (!is_known) chain.displacement = failure_of(tables, best);
-  }
+  if (const Ranked& best = roster.grants[0]; !best.works() && !is_still_the_cause(tables, chain, best))
+    chain.displacement = failure_of(tables, best);
   const Ranked& worst = *std::ranges::max_element(roster.grants, {}, &Ranked::grade);
   const Reason reason = worst.grade >= Grade::down ? Reason::path_failed : Reason::path_suspect;
   if (chain.trouble && ((*chain.trouble)->reason == reason || reason == Reason::path_suspect)) return;
@@ -188,6 +190,15 @@ void note_health(const Tables& tables, const Roster& roster, Chain& chain) {
   chain.unheard = !any_part(*tables.plant, *in_use.grant, [&](PartIndex part) {
     return !is_link_part(part) && tables.health[part].condition != Condition::unheard;
   });
+}
+
+// A graph that runs on remembers the failure that has cost it a sink.
+void explain_lost_sink(const Tables& tables, const Roster& roster, Chain& chain) {
+  const auto is_served = [&](const Sink& sink) { return std::ranges::count(chain.without, sink.node) == 0; };
+  if (chain.without.empty() || std::ranges::all_of(sinks_of(*chain.spec), is_served)) return chain.displacement.reset();
+  const Ranked& best = roster.grants[0];
+  if (best.grade == Grade::torn && !is_still_the_cause(tables, chain, best))
+    chain.displacement = failure_of(tables, best);
 }
 
 // A false alarm may have hidden a real failure on the same path, which the chain's repairs then belong to.
@@ -244,13 +255,13 @@ void settle_present(const Tables& tables, Chain& chain) {
       if (chain.handover_us == 0 && can_begin) begin_trial(tables, chain);
     }
     chain.state = state_of(chain, roster);
+    note_health(tables, roster, chain);
     if (chain.state == State::displaced) {
       explain_displacement(tables, roster, chain);
     } else {
       chain.trouble.reset();
-      chain.displacement.reset();
+      explain_lost_sink(tables, roster, chain);
     }
-    note_health(tables, roster, chain);
     note_exposure(tables, roster, chain);
     if (was_protected && chain.protection_missing) chain.former_grants = staying_grants(chain);
     chain.standby_missing = chain.spec->standby && (roster.kept < 2 || (is_in_service(chain) && !roster.complete()));

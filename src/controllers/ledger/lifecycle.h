@@ -46,12 +46,17 @@ struct Need {
   const Holding* best = nullptr;      // into the chain; null if it has no grant left
   const Holding* fallback = nullptr;  // that carries it
   Revision generation = 0;            // of the last two kinds, whose grants must not be taken for the present spec's
+  bool has_lost_a_sink = false;       // of a graph that runs on, in the two seconds after that failure
 
   // It will be placed or revoked within the two seconds, and comes before new requests until then.
   [[nodiscard]] bool is_waiting() const { return kind == path && is_silent(verdict); }
   [[nodiscard]] bool is_final() const { return verdict == Condition::failed; }
   // It is placed now, by any means, or revoked.
   [[nodiscard]] bool is_last_chance() const { return kind == path && is_final(); }
+  // A sink gets nothing, so it has a displaced chain's turn, and its right to a lower priority's new place.
+  [[nodiscard]] bool is_outage() const { return kind == path || has_lost_a_sink; }
+  [[nodiscard]] bool has_last_resort() const { return is_outage() && is_final(); }
+  [[nodiscard]] bool mends_a_graph() const { return kind == branch || kind == regrowth; }
 };
 
 std::optional<Need> need_of(const Tables& tables, const Chain& chain);
@@ -60,6 +65,9 @@ const Spec& spec_for(const Chain& chain, const Need& need);
 
 // The sources and sinks that the new grants of a graph may leave out: those that it does without already.
 std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Chain& chain, const Need& need);
+
+// Whether the grants for that need may use the part. A graph that is mended may stay on what works, cordoned or not.
+bool is_open_to(const Tables& tables, const Need& need, PartIndex part, bool last_resort);
 
 // Empty if it was a whole part that failed.
 std::string program_of(const Spec& spec, const Displacement& failure);

@@ -66,6 +66,13 @@ bool came_no_later(const Tables& tables, const Displacement& first, const Displa
   return is_common(link.a) || is_common(link.b);
 }
 
+Need need_of_graph(const Tables& tables, const Chain& chain, Need::Kind kind, const Holding* best) {
+  const std::optional<Displacement>& failure = chain.displacement;
+  if (!failure || !lasts(tables, *failure) || tables.time_us >= failure->began_us() + micros(timers::kPromise))
+    return {.kind = kind, .best = best};
+  return {.kind = kind, .verdict = tables.health_of(*failure).condition, .best = best, .has_lost_a_sink = true};
+}
+
 std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
   if (tables.closed_parts == 0 && chain.state != State::displaced && !chain.spec->standby && !chain.spec->attached &&
       !chain.protection_missing && !chain.grants.front().grant->cuts_frames && chain.without.empty() &&
@@ -82,7 +89,7 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
                                                                : Condition::suspect;
     return Need{Need::carried, verdict, best, first.fallback};
   }
-  if (first.grade == Grade::torn) return Need{.kind = Need::branch, .best = best};
+  if (first.grade == Grade::torn) return need_of_graph(tables, chain, Need::branch, best);
   if (first.should_move())
     return Need{.kind = first.grade == Grade::degraded ? Need::escape : Need::retreat, .best = best};
   // Until a grant is down the alarm may be false, and other chains of the same failure may be unreported.
@@ -100,7 +107,7 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
        !exposure_of(tables, chain, family_of(tables, chain, roster.kept_grants(), std::mem_fn(&Ranked::is_sound)))
             .missing.empty());
   if (!lacks || std::ranges::any_of(chain.grants, is_suspect))
-    return first.lacks > 0 ? std::optional(Need{.kind = Need::regrowth, .best = best}) : std::nullopt;
+    return first.lacks > 0 ? std::optional(need_of_graph(tables, chain, Need::regrowth, best)) : std::nullopt;
   return Need{.kind = lacks_standby ? Need::standby : Need::protection, .best = best};
 }
 
@@ -132,6 +139,12 @@ std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Chain& chain, c
   return {ends.begin(), ends.end()};
 }
 
+bool is_open_to(const Tables& tables, const Need& need, PartIndex part, bool last_resort) {
+  const Health& health = tables.health[part];
+  return health.takes_grants() || (last_resort && health.is_last_resort()) ||
+         (need.mends_a_graph() && health.condition <= Condition::held && uses(*tables.plant, *need.best->grant, part));
+}
+
 std::vector<GrantPtr> sound_grants(const Tables& tables, const Chain& chain) {
   const Roster roster(tables, chain);
   std::vector<GrantPtr> grants;
@@ -148,7 +161,7 @@ bool is_lost(const Tables& tables, const Chain& chain, const Holding& holding) {
 
 bool gives_up(const Tables& tables, const Chain& chain, const Need& need, const Holding& holding, bool last_resort) {
   if (need.kind == Need::upcoming) return chain.is_upcoming(holding);
-  return !chain.is_upcoming(holding) && (last_resort || is_lost(tables, chain, holding) ||
+  return !chain.is_upcoming(holding) && ((last_resort && need.kind == Need::path) || is_lost(tables, chain, holding) ||
                                          (need.kind == Need::protection && is_too_slow(tables, chain, holding)));
 }
 

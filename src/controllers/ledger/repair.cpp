@@ -7,6 +7,7 @@
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
 #include "ledger/timed.h"
+#include "model/protection.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -22,6 +23,17 @@ Chain without_repair(const Plant& plant, Chain chain, GrantId grant, const Chain
   chain.displacement = holding->repairs;
   chain.grants.erase(holding);
   return chain;
+}
+
+// Whether a graph's new grants have no hop but those that it holds already.
+bool is_what_is_left(const Chain& chain, const std::vector<GrantPtr>& grants) {
+  return std::ranges::all_of(grants, [&](const GrantPtr& grant) {
+    return std::ranges::all_of(walk(*chain.spec, *grant), [&](const WalkedHop& hop) {
+      return std::ranges::any_of(chain.grants, [&](const Holding& own) {
+        return (grant->is_fallback() || !own.grant->is_fallback()) && has_hop(*own.grant, *hop.hop, hop.message);
+      });
+    });
+  });
 }
 
 }  // namespace
@@ -125,10 +137,7 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
   const bool adds_twins = need.kind == Need::standby || (need.kind == Need::protection && !moves_whole);
   if (item.grants.empty() || item.generation != need.generation || item.twin != (adds_twins ? need.best->id : 0))
     return true;
-  const auto is_closed = [&](PartIndex part) {
-    const Health& health = tables_.health[part];
-    return !health.takes_grants() && !(need.is_last_chance() && health.is_last_resort());
-  };
+  const auto is_closed = [&](PartIndex part) { return !is_open_to(tables_, need, part, need.has_last_resort()); };
   if (std::ranges::any_of(item.grants, [&](const GrantPtr& grant) {
         return any_part(plant(), *grant, is_closed) || !tables_.programs->can_run(*grant);
       }))
@@ -144,8 +153,11 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
     if (goes) replaced.push_back(holding.grant);
     return goes;
   });
-  if (!book_instead(item.grants, replaced) && !(need.is_last_chance() && preempt(*before, item, replaced))) return true;
-  if (need.kind != Need::path && yields(item.grants)) return false;
+  if (!book_instead(item.grants, replaced) && !(need.has_last_resort() && preempt(*before, item, replaced)))
+    return true;
+  const bool comes_first = need.kind == Need::path || (need.mends_a_graph() && is_what_is_left(*before, item.grants)) ||
+                           (need.has_lost_a_sink && !contention_.has_priority_above(before->spec->priority));
+  if (!comes_first && yields(item.grants)) return false;
   for (Holding& holding : chain.grants)
     holding.superseded |= moves_whole && !holding.grant->is_fallback() && !chain.is_upcoming(holding);
   add_grants(chain, item.grants, item.twin);

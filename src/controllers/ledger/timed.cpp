@@ -27,9 +27,11 @@ std::vector<GrantPtr> upcoming_grants(const Chain& chain) {
 // A source switches by itself, so one that cannot be told of a cancel would stop its chain at the instant.
 RefusalPtr unheard_source(const Tables& tables, const Chain& chain) {
   for (const Holding& holding : chain.grants) {
-    const PartIndex source = node_part(holding.spec->source);
-    if (holding.until_us == 0 || !is_out_of_touch(tables.health[source].condition) || !tables.has_rules_of(kRelease030))
-      continue;
+    const Sources sources = sources_of(*holding.spec);
+    const auto* unheard = std::ranges::find_if(
+        sources, [&](const Source& one) { return is_out_of_touch(tables.health[node_part(one.node)].condition); });
+    if (holding.until_us == 0 || unheard == sources.end() || !tables.has_rules_of(kRelease030)) continue;
+    const PartIndex source = node_part(unheard->node);
     return std::make_shared<const Refusal>(
         Refusal{.reason = Reason::path_unhealthy,
                 .message = fmt::format("no controller reaches {}, the source of {}, so it would switch all the same",

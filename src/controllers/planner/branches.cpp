@@ -40,7 +40,7 @@ class Decomposition {
       const std::optional<HopIndex> job = draft.job_of(stage);
       is_placed_[stage] = job.has_value();
       for (const Message input : inputs_of(spec, stage)) {
-        if (remnant.has(input))
+        if (remnant.has({stage, input}))
           edges_.push_back({.message = input, .stage = stage, .is_open = !job || !draft.has_input(*job, input)});
       }
     }

@@ -22,8 +22,6 @@ struct Branch {
   absl::InlinedVector<Job, 4> jobs;
   std::optional<std::size_t> join;  // the stage at which it ends
   Sink sink;                        // otherwise
-
-  [[nodiscard]] Message last_message() const { return jobs.empty() ? from : made_by(jobs.back().stage); }
 };
 
 struct Branches {

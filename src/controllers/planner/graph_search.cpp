@@ -212,7 +212,7 @@ Outcome mend(GrantSearch& search, const Spec& spec, const Remnant& remnant, cons
   }
   // A join that gets an input back has to wait for it.
   const auto has_its_inputs = [&](const WalkedHop& hop) {
-    const auto is_wanted = [&](Message input) { return remnant.has(input); };
+    const auto is_wanted = [&](Message input) { return remnant.has({hop.stage(), input}); };
     return stays(hop) &&
            (!hop.is_job() || std::ranges::count_if(inputs_of(spec, hop.stage()), is_wanted) <= std::ssize(hop.after()));
   };
@@ -262,24 +262,45 @@ bool is_connected(GrantSearch& search, const Spec& spec, const Remnant& remnant,
 }
 
 bool is_needed(const Branch& branch, const Remnant& remnant) {
-  return remnant.has(branch.from) && remnant.has(branch.last_message()) &&
-         (branch.join ? remnant.has(made_by(*branch.join)) : std::ranges::count(remnant.sinks, branch.sink) > 0);
+  Message message = branch.from;
+  for (const Branch::Job& job : branch.jobs) {
+    if (!remnant.has({job.stage, std::exchange(message, made_by(job.stage))})) return false;
+  }
+  return branch.join ? remnant.has({*branch.join, message}) : std::ranges::count(remnant.sinks, branch.sink) > 0;
 }
 
-// An end without which the failed branch is not needed. One that is cut off comes first, and then the one that costs
-// the fewest sinks.
-std::optional<NodeIndex> end_to_spare(GrantSearch& search, const Spec& spec, const Remnant& remnant,
-                                      SearchFilter filter, std::vector<NodeIndex> lost, const Branch& failed) {
-  std::optional<std::tuple<bool, std::size_t, NodeIndex>> best;
+// What a search has given up so far.
+struct Losses {
+  std::vector<NodeIndex> ends;
+  std::vector<StageInput> inputs;
+};
+
+// With one more end or input, without which the failed branch is not needed. An end that is cut off comes first, and
+// then whatever costs the least.
+std::optional<Losses> spare_more(GrantSearch& search, const Spec& spec, const Remnant& remnant, SearchFilter filter,
+                                 const Losses& lost, const Branch& failed) {
+  std::optional<Losses> best;
+  std::tuple<bool, std::size_t, std::ptrdiff_t, std::size_t> best_merit;
+  const auto weigh = [&](Losses more, std::optional<NodeIndex> end) {
+    const Remnant rest = remnant_of(spec, more.ends, more.inputs);
+    if (is_needed(failed, rest) || !filter.mending->allows(rest)) return;
+    const std::tuple merit(end && !is_connected(search, spec, remnant, filter, *end), rest.sinks.size(),
+                           -std::ssize(rest.without), rest.messages.size());
+    if (merit >= best_merit) std::tie(best, best_merit) = std::pair(std::move(more), merit);
+  };
   for (const NodeIndex end : filter.mending->may_lack) {
-    lost.push_back(end);
-    const Remnant rest = remnant_of(spec, lost);
-    lost.pop_back();
-    if (is_needed(failed, rest) || !filter.mending->allows(rest)) continue;
-    best = std::max(
-        best, std::optional(std::tuple(!is_connected(search, spec, remnant, filter, end), rest.sinks.size(), end)));
+    Losses more = lost;
+    more.ends.push_back(end);
+    weigh(std::move(more), end);
   }
-  return best ? std::optional(std::get<2>(*best)) : std::nullopt;
+  for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+    for (const Message input : spec.stages[stage].min_inputs > 0 ? inputs_of(spec, stage) : Messages()) {
+      Losses more = lost;
+      more.inputs.push_back({stage, input});
+      weigh(std::move(more), std::nullopt);
+    }
+  }
+  return best;
 }
 
 }  // namespace
@@ -295,23 +316,22 @@ SearchResult find_graph(GrantSearch& search, const Spec& spec, SearchFilter filt
   const Mending& mending = *filter.mending;
   if (mending.twin != nullptr)
     return find_whole(search, spec, served_by(search.plant(), spec, *mending.twin), filter).result;
-  std::vector<NodeIndex> lost;
-  std::ranges::copy_if(mending.may_lack, std::back_inserter(lost),
+  Losses lost;
+  std::ranges::copy_if(mending.may_lack, std::back_inserter(lost.ends),
                        [&](NodeIndex end) { return !has_cable(search, filter, end); });
   for (;;) {
-    const Remnant remnant = remnant_of(spec, lost);
+    const Remnant remnant = remnant_of(spec, lost.ends, lost.inputs);
     if (!mending.allows(remnant) || (mending.must_gain && remnant.without.size() >= mending.may_lack.size())) return {};
     Outcome outcome;
     if (mending.grant != nullptr && spec.release_us.value_or(mending.grant->release_us) == mending.grant->release_us)
       outcome = mend(search, spec, remnant, *mending.grant, {filter, true});
     if (!outcome.result.grant) outcome = find_whole(search, spec, remnant, filter);
     if (outcome.result.grant) return outcome.result;
-    if (const auto spared =
-            outcome.failed ? end_to_spare(search, spec, remnant, filter, lost, *outcome.failed) : std::nullopt) {
-      lost.push_back(*spared);
-    } else if (lost.size() < mending.may_lack.size() && mending.allows(remnant_of(spec, mending.may_lack))) {
+    if (auto more = outcome.failed ? spare_more(search, spec, remnant, filter, lost, *outcome.failed) : std::nullopt) {
+      lost = std::move(*more);
+    } else if (lost.ends.size() < mending.may_lack.size() && mending.allows(remnant_of(spec, mending.may_lack))) {
       // The way to one of those can be what leaves another branch no place.
-      lost.assign(mending.may_lack.begin(), mending.may_lack.end());
+      lost.ends.assign(mending.may_lack.begin(), mending.may_lack.end());
     } else {
       return outcome.result;
     }

@@ -93,10 +93,10 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   if (!need) return;
   constexpr std::array kClassOfKind{Class::first_try,  Class::carried, Class::carried, Class::escape,   Class::standby,
                                     Class::protection, Class::retreat, Class::retreat, Class::upcoming, Class::retry};
-  Class rank = kClassOfKind.at(need->kind);
-  if (need->is_last_chance()) {
+  Class rank = need->is_outage() ? Class::first_try : kClassOfKind.at(need->kind);
+  if (need->has_last_resort()) {
     rank = Class::last_chance;
-  } else if (need->kind == Need::path && refused && need->verdict == Condition::down) {
+  } else if (need->is_outage() && refused && need->verdict == Condition::down) {
     rank = Class::second_try;
   }
   Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain),
@@ -332,7 +332,7 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
       entry.stage = Entry::Stage::parked;
       doubtful_.insert(id);
       doubts_end_ = std::min(doubts_end_, *entry.waits_until);
-    } else if (!task.only_explains() && !task.need.is_final() &&
+    } else if (!task.only_explains() && (!task.need.is_final() || task.need.mends_a_graph()) &&
                (refused || ((waits || was_in_vain) && task.result == Result::placed))) {
       park(task);
     } else {

@@ -15,13 +15,15 @@ using Grants = std::vector<GrantPtr>;
 // The hops that lead to the remnant's sinks, in their order.
 Grant pruned(const Plant& plant, const Spec& spec, const Grant& grant, const Remnant& remnant) {
   const Walk hops = walk(spec, grant);
+  const auto takes = [&](const WalkedHop& hop, HopIndex before) {
+    return !hop.is_job() || remnant.has({hop.stage(), hops[before].message});
+  };
   std::vector<bool> stays(hops.size());
   for (const Sink& sink : remnant.sinks) {
     if (const std::optional<HopIndex> arrival = arrival_at(plant, hops, sink)) stays[*arrival] = true;
   }
   for (const WalkedHop& hop : std::views::reverse(hops)) {
-    for (const HopIndex before : hop.after())
-      stays[before] = stays[before] || (stays[hop.index] && remnant.has(hops[before].message));
+    for (const HopIndex before : hop.after()) stays[before] = stays[before] || (stays[hop.index] && takes(hop, before));
   }
   const auto place_of = [&](HopIndex hop) { return std::count(stays.begin(), stays.begin() + hop, true); };
   Grant rest = grant;
@@ -32,7 +34,7 @@ Grant pruned(const Plant& plant, const Spec& spec, const Grant& grant, const Rem
     rest.hops.push_back(*hop.hop);
     Wire& wire = rest.wiring.emplace_back(Wire{hop.message});
     for (const HopIndex before : hop.after()) {
-      if (stays[before]) wire.after.push_back(place_of(before));
+      if (takes(hop, before)) wire.after.push_back(place_of(before));
     }
   }
   rest.kept_at = place_of(grant.kept_at);
@@ -44,15 +46,17 @@ Grant pruned(const Plant& plant, const Spec& spec, const Grant& grant, const Rem
 }
 
 // What is left of the best grant and its twins needs no room and no search. Empty if the first will not do.
-Grants pruned_family(const ledger::Tables& tables, const Chain& chain) {
+Grants pruned_family(const ledger::Tables& tables, const Chain& chain, const ledger::Need& need) {
   const Plant& plant = *tables.plant;
-  const ledger::Roster roster(tables, chain);
-  const Holding& best = *roster.grants.front().holding;
+  const Holding& best = *need.best;
+  const auto is_closed = [&](PartIndex part) { return !is_open_to(tables, need, part, false); };
   const Remnant remnant = remnant_of(tables, best);
   Grants family;
   const auto add = [&](const Holding& holding) {
     Grant rest = pruned(plant, *chain.spec, *holding.grant, remnant);
-    if (!tables.takes_grant(rest) || analysis::proof_fault(plant, *chain.spec, rest)) return;
+    if (any_part(plant, rest, is_closed) || !tables.programs->can_run(rest) ||
+        analysis::proof_fault(plant, *chain.spec, rest))
+      return;
     std::erase_if(rest.covers, [&](PartIndex part) { return !uses(plant, *family.front(), part); });
     if (!holding.grant->is_fallback() || (rest.is_fallback() && rest.kept_at < rest.hops.size()))
       family.push_back(std::make_shared<const Grant>(std::move(rest)));
@@ -64,10 +68,8 @@ Grants pruned_family(const ledger::Tables& tables, const Chain& chain) {
   return family;
 }
 
-}  // namespace
-
-planner::Plan regrow(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
-                     planner::PlanOptions options, bool is_torn) {
+planner::Plan search(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+                     const ledger::Need& need, planner::PlanOptions options) {
   const Spec& spec = *chain.spec;
   const auto plan_as = [&](bool must_gain, bool alone) {
     std::tie(options.must_gain, options.alone) = std::pair(must_gain, alone);
@@ -76,10 +78,24 @@ planner::Plan regrow(const ledger::Tables& tables, planner::Planner& planner, co
   const bool has_twins = spec.standby || spec.protection != Protection::none;
   planner::Plan plan = plan_as(true, false);
   if (std::holds_alternative<Refusal>(plan) && has_twins) plan = plan_as(true, true);
-  if (std::holds_alternative<Grants>(plan) || !is_torn) return plan;
-  if (Grants family = pruned_family(tables, chain); !family.empty()) return family;
+  if (std::holds_alternative<Grants>(plan) || need.kind != ledger::Need::branch) return plan;
+  if (Grants family = pruned_family(tables, chain, need); !family.empty()) return family;
   plan = plan_as(false, false);
   return std::holds_alternative<Refusal>(plan) && has_twins ? plan_as(false, true) : plan;
+}
+
+}  // namespace
+
+planner::Plan regrow(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+                     const ledger::Need& need, planner::PlanOptions options) {
+  std::vector<PartIndex> cordoned = parts_on(*tables.plant, *need.best->grant);
+  std::erase_if(cordoned, [&](PartIndex part) {
+    return tables.health[part].mode == Mode::open || !is_open_to(tables, need, part, false);
+  });
+  for (const PartIndex part : cordoned) planner.set_open(part, true);
+  planner::Plan plan = search(tables, planner, chain, need, std::move(options));
+  for (const PartIndex part : cordoned) planner.set_open(part, false);
+  return plan;
 }
 
 }  // namespace hollowmere::repair

@@ -5,9 +5,9 @@
 
 namespace hollowmere::repair {
 
-// New grants for a graph that runs: with more of its sources and sinks, or, if it `is_torn`, at least off the silent
+// New grants for a graph that runs: with more of its sources and sinks, or, if it is torn, at least off the silent
 // parts. It keeps its protection, unless that would cost it a source or a sink.
 planner::Plan regrow(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
-                     planner::PlanOptions options, bool is_torn);
+                     const ledger::Need& need, planner::PlanOptions options);
 
 }  // namespace hollowmere::repair

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "job_pool/mirror.h"
+#include "ledger/roster.h"
 #include "model/timers.h"
 
 namespace hollowmere::repair {
@@ -152,7 +153,7 @@ void Rehearsal::follow_changes() {
         if (journal_) journal_->made_at.try_emplace(holding.id, change.after->changed_us);
         const Grant& grant = *holding.grant;
         const Micros period_start_us = Cycles(grant).first_release(0, ledger_.tables().time_us);
-        if (ledger_.tables().takes_grant(grant) || holding.repairs)
+        if (holding.repairs || rank(ledger_.tables(), *change.after, holding).own_grade < ledger::Grade::carried)
           ledger_.apply({ledger::Started{change.after->id(), holding.id, period_start_us + grant.release_us}});
       }
     }

@@ -48,11 +48,10 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   planner::PlanOptions options = options_for(tables, chain, need, explain);
   // Groups that open a batch in the same gap would lose every draft that sits in it.
   if (std::ranges::any_of(spec.stages, &Stage::can_be_batched)) std::tie(options.shares, options.share) = share;
-  if (need.kind == Need::branch || need.kind == Need::regrowth)
-    return regrow(tables, planner, chain, std::move(options), need.kind == Need::branch);
+  if (need.mends_a_graph()) return regrow(tables, planner, chain, need, std::move(options));
   if (need.kind == Need::protection) {
     if (!options.may_lack.empty()) {
-      planner::Plan regrown = regrow(tables, planner, chain, std::move(options), false);
+      planner::Plan regrown = regrow(tables, planner, chain, need, std::move(options));
       if (std::holds_alternative<job_pool::Grants>(regrown)) return regrown;
     }
     return protect_again(tables, planner, chain, need, explain, twin);
@@ -156,7 +155,7 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
 
 bool Round::has_last_resort(const ledger::Tables& tables, const Task& task) const {
   const auto is_kept = [&](const Holding& holding) { return !ledger::is_lost(tables, *task.chain, holding); };
-  return task.need.is_last_chance() &&
+  return task.need.has_last_resort() &&
          (!options_.victims.empty() || !options_.held.empty() || std::ranges::any_of(task.chain->grants, is_kept));
 }
 
@@ -171,8 +170,7 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   }
   const std::size_t freed = trial.mark();
   const auto is_closed = [&](PartIndex part) {
-    return !tables.health[part].takes_grants() &&
-           !(means == Means::last_resort && tables.health[part].is_last_resort());
+    return !is_open_to(tables, task.need, part, means == Means::last_resort);
   };
   const auto fits = [&](const GrantPtr& grant) {
     return !any_part(*tables.plant, *grant, is_closed) && tables.programs->can_run(*grant) && trial.book(grant);
@@ -201,7 +199,8 @@ void Round::draft(job_pool::Workspace& workspace) {
     bool searches = false;
     for (const std::size_t index : groups_[group]) {
       Task& task = tasks_[index];
-      std::optional<std::string> why = connectivity_->why_cut_off(spec_for(*task.chain, task.need));
+      std::optional<std::string> why =
+          task.need.mends_a_graph() ? std::nullopt : connectivity_->why_cut_off(spec_for(*task.chain, task.need));
       searches |= !why;
       if (!why) continue;
       task.result = Result::cut_off;
@@ -227,7 +226,7 @@ void Round::draft_group(job_pool::Workspace& workspace, const std::vector<std::s
     if (refusals == kMostRefusals || workspace.progress.abandoned) return;
     if (task.result == Result::cut_off) continue;
     const bool placed =
-        place(*workspace.view, trial, task, task.need.is_last_chance() ? Means::last_resort : Means::usual, share);
+        place(*workspace.view, trial, task, task.need.has_last_resort() ? Means::last_resort : Means::usual, share);
     task.result = placed                                                    ? Result::placed
                   : awaits_a_part(*workspace.view, workspace.planner, task) ? Result::cut_off
                                                                             : Result::no_room;
