@@ -9,13 +9,14 @@ On a cluster that machines.py has started and that is loaded, with the same TIME
     controller_pauses.py watch DIR --start TIME                          on a client
 
 In every other round an edge node's agent stops too, at about the same time. The plant must have room for its chains.
-Each round gets a line, in which all but the last two numbers should be 0:
+Each round gets a line, in which all but the last three numbers should be 0:
   displaced  chains that were displaced, and had no grant on that node
   revoked    any chain
   fell       delivery counts that were lower than in the read before
   lost       cycles counted as lost, of chains that had no grant on that node
   touched    chains that had one
   answer_s   from the controllers' return until the first of them answered
+  verdict_s  and until that node had `failed`
 """
 import argparse
 import http.client
@@ -30,6 +31,7 @@ import tempfile
 import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Callable, Iterator
@@ -142,7 +144,15 @@ class Api:
                                             "gap": row["longest_gap_cycles"], **row["missed"]}.items()})
 
 
-def follow(api: Api, each: Round) -> dict[str, float]:
+def await_verdict(api: Api, each: Round) -> float | None:
+    while each.node and time.time() < each.back + SETTLE_S:
+        if api.get(f"/v1/nodes/{each.node}")["condition"] == "failed":
+            return round(time.time() - each.back, 2)
+        time.sleep(0.1)
+    return None
+
+
+def follow(api: Api, each: Round) -> dict[str, float | None]:
     sleep_until(each.at - 1.5)
     ledger, reads = api.get("/v1/ledger"), [api.counts()]
     touched = {status["id"] for status in ledger["chains"] for grant in status["grants"]
@@ -150,16 +160,18 @@ def follow(api: Api, each: Round) -> dict[str, float]:
     sleep_until(each.back)
     api.get("/v1/plant")
     answer_s = time.time() - each.back
-    while time.time() < each.back + SETTLE_S:
-        reads.append(api.counts())
-        time.sleep(0.2)
+    with ThreadPoolExecutor() as pool:
+        verdict = pool.submit(await_verdict, api, each)
+        while time.time() < each.back + SETTLE_S:
+            reads.append(api.counts())
+            time.sleep(0.2)
     later = list(api.statuses(ledger["revision"], api.get("/v1/chains?limit=1")["revision"]))
     return {"displaced": len({status["id"] for status in later if status["state"] == "displaced"} - touched),
             "revoked": len({status["id"] for status in later if status["state"] == "revoked"}),
             "fell": sum(len(before - after) for before, after in zip(reads, reads[1:])),
             "lost": max(sum(count for (chain, name), count in (read - reads[0]).items()
                             if name == "lost" and chain not in touched) for read in reads),
-            "touched": len(touched), "answer_s": round(answer_s, 2)}
+            "touched": len(touched), "answer_s": round(answer_s, 2), "verdict_s": verdict.result()}
 
 
 def report(api: Api, rounds: list[Round]) -> None:

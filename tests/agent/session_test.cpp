@@ -250,6 +250,21 @@ TEST_F(Sessions, IsEasyOnAControllerThatIsDownUnlessItHasNoOther) {
   EXPECT_NEAR(controllers[down].hellos, 150, 55);
 }
 
+TEST_F(Sessions, GetsInLineAtOneRestartedControllerBeforeTheNextUntilOneAnswers) {
+  const std::uint32_t first = own();
+  all_offer(std::nullopt);
+  for (std::uint32_t index = 0; index < controllers.size(); ++index) session.failed(index, now);
+  const auto lines = [&] { return std::ranges::count_if(controllers, &Controller::connected); };
+  run(110ms);
+  EXPECT_EQ(lines(), 1);
+  EXPECT_TRUE(controllers[first].connected);
+  run(120ms);
+  EXPECT_EQ(lines(), 2);
+  controllers[first].offer = Offer::none;
+  run(3ms);
+  EXPECT_EQ(lines(), 5);
+}
+
 TEST_F(Sessions, NothingPassesDuringACutAndNoConnectionOutlivesIt) {
   const std::size_t before = controllers[0].heartbeats.size();
   session.set_cut(true);

@@ -60,6 +60,7 @@ class Session {
     int unconfirmed = 0;                  // those of them that its host may not have got
     bool asked = false;                   // and it has yet to answer
     HostTime closed_at = kLongAgo;
+    HostTime opened_at = kLongAgo;
     std::string outgoing;
 
     // None, if it has missed more than so many heartbeats.
@@ -70,6 +71,7 @@ class Session {
   // `preferred` says that it comes before its own in this agent's order.
   [[nodiscard]] bool is_worth_asking(const Line& line, bool preferred) const;
   [[nodiscard]] Duration stretched(Duration duration) const;
+  [[nodiscard]] bool gives_head_start(HostTime now) const;
   void dial(HostTime now, Output& output);
   void choose(HostTime now);
   void subscribe(std::uint32_t controller);
