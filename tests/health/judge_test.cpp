@@ -363,6 +363,15 @@ TEST_F(Verdicts, ASwitchThatWasDownBeforeARollCallGetsNoNewLease) {
   for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::failed);
 }
 
+TEST_F(Verdicts, NorFromAControllerThatHasNeverHeardIt) {
+  dead[sw(0)] = now;
+  pass(500ms);
+  evidence = {};
+  evidence.call_roll(now);
+  pass(400ms);
+  for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::failed);
+}
+
 TEST_F(Verdicts, AgentsThatKeepComingAndGoingCannotPutOffAVerdictForEver) {
   evidence.call_roll(now);
   dead[edge(0)] = now;

@@ -76,6 +76,20 @@ TEST_F(Offers, AFollowerWhoseClockHasSteppedTellsNoTimeUntilTheLeaderHasCorrecte
   EXPECT_EQ(ask(1).clock.value().plant_us, ask(0).clock.value().plant_us);
 }
 
+TEST_F(Offers, TheLeaderLearnsWhenAFollowerWentOnFromTheLog) {
+  EXPECT_FALSE(clocks[0].resumed_at());
+  step = 1h;
+  clocks[1].note_resumed(now + step - 3s);
+  const HostTime then = now - 3s;
+  pass(200ms);
+  EXPECT_EQ(clocks[0].resumed_at(), then);
+  // Their word goes back and forth, and must not put the date off.
+  clocks[0].note_resumed(now);
+  pass(1s);
+  EXPECT_EQ(clocks[0].resumed_at(), then);
+  EXPECT_EQ(clocks[1].resumed_at(), then + step);
+}
+
 TEST_F(Offers, AFollowerRelaysItsSubscribersHeartbeatsAndALateOneUndoesNoNews) {
   const auto beat = [&](Micros local_us, std::uint32_t controller) {
     return protocol::Heartbeat{local_us, ask(0).clock.value().plant_us, {.nodes = {edge}}, controller};

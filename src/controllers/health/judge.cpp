@@ -257,7 +257,10 @@ class Evaluation {
   [[nodiscard]] Verdict judge_silent_node(NodeIndex node) const {
     const Verdict was = present(node_part(node));
     const Testimony& last = evidence_.of(node);
-    const PlantTime since = last.exists() ? last.sent() : evidence_.roll_called();
+    // A controller that has restarted goes on from the date of a silence that the ledger has.
+    const PlantTime since = last.exists()              ? last.sent()
+                            : is_silent(was.condition) ? was.since
+                                                       : evidence_.roll_called();
     const Duration silence = now_ - since;
     // Its word may be waiting to be read. If all its neighbours miss it, it takes no grant, but its chains stay.
     if (is_awaited(node))
