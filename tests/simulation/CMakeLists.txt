@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(simulation_parts OBJECT EXCLUDE_FROM_ALL ${sources} ../replica/group.cpp ../replica/havoc.cpp)
 target_include_directories(simulation_parts PUBLIC ..)
-target_link_libraries(simulation_parts PUBLIC hm_all)
+target_link_libraries(simulation_parts PUBLIC hm_controller hm_agent)
 
 add_executable(simulation EXCLUDE_FROM_ALL)
 target_link_libraries(simulation PRIVATE simulation_parts allocator)
@@ -61,6 +61,9 @@ add_test(NAME simulation.clocks
 add_test(NAME simulation.shifts
          COMMAND simulation --shifts --runs ${scenes} --reach "frames held against their set times"
                  "switches with no controller")
+add_test(NAME simulation.readmissions
+         COMMAND simulation --readmissions --runs ${scenes} --reach "chains admitted again by themselves"
+                 "revoked chains that had no use for a lower priority's room")
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1 ${sound})
 add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice ${sound})
 

@@ -27,7 +27,7 @@ struct Flag {
 };
 
 // By Kind.
-constexpr std::array<Flag, 8> kFlags{{
+constexpr std::array<Flag, 9> kFlags{{
     {"--mix", "A random subset of all features and faults; the default"},
     {"--drills", "One breakdown, with other faults timed around it"},
     {"--rolling", "One breakdown, while controllers fall silent one after another"},
@@ -36,6 +36,7 @@ constexpr std::array<Flag, 8> kFlags{{
     {"--regions", "Most of the plant falls silent, at once or region by region"},
     {"--clocks", "The clock of an agent or a follower steps, around restarts of controllers"},
     {"--shifts", "Every chain begins, changes and ends at a set time"},
+    {"--readmissions", "Room is freed while revoked chains of several priorities wait for it"},
 }};
 
 struct Plan {

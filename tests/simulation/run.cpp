@@ -14,8 +14,6 @@ namespace hollowmere::simulation {
 namespace {
 
 constexpr Micros kStorm = 5 * kSecond;
-// A part is held back for a while after its return, and retries rest.
-constexpr Micros kReadmittedWithin = 3 * kSecond;
 constexpr Micros kProtectedAgainWithin = 1'100 * kMillisecond;
 // What the drills and scenes have.
 constexpr Features kPlain = range_of(Feature::protection, Feature::frame_rate) |
@@ -56,6 +54,7 @@ class Run {
     if (kind == Kind::regions) return play_regions(scene);
     if (kind == Kind::clocks) return play_clock_step(scene);
     if (kind == Kind::shifts) return play_three_shifts(scene);
+    if (kind == Kind::readmissions) return play_readmissions(scene);
     clients_.admit_steady_chains(world_.percent(30) ? kChainsToFill : 8);
     if (world_.percent(30)) clients_.rage(world_.spread(60 * kMillisecond, 240 * kMillisecond));
     kind == Kind::rolling ? drill_.run_rolling() : drill_.run([this] { breakdowns_.strike_for_good(); });

@@ -12,6 +12,8 @@ namespace hollowmere::simulation {
 
 // More than a plant of three cells can hold.
 inline constexpr int kChainsToFill = 40;
+// A part is held back for a while after its return, and retries rest.
+inline constexpr Micros kReadmittedWithin = 3 * kSecond;
 
 struct Scene {
   [[nodiscard]] const Plant& plant() const { return *record.tables().plant; }
@@ -44,5 +46,7 @@ void play_regions(const Scene& scene);
 void play_clock_step(const Scene& scene);
 // Timed changes switch on one cycle, also with no controller.
 void play_three_shifts(const Scene& scene);
+// Room that is freed on a full plant goes to the revoked chain of the highest priority that can use it.
+void play_readmissions(const Scene& scene);
 
 }  // namespace hollowmere::simulation
