@@ -124,7 +124,7 @@ TEST_F(Failure, AStandbyKeepsTheChainRunningAndIsReplaced) {
   judge(kEdgeA, Condition::failed);
   EXPECT_EQ(state("c"), State::running);
   EXPECT_TRUE(ledger.find("c")->standby_missing);
-  ASSERT_EQ(need("c")->kind, Need::standby);
+  ASSERT_TRUE(need("c")->lacks_standby);
 
   repair("c", {.grants = {grant_on(kEdgeC)}, .twin = need("c")->best->id});
   EXPECT_TRUE(ledger.find("c")->standby_missing);

@@ -135,14 +135,15 @@ class NoWayForAStandby : public Programs {
   }
 };
 
-TEST_F(NoWayForAStandby, FallbacksProtectTheChain) {
+TEST_F(NoWayForAStandby, TheChainMovesToANewPair) {
   repair_across_the_way(std::nullopt);
+  leader.pass(kSecond);
   EXPECT_FALSE(ledger.find("a")->protection_missing);
-  EXPECT_TRUE(ledger.find("a")->standby_missing);
-  EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeA, Phase::active)));
+  EXPECT_FALSE(ledger.find("a")->standby_missing);
+  EXPECT_EQ(grants("a").size(), 2);
 }
 
-TEST_F(NoWayForAStandby, TheChainMovesIfFallbacksAreTooSlow) {
+TEST_F(NoWayForAStandby, TheChainMovesIfItMayHaveNoGap) {
   repair_across_the_way(0);
   leader.pass(kSecond);
   EXPECT_FALSE(ledger.find("a")->protection_missing);

@@ -193,8 +193,7 @@ std::vector<GrantPtr> read_grants(const Fields& status, const Plant& plant, cons
   std::vector<GrantPtr> grants;
   for (const Holding& holding : chain.grants) {
     if (holding.generation != chain.generation || holding.phase == Phase::draining) continue;
-    if (holding.grant->is_fallback() || grants.size() < (spec->standby || spec->protection == Protection::full ? 2 : 1))
-      grants.push_back(holding.grant);
+    if (holding.grant->is_fallback() || grants.size() < (has_twin(*spec) ? 2 : 1)) grants.push_back(holding.grant);
   }
   return grants;
 }

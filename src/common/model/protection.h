@@ -10,6 +10,11 @@
 
 namespace hollowmere {
 
+// A standby is the highest level of protection: the chain's second grant then has edge nodes of its own too.
+inline bool asks_for_protection(const Spec& spec) { return spec.standby || spec.protection != Protection::none; }
+// Whether a second grant may flow beside the first.
+inline bool has_twin(const Spec& spec) { return spec.standby || spec.protection == Protection::full; }
+
 // Every node and link of the path, ascending.
 std::vector<PartIndex> parts_on(const Plant& plant, const Grant& grant);
 

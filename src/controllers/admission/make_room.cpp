@@ -7,6 +7,7 @@
 #include "admission/advice.h"
 #include "admission/ejections.h"
 #include "admission/together.h"
+#include "model/protection.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -127,7 +128,7 @@ class Search {
       }
       Spec there = spec;
       // Bound to one node, a chain would get no standby and need no fallback.
-      if (!spec.standby && spec.protection == Protection::none) there.stages[longest].on = {way.node};
+      if (!asks_for_protection(spec)) there.stages[longest].on = {way.node};
       const Grants old = hollowmere::grants_of(*way.chain);
       Grants grants = [&] {
         const Unbooked left(planner_, old);

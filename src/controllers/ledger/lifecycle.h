@@ -32,8 +32,7 @@ struct Need {
     carried,      // the same, but a fallback carries it
     branch,       // it is a graph that runs on, but has lost the way to some of its parts
     escape,       // it works, but over a degraded link
-    standby,      // it has one, and asks for two
-    protection,   // it would not survive all that it asks to
+    protection,   // it lacks its standby, or would not survive all that it asks to
     retreat,      // it works, but on a part that is being drained, or on an outdated grant
     regrowth,     // it is a graph that runs without some sources or sinks
     upcoming,     // the grants for its timed change have to leave a part
@@ -47,6 +46,7 @@ struct Need {
   const Holding* fallback = nullptr;  // that carries it
   Revision generation = 0;            // of the last two kinds, whose grants must not be taken for the present spec's
   bool has_lost_a_sink = false;       // of a graph that runs on, in the two seconds after that failure
+  bool lacks_standby = false;
 
   // It will be placed or revoked within the two seconds, and comes before new requests until then.
   [[nodiscard]] bool is_waiting() const { return kind == path && is_silent(verdict); }

@@ -108,7 +108,7 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
             .missing.empty());
   if (!lacks || std::ranges::any_of(chain.grants, is_suspect))
     return first.lacks > 0 ? std::optional(need_of_graph(tables, chain, Need::regrowth, best)) : std::nullopt;
-  return Need{.kind = lacks_standby ? Need::standby : Need::protection, .best = best};
+  return Need{.kind = Need::protection, .best = best, .lacks_standby = lacks_standby};
 }
 
 }  // namespace
@@ -161,8 +161,9 @@ bool is_lost(const Tables& tables, const Chain& chain, const Holding& holding) {
 
 bool gives_up(const Tables& tables, const Chain& chain, const Need& need, const Holding& holding, bool last_resort) {
   if (need.kind == Need::upcoming) return chain.is_upcoming(holding);
-  return !chain.is_upcoming(holding) && ((last_resort && need.kind == Need::path) || is_lost(tables, chain, holding) ||
-                                         (need.kind == Need::protection && is_too_slow(tables, chain, holding)));
+  return !chain.is_upcoming(holding) &&
+         ((last_resort && need.kind == Need::path) || is_lost(tables, chain, holding) ||
+          (need.kind == Need::protection && !need.lacks_standby && is_too_slow(tables, chain, holding)));
 }
 
 bool is_forfeit(const Tables& tables, const Chain& chain, const Holding& holding) {

@@ -133,8 +133,9 @@ bool Ledger::readmit(const ChainPtr& before, const Repair::Item& item) {
 
 // False if the chain has a path, and must wait for those that have none. An item that has lost a race does nothing.
 bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item& item) {
-  const bool moves_whole = need.kind == Need::protection && item.twin == 0;
-  const bool adds_twins = need.kind == Need::standby || (need.kind == Need::protection && !moves_whole);
+  const bool moves_whole = need.kind == Need::protection && item.twin == 0 &&
+                           (!need.lacks_standby || tables_.feature_version >= kRelease030);
+  const bool adds_twins = need.kind == Need::protection && !moves_whole;
   if (item.grants.empty() || item.generation != need.generation || item.twin != (adds_twins ? need.best->id : 0))
     return true;
   const auto is_closed = [&](PartIndex part) { return !is_open_to(tables_, need, part, need.has_last_resort()); };

@@ -139,7 +139,7 @@ Roster::Roster(const Tables& tables, const Chain& chain, Revision generation) {
   });
   kept = 1;
   const Holding& best = *grants[0].holding;
-  if (best.spec->standby || best.spec->protection == Protection::full) {
+  if (has_twin(*best.spec)) {
     const auto partner = std::find_if(grants.begin() + 1, grants.end(), [&](const Ranked& other) {
       return other.grade < Grade::carried && (other.holding->twin == best.id || best.twin == other.holding->id);
     });

@@ -1,4 +1,5 @@
 #include "planner/planner.h"
+#include "model/protection.h"
 
 #include <fmt/core.h>
 #include <algorithm>
@@ -90,9 +91,7 @@ class Planner::Impl {
 
   // A cut cable costs no start-up if the stages can stay where they are.
   std::optional<Grants> try_on_own_nodes(const Spec& spec, const PlanOptions& options) {
-    if (!options.replaces || options.twin || spec.standby || spec.protection != Protection::none ||
-        startup_of(spec) == 0)
-      return std::nullopt;
+    if (!options.replaces || options.twin || asks_for_protection(spec) || startup_of(spec) == 0) return std::nullopt;
     Spec pinned = spec;
     for (std::size_t index = 0; index < spec.stages.size(); ++index) {
       const auto& programs = options.replaces->programs;
@@ -121,7 +120,7 @@ class Planner::Impl {
       return diagnose(search_, spec, {}, Detail::none);
     allow_effort(spec, options);
     Plan plan = plan_as(spec, options, options.explain ? Detail::full : Detail::none);
-    const bool is_one_path = is_line(spec) && !spec.standby && spec.protection == Protection::none;
+    const bool is_one_path = is_line(spec) && !asks_for_protection(spec);
     if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && refusal->reason == Reason::no_room &&
                                                         options.explain && !is_one_path && !options.twin &&
                                                         options.may_lack.empty())

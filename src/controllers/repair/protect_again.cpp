@@ -74,58 +74,15 @@ Grants former_standby(const ledger::Tables& tables, planner::Planner& planner, c
   return had_twin && pair.size() == 1 ? pair : Grants();
 }
 
-// What protects the chain in full beside the booked grants, if anything does.
-Grants protection_beside(const Plant& plant, planner::Planner& planner, const Spec& spec, const Grants& kept) {
-  const planner::Plan plan = planner.plan(spec, {.protects = kept, .explain = false});
-  const auto* added = std::get_if<Grants>(&plan);
-  return added != nullptr && exposure_with(plant, spec, kept, *added).missing.empty() ? *added : Grants();
-}
-
-// A chain moves for its protection only once it has two grants. So it borrows one of a new pair, which shares a way
-// with its present grant, provided that the move is the next step and has room.
-Grants step_to_new_pair(const Plant& plant, planner::Planner& planner, const Spec& spec, Grants kept) {
-  const GrantPtr twin = kept.front();
-  const planner::PlanOptions move{.release_us = twin->release_us, .explain = false};
-  const planner::Plan plan = planner.plan(spec, move);
-  const auto* pair = std::get_if<Grants>(&plan);
-  if (pair == nullptr) return {};
-  const auto step = std::ranges::find_if(*pair, [&](const GrantPtr& grant) {
-    return !grant->is_fallback() && grant->release_us == twin->release_us &&
-           std::ranges::none_of(grant->hops, [&](const Hop& hop) {
-             return !is_link_resource(hop.resource) && uses(plant, *twin, part_of(hop.resource));
-           });
-  });
-  Trial trial(planner);
-  if (step == pair->end() || !trial.book(*step)) return {};
-  kept.push_back(*step);
-  const bool would_stay =
-      exposure_with(plant, spec, kept, {}).missing.empty() || !protection_beside(plant, planner, spec, kept).empty();
-  return !would_stay && std::holds_alternative<Grants>(planner.plan(spec, move)) ? Grants{*step} : Grants();
-}
-
-// A repair can leave a grant across the only way to the other nodes that have its programs. No room that comes free
-// brings a standby then, so the chain's protection must not wait for one.
-Grants without_standby(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
-                       const GrantPtr& twin) {
-  if (!chain.protection_missing || !chain.spec->attached) return {};
-  const Grants sound = ledger::sound_grants(tables, chain);
-  if (sound.empty() || sound.front() != twin || std::ranges::count_if(sound, std::not_fn(&Grant::is_fallback)) > 1 ||
-      exposure_with(*tables.plant, *chain.spec, sound, {}).missing.empty())
-    return {};
-  const Grants fallbacks = protection_beside(*tables.plant, planner, *chain.spec, sound);
-  return !fallbacks.empty() ? fallbacks : step_to_new_pair(*tables.plant, planner, *chain.spec, sound);
-}
-
-}  // namespace
-
 planner::Plan standby_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                             const GrantPtr& twin, bool explain) {
   planner::Plan plan = planner.plan(*chain.spec, {.twin = twin, .explain = explain});
   if (std::holds_alternative<Grants>(plan)) return plan;
-  if (Grants grants = former_standby(tables, planner, chain, *twin); !grants.empty()) return grants;
-  if (Grants grants = without_standby(tables, planner, chain, twin); !grants.empty()) return grants;
-  return plan;
+  Grants former = former_standby(tables, planner, chain, *twin);
+  return former.empty() ? std::move(plan) : std::move(former);
 }
+
+}  // namespace
 
 planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                             const ledger::Need& need, bool explain, GrantId& twin) {
@@ -135,17 +92,25 @@ planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& plan
   for (const Holding& holding : chain.grants) {
     if (gives_up(tables, chain, need, holding, false)) std::erase(kept, holding.grant);
   }
-  planner::Plan beside = planner.plan(spec, {.protects = kept, .explain = explain});
+  if (need.lacks_standby) {
+    planner::Plan standby = standby_again(tables, planner, chain, need.best->grant, explain);
+    if (std::holds_alternative<Grants>(standby)) {
+      twin = need.best->id;
+      return standby;
+    }
+  }
+  planner::Plan beside =
+      spec.protection == Protection::none ? Grants() : planner.plan(spec, {.protects = kept, .explain = explain});
   const auto* added = std::get_if<Grants>(&beside);
   if (added != nullptr && added->empty()) added = nullptr;
   const Exposure left = added != nullptr ? exposure_with(*tables.plant, spec, kept, *added) : Exposure{};
-  if (added == nullptr || !left.missing.empty()) {
+  if (need.lacks_standby || added == nullptr || !left.missing.empty()) {
     planner::Plan moved = planner.plan(
         spec, {.release_us = need.best->grant->release_us, .may_lack = need.best->grant->without, .explain = explain});
     if (std::holds_alternative<Grants>(moved)) return moved;
     if (Grants grants = by_example(tables, planner, chain); !grants.empty()) return grants;
     // With one grant alone, it has no protection to lose on the way.
-    if (sound.size() == 1) {
+    if (sound.size() == 1 && !need.lacks_standby) {
       if (Grants grants = way_back(tables, planner, chain, need.best->grant); !grants.empty()) return grants;
     }
     // Fallbacks that are too slow are better than none.

@@ -5,13 +5,9 @@
 
 namespace hollowmere::repair {
 
-// A standby for the chain's booked grant. If the search finds none, the one that it last had beside that grant is
-// tried. Failing that, an attached chain that lacks protection gets fallbacks, or a first step to a new pair.
-planner::Plan standby_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
-                            const GrantPtr& twin, bool explain);
-
-// For a chain that runs, but lacks some of its protection. What it gives up must have been released in the planner.
-// Sets `twin` if the grants are to stand beside the chain's best one, and leaves it if the chain moves as a whole.
+// For a chain that runs, but lacks its standby or some of its protection. What it gives up must have been released in
+// the planner. Sets `twin` if the grants are to stand beside the chain's best one, and leaves it if the chain moves as
+// a whole.
 planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                             const ledger::Need& need, bool explain, GrantId& twin);
 

@@ -91,8 +91,8 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
     remove(chain.id());
   }
   if (!need) return;
-  constexpr std::array kClassOfKind{Class::first_try,  Class::carried, Class::carried, Class::escape,   Class::standby,
-                                    Class::protection, Class::retreat, Class::retreat, Class::upcoming, Class::retry};
+  constexpr std::array kClassOfKind{Class::first_try, Class::carried, Class::carried,  Class::escape, Class::protection,
+                                    Class::retreat,   Class::retreat, Class::upcoming, Class::retry};
   Class rank = need->is_outage() ? Class::first_try : kClassOfKind.at(need->kind);
   if (need->has_last_resort()) {
     rank = Class::last_chance;

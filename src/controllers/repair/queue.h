@@ -53,7 +53,6 @@ class Queue {
     carried,
     escape,
     waiting_retry,
-    standby,
     protection,
     retreat,
     upcoming,

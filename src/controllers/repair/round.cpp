@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "ledger/timed.h"
+#include "model/protection.h"
 #include "repair/protect_again.h"
 #include "repair/regrow.h"
 
@@ -40,10 +41,6 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
 planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
                        bool explain, GrantId& twin, Round::Share share = {}) {
   twin = 0;
-  if (need.kind == Need::standby) {
-    twin = need.best->id;
-    return standby_again(tables, planner, chain, need.best->grant, explain);
-  }
   const Spec& spec = spec_for(chain, need);
   planner::PlanOptions options = options_for(tables, chain, need, explain);
   // Groups that open a batch in the same gap would lose every draft that sits in it.
@@ -58,8 +55,8 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   }
   planner::Plan plan = planner.plan(spec, options);
   // A timed change that has lost its path takes one alone rather than none, and goes on looking for the rest.
-  if (need.kind == Need::upcoming && std::holds_alternative<Refusal>(plan) &&
-      (spec.standby || spec.protection != Protection::none) && !ledger::upcoming_works(tables, chain)) {
+  if (need.kind == Need::upcoming && std::holds_alternative<Refusal>(plan) && asks_for_protection(spec) &&
+      !ledger::upcoming_works(tables, chain)) {
     return planner.plan(spec, {.alone = true, .may_lack = options.may_lack, .explain = explain});
   }
   return plan;
@@ -68,15 +65,14 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
 // Whether what it lacks cannot be had on the open parts, however empty they were.
 bool awaits_a_part(const ledger::Tables& tables, planner::Planner& planner, const Task& task) {
   const Need::Kind kind = task.need.kind;
-  if (tables.closed_parts == 0 || (kind != Need::standby && kind != Need::protection && kind != Need::readmission))
-    return false;
+  if (tables.closed_parts == 0 || (kind != Need::protection && kind != Need::readmission)) return false;
   // It may keep a grant that no new chain could get, do without some ends, or make do with less than it asks for.
   Spec least = spec_for(*task.chain, task.need);
   const auto is_open = [&](const GrantPtr& grant) { return tables.takes_grant(*grant); };
   if (kind != Need::readmission) {
     if (!std::ranges::all_of(ledger::sound_grants(tables, *task.chain), is_open)) return false;
-    if (kind == Need::standby && task.chain->protection_missing && least.attached) return false;
-    if (kind == Need::standby) least.protection = Protection::none;
+    if (task.need.lacks_standby && task.chain->protection_missing) least.standby = false;
+    if (task.need.lacks_standby && !task.chain->protection_missing) least.protection = Protection::none;
     least.survival_us.reset();
   }
   return ends_to_spare(tables, *task.chain, task.need).empty() && !planner.fits_when_empty(least);

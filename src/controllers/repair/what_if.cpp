@@ -119,7 +119,7 @@ Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& pa
       const Holding& best = at_end->grants.front();
       const Micros us = placed_us - since_us + kUsualRepair + loading_time(ledger.occupancy().programs(), best);
       forecast.gaps.push_back({chain, in_whole_periods(*best.grant, us)});
-    } else if (spec.standby || spec.protection != Protection::none) {
+    } else if (asks_for_protection(spec)) {
       forecast.covered.push_back(chain);
       forecast.gaps.push_back({chain, switch_over_gap(ledger.plant(), *chain, silent)});
     }
