@@ -146,6 +146,22 @@ TEST(Graph, GoesWithoutADeadSinkAndCameraInItsOwnSlotsAndTakesThemBack) {
   EXPECT_EQ(again->release_us, whole->release_us);
 }
 
+TEST(Graph, TakesASinkBackInAnotherPhaseIfItsOwnHasNoRoom) {
+  const Station station(1);
+  Desk desk(station.sketch.plant());
+  Spec rival = chain(station.cameras[1], station.sinks[2], 7'000, {6'000}, kRoomy.cycle_us);
+  rival.release_us = 0;
+  desk.admit(rival);
+  Spec spec = chain(station.cameras[0], station.sinks[0], 3'000, {2'000}, kRoomy.cycle_us);
+  spec.id = "strip";
+  spec.other_sinks = {{station.sinks[1], sent_by(spec.source)}};
+  planner::PlanOptions options{.release_us = 0, .may_lack = {spec.sink}, .explain = false};
+  options.mends = desk.admit(spec, options).front();
+  ASSERT_THAT(options.mends->without, ElementsAre(spec.sink));
+  options.must_gain = true;
+  EXPECT_THAT(desk.admit(spec, options).front()->without, IsEmpty());
+}
+
 TEST(Graph, ANodeThatIsLeftOutAsASinkIsStillHeardAsASource) {
   const Station station(4);
   Desk desk(station.sketch.plant());

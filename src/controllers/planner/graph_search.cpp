@@ -319,10 +319,11 @@ SearchResult find_graph(GrantSearch& search, const Spec& spec, SearchFilter filt
   Losses lost;
   std::ranges::copy_if(mending.may_lack, std::back_inserter(lost.ends),
                        [&](NodeIndex end) { return !has_cable(search, filter, end); });
-  for (;;) {
+  for (Outcome outcome;;) {
     const Remnant remnant = remnant_of(spec, lost.ends, lost.inputs);
-    if (!mending.allows(remnant) || (mending.must_gain && remnant.without.size() >= mending.may_lack.size())) return {};
-    Outcome outcome;
+    if (!mending.allows(remnant) || (mending.must_gain && remnant.without.size() >= mending.may_lack.size()))
+      return outcome.result;
+    outcome = {};
     if (mending.grant != nullptr && spec.release_us.value_or(mending.grant->release_us) == mending.grant->release_us)
       outcome = mend(search, spec, remnant, *mending.grant, {filter, true});
     if (!outcome.result.grant) outcome = find_whole(search, spec, remnant, filter);
