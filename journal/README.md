@@ -55,6 +55,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [who-is-revoked](who-is-revoked.md): who is revoked when room is short: the first design.
 - [repairs](repairs.md): repairs that preempt: the design that replaced it.
 - [shared-reserve](shared-reserve.md): one reserve that all single failures share.
+- [one-kind-of-twin](one-kind-of-twin.md): a missing standby as missing protection.
 - [switch-over](switch-over.md): switching to a fallback without a controller; link-notices supersedes its notices.
 - [dead-sinks](dead-sinks.md): counting cycles at a sink that has died; partly superseded by roll-call.
 - [delivery-counts](delivery-counts.md): counts that never go backwards; partly superseded by roll-call.
@@ -85,6 +86,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 
 ## Speed and scale
 
+- [tree-by-process](tree-by-process.md): folders by process, and indexes with types of their own.
 - [controller-shell](controller-shell.md): the controller's threads and connections.
 - [planner-lanes](planner-lanes.md): keeping every search off the thread that applies the log.
 - [http-server](http-server.md): who waits for whom in the HTTP server.

@@ -11,7 +11,6 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 | A source can get two turns in a cycle: at a timed change of a `rate_hz` chain's phase, when its agent restarts within a period, or in a repair to another phase. After a failed first trial, a sink may not be told of one frame. | [one-instance](one-instance.md#still-open) |
 | When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. A drain waits for ever for a chain whose frames fail everywhere. | [outside-check-3](outside-check-3.md#what-broke) |
 | A torn graph is sometimes not repaired within two seconds, and a join that loses an input it can spare may stay on the failed part. | [graph-faults](graph-faults.md) |
-| On its way back to full protection, an attached chain may hold a standby that shares a switch with its twin. | [mixed-simulation](mixed-simulation.md#the-last-three-found-by-cis-own-seeds) |
 | A retire or a revocation during a trial leaves a few cycles in no count. | [one-instance](one-instance.md#what-cannot-be-had) |
 | A source that is cut off less than 0.9 s before a cancel switches all the same. | [ready-now](ready-now.md#what-is-left) |
 | After all controllers restart with TLS, 524 handshakes put the last verdict off by 3 to 5 s. A lone vote on plant time takes 2.7 s. | [roll-call](roll-call.md#measured), [changed-tests](changed-tests.md) |
@@ -28,11 +27,10 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 | **Healing after failures** | After some 25 failures and returns, full plants hold fewer chains, paths are up to 37% longer, gaps have doubled, and some chains never get their protection back. | Improve such chains in the background, with no lost cycle and no move for nothing. After 50 failures: as many chains, as many protected, and gaps and paths within 10%. Protection back within 1 s of a switch's return, where it takes 3 to 10 s. |
 | **Winning back the rate** | It is 1.4 to 1.5 times etcd's at best. [Moving work off the one thread](splitting-the-thread.md) gained 6%, so there must be less work. | Twice etcd's, and twice the 3,500 fully protected decisions a second on 8 cores. Try each alone: only the leader plans; a drained grant ends with no revision; archives keep the log's bytes. |
 | **Merging the checkers** | `tests/faults`, `check/` and the demo's verdicts each have their own records and rules. | One format and one set of rules, with `check/`'s real faults run in CI. |
-| **A tree by processes** | `src/` does not show what runs in a controller, an agent or a client. `planner` and `planning` sound alike, `Step` has several meanings, and indexes share their types. | Folders and names that tell them apart. |
 | **Measuring the threads and speed tricks** | Only [those in the network code](speed-tricks-in-net.md) were measured one at a time. | Delete each that gains under 5%. The planner's value of gaps for batches [is thin too](batches.md#from-88-to-96). |
 
 `src/` was to shrink from 62,000 lines to 57,000, and has grown to 73,000 with batches and graphs. [One forwarder](one-forwarder.md) saved no lines.
-Standbys as a level of protection, and the search for contested room, [were weighed and left](ready-now.md#one-of-each-in-the-ledger).
+The search for contested room [stays among the ledger's rules](ready-now.md#one-of-each-in-the-ledger).
 
 ## Aims that are missed
 

@@ -45,7 +45,7 @@ same pair again at every commit.
 These moved code and saved no lines. Two more steps were weighed and left:
 
 - **Standby as a level of protection.** In the ledger both are twins already. What differs is one kind of need and one flag, and old logs
-  must replay with both, so folding them would add a branch and remove none.
+  must replay with both, so folding them would add a branch and remove none. That was wrong: see [one-kind-of-twin](one-kind-of-twin.md).
 - **The search for contested room.** It could leave the replicated rules if a put carried the count of waiting chains that its controller had
   seen. But old logs need it in the ledger for as long as 0.2.0's data opens, so there would be two.
 
