@@ -83,6 +83,20 @@ TEST_P(Fallbacks, AFallbackCarriesOnlyWhileItsPartIsSilent) {
   EXPECT_EQ(missed(rig.delivery()), 0);
 }
 
+TEST_P(Fallbacks, OneCarriesOnAfterAnEditHasGivenUpProtection) {
+  Way way = protected_way(1, "c");
+  protect(way, fallback_for(way, 4));
+  way.protection = Protection::none;
+  Install edit = way.install(0);
+  Grant grant = *edit.holding.grant;
+  grant.unavoidable = {node_part(kSw1)};
+  edit.holding.grant = std::make_shared<Grant>(grant);
+  rig.send(edit);
+  rig.run(100 * kMs);
+  silence("edge1", kSecond);
+  EXPECT_NEAR(switched(), 104, 3);
+}
+
 TEST_P(Fallbacks, TheyAlsoCarryInAClusterThatMayHaveOlderAgents) {
   rig.feature_version = kRelease020;
   const Way way = protected_way(1, "c");

@@ -126,7 +126,8 @@ void GrantTable::index(const Entry& entry, bool is_present) {
     std::vector<const Entry*>& fallbacks = fallbacks_[holding.twin];
     is_present ? fallbacks.push_back(&entry) : void(std::erase(fallbacks, &entry));
     if (fallbacks.empty()) fallbacks_.erase(holding.twin);
-  } else if (spec.protection != Protection::none) {
+  } else if (spec.protection != Protection::none || !holding.grant->unavoidable.empty()) {
+    // It was planned as protected, and a fallback may carry it still after an edit has given that up.
     changed_twins_.push_back(holding.id);
     for (const Hop& hop : entry.hops()) {
       if (!is_link_resource(hop.resource) && !spec.attached) continue;
