@@ -344,6 +344,17 @@ TEST_F(Verdicts, AnAgentThatWasHeardOnlyByRelayIsNotGivenUpWhileOthersStillGetIn
   EXPECT_EQ(node(edge(0)), Condition::unreachable);
 }
 
+TEST_F(Verdicts, NorBecauseTheLinksToItFromThoseThatAreHeardWereCutLongBefore) {
+  cut = {{ring_link(0), now}, {ring_link(5), now}};
+  pass(2s);
+  out_of_touch = {sw(0), edge(0)};
+  for (NodeIndex cell = 1; cell < kCells; ++cell) {
+    evidence.note_call({.links = {{sw(cell)}}}, now);
+    pass(400ms);
+    EXPECT_EQ(node(sw(0)), Condition::healthy);
+  }
+}
+
 TEST_F(Verdicts, AHalfReadBacklogCondemnsNoNodeAtTheEndOfACutLink) {
   cut[ring_link(0)] = now;
   now += 700ms;

@@ -268,7 +268,9 @@ class Evaluation {
 
     const bool island = fell_silent_with_most_of_the_plant(node);
     // If the controllers may be the island, only the word of a node's own witnesses counts.
-    const Condition way = is_informed() && !island ? ways_[node].value_or(missed_[node]) : missed_[node];
+    // So too for one that may only be waiting for its handshake, after the controller that relayed it has gone.
+    const bool may_wait = evidence_.may_be_in_line(node, now_) && !is_silent(was.condition);
+    const Condition way = is_informed() && !island && !may_wait ? ways_[node].value_or(missed_[node]) : missed_[node];
     if (is_silent(way)) {
       const Condition floor = has_lease(node) ? Condition::suspect : silence_of(was.condition);
       return {std::max(floor, std::min(way, condition_after(silence))), since};
