@@ -92,6 +92,7 @@ class World {
   }
   [[nodiscard]] const Counts& counts() const { return counts_; }
 
+  bool traces_frames = false;  // too
   [[nodiscard]] bool tracing() const { return tracing_; }
   template <class... Arguments>
   void trace(fmt::format_string<Arguments...> text, Arguments&&... arguments) const {

@@ -1,9 +1,23 @@
 #include "simulation/agents.h"
 
+#include "base/codec.h"
+#include "protocol/neighbour.h"
+
 namespace hollowmere::simulation {
 namespace {
 
 constexpr std::size_t kSocketDatagrams = 200;
+
+void trace_frames(const World& world, const std::string& sender, const std::string& datagram) {
+  Decoder decoder(datagram);
+  for (decoder.get<protocol::Header>(); !decoder.done();) {
+    const auto record = decoder.get<protocol::Record>();
+    if (const auto* frame = std::get_if<protocol::Frame>(&record)) {
+      world.trace("frame {} of grant {} leaves {} for place {}{}", frame->release_us, frame->grant, sender, frame->hop,
+                  frame->fate == protocol::Fate::on_time ? "" : ", dropped");
+    }
+  }
+}
 
 }  // namespace
 
@@ -107,6 +121,7 @@ void Agents::turn(std::size_t number) {
   for (const Member member : output.connect) connect(host, member);
   for (auto& [member, frame] : output.to_controllers) controllers_.send(*host.sessions.at(member), std::move(frame));
   for (agent::Datagram& datagram : output.datagrams) {
+    if (world_.traces_frames) trace_frames(world_, plant_->nodes()[host.node].id, datagram.bytes);
     carry(number, datagram.to, [this, number, bytes = std::move(datagram.bytes)](Host& neighbour) mutable {
       arrive(neighbour, number, std::move(bytes));
     });

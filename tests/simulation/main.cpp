@@ -48,6 +48,7 @@ struct Plan {
   Choice choice;
   bool all_pairs = false;
   bool trace = false;
+  bool frames = false;
   bool twice = false;
   std::string expect;
   std::string keep_logs;
@@ -122,6 +123,7 @@ class Campaign {
       const std::uint64_t seed = plan_.first + run;
       const std::uint32_t members = plan_.controllers[seed % plan_.controllers.size()];
       World world(seed, plan_.trace);
+      world.traces_frames = plan_.frames;
       Meetings meetings{};
       const std::string violation = attempt(world, seed, members, meetings);
       world.count(fmt::format("runs on {} controllers", members));
@@ -192,6 +194,7 @@ int main(int count, char** arguments) {
     app.add_flag_callback(
         name, [&, kind = hollowmere::simulation::Kind{kind++}] { plan.kind = kind; }, help);
   app.add_flag("--trace", plan.trace, "Print every fault, role, verdict and revision");
+  app.add_flag("--frames", plan.frames, "Also print each simulated frame that leaves an agent")->needs("--trace");
   app.add_flag("--twice", plan.twice, "Require each seed to repeat its run");
   app.add_option("--keep-logs", plan.keep_logs, "A folder for the logs, as tests/replica/logs has them")
       ->check(CLI::ExistingDirectory);
