@@ -32,3 +32,15 @@ was run against a broken build. `tests/simulation` was not read, and [mixed-simu
 | `check/`, a displaced healthy chain | The excuse was a stall of 30 ms anywhere in the last 2 s. Now it is 44 ms in the last 0.6 s, of an agent on the chain's path or of a core. | A core's stall still excuses every chain. |
 
 The other changes follow new signatures, a moved token file and the page's "1 chain", or add tests.
+
+## With the merged checker
+
+These are by the author of [that change](one-checker.md), which lists every rule. They still want a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_faults` | No timed rule is dropped for a whole run. A stall excuses single violations. It also has the rules of `check/`, and two more clients that only read. | Stricter. A false alarm needs 44 ms on the path, where 34 ms anywhere did. |
+| `healthy_chains_keep_their_grants` | A chain with a seat, or a graph that lacks an end, may be moved. | The manual promises both moves. They may still lose no cycle. |
+| `test_checker`, three tests of false alarms | They call their one rule, and not all. | Their scripts displace a healthy chain, which a new rule rightly reports. |
+| `test_checker_timed` | Its times lie within the script, and an early switch is 0.1 s early, not an hour. | The limit is 80 ms now. |
+| `test_stepped_clocks` | The shim also shifts absolute timeouts back. | It is `check/`'s shim. A real step moves timers and readings together. |

@@ -26,7 +26,6 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 |---|---|---|
 | **Healing after failures** | After some 25 failures and returns, full plants hold fewer chains, paths are up to 37% longer, gaps have doubled, and some chains never get their protection back. | Improve such chains in the background, with no lost cycle and no move for nothing. After 50 failures: as many chains, as many protected, and gaps and paths within 10%. Protection back within 1 s of a switch's return, where it takes 3 to 10 s. |
 | **Winning back the rate** | It is 1.4 to 1.5 times etcd's at best. [Moving work off the one thread](splitting-the-thread.md) gained 6%, so there must be less work. | Twice etcd's, and twice the 3,500 fully protected decisions a second on 8 cores. Try each alone: only the leader plans; a drained grant ends with no revision; archives keep the log's bytes. |
-| **Merging the checkers** | `tests/faults`, `check/` and the demo's verdicts each have their own records and rules. | One format and one set of rules, with `check/`'s real faults run in CI. |
 | **Measuring the threads and speed tricks** | Only [those in the network code](speed-tricks-in-net.md) were measured one at a time. | Delete each that gains under 5%. The planner's value of gaps for batches [is thin too](batches.md#from-88-to-96). |
 
 `src/` was to shrink from 62,000 lines to 57,000, and has grown to 73,000 with batches and graphs. [One forwarder](one-forwarder.md) saved no lines.
@@ -59,6 +58,5 @@ The search for contested room [stays among the ledger's rules](ready-now.md#one-
 
 - Batches have run on no GPU, and the warning of real-time throttling has never fired.
 - The simulation has no HTTP server and no programs' sockets, so its rules for a hung process are a second copy. It does not find the entry that aborted 0.2.0 ([mixed-simulation](mixed-simulation.md#what-it-finds-in-020)).
-- CI drops the timed rules on a busy machine ([changed-tests](changed-tests.md)).
 - Making room, large changeovers and sick controllers [were measured](overload.md#measured) on one machine only.
-- The simulation no longer checks that readmission goes by priority. `check/` calls it a new revocation when a revoked chain's timed put is cancelled, which is the judge's fault.
+- The simulation no longer checks that readmission goes by priority.

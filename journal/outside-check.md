@@ -146,7 +146,7 @@ of 331 ran again after 291 ms, or 373 ms where the leader failed too. `what-if` 
 
 Commit 03d7331, on nine virtual machines of 2 cores on shared AMD EPYC hosts, joined by a tunnel: five for controllers, two for agents,
 and one for each recorder and three more agents. Both clusters ran on them at once, and so met the same faults. Everything used TLS,
-and the records were checked [as the manual says](../docs/internals/checkers.md#checking-a-record-from-separate-machines) with `--timed`. Repairs are timed from the earliest
+and the records were checked as the manual then said with `--timed`. Repairs are timed from the earliest
 moment at which a fault can have begun, so those times are up to 0.4 s too long.
 
 | Fault | Times |

@@ -251,10 +251,10 @@ class Controllers(Page):
         cluster = self.start(traffic=0)
         wrong = (cluster.leader() + 1) % 3
         cluster.kill(cluster.controller(wrong))
-        (self.folder / "step").write_bytes(struct.pack("q", -600 * 10 ** 9))
+        (self.folder / "step").write_bytes(struct.pack("qq", 0, -600 * 10 ** 9))
         library = Path(harness.BINARY).with_name("stepped_clock.so")
         with mock.patch.dict(os.environ, LD_LIBRARY_PATH=str(library.parent), LD_PRELOAD=library.name,
-                             CLOCK_STEP_FILE=str(self.folder / "step"), CLOCK_STEP_WALL="1"):
+                             CLOCK_STEP_FILE=str(self.folder / "step")):
             cluster.restart(cluster.controller(wrong))
         cluster.wait_ready()
         leader = cluster.leader()

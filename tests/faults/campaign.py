@@ -7,51 +7,61 @@ Runs with odd seeds also fill the log, so that snapshots are taken and sent.
 The folder of a run with a violation is kept, with its record and logs.
 """
 import argparse
+import os
 import shutil
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from math import inf
 from pathlib import Path
 
 import arena
 import check
 import ring
-from check_service import repair_times
-from history import History
+from checker.coverage import coverage
+from checker.faults import WALL_CLOCK
+from checker.history import History
+from checker.record import Record, load
+from checker.rules.repairs import repair_times
 from injector import inject, mixed_stages
 from local_cluster import LocalCluster
-from record import Record, load
 from recorder import Recorder
 from silences import silent_stages
 from single_failures import single_stages
 from stalls import StallMeter
 
 
-def record_run(folder, seed, seconds, controllers=3, tls=True, stages=mixed_stages, timed_changes=False):
-    """Gives the history, and the longest that an agent waited for a core.
+def stall_meter(cluster):
+    def watched():
+        return [(os.getpid(), "recorder", []), *((process.pid, "controller", []) for process in cluster.controllers),
+                *((process.pid, "agent", process.entry["nodes"]) for process in cluster.agents)]
 
-    Wall clocks jump all the time, except with timed changes, which rightly depend on them.
-    """
+    return StallMeter(cluster.folder / "stalls.jsonl", cluster.folder / "synced", watched)
+
+
+def record_run(folder, seed, seconds, controllers=3, tls=True, stages=mixed_stages, timed_changes=False):
+    """Wall clocks jump all the time, except with timed changes, which rightly depend on them."""
     plant = ring.plant() if stages is single_stages else arena.plant()
     with LocalCluster(folder, plant, controllers, tls, restless_clocks=not timed_changes) as cluster:
-        with (Record(folder / "record.jsonl") as record, StallMeter(cluster.agents) as stalls,
+        with (Record(folder / "record.jsonl") as record, stall_meter(cluster),
               Recorder(cluster.access, record, seed, ballast=seed % 2, timed_changes=timed_changes)):
+            if not timed_changes:
+                record.add("fault", how=WALL_CLOCK, controllers=[], nodes=[], links=[], start=0, end=inf)
             inject(stages(cluster, record, seed), record, seconds)
-    return History(load(folder / "record.jsonl")), stalls.longest_s
+    return History(load(*folder.glob("*.jsonl")))
 
 
 def _run_and_check(options, seed):
     folder = options.dir / f"seed-{seed}"
     shutil.rmtree(folder, ignore_errors=True)
-    history, stall_s = record_run(folder, seed, options.seconds, options.controllers, options.tls, options.stages,
-                                  options.changeovers)
-    found = check.violations(history, options.timed)
-    print(f"seed {seed}: {len(history.entries['fault'])} faults, longest stall {1000 * stall_s:.0f} ms, "
-          f"{check.describe(found)}", flush=True)
-    if not found and not options.keep:
+    history = record_run(folder, seed, options.seconds, options.controllers, options.tls, options.stages,
+                         options.changeovers)
+    found = check.findings(history, options.timed)
+    print(f"seed {seed}: {len(history.faults.all)} faults, {check.describe(found)}", flush=True)
+    if not check.broken(found) and not options.keep:
         shutil.rmtree(folder)
-    return check.coverage(history), [seconds for _, seconds in repair_times(history)], len(found)
+    return coverage(history), repair_times(history), len(check.broken(found))
 
 
 def main():

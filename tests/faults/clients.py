@@ -2,11 +2,14 @@
 import itertools
 import json
 import random
+import subprocess
+import tempfile
 import time
 from datetime import datetime, timedelta, timezone
+from pathlib import Path
 
 import arena
-from record import now
+from checker.record import now
 
 DEFINITE = {200, 400, 404, 409, 412}
 PATIENCE_S = 60
@@ -31,6 +34,8 @@ class Client:
     def request(self, method, path, body=None, *, if_match=None, attempts=1, keyed=False, to=None, timeout=None):
         op = next(self._serials)
         key = f"{self.run.prefix}{op}" if keyed else None
+        if keyed:
+            path += f"{'&' if '?' in path else '?'}message={key}"
         headers = {name: str(value) for name, value in [("Idempotency-Key", key), ("If-Match", if_match)]
                    if value is not None}
 
@@ -229,7 +234,32 @@ class Meter(Client):
     pause = 0.15
 
     def step(self):
-        self.request("GET", "/v1/delivery", timeout=1)
+        self.request("GET", "/v1/delivery", timeout=max(1, 5 * self.pause))
+
+
+class Auditor(Client):
+    """Reads plant time, and now and then has `verify` check the proofs of a whole ledger."""
+
+    pause = 0.5
+
+    def step(self):
+        self.request("GET", "/v1/cluster", timeout=1)
+        if self.rng.random() < 0.15:
+            self.audit()
+
+    def audit(self):
+        """A plant's version is in its ETag, so two equal ones show that it did not change in between."""
+        plant, ledger, again = (self.request("GET", path, timeout=10)
+                                for path in ("/v1/plant", "/v1/ledger", "/v1/plant"))
+        if not (plant.code == ledger.code == again.code == 200 and plant.headers["ETag"] == again.headers["ETag"]):
+            return
+        with tempfile.TemporaryDirectory() as folder:
+            files = [Path(folder, name) for name in ("plant.json", "ledger.json")]
+            for file, reply in zip(files, (plant, ledger)):
+                file.write_text(json.dumps(reply.body))
+            verify = subprocess.run([self.run.program, "verify", *files], capture_output=True, text=True)
+        self.run.record.add("audit", revision=ledger.body["revision"],
+                            faults=(verify.stdout + verify.stderr)[:1000] if verify.returncode else None)
 
 
 class Maintainer(Client):

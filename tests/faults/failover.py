@@ -13,12 +13,13 @@ from pathlib import Path
 
 import arena
 import check
-from check_service import repair_times
+from campaign import stall_meter
+from checker.history import History
+from checker.record import Record, load, now
+from checker.rules.repairs import repair_times
 from clients import Client
-from history import History
 from injector import ControllerStage
 from local_cluster import LocalCluster
-from record import Record, load, now
 from recorder import Recorder
 
 
@@ -53,18 +54,19 @@ def main():
     parser.add_argument("--with-node", action="store_true", help="let each leader die while it judges a dead node")
     options = parser.parse_args()
     with LocalCluster(options.dir, arena.plant(), options.controllers) as cluster, ThreadPoolExecutor() as threads:
-        with Record(options.dir / "record.jsonl") as record, Recorder(cluster.access, record) as recorder:
+        with (Record(options.dir / "record.jsonl") as record, stall_meter(cluster),
+              Recorder(cluster.access, record) as recorder):
             stage = ControllerStage(cluster, record, seed=1)
             clients = [Client(recorder, seed) for seed in range(options.controllers - 1)]
             deaths = [_one_death(stage, clients, threads, options.with_node) for _ in range(options.deaths)]
-    history = History(load(options.dir / "record.jsonl"))
+    history = History(load(*options.dir.glob("*.jsonl")))
     first, last = zip(*deaths)
     print("until one follower has decided:", check.spread(first))
     print("until every follower has decided:", check.spread(last))
-    print("until a dead node's chains run or are revoked:", check.spread(time for _, time in repair_times(history)))
-    found = check.violations(history, timed=True)
+    print("until a dead node's chains run or are revoked:", check.spread(repair_times(history)))
+    found = check.findings(history, timed=True)
     print(f"{len(deaths)} deaths, {check.describe(found)}")
-    return bool(found)
+    return bool(check.broken(found))
 
 
 if __name__ == "__main__":

@@ -14,8 +14,8 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import arena
+from checker.record import now
 from endpoint import wait_for
-from record import now
 
 RECOVERY_S = 60
 

@@ -13,16 +13,20 @@ import secrets
 import signal
 import threading
 import time
-from collections import Counter
+from collections import Counter, deque
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import arena
 import ring
-from clients import (PATIENCE_S, Ballast, Client, Foreman, Keeper, Maintainer, Meter, Mover, Prober, Pusher, Racer,
-                     Warden)
+from checker.record import Record, now
+from checker.rules.room import PROBE, waits_for_room
+from clients import (PATIENCE_S, Auditor, Ballast, Client, Foreman, Keeper, Maintainer, Meter, Mover, Prober, Pusher,
+                     Racer, Warden)
 from endpoint import Access, wait_for
-from record import Record, now
+from local_cluster import BINARY
 
+ROOM_TAKEN_S = 7
 STEADY = {f"steady-{node}": arena.local_chain(on=[node]) for node in arena.SAFE}
 STEADY.update(dict.fromkeys(["lodger-0", "lodger-1"], arena.local_chain(on=arena.SAFE, wcet_us=3500)))
 STEADY["filmed"] = {**arena.local_chain(on=arena.SAFE), "rate_hz": 30}
@@ -32,12 +36,19 @@ STEADY["guarded"] = {**arena.local_chain(on=[arena.SAFE[0], arena.SPARES[0]]), "
 
 
 class Recorder:
-    """Records from the start of a `with` block to its end."""
+    """Records from the start of a `with` block to its end.
 
-    def __init__(self, access, record, seed=0, racers=8, ballast=False, timed_changes=False):
+    `cast` gives the clients, the chains that no fault may disturb, and others that are there from the start.
+    """
+
+    def __init__(self, access, record, seed=0, racers=8, ballast=False, timed_changes=False, cast=None, prefix=None,
+                 traffic=1, program=BINARY):
         self.access = access
         self.record = record
-        self.prefix = secrets.token_hex(2) + "-"
+        self.prefix = secrets.token_hex(2) + "-" if prefix is None else prefix
+        self.program = program
+        self.recent = deque(["never"], 20)  # the chains that changed last
+        self._cast, self._traffic = cast, traffic
         self._admin = Client(self, seed)
         self._seed, self._racers, self._ballast = seed, racers, ballast
         self._timed_changes = timed_changes
@@ -52,12 +63,17 @@ class Recorder:
         self._first_revision = ledger.body["revision"]
         self._seen = [self._first_revision] * len(self.access.urls)
         plant = self._admin.insist("GET", "/v1/plant").body
-        clients, steady, others = self._on_the_ring() if plant["name"] == "ring" else self._in_the_arena()
+        if self._cast:
+            clients, steady, others = self._cast(self, self._seed)
+        else:
+            clients, steady, others = self._on_the_ring() if plant["name"] == "ring" else self._in_the_arena()
+            clients += [Meter(self, self._seed), Auditor(self, self._seed)]
         clients += [Prober(self, self._seed, index) for index in range(len(self.access.urls))]
         clients += [Ballast(self, self._seed)] * self._ballast
         clients += [Foreman(self, self._seed)] * self._timed_changes
         self._threads = ThreadPoolExecutor(len(clients) + len(self.access.urls))
         self.record.add("begin", plant=plant, controllers=len(self.access.urls), ledger=ledger.body,
+                        traffic=self._traffic,
                         steady=[self.prefix + name for name in steady])
         self._watchers = [self._threads.submit(self._follow, index) for index in range(len(self.access.urls))]
         for name, shape in {**steady, **others}.items():
@@ -68,7 +84,6 @@ class Recorder:
         return self
 
     def _in_the_arena(self):
-        """The clients, the chains that no fault may disturb, and others that are there from the start."""
         seed = self._seed
         clients = [Mover(self, f"{seed}/mover"), Keeper(self, f"{seed}/keeper"), Maintainer(self, seed),
                    Warden(self, f"{seed}/warden", arena.ward, ids=20, churn=0.3), Pusher(self, f"{seed}/pusher"),
@@ -77,7 +92,7 @@ class Recorder:
 
     def _on_the_ring(self):
         wardens = [Warden(self, f"{self._seed}/warden/{i}", ring.chain, ids=70, churn=0.02) for i in range(2)]
-        return [*wardens, Meter(self, self._seed)], {}, {}
+        return wardens, {}, {}
 
     def __exit__(self, failure, *_):
         self._clients_stop.set()
@@ -111,6 +126,7 @@ class Recorder:
             for line in lines:
                 self.record.add("event", stream=stream, at=now(), line=line)
                 after = line.get("revision", after)
+                self.recent.extend([line["id"]] if "id" in line else [])
                 yield after
         finally:
             endpoint.close()
@@ -144,19 +160,35 @@ class Recorder:
         time.sleep(1)
         wait_for(lambda: (on_time() - first).keys() >= set(running), PATIENCE_S, pause=1)
 
+    def _probe_room(self):
+        """Asks whether there is room for the chains that still wait for it, once they have had the time to take it."""
+        def waiting():
+            return list(filter(waits_for_room, self._admin.insist("GET", "/v1/ledger").body["chains"]))
+
+        wait_for(lambda: not waiting(), ROOM_TAKEN_S, pause=1)
+        for status in waiting()[:100]:
+            name = status["id"] + PROBE
+            self._admin.insist("PUT", f"/v1/chains/{name}?dry_run=true", status["spec"] | {"id": name})
+
     def _finish(self):
         self.record.add("end", at=now())
         if not (ledger := self._await_rest()):
             return
-        self._measure_delivery([status["id"] for status in ledger["chains"] if status["state"] == "running"])
-        for status in ledger["chains"]:
-            if status["id"].startswith(self.prefix) and status["state"] != "retired":
-                if self._admin.insist("DELETE", f"/v1/chains/{status['id']}").code != 200:
-                    return self.record.add("trouble", message=f"{status['id']} could not be retired at the end")
+        self._measure_delivery([status["id"] for status in ledger["chains"]
+                                if status["state"] == "running" and self._traffic == 1])
+        with closing(Auditor(self, self._seed)) as auditor:
+            auditor.audit()
+        self._probe_room()
+        names = [status["id"] for status in ledger["chains"] if status["id"].startswith(self.prefix)]
+        reply = self._admin.insist("POST", "/v1/changeovers", {
+            "atomic": False, "changes": [{"op": "retire", "id": name} for name in names]})
+        if reply.code != 200 or any(result.get("state") != "retired" for result in reply.body["results"]):
+            return self.record.add("trouble", message=f"the chains could not be retired at the end: {reply}")
         if not (ledger := self._await_rest()):
             return
         for index in range(len(self.access.urls)):
-            if self._admin.insist("GET", "/v1/ledger", to=index).code != 200:
+            if any(self._admin.insist("GET", path, to=index).code != 200
+                   for path in ("/v1/ledger", "/v1/history?limit=100000")):
                 self.record.add("trouble", message=f"controller {index} does not answer at the end")
             # What a controller tells of the past, after all its restarts, must be what was told at the time.
             any(revision is None or revision >= ledger["revision"]

@@ -1,7 +1,10 @@
 """Writes records by hand, for the tests of the checker."""
 import copy
+import unittest
 
 import arena
+import check
+from checker.history import History
 
 
 def spec(name, serial):
@@ -71,5 +74,21 @@ class Script:
         self.entries.append({"kind": "fault", "how": how, "controllers": controllers, "nodes": list(nodes), "links": [],
                              "start": self.time + 0.1, "end": self.time + seconds})
 
+    def stall(self, seconds, node, of="agent", ago=0):
+        self.entries.append({"kind": "stall", "of": of, "nodes": [node], "seconds": seconds, "at": self.time - ago})
+
     def events(self, revision):
         return [entry for entry in self.entries if entry["kind"] == "event" and entry["line"]["revision"] == revision]
+
+
+class ScriptedTest(unittest.TestCase):
+    def setUp(self):
+        self.script = Script()
+
+    def assert_breaks(self, *promises):
+        found = check.violations(History(self.script.entries), timed=True)
+        self.assertEqual({violation.promise for violation in found}, set(promises), found)
+
+    def broken_rules(self):
+        found = check.findings(History(self.script.entries), timed=True)
+        return {rule for rule, some in found.items() if not all(violation.stalled for violation in some)}

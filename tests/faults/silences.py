@@ -10,9 +10,9 @@ from contextlib import ExitStack
 from functools import partial
 
 import arena
+from checker.record import now
 from endpoint import wait_for
 from injector import RECOVERY_S, ControllerStage
-from record import now
 
 # A node that may fail, and a neighbour that will miss it. Only the spares have a second one.
 WITNESSES = {"busy": "east", "west": "east", **dict.fromkeys(arena.SPARES[:2], arena.RACKS[0])}

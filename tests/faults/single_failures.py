@@ -4,7 +4,7 @@ from contextlib import ExitStack
 from functools import partial
 
 import ring
-from check_protection import SETTLING_S
+from checker.faults import SETTLING_S
 from endpoint import wait_for
 from injector import RECOVERY_S, ControllerStage
 

@@ -1,26 +1,25 @@
 """The checker passes a good history, and names the broken promise in each doctored one."""
 import tempfile
-import unittest
 
 import arena
-import check
-import check_service
-import fault_times
-from history import History
-from script import Script, grant, spec
+from checker import fault_times
+from checker.history import History
+from checker.rules import bystanders, repairs
+from script import ScriptedTest, grant, spec
 
 A, B, C, MOVED_A = spec("a", 1), spec("b", 2), spec("c", 3), {**spec("a", 4), "bytes": 999}
 
 
-class DoctoredHistories(unittest.TestCase):
+class DoctoredHistories(ScriptedTest):
     def setUp(self):
-        self.script = Script()
+        super().setUp()
         self.admitted = self.script.put(A, 0)["reply"]
         self.running = self.script.tell(A, "running", [0])
 
-    def assert_breaks(self, *promises):
-        found = check.violations(History(self.script.entries), timed=True)
-        self.assertEqual({violation.promise for violation in found}, set(promises), check.describe(found))
+    def assert_keeps_grants(self, *promises):
+        """After a false alarm, which is another rule's matter."""
+        found = bystanders.healthy_chains_keep_their_grants(History(self.script.entries))
+        self.assertEqual({violation.promise for violation in found}, set(promises))
 
     def test_a_good_history_passes(self):
         script = self.script
@@ -163,7 +162,7 @@ class DoctoredHistories(unittest.TestCase):
             self.script.tell(A, "displaced", [0], reason="suspect", message="Why.")
             self.script.tell(A, "running", [0, 20])
             self.script.tell(A, "running", [kept])
-            self.assert_breaks(*broken)
+            self.assert_keeps_grants(*broken)
 
     def test_a_rescue_may_replace_one_that_never_started_but_not_one_that_ran(self):
         for phase, kept, broken in [("installing", 0, []), ("installing", 40, ["healthy chains"]),
@@ -173,7 +172,7 @@ class DoctoredHistories(unittest.TestCase):
                              grants=[grant(0), {**grant(20), "phase": phase}])
             self.script.tell(A, "running", [0, 40])
             self.script.tell(A, "running", [kept])
-            self.assert_breaks(*broken)
+            self.assert_keeps_grants(*broken)
 
     def test_a_grant_that_replaces_a_standby_is_no_rescue(self):
         twinned = {**A, "standby": True}
@@ -181,7 +180,7 @@ class DoctoredHistories(unittest.TestCase):
                          grants=[grant(0), {**grant(20), "phase": "installing"}])
         self.script.tell(twinned, "running", [0, 40])
         self.script.tell(twinned, "running", [0])
-        self.assertTrue(list(check_service.healthy_chains_keep_their_grants(History(self.script.entries))))
+        self.assert_keeps_grants("healthy chains")
 
     def test_a_late_revocation_unless_the_majority_was_away(self):
         for away, broken in [([0], ["two seconds"]), ([0, 1], [])]:
@@ -241,7 +240,7 @@ class DoctoredHistories(unittest.TestCase):
             self.script.tell(A, "displaced", [0], reason="suspect", message="Why.")
             self.script.time += 2
             self.script.tell(A, "running", [0])
-            found = check_service.no_chain_returns_to_a_failed_path(History(self.script.entries))
+            found = repairs.no_chain_returns_to_a_failed_path(History(self.script.entries))
             self.assertEqual([violation.promise for violation in found], broken)
 
     def test_a_grant_on_a_node_that_failed_long_ago(self):
@@ -402,4 +401,42 @@ class DoctoredHistories(unittest.TestCase):
             self.setUp()
             self.script.delivery(100, 0, 0)
             self.script.delivery(cycles, 0, lost)
-            self.assert_breaks("on time")
+            self.assert_breaks("on time", *["healthy chains"] * lost)
+
+    def test_counts_that_fall(self):
+        self.script.delivery(100, 0, 0)
+        self.script.delivery(99, 0, 0)
+        self.script.delivery(200, 0, 0)
+        self.assert_breaks("counts never fall")
+
+    def test_healthy_chains_that_are_late_too_often(self):
+        for late, broken in [(1, []), (2, ["on time"])]:
+            self.setUp()
+            self.script.delivery(0, 0, 0)
+            self.script.time += 10
+            self.script.delivery(1100, late, 0)
+            self.assert_breaks(*broken)
+
+    def test_a_step_of_plant_time(self):
+        for step_us, broken in [(0, []), (100000, ["in doubt, never grant"])]:
+            self.setUp()
+            for plant_us in (1000000, 2000000 + step_us):
+                self.script.call("GET", "/v1/cluster", 200, {"plant_us": plant_us}, since=self.script.time + 0.99)
+            self.assert_breaks(*broken)
+
+    def test_a_grant_on_a_failed_part_or_a_bad_link_by_the_leaders_own_clock(self):
+        for how, seconds, is_late in [("cut", 0.5, False), ("cut", 0.7, True), ("bad link", 2.4, False),
+                                      ("bad link", 2.6, True)]:
+            self.setUp()
+            self.script.fault(how, 10, nodes=["backbone"])
+            self.script.time += 3
+            self.script.tell(B, "admitted", [1], changed={"at": f"1970-01-01T00:00:0{3.1 + seconds:.3f}Z"})
+            self.assertEqual("failed_parts_get_no_grant" in self.broken_rules(), is_late)
+
+    def test_a_ledger_that_fails_verify(self):
+        self.script.entries.append({"kind": "audit", "revision": 2, "faults": "a is not proven"})
+        self.assert_breaks("on time")
+
+    def test_a_process_that_dies_by_itself(self):
+        self.script.entries.append({"kind": "trouble", "message": "controller-0 had stopped by itself"})
+        self.assert_breaks("recovers")

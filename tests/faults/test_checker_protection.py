@@ -1,9 +1,5 @@
 """The checker passes a good history of protected chains, and names the broken promise in each doctored one."""
-import unittest
-
-import check
-from history import History
-from script import Script
+from script import ScriptedTest
 
 DEVICES = {"nodes": ["sensor", "east", "valve"], "links": ["sensor.east", "valve.east"]}
 
@@ -31,9 +27,9 @@ def exposed(node, *more):
             "links": [*DEVICES["links"], "rack-a.east", f"{node}.rack-a"]}
 
 
-class DoctoredHistories(unittest.TestCase):
+class DoctoredHistories(ScriptedTest):
     def setUp(self):
-        self.script = Script()
+        super().setUp()
         self.admit("a", "spare-1", 0)
 
     def admit(self, name, node, slot, stage=(), spec=(), **changes):
@@ -54,10 +50,6 @@ class DoctoredHistories(unittest.TestCase):
 
     def revoke(self):
         self.change("a", state="revoked", grants=[], fallbacks=[], reason="no_room", message="Why.")
-
-    def assert_breaks(self, *promises):
-        found = check.violations(History(self.script.entries), timed=True)
-        self.assertEqual({violation.promise for violation in found}, set(promises), check.describe(found))
 
     def test_the_reserve_is_shared_between_failures_but_not_within_one(self):
         for third, broken in [("spare-2", []), ("spare-1", ["no overbooking"])]:
@@ -124,7 +116,7 @@ class DoctoredHistories(unittest.TestCase):
 
     def test_a_repair_may_be_taken_back_only_within_its_two_seconds(self):
         for wait, broken in [(-0.5, []), (0.5, ["healthy chains"])]:
-            self.script = Script()
+            super().setUp()
             self.admit("b", "spare-2", 10, spec={"protection": "none"}, fallbacks=[])
             self.script.fault("kill", 1.5, nodes=["spare-2"])
             self.change("b", state="displaced", reason="path_suspect", message="Why.")

@@ -1,24 +1,16 @@
 """The checker allows timed changes and readmission as they are promised, and no more."""
-import unittest
+from script import ScriptedTest, grant, spec
 
-import check
-from history import History
-from script import Script, grant, spec
-
-AT, LATE, EARLY = "2031-05-04T06:00:00.000Z", "2031-05-04T06:00:00.020Z", "2031-05-04T05:00:00.000Z"
+AT, LATE, EARLY = "1970-01-01T00:00:10.000Z", "1970-01-01T00:00:10.020Z", "1970-01-01T00:00:09.900Z"
 A, B, NEXT_A = spec("a", 1), spec("b", 2), {**spec("a", 3), "bytes": 999}
 
 
-class TimedHistories(unittest.TestCase):
+class TimedHistories(ScriptedTest):
     def setUp(self):
-        self.script = Script()
+        super().setUp()
         for slot, chain in enumerate((A, B)):
             self.script.put(chain, slot)
             self.script.tell(chain, "running", [slot])
-
-    def assert_breaks(self, *promises):
-        found = check.violations(History(self.script.entries), timed=True)
-        self.assertEqual({violation.promise for violation in found}, set(promises), check.describe(found))
 
     def set_changeover(self, code=200):
         """It moves a and retires b."""
@@ -63,7 +55,29 @@ class TimedHistories(unittest.TestCase):
     def test_an_early_switch(self):
         self.set_changeover()
         self.switch(EARLY)
-        self.assert_breaks("atomic")
+        self.assert_breaks("timed")
+
+    def test_a_switch_that_is_late_or_never_made(self):
+        for is_made in (True, False):
+            self.setUp()
+            self.set_changeover()
+            self.script.time += 3
+            self.switch() if is_made else self.script.put(spec("c", 4), 3)
+            self.assert_breaks("timed")
+
+    def test_the_cancel_of_a_revoked_chains_timed_put_is_no_new_revocation(self):
+        script, reason = self.script, {"reason": "path_failed", "message": "Why."}
+        script.fault("kill", 1.5, nodes=["west"])
+        script.tell(A, "revoked", [], **reason)
+        script.time += 20
+        at = "1970-01-01T00:01:00.000Z"
+        status = script.tell(NEXT_A, "admitted", [], grants=[{**grant(2), "upcoming": True}], **reason,
+                             next={"change": "add", "spec": NEXT_A, "at": at, "at_us": 1000, "ready": True})
+        script.call("POST", "/v1/changeovers", 200, {"results": [status]},
+                    {"at": at, "changes": [{"op": "put", "chain": NEXT_A}]}, script.time - 0.5)
+        script.tell(A, "revoked", [], **reason)
+        script.call("DELETE", f"/v1/changeovers/{at}", 200, {"revision": script.revision}, since=script.time - 0.5)
+        self.assert_breaks()
 
     def come_back(self, chain):
         self.script.put(chain, 3)

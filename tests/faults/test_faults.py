@@ -7,6 +7,7 @@ from pathlib import Path
 
 import check
 from campaign import record_run
+from checker.coverage import coverage
 
 # Such a build is slow by itself, which no stall shows.
 SANITIZED = bool(os.environ.get("HOLLOWMERE_SANITIZE"))
@@ -15,13 +16,9 @@ SANITIZED = bool(os.environ.get("HOLLOWMERE_SANITIZE"))
 class PromisesHoldUnderFaults(unittest.TestCase):
     def run_and_check(self, seed, seconds, **cluster):
         folder = Path(tempfile.mkdtemp(prefix="hollowmere-faults-"))
-        history, stall_s = record_run(folder, seed, seconds, **cluster)
-        found, counts = check.violations(history, not SANITIZED, stall_s), check.coverage(history)
-        print(check.tabulate(counts))
-        applied = 0 if SANITIZED else len(check.timed_rules(stall_s))
-        print(f"The longest stall was {1000 * stall_s:.0f} ms, so {applied} of {len(check.timed_rules())} timed "
-              "rules apply.")
-        self.assertFalse(bool(found), f"\n{check.describe(found)}\nThe record and the logs are in {folder}")
+        history = record_run(folder, seed, seconds, **cluster)
+        self.assertFalse(bool(check.report(history, not SANITIZED)), f"The record and the logs are in {folder}")
+        counts = coverage(history)
         for happened in ["faults", "answers 200", "answers 409", "answers missing", "chains running",
                          "revisions with fallbacks"]:
             self.assertGreater(counts[happened], 0, happened)

@@ -8,11 +8,12 @@ from pathlib import Path
 
 import arena
 import check
+from checker.history import History
+from checker.record import Record, load
+from checker.statuses import is_live
 from endpoint import wait_for
-from history import History, is_live
 from injector import RECOVERY_S
 from local_cluster import BINARY, LocalCluster
-from record import Record, load
 from recorder import Recorder
 
 

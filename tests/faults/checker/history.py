@@ -1,0 +1,143 @@
+"""A record, indexed for the checks: the ledger's revisions as the streams told them, and the clients' operations."""
+from bisect import bisect_right
+from collections import Counter, defaultdict
+from itertools import accumulate
+
+from checker.faults import Faults
+from checker.operations import Operation
+from checker.specs import mark
+from checker.statuses import is_live, is_switch, is_waiting, same_status, time_of, unix
+from checker.topology import Paths
+
+
+def _specs_put(before, status):
+    """Those that only a put can have brought. One that was set for a time, asked to come back, or was fallen back on
+    after a trial needs no second."""
+    was_set, is_set = ((one or {}).get("next", {}).get("spec") for one in (before, status))
+    if is_set and is_set != was_set:
+        yield is_set
+    if is_waiting(status) or is_switch(before, status) or before and "failed_change" in status:
+        return
+    if before and is_waiting(before) and "reason" in before and (
+            status["state"] == "revoked" or status["spec"].get("readmit") and status["changed"]["by"] == "cluster"):
+        return  # the spec with which it was revoked shows again
+    may_come_back = before and before["state"] == "revoked" and before["spec"].get("readmit")
+    if not before or mark(before["spec"]) != mark(status["spec"]) or (
+            is_live(status) > is_live(before) and not may_come_back):
+        yield status["spec"]
+
+
+class History:
+    def __init__(self, entries):
+        self.entries = defaultdict(list)
+        for entry in entries:
+            self.entries[entry["kind"]].append(entry)
+        [self.begin] = self.entries["begin"]
+        self.plant = self.begin["plant"]
+        self.first = self.begin["ledger"]["revision"]
+        self.paths = Paths(self.plant)
+        self.cases = Counter()  # what the rules have looked at
+
+        self.events = {}  # revision -> status, as first told
+        self.told_at = {}
+        for event in sorted(self.entries["event"], key=lambda event: event["at"]):
+            if "id" in event["line"]:
+                self.events.setdefault(event["line"]["revision"], event["line"])
+                self.told_at.setdefault(event["line"]["revision"], event["at"])
+        self._tellings = list(zip(self.told_at.values(), accumulate(self.told_at, max)))
+        self.events = dict(sorted(self.events.items()))
+        self.last = max(self.events, default=self.first)
+
+        self.chains = defaultdict(list)  # id -> its statuses in order
+        for status in [*self.begin["ledger"]["chains"], *self.events.values()]:
+            self.chains[status["id"]].append(status)
+        self.chains = dict(self.chains)
+
+        attempts = defaultdict(list)
+        for call in self.entries["call"]:
+            attempts[call["op"]].append(call)
+        self.operations = sorted(map(Operation, attempts.values()), key=lambda operation: operation.start)
+        self.changes = [change for operation in self.operations for change in operation.changes]
+
+        self.faults = Faults(self)
+
+        self.put_at = defaultdict(list)  # a spec's mark -> the revisions at which it came into force, or was set to
+        self.retired_at = defaultdict(list)  # id -> the revisions at which it became retired, other than at a set time
+        for before, status in self.transitions():
+            if status["state"] == "retired" and (before is None or before["state"] != "retired"):
+                if not (is_switch(before, status) or before and is_waiting(before) and self.may_cancel(before, status)):
+                    self.retired_at[status["id"]].append(status["revision"])
+            for spec in _specs_put(before, status):
+                self.put_at[mark(spec)].append(status["revision"])
+
+    def may_cancel(self, before, status):
+        """Whether a request to cancel the timed change of one status can have led to the next."""
+        return any(operation.method == "DELETE" and operation.at == time_of(before)
+                   and operation.start < self.told_at[status["revision"]]
+                   and (operation.answer["code"] == 200 if operation.answer else operation.was_in_doubt)
+                   for operation in self.operations)
+
+    def is_revocation(self, before, status):
+        """A revoked chain whose timed put has a place is admitted, and a cancel leaves it revoked as it was."""
+        if not before or before["state"] == "revoked" or status["state"] != "revoked":
+            return False
+        return not (is_waiting(before) and "reason" in before and self.may_cancel(before, status))
+
+    def accepted(self, path):
+        return [operation for operation in self.operations if operation.path == path and operation.method != "GET"
+                and operation.answer and operation.answer["code"] == 200]
+
+    def maintenance(self):
+        """Yields each cordon or drain with the uncordon that ended it, or None; one client does them in turn."""
+        operations = self.accepted("/v1/maintenance")
+        for first, ended in zip(operations, [*operations[1:], None]):
+            if first.body["action"] != "uncordon":
+                yield first, ended
+
+    def reads(self, path):
+        return [call for call in self.entries["call"]
+                if (call["method"], call["path"].partition("?")[0], call["code"]) == ("GET", path, 200)]
+
+    def stamped_at(self, status):
+        """The leader's own time for a revision, or None if its wall clock may have been wrong."""
+        told_at = self.told_at[status["revision"]]
+        is_true = "at" in status.get("changed", {}) and self.faults.clocks_were_true(told_at - 5, told_at)
+        return min(told_at, unix(status["changed"]["at"])) if is_true else None
+
+    def decided_at(self, status):
+        """A watcher can be seconds behind on a large plant, so the leader's stamp is better."""
+        return self.stamped_at(status) or self.told_at[status["revision"]]
+
+    def story(self, chain_id, start, end):
+        """Its status at the start, if it had one, and each later one until the end."""
+        statuses = self.chains.get(chain_id, [])
+        first, last = (bisect_right(statuses, self.revision_at(time), key=lambda status: status["revision"])
+                       for time in (start, end))
+        return statuses[max(first - 1, 0):last]
+
+    def revision_at(self, time):
+        """The newest revision that a stream had told by then."""
+        count = bisect_right(self._tellings, time, key=lambda telling: telling[0])
+        return self._tellings[count - 1][1] if count else self.first
+
+    def status_at(self, chain_id, revision):
+        statuses = self.chains.get(chain_id, [])
+        count = bisect_right(statuses, revision, key=lambda status: status["revision"])
+        return statuses[count - 1] if count else None
+
+    def next_status(self, chain_id, revision):
+        statuses = self.chains.get(chain_id, [])
+        count = bisect_right(statuses, revision, key=lambda status: status["revision"])
+        return statuses[count] if count < len(statuses) else None
+
+    def revision_before(self, revision):
+        """The revision that the chain had until this one changed it."""
+        before = self.status_at(self.events[revision]["id"], revision - 1)
+        return before["revision"] if before else 0
+
+    def transitions(self):
+        for revision, status in self.events.items():
+            yield self.status_at(status["id"], revision - 1), status
+
+    def is_told(self, status):
+        return same_status(status, self.status_at(status["id"], status["revision"]))

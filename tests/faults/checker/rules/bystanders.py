@@ -1,0 +1,117 @@
+"""A chain that no fault has touched keeps its state and its grants."""
+from collections import defaultdict
+from math import inf
+
+from checker.faults import DEAF, FAILED_S, SUSPECT_S, begun
+from checker.rules import Violation
+from checker.rules.repairs import NOTICED_S, REPAIR_S
+from checker.specs import mark
+from checker.statuses import is_live, new_grants, present
+
+# The work that a fault or a drain began can end this long after it, since the controllers may be away meanwhile.
+AFTERMATH_S = 15
+
+
+def _false_alarm_is_explained(history, statuses, at, within):
+    return history.faults.stall_on(statuses, at - within, at) >= SUSPECT_S
+
+
+def healthy_chains_stay(history):
+    for before, status in history.transitions():
+        state = status["state"]
+        if not (history.is_revocation(before, status) or before and before["state"] != state == "displaced"):
+            continue
+        history.cases[f"{state} chains traced to a fault"] += 1
+        at = history.decided_at(status)
+        if history.faults.touching(status["id"], at, history.told_at[status["revision"]]):
+            continue
+        if state == "displaced" and history.faults.during(at, at, DEAF, after=1) and all(
+                grant["phase"] == "installing" for grant in present(status) if "spec" not in grant):
+            continue  # its spec has yet to start, and an agent on its path cannot be told
+        story = history.story(status["id"], at - REPAIR_S, at) + [before, status]
+        within = NOTICED_S if history.stamped_at(status) else REPAIR_S
+        yield Violation("healthy chains", f"{status['id']} is {state} at revision {status['revision']} with no fault "
+                        f"on its path: {status.get('message')}",
+                        _false_alarm_is_explained(history, [before, status], at, within) if state == "displaced"
+                        else history.faults.stall_on(story, at - REPAIR_S, at) >= FAILED_S)
+
+
+def _was_only_a_rescue(history, grant, status):
+    """It was added while the chain was displaced, and the chain still has in force every grant that it had then.
+
+    If some of those had started, the others were earlier rescues, and may be gone, unless one may have been a standby.
+    """
+    def held(one, but=("draining",)):
+        return [other["hops"] for other in one["grants"] if other.get("phase") not in but]
+
+    before = history.status_at(status["id"], status["revision"] - 1)
+    while before and any(other["hops"] == grant["hops"] for other in before["grants"]):
+        before = history.status_at(status["id"], before["revision"] - 1)
+    if not (before and before["state"] == "displaced" and held(before)):
+        return False
+    started = [] if status["spec"].get("standby") else held(before, ("draining", "installing"))
+    return all(hops in held(status) for hops in started or held(before))
+
+
+def _was_taken_back(history, status, faults):
+    """A repair may give way within its own two seconds, which displaces the chain again."""
+    since = history.revision_at(history.told_at[status["revision"]] - REPAIR_S)
+    return status["state"] == "displaced" and any(
+        since < earlier["revision"] < status["revision"] and earlier["state"] == "displaced"
+        and _is_hit(history, earlier, faults) for earlier in history.chains[status["id"]])
+
+
+def _is_hit(history, status, faults):
+    return any(history.faults.hits(fault, status, grant) for fault in faults for grant in status["grants"])
+
+
+def _may_be_merged(status):
+    return any(hop.get("seats", 1) > 1 for grant in status["grants"] for hop in grant["hops"])
+
+
+def _moves_on_request(history):
+    """When a request may have moved other chains, and which: None for any, if its answer cannot tell.
+
+    A request that is refused has moved nothing, unless a repair took the room that it had made.
+    """
+    for operation in history.operations:
+        if not operation.dry_run and ("make_room" in operation.query or operation.path == "/v1/rebalance"):
+            answer, until = operation.answer, operation.attempts[-1]["end"] + AFTERMATH_S
+            met_a_fault = any(begun(fault) - 1 < until and operation.start < fault["end"] + REPAIR_S
+                              for fault in history.faults.in_plant)
+            if operation.was_in_doubt or answer and answer["code"] != 200 and met_a_fault:
+                yield operation.start, until, None
+            elif answer:
+                yield operation.start, until, answer["reply"].get("moved", [])
+
+
+def healthy_chains_keep_their_grants(history):
+    """Only a fault on its path may take a chain's grant. A drain, a request for room, the merging of batches and the
+    search for missing protection may move it, but never revoke it."""
+    drains = [{"nodes": first.body["nodes"], "start": first.start, "end": ended.answer["end"] if ended else inf}
+              for first, ended in history.maintenance() if first.body["action"] == "drain"]
+    requests, lacked_at = list(_moves_on_request(history)), defaultdict(lambda: -inf)
+    for before, status in history.transitions():
+        if not is_live(before) or status["state"] == "retired" or mark(before["spec"]) != mark(status["spec"]):
+            continue
+        at = history.told_at[status["revision"]]
+        if before.get("protection_missing") or any("without" in grant for grant in before["grants"]):
+            lacked_at[status["id"]] = at
+        is_improved = at < lacked_at[status["id"]] + AFTERMATH_S or _may_be_merged(before)
+        if status["state"] in ("running", "admitted") and (is_improved or any(
+                since < at < until and (moved is None or status["id"] in moved) for since, until, moved in requests)):
+            continue
+        # A grant that has not started can be given up, say when its agent is out of reach, if the chain lives on.
+        if any("spec" not in grant and not (is_live(status) and grant.get("phase") == "installing")
+               and not _was_only_a_rescue(history, grant, status) for grant in new_grants(status, before)):
+            excuses = [fault for fault in history.faults.in_plant + drains * is_live(status)
+                       if begun(fault) - 1 < at < fault["end"] + AFTERMATH_S]
+            if not (_is_hit(history, before, excuses) or _was_taken_back(history, status, excuses)):
+                alarm = next((history.told_at.get(one["revision"], at) for one in history.story(
+                    status["id"], at - AFTERMATH_S, at)[::-1] if one["state"] == "displaced"), at)
+                yield Violation("healthy chains", f"{status['id']} lost a grant at revision {status['revision']}",
+                                _false_alarm_is_explained(history, [before], alarm, REPAIR_S))
+
+
+RULES = []
+TIMED_RULES = [healthy_chains_stay, healthy_chains_keep_their_grants]

@@ -1,0 +1,77 @@
+"""A spec as a graph, of which a line is the simplest. A message is a source's node, or the index of a stage."""
+
+
+def mark(spec):
+    """What tells the spec of one request from every other's."""
+    return spec["id"], spec["deadline_us"], spec.get("bytes"), spec.get("labels", {}).get("serial")
+
+
+def is_doomed(spec):
+    """Its client meant it to fail its trial."""
+    return "doomed" in spec.get("labels", {})
+
+
+def period_us(plant, spec):
+    """The time between two cycles, as the sink counts them."""
+    return 1e6 / spec["rate_hz"] if "rate_hz" in spec else spec.get("period_us", plant["cycle_us"])
+
+
+def startup_s(spec):
+    return sum(stage.get("startup_us", 0) for stage in spec["stages"]) / 1e6
+
+
+def sources(spec):
+    """The bytes that each sends, by node."""
+    listed = spec.get("sources") or [{"node": spec["source"], "bytes": spec["bytes"]}]
+    return {source["node"]: source["bytes"] for source in listed}
+
+
+def _message(spec, name):
+    return next((index for index, stage in enumerate(spec["stages"]) if stage.get("name") == name), name)
+
+
+def inputs(spec, index):
+    if "from" in spec["stages"][index]:
+        return [_message(spec, name) for name in spec["stages"][index]["from"]]
+    return [index - 1] if index else list(sources(spec))
+
+
+def sinks(spec):
+    """The message and the deadline of each, by node and in the spec's order."""
+    last = len(spec["stages"]) - 1 if spec["stages"] else next(iter(sources(spec)))
+    return {sink["node"]: (_message(spec, sink["from"]) if "from" in sink else last,
+                           sink.get("deadline_us", spec["deadline_us"]))
+            for sink in spec.get("sinks") or [{"node": spec["sink"]}]}
+
+
+def size(spec, message):
+    return sources(spec)[message] if isinstance(message, str) else spec["stages"][message]["out_bytes"]
+
+
+def job_slots(stage, node, slot_us):
+    """For a batch of 1, 2, ... frames."""
+    stated = [us for label, us in stage.get("wcet_us_on", {}).items() if label in node.get("labels", [])]
+    lists = [us if isinstance(us, list) else [us] for us in stated or [stage["wcet_us"]]]
+    return tuple(-(-max(times) // slot_us) for times in zip(*lists))
+
+
+def programs(spec):
+    return {stage.get("program") for stage in spec["stages"]}
+
+
+def hops(grant):
+    """Each hop, with the indexes of those that it follows and the message that leaves it."""
+    messages, jobs = [], 0
+    for index, hop in enumerate(grant["hops"]):
+        after = hop.get("after", [index - 1] if index else [])
+        if "node" in hop:
+            messages.append(hop.get("stage", jobs))
+            jobs += 1
+        else:
+            messages.append(messages[after[0]] if after else hop["from"])
+        yield hop, after, messages[-1]
+
+
+def jobs(spec, grant):
+    """The node, the index and the stage of each."""
+    return [(hop["node"], index, spec["stages"][index]) for hop, _, index in hops(grant) if "node" in hop]

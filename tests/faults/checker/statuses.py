@@ -1,0 +1,79 @@
+"""What a status says."""
+from datetime import datetime
+
+OVER = ("revoked", "retired")
+STATUS_FIELDS = ("id", "state", "revision", "spec", "grants", "reason", "message", "fallbacks", "exposed", "gap_us",
+                 "protection_missing", "standby_missing", "degraded", "unheard", "next", "without", "failed_change")
+
+
+def same_status(one, other):
+    return one is not None and other is not None and all(one.get(name) == other.get(name) for name in STATUS_FIELDS)
+
+
+def is_live(status):
+    return status is not None and status["state"] not in OVER
+
+
+def spec_of(status, grant):
+    return grant.get("spec", status["spec"])
+
+
+def unix(stamp):
+    return datetime.fromisoformat(stamp).timestamp()
+
+
+def time_of(status):
+    """The time that its next change is set for, in seconds since 1970, or None."""
+    return unix(status["next"]["at"]) if status and "next" in status else None
+
+
+def is_waiting(status):
+    """It has no spec in force until its time."""
+    return status.get("next", {}).get("change") == "add"
+
+
+def is_switch(before, status):
+    """Whether the status is what the timed change of the one before asked for."""
+    if not before or "next" not in before or "next" in status:
+        return False
+    if "spec" not in before["next"]:
+        return status["state"] == "retired"
+    return is_live(status) and status["spec"] == before["next"]["spec"]
+
+
+def in_force(grants):
+    """Without those of a timed change, which carry nothing yet."""
+    return [grant for grant in grants if not grant.get("upcoming")]
+
+
+def present(status):
+    """The grants that carry the chain now, or are about to."""
+    return [grant for grant in in_force(status["grants"]) if grant.get("phase") != "draining"]
+
+
+def fallbacks(status):
+    return status.get("fallbacks", [])
+
+
+def parts_of(listing):
+    """Of a fault, or of anything else that lists nodes and links."""
+    return listing.get("nodes", []) + listing.get("links", [])
+
+
+def covered(fallback):
+    return set(parts_of(fallback["covers"]))
+
+
+def new_grants(before, status):
+    had = [grant["hops"] for grant in before["grants"]] if before else []
+    return [grant for grant in status["grants"] if grant["hops"] not in had]
+
+
+def new_paths(before, status):
+    """Grants and fallbacks that take new room. A fallback that becomes a grant takes none."""
+    had = [grant["hops"] for grant in before["grants"] + fallbacks(before)] if before else []
+    return [grant for grant in status["grants"] + fallbacks(status) if grant["hops"] not in had]
+
+
+def lost_cycles(counts):
+    return counts["cycles"] - counts["on_time"] - counts["missed"]["jitter"]

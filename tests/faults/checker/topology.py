@@ -1,0 +1,73 @@
+"""Which parts a grant depends on, and which of them a chain could do without."""
+from collections import defaultdict
+
+from checker import specs
+from checker.statuses import covered, fallbacks, in_force, is_live, is_waiting
+
+
+def may_run(stage, node):
+    has_labels = set(stage.get("needs", [])) <= set(node.get("labels", []))
+    return node["kind"] == "edge" and has_labels and (not stage.get("on") or node["id"] in stage["on"])
+
+
+class Paths:
+    def __init__(self, plant):
+        self.nodes = {node["id"]: node for node in plant["nodes"]}
+        self._parts = {link["id"]: {link["id"], link["a"], link["b"]} for link in plant["links"]}
+        self._ports = defaultdict(list)
+        for link in plant["links"]:
+            self._ports[link["a"]].append((link["id"], link["b"]))
+            self._ports[link["b"]].append((link["id"], link["a"]))
+
+    def parts(self, grant):
+        return set().union(*(self._parts[hop["link"]] for hop in grant["hops"] if "link" in hop))
+
+    def neighbours(self, node):
+        return {to for _, to in self._ports[node]}
+
+    def way_to(self, grant, sink):
+        """The parts that one sink's results pass."""
+        ways = []
+        for hop, after, _ in specs.hops(grant):
+            ways.append(self._parts.get(hop.get("link"), set()).union(*(ways[index] for index in after)))
+        return set().union(*(way for hop, way in zip(grant["hops"], ways)
+                             if sink in self._parts.get(hop.get("link"), ()) and hop["from"] != sink))
+
+    def touches(self, grant, parts):
+        return not self.parts(grant).isdisjoint(parts)
+
+    def is_cut(self, status, parts):
+        """Every grant needs one of these parts, and no fallback leads around them."""
+        if is_waiting(status):
+            return False
+        return all(self.touches(grant, parts) for grant in in_force(status["grants"])) and all(
+            self.touches(one, parts) or covered(one).isdisjoint(parts) for one in in_force(fallbacks(status)))
+
+    def is_stranded(self, status, parts):
+        """Neither over, nor waiting for its time, nor running clear of these parts."""
+        has_no_way = status["state"] != "running" or self.is_cut(status, parts)
+        return is_live(status) and not is_waiting(status) and has_no_way
+
+    def vital(self, grants, its_fallbacks):
+        """The parts that every grant needs and no fallback covers."""
+        return set.intersection(*map(self.parts, grants)).difference(*map(covered, its_fallbacks))
+
+    def must_survive(self, spec, part):
+        """Its protection names the part, and the topology has a way around it, however full or slow."""
+        is_edge = self.nodes.get(part, {}).get("kind") == "edge"
+        if spec.get("protection") not in (("full", "edge") if is_edge else ("full",)) or part in specs.sources(spec):
+            return False
+        made_at = {source: {source} for source in specs.sources(spec)}
+        for index, stage in enumerate(spec["stages"]):
+            reached = [made_at[message] | self._reached(made_at[message], part)
+                       for message in specs.inputs(spec, index)]
+            made_at[index] = {node for node in set.intersection(*reached) if may_run(stage, self.nodes[node])}
+        return all(sink in self._reached(made_at[message], part) for sink, (message, _) in specs.sinks(spec).items())
+
+    def _reached(self, senders, without):
+        reached, senders = set(), list(senders)
+        while senders:
+            fresh = {to for link, to in self._ports[senders.pop()] if without not in (link, to)} - reached
+            reached |= fresh
+            senders += [node for node in fresh if self.nodes[node]["kind"] == "switch"]
+        return reached

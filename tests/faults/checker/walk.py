@@ -1,0 +1,84 @@
+"""Carries one instance along a grant with no jitter at all. Any grant with a proof must survive that."""
+from collections import namedtuple
+from math import ceil
+
+from checker import specs
+from checker.books import limits_of
+from checker.topology import may_run
+
+Arrival = namedtuple("Arrival", "node message time_us may_leave")
+
+
+class Stuck(Exception):
+    pass
+
+
+class Walk:
+    def __init__(self, plant):
+        self.slot_us, self.clock_error_us = plant["slot_us"], plant.get("clock_error_us", 0)
+        self.links = {link["id"]: link for link in plant["links"]}
+        self.limits = limits_of(plant)
+        self.nodes = {node["id"]: node for node in plant["nodes"]}
+
+    def fault(self, spec, grant, wait_us):
+        arrivals = []
+        try:
+            for hop, after, message in specs.hops(grant):
+                taken = [arrivals[index] for index in after]
+                if not taken and message in specs.sources(spec):
+                    taken = [Arrival(message, message, grant["release_us"], True)]
+                arrivals.append((self._cross if "link" in hop else self._compute)(spec, hop, message, taken))
+        except Stuck as stuck:
+            return str(stuck)
+        for sink, (message, deadline_us) in specs.sinks(spec).items():
+            times = [one.time_us for one in arrivals if one[:2] == (sink, message)]
+            if not times and sink not in grant.get("without", []):
+                return f"does not bring {sink} its result"
+            if times and wait_us + min(times) - grant["release_us"] > deadline_us:
+                return f"misses the deadline of {sink}"
+        return None
+
+    def _cross(self, spec, hop, message, taken):
+        link, at = self.links[hop["link"]], hop["from"]
+        if [(one.node, one.may_leave) for one in taken] != [(at, True)] or at not in (link["a"], link["b"]):
+            raise Stuck(f"cannot take {link['id']} from {at}")
+        ready = ceil(taken[0].time_us / self.slot_us)
+        if not (done := self._sent(hop["runs"], ready, specs.size(spec, message), self.limits[link["id"], at])):
+            raise Stuck(f"has too little budget on {link['id']}")
+        to = link["b"] if at == link["a"] else link["a"]
+        return Arrival(to, message, done * self.slot_us + link.get("delay_us", 0) + self.clock_error_us,
+                       self.nodes[to]["kind"] == "switch")
+
+    def _compute(self, spec, hop, index, taken):
+        node = self.nodes[hop["node"]]
+        if index >= len(spec["stages"]) or not may_run(spec["stages"][index], node):
+            raise Stuck(f"has no stage that may run on {node['id']}")
+        stage, wanted = spec["stages"][index], specs.inputs(spec, index)
+        come = {one.message for one in taken if one.node == node["id"]}
+        if not come <= set(wanted) or len(come) < max(len(taken), stage.get("min_inputs", len(wanted))):
+            raise Stuck(f"does not bring stage {index} its inputs")
+        ready = ceil(max(one.time_us for one in taken) / self.slot_us)
+        slots = specs.job_slots(stage, node, self.slot_us)[hop.get("seats", 1) - 1]
+        if not (done := self._computed(hop["runs"], ready, slots)):
+            raise Stuck(f"has too little budget on {node['id']}")
+        return Arrival(node["id"], index, done * self.slot_us, True)
+
+    @staticmethod
+    def _sent(runs, ready, size, capacity):
+        """A frame lies within one slot's amount, or within a series of slots that are held whole."""
+        frames = [max(min(size - sent, 1500), 42) + 42 for sent in range(0, max(size, 1), 1500)]
+        room, series_ends = 0, None
+        for first, count, amount in runs:
+            for slot in range(max(first, ready), first + count):
+                room = amount + (room if amount == capacity and slot == series_ends else 0)
+                series_ends = slot + 1 if amount == capacity else None
+                while frames and frames[0] <= room:
+                    room -= frames.pop(0)
+                if not frames:
+                    return slot + 1
+        return None
+
+    @staticmethod
+    def _computed(runs, ready, slots):
+        return next((max(first, ready) + slots for first, count, _ in runs
+                     if max(first, ready) + slots <= first + count), None)

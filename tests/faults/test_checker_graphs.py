@@ -1,0 +1,58 @@
+"""The checker books the seats of batches and the messages of graphs, and walks a graph's grant."""
+import copy
+
+from script import ScriptedTest
+
+
+def link(name, sender, slot, **more):
+    return {"link": name, "from": sender, "runs": [[slot, 1, 142]], **more}
+
+
+GRAPH = {"id": "g", "deadline_us": 30000,
+         "sources": [{"node": "sensor", "bytes": 100}, {"node": "plc-0", "bytes": 100}],
+         "stages": [{"name": "fuse", "wcet_us": 100, "out_bytes": 100}],
+         "sinks": [{"node": "valve"}, {"node": "plc-1", "from": "sensor", "deadline_us": 1000}]}
+HOPS = [link("sensor.east", "sensor", 0), link("busy.east", "east", 2), link("plc-1.east", "east", 2, after=[0]),
+        link("plc-0.east", "plc-0", 0, after=[]), link("busy.east", "east", 2),
+        {"node": "busy", "runs": [[4, 1, 1]], "after": [1, 4]}, link("busy.east", "busy", 5),
+        link("valve.east", "east", 7)]
+
+
+class GraphsAndBatches(ScriptedTest):
+    def admit(self, chain, *grants):
+        since = self.script.time + 0.5
+        status = self.script.tell(chain, "admitted", [], grants=[{"release_us": 0, "hops": hops} for hops in grants])
+        self.script.call("PUT", f"/v1/chains/{chain['id']}", 200, status, chain, since)
+
+    def test_a_good_graph_passes(self):
+        self.admit(GRAPH, HOPS)
+        self.assert_breaks()
+
+    def test_a_join_that_lacks_an_input_or_starts_before_one_and_a_late_sink(self):
+        for index, change in [(5, {"after": [1]}), (4, {"runs": [[3, 1, 142]]}), (2, {"runs": [[9, 1, 142]]})]:
+            self.setUp()
+            self.admit(GRAPH, [hop | change if i == index else hop for i, hop in enumerate(HOPS)])
+            self.assert_breaks("on time")
+
+    def test_only_the_same_message_shares_a_slot(self):
+        for other, broken in [(1, []), (4, ["no overbooking"])]:
+            self.setUp()
+            first, second = copy.deepcopy(HOPS), copy.deepcopy(HOPS)
+            first[1]["runs"] = second[other]["runs"] = [[2, 1, 8000]]
+            self.admit(GRAPH, first, second)
+            self.assert_breaks(*broken)
+
+    def seat(self, name, first, seats=2, program="p"):
+        """One frame takes two slots of the busy node's only lane, and two take four."""
+        job = {"node": "busy", "runs": [[first, 2 * seats, 1]], "seats": seats}
+        self.admit({"id": name, "source": "sensor", "sink": "valve", "deadline_us": 30000, "bytes": 100,
+                    "stages": [{"program": program, "wcet_us": [250, 500], "out_bytes": 100}]},
+                   [*HOPS[:2], job, link("busy.east", "busy", 20), link("valve.east", "east", 22)])
+
+    def test_a_batch_takes_a_lane_for_as_long_as_its_frames_need(self):
+        for others, broken in [([(4, 2)], []), ([(6, 1)], []), ([(4, 2), (6, 1)], ["no overbooking"]),
+                               ([(4, 2), (4, 2)], ["no overbooking"]), ([(4, 2, "q")], ["no overbooking"])]:
+            self.setUp()
+            for index, seat in enumerate([(4, 2), *others]):
+                self.seat(f"c{index}", *seat)
+            self.assert_breaks(*broken)

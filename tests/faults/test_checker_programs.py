@@ -1,0 +1,86 @@
+"""The checker passes what attached programs rightly see, and catches each kind of spoiled frame."""
+from script import ScriptedTest, grant, spec
+
+OLD = {**spec("a", 1), "attached": True}
+NEW = {**OLD, "bytes": 999}
+PERIOD_US, FRAMES, SWITCH = 10000, 8, 4
+
+
+class Frames(ScriptedTest):
+    """A timed change takes effect at the fifth of eight frames."""
+
+    def setUp(self):
+        super().setUp()
+        script, at = self.script, "1970-01-01T00:00:06.000Z"
+        script.put(OLD, 0)
+        script.tell(OLD, "running", [0])
+        following = {"change": "move", "spec": NEW, "at": at, "at_us": SWITCH * PERIOD_US, "ready": True}
+        status = script.tell(OLD, "running", [], grants=[grant(0), {**grant(2), "spec": NEW, "upcoming": True}],
+                             next=following)
+        script.call("POST", "/v1/changeovers", 200, {"results": [status]},
+                    {"at": at, "changes": [{"op": "put", "chain": NEW}]}, since=3.5)
+        script.tell(NEW, "running", [2])
+        self.turns, self.results = [], []
+        for k in range(FRAMES):
+            both = {"name": "a", "chain": "a", "pid": 1, "instance": k * PERIOD_US, "at": 6 + (k - SWITCH) / 100}
+            version = (OLD if k < SWITCH else NEW)["bytes"]
+            self.turns.append({"kind": "turn", "role": "source", "node": "cam-0", "version": version, **both})
+            self.results.append({"kind": "result", "role": "sink", "node": "plc-0", "content": [version, 0], **both,
+                                 "cause": None, "programs": [], "age_us": 1000, "late_us": -1000})
+
+    def assert_finds(self, *rules):
+        self.script.entries += self.turns + self.results
+        self.assertEqual(self.broken_rules(), set(rules))
+
+    def give(self, k, its_spec):
+        self.turns[k]["version"] = self.results[k]["content"][0] = its_spec["bytes"]
+
+    def test_good_frames_pass(self):
+        self.assert_finds()
+
+    def test_a_corrupt_result(self):
+        self.results[2]["content"] = None
+        self.assert_finds("payloads_are_true")
+
+    def test_a_result_by_another_program(self):
+        self.results[2]["programs"] = ["stranger"]
+        self.assert_finds("payloads_are_true")
+
+    def test_a_stage_that_gets_a_corrupt_frame(self):
+        self.turns.append({**self.turns[0], "role": "stage", "stage": 1, "version": None, "inputs": [None]})
+        self.assert_finds("payloads_are_true")
+
+    def test_a_repeated_result(self):
+        self.results.insert(2, self.results[2])
+        self.assert_finds("results_come_once_and_in_order")
+
+    def test_a_second_turn_in_a_period(self):
+        for entries in (self.turns, self.results):
+            entries.insert(3, {**entries[2], "instance": entries[2]["instance"] + 125})
+        self.assert_finds("no_period_has_two_turns")
+
+    def test_a_frame_that_is_never_told_also_during_a_fault(self):
+        self.script.entries.append({"kind": "fault", "how": "pause", "controllers": [], "nodes": ["west"], "links": [],
+                                    "start": 5, "end": 5.5})
+        del self.results[2]
+        self.assert_finds("each_frame_is_told")
+
+    def test_a_period_with_no_turn(self):
+        del self.turns[2], self.results[2]
+        self.assert_finds("healthy_sources_get_every_turn", "healthy_sinks_get_every_result")
+
+    def test_a_lost_or_late_result_of_a_healthy_chain(self):
+        for change in ({"cause": "lost", "content": None}, {"late_us": 30000}):
+            self.setUp()
+            self.results[2] |= change
+            self.assert_finds("healthy_sinks_get_every_result")
+
+    def test_a_switch_at_another_instance(self):
+        for k, its_spec in [(SWITCH - 1, NEW), (SWITCH, OLD)]:
+            self.setUp()
+            self.give(k, its_spec)
+            self.assert_finds("timed_switches_are_exact")
+
+    def test_a_later_frame_of_the_old_spec(self):
+        self.give(SWITCH + 2, OLD)
+        self.assert_finds("specs_change_at_one_instance", "timed_switches_are_exact")
