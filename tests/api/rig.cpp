@@ -108,8 +108,7 @@ void ScriptedService::publish(std::vector<ChainPtr> events) {
     const std::lock_guard lock(mutex_);
     for (const ChainPtr& event : events) tables_.chains.push_back(event);
     tables_.revision = events.back()->revision;
-    server::History::Garbage garbage;
-    history_.append(std::move(events), garbage);
+    history_.append(std::move(events));
   }
   if (wake_) wake_();
 }
@@ -117,8 +116,7 @@ void ScriptedService::publish(std::vector<ChainPtr> events) {
 void ScriptedService::forget_history(Revision revision) {
   {
     const std::lock_guard lock(mutex_);
-    server::History::Garbage garbage;
-    history_.restart(tables_.revision = revision, garbage);
+    history_.restart(tables_.revision = revision);
   }
   if (wake_) wake_();
 }

@@ -13,8 +13,7 @@ void append(History& history, Revision first, Revision last) {
     chain->revision = revision;
     events.push_back(chain);
   }
-  History::Garbage garbage;
-  history.append(events, garbage);
+  history.append(events);
   for (const ledger::Chore& chore : history.take_chores()) chore();
 }
 
@@ -47,8 +46,7 @@ TEST(History, GivesBackTheRevisionsThatItHasEncoded) {
 TEST(History, NeverBridgesARestart) {
   History history(5000);
   append(history, 1, 10);
-  History::Garbage garbage;
-  history.restart(500, garbage);
+  history.restart(500);
   append(history, 501, 502);
   EXPECT_FALSE(history.read(10, 100));
   EXPECT_EQ(history.read(500, 100)->size(), 2);

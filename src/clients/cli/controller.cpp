@@ -102,6 +102,7 @@ void serve(const Arguments& arguments, const Setup& setup, net::Loop& loop, cons
 int run_controller(const Arguments& arguments) {
   const Setup setup = read_setup(arguments);
   net::raise_open_file_limit();
+  return_free_pages_in_background();
   std::signal(SIGXFSZ, SIG_IGN);  // a limit on file size is then a write error, like a full disk
   net::Loop loop;
   loop.stop_on_signals();

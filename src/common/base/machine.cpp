@@ -10,6 +10,9 @@
 #include <sstream>
 #include <vector>
 
+// Null in a program that is linked without jemalloc.
+extern "C" [[gnu::weak]] int mallctl(const char* name, void* old, std::size_t* old_size, void* value, std::size_t size);
+
 namespace hollowmere {
 namespace {
 
@@ -74,6 +77,11 @@ double usable_tasks() {
   getrlimit(RLIMIT_NPROC, &tasks);
   return std::min(static_cast<double>(tasks.rlim_cur),
                   least_limit([](const fs::path& group) { return limit_in(group / "pids.max"); }));
+}
+
+void return_free_pages_in_background() {
+  bool on = true;
+  if (mallctl != nullptr) mallctl("background_thread", nullptr, nullptr, &on, sizeof on);
 }
 
 }  // namespace hollowmere

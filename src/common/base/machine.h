@@ -17,4 +17,8 @@ double usable_bytes();
 // Processes and threads together.
 double usable_tasks();
 
+// Starts the allocator's own thread. Otherwise free pages go back to the kernel only during their thread's later calls,
+// which an idle planner never makes.
+void return_free_pages_in_background();
+
 }  // namespace hollowmere

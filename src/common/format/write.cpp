@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "analysis/rate_advice.h"
-#include "base/prefetch.h"
 #include "model/graph.h"
 #include "model/pattern.h"
 
@@ -158,18 +157,6 @@ void write_hop(std::string& out, const Grant& grant, const Hop& hop, const Plant
   });
   if (hop.seats > 0) put(out, R"(,"seats":)", +hop.seats);
   out += '}';
-}
-
-// On a large plant, each name is a cache miss.
-void prefetch_names(const Chain& chain, const Plant& plant) {
-  prefetch(&plant.nodes()[chain.spec->sink].id);
-  for (const Holding& holding : chain.grants) prefetch(holding.grant->hops.data(), holding.grant->hops.size());
-  for (const Holding& holding : chain.grants) {
-    for (const Hop& hop : holding.grant->hops) {
-      if (is_link_resource(hop.resource)) prefetch(&plant.links()[index_of_resource(hop.resource)].id);
-      prefetch(&plant.nodes()[plant.from(hop.resource)].id);
-    }
-  }
 }
 
 void open_grant(std::string& out, const Grant& grant, const Plant& plant) {
@@ -405,7 +392,6 @@ void write_next(std::string& out, const Chain& chain, const Plant& plant) {
 }
 
 void write_status(std::string& out, const Chain& chain, const Plant& plant) {
-  prefetch_names(chain, plant);
   put(out, R"({"id":)", chain.id());
   put(out, R"(,"state":)", name_of(chain.state));
   put(out, R"(,"revision":)", chain.revision);

@@ -84,9 +84,9 @@ class LongJobs {
   std::vector<std::weak_ptr<job_pool::Progress>> jobs_;
 };
 
-// Replies come by the hundred, and wait for each other on a loop long before it is full.
+// A loop takes about 40,000 requests a second, and each further one is one more for the controller to wake.
 unsigned thread_count(const Settings& settings) {
-  return settings.threads > 0 ? settings.threads : std::clamp<unsigned>(usable_cores() / 4, 1, 8);
+  return settings.threads > 0 ? settings.threads : std::clamp<unsigned>(usable_cores() / 8, 1, 4);
 }
 
 std::vector<ExecutorPtr> make_loops(unsigned count) {
@@ -102,7 +102,7 @@ class Server::Parts : public http::Handler {
   Parts(server::Service& service, const Settings& settings)
       : settings_(settings),
         loops_(make_loops(thread_count(settings))),
-        pool_(std::make_shared<Executor>("api-pool", std::max(2U, thread_count(settings) / 2), Priority::lower)),
+        pool_(std::make_shared<Executor>("api-pool", std::max(2U, thread_count(settings)), Priority::lower)),
         gate_(service),
         feed_(service, gate_, tally_),
         context_{service, pool_, tally_, feed_, pages_, surveys_, counts_, activity_, gate_, settings_} {

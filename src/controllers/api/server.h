@@ -13,7 +13,7 @@ namespace hollowmere::api {
 struct Settings {
   std::string host = "127.0.0.1";  // an IP address
   std::uint16_t port = 0;          // 0 picks a free one
-  unsigned threads = 0;            // for connections, and half as many for large bodies and replies; 0 fits the cores
+  unsigned threads = 0;            // for connections, and as many for large bodies and replies; 0 fits the cores
   std::string token;               // may do everything; not empty
   std::string read_token;          // may only read; empty if there is none
   std::optional<net::Credentials> credentials;  // if they have a certificate, the server speaks TLS alone

@@ -295,15 +295,6 @@ float CostModel::score(const PathCost& path, float distance, float jobs) {
   return path.rest + links * (savable > 0 ? 10 : 1) + kLateCost * (over - 0.9F * savable);
 }
 
-void CostModel::prefetch(ResourceIndex resource, NodeIndex to) const {
-  bookings_.prefetch(resource);
-  __builtin_prefetch(&plant_.nodes()[to].kind);
-  __builtin_prefetch(&plant_.nodes()[to].removed);
-  if (!is_link_resource(resource)) return;
-  __builtin_prefetch(&plant_.links()[index_of_resource(resource)].a);
-  __builtin_prefetch(&plant_.links()[index_of_resource(resource)].removed);
-}
-
 Leg CostModel::leg(ResourceIndex resource, NodeIndex to, std::size_t layer) {
   Leg leg{.resource = resource, .capacity = plant_.capacity(resource), .work = work_on(resource, layer)};
   const auto work = static_cast<float>(leg.work);

@@ -127,8 +127,6 @@ class CostModel {
     return score(path, distance, later_jobs_);
   }
 
-  // Starts fetching what the slots and the proof of a hop will read. On a large plant none of it is in the cache.
-  void prefetch(ResourceIndex resource, NodeIndex to) const;
   [[nodiscard]] Leg leg(ResourceIndex resource, NodeIndex to, std::size_t layer);
 
  private:

@@ -419,9 +419,6 @@ float Router::link_cost(LabelIndex from, const Arc& arc) {
 }
 
 void Router::trace(Route& route) {
-  for (LabelIndex index = best_seed_; index != 0; index = labels_[index].parent) {
-    costs_.prefetch(labels_[index].resource, labels_[index].node);
-  }
   route.clear();
   for (LabelIndex index = best_seed_; index != 0; index = labels_[index].parent) {
     const Label& label = labels_[index];

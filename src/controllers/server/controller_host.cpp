@@ -6,19 +6,13 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/log.h"
-#include "base/prefetch.h"
 #include "base/priority.h"
-#include "ledger/prefetch.h"
 #include "server/backup.h"
 
 namespace hollowmere::server {
 namespace {
 
-// Less than this is not worth waking another thread for.
-constexpr std::size_t kFewBytes = 4 << 10;
-constexpr std::size_t kFewResults = 8;
-// So long the log is applied before the results go out. Longer, and the requests move in one convoy, for which each
-// thread waits in turn.
+// So long the log is applied before the agents and the peers are heard again.
 constexpr Micros kSlice = 300;
 
 delivery::Checkpoint notes_in(const replica::Store& store) {
@@ -35,27 +29,21 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
       cuts_(membership.addresses.size()),
       replica_(directory, membership, cuts_),
       peers_(thread_.loop(), net::Channel::control, membership, cuts_,
-             [this](replica::Member from, std::string_view bytes) { read(from, bytes); }),
+             [this](replica::Member from, std::string_view bytes) {
+ if (auto envelope = controller::read_envelope(bytes)) core_.on_peer(from, std::move(*envelope), monotonic_now()); }),
       sessions_(threads.agents, cuts_, thread_.loop(), [this](const Sessions::Arrival& arrival) { hear(arrival); }),
-      self_(membership.self),
-      boot_(net::random_number()),
       core_({.self = membership.self,
              .members = static_cast<std::uint32_t>(membership.addresses.size()),
-             .boot = boot_,
+             .boot = net::random_number(),
              .workers = threads.planners},
             notes_in(replica_.idle_store())) {}
 
 ControllerHost::~ControllerHost() {
   replica_.stop();
-  entry_reader_.stop();
   thread_.stop();
-  proposal_reader_.stop();
-  courier_.stop();
   sessions_.stop();
   planners_.stop();
-  sweeper_.stop();
   archiver_.stop();
-  history_archiver_.stop();
   try {
     if (const auto notes = core_.notes()) replica_.idle_store().save_notes(encode(*notes));
   } catch (const replica::StoreError& error) {
@@ -65,43 +53,14 @@ ControllerHost::~ControllerHost() {
 
 void ControllerHost::start(const OnFatal& on_fatal) {
   planners_.start(on_fatal);
-  sweeper_.start("sweeper", on_fatal);
-  for (LoopThread* archiver : {&archiver_, &history_archiver_}) {
-    archiver->start("archiver", on_fatal);
-    archiver->post([] { set_thread_priority(Priority::lower); });
-  }
-  entry_reader_.start("reader", on_fatal);
-  proposal_reader_.start("reader", on_fatal);
-  courier_.start("courier", on_fatal);
+  archiver_.start("archiver", on_fatal);
+  archiver_.post([] { set_thread_priority(Priority::lower); });
   sessions_.start(on_fatal);
   thread_.start("controller", on_fatal, [this] { return round(); });
-  replica_.start([this](std::vector<replica::Notice> notices) { read(std::move(notices)); }, on_fatal);
-}
-
-// A leader has its entries decoded already.
-void ControllerHost::read(std::vector<replica::Notice> notices) {
-  for (replica::Notice& notice : notices) {
-    if (const auto* role = std::get_if<replica::Role>(&notice)) leading_ = role->leader == self_;
-    const auto* entry = std::get_if<replica::Entry>(&notice);
-    const replica::Bytes bytes =
-        entry != nullptr && !leading_ && entry->data->size() >= kFewBytes ? entry->data : nullptr;
-    entry_reader_.run(!bytes, [this, bytes, notice = std::move(notice)] {
-      auto decoded = bytes ? std::optional(controller::decode_entry(*bytes, boot_)) : std::nullopt;
-      thread_.post([this, notice, decoded = std::move(decoded)]() mutable {
-        unapplied_.push_back({notice, std::move(decoded)});
-      });
-    });
-  }
-}
-
-void ControllerHost::read(replica::Member from, std::string_view bytes) {
-  proposal_reader_.run(bytes.size() < kFewBytes, [this, from, bytes = std::string(bytes)] {
-    std::optional<controller::Envelope> envelope = controller::read_envelope(bytes);
-    if (!envelope) return;
-    thread_.post([this, from, envelope = std::move(*envelope)]() mutable {
-      core_.on_peer(from, std::move(envelope), monotonic_now());
-    });
-  });
+  const auto on_notices = [this](std::vector<replica::Notice> notices) {
+    thread_.post([this, notices = std::move(notices)] { unapplied_.insert(unapplied_.end(), notices.begin(), notices.end()); });
+  };
+  replica_.start(on_notices, on_fatal);
 }
 
 net::Route ControllerHost::route(net::Channel channel) {
@@ -142,7 +101,7 @@ std::string ControllerHost::backup(const ledger::Tables& tables) const {
 
 Micros ControllerHost::round() {
   apply_some();
-  take_plans();
+  for (job_pool::Finished& finished : planners_.take_finished()) core_.on_planned(std::move(finished), monotonic_now());
   take_calls(monotonic_now());
   const Micros polled = monotonic_now();
   controller::Outbox outbox = core_.poll(polled, absl::ToUnixMicros(absl::Now()));
@@ -157,7 +116,8 @@ Micros ControllerHost::round() {
   if (outbox.compact) take_snapshot(*std::exchange(outbox.compact, {}));
   if (next_snapshot_ && saving_.expired()) take_snapshot(*std::exchange(next_snapshot_, {}));
   publish(outbox);
-  hand_over(std::move(outbox));
+  deliver(outbox);
+  give_chores(outbox);
   const Micros now = monotonic_now();
   return std::min(unapplied_.empty() ? core_.next_poll() : now, peers_.redial(now));
 }
@@ -166,35 +126,21 @@ Micros ControllerHost::round() {
 void ControllerHost::apply_some() {
   Micros now = monotonic_now();
   for (const Micros until = now + std::max(kSlice, now - paused_at_); !unapplied_.empty() && now < until;) {
-    core_.on_notice(unapplied_.front().notice, now, std::move(unapplied_.front().decoded));
+    core_.on_notice(unapplied_.front(), now);
     unapplied_.pop_front();
     now = monotonic_now();
   }
   paused_at_ = unapplied_.empty() ? kNever : now;
 }
 
-void ControllerHost::take_plans() {
-  std::vector<job_pool::Finished> all = planners_.take_finished();
-  in_waves(all, [&](std::span<job_pool::Finished> wave) {
-    for (const job_pool::Finished& finished : wave) prefetch(finished.booked.data());
-    ledger::Wave::List<const Grant*> grants;
-    for (const job_pool::Finished& finished : wave) {
-      if (!finished.booked.empty()) grants.push_back(finished.booked.front().get());
-    }
-    prefetch_hops(grants);
-    const Micros now = monotonic_now();
-    for (job_pool::Finished& finished : wave) core_.on_planned(std::move(finished), now);
-  });
-}
-
-void ControllerHost::sweep(controller::Outbox& outbox) {
+void ControllerHost::give_chores(controller::Outbox& outbox) {
   if (!outbox.verdicts.empty()) {
-    sweeper_.post([verdicts = std::move(outbox.verdicts)] {
+    archiver_.post([verdicts = std::move(outbox.verdicts)] {
       for (const health::VerdictRecord& verdict : verdicts) log(Level::info, "verdict", describe(verdict));
     });
   }
-  if (!outbox.garbage.empty()) sweeper_.post([garbage = std::move(outbox.garbage)] {});
-  for (ledger::Chore& chore : history_.take_chores()) history_archiver_.post(std::move(chore));
+  if (!outbox.garbage.empty()) archiver_.post([garbage = std::move(outbox.garbage)] {});
+  for (ledger::Chore& chore : history_.take_chores()) archiver_.post(std::move(chore));
   for (ledger::Chore& chore : outbox.chores) archiver_.post(std::move(chore));
 }
 
@@ -204,20 +150,10 @@ void ControllerHost::take_calls(Micros now) {
     const std::lock_guard lock(calls_mutex_);
     calls.swap(calls_);
   }
-  in_waves(calls, [&](std::span<Call> wave) {
-    prefetch(wave.data(), wave.size());
-    ledger::Wave::List<const ledger::Decide*> decides;
-    for (const Call& call : wave) {
-      const auto* write = std::get_if<controller::Write>(&call.request);
-      const auto* decide = write != nullptr ? std::get_if<ledger::Decide>(&write->command.action) : nullptr;
-      if (decide != nullptr) decides.push_back(decide);
-    }
-    if (core_.ledger() != nullptr) core_.ledger()->prefetch(ledger::wave_of(decides).ids);
-    for (Call& call : wave) {
-      waiting_.emplace(next_request_, std::move(call.done));
-      core_.on_request(next_request_++, std::move(call.request), now);
-    }
-  });
+  for (Call& call : calls) {
+    waiting_.emplace(next_request_, std::move(call.done));
+    core_.on_request(next_request_++, std::move(call.request), now);
+  }
 }
 
 void ControllerHost::publish(controller::Outbox& outbox) {
@@ -234,39 +170,26 @@ void ControllerHost::publish(controller::Outbox& outbox) {
   }
 }
 
-// One wake-up of the courier stands for a dozen of other threads.
-void ControllerHost::hand_over(controller::Outbox outbox) {
-  std::vector<Done> waiters;
-  waiters.reserve(outbox.replies.size());
-  for (const auto& [request, reply] : outbox.replies) {
-    auto waiter = waiting_.extract(request);
-    CHECK(waiter);
-    waiters.push_back(std::move(waiter.mapped()));
-  }
-  std::size_t results = waiters.size() + outbox.events.size();
-  for (const std::vector<job_pool::Task>& tasks : outbox.tasks) results += tasks.size();
-  courier_.run(results <= kFewResults, [this, outbox = std::move(outbox), waiters = std::move(waiters)]() mutable {
-    deliver(outbox, waiters);
-  });
-}
-
 // A client that has its reply must find that revision in the history.
-void ControllerHost::deliver(controller::Outbox& outbox, const std::vector<Done>& waiters) {
+void ControllerHost::deliver(controller::Outbox& outbox) {
   planners_.give(std::move(outbox.tasks));
   const bool news = outbox.history_restart || !outbox.events.empty();
-  if (outbox.history_restart) history_.restart(*outbox.history_restart, outbox.garbage);
-  if (news) history_.append(std::move(outbox.events), outbox.garbage);
-  for (std::size_t index = 0; index < waiters.size(); ++index) waiters[index](std::move(outbox.replies[index].second));
+  if (outbox.history_restart) history_.restart(*outbox.history_restart);
+  if (news) history_.append(std::move(outbox.events));
+  for (auto& [request, reply] : outbox.replies) {
+    const auto waiter = waiting_.extract(request);
+    CHECK(waiter);
+    waiter.mapped()(std::move(reply));
+  }
   if (news) wake_watchers_();
   sessions_.send(std::move(outbox.to_agents));
-  sweep(outbox);
 }
 
 // A view keeps old statuses alive, so a second one waits for a slow disk only if it has other tokens.
 void ControllerHost::take_snapshot(controller::Outbox::Compact compact) {
-  sweeper_.post([outdated = std::exchange(next_snapshot_, {})] {});
+  if (next_snapshot_) archiver_.post([outdated = std::exchange(next_snapshot_, {})] {});
   if (!saving_.expired()) {
-    if (compact.view->access == saved_access_) return sweeper_.post([dropped = std::move(compact)] {});
+    if (compact.view->access == saved_access_) return archiver_.post([dropped = std::move(compact)] {});
     next_snapshot_ = std::move(compact);
     return;
   }

@@ -8,7 +8,6 @@
 #include "controller/controller.h"
 #include "server/history.h"
 #include "server/planner_threads.h"
-#include "server/relay.h"
 #include "server/replica_host.h"
 #include "server/service.h"
 #include "server/sessions.h"
@@ -48,32 +47,19 @@ class ControllerHost final : public Service {
     controller::Request request;
     Done done;
   };
-  struct Notice {
-    replica::Notice notice;
-    std::optional<controller::LogEntry> decoded;
-  };
 
-  void read(std::vector<replica::Notice> notices);
-  void read(replica::Member from, std::string_view bytes);
   Micros round();
   void apply_some();
-  void take_plans();
   void take_calls(Micros now);
   void publish(controller::Outbox& outbox);
-  void hand_over(controller::Outbox outbox);
-  void deliver(controller::Outbox& outbox, const std::vector<Done>& waiters);
-  void sweep(controller::Outbox& outbox);
+  void deliver(controller::Outbox& outbox);
+  void give_chores(controller::Outbox& outbox);
   void take_snapshot(controller::Outbox::Compact compact);
   void hear(const Sessions::Arrival& arrival);
 
   net::Credentials credentials_;
   LoopThread thread_;
-  LoopThread sweeper_;
-  LoopThread archiver_;          // of the ledger
-  LoopThread history_archiver_;  // and of the revisions
-  Relay entry_reader_;           // decodes for the replica's thread
-  Relay proposal_reader_;        // and for the controller's
-  Relay courier_;                // takes each round's results to the other threads
+  LoopThread archiver_;
   PlannerThreads planners_;
   Cuts cuts_;
   ReplicaHost replica_;
@@ -82,13 +68,9 @@ class ControllerHost final : public Service {
   History history_{ledger::kRemembered};
   std::function<void()> wake_watchers_ = [] {};
 
-  const replica::Member self_;
-  const std::uint64_t boot_;
-  bool leading_ = false;  // for the replica's thread alone
-
   // For the controller's thread alone.
   controller::Controller core_;
-  std::deque<Notice> unapplied_;
+  std::deque<replica::Notice> unapplied_;
   Micros paused_at_ = kNever;  // when applying last left some for later
   replica::Source::weak_type saving_;
   ledger::AccessPtr saved_access_;  // of the last snapshot that was begun

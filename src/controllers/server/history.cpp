@@ -6,15 +6,14 @@
 
 namespace hollowmere::server {
 
-void History::restart(Revision revision, Garbage& garbage) {
+void History::restart(Revision revision) {
   const std::lock_guard lock(mutex_);
-  std::ranges::move(chunks_, std::back_inserter(garbage));
   chunks_.clear();
   base_ = revision;
   size_ = 0;
 }
 
-void History::append(std::vector<ChainPtr> events, Garbage& garbage) {
+void History::append(std::vector<ChainPtr> events) {
   const std::lock_guard lock(mutex_);
   for (ChainPtr& event : events) {
     CHECK(event->revision == base_ + size_ + 1);
@@ -23,10 +22,7 @@ void History::append(std::vector<ChainPtr> events, Garbage& garbage) {
     if (size_ % kChunk == 0 && size_ > kLoose)
       chores_.push_back(Chunk::packing(chunks_[(size_ - kLoose) / kChunk - 1]));
   }
-  for (; size_ >= kept_ + kChunk; size_ -= kChunk, base_ += kChunk) {
-    garbage.push_back(std::move(chunks_.front()));
-    chunks_.pop_front();
-  }
+  for (; size_ >= kept_ + kChunk; size_ -= kChunk, base_ += kChunk) chunks_.pop_front();
 }
 
 std::optional<std::vector<ChainPtr>> History::read(Revision after, std::size_t most) const {

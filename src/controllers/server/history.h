@@ -16,15 +16,12 @@ namespace hollowmere::server {
 // chunks, so a thousand readers do not hold up the writer.
 class History {
  public:
-  // Takes what the history lets go of, which is slow to free.
-  using Garbage = std::vector<std::shared_ptr<const void>>;
-
   explicit History(std::size_t kept) : kept_(kept) {}
 
   // Forgets everything. The next event follows this revision.
-  void restart(Revision revision, Garbage& garbage);
+  void restart(Revision revision);
   // Their revisions follow the last without a gap.
-  void append(std::vector<ChainPtr> events, Garbage& garbage);
+  void append(std::vector<ChainPtr> events);
 
   // They encode the older revisions, which then take a fifth of the memory. For the thread that writes.
   [[nodiscard]] std::vector<ledger::Chore> take_chores() { return std::exchange(chores_, {}); }
