@@ -7,6 +7,7 @@
 
 #include "api/json.h"
 #include "base/error.h"
+#include "base/log.h"
 #include "format/document.h"
 #include "format/lines.h"
 #include "format/write.h"
@@ -105,6 +106,12 @@ void Call::run(const Continuation& step) {
     const bool too_large = dynamic_cast<const TooLarge*>(&error) != nullptr;
     refuse(
         {.reason = too_large ? Reason::too_large : Reason::bad_input, .message = error.what(), .field = error.field()});
+  } catch (const std::exception& error) {
+    log(Level::error, "call_failed", {{"method", request.method}, {"target", request.target}, {"cause", error.what()}});
+    answer({500, api::json([](Object& out) {
+              out.add("reason", "internal_error");
+              out.add("message", "this call failed for a fault in the controller, which its log names");
+            })});
   }
 }
 

@@ -43,7 +43,7 @@ http::Response error_response(const Refusal& refusal, const Plant* plant = nullp
                               std::optional<Revision> revision = {});
 
 // One request, from its head to its answer. It moves on in steps, one at a time, each on the call's executor: the
-// one that its route's weight picks. A step that throws InputError answers with it.
+// one that its route's weight picks. A step that throws InputError answers with it, and any other with 500.
 class Call : public std::enable_shared_from_this<Call> {
  public:
   using Continuation = std::function<void(Call&)>;

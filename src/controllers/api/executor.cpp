@@ -8,6 +8,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/log.h"
+
 namespace hollowmere::api {
 
 namespace asio = boost::asio;
@@ -15,6 +17,17 @@ namespace asio = boost::asio;
 namespace {
 
 thread_local const Executor* running = nullptr;
+
+// These threads only read the ledger, so a fault in one task is no reason to stop the controller.
+void run_tasks(asio::io_context& context) {
+  while (!context.stopped()) {
+    try {
+      context.run();
+    } catch (const std::exception& error) {
+      log(Level::error, "call_failed", {{"cause", error.what()}});
+    }
+  }
+}
 
 }  // namespace
 
@@ -25,7 +38,7 @@ Executor::Executor(const char* name, unsigned threads, Priority priority)
       pthread_setname_np(pthread_self(), name);
       set_thread_priority(priority);
       running = this;
-      context_->run();
+      run_tasks(*context_);
     });
   }
 }
