@@ -1,6 +1,7 @@
 #include "net/tcp_connection.h"
 
 #include <fmt/format.h>
+#include <linux/pkt_sched.h>
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
@@ -69,14 +70,14 @@ void TcpConnection::greet(Channel channel) {
     transcript_ += input_;
     secure(prove);
   };
-  tune();
+  tune(channel);
   transcript_ = make_greeting(channel, credentials_.tls() != nullptr);
   write_all(transcript_, [this, hear_greeting] { read_exactly(kGreetingBytes, hear_greeting); });
 }
 
 void TcpConnection::answer(const std::string& greeting, std::function<Handlers(const ConnectionPtr&)> adopt) {
-  tune();
   const Channel channel = *channel_in(greeting);
+  tune(channel);
   const std::string ours = make_greeting(channel, credentials_.tls() != nullptr);
   transcript_ = greeting + ours;
   const Continuation prove = [this, channel, adopt = std::move(adopt)] {
@@ -93,12 +94,14 @@ void TcpConnection::answer(const std::string& greeting, std::function<Handlers(c
   });
 }
 
-// Without the last three, a host that lost power leaves its connections open for many minutes.
-void TcpConnection::tune() {
+void TcpConnection::tune(Channel channel) {
   const auto set = [this](int level, int option, int value) {
     setsockopt(socket_.native_handle(), level, option, &value, sizeof value);
   };
   set(IPPROTO_TCP, TCP_NODELAY, 1);
+  // When this host's link is full, the log and the verdicts overtake the agents' tables and the clients' answers.
+  if (channel == Channel::replica || channel == Channel::control) set(SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
+  // Without these, a host that lost power leaves its connections open for many minutes.
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
   set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
   set(IPPROTO_TCP, TCP_KEEPINTVL, 1);

@@ -34,7 +34,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   using Completion = std::function<void(const boost::system::error_code&, std::size_t)>;
 
   void greet(Channel channel);
-  void tune();
+  void tune(Channel channel);
   void secure(Continuation next);
   [[nodiscard]] std::string proof(bool of_dialer) const;
   void check_proof(Continuation next);

@@ -30,7 +30,7 @@ std::string bookmark(Revision revision) { return fmt::format("{{\"revision\":{}}
 
 Feed::Feed(server::Service& service, const Gate& gate, Tally& tally)
     : service_(service), gate_(gate), tally_(tally), signal_(std::make_shared<Signal>()) {
-  signal_->executor = std::make_shared<Executor>("api-feed", 1);
+  signal_->executor = std::make_shared<Executor>("api-feed", 1, Priority::lower);
   service.on_events([this, signal = signal_] {
     if (signal->armed.exchange(false)) signal->executor->post([this] { pump(); });
   });

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <linux/pkt_sched.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/resource.h>
@@ -127,6 +128,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     keep_alive_ = keep_alive_ && chunked_;
     write_head(start, chunked_ ? "Transfer-Encoding: chunked\r\n" : "");
     if (head_only_) return write({asio::buffer(head_)}, [this] { finish(); });
+    set_priority(TC_PRIO_BULK);
     write_chunk({std::make_shared<const std::string>(std::move(start.body))}, std::move(sent));
   }
 
@@ -136,12 +138,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void end() {
+    set_priority(TC_PRIO_BESTEFFORT);
     if (!chunked_) return finish();
     head_ = "0\r\n\r\n";
     write({asio::buffer(head_)}, [this] { finish(); });
   }
 
  private:
+  // When this host's link is full, streams and long lists give way to the log, the agents and short answers.
+  void set_priority(int priority) {
+    setsockopt(socket_.native_handle(), SOL_SOCKET, SO_PRIORITY, &priority, sizeof priority);
+  }
+
   void next_request() {
     parser_.emplace();
     parser_->header_limit(kMaxHeadBytes);
