@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "api/executor.h"
 #include "base/error.h"
 #include "rig.h"
 
@@ -29,6 +30,35 @@ TEST_F(Http, AnswersPipelinedRequestsInOrder) {
   EXPECT_EQ(client.read_answer().status, 401);
   EXPECT_EQ(client.read_head().status, 200);
   EXPECT_EQ(client.read_answer().json().at("alive"), true);
+}
+
+TEST_F(Http, APutThatWouldWaitTooLongIsTurnedAwayUnparsedAndKeepsItsConnection) {
+  service.room_for_puts = 0;
+  client.request("PUT", "/v1/chains/a", "not JSON");
+  const Answer answer = client.read_answer();
+  EXPECT_EQ(answer.status, 429);
+  EXPECT_THAT(answer.head, HasSubstr("Retry-After"));
+  client.request("DELETE", "/v1/chains/a");
+  service.take_writes().at(0).admit();
+  EXPECT_EQ(client.read_answer().status, 200);
+}
+
+TEST_F(Http, AFaultInOneCallIsAnsweredAndStopsNothing) {
+  client.request("DELETE", "/v1/chains/a");
+  service.take_writes().at(0).done({});  // which lacks its result
+  const Answer answer = client.read_answer();
+  EXPECT_EQ(answer.status, 500);
+  EXPECT_EQ(answer.json().at("reason"), "internal_error");
+  client.request("GET", "/healthz");
+  EXPECT_EQ(client.read_answer().status, 200);
+}
+
+TEST(Executor, GoesOnAfterATaskHasThrown) {
+  std::atomic<bool> ran = false;
+  Executor executor("test", 1);
+  executor.post([] { throw std::out_of_range("scripted"); });
+  executor.post([&] { ran = true; });
+  EXPECT_TRUE(eventually([&] { return ran.load(); }));
 }
 
 TEST_F(Http, AsksForTheBodyOnlyIfItWantsIt) {

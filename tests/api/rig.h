@@ -37,6 +37,7 @@ class ScriptedService : public server::Service {
   explicit ScriptedService(std::size_t kept_events = 100'000);
 
   void call(controller::Request request, std::function<void(controller::Reply)> done) override;
+  [[nodiscard]] bool takes_put() override { return room_for_puts-- > 0; }
   [[nodiscard]] PlantPtr plant() const override;
   [[nodiscard]] ledger::AccessPtr access() const override;
   [[nodiscard]] std::optional<std::vector<ChainPtr>> events(Revision after, std::size_t most) const override;
@@ -57,6 +58,8 @@ class ScriptedService : public server::Service {
   // The same for access().
   void lag(ledger::Access newest);
   void lose_quorum();
+
+  std::atomic<std::int64_t> room_for_puts = 1'000'000;
 
  private:
   mutable std::mutex mutex_;

@@ -4,7 +4,6 @@
 
 #include "admission/make_room.h"
 #include "base/codec.h"
-#include "base/prefetch.h"
 #include "ledger/features.h"
 #include "model/timers.h"
 
@@ -43,20 +42,21 @@ void Admissions::turn_away(RequestId id, std::string why) {
 }
 
 void Admissions::add(RequestId id, Write write) {
+  Decide* const decide = std::get_if<Decide>(&write.command.action);
   // Upkeep and tokens are rare, and may be what ends the overload.
-  const bool is_upkeep = !std::holds_alternative<Decide>(write.command.action);
+  const bool is_upkeep = decide == nullptr;
+  const std::size_t puts = is_upkeep ? 0 : count_puts(*decide);
   if (!is_upkeep && !write.bulk) {
-    if (ready_.is_full()) return turn_away(id, "requests come faster than this controller decides them; try again");
+    // A retire needs no plan and frees room, so puts are turned away first.
+    if (ready_.room((puts > 0 ? 1 : 2) * Queue::kLongestWait) <= 0) return turn_away(id, kTooFast);
     if (write.make_room && pool_.background_wait() > Queue::kLongestWait)
       return turn_away(id, "too many requests are waiting for room to be made; try again");
   }
-  Pending pending{.write = std::move(write), .arrived = context_.now(), .since = context_.now()};
-  if (Decide* decide = std::get_if<Decide>(&pending.write.command.action)) {
-    pending.puts = count_puts(*decide);
-    if (pending.puts > 0 || pending.write.dry_run)
-      pending.request = std::make_shared<Request>(
-          Request{std::move(*decide), pending.write.dry_run, pending.write.make_room, !pending.write.draft});
-  }
+  Pending pending{.puts = puts, .arrived = context_.now(), .since = context_.now()};
+  if (puts > 0 || (!is_upkeep && write.dry_run))
+    pending.request =
+        std::make_shared<Request>(Request{std::move(*decide), write.dry_run, write.make_room, !write.draft});
+  pending.write = std::move(write);
   enqueue(by_id_[id] = pending_.emplace_hint(pending_.end(), id, std::move(pending)), is_upkeep);
 }
 
@@ -67,7 +67,7 @@ Admissions::Iterator Admissions::find(RequestId id) {
 
 void Admissions::forget(Iterator entry) {
   by_id_.erase(entry->first);
-  answered_.push_back(pending_.extract(entry));
+  pending_.erase(entry);
 }
 
 void Admissions::enqueue(Iterator entry, bool first) { ready_.push(entry->first, entry->second.write.bulk, first); }
@@ -188,8 +188,6 @@ void Admissions::on_planned(RequestId id, job_pool::Hold hold, const std::shared
   const auto entry = find(id);
   if (entry == pending_.end()) return;
   Pending& pending = entry->second;
-  prefetch<Access::write>(pending.planned.get());
-  prefetch(&pending.request->decide);
   pending.job = nullptr;
   if (pending.is_long()) pending.since = context_.now();
   if (!hold || (previewed == nullptr && !context_.serving())) return enqueue(entry, true);
@@ -305,13 +303,6 @@ void Admissions::finish(Iterator entry, Answer answer) {
   forget(entry);
 }
 
-std::shared_ptr<const void> Admissions::take_garbage() {
-  constexpr std::size_t kWorthWaking = 32;
-  const auto is_long = [](const auto& node) { return node.mapped().is_long(); };
-  if (answered_.size() < kWorthWaking && std::ranges::none_of(answered_, is_long)) return nullptr;
-  return std::make_shared<const decltype(answered_)>(std::exchange(answered_, {}));
-}
-
 void Admissions::on_applied(const ledger::Command& command, const ledger::Outcome& outcome) {
   nominated_.follow(context_.ledger().tables());
   const Decide* decide = std::get_if<Decide>(&command.action);
@@ -332,7 +323,6 @@ void Admissions::on_new_ledger() {
 }
 
 void Admissions::tend() {
-  answered_.clear();
   ready_.measure(context_.now(), context_.serving());
   if (context_.serving()) nominated_.follow(context_.ledger().tables());
   std::erase_if(deferred_, [&](const auto& deferred) {

@@ -48,9 +48,7 @@ class Admissions {
   // Some tens of times a second: wakes deferred requests, refuses overdue ones, and passes progress on.
   void tend();
 
-  // What is left of the answered requests, if that is enough to be worth freeing on another thread.
-  [[nodiscard]] std::shared_ptr<const void> take_garbage();
-
+  [[nodiscard]] std::int64_t room_for_puts() const { return ready_.room(Queue::kLongestWait); }
   [[nodiscard]] std::size_t size() const { return pending_.size() + starts_.size(); }
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
@@ -104,7 +102,6 @@ class Admissions {
 
   std::map<RequestId, Pending> pending_;
   absl::flat_hash_map<RequestId, Iterator> by_id_;  // a search of the tree would wait for memory at every level
-  std::vector<decltype(pending_)::node_type> answered_;
   Queue ready_;
   std::vector<std::pair<RequestId, Deferral>> deferred_;
   std::size_t proposed_ = 0;

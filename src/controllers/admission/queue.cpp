@@ -1,13 +1,15 @@
 #include "admission/queue.h"
 
+#include <algorithm>
 #include <cmath>
+#include <limits>
 #include <utility>
 
 namespace hollowmere::admission {
 namespace {
 
 // So few are always let in, however slow the planning or the log is.
-constexpr std::size_t kFew = 64;
+constexpr double kFew = 64;
 
 }  // namespace
 
@@ -40,8 +42,10 @@ void Queue::measure(Micros now, bool serving) {
   recent_us_ = has_stood ? recent_us_ * kept + elapsed : 0;
 }
 
-bool Queue::is_full() const {
-  return single_.size() > kFew && static_cast<double>(single_.size()) * recent_us_ > recently_taken_ * kLongestWait;
+std::int64_t Queue::room(Micros within) const {
+  if (recent_us_ == 0) return std::numeric_limits<std::int32_t>::max();
+  const double served = recently_taken_ / recent_us_ * static_cast<double>(within);
+  return std::llround(std::max(served, kFew)) - std::ssize(single_);
 }
 
 }  // namespace hollowmere::admission

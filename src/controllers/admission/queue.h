@@ -22,8 +22,8 @@ class Queue {
 
   // Some tens of times a second. Time without a quorum says nothing of the pace.
   void measure(Micros now, bool serving);
-  // Whether a new single request would wait too long.
-  [[nodiscard]] bool is_full() const;
+  // How many more single requests would get their turn within that time. It may be negative.
+  [[nodiscard]] std::int64_t room(Micros within) const;
 
  private:
   std::deque<RequestId> single_;

@@ -15,6 +15,7 @@ namespace hollowmere::admission {
 using RequestId = std::uint64_t;
 
 inline constexpr std::size_t kMaxAtomicSteps = 10'000;
+inline constexpr const char* kTooFast = "requests come faster than this controller decides them; try again";
 
 // A Decide with only moves is answered when they are over, and gives `moved`.
 // Otherwise it is a Decide without plans, a SetMode or a SetPlant. A changeover that is not atomic is one Write for

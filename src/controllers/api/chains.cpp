@@ -30,6 +30,10 @@ void decide_step(Call& call, const WriteOptions& options, const ledger::Step& st
 void get_chain(Call& call) { call.ask(controller::ReadChain{chain_id(call)}, answer_status); }
 
 void put_chain(Call& call) {
+  if (!call.context.service.takes_put()) {
+    if (call.changes) ++call.context.tally.refused[static_cast<std::size_t>(Reason::busy)];
+    return call.refuse(Reason::busy, admission::kTooFast);
+  }
   const WriteOptions options(call);
   const bool interrupt = call.target.flag("interrupt");
   require_reachable(chain_id(call), "id");

@@ -21,7 +21,6 @@ namespace hollowmere::controller {
 namespace {
 
 constexpr Micros kTick = 10 * kMillisecond;
-constexpr std::size_t kSlowToFree = 2'048;  // bytes of an entry
 constexpr Micros kRetimeWithin = 10 * kSecond;
 constexpr Micros kChoresEvery = 50 * kMillisecond;
 
@@ -67,13 +66,13 @@ class Controller::Parts final : private admission::Context {
     merger.on_new_ledger(standing.tables(), standing.now);
   }
 
-  void on_entry(const replica::Entry& logged, std::optional<LogEntry> decoded) {
+  void on_entry(const replica::Entry& logged) {
     if (std::exchange(standing.applied_term, logged.term) != logged.term) proposer.on_term(logged.term);
     standing.applied = logged.index;
     const ledger::AccessPtr access = standing.tables().access;
     if (!logged.data->empty()) {
       const Micros before_us = standing.tables().time_us;
-      std::shared_ptr<const LogEntry> entry = proposer.read(logged.data, std::move(decoded));
+      const std::shared_ptr<const LogEntry> entry = proposer.read(logged.data);
       standing.ledger->advance(entry->plant_us, entry->wall_us);
       spread_changes();
       for (const Batch& batch : entry->batches) apply(batch);
@@ -81,7 +80,6 @@ class Controller::Parts final : private admission::Context {
         if (auto hashing = agreement.on_entry(*standing.ledger, logged.index, before_us))
           out_.chores.push_back(std::move(*hashing));
       }
-      if (logged.data->size() >= kSlowToFree) out_.garbage.push_back(std::move(entry));
     }
     log_bytes_ += logged.data->size();
     const bool is_due = ++log_entries_ >= settings.snapshot_entries || log_bytes_ >= settings.snapshot_bytes;
@@ -135,7 +133,6 @@ class Controller::Parts final : private admission::Context {
       if (standing.serving()) feed.work(*standing.ledger, host_time(standing.now), plant_time(standing.plant_now()));
       repairs.work(*standing.ledger, host_time(standing.now), standing.leading());
       admissions.work();
-      if (auto garbage = admissions.take_garbage()) out_.garbage.push_back(std::move(garbage));
       if (standing.serving()) reads.work();
       out_.notes = deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now());
       free_drained();
@@ -371,9 +368,9 @@ Controller::Controller(const Settings& settings, delivery::Checkpoint notes)
 
 Controller::~Controller() = default;
 
-void Controller::on_notice(const replica::Notice& notice, Micros now, std::optional<LogEntry> decoded) {
+void Controller::on_notice(const replica::Notice& notice, Micros now) {
   parts_->standing.now = now;
-  std::visit(Overloaded{[&](const replica::Entry& entry) { parts_->on_entry(entry, std::move(decoded)); },
+  std::visit(Overloaded{[&](const replica::Entry& entry) { parts_->on_entry(entry); },
                         [&](const replica::Snapshot& snapshot) { parts_->on_snapshot(snapshot); },
                         [&](const replica::Role& role) { parts_->on_role(role); }},
              notice);
@@ -390,6 +387,10 @@ void Controller::on_request(RequestId id, Request request, Micros now) {
   parts_->standing.now = now;
   parts_->on_request(id, std::move(request));
 }
+
+std::int64_t Controller::room_for_puts() const { return parts_->admissions.room_for_puts(); }
+
+void Controller::on_turned_away(std::uint64_t puts) { parts_->counters.turned_away += puts; }
 
 void Controller::on_agent(SessionId session, std::string_view bytes, Micros now) {
   parts_->standing.now = now;

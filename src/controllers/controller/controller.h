@@ -29,11 +29,13 @@ class Controller {
   explicit Controller(const Settings& settings, delivery::Checkpoint notes = {});
   ~Controller();
 
-  // The host may have decoded an entry already, by decode_entry with this controller's boot number.
-  void on_notice(const replica::Notice& notice, Micros now, std::optional<LogEntry> decoded = std::nullopt);
+  void on_notice(const replica::Notice& notice, Micros now);
   void on_peer(replica::Member from, Envelope envelope, Micros now);
   // Every request gets exactly one reply.
   void on_request(RequestId id, Request request, Micros now);
+  // How many more puts it would take now. The host may turn further ones away unread, and then says how many.
+  [[nodiscard]] std::int64_t room_for_puts() const;
+  void on_turned_away(std::uint64_t puts);
   // One frame. A session begins with its first frame; one that makes no sense is closed.
   void on_agent(SessionId session, std::string_view bytes, Micros now);
   void on_agent_closed(SessionId session, Micros now);

@@ -4,20 +4,17 @@
 
 #include "admission/plan_request.h"
 #include "base/codec.h"
-#include "base/prefetch.h"
 
 namespace hollowmere::controller {
 namespace {
 
 // A lost batch shows only when a later one is applied, so an empty one follows a batch that is slow.
 constexpr Micros kProbeAfter = 25 * kMillisecond;
-constexpr std::size_t kUsualBytes = 512;  // of a command
 constexpr std::size_t kMostFlights = 4'096;
 
 }  // namespace
 
 void Proposer::propose(ledger::Command command, Done done) {
-  prefetch(command.encoded.value.data(), std::min(command.encoded.value.size(), kUsualBytes));
   commands_.push_back(std::move(command));
   open_.callbacks.of_commands.push_back(std::move(done));
 }
@@ -91,13 +88,13 @@ std::optional<Outbox::Submit> Proposer::flush() {
   return Outbox::Submit{entry_term_, std::move(bytes)};
 }
 
-std::shared_ptr<const LogEntry> Proposer::read(const replica::Bytes& bytes, std::optional<LogEntry> decoded) {
+std::shared_ptr<const LogEntry> Proposer::read(const replica::Bytes& bytes) {
   while (!submitted_.empty()) {
     auto [encoded, entry] = std::move(submitted_.front());
     submitted_.pop_front();
     if (encoded == bytes) return std::move(entry);
   }
-  LogEntry entry = decoded ? std::move(*decoded) : decode_entry(*bytes, boot_);
+  LogEntry entry = decode_entry(*bytes, boot_);
   const bool is_whole =
       std::ranges::all_of(entry.batches, [&](Batch& one) { return one.origin != boot_ || recall(one); });
   return std::make_shared<const LogEntry>(is_whole ? std::move(entry) : decode_entry(*bytes));

@@ -43,7 +43,7 @@ class Proposer final : public ledger::CommandLog {
   [[nodiscard]] std::optional<Outbox::Submit> flush();
 
   // The content of the next committed entry. What this controller has encoded itself is not decoded again.
-  std::shared_ptr<const LogEntry> read(const replica::Bytes& bytes, std::optional<LogEntry> decoded);
+  std::shared_ptr<const LogEntry> read(const replica::Bytes& bytes);
 
   // For each batch in the log, just before it is applied.
   [[nodiscard]] Callbacks take_callbacks(const Batch& batch);

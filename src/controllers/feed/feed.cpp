@@ -5,11 +5,9 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
-#include "base/prefetch.h"
 #include "feed/agent_view.h"
 #include "feed/welcome.h"
 #include "ledger/handover.h"
-#include "ledger/prefetch.h"
 #include "model/graph.h"
 #include "model/timers.h"
 
@@ -165,12 +163,7 @@ void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
   if (std::exchange(feature_version_, ledger.tables().feature_version) != feature_version_) {
     for (auto next = sessions_.begin(); next != sessions_.end();) reject_if_old((next++)->second);
   }
-  in_waves(starts_, [&](std::span<Start> wave) {
-    ledger::Wave::List<std::string_view> ids;
-    for (const Start& start : wave) ids.push_back(start.started.chain);
-    ledger.prefetch(ids);
-    for (Start& start : wave) propose_start(ledger, std::move(start), plant_now);
-  });
+  for (Start& start : starts_) propose_start(ledger, std::move(start), plant_now);
   starts_.clear();
   for (auto& [id, report] : std::exchange(failures_, {})) propose_failure(ledger, id, std::move(report));
   for (const auto& [id, number] : std::exchange(admitting_, {})) {

@@ -6,10 +6,8 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
-#include "base/prefetch.h"
 #include "feed/agent_view.h"
 #include "ledger/lifecycle.h"
-#include "ledger/prefetch.h"
 #include "model/chain_diff.h"
 #include "model/graph.h"
 #include "model/walk.h"
@@ -18,16 +16,6 @@
 namespace hollowmere::feed {
 
 namespace {
-
-void prefetch_statuses(std::span<const Order> orders) {
-  ledger::Wave::List<const Chain*> chains;
-  for (const Order& order : orders) {
-    const auto* change = std::get_if<ledger::Change>(&order);
-    if (change != nullptr && change->before) chains.push_back(change->before.get());
-    if (change != nullptr) chains.push_back(change->after.get());
-  }
-  ledger::prefetch_to_read(chains);
-}
 
 // The nodes that go by a grant's phase: its ends, and those that keep frames for it if it is a fallback.
 Ends followers_of(const Plant& plant, const Holding& holding) {
@@ -56,10 +44,7 @@ void Outlet::take(std::span<const Order> orders, HostTime now) {
                           plant_ = plant;
                           owners_.assign(plant->nodes().size(), nullptr);
                         }};
-  in_waves(orders, [&](std::span<const Order> wave) {
-    prefetch_statuses(wave);
-    for (const Order& order : wave) std::visit(obey, order);
-  });
+  for (const Order& order : orders) std::visit(obey, order);
 }
 
 Outlet::Session* Outlet::find(SessionId id) {

@@ -158,9 +158,9 @@ void Router::find_hosts() {
   }
 }
 
-// The outermost switch that every way from an edge node to the sink passes. Once it is reached, nothing outside can help.
-// Otherwise a penalty behind it would be paid only after the whole plant had been searched. Where time counts, a way
-// that reaches it later may still be the better one.
+// The outermost switch that every way from an edge node to the sink passes. Once it is reached, nothing outside can
+// help. Otherwise a penalty behind it would be paid only after the whole plant had been searched. Where time counts, a
+// way that reaches it later may still be the better one.
 NodeIndex Router::last_gate() const {
   if (layer_ == 0 || costs_.aim() != Aim::any || is_edge(spec_->sink)) return Topology::kNoSwitch;
   const auto gates = topology_.gates_of(spec_->sink);

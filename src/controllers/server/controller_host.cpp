@@ -30,7 +30,9 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
       replica_(directory, membership, cuts_),
       peers_(thread_.loop(), net::Channel::control, membership, cuts_,
              [this](replica::Member from, std::string_view bytes) {
- if (auto envelope = controller::read_envelope(bytes)) core_.on_peer(from, std::move(*envelope), monotonic_now()); }),
+               if (auto envelope = controller::read_envelope(bytes))
+                 core_.on_peer(from, std::move(*envelope), monotonic_now());
+             }),
       sessions_(threads.agents, cuts_, thread_.loop(), [this](const Sessions::Arrival& arrival) { hear(arrival); }),
       core_({.self = membership.self,
              .members = static_cast<std::uint32_t>(membership.addresses.size()),
@@ -58,7 +60,8 @@ void ControllerHost::start(const OnFatal& on_fatal) {
   sessions_.start(on_fatal);
   thread_.start("controller", on_fatal, [this] { return round(); });
   const auto on_notices = [this](std::vector<replica::Notice> notices) {
-    thread_.post([this, notices = std::move(notices)] { unapplied_.insert(unapplied_.end(), notices.begin(), notices.end()); });
+    thread_.post(
+        [this, notices = std::move(notices)] { unapplied_.insert(unapplied_.end(), notices.begin(), notices.end()); });
   };
   replica_.start(on_notices, on_fatal);
 }
@@ -108,6 +111,8 @@ Micros ControllerHost::round() {
   if (outbox.submit) replica_.submit(outbox.submit->term, std::move(outbox.submit->entry));
   if (outbox.hurry) replica_.hurry();
   replica_.applier_ran();
+  const std::int64_t room_left = room_for_puts_.exchange(std::max<std::int64_t>(core_.room_for_puts(), 0));
+  if (room_left < 0) core_.on_turned_away(-room_left);
   for (const auto& [peer, bytes] : outbox.to_peers) peers_.send(peer, bytes);
   if (outbox.notes) {
     replica_.save_notes([notes = std::move(outbox.notes)] { return encode(*notes); },

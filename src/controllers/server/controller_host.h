@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <atomic>
 #include <deque>
 #include <filesystem>
 #include <mutex>
@@ -34,6 +35,7 @@ class ControllerHost final : public Service {
   void simulate(std::string_view fault);
 
   void call(controller::Request request, std::function<void(controller::Reply)> done) override;
+  [[nodiscard]] bool takes_put() override { return room_for_puts_-- > 0; }
   [[nodiscard]] PlantPtr plant() const override;
   [[nodiscard]] ledger::AccessPtr access() const override;
   [[nodiscard]] std::optional<std::vector<ChainPtr>> events(Revision after, std::size_t most) const override;
@@ -78,6 +80,8 @@ class ControllerHost final : public Service {
   controller::RequestId next_request_ = 1;
   absl::flat_hash_map<controller::RequestId, Done> waiting_;
 
+  // As of the last round, less the puts since. Below zero it counts those that were turned away.
+  std::atomic<std::int64_t> room_for_puts_ = core_.room_for_puts();
   std::mutex calls_mutex_;
   std::vector<Call> calls_;
   mutable std::mutex plant_mutex_;

@@ -17,6 +17,9 @@ class Service {
   // `done` is called once, on one of the controller's threads, so it should only hand the reply on.
   virtual void call(controller::Request request, std::function<void(controller::Reply)> done) = 0;
 
+  // Asked before a put is parsed. If it is false, the put would wait too long, and is counted as turned away.
+  [[nodiscard]] virtual bool takes_put() = 0;
+
   // The newest plant that this controller has applied, for reading specs and writing events. Null before the first.
   [[nodiscard]] virtual PlantPtr plant() const = 0;
 
