@@ -9,12 +9,12 @@ from math import inf
 HOLD_S = 3.2
 SCENE_S = 7.0
 SIGNALS = ["edge", "edge", "switch", "two_edges", "edge_and_leader", "edge_alone", "leader", "wipe", "no_quorum",
-           "all_restart", "blink", "wall_clock"]
+           "all_restart", "blink", "restart", "wall_clock"]
 NETWORK = ["cable", "one_way", "lossy", "faint_loss", "faint_delay", "slow", "deaf", "cut_leader", "bad_management"]
 MIXES = {"all": SIGNALS + NETWORK + ["steady_clock"], "signals": SIGNALS, "network": NETWORK,
          "programs": ["program", "program", "program", "sick_stage", "sick_stage", "edge", "switch", "cable",
                       "edge_alone", "edge_and_leader", "program_and_leader", "no_quorum", "all_restart", "blink",
-                      "wall_clock", "deaf", "calm"]}
+                      "restart", "wall_clock", "deaf", "calm"]}
 
 
 class Playwright:
@@ -86,6 +86,8 @@ class Playwright:
             self.add("kill", self.controllers, hold=2)
         elif scene == "blink":
             self.add(stop, [chance.choice(self.agents)], hold=chance.choice([0.06, 0.15, 0.4, 0.85, 1.0]))
+        elif scene == "restart":
+            self.add("kill", self.pick(chance.random() < 0.7), hold=0)
         elif scene == "wall_clock":
             self.add("clock", chance.sample(self.controllers, 2) + chance.sample(self.agents, 2), how="wall clock",
                      wall_s=chance.choice([-20, 3600, 86400 * 3]))

@@ -78,6 +78,13 @@ def ledgers_are_proven(history):
             yield Violation("on time", f"the ledger of revision {audit['revision']} fails verify: {audit['faults']}")
 
 
+def _may_keep(history, status):
+    """A graph that loses an end, or takes one back, may stay on the closed parts that it has."""
+    grants = status["grants"] + fallbacks(status) if status else []
+    is_mended = status and any("without" in one for one in [status, *grants])
+    return set().union(*map(history.paths.parts, grants)) if is_mended else set()
+
+
 def cordoned_nodes_get_no_grant(history):
     for begun, ended in history.maintenance():
         since = begun.answer["reply"]["revision"]
@@ -85,8 +92,9 @@ def cordoned_nodes_get_no_grant(history):
             if revision not in history.events or ended and history.told_at[revision] > ended.start:
                 break
             status = history.events[revision]
-            for grant in new_paths(history.status_at(status["id"], revision - 1), status):
-                if any(hop.get("node") in begun.body["nodes"] for hop in grant["hops"]):
+            before = history.status_at(status["id"], revision - 1)
+            for grant in new_paths(before, status):
+                if (history.paths.parts(grant) - _may_keep(history, before)) & set(begun.body["nodes"]):
                     yield Violation("maintenance", f"revision {revision} grants a node that {begun} had cordoned")
 
 
