@@ -2,6 +2,7 @@
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from itertools import accumulate
+from math import inf
 
 from checker.faults import Faults
 from checker.operations import Operation
@@ -35,6 +36,7 @@ class History:
         [self.begin] = self.entries["begin"]
         self.plant = self.begin["plant"]
         self.first = self.begin["ledger"]["revision"]
+        self.upgraded_at = max((entry["at"] for entry in self.entries["upgraded"]), default=-inf)
         self.paths = Paths(self.plant)
         self.cases = Counter()  # what the rules have looked at
 

@@ -27,10 +27,15 @@ def _specs(history):
             if (spec := change.spec) and spec.get("attached")}
 
 
-def _stays(history, kind, role):
+def _promised(history, kind):
+    """Release 0.2.0 promised no more than true payloads, in order."""
+    return [entry for entry in history.entries[kind] if entry["at"] > history.upgraded_at]
+
+
+def _stays(entries, role):
     """What each process of that role wrote down, in its order."""
     stays = defaultdict(list)
-    for entry in history.entries[kind]:
+    for entry in entries:
         if entry["role"] == role:
             stays[entry["node"], entry["name"], entry["pid"]].append(entry)
     return stays.values()
@@ -45,7 +50,7 @@ def payloads_are_true(history):
     for turn in history.entries["turn"]:
         if turn["role"] == "source":
             sent[turn["chain"], turn["instance"]].add(turn["version"])
-            if len(sent[turn["chain"], turn["instance"]]) > 1:
+            if len(sent[turn["chain"], turn["instance"]]) > 1 and turn["at"] > history.upgraded_at:
                 yield Violation(PROMISE, f"{_name(turn)} has two specs at its sources")
             continue
         history.cases["turns of stages"] += 1
@@ -68,7 +73,7 @@ def payloads_are_true(history):
 
 
 def results_come_once_and_in_order(history):
-    for stay in _stays(history, "result", "sink"):
+    for stay in _stays(history.entries["result"], "sink"):
         for before, result in pairwise(stay):
             if result["instance"] <= before["instance"]:
                 yield Violation(PROMISE, f"{_name(result)} came after instance {before['instance']}")
@@ -79,7 +84,7 @@ def _period(history, entry):
 
 
 def no_period_has_two_turns(history):
-    for stay in _stays(history, "turn", "source"):
+    for stay in _stays(_promised(history, "turn"), "source"):
         history.cases["turns of sources"] += len(stay)
         for before, turn in pairwise(stay):
             if _period(history, turn) <= _period(history, before):
@@ -99,13 +104,19 @@ def _was_struck(history, turn):
                for fault in history.faults.in_plant)
 
 
+def _is_stale(history, turn):
+    """Its chain had ended while its agent was away, and the agent cannot know that yet."""
+    return not any(map(is_live, history.story(turn["chain"], turn["at"] - 1, turn["at"]))) and any(
+        turn["at"] < fault["end"] + 0.5 for fault in _ends_faults(history, turn, turn["at"], turn["at"]))
+
+
 def each_frame_is_told(history):
     """A sink hears nothing while it or its own agent is down, or while its graph does without it."""
     by_version, told = _specs(history), defaultdict(set)
     for result in history.entries["result"]:
         told[result["chain"], result["node"]].add(result["instance"])
-    for turn in history.entries["turn"]:
-        if turn["role"] != "source" or _was_struck(history, turn):
+    for turn in _promised(history, "turn"):
+        if turn["role"] != "source" or _was_struck(history, turn) or _is_stale(history, turn):
             continue
         spec = by_version[turn["chain"], turn["version"]]
         start, end = turn["at"], turn["at"] + (spec["deadline_us"] + history.plant["cycle_us"]) / 1e6
@@ -122,7 +133,7 @@ def each_frame_is_told(history):
 
 def _healthy_steps(history, kind, role):
     """Each entry with the one before it, where the chain was in force and no fault touched it."""
-    for stay in _stays(history, kind, role):
+    for stay in _stays(_promised(history, kind), role):
         for before, entry in pairwise(stay):
             start, end = before["at"] - before.get("age_us", 0) / 1e6, entry["at"]
             story = history.story(entry["chain"], start - 1, end)
@@ -161,7 +172,7 @@ def healthy_sinks_get_every_result(history):
 
 def specs_change_at_one_instance(history):
     """So the versions that a sink gets come in the ledger's order."""
-    for stay in _stays(history, "result", "sink"):
+    for stay in _stays(_promised(history, "result"), "sink"):
         in_ledger = iter(version(status["spec"]) for status in history.chains.get(stay[0]["chain"], []))
         for seen, results in groupby((one for one in stay if one["content"]), lambda one: one["content"][0]):
             history.cases["versions of a spec that a sink saw"] += 1
@@ -172,7 +183,7 @@ def specs_change_at_one_instance(history):
 
 def timed_switches_are_exact(history):
     good = defaultdict(list)
-    for result in history.entries["result"]:
+    for result in _promised(history, "result"):
         good[result["chain"]] += [result] * bool(result["content"])
     for before, status in history.transitions():
         if not (is_switch(before, status) and is_live(status) and status["spec"].get("attached")):
