@@ -1,6 +1,7 @@
 #include "base/codec.h"
 
 #include <gtest/gtest.h>
+#include <protozero/pbf_writer.hpp>
 
 #include "model/chain.h"
 
@@ -86,6 +87,33 @@ TEST(Codec, RefusesAFieldOfAnotherType) { EXPECT_THROW(decode<Older>(encode(Duty
 
 // As protoc encodes `message Hop { uint32 resource = 1; repeated sint32 runs = 2; }`, after the length.
 TEST(Codec, WritesProtobuf) { EXPECT_EQ(encode(Hop{7, {{1, 2, 3}}}), "\x07\x08\x07\x12\x03\x02\x04\x06"); }
+
+struct Text {
+  std::string text;
+  double number = 0;
+  TAGS(text = 1, number = 300);
+};
+struct Around {
+  Text inner;
+  TAGS(inner = 2);
+};
+
+// Across each size at which a length takes another byte, or the encoder needs more memory.
+TEST(Codec, WritesWhatProtozeroWrites) {
+  for (const std::size_t near : {128, 4'096, 16'384, 1 << 21}) {
+    for (std::size_t size = near - 24; size < near + 4; ++size) {
+      const Around value{{std::string(size, 'x'), 0.1}};
+      std::string expected;
+      protozero::pbf_writer outer(expected);
+      {
+        protozero::pbf_writer inner(outer, 2);
+        inner.add_bytes(1, value.inner.text);
+        inner.add_double(300, value.inner.number);
+      }
+      ASSERT_TRUE(encode(value) == encode(expected)) << size;
+    }
+  }
+}
 
 }  // namespace
 }  // namespace hollowmere

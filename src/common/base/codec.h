@@ -18,7 +18,6 @@
 #include <memory>
 #include <optional>
 #include <protozero/pbf_reader.hpp>
-#include <protozero/pbf_writer.hpp>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -31,6 +30,7 @@
 #include "base/check.h"
 #include "base/index.h"
 #include "base/tags.h"
+#include "base/wire_buffer.h"
 
 namespace hollowmere {
 
@@ -135,22 +135,21 @@ class Encoder {
   template <class T>
   void put(const T& value) {
     write(value);
-    flush();
+    buffer_.move_to(out_);
   }
 
  private:
   template <class T>
   void write(const T& value) {
     if constexpr (codec::Integer<T>) {
-      varint(codec::to_varint(value));
+      buffer_.varint(codec::to_varint(value));
     } else if constexpr (std::is_same_v<T, double>) {
-      varint(__builtin_bswap64(std::bit_cast<std::uint64_t>(value)));  // round numbers end in zeros
+      buffer_.varint(__builtin_bswap64(std::bit_cast<std::uint64_t>(value)));  // round numbers end in zeros
     } else if constexpr (codec::Text<T>) {
-      varint(value.size());
-      flush();
-      out_.append(value);
+      buffer_.varint(value.size());
+      buffer_.bytes(value);
     } else if constexpr (codec::Sequence<T>) {
-      varint(value.size());
+      buffer_.varint(value.size());
       for (const auto& item : value) write(item);
     } else if constexpr (codec::kIs<T, std::optional>) {
       write(value.has_value());
@@ -158,29 +157,26 @@ class Encoder {
     } else if constexpr (codec::kIs<T, std::shared_ptr>) {
       write(*value);  // never null: use an optional for that
     } else if constexpr (codec::kIs<T, std::variant>) {
-      varint(value.index());
+      buffer_.varint(value.index());
       std::visit([this](const auto& held) { this->write(held); }, value);
     } else if constexpr (codec::Packed<T>) {
       boost::pfr::for_each_field(value, [this](const auto& field) { this->write(field); });
     } else {
-      flush();
-      const std::size_t start = out_.size();
-      protozero::pbf_writer message(out_);
-      write_fields(message, value);
-      varint(out_.size() - start);
-      out_.insert(start, stage_.data(), std::exchange(staged_, 0));
+      const std::size_t start = buffer_.open();
+      write_fields(value);
+      buffer_.close(start);
     }
   }
 
   template <class T>
-  void write_fields(protozero::pbf_writer& message, const T& value) {
+  void write_fields(const T& value) {
     if constexpr (codec::kIs<T, std::variant>) {
-      std::visit([&](const auto& held) { this->write_one(message, value.index() + 1, held); }, value);
+      std::visit([&](const auto& held) { this->write_one(value.index() + 1, held); }, value);
     } else if constexpr (codec::Sequence<T> || codec::kIs<T, std::optional>) {
-      write_field(message, 1, value, T());
+      write_field(1, value, T());
     } else {
       [&]<std::size_t... kIndex>(std::index_sequence<kIndex...>) {
-        (write_field(message, std::get<kIndex>(codec::kTags<T>).number, value.*std::get<kIndex>(codec::kTags<T>).member,
+        (write_field(std::get<kIndex>(codec::kTags<T>).number, value.*std::get<kIndex>(codec::kTags<T>).member,
                      codec::defaults<T>().*std::get<kIndex>(codec::kTags<T>).member),
          ...);
       }(std::make_index_sequence<std::tuple_size_v<decltype(codec::kTags<T>)>>());
@@ -189,67 +185,50 @@ class Encoder {
 
   // Only a default of zero is left out, so that a reader with another default for the rest still reads the same.
   template <class T>
-  void write_field(protozero::pbf_writer& message, std::uint32_t number, const T& value, const T& absent) {
+  void write_field(std::uint32_t number, const T& value, const T& absent) {
     if constexpr (codec::Integer<T> || codec::Text<T>) {
-      if (value != T() || absent != T()) write_one(message, number, value);
+      if (value != T() || absent != T()) write_one(number, value);
     } else if constexpr (codec::PackedList<T>) {
-      if (!value.empty()) write_packed(message, number, value);
+      if (!value.empty()) write_packed(number, value);
     } else if constexpr (codec::Sequence<T>) {
-      for (const auto& item : value) write_one(message, number, item);
+      for (const auto& item : value) write_one(number, item);
     } else if constexpr (codec::kIs<T, std::optional>) {
-      if (value) write_one(message, number, *value);
+      if (value) write_one(number, *value);
     } else {
-      write_one(message, number, value);
+      write_one(number, value);
     }
   }
 
   template <class T>
-  void write_one(protozero::pbf_writer& message, std::uint32_t number, const T& value) {
+  void write_one(std::uint32_t number, const T& value) {
     if constexpr (codec::Integer<T>) {
-      message.add_uint64(number, codec::to_varint(value));
+      buffer_.field(number, codec::wire_type<T>(), codec::to_varint(value));
     } else if constexpr (std::is_same_v<T, double>) {
-      message.add_double(number, value);
+      buffer_.field(number, value);
     } else if constexpr (codec::Text<T>) {
-      message.add_bytes(number, value.data(), value.size());
+      buffer_.field(number, codec::wire_type<T>(), value.size());
+      buffer_.bytes(value);
     } else if constexpr (codec::kIs<T, std::shared_ptr>) {
       CHECK(value != nullptr);  // use an optional for that
-      write_one(message, number, *value);
+      write_one(number, *value);
     } else if constexpr (codec::Packed<T>) {
-      write_packed(message, number, std::span(&value, 1));
+      write_packed(number, std::span(&value, 1));
     } else {
-      const std::size_t before = out_.size();
-      {
-        protozero::pbf_writer inner(message, number);
-        write_fields(inner, value);
-      }
-      if (out_.size() == before) message.add_bytes(number, "", 0);  // protozero takes back an empty message
+      const std::size_t start = buffer_.open(number);
+      write_fields(value);
+      buffer_.close(start);
     }
   }
 
   template <class Items>
-  static void write_packed(protozero::pbf_writer& message, std::uint32_t number, const Items& items) {
-    std::string bytes;
-    Encoder packer(bytes);
-    for (const auto& item : items) packer.write(item);
-    if (bytes.empty()) return message.add_bytes(number, packer.stage_.data(), packer.staged_);
-    packer.flush();
-    message.add_bytes(number, bytes);
+  void write_packed(std::uint32_t number, const Items& items) {
+    const std::size_t start = buffer_.open(number);
+    for (const auto& item : items) write(item);
+    buffer_.close(start);
   }
-
-  void varint(std::uint64_t value) {
-    constexpr std::size_t kLongest = 10;
-    if (staged_ > stage_.size() - kLongest) flush();
-    std::size_t at = staged_;
-    for (; value >= 0x80; value >>= 7) stage_[at++] = static_cast<char>(value | 0x80);
-    stage_[at] = static_cast<char>(value);
-    staged_ = at + 1;
-  }
-
-  void flush() { out_.append(stage_.data(), std::exchange(staged_, 0)); }
 
   std::string& out_;
-  std::array<char, 512> stage_;  // a string is slow to grow byte by byte
-  std::size_t staged_ = 0;
+  WireBuffer buffer_;
 };
 
 // Reads from bytes that it does not own. Throws DecodeError, and allocates in proportion to its input.
