@@ -19,6 +19,9 @@ void add_to(std::span<std::int32_t> sums, const Draw& draw) {
   });
 }
 
+constexpr auto kPartOf = [](const auto& entry) { return entry.draw.part; };
+constexpr std::uint64_t bit_of(std::int32_t slot) { return std::uint64_t{1} << (slot & 63); }
+
 // All zeros, and to be left so. Clearing the few slots that were used is cheaper than clearing a row.
 std::span<std::int32_t> blank_row(std::size_t slots) {
   thread_local std::vector<std::int32_t> row;
@@ -64,7 +67,7 @@ std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t sl
 }
 
 std::span<const Reserve::Entry> Reserve::entries_for(PartIndex part) const {
-  return std::ranges::equal_range(entries_, part, {}, &Entry::part);
+  return std::ranges::equal_range(entries_, part, {}, kPartOf);
 }
 
 void Reserve::read_draws(PartIndex part, std::vector<std::int32_t>& drawn) const {
@@ -79,7 +82,7 @@ void Reserve::prefetch() const {
 
 Reserve::Slots Reserve::slots_of(const Draw& draw) const {
   Slots slots = 0;
-  for_each_slot(draw, most_.size(), [&](std::int32_t slot) { slots |= Slots{1} << (slot & 63); });
+  for_each_slot(draw, most_.size(), [&](std::int32_t slot) { slots |= bit_of(slot); });
   return slots;
 }
 
@@ -97,23 +100,24 @@ void Reserve::set(std::int32_t slot, std::int32_t amount, std::span<std::int32_t
   total_ += more;
 }
 
-// Leaves each changed slot with at least what any of these parts draws on it.
-void Reserve::raise_to(std::span<const Entry> entries, Slots changed, std::span<std::int32_t> booked) {
+// Finds the first part that may draw on the changed slots, and leaves them with at least that. Gives the later parts.
+std::span<const Reserve::Entry> Reserve::raise_to_first(std::span<const Entry> entries, Slots changed,
+                                                        std::span<std::int32_t> booked) {
+  const auto matters = [changed](const Entry& entry) { return (entry.slots & changed) != 0; };
+  const auto first = std::ranges::find_if(entries, matters);
+  const auto last =
+      std::find_if(first, entries.end(), [&](const Entry& one) { return one.draw.part != first->draw.part; });
   const std::span<std::int32_t> sums = blank_row(most_.size());
-  absl::InlinedVector<const Draw*, 32> of_part;
-  const auto end_part = [&] {
-    for (; !of_part.empty(); of_part.pop_back()) {
-      for_each_slot(*of_part.back(), sums.size(), [&](std::int32_t slot) {
-        if (const std::int32_t sum = std::exchange(sums[slot], 0); sum > most_[slot]) set(slot, sum, booked);
-      });
-    }
-  };
-  for (const Entry& entry : entries) {
-    if ((entry.slots & changed) == 0) continue;
-    if (!of_part.empty() && of_part.back()->part != entry.part()) end_part();
-    add_to(sums, *of_part.emplace_back(&entry.draw));
+  for (const Entry& entry : std::span(first, last)) {
+    if (matters(entry)) add_to(sums, entry.draw);
   }
-  end_part();
+  for (const Entry& entry : std::span(first, last)) {
+    if (!matters(entry)) continue;
+    for_each_slot(entry.draw, sums.size(), [&](std::int32_t slot) {
+      if (const std::int32_t sum = std::exchange(sums[slot], 0); sum > most_[slot]) set(slot, sum, booked);
+    });
+  }
+  return {last, entries.end()};
 }
 
 void Reserve::add(std::span<const Draw> draws, std::span<std::int32_t> booked) {
@@ -124,23 +128,32 @@ void Reserve::add(std::span<const Draw> draws, std::span<std::int32_t> booked) {
     Slots changed = 0;
     for (; next != draws.end() && next->part == part; ++next)
       changed |= added.emplace_back(Entry{*next, slots_of(*next)}).slots;
-    entries_.insert(std::ranges::upper_bound(entries_, part, {}, &Entry::part), added.begin(), added.end());
-    raise_to(entries_for(part), changed, booked);
+    entries_.insert(std::ranges::upper_bound(entries_, part, {}, kPartOf), added.begin(), added.end());
+    raise_to_first(entries_for(part), changed, booked);
   }
 }
 
+// Mostly another part is soon found to draw as much as the slot held.
 void Reserve::remove(std::span<const Draw> draws, std::span<std::int32_t> booked) {
   lengthen(booked.size());
-  Slots changed = 0;
+  thread_local std::vector<std::pair<std::int32_t, std::int32_t>> falling;  // slots, with what they held
+  falling.clear();
   for (const Draw& draw : draws) {
-    const auto of_part = std::ranges::lower_bound(entries_, draw.part, {}, &Entry::part);
-    const auto found = std::ranges::find(of_part, entries_.end(), draw, &Entry::draw);
+    const auto found = std::find_if(std::ranges::lower_bound(entries_, draw.part, {}, kPartOf), entries_.end(),
+                                    [&](const Entry& entry) { return entry.draw == draw; });
     CHECK(found != entries_.end());
-    changed |= found->slots;
     entries_.erase(found);
-    for_each_slot(draw, most_.size(), [&](std::int32_t slot) { set(slot, 0, booked); });
+    for_each_slot(draw, most_.size(), [&](std::int32_t slot) {
+      if (most_[slot] > 0) falling.emplace_back(slot, most_[slot]);
+      set(slot, 0, booked);
+    });
   }
-  raise_to(entries_, changed, booked);
+  for (std::span<const Entry> left = entries_; !left.empty() && !falling.empty();) {
+    Slots changed = 0;
+    for (const auto& [slot, held] : falling) changed |= bit_of(slot);
+    left = raise_to_first(left, changed, booked);
+    std::erase_if(falling, [&](const auto& was) { return most_[was.first] == was.second; });
+  }
 }
 
 }  // namespace hollowmere

@@ -58,15 +58,13 @@ class Reserve {
   struct Entry {
     Draw draw;
     Slots slots = 0;
-
-    [[nodiscard]] PartIndex part() const { return draw.part; }
   };
 
   [[nodiscard]] std::span<const Entry> entries_for(PartIndex part) const;
   [[nodiscard]] Slots slots_of(const Draw& draw) const;
   void lengthen(std::size_t slots);
   void set(std::int32_t slot, std::int32_t amount, std::span<std::int32_t> booked);
-  void raise_to(std::span<const Entry> entries, Slots changed, std::span<std::int32_t> booked);
+  std::span<const Entry> raise_to_first(std::span<const Entry> entries, Slots changed, std::span<std::int32_t> booked);
 
   // Sorted by part. A row for each would be mostly zeros, and a large plant has millions of pairs of a part and a
   // resource.
