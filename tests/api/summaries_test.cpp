@@ -4,6 +4,7 @@
 #include "api/attention.h"
 #include "api/misses.h"
 #include "api/survey.h"
+#include "api/timings.h"
 #include "rig.h"
 
 namespace hollowmere::api {
@@ -64,6 +65,25 @@ TEST(Census, KeptUpByDifferencesEqualsOneMadeAfresh) {
     sizes.insert(fresh.of_note.size());
   }
   EXPECT_GT(sizes.size(), 5U);
+}
+
+TEST(Timings, FindAGraphsStageAmongTheJobsThatItsGrantHasLeft) {
+  Chain chain = *make_status("a", 1);
+  Spec spec = *chain.spec;
+  spec.attached = true;
+  spec.stages = {{.wcet_us = 100, .program = "top"}, {.wcet_us = 200, .program = "low"}};
+  chain.spec = std::make_shared<const Spec>(spec);
+  Grant grant{.hops = {{node_resource(1)}}, .wiring = {{made_by(1)}}};
+  bind_to_chain(grant, spec);
+  chain.grants = {{.spec = chain.spec, .grant = std::make_shared<const Grant>(grant)}};
+  controller::Cluster cluster;
+  cluster.timings = {std::make_shared<const protocol::Timings>(
+      protocol::Timings{{{{node_resource(1), "a", 0, "top"}}, {{node_resource(1), "a", 1, "low"}}}})};
+  const controller::Reply reply{.view = std::make_shared<const ledger::Tables>(ledger::genesis(small_plant(), 1, true)),
+                                .cluster = std::make_shared<const controller::Cluster>(cluster)};
+  const std::vector<Comparison> all = compare_timings(reply, {.of_note = {std::make_shared<const Chain>(chain)}});
+  ASSERT_EQ(all.size(), 1U);
+  EXPECT_EQ(all.front().wcet_us, 200);
 }
 
 TEST(Attention, CountsTheChainsThatStillReleaseOnAGrantThatCutsFrames) {

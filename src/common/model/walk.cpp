@@ -37,6 +37,11 @@ Walk jobs_of(const Grant& grant) {
   return jobs;
 }
 
+Spec pinned_to(Spec spec, const Grant& grant) {
+  for (const WalkedHop& job : jobs_of(grant)) spec.stages[job.stage()].on = {index_of_resource(job.resource)};
+  return spec;
+}
+
 bool is_wired_for(const Spec& spec, const Grant& grant) {
   if (!grant.wiring.empty() && grant.wiring.size() != grant.hops.size()) return false;
   const Walk hops = walk(spec, grant);

@@ -48,6 +48,8 @@ inline Walk walk(const Plant& plant, const Grant& grant) {
 
 // Only the hops that run a stage.
 Walk jobs_of(const Grant& grant);
+// The spec with each stage tied to the grant's node.
+Spec pinned_to(Spec spec, const Grant& grant);
 
 // Whether each hop follows only earlier ones, as many as it can, and has one of the spec's messages. Whoever takes a
 // grant from outside asks this before using a walk's indexes.

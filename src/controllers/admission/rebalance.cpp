@@ -97,12 +97,7 @@ class Round {
     exchange({}, present);
     if (is_packed || consider(chain, try_plan(planner_, *chain.spec)) || present.size() > 1) return;
     if (chain.spec->protection != Protection::none) return;  // bound to its nodes, it would need no fallback
-    Spec in_place = *chain.spec;
-    auto stage = in_place.stages.begin();
-    for (const Hop& hop : present.front()->hops) {
-      if (!is_link_resource(hop.resource)) (stage++)->on = {index_of_resource(hop.resource)};
-    }
-    if (!in_place.stages.empty()) consider(chain, try_plan(planner_, in_place));
+    if (!chain.spec->stages.empty()) consider(chain, try_plan(planner_, pinned_to(*chain.spec, *present.front())));
   }
 
   // Makes the move if it is worth it.

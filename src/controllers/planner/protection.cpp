@@ -33,12 +33,6 @@ bool contains(const Parts& parts, PartIndex part) { return std::ranges::binary_s
 
 bool is_edge(const Plant& plant, PartIndex part) { return is_named_by(Protection::edge, plant, part); }
 
-// The spec with each stage tied to the grant's node.
-Spec pinned_to(Spec spec, const Grant& grant) {
-  for (const WalkedHop& job : jobs_of(grant)) spec.stages[job.stage()].on = {index_of_resource(job.resource)};
-  return spec;
-}
-
 Exposure exposure_with(const Plant& plant, const Spec& spec, const Grants& grants) {
   absl::InlinedVector<const Grant*, 8> all;
   std::ranges::transform(grants, std::back_inserter(all), &GrantPtr::get);

@@ -88,12 +88,15 @@ planner::Plan search(const ledger::Tables& tables, planner::Planner& planner, co
 
 planner::Plan regrow(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                      const ledger::Need& need, planner::PlanOptions options) {
+  planner::Plan plan = search(tables, planner, chain, need, options);
+  if (std::holds_alternative<Grants>(plan)) return plan;
   std::vector<PartIndex> cordoned = parts_on(*tables.plant, *need.best->grant);
   std::erase_if(cordoned, [&](PartIndex part) {
     return tables.health[part].mode == Mode::open || !is_open_to(tables, need, part, false);
   });
+  if (cordoned.empty()) return plan;
   for (const PartIndex part : cordoned) planner.set_open(part, true);
-  planner::Plan plan = search(tables, planner, chain, need, std::move(options));
+  plan = search(tables, planner, chain, need, std::move(options));
   for (const PartIndex part : cordoned) planner.set_open(part, false);
   return plan;
 }
