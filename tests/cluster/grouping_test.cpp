@@ -13,7 +13,7 @@ TEST(Grouping, HostsEachNodeOnceAndKeepsNeighboursTogether) {
   for (const char* topology : {"tree", "ring", "line"}) {
     const PlantPtr plant = workload::generate({.topology = topology, .chains = 0, .seconds = 0}).plant;
     std::map<NodeIndex, std::size_t> agent_of;
-    const auto groups = share_out(hosts_of(*plant), 4);
+    const auto groups = share_out(plant.get(), hosts_of(*plant), 4);
     for (std::size_t agent = 0; agent < groups.size(); ++agent) {
       for (const std::string& id : groups[agent]) EXPECT_TRUE(agent_of.emplace(*plant->find_node(id), agent).second);
     }
@@ -27,9 +27,21 @@ TEST(Grouping, HostsEachNodeOnceAndKeepsNeighboursTogether) {
   }
 }
 
+TEST(Grouping, LargeSwitchesHaveAgentsOfTheirOwnWhereThereAreEnough) {
+  const PlantPtr plant = workload::generate({.chains = 0, .seconds = 0}).plant;
+  for (const std::size_t count : {64, 128, 523, 524}) {
+    const auto groups = share_out(plant.get(), hosts_of(*plant), count);
+    ASSERT_EQ(groups.size(), count);
+    for (const std::vector<std::string>& group : groups) {
+      const auto is_large = [&](const std::string& id) { return plant->ports(*plant->find_node(id)).size() > 50; };
+      EXPECT_TRUE(group.size() == 1 || std::ranges::none_of(group, is_large)) << group.front();
+    }
+  }
+}
+
 TEST(Grouping, AnAgentOfALargePlantHasFewNeighbours) {
   const PlantPtr plant = workload::generate({.edge_nodes = 4'000, .chains = 0, .seconds = 0}).plant;
-  const auto groups = share_out(hosts_of(*plant), 400);
+  const auto groups = share_out(plant.get(), hosts_of(*plant), 400);
   std::map<NodeIndex, std::size_t> agent_of;
   for (std::size_t agent = 0; agent < groups.size(); ++agent) {
     for (const std::string& id : groups[agent]) agent_of[*plant->find_node(id)] = agent;

@@ -1,6 +1,8 @@
 #include "cluster/grouping.h"
 
 #include <algorithm>
+#include <optional>
+#include <ranges>
 #include <tuple>
 
 #include "base/machine.h"
@@ -58,9 +60,20 @@ std::vector<std::string> hosts_of(const Plant& plant) {
   return hosts;
 }
 
-std::vector<std::vector<std::string>> share_out(const std::vector<std::string>& hosts, std::size_t count) {
-  std::vector<std::vector<std::string>> groups(std::min(count, hosts.size()));
-  for (std::size_t i = 0; i < hosts.size(); ++i) groups[i * groups.size() / hosts.size()].push_back(hosts[i]);
+std::vector<std::vector<std::string>> share_out(const Plant* plant, const std::vector<std::string>& hosts,
+                                                std::size_t count) {
+  const auto links_of = [plant](const std::string& id) {
+    const std::optional<NodeIndex> node = plant != nullptr ? plant->find_node(id) : std::nullopt;
+    return node ? plant->ports(*node).size() : 0;
+  };
+  std::size_t links = 0;
+  for (const std::string& id : hosts) links += links_of(id);
+  const auto is_hub = [&](const std::string& id) { return count < hosts.size() && links_of(id) * count > links; };
+  std::vector<std::string> others = hosts;
+  const std::size_t hubs = std::erase_if(others, is_hub);
+  std::vector<std::vector<std::string>> groups(std::min(count - hubs, others.size()));
+  for (std::size_t i = 0; i < others.size(); ++i) groups[i * groups.size() / others.size()].push_back(others[i]);
+  for (const std::string& id : hosts | std::views::filter(is_hub)) groups.push_back({id});
   return groups;
 }
 

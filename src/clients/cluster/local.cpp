@@ -136,7 +136,7 @@ class Launch {
       throw InputError(fmt::format("{} is there, but no cluster.json: choose another directory", controller.data_dir));
     }
     const std::vector<std::string> hosts = hosts_of(*plant_);
-    add_agents(manifest_, hosts, options_.agents.value_or(agents_for(hosts.size())));
+    add_agents(manifest_, plant_.get(), hosts, options_.agents.value_or(agents_for(hosts.size())));
   }
 
   // Only one member is seeded: the others copy it, so that there can never be two beginnings.
@@ -181,7 +181,7 @@ class Launch {
     }
     manifest_.traffic = options_.traffic.value_or(manifest_.traffic);
     manifest_.agents.clear();
-    add_agents(manifest_, hosts, count);
+    add_agents(manifest_, plant_.get(), hosts, count);
   }
 
   // A controller that is running is known by its arguments, so it keeps them.
@@ -231,7 +231,8 @@ class Launch {
       if (!kept.empty()) add_agent(manifest_, std::move(kept));
     }
     std::erase_if(hosts, [&](const std::string& node) { return !unhosted.contains(node); });
-    add_agents(manifest_, hosts, std::max(allowance, manifest_.agents.size() + 1) - manifest_.agents.size());
+    add_agents(manifest_, running.get(), hosts,
+               std::max(allowance, manifest_.agents.size() + 1) - manifest_.agents.size());
     start_missing(manifest_.agents, started_agents_);
     return running;
   }

@@ -84,8 +84,8 @@ void give_program_socket(const Manifest& manifest, Process& agent) {
   agent.argv.insert(std::ranges::find(agent.argv, "--listen"), {"--program-socket", socket});
 }
 
-void add_agents(Manifest& manifest, const std::vector<std::string>& hosts, std::size_t count) {
-  for (std::vector<std::string>& group : share_out(hosts, count)) add_agent(manifest, std::move(group));
+void add_agents(Manifest& manifest, const Plant* plant, const std::vector<std::string>& hosts, std::size_t count) {
+  for (std::vector<std::string>& group : share_out(plant, hosts, count)) add_agent(manifest, std::move(group));
 }
 
 }  // namespace hollowmere::cluster

@@ -4,6 +4,7 @@
 
 #include "cluster/manifest.h"
 #include "cluster/ports.h"
+#include "model/plant.h"
 
 namespace hollowmere::cluster {
 
@@ -12,6 +13,6 @@ void add_controllers(Manifest& manifest, std::size_t count, PortClaim& ports);
 void add_agent(Manifest& manifest, std::vector<std::string> nodes);
 // An agent that an earlier release has described has none. It must not be running, as it is known by its arguments.
 void give_program_socket(const Manifest& manifest, Process& agent);
-void add_agents(Manifest& manifest, const std::vector<std::string>& hosts, std::size_t count);
+void add_agents(Manifest& manifest, const Plant* plant, const std::vector<std::string>& hosts, std::size_t count);
 
 }  // namespace hollowmere::cluster
