@@ -110,7 +110,7 @@ Micros ControllerHost::round() {
   controller::Outbox outbox = core_.poll(polled, absl::ToUnixMicros(absl::Now()));
   if (outbox.submit) replica_.submit(outbox.submit->term, std::move(outbox.submit->entry));
   if (outbox.hurry) replica_.hurry();
-  replica_.applier_ran();
+  replica_.applier().end_round();
   const std::int64_t room_left = room_for_puts_.exchange(std::max<std::int64_t>(core_.room_for_puts(), 0));
   if (room_left < 0) core_.on_turned_away(-room_left);
   for (const auto& [peer, bytes] : outbox.to_peers) peers_.send(peer, bytes);
@@ -130,11 +130,13 @@ Micros ControllerHost::round() {
 // With a backlog, the log gets at least as much time as all else has taken.
 void ControllerHost::apply_some() {
   Micros now = monotonic_now();
+  replica_.applier().set_applying(true);
   for (const Micros until = now + std::max(kSlice, now - paused_at_); !unapplied_.empty() && now < until;) {
     core_.on_notice(unapplied_.front(), now);
     unapplied_.pop_front();
     now = monotonic_now();
   }
+  replica_.applier().set_applying(false);
   paused_at_ = unapplied_.empty() ? kNever : now;
 }
 

@@ -85,7 +85,7 @@ net::Route ReplicaHost::route(net::Channel channel) {
 
 Micros ReplicaHost::round() {
   const Micros now = monotonic_now();
-  if (applier_ran_.exchange(false, std::memory_order_relaxed)) replica_.applier_ran(now);
+  if (applier_.has_run(now)) replica_.applier_ran(now);
   replica::Output output = replica_.flush(now);
   store(output);
   publish_status(now);  // first, so that whoever has seen a snapshot also sees its lineage

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <mutex>
 
 #include "legacy/upgrade.h"
 #include "replica/replica.h"
 #include "replica/store.h"
+#include "server/applier_watch.h"
 #include "server/loop_thread.h"
 #include "server/peers.h"
 
@@ -29,7 +29,7 @@ class ReplicaHost {
   void submit(replica::Term term, replica::Bytes entry);
   void hurry();
   // For Replica::applier_ran. It wakes no thread.
-  void applier_ran() { applier_ran_.store(true, std::memory_order_relaxed); }
+  [[nodiscard]] ApplierWatch& applier() { return applier_; }
   void compact(replica::Index index, replica::Source state);
   // If the disk is slow, later notes take their place, and only their `saved` is called.
   void save_notes(std::function<std::string()> encode, std::function<void()> saved);
@@ -52,7 +52,7 @@ class ReplicaHost {
   Peers peers_;
   Peers bulk_peers_;
   OnNotices on_notices_;
-  std::atomic<bool> applier_ran_ = false;
+  ApplierWatch applier_;
   legacy::Upgrade upgrade_;  // the snapshot writer's
   bool upgrading_ = false;
   std::size_t in_upgrade_ = 0;  // lots of notices
