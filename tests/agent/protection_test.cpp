@@ -186,6 +186,28 @@ TEST(LongRounds, AnAgentThatInstallsGrantsForLongIsNotMissed) {
   for (const NodeIndex node : {kSw1, kEdge1, kEdge2}) EXPECT_EQ(rig.at(node).agent->counters().silences, 0);
 }
 
+TEST(LinkNotices, ANeighbourThatRestartsAtOnceCostsNoMoreThanOneThatStaysAway) {
+  for (Micros away_us = 5 * kMs; away_us < 50 * kMs; away_us += 3 * kMs) {
+    Rig rig;
+    rig.run(50 * kMs);
+    const Way way = protected_way(1, "c");
+    rig.admit(way);
+    rig.send(fallback_for(way, 2));
+    rig.run(100 * kMs);
+    rig.at(kEdge1).paused = true;
+    rig.run(away_us);
+    // Its contact is another, and the old one again only because the rig has no more.
+    Slice slice = rig.slice_for(rig.at(kSw1));
+    const std::string old = encode(ToAgent(slice));
+    for (Slice::Port& port : slice.ports) port.far_address += port.index == 1 ? " again" : "";
+    rig.at(kSw1).frames.emplace_back(rig.at(kSw1).controller, encode(ToAgent(slice)) + old);
+    rig.restart(kEdge1);
+    rig.run(kSecond);
+    EXPECT_GT(rig.delivery().on_time, 80);
+    EXPECT_EQ(missed(rig.delivery()), 0) << away_us;
+  }
+}
+
 TEST(LinkNotices, AHostThatKeepsStallingSetsOffNoFallbackButItsDeathCostsNoMoreForThat) {
   Rig rig;
   rig.run(50 * kMs);

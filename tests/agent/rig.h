@@ -61,6 +61,7 @@ class Rig {
   [[nodiscard]] Micros now() const { return now_; }
   [[nodiscard]] static std::string address_of(const Process& process) { return std::to_string(process.nodes[0]); }
   [[nodiscard]] Plant plant() const { return Plant(layout_); }
+  [[nodiscard]] protocol::Slice slice_for(const Process& process);
   Process& at(NodeIndex node);
   void run(Micros duration);
   void restart(NodeIndex node);
@@ -97,7 +98,6 @@ class Rig {
   void deliver();
   void turn(Process& process);
   void serve(Process& process, const protocol::ToController& message, std::uint32_t controller);
-  [[nodiscard]] protocol::Slice slice_for(const Process& process);
 
   Layout layout_;
   double traffic_;

@@ -192,6 +192,7 @@ class Agent::Parts final : private dataplane::Listener {
     next_tick_ += (late_us / settings.tick_us + 1) * settings.tick_us;
     has_begun_tick_ = true;
     monitor.tick(late_us, now_);
+    if (session.expects_crowd(host_time(now_.local))) monitor.expect_stalls(micros(timers::kTableStall));
     if (serving()) monitor.send_keep_alives(now_, session.expects_table());
   }
 

@@ -46,8 +46,10 @@ void LinkMonitor::configure(const protocol::Slice& slice, const Moment& now) {
     const auto old = old_places.find({port.index, port.node});
     std::optional<LinkSession> session = old == old_places.end() ? std::nullopt : old_sessions[old->second];
     // A new address is no sign of life.
-    if (!session || (old_ports[old->second].far_address != port.far_address && session->state() != LinkState::silent))
-      session = new_session(port, time_at(now, now.local));
+    if (!session || (old_ports[old->second].far_address != port.far_address && session->state() != LinkState::silent)) {
+      const std::optional<LinkSession> before = std::exchange(session, new_session(port, time_at(now, now.local)));
+      if (session && before) session->succeed(*before);
+    }
     if (session) session->set_link_delay(port.link.delay_us);
     sessions_.push_back(session);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -28,6 +29,8 @@ class LinkMonitor {
   void set_backlog(bool has_backlog, Micros now_local);
   // Call it at each tick, with how late that is.
   void tick(Micros late_us, const dataplane::Moment& now);
+  // As if the host had just stalled it more than once.
+  void expect_stalls(Micros stall_us) { shared_.stalls_us = std::max(shared_.stalls_us, stall_us); }
   // Loading a table stalls an agent, so the other ends are warned of one.
   void send_keep_alives(const dataplane::Moment& now, bool expects_table);
   void receive(dataplane::PortIndex port, const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,

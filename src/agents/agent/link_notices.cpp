@@ -41,7 +41,7 @@ void LinkNotices::receive(const protocol::LinkNotice& notice, const Moment& now)
   absl::erase_if(response.switches, [&](const auto& each) {
     const auto& [one, clearance] = each.second;
     if (!one.apply(grants_, dataplane_, notice.defect, now)) return true;
-    if (notice.defect.until_us - notice.heard_us < micros(timers::kMaxLag))
+    if (one.has_reserve && notice.defect.until_us - notice.heard_us < micros(timers::kMaxLag))
       dataplane_.make_up(one.fallback, clearance, notice.heard_us, now);
     return false;
   });

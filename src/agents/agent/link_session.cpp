@@ -56,6 +56,11 @@ LinkSession::LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link
       link_delay_us_(link_delay_us),
       since_local_(now.local) {}
 
+void LinkSession::succeed(const LinkSession& old) {
+  heard_local_ = old.heard_local_;
+  defect_from_ = std::min(old.defect_from_, old.far_missed_local_);
+}
+
 protocol::KeepAlive LinkSession::keep_alive(const MonitorSettings& settings, const MonitorTime& now) const {
   Micros deaf_ms = 0;
   if (refusing_ || now.awake - settings.unread_us >= detection_time_after(received_awake_, settings)) {
@@ -81,6 +86,7 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   if (!echo_ || echo_->discriminator != keep_alive.discriminator) {
     clock_ = {};
     sequence_ = keep_alive.sequence - 1;
+    confirmed_sequence_ = sequence_ - 1;  // its predecessor has taken frames with it
   }
   const Micros elapsed_us = now.local - std::exchange(received_local_, now.local);
   outages_.leak(static_cast<double>(elapsed_us) / micros(timers::kFlapWindow));

@@ -48,6 +48,9 @@ class LinkSession {
   // `inner` says that both ends are in this process, and so stall together.
   LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link_delay_us, const MonitorTime& now);
 
+  // The neighbour has restarted. That does not end the time for which the link has brought nothing.
+  void succeed(const LinkSession& old);
+
   // All but what the dataplane adds.
   [[nodiscard]] protocol::KeepAlive keep_alive(const MonitorSettings& settings, const MonitorTime& now) const;
   // `now.awake` is the time of arrival. This and `judge` return whether the state has changed.

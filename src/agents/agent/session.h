@@ -22,6 +22,8 @@ class Session {
   [[nodiscard]] bool current() const { return stage_ == Stage::current; }
   // It is changing controller.
   [[nodiscard]] bool expects_table() const { return leaving_ || (had_table_ && served_ && !current()); }
+  // It has lost all controllers, and stands in line at one. So do all agents on its host, which will then be busy.
+  [[nodiscard]] bool expects_crowd(HostTime now) const;
 
   // Every message from a controller comes here first. Returns whether the agent should act on it, which leaves out
   // all but a rejection from the other controllers. Throws DecodeError if it is out of order.
@@ -71,6 +73,8 @@ class Session {
   // `preferred` says that it comes before its own in this agent's order.
   [[nodiscard]] bool is_worth_asking(const Line& line, bool preferred) const;
   [[nodiscard]] Duration stretched(Duration duration) const;
+  [[nodiscard]] bool is_heard() const;
+  void leave_other_lines(std::uint32_t answering);
   [[nodiscard]] bool gives_head_start(HostTime now) const;
   void dial(HostTime now, Output& output);
   void choose(HostTime now);

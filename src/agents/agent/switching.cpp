@@ -24,7 +24,9 @@ FailedHop::FailedHop(const GrantTable& grants, const GrantTable::Entry& entry, H
       hops_(walk(*entry.holding.spec, *entry.holding.grant)),
       around_far_node_(ways_around(grants, node_part(entry.path[failed + 1]))),
       around_link_(ways_around(grants, part_of(hops_[failed].resource))) {
-  if (!hops_[failed].after().empty() && hops_[near_place() - 1].is_job())
+  // Full protection has its own way around that link, and this one would only take others' reserve.
+  if (entry.holding.spec->protection != Protection::full && !hops_[failed].after().empty() &&
+      hops_[near_place() - 1].is_job())
     around_near_node_ = ways_around(grants, node_part(entry.path[near_place()]));
 }
 
