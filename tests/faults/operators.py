@@ -1,6 +1,9 @@
 """The clients of the plants in works.py. Each owns its chains, and asks again until it has a decision."""
+import hashlib
 import json
+import secrets
 import time
+from dataclasses import replace
 from datetime import datetime, timezone
 
 import works
@@ -150,6 +153,31 @@ class Mechanic(Operator):
             time.sleep(1.5)
 
 
+class Locksmith(Operator):
+    """Revokes a token that has a stream open, and then tries it at every controller."""
+
+    pause = 0.5
+
+    def work(self):
+        if not self.is_upgraded():
+            return
+        name, secret = f"/v1/tokens/t{next(self._serials)}", "hm_" + secrets.token_hex(24)
+        made = self.call("PUT", name, {"role": "write", "sha256": hashlib.sha256(secret.encode()).hexdigest()})
+        holders = replace(self.run.access, token=secret).endpoints()
+        _, lines = self.rng.choice(holders).open_stream(f"/v1/events?after={made.body['revision']}", timeout=1)
+        time.sleep(self.rng.random())
+        revoked = self.call("DELETE", name).body["revision"]
+        streamed = next((line["revision"] for line in lines if line.get("revision", 0) > revoked), None)
+        codes = []
+        for holder in holders:
+            holder.close()
+            spec = self.draw()
+            codes += [holder.call("GET", "/v1/ledger", timeout=0.5).code,
+                      holder.call("PUT", self.path(spec["id"]), spec, timeout=0.5).code]
+            holder.close()
+        self.run.record.add("token", revoked=revoked, streamed=streamed, codes=codes)
+
+
 class Reader(Client):
     """Asks for the chains that have just changed."""
 
@@ -165,7 +193,8 @@ def cast(setup):
         share = setup["chains"] // 4
         everyone = [Programmer(run, f"{seed}/real", setup)] if setup["attached"] else []
         everyone += [Churner(run, f"{seed}/op{i}", setup, share) for i in range(3)]
-        everyone += [Scheduler(run, f"{seed}/timed", setup, share), Mechanic(run, f"{seed}/mechanic", setup)]
+        everyone += [Scheduler(run, f"{seed}/timed", setup, share), Mechanic(run, f"{seed}/mechanic", setup),
+                     Locksmith(run, f"{seed}/locksmith", setup)]
         readers = [Reader(run, seed), Meter(run, seed), Auditor(run, seed)]
         for reader in readers:
             reader.pause *= 1 + setup["chains"] / 500

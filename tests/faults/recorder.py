@@ -21,6 +21,7 @@ import arena
 import ring
 from checker.record import Record, now
 from checker.rules.room import PROBE, waits_for_room
+from checker.specs import is_doomed
 from clients import (PATIENCE_S, Auditor, Ballast, Client, Foreman, Keeper, Maintainer, Meter, Mover, Prober, Pusher,
                      Racer, Warden)
 from endpoint import Access, wait_for
@@ -200,6 +201,8 @@ class Recorder:
 def _at_rest(status):
     if "next" in status:
         return False
+    if is_doomed(status["spec"]):
+        return all("spec" not in grant for grant in status["grants"])
     if status["state"] == "running":
         copies = 1 + status["spec"].get("standby", False) + (status["spec"].get("protection") == "full")
         return (len({grant["id"] for grant in status["grants"]}) <= copies

@@ -440,3 +440,9 @@ class DoctoredHistories(ScriptedTest):
     def test_a_process_that_dies_by_itself(self):
         self.script.entries.append({"kind": "trouble", "message": "controller-0 had stopped by itself"})
         self.assert_breaks("recovers")
+
+    def test_a_revoked_token_that_gets_a_later_revision_or_an_answer(self):
+        for streamed, code, broken in [(None, 401, []), (3, 401, ["revoked tokens"]), (None, 409, ["revoked tokens"])]:
+            self.setUp()
+            self.script.entries.append({"kind": "token", "revoked": 2, "streamed": streamed, "codes": [503, code]})
+            self.assert_breaks(*broken)

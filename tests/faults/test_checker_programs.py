@@ -84,3 +84,11 @@ class Frames(ScriptedTest):
     def test_a_later_frame_of_the_old_spec(self):
         self.give(SWITCH + 2, OLD)
         self.assert_finds("specs_change_at_one_instance", "timed_switches_are_exact")
+
+    def test_a_bad_spec_that_is_never_taken_back(self):
+        for is_taken_back in (True, False):
+            self.setUp()
+            self.script.put({**OLD, "bytes": 998, "labels": {"doomed": "yes"}}, 4)
+            if is_taken_back:
+                self.script.tell(NEW, "running", [2], failed_change={})
+            self.assert_finds(*["failed_trials_are_taken_back"] * (not is_taken_back))

@@ -6,6 +6,7 @@ call      op, to, method, path, key, if_match, body, start, end, code, reply
 watch     stream, to, after, code
 event     stream, at, line
 audit     revision, faults: what `hollowmere verify` found in the ledger of that revision
+token     revoked (at which revision), streamed (a later one that it was sent, or null), codes (of its later calls)
 fault     how, controllers, nodes, links, start, end: it was in force at least from start to end, and perhaps from
           `begun` on. faults.py has the kinds, and the further fields of some.
 stall     of (agent, program, controller, recorder or disk), nodes, seconds, at: it had stood still for so long by then

@@ -45,7 +45,8 @@ class Paths:
 
     def is_stranded(self, status, parts):
         """Neither over, nor waiting for its time, nor running clear of these parts."""
-        has_no_way = status["state"] != "running" or self.is_cut(status, parts)
+        never_runs = status["state"] == "admitted" and specs.is_doomed(status["spec"])
+        has_no_way = status["state"] != "running" and not never_runs or self.is_cut(status, parts)
         return is_live(status) and not is_waiting(status) and has_no_way
 
     def vital(self, grants, its_fallbacks):

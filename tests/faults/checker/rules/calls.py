@@ -235,5 +235,13 @@ def calls_are_linearizable(history):
     yield from _retires_have_a_cause(history, timeline)
 
 
-RULES = [answers_are_well_formed, answers_stand, puts_have_a_cause, calls_are_linearizable]
+def revoked_tokens_get_nothing(history):
+    for token in history.entries["token"]:
+        history.cases["revoked tokens tried"] += 1
+        if token["streamed"] or set(token["codes"]) - {None, 0, 401, 429, 503}:
+            yield Violation("revoked tokens", f"the token that was revoked at revision {token['revoked']} was sent "
+                            f"revision {token['streamed']}, and answered {token['codes']}")
+
+
+RULES = [answers_are_well_formed, answers_stand, puts_have_a_cause, calls_are_linearizable, revoked_tokens_get_nothing]
 TIMED_RULES = []

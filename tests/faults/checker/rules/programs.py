@@ -12,6 +12,8 @@ PROMISE = "every frame"
 WAKING_US = 20000
 # Real frames get this long to leave a link that only they cannot bear.
 LEAVING_S = 4
+# A new spec has its deadline and this long to give a good result.
+TRIAL_S = 0.5
 
 
 def version(spec):
@@ -181,6 +183,20 @@ def specs_change_at_one_instance(history):
                 break
 
 
+def failed_trials_are_taken_back(history):
+    """A spec whose every frame fails gives way to the one that ran, unless a fault has taken that one's path."""
+    for before, status in history.transitions():
+        if not (before and before["state"] == "running" and specs.is_doomed(status["spec"])):
+            continue
+        history.cases["bad specs put on running chains"] += 1
+        start = history.told_at[status["revision"]]
+        due = history.faults.settled_at(start + status["spec"]["deadline_us"] / 1e6 + TRIAL_S)
+        story = [one for one in history.story(status["id"], start, due) if one["revision"] >= status["revision"]]
+        if all(one["state"] == "admitted" and one["spec"] == status["spec"] for one in story):
+            yield Violation(PROMISE, f"the bad spec of {status['id']} at revision {status['revision']} was never "
+                            "taken back", history.faults.delay_of(story, start, due) > 1)
+
+
 def timed_switches_are_exact(history):
     good = defaultdict(list)
     for result in _promised(history, "result"):
@@ -204,4 +220,4 @@ def timed_switches_are_exact(history):
 
 RULES = [payloads_are_true, results_come_once_and_in_order, no_period_has_two_turns, specs_change_at_one_instance]
 TIMED_RULES = [each_frame_is_told, healthy_sources_get_every_turn, healthy_sinks_get_every_result,
-               timed_switches_are_exact]
+               failed_trials_are_taken_back, timed_switches_are_exact]
