@@ -64,6 +64,7 @@ class Carriers::Machine final : public carrier::Host {
     const Micros instance_us = micros(turn.instance.name);
     all_.calls.push_back({program, instance_us, all_.rig_.plant_time(), turn.instance.chain, turn.frames_after});
     for (const attachment::Origin& origin : turn.origins) all_.calls.back().inputs.push_back(origin.cause);
+    all_.calls.back().allowed_us = micros(turn.finish_by) - all_.rig_.now();
     const Answer answer = all_.answer(all_.calls.back());
     const Micros at = all_.rig_.now() + answer.after_us;
     attachment::Done done{turn.tag, answer.cause, {}, Duration(answer.after_us)};
@@ -122,6 +123,10 @@ Carriers::Machine& Carriers::machine_of(const Rig::Process& process) {
 }
 
 void Carriers::restart(NodeIndex node) { machines_.erase(Rig::address_of(rig_.at(node))); }
+
+void Carriers::set_processes(NodeIndex node, const attachment::Program& program, std::size_t processes) {
+  machine_of(rig_.at(node)).core.on_programs({.presence = {{program, processes}}}, rig_.now());
+}
 
 void Carriers::inject(NodeIndex node, const std::string& from, std::string_view parcel) {
   carrier::Carrier& core = machine_of(rig_.at(node)).core;

@@ -27,6 +27,7 @@ class Carriers {
     std::string chain;
     std::uint32_t frames_after = 0;
     std::vector<attachment::Cause> inputs;
+    Micros allowed_us = 0;  // until its `finish_by`
   };
   struct Sent {
     std::string from;
@@ -50,6 +51,7 @@ class Carriers {
 
   // After Rig::restart.
   void restart(NodeIndex node);
+  void set_processes(NodeIndex node, const attachment::Program& program, std::size_t processes);
   // As if `from` had sent it to the node's agent.
   void inject(NodeIndex node, const std::string& from, std::string_view parcel);
 

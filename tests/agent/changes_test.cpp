@@ -15,6 +15,7 @@
 #include "carriers.h"
 #include "feed/outlet.h"
 #include "job_pool/mirror.h"
+#include "ledger/handover.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -60,8 +61,8 @@ class Changes : public testing::Test {
   // False if it is refused, or has to wait.
   bool put(const Spec& spec) {
     if (!ledger.find(spec.id)) {
-      attach(kCam, ProgramRole::source, spec.id);
-      attach(kPlc, ProgramRole::sink, spec.id);
+      for (const NodeIndex device : {kCam, kPlc}) attach(device, ProgramRole::source, spec.id);
+      attach(spec.sink, ProgramRole::sink, spec.id);
     }
     planner::Planner planner = job_pool::planner_for(ledger.tables());
     const ledger::Outcome outcome =
@@ -69,13 +70,24 @@ class Changes : public testing::Test {
     return !outcome.again && !outcome.refusal;
   }
 
+  void put_at(const Spec& spec, Micros at_us) {
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    ledger::Decide decide = admission::plan_put(ledger, planner, std::make_shared<const Spec>(spec));
+    decide.at = {at_us, at_us};
+    ASSERT_FALSE(ledger.apply({decide}).refusal);
+  }
+
+  void retire(const std::string& id) { ledger.apply({ledger::Decide{{ledger::Retire{id}}}}); }
+
   void run(Micros duration) {
     for (Micros left = duration; left > 0; left -= kMs) {
       ledger.advance(rig.plant_time());
       for (const protocol::Started& one : std::exchange(rig.started, {}))
-        ledger.apply({ledger::Started{one.chain, one.grant, one.first_release_us, one.switched_us}});
+        ledger.apply(
+            {ledger::Started{one.chain, one.grant, one.first_release_us, one.switched_us, one.has_only_heard}});
       for (const protocol::NoResult& one : std::exchange(rig.failed_trials, {}))
         ledger.apply({ledger::FailTrial{one.chain, one.grant, one.cause}});
+      before_news();
       feed_agents();
       rig.run(kMs);
     }
@@ -114,8 +126,10 @@ class Changes : public testing::Test {
       ASSERT_GT(turns[index], turns[index - 1]);
       ASSERT_LE(turns[index] - turns[index - 1], 4 * kPeriod) << turns[index];
     }
-    const Delivery delivery = rig.delivery(id);
-    EXPECT_EQ(delivery.on_time<delivery.cycles(), spoilt> 0);
+    const std::vector<Delivery> rows = rig.at(ledger.find(id)->spec->sink).agent->tallies(rig.now());
+    const auto row = std::ranges::find(rows, id, &Delivery::id);
+    ASSERT_NE(row, rows.end());
+    EXPECT_EQ(row->on_time == row->cycles(), spoilt == 0);
   }
 
   void expect_one_turn_on_a_lane() const {
@@ -139,14 +153,15 @@ class Changes : public testing::Test {
   Carriers carriers{rig};
   ledger::Ledger ledger{ledger::genesis(std::make_shared<const Plant>(rig.plant().layout()), 1)};
   Micros run_us = 1'800;
+  std::function<void()> before_news = [] {};
   Micros news_takes_us = 0;  // from the ledger to the agents
 
  private:
   void feed_agents() {
     std::vector<feed::Order> orders;
     for (ledger::Change& change : ledger.take_changes()) orders.emplace_back(std::move(change));
-    outlet_.take(orders, {});
-    for (auto& [session, bytes] : outlet_.take_output({}).frames)
+    outlet_.take(orders, host_time(rig.now()));
+    for (auto& [session, bytes] : outlet_.take_output(host_time(rig.now())).frames)
       news_.emplace_back(rig.now() + news_takes_us, std::move(bytes));
     for (; !news_.empty() && news_.front().first <= rig.now(); news_.pop_front()) {
       for (Decoder in(news_.front().second); !in.done();) rig.send(in.get<protocol::ToAgent>());
@@ -214,6 +229,111 @@ TEST_F(FullLane, ASourceWhoseAgentRestartsHasNoTurnTwice) {
   EXPECT_EQ(std::ranges::adjacent_find(turns, std::greater_equal()), turns.end());
 }
 
+TEST_F(Changes, ASourceWhoseAgentRestartsInItsFirstTrialHasNoTurnTwice) {
+  Spec spec = spec_of("c");
+  spec.stages[0].program = "broken";
+  ASSERT_TRUE(put(spec));
+  for (int restarts = 0; restarts < 10; ++restarts) {
+    run(203 * kMs);
+    rig.restart(kCam);
+    carriers.restart(kCam);
+  }
+  const std::vector<Micros> turns = sent("c");
+  EXPECT_GT(turns.back(), rig.plant_time() - kPeriod);
+  EXPECT_EQ(std::ranges::adjacent_find(turns, std::greater_equal()), turns.end());
+}
+
+TEST_F(FullLane, ARetireInATrialLeavesNoFrameUntoldAndNoneUncounted) {
+  const Micros first_due_us = ledger.find("c")->duty->from_us;
+  spec.stages[0].program = "v2";
+  ASSERT_TRUE(put(spec));
+  while (heard("c").back().programs.at(0) != "v2") run(kMs);
+  run(kPeriod);
+  ASSERT_TRUE(ledger.find("c")->handover_us);
+  retire("c");
+  const Micros retired_us = ledger.find("c")->changed_us;
+  run(2 * kSecond);
+  EXPECT_TRUE(std::ranges::equal(heard("c"), sent("c"), {}, &Carriers::Heard::instance_us));
+  const Micros due = (retired_us - first_due_us) / kPeriod;
+  EXPECT_EQ(rig.delivery().on_time, due);
+  EXPECT_EQ(rig.delivery().cycles(), due);
+}
+
+TEST_F(Changes, ADrainEndsThoughTheFramesFailOnEveryNode) {
+  ASSERT_TRUE(put(spec_of("c")));
+  run(400 * kMs);
+  carriers.answer = [](const auto& call) {
+    return Carriers::Answer{0, call.program.role == Role::stage ? Cause::failed : Cause::none};
+  };
+  const auto edge = [&] { return ledger.find("c")->grants.at(0).grant->programs.at(0).node; };
+  const NodeIndex first = edge();
+  ledger.apply({ledger::SetMode{{node_part(first)}, Mode::draining}});
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
+  const ChainPtr chain = ledger.find("c");
+  const ledger::Repair::Item item{.id = "c",
+                                  .spec_revision = chain->spec_revision,
+                                  .grants = std::get<std::vector<GrantPtr>>(planner.plan(*chain->spec))};
+  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  run(600 * kMs);
+  EXPECT_EQ(ledger.find("c")->grants.size(), 2);
+  run(kSecond);
+  EXPECT_EQ(ledger.find("c")->grants.size(), 1);
+  EXPECT_NE(edge(), first);
+}
+
+// The second camera is the PLC, which is in another agent.
+class TwoCameras : public Changes {
+ protected:
+  TwoCameras() { spec.sink = kCam; }
+
+  Spec spec = spec_of("c");
+};
+
+TEST_F(TwoCameras, TheySwitchAtOneInstance) {
+  ASSERT_TRUE(put(spec));
+  run(400 * kMs);
+  spec.source = kPlc;
+  ASSERT_TRUE(put(spec));
+  run(kSecond);
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+  expect_every_frame("c");
+}
+
+TEST_F(TwoCameras, TheOldOneGoesOnWhileTheNewOneCannotHear) {
+  ASSERT_TRUE(put(spec));
+  run(400 * kMs);
+  spec.source = kPlc;
+  ASSERT_TRUE(put(spec));
+  before_news = [&] {
+    if (ledger.find("c")->handover_us > 0) rig.fault(kPlc, {Fault::Kind::cut});
+  };
+  run(3 * kSecond);
+  expect_every_frame("c");
+  before_news = [] {};
+  rig.fault(kPlc, {Fault::Kind::restore});
+  run(3 * kSecond);
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+  EXPECT_EQ(ledger.find("c")->spec->source, kPlc);
+  EXPECT_TRUE(std::ranges::all_of(heard("c"), &Carriers::Heard::is_intact));
+}
+
+TEST_F(TwoCameras, ATimedChangeWithinAFrameRatesCycleGivesThatOneFrame) {
+  spec.rate = Rate::best(90'000, 160, 125);
+  spec.period_us = spec.rate.period() * 125;
+  for (const std::int32_t phase_us : {0, 8'000, 0}) {
+    spec.release_us = phase_us;
+    spec.source = spec.source == kCam ? kPlc : kCam;
+    ledger.find("c")
+        ? put_at(spec, (rig.plant_time() / kSecond + 2) * kSecond + 2 * kPeriod + (phase_us > 0 ? 4 * kPeriod : 0))
+        : void(put(spec));
+    run(3 * kSecond);
+  }
+  expect_every_frame("c");
+  const std::vector<Micros> turns = sent("c");
+  const Cycles cycles(spec);
+  EXPECT_EQ(cycles.containing(turns.back()) - cycles.containing(turns.front()) + 1, std::ssize(turns));
+}
+
 TEST_F(FullLane, ASinkWhoseAgentRestartsHearsOfNoFrameTwice) {
   rig.restart(kPlc);
   carriers.restart(kPlc);
@@ -246,10 +366,7 @@ TEST_F(FullLane, ATrialLastsUntilItsInstantAlsoIfItsFramesAreSimulated) {
 
 TEST_F(FullLane, ATimedUpgradeIsTriedToo) {
   spec.stages[0].program = "broken";
-  planner::Planner planner = job_pool::planner_for(ledger.tables());
-  ledger::Decide decide = admission::plan_put(ledger, planner, std::make_shared<const Spec>(spec));
-  decide.at = {(rig.plant_time() / kSecond + 2) * kSecond, 1};
-  ASSERT_FALSE(ledger.apply({decide}).refusal);
+  put_at(spec, (rig.plant_time() / kSecond + 2) * kSecond);
   run(4 * kSecond);
   EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "broken", "v1"));
   EXPECT_EQ(ledger.find("c")->state, State::running);
@@ -353,22 +470,46 @@ TEST_F(Changes, APutSoonAfterTheFirstLosesNoFrame) {
 }
 
 // --gtest_random_seed draws other ones.
-TEST_F(Changes, RandomOnesLoseNoFrameAndNeverShareALane) {
+TEST_F(Changes, RandomOnesOnFullLanesLoseNoFrameAndNeverShareALane) {
   enum Kind : std::uint8_t { program, size, phase, period, node, protection, kinds };
   constexpr int kCount = 1'000;
   std::mt19937 random(GTEST_FLAG_GET(random_seed));
   const auto below = [&](int limit) { return static_cast<std::int32_t>(random() % limit); };
 
-  // Eight of the ten turns that the two lanes have in a period. A move's second grant, or a reserve, takes the rest.
+  // The two lanes have ten turns in a period. Ballast takes all that the changing chains leave, and gives way only
+  // to a change that needs the room.
+  constexpr int kChains = 5;
   std::vector<std::string> ids;
-  while (ids.size() < 8) ASSERT_TRUE(put(spec_of(ids.emplace_back("c" + std::to_string(ids.size())))));
+  while (ids.size() < kChains) ASSERT_TRUE(put(spec_of(ids.emplace_back("c" + std::to_string(ids.size())))));
+  std::vector<std::string> ballast;
+  std::size_t ballast_made = 0;
+  const auto fill = [&] {
+    for (const int periods : {1, 2}) {
+      for (Spec spec = spec_of("");; ++ballast_made) {
+        spec.id = "b" + std::to_string(ballast_made);
+        spec.period_us = periods * kPeriod;
+        if (!put(spec)) break;
+        ballast.push_back(spec.id);
+      }
+    }
+  };
+  const auto put_for_ballast = [&](const Spec& spec) {
+    for (int retired = 0; !put(spec); ++retired) {
+      if (ballast.empty() || retired == 3) return false;
+      std::swap(ballast[below(std::ssize(ballast))], ballast.back());
+      retire(ballast.back());
+      while (!ledger.find(ballast.back())->grants.empty()) run(kMs);
+      ballast.pop_back();
+    }
+    return true;
+  };
   run(300 * kMs);
   std::array<int, kinds> made{};
   std::map<std::string, std::size_t> switches;  // the most that its programs may make
   int refused = 0;
   for (int left = kCount; left > 0; run(below(20) * kMs)) {
     ASSERT_LT(refused, 50 * kCount);
-    const Spec before = *ledger.find(ids[below(8)])->spec;
+    const Spec before = *ledger.find(ids[below(kChains)])->spec;
     Spec spec = before;
     const auto kind = static_cast<Kind>(below(kinds));
     if (kind == program) spec.stages[0].program = kPrograms.at(below(10) == 0 ? 3 : below(3));
@@ -380,8 +521,10 @@ TEST_F(Changes, RandomOnesLoseNoFrameAndNeverShareALane) {
     if (kind == protection)
       spec.protection = before.protection == Protection::none ? Protection::edge : Protection::none;
     news_takes_us = below(8) == 0 ? below(250) * kMs : below(3) * kMs;
-    if (spec == before) continue;
-    if (!put(spec)) {
+    if (spec == before || ledger::is_on_trial(*ledger.find(spec.id))) continue;
+    const bool is_admitted = put_for_ballast(spec);
+    fill();
+    if (!is_admitted) {
       ++refused;
       continue;
     }
@@ -400,7 +543,7 @@ TEST_F(Changes, RandomOnesLoseNoFrameAndNeverShareALane) {
   expect_one_turn_on_a_lane();
   EXPECT_THAT(made, testing::Each(testing::Gt(0)));
   std::cout << frames << " frames; changes of each kind: " << testing::PrintToString(made) << "; " << refused
-            << " refused or put off\n";
+            << " refused\n";
 }
 
 }  // namespace

@@ -245,14 +245,13 @@ TEST(PlantTime, IgnoresSlowAnswersAndRunsBackwardsOnlyInAStep) {
   EXPECT_EQ(clock.at(96'000), 5);
 }
 
-TEST(PlantTime, GoesBackLittleByLittleAfterTheControllersWereSilent) {
+TEST(PlantTime, IsNotSetBackByAControllerThatMayBeSoFarBehind) {
   PlantClock clock;
   EXPECT_FALSE(clock.correct({0, 502'000}, 0));
-  for (Micros answers = 1; answers < 50; ++answers) {
-    const Micros local = kSecond + answers * 100'000;
-    EXPECT_FALSE(clock.correct({local, local + 500'000}, local));
-    EXPECT_EQ(clock.at(local) - local, std::max<Micros>(500'000, 502'000 - 50 * answers));
-  }
+  EXPECT_FALSE(clock.correct({kSecond, kSecond + 500'000, 2'000}, kSecond));
+  EXPECT_EQ(clock.at(kSecond), kSecond + 502'000);
+  EXPECT_FALSE(clock.correct({2 * kSecond, 2 * kSecond + 500'000, 500}, 2 * kSecond));
+  EXPECT_EQ(clock.at(2 * kSecond), 2 * kSecond + 500'500);
 }
 
 }  // namespace

@@ -47,7 +47,8 @@ TEST_P(RealFrames, EachProgramIsCalledInItsTimeAndEveryResultCounts) {
   EXPECT_THAT(misses(), IsEmpty());
   EXPECT_NEAR(rig.delivery().on_time, 99, 1);
   EXPECT_EQ(counted_misses(), 0);
-  for (const auto& [program, instance_us, at_us, chain, frames_after, inputs] : std::span(carriers.calls).subspan(1))
+  for (const auto& [program, instance_us, at_us, chain, frames_after, inputs, allowed_us] :
+       std::span(carriers.calls).subspan(1))
     ASSERT_NEAR(at_us - instance_us, program.role == Role::source ? -kPeriod : 16 * kSlot, 100);
 }
 
@@ -379,6 +380,37 @@ TEST(RealFallbacks, NoGapIsLongerThanStated) {
       }
     }
   }
+}
+
+TEST(RealFallbacks, ALateOneCarriesTheFramesThatAShortPauseHasCost) {
+  Works works;
+  const Way way = attached({.deadline_us = 10 * kPeriod, .protection = Protection::edge});
+  works.admit(way);
+  works.start(fallback_for(way, 6));
+  works.rig.run(100 * kMs);
+  works.rig.at(kEdge1).paused = true;
+  works.rig.run(30 * kMs);
+  works.rig.at(kEdge1).paused = false;
+  works.rig.run(400 * kMs);
+  EXPECT_THAT(works.misses(), IsEmpty());
+}
+
+TEST(RealStages, ATurnWhoseProcessHasGoneMustEndWithinItsOwnSlots) {
+  Works works;
+  works.carriers.answer = [](const auto&) { return Carriers::Answer{100}; };
+  works.admit(attached());
+  const Way other = attached({.id = 2, .generation = 2, .chain = "d"});
+  works.admit(other, changed(other.install(0), [](Grant& grant, Spec&) {
+                for (const int link : {0, 1, 3, 4}) ++grant.hops[link].runs.front().first;
+              }));
+  const auto least_time_allowed = [&](std::size_t processes) {
+    works.carriers.set_processes(kEdge1, {Role::stage, "edge1", "p"}, processes);
+    works.carriers.calls.clear();
+    works.rig.run(5 * kPeriod);
+    return std::ranges::min(works.carriers.calls, {}, &Carriers::Called::allowed_us).allowed_us;
+  };
+  EXPECT_GT(least_time_allowed(2), 4 * kSlot);
+  EXPECT_LE(least_time_allowed(1), kSlot);
 }
 
 TEST(RealFallbacks, OneCarriesForAsLongAsItsTwinsProgramIsGone) {

@@ -234,6 +234,26 @@ TEST_F(Controllers, InAFloodANewGrantWaitsForItsAgentsNextWriteButARepairDoesNot
   EXPECT_FALSE(installs.back().in_flood);
 }
 
+TEST_F(Controllers, ACancelWaitsUntilItsSourcesHaveBeenHeardSinceItCame) {
+  const auto say = [&](protocol::ToController message) { members[0]->on_agent(1, encode(message), now); };
+  say(protocol::Hello{.nodes = {"sw"}, .address = "here", .feature_version = kSupportedFeatureVersion});
+  put(0, "c");
+  pass(20 * kMillisecond);
+  const Instant at{ledger().tables().time_us / kSecond * kSecond + 10 * kSecond, 1};
+  ledger::Decide retire{{ledger::Retire{"c"}}, true};
+  retire.at = at;
+  ask(0, Write{{retire}});
+  pass(20 * kMillisecond);
+  ASSERT_TRUE(ledger().find("c")->timed);
+
+  const RequestId cancel = ask(0, Write{{ledger::Cancel{at.wall_us}}});
+  pass(100 * kMillisecond);
+  EXPECT_FALSE(replies.contains(cancel));
+  say(protocol::Heartbeat{.local_us = now, .plant_us = 1000 * kSecond, .links = {{kSwitch, kCamera, kPlc}}});
+  pass(100 * kMillisecond);
+  EXPECT_EQ(refusal(cancel), std::nullopt);
+}
+
 TEST_F(Controllers, DryRunsWithoutAQuorumLeaveNothingBehind) {
   elect(std::nullopt);
   for (int round = 0; round < 3; ++round) {

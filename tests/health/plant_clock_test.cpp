@@ -98,6 +98,19 @@ TEST(PlantClock, AFirstAnswerThatWasHeldUpIsIgnoredOrMendedByTheNext) {
   EXPECT_EQ(clock.read(kStart), kTrue);
 }
 
+TEST(PlantClock, SaysHowFarBehindItMayBeAndAsALeaderClosesThatAtTheAgentsMedian) {
+  PlantClock clock;
+  clock.hear({micros(kStart - 30ms), micros(kTrue - 20ms)}, TimeSource::controller, true, kStart);
+  EXPECT_EQ(clock.answer(0, kStart).behind_us, 30'000);
+  for (Duration after{}; after <= 3s; after += 100ms) {
+    clock.lead(kLogged, kStart + after);
+    clock.take_vote(0, kTrue + after + 1h, kStart + after);
+    for (const std::uint64_t boot : {1, 2}) clock.take_vote(boot, kTrue + after, kStart + after);
+  }
+  EXPECT_EQ(clock.read(kStart), kTrue);
+  EXPECT_EQ(clock.answer(0, kStart).behind_us, 0);
+}
+
 TEST(PlantClock, ARestartedLeaderTakesTheTimeFromOneThatHasKeptIt) {
   PlantClock clock;
   clock.lead(kLogged, kStart - 1s);

@@ -66,6 +66,13 @@ TEST_F(ProgramVerdicts, ADeathIsNewsAtOnceAndAgesLikeASilence) {
   EXPECT_EQ(condition_in(0), Condition::healthy);
 }
 
+TEST_F(ProgramVerdicts, AStageThatHangsHasFailedAsSoonAsItsAgentGivesItUp) {
+  set(1);
+  condition_in(kSecond);
+  watch.set_hung(ProgramRole::stage, "edge-a", "find", {.local = now - kAhead, .plant = now});
+  EXPECT_EQ(condition_in(0), Condition::failed);
+}
+
 TEST_F(ProgramVerdicts, ANewLeaderCountsFromTheDeathAndNotFromItsElection) {
   set(1);
   condition_in(0);

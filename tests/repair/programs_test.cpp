@@ -171,6 +171,43 @@ TEST_F(Programs, NoTwoCallsAreBookedOnOneProcessAtOnce) {
   EXPECT_FALSE(leader.apply({decide(attached("c"))}).again);
 }
 
+TEST_F(Programs, AMoveToAnotherPhaseDoesNotCountOnTheProcessThatItsOldGrantHas) {
+  attach(kEdgeA, "find", 1);
+  Spec spec = attached("a");
+  spec.release_us = 0;
+  run(spec);
+  spec.release_us = 1'000;
+  run(spec);
+  const std::vector<Holding>& both = ledger.find("a")->grants;
+  const auto calls = [&](const Holding& holding) {
+    return calls_of(*holding.grant, ledger.plant().timing(), kEdgeA, key_of_name("find"));
+  };
+  EXPECT_TRUE(
+      std::ranges::equal(calls(both.at(0)), calls(both.at(1)), [](int one, int other) { return one + other <= 1; }));
+}
+
+TEST_F(Programs, AnOldGrantThatWorksIsNotGivenUpForTheRepairOfANewSpec) {
+  attach(kEdgeA, "find", 3);
+  Spec spec = attached("a");
+  spec.stages[0].wcet_us = 6'000;
+  run(spec);
+  const GrantId old = ledger.find("a")->grants.at(0).id;
+  attach(kEdgeB, "newer", 3);
+  spec.stages[0] = {.wcet_us = 9'000, .out_bytes = 64, .program = "newer"};
+  spec.release_us = 5'000;
+  ASSERT_FALSE(leader.apply({decide(spec)}).refusal);
+  for (const char* id : {"b", "c"}) {
+    Spec other = attached(id);
+    other.stages[0].wcet_us = 10'000;
+    run(other);
+  }
+  attach(kEdgeA, "newer", 3);
+  lose(kEdgeB, Condition::failed, "newer");
+  EXPECT_EQ(ledger.find("a")->state, State::running);
+  EXPECT_EQ(ledger.find("a")->grants.at(0).id, old);
+  EXPECT_TRUE(ledger.find("a")->failed_change);
+}
+
 TEST_F(Programs, AGraphLeavesAProgramThatFailsOnItsFramesAlone) {
   Spec spec = attached("a");
   spec.deadline_us = 80'000;

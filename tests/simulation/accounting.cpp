@@ -12,15 +12,20 @@ constexpr Micros kLongestWait = 500 * kMillisecond;
 
 using Heard = std::map<Micros, const Frame*>;  // by instance
 
-// With no news of a frame, the sink knows only its period.
-bool has_word_of(const Heard& heard, const Frame& sent) {
-  return heard.contains(sent.instance_us) ||
-         std::any_of(heard.upper_bound(sent.instance_us - kLongestWait),
-                     heard.lower_bound(sent.instance_us + kLongestWait), [&](const auto& entry) {
-                       const Frame& word = *entry.second;
-                       return word.trail == 0 &&
-                              std::abs(word.instance_us - sent.instance_us) < std::max(sent.period_us, word.period_us);
-                     });
+bool are_of_one_cycle(const Spec& spec, const Frame& a, const Frame& b) {
+  return Cycles(spec).containing(a.instance_us) == Cycles(spec).containing(b.instance_us);
+}
+
+// An instance is named by its agent's clock, so a step of that ends what can be said of the chain.
+Programs::Log before_step(Programs::Log log, const Plant& plant, const Breakdowns& breakdowns) {
+  Micros stepped_at = kNever;
+  for (const std::vector<Frame>* frames : {&log.sent, &log.heard}) {
+    for (const Frame& frame : *frames)
+      stepped_at = std::min(stepped_at, breakdowns.stepped_at(*plant.find_node(frame.node)));
+  }
+  std::erase_if(log.sent, [&](const Frame& frame) { return frame.at + kLongestWait >= stepped_at; });
+  std::erase_if(log.heard, [&](const Frame& frame) { return frame.at >= stepped_at; });
+  return log;
 }
 
 class Accounting {
@@ -47,7 +52,7 @@ class Accounting {
   void require_specs_in_order(const std::vector<Frame>& heard) const {
     std::map<std::string, std::size_t> reached;  // by sink
     for (const Frame& frame : heard) {
-      if (frame.trail == 0) continue;
+      if (frame.trail == 0 || is_of_unheard_withdrawal(frame)) continue;
       std::size_t& spec = reached[frame.node];
       while (spec < specs_.size() && !leaves_trail(plant_, *specs_[spec], frame.node, frame.trail)) ++spec;
       world_.require(spec < specs_.size(), "the result {} of {} at {} is not of its present spec", frame.instance_us,
@@ -63,7 +68,8 @@ class Accounting {
       const Micros from = breakdowns_.last_in_touch(*plant_.find_node(sent.node), sent.at) - kLongestWait;
       const Micros until = sent.at + kLongestWait;
       const auto is_served = [&](const Sink& sink) {
-        return has_word_of(heard[sink.node], sent) || breakdowns_.was_broken(sink.node, sent.at - kLongestWait, until);
+        return has_word_of(heard[sink.node], sent) || has_stand_in(log, heard[sink.node], sent) ||
+               breakdowns_.was_broken(sink.node, sent.at - kLongestWait, until);
       };
       // For a source that cannot know it, a chain that has let go of its programs is as good as over.
       const auto has_let_go = [&](const Chain& chain) {
@@ -71,14 +77,13 @@ class Accounting {
                chain.duty->generation == chain.generation && chain.duty->from_us <= sent.instance_us;
       };
       const auto is_settled = [&](const Chain& chain) {
-        return chain.over() || has_let_go(chain) || std::ranges::all_of(sinks_of(*chain.spec), is_served) ||
-               (chain.timed && (!chain.next().spec || std::ranges::all_of(sinks_of(**chain.next().spec), is_served))) ||
+        return has_let_go(chain) || std::ranges::all_of(sinks_of(*chain.spec), is_served) ||
                std::ranges::any_of(chain.grants, [&](const Holding& holding) {
                  return std::ranges::all_of(sinks_of(*holding.spec), is_served);
                });
       };
-      world_.require(had_status(from, until, is_settled), "a sink of {} never heard of frame {}, sent at {}", id_,
-                     sent.instance_us, sent.at);
+      world_.require(was_over(from, sent.at) || had_status(from, until, is_settled),
+                     "a sink of {} never heard of frame {}, sent at {}", id_, sent.instance_us, sent.at);
     }
     world_.count("frames of attached sources accounted for", log.sent.size());
   }
@@ -93,15 +98,58 @@ class Accounting {
     return false;
   }
 
+  // With no news of a frame, the sink knows only its cycle. Around a change of period it may not even know that.
+  [[nodiscard]] bool has_word_of(const Heard& heard, const Frame& sent) const {
+    const auto stands_for_it = [&](const auto& entry) {
+      const Frame& word = *entry.second;
+      return word.trail == 0 &&
+             std::abs(word.instance_us - sent.instance_us) < std::max(sent.period_us, word.period_us) &&
+             (word.period_us != sent.period_us || std::ranges::any_of(specs_, [&](const SpecPtr& spec) {
+                return spec->period_us == sent.period_us && are_of_one_cycle(*spec, word, sent);
+              }));
+    };
+    return heard.contains(sent.instance_us) ||
+           std::any_of(heard.upper_bound(sent.instance_us - kLongestWait),
+                       heard.lower_bound(sent.instance_us + kLongestWait), stands_for_it);
+  }
+
+  // A source that is out of touch makes a timed change, though the ledger may have dropped that meanwhile.
+  [[nodiscard]] bool is_of_unheard_withdrawal(const Frame& result) const {
+    return had_status(0, result.at, [&](const Chain& chain) {
+      if (!chain.timed || !chain.next().spec || result.instance_us < chain.next().at.plant_us) return false;
+      const Spec& spec = **chain.next().spec;
+      const Micros turn_at = result.at - latest_deadline_us(spec) - result.period_us;
+      const auto is_out = [&](Micros at) { return breakdowns_.last_in_touch(spec.source, at) < at; };
+      return (is_out(turn_at) || is_out(result.at)) && leaves_trail(plant_, spec, result.node, result.trail);
+    });
+  }
+
+  // A former camera that hears late goes on past the instant. The sink then hears of one frame for both cameras.
+  [[nodiscard]] bool has_stand_in(const Programs::Log& log, const Heard& heard, const Frame& sent) const {
+    const auto is_source_of = [&](const Spec& spec, const Frame& frame) {
+      return std::ranges::count(sources_of(spec), *plant_.find_node(frame.node), &Source::node) > 0;
+    };
+    return std::ranges::any_of(log.sent, [&](const Frame& other) {
+      const auto [first_us, last_us] = std::minmax(sent.instance_us, other.instance_us);
+      if (other.node == sent.node || last_us - first_us >= std::max(sent.period_us, other.period_us)) return false;
+      const Holding* latest = nullptr;  // to take the source over by then
+      for (const Record::Status& status : history_) {
+        for (const Holding& holding : status.chain->grants) {
+          if (holding.from_us <= last_us && (latest == nullptr || holding.from_us > latest->from_us)) latest = &holding;
+        }
+      }
+      return heard.contains(other.instance_us) && latest != nullptr && latest->from_us <= first_us &&
+             is_source_of(*latest->spec, sent) != is_source_of(*latest->spec, other);
+    });
+  }
+
   [[nodiscard]] bool was_over(Micros from, Micros until) const {
     return had_status(from, until, [](const Chain& chain) { return chain.over(); });
   }
 
   [[nodiscard]] bool are_of_one_period(const Frame& a, const Frame& b) const {
     return a.period_us == b.period_us && std::ranges::all_of(specs_, [&](const SpecPtr& spec) {
-             const Cycles cycles(*spec);
-             return spec->period_us != a.period_us ||
-                    cycles.containing(a.instance_us) == cycles.containing(b.instance_us);
+             return spec->period_us != a.period_us || are_of_one_cycle(*spec, a, b);
            });
   }
 
@@ -117,9 +165,9 @@ class Accounting {
 
 void require_frames_accounted_for(World& world, const Record& record, const Programs& programs,
                                   const Breakdowns& breakdowns) {
-  // An instance is named by its agent's clock.
-  if (breakdowns.time_was_bent() || breakdowns.has_stepped_a_clock()) return;
-  for (const auto& [id, log] : programs.logs()) {
+  if (breakdowns.time_was_bent()) return;
+  for (const auto& [id, whole] : programs.logs()) {
+    const Programs::Log log = before_step(whole, *record.tables().plant, breakdowns);
     const Accounting accounting(world, record, breakdowns, id);
     accounting.require_one_for_each_period(log.sent, "source");
     accounting.require_one_for_each_period(log.heard, "sink");

@@ -384,6 +384,13 @@ bool Breakdowns::was_broken(NodeIndex node, Micros from, Micros until) const {
   });
 }
 
+Micros Breakdowns::stepped_at(NodeIndex node) const {
+  const auto step = std::ranges::find_if(breakdowns_, [&](const Breakdown& each) {
+    return each.kind == Kind::clock_step && each.host->node == plant_->home(node);
+  });
+  return step == breakdowns_.end() ? kNever : step->struck_at;
+}
+
 Micros Breakdowns::last_in_touch(NodeIndex node, Micros at) const {
   for (const Span& span : out_of_touch_.at(plant_->home(node))) {
     if (span.from <= at && at <= span.until) return span.from;

@@ -84,6 +84,8 @@ class Breakdowns {
   // The last time, up to `at`, at which the node's agent surely followed the ledger.
   [[nodiscard]] Micros last_in_touch(NodeIndex node, Micros at) const;
   [[nodiscard]] Micros first_struck_at() const { return breakdowns_.empty() ? 0 : breakdowns_.front().struck_at; }
+  // When the clock of the node's agent first stepped, or never.
+  [[nodiscard]] Micros stepped_at(NodeIndex node) const;
   [[nodiscard]] bool has_stepped_a_clock() const { return stepped_ != nullptr; }
   [[nodiscard]] bool time_was_bent() const { return world_.counts().contains("fault: clock step"); }
   // Until the last breakdown that was checked had been dealt with.

@@ -1,6 +1,7 @@
 #include "simulation/dues.h"
 
 #include "ledger/handover.h"
+#include "model/graph.h"
 
 namespace hollowmere::simulation {
 
@@ -15,7 +16,10 @@ void Dues::note(const ledger::Change& change) {
   if (after.duty && after.due_us != 0 && (!before.duty || before.duty->generation != after.duty->generation))
     account.backdated += cycles_ended_by(*after.duty, after.changed_us) + 1;
   if (!before.duty || (after.duty && after.duty->generation == before.duty->generation)) return;
-  const Micros until_us = switches            ? before.next().at.plant_us
+  // A real source has one turn in a frame rate's cycle, so the spec that has begun one keeps it.
+  const Micros set_us = switches ? before.next().at.plant_us : 0;
+  const Micros switched_us = before.spec->attached ? Cycles(*before.spec).first_release(0, set_us) : set_us;
+  const Micros until_us = switches            ? switched_us
                           : !after.duty       ? after.changed_us
                           : after.due_us != 0 ? after.due_us
                                               : after.duty->from_us;
@@ -30,12 +34,19 @@ void Dues::note(const ledger::Change& change) {
   for (const Duty& duty : duties) {
     Due& due = account.rows[row_id(after.id(), duty.index)];
     due.sinks.insert(duty.sink);
-    // The cycles of a trial are counted only if it ends by itself.
+    // The cycles of a trial are not the old spec's.
     const Micros trial_us = !after.duty || switches ? before.handover_us.value_or(0) : 0;
     due.least += cycles_ended_by(duty, std::min(until_us - given_up, trial_us != 0 ? trial_us : kNever));
     // A move may cut the last period short.
     due.most += cycles_ended_by(duty, after.duty && !switches ? after.duty->from_us : until_us) +
                 (switches || after.duty || trial_us != 0 ? 1 : 0);
+  }
+  // Those of a trial that is cut short count from its first frame.
+  if (after.duty || before.handover_us.value_or(0) == 0 || !before.spec->attached) return;
+  const std::int64_t tried = Cycles(*before.spec).between(*before.handover_us, after.changed_us) + 1;
+  for (std::uint8_t sink = 0; sink < sinks_of(*before.spec).size(); ++sink) {
+    const auto index = has_graph_form(*before.spec) ? std::optional(sink) : std::nullopt;
+    account.rows[row_id(after.id(), index)].most += std::max<std::int64_t>(0, tried);
   }
 }
 

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "base/time.h"
-#include "model/timers.h"
 #include "protocol/clock.h"
 
 namespace hollowmere::agent {
@@ -24,11 +23,7 @@ class PlantClock {
 
   // Returns whether a clock that was known has stepped.
   bool correct(const protocol::Clock& clock, Micros local) {
-    Micros offset = protocol::corrected_offset(offset_, clock, local);
-    if (offset_ && local - corrected_local_ > micros(timers::kOverdueAfter)) slews_until_ = local + kSlewFor;
-    corrected_local_ = local;
-    if (offset_ && local < slews_until_ && *offset_ - offset < kMostSlewed)
-      offset = std::max(offset, *offset_ - kSlewAtOnce);
+    const Micros offset = protocol::corrected_offset(offset_, clock, local);
     const bool stepped = offset_ && std::abs(offset - *offset_) > kStep;
     if (stepped || !offset_) latest_ = local + offset;
     offset_ = offset;
@@ -36,14 +31,6 @@ class PlantClock {
   }
 
  private:
-  // After a vote the controllers' time is behind by a heartbeat's journey, and agents hear of that one after another.
-  // If each went back at once, real frames would miss their slots until the last has.
-  static constexpr Micros kMostSlewed = 5 * kMillisecond;
-  static constexpr Micros kSlewAtOnce = 50;
-  static constexpr Micros kSlewFor = kMostSlewed / kSlewAtOnce * micros(timers::kHeartbeatEvery);
-
-  Micros corrected_local_ = 0;
-  Micros slews_until_ = -kNever;  // only after the controllers were silent
   std::optional<Micros> offset_;
   Micros latest_ = 0;
 };

@@ -77,7 +77,7 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
     load_programs(entry, now.local);
   } else {
     const bool stops = entry.holding.until_us != message.holding.until_us;
-    const bool starts = entry.holding.from_us != message.holding.from_us;
+    const bool starts = entry.holding.from_us != message.holding.from_us && entry.from_us != message.holding.from_us;
     if ((stops || starts) && is_source(entry)) {
       entry.is_undecided = true;
       if (stops) stopping_.push_back(id);
@@ -208,12 +208,13 @@ void GrantTable::pass_sources(const Moment& now) {
     Switch& own = switches[{holding.grant->chain, holding.until_us}];
     own = {std::max(own.at_us, named_us > begun_us(holding) ? named_us : can_us), cycles};
   }
-  for (const Entry* entry : starting) {
+  for (Entry* entry : starting) {
     const Holding& holding = entry->holding;
     Switch& own = switches[{holding.grant->chain, holding.from_us}];
     const Cycles cycles(*holding.grant);
+    entry->has_predecessor = own.old_cycles.has_value();
     if (!own.old_cycles) {
-      own.at_us = std::max(holding.from_us, begun_us(holding));
+      own.at_us = holding.from_us >= begun_us(holding) ? holding.from_us : cycles.first_release(0, begun_us(holding));
     } else if (own.at_us > holding.from_us && cycles.length_us() > own.old_cycles->length_us()) {
       // The sink tells from the first new release where the old spec has ended: at the instant named, if that release
       // is the first since, and otherwise at the start of the old cycle that it lies in.

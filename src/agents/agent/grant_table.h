@@ -38,7 +38,8 @@ class GrantTable {
     // The holding's, as a source here keeps to them: later, if it has heard of them late.
     Micros from_us = 0;
     Micros until_us = kNever;
-    bool is_undecided = false;  // they have changed in this batch
+    bool is_undecided = false;     // they have changed in this batch
+    bool has_predecessor = false;  // a grant here stops where this one starts
   };
 
   using Entries = absl::btree_map<GrantId, const Entry*>;

@@ -68,6 +68,11 @@ void PathProbe::schedule(GrantId grant, Launch& launch, Micros at_local) {
 void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
   const auto is_here = [this](NodeIndex node) { return grants_.has_node(node); };
   const auto first_release_us = launch.first_release_us;
+  const bool has_all_sources = std::ranges::all_of(entry.branches, is_here, &protocol::Branch::source);
+  // A former source goes on until it is known that this one has heard.
+  if (launch.is_trial && has_all_sources && entry.holding.phase == Phase::active && !entry.is_undecided &&
+      !entry.has_predecessor)
+    session_.send(protocol::Started{entry.holding.spec->id, entry.holding.id, 0, entry.from_us, true});
   // A trial does not end before its instant, or the next change could be set for an earlier one.
   if (first_release_us && launch.is_trial && entry.from_us > now.plant)
     return schedule(entry.holding.id, launch, now.local + entry.from_us - now.plant);
@@ -80,7 +85,6 @@ void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
     protocol::Started started{entry.holding.spec->id, entry.holding.id, *first_release_us};
     if (launch.is_trial) started = {started.chain, started.grant, entry.release_from(0), entry.from_us};
     // A controller must hear from all sources, whichever controllers their agents follow.
-    const bool has_all_sources = std::ranges::all_of(entry.branches, is_here, &protocol::Branch::source);
     return has_all_sources ? session_.send(started) : session_.send_to_all(started);
   }
   launch.answers.resize(entry.branches.size());

@@ -92,6 +92,8 @@ class Calls {
     Key key;
     attachment::Program program;
     Micros taken_us = 0;
+    Micros start_us = 0;
+    Micros due_us = 0;
     std::shared_ptr<Batch> batch;
     Micros output_until_us = 0;      // for a copy that comes later
     Micros longest_run_us = kNever;  // the result of a longer one is passed on, but counts against the program
@@ -105,6 +107,7 @@ class Calls {
 
   void call(const Flow& flow, const attachment::Program& program, const Message& message,
             std::vector<attachment::Origin> origins, const Window& window, const Moment& now);
+  [[nodiscard]] bool has_rival(const Key& key, const Window& window) const;
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
   void answer(const Call& call, protocol::Frame frame);
   void note_run_time(const Call& call, Duration run_time);

@@ -6,17 +6,21 @@ namespace hollowmere::carrier {
 
 void Forecast::Term::follow_grants() {
   if (grants.empty()) return;
-  way = grants.begin()->second.way;
-  if (has_ended) return;
+  const auto is_heard = [&](const auto& grant) { return grant.second.way.phase_us == heard_phase_us; };
+  const auto sender = std::ranges::find_if(grants, is_heard);
+  way = (sender != grants.end() ? sender : grants.begin())->second.way;
+  if (ended_us) return;
   until_us = -kNever;
   for (const auto& [id, held] : grants) until_us = std::max(until_us, held.until_us);
 }
 
-void Forecast::install(const Holding& holding, const Way& way) {
+void Forecast::install(const Holding& holding, const Way& way, Micros now) {
   Term& term = terms_[holding.generation];
   term.cycles = Cycles(*holding.grant);
   term.period_us = holding.grant->period_us;
-  if (holding.from_us != 0 && holding.tenure != Tenure::in_line) open(holding.generation, holding.from_us);
+  if (holding.from_us != 0 && holding.tenure != Tenure::in_line && term.from_us > std::min(now, holding.from_us))
+    term.from_us = holding.from_us;
+  term.least_phase_us = std::min(term.least_phase_us, way.phase_us);
   term.grants[holding.id] = {way, holding.until_us != 0 ? holding.until_us : kNever};
   term.follow_grants();
 }
@@ -35,27 +39,39 @@ void Forecast::begin(const protocol::BeginDuty& begin) {
   term.cycles = Cycles(duty);
   term.period_us = duty.period_us;
   if (is_new) term.way = {term.cycles.phase_of(duty.from_us), duty.deadline_us, duty.deadline_us};
-  open(duty.generation, begin.tried_from_us > 0 ? std::min(begin.tried_from_us, duty.from_us) : duty.from_us);
+  term.from_us = std::min({term.from_us, duty.from_us, begin.tried_from_us > 0 ? begin.tried_from_us : kNever});
   term.has_duty = true;
   // After a backup has been restored.
-  if (std::exchange(term.has_ended, false)) term.until_us = kNever;
+  if (std::exchange(term.ended_us, std::nullopt)) term.until_us = kNever;
   term.follow_grants();
 }
 
-void Forecast::end(const protocol::EndDuty& end) {
+void Forecast::end(const protocol::EndDuty& end, Micros now) {
   const auto found = terms_.find(end.generation);
   if (found == terms_.end()) return;
   Term& term = found->second;
   term.has_duty = false;
-  term.has_ended = true;
-  // If its grants were taken without draining, the source has had turns that are not due.
-  term.gone_us = std::max(term.gone_us, end.until_us);
-  term.until_us = term.grants.empty() ? std::max(std::min(term.until_us, term.gone_us), end.until_us) : end.until_us;
+  term.ended_us = end.until_us;
+  // Unless it was told an instant, the source has had turns for a period more than is due.
+  const Micros turns_until_us =
+      term.cycles.after(now, 1) + 1 + std::max<Micros>(0, term.way.phase_us - term.least_phase_us);
+  term.until_us = std::max(end.until_us, std::min(term.until_us, turns_until_us));
+  term.gone_us = std::max(term.gone_us, term.until_us);
 }
 
-void Forecast::open(Revision generation, Micros from_us) {
-  const auto found = terms_.find(generation);
-  if (found != terms_.end()) found->second.from_us = std::min(found->second.from_us, from_us);
+void Forecast::hear(const Frame& frame) {
+  const auto found = terms_.find(frame.generation);
+  if (found == terms_.end()) return;
+  Term& term = found->second;
+  term.from_us = std::min(term.from_us, frame.name_us);
+  term.heard_phase_us = frame.name_us - frame.start_us;
+  term.follow_grants();
+}
+
+void Forecast::restart(Micros now) {
+  for (auto& [generation, term] : terms_) {
+    if (term.has_duty) term.from_us = std::min(term.from_us, now);
+  }
 }
 
 Forecast::Frame Forecast::frame_of(Revision generation, const Term& term, Micros release_us) {
@@ -74,10 +90,7 @@ Micros Forecast::first_release(const Term& term, Micros from_us) const {
 }
 
 std::optional<Forecast::Frame> Forecast::next(const Frame& last, Micros from_us) const {
-  const auto present = terms_.find(last.generation);
-  const bool is_late = present != terms_.end() && last.name_us >= present->second.until_us;
-  std::optional<Frame> first = is_late ? unchanged(last, from_us) : std::nullopt;
-  if (first) return first;
+  std::optional<Frame> first;
   for (const auto& [generation, term] : terms_) {
     const Micros release_us = first_release(term, std::max(last.end_us, term.cycles.first_release(0, from_us)));
     if (release_us < (first ? first->name_us : kNever)) first = frame_of(generation, term, release_us);
@@ -93,6 +106,11 @@ std::optional<Forecast::Frame> Forecast::unchanged(const Frame& last, Micros fro
   return frame_of(last.generation, term, release_us);
 }
 
+bool Forecast::is_past_its_term(const Frame& frame) const {
+  const auto found = terms_.find(frame.generation);
+  return found != terms_.end() && !found->second.ended_us && frame.name_us >= found->second.until_us;
+}
+
 Forecast::Chances Forecast::chances_of(const Frame& frame) const {
   Chances chances;
   const auto add = [&](const Way& way) {
@@ -101,6 +119,11 @@ Forecast::Chances Forecast::chances_of(const Frame& frame) const {
   for (const auto& [generation, term] : terms_) {
     const bool overlaps = term.contains(frame.name_us) && frame.has_cycle_of({term.cycles, frame.name_us});
     if (generation != frame.generation && !overlaps) continue;
+    // What is not due is not waited for.
+    if (frame.grant == 0 && frame.name_us >= term.ended_us.value_or(kNever)) {
+      chances.until_us = std::max(chances.until_us, frame.name_us);
+      continue;
+    }
     add(term.way);
     for (const auto& [id, held] : term.grants) add(held.way);
     chances.has_other_grant |= term.grants.size() > term.grants.count(frame.grant);
@@ -108,9 +131,21 @@ Forecast::Chances Forecast::chances_of(const Frame& frame) const {
   return chances;
 }
 
+Micros Forecast::unannounced_until(const Frame& frame) const {
+  Micros until_us = -kNever;
+  for (const auto& [generation, term] : terms_) {
+    if (term.from_us != kNever || term.grants.empty()) continue;
+    const Micros release_us = term.release_from(frame.start_us);
+    if (release_us < frame.end_us) until_us = std::max(until_us, release_us + term.way.patience_us);
+  }
+  return until_us;
+}
+
 bool Forecast::is_superseded(const Frame& frame, Revision other) const {
-  return terms_.contains(frame.generation) && terms_.contains(other) &&
-         terms_.at(other).supersedes(terms_.at(frame.generation), frame.name_us);
+  if (!terms_.contains(frame.generation) || !terms_.contains(other)) return false;
+  const Term& own = terms_.at(frame.generation);
+  const Term& later = terms_.at(other);
+  return later.supersedes(own, frame.name_us) || (later.from_us > own.from_us && frame.name_us >= own.end_us());
 }
 
 bool Forecast::has_begun(Revision generation) const {

@@ -34,18 +34,24 @@ class Forecast {
     Micros until_us = -kNever;     // then the last of them is overdue
   };
 
-  void install(const Holding& holding, const Way& way);
+  void install(const Holding& holding, const Way& way, Micros now);
   void remove(const Holding& holding, Micros now);
   void begin(const protocol::BeginDuty& begin);
-  void end(const protocol::EndDuty& end);
-  // That spec has had the source by then, whether or not an instant was named for it.
-  void open(Revision generation, Micros from_us);
+  void end(const protocol::EndDuty& end, Micros now);
+  // Its spec has the source by now, whether or not an instant was named for it.
+  void hear(const Frame& frame);
+  // After a step of the clock.
+  void restart(Micros now);
 
   // The first frame that is due after `last`, of a cycle that starts at `from_us` or later.
   [[nodiscard]] std::optional<Frame> next(const Frame& last, Micros from_us) const;
   // The one that follows `last` if the source keeps to that spec, as it can while the spec has a grant.
   [[nodiscard]] std::optional<Frame> unchanged(const Frame& last, Micros from_us) const;
+  // Its source has heard late, and is then taken to go on until a frame of another spec comes.
+  [[nodiscard]] bool is_past_its_term(const Frame& frame) const;
   [[nodiscard]] Chances chances_of(const Frame& frame) const;
+  // The same for a spec that is in line. Its source may have heard of an instant that this agent has not.
+  [[nodiscard]] Micros unannounced_until(const Frame& frame) const;
   // Whether the other spec has the source at that frame's time, in place of its own.
   [[nodiscard]] bool is_superseded(const Frame& frame, Revision other) const;
   [[nodiscard]] bool has_begun(Revision generation) const;
@@ -67,10 +73,12 @@ class Forecast {
     Micros from_us = kNever;
     Micros until_us = kNever;
     std::map<GrantId, Held> grants;
-    Way way;                   // of its oldest grant, or of the last that it had
+    Way way;  // of the grant that is taken to send, or of the last that it had
+    std::optional<Micros> heard_phase_us;
+    Micros least_phase_us = kNever;
     Micros gone_us = -kNever;  // its source has had turns up to then on grants that have gone
     bool has_duty = false;
-    bool has_ended = false;  // its duty has, so `until_us` is final
+    std::optional<Micros> ended_us;  // its duty has, so `until_us` is final
 
     // No frame is released from then on, however late its source hears.
     [[nodiscard]] Micros over_us() const { return has_duty || !grants.empty() ? kNever : gone_us; }

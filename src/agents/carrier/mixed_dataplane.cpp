@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/timers.h"
+
 namespace hollowmere::carrier {
 
 void MixedDataplane::configure(const protocol::Slice& slice, const Moment& now) {
@@ -64,7 +66,7 @@ void MixedDataplane::remove(GrantId grant, Micros at_us, const Moment& now) {
 void MixedDataplane::begin_duty(const protocol::BeginDuty& begin, const Moment& now) {
   SimulatedDataplane::begin_duty(begin, now);
   if (!begin.attached) return;
-  duties_[begin.duty.generation] = begin.chain;
+  duties_[begin.duty.generation].chain = begin.chain;
   orders_.emplace_back(begin);
 }
 
@@ -77,8 +79,8 @@ void MixedDataplane::set_duties(const protocol::Table& table, const Moment& now)
   auto over = duties_;
   for (const protocol::BeginDuty& begin : table.duties) over.erase(begin.duty.generation);
   SimulatedDataplane::set_duties(table, now);
-  for (const auto& [generation, chain] : over) {
-    if (duties_.erase(generation) > 0) orders_.emplace_back(protocol::EndDuty{chain, generation, table.at_us});
+  for (const auto& [generation, duty] : over) {
+    if (duties_.erase(generation) > 0) orders_.emplace_back(protocol::EndDuty{duty.chain, generation, table.at_us});
   }
 }
 
@@ -98,6 +100,18 @@ void MixedDataplane::note(const PortUse& use, const Moment& now) {
   fabric().send(*port, protocol::ParcelsSent{index_of_resource(use.port)}, now.local);
 }
 
+// A chain whose frames fail on every node must still be able to leave one. By this time the controllers have taken the
+// new grant away, if they only wanted to know whether the frames succeed there.
+bool MixedDataplane::does_no_worse(Attached& grant, const Outcome& outcome) {
+  const auto duty = duties_.find(outcome.generation);
+  if (duty == duties_.end()) return false;
+  Micros& last_good_us = duty->second.last_good_us;
+  if (outcome.fate == protocol::Fate::on_time) last_good_us = std::max(last_good_us, outcome.release_us);
+  if (outcome.fate <= protocol::Fate::absent || outcome.fate == protocol::Fate::on_time) return false;
+  grant.failing_since_us = std::min(grant.failing_since_us, outcome.release_us);
+  return outcome.release_us - std::max(grant.failing_since_us, last_good_us) > micros(timers::kFailAfter);
+}
+
 void MixedDataplane::count(const std::vector<Outcome>& outcomes, const Moment& now) {
   for (const Outcome& outcome : outcomes) {
     sinks().arrive({outcome.generation, outcome.sink}, outcome.release_us, outcome.fate, now.plant);
@@ -105,8 +119,8 @@ void MixedDataplane::count(const std::vector<Outcome>& outcomes, const Moment& n
     if (found == grants_.end()) continue;
     // One camera's or display's program must not keep the other sinks from a grant that works.
     const bool fails_at_an_end = outcome.fate >= protocol::Fate::absent && outcome.culprit.value_or(0) == 0;
-    found->second.is_flowing |=
-        outcome.fate == protocol::Fate::on_time || (found->second.has_other_sinks && fails_at_an_end);
+    found->second.is_flowing |= does_no_worse(found->second, outcome) || outcome.fate == protocol::Fate::on_time ||
+                                (found->second.has_other_sinks && fails_at_an_end);
   }
 }
 

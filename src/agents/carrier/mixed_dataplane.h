@@ -47,11 +47,18 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
     bool is_flowing = false;
     bool is_protected = false;
     bool has_other_sinks = false;
+    Micros failing_since_us = kNever;  // the first of its releases on which a program has failed
   };
+  struct AttachedDuty {
+    std::string chain;
+    Micros last_good_us = -kNever;  // release
+  };
+
+  bool does_no_worse(Attached& grant, const Outcome& outcome);
 
   absl::flat_hash_map<GrantId, Attached> grants_;
   std::size_t protected_ = 0;
-  absl::btree_map<Revision, std::string> duties_;  // of attached chains, with the chain's id
+  absl::btree_map<Revision, AttachedDuty> duties_;
   SetClock clock_;
   std::vector<Order> orders_;
 };

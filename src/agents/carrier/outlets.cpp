@@ -65,7 +65,7 @@ void Outlets::install(const Flow& flow, const Moment& now) {
   for (std::size_t place = 0; place < flow.places.size(); ++place) {
     if (!flow.places[place].is_sink() || flow.places[place].node == nullptr) continue;
     Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path[place]});
-    outlet.forecast.install(flow.holding, way_of(flow, place));
+    outlet.forecast.install(flow.holding, way_of(flow, place), now.plant);
     wake(outlet, now.plant);
   }
 }
@@ -88,7 +88,7 @@ void Outlets::begin(const protocol::BeginDuty& begin, const Moment& now) {
 void Outlets::end(const protocol::EndDuty& end, const Moment& now) {
   for (auto found = outlets_.lower_bound({end.chain, 0}); found != outlets_.end() && found->first.first == end.chain;
        ++found) {
-    found->second.forecast.end(end);
+    found->second.forecast.end(end, now.plant);
     wake(found->second, now.plant);
   }
 }
@@ -125,7 +125,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   Outlet& outlet = found->second;
   // Until a spec's source has sent something, there is nothing to tell.
   if (outcome.fate == Fate::absent && outcome.culprit == 0 && !outlet.forecast.has_begun(generation)) return;
-  outlet.forecast.open(generation, frame.name_us);
+  outlet.forecast.hear(frame);
   const bool is_alive = message.is_alive();
   const ReceiptPtr receipt = take(outlet, {frame, message, origins_of(flow, message)}, now);
   if (is_alive) receipt->copies.push_back(outcome);
@@ -169,8 +169,10 @@ void Outlets::count(Receipt& receipt) {
 
 Outlets::Next Outlets::next_word(const Outlet& outlet, Micros from_us) {
   const Forecast& forecast = outlet.forecast;
-  const std::optional<Forecast::Frame> due = forecast.next(outlet.last, from_us);
+  const std::optional<Forecast::Frame> scheduled = forecast.next(outlet.last, from_us);
   const std::optional<Forecast::Frame> unchanged = forecast.unchanged(outlet.last, from_us);
+  const std::optional<Forecast::Frame>& due =
+      unchanged && forecast.is_past_its_term(outlet.last) ? unchanged : scheduled;
   const Word* first = outlet.waiting.empty() ? nullptr : &outlet.waiting.begin()->second;
   // A source has its next frame only when the cycle of the last is over, whatever their specs.
   const auto fits = [&](const std::optional<Forecast::Frame>& frame) {
@@ -182,8 +184,12 @@ Outlets::Next Outlets::next_word(const Outlet& outlet, Micros from_us) {
     return {first->message.is_alive() || !chances.has_other_grant ? -kNever : chances.until_us + 1};
   }
   if (!due) return {kNever};
-  const Micros for_unchanged_us = fits(unchanged) ? forecast.chances_of(*unchanged).until_us : -kNever;
-  return {std::max(forecast.chances_of(*due).until_us, for_unchanged_us) + 1, due};
+  Micros until_us = forecast.chances_of(*due).until_us;
+  if (fits(unchanged)) until_us = std::max(until_us, forecast.chances_of(*unchanged).until_us);
+  if (fits(scheduled) && scheduled->name_us < due->end_us)
+    until_us = std::max(until_us, forecast.chances_of(*scheduled).until_us);
+  if (first == nullptr) until_us = std::max(until_us, forecast.unannounced_until(*due));
+  return {until_us + 1, due};
 }
 
 // Tells all that is decided, sets the timer, and erases an outlet that has long had nothing to tell.
@@ -246,7 +252,7 @@ void Outlets::poll(const Moment& now) {
 void Outlets::restart(const Moment& now) {
   began_local_ = now.local;
   for (auto& [key, outlet] : outlets_) {
-    outlet.forecast.open(outlet.last.generation, now.plant);
+    outlet.forecast.restart(now.plant);
     outlet.last = {};
     outlet.waiting.clear();
     outlet.receipts.clear();

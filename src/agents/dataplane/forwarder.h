@@ -183,13 +183,15 @@ class Forwarder {
     }
   }
 
-  // Returns whether the frame has gone on. It waits for its turn, by which most false alarms are over, and it stays if
-  // its last chance had passed before the node could know of the defect.
+  // Returns whether the frame has gone on. A simulated one waits for its turn, by which most false alarms are over, and
+  // it stays if its last chance had passed before the node could know of the defect.
   bool send_on(Flow& fallback, Kept& kept, const Moment& now) {
     const protocol::Defect& defect = fallback.defect;
     // A defect that goes on is told again at each tick, and a real frame cannot wait to learn that it has.
     const Micros foresight_us = pace_ == Pace::real ? 2 * micros(timers::kTick) : 0;
-    if ((defect.ended ? kept.input.at_us : kept.turn.from_us - foresight_us) > defect.until_us) return false;
+    // Nor can it wait for its turn: a neighbour that was only late has lost it too, and no end of that is told.
+    const Micros at_us = defect.ended || pace_ == Pace::real ? kept.input.at_us : kept.turn.from_us;
+    if (at_us - (defect.ended ? 0 : foresight_us) > defect.until_us) return false;
     return send_from(fallback, kept, pace_ == Pace::real ? now.plant : defect.from_us, now);
   }
 

@@ -55,6 +55,11 @@ void Sinks::note_terms(const Holding& holding) {
 
 void Sinks::arrive(Key key, Micros release_us, protocol::Fate fate, Micros now) {
   Account& account = account_of(key, now);
+  if (account.tentative) {
+    account.tentative->from_us = release_us;
+    open(account, *std::exchange(account.tentative, std::nullopt), now);
+    account.log->end(account.tentative_until_us);
+  }
   if (account.log) return account.log->record(release_us, fate, now);
   // If the trial fails, its periods stay the old spec's, and these are the causes of their misses.
   if (const auto old = accounts_.find({account.tried_for, key.second});
@@ -76,12 +81,22 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   Account& account = account_of({message.duty.generation, message.duty.index.value_or(0)}, now);
   if (account.log) return account.log->set_deadline(message.duty.deadline_us);
   account.row = row_id(message.chain, message.duty.index);
+  if (message.is_tentative) {
+    Duty duty = message.duty;
+    if (account.early.empty()) return void(account.tentative = duty);
+    duty.from_us = account.early.front().first_release_us;
+    return open(account, duty, now);
+  }
   // A graph runs without a sink that it cannot reach, so no grant may have announced these cycles.
   const auto past = past_.find(account.row);
   const bool is_counted = past != past_.end() && past->second.generation >= message.duty.generation;
   if (message.duty.index && !is_counted && account.early.size() < kMaxEarly / 2)
     account.watched_from_us = std::min(account.watched_from_us, watching_since_);
-  account.log.emplace(message.duty, account.watched_from_us);
+  open(account, message.duty, now);
+}
+
+void Sinks::open(Account& account, const Duty& duty, Micros now) {
+  account.log.emplace(duty, account.watched_from_us);
   if (account.watched_from_us <= watching_since_) account.log->join(watching_since_);
   for (const auto& [first_us, last_us, fate] : std::exchange(account.early, {})) {
     for (Micros at_us = first_us; at_us < last_us; at_us = account.cycles.after(at_us, 1))
@@ -93,7 +108,9 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
 void Sinks::end(const protocol::EndDuty& message) {
   for (std::size_t sink = 0; sink < kMaxSinks; ++sink) {
     const auto found = accounts_.find({message.generation, sink});
-    if (found != accounts_.end() && found->second.log) found->second.log->end(message.until_us);
+    if (found == accounts_.end()) continue;
+    found->second.tentative_until_us = message.until_us;
+    if (found->second.log) found->second.log->end(message.until_us);
   }
 }
 

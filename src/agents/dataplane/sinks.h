@@ -53,8 +53,10 @@ class Sinks {
     std::vector<Arrivals> early;  // while there is no log
     std::string row;
     std::optional<CycleLog> log;
-    Micros until_us = kNever;  // its source may have passed to another spec then, which the ledger will tell
-    Revision tried_for = 0;    // while it is on trial: the generation that has the duty
+    Micros until_us = kNever;       // its source may have passed to another spec then, which the ledger will tell
+    std::optional<Duty> tentative;  // it begins with the first frame
+    Micros tentative_until_us = kNever;
+    Revision tried_for = 0;  // while it is on trial: the generation that has the duty
   };
 
   struct Past {
@@ -64,6 +66,7 @@ class Sinks {
   };
 
   Account& account_of(Key key, Micros now);
+  void open(Account& account, const Duty& duty, Micros now);
   void close(Account& account, Micros now);
 
   absl::flat_hash_map<Key, Account> accounts_;

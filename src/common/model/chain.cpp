@@ -49,6 +49,11 @@ std::vector<GrantPtr> grants_of(const Chain& chain) {
   return grants;
 }
 
+bool is_attached_duty(const Chain& chain) {
+  const auto holding = std::ranges::find(chain.grants, chain.duty->generation, &Holding::generation);
+  return holding != chain.grants.end() ? holding->spec->attached : chain.spec->attached;
+}
+
 bool is_ready_to_switch(const Chain& chain) {
   return !chain.hindrance && std::ranges::none_of(chain.grants, [&](const Holding& holding) {
     return chain.is_upcoming(holding) && holding.phase == Phase::installing;

@@ -113,7 +113,8 @@ struct Timed {
   Revision generation = 0;      // of the upcoming grants, which are those for that spec
   std::optional<AuthorPtr> author;
   std::optional<SpecPtr> revoked;  // of a chain that is waiting: the spec that it lost, and is left with by a cancel
-  TAGS(at = 1, spec = 2, generation = 3, author = 4, revoked = 5);
+  bool is_aligned = false;         // to the present spec's cycles, as from kRelease030
+  TAGS(at = 1, spec = 2, generation = 3, author = 4, revoked = 5, is_aligned = 6);
 };
 
 // A put that was admitted and gave no good result, so that its chain has gone back to the spec before it.
@@ -157,6 +158,7 @@ struct Chain {
   Micros due_us = 0;                   // if its spec took over at one instant: from when its cycles are due
   // While its spec is taking over from another: the instant, or 0 until the new grants are ready.
   std::optional<Micros> handover_us;
+  bool awaits_source = false;  // meanwhile: the new source has yet to say that it has heard, so the old ones go on
   std::optional<std::shared_ptr<const FailedChange>> failed_change;  // until the next put
   std::vector<NodeIndex> without;  // of a graph that runs on: the sources and sinks that it lacks now
 
@@ -173,12 +175,14 @@ struct Chain {
        standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13, exposed = 14,
        gap_us = 15, protection_missing = 16, timed = 18, hindrance = 19, due_us = 20, source_missing = 25,
        sink_missing = 26, changed = 30, applied = 31, former_grants = 40, handover_us = 50, failed_change = 51,
-       without = 60, on_fallback = 70);
+       awaits_source = 52, without = 60, on_fallback = 70);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;
 
 std::vector<GrantPtr> grants_of(const Chain& chain);
+// Its duty may still be that of an earlier spec.
+bool is_attached_duty(const Chain& chain);
 // Every upcoming grant is installed and loaded, on a path that it can stay on.
 bool is_ready_to_switch(const Chain& chain);
 

@@ -13,9 +13,12 @@ namespace hollowmere::protocol {
 struct Clock {
   std::optional<Micros> echo_local_us;  // the asker's monotonic clock when it asked
   Micros plant_us = 0;
-  TAGS(echo_local_us = 1, plant_us = 2);
+  Micros behind_us = 0;  // the most by which the speaker's own clock may be behind
+  TAGS(echo_local_us = 1, plant_us = 2, behind_us = 3);
 
-  [[nodiscard]] bool is_valid() const { return is_instant(plant_us) && is_instant(echo_local_us.value_or(0)); }
+  [[nodiscard]] bool is_valid() const {
+    return is_instant(plant_us) && is_instant(echo_local_us.value_or(0)) && is_instant(behind_us);
+  }
 };
 
 // Plant time less the monotonic clock, after an answer that came at `local_us`.
@@ -24,7 +27,8 @@ struct Clock {
 // Moving only as far as the bounds demand means that a slow answer, with its wide bounds, changes nothing.
 inline Micros corrected_offset(std::optional<Micros> offset, const Clock& clock, Micros local_us) {
   const Micros least = clock.plant_us - local_us;
-  const Micros most = clock.echo_local_us ? std::max(least, clock.plant_us - *clock.echo_local_us) : kNever;
+  const Micros most =
+      clock.echo_local_us ? std::max(least, clock.plant_us + clock.behind_us - *clock.echo_local_us) : kNever;
   return std::clamp(offset.value_or(least), least, most);
 }
 

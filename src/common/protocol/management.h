@@ -59,7 +59,8 @@ struct Started {
   GrantId grant = 0;
   Micros first_release_us = 0;
   std::optional<Micros> switched_us;  // for a grant on trial, which it reports once more when results flow
-  TAGS(chain = 1, grant = 2, first_release_us = 3, switched_us = 4);
+  bool has_only_heard = false;        // of the trial, and will switch then
+  TAGS(chain = 1, grant = 2, first_release_us = 3, switched_us = 4, has_only_heard = 5);
 };
 
 // Sent by a sink's agent, at each probe, once a grant on trial has had its time.
@@ -167,7 +168,9 @@ struct BeginDuty {
   bool attached = false;
   // Of a chain's first duty: its sources have had turns since then. A sink that no grant reaches has not heard of them.
   Micros tried_from_us = 0;
-  TAGS(chain = 1, duty = 2, attached = 3, tried_from_us = 4);
+  // Of a trial that is cut short. Nobody knows where its source has switched, so it is due from its first frame.
+  bool is_tentative = false;
+  TAGS(chain = 1, duty = 2, attached = 3, tried_from_us = 4, is_tentative = 5);
 };
 
 // Periods that do not end by `until_us` were not due.

@@ -86,7 +86,7 @@ void Admissions::work() {
 
 void Admissions::start(Iterator entry) {
   auto& [id, pending] = *entry;
-  if (waits_for_moves(pending)) return defer(id);
+  if (waits_for_moves(pending) || waits_for_sources(pending)) return defer(id);
   if (pending.request) return plan(entry);
   if (!pending.moved.empty())
     return finish(entry, {.revision = context_.ledger().tables().revision, .moved = std::move(pending.moved)});
@@ -128,6 +128,16 @@ bool Admissions::waits_for_moves(Pending& pending) {
     if (chain && ledger::is_changing(*chain) && context_.now() < pending.moving_until) return true;
   }
   return false;
+}
+
+// The ledger learns only after a lease that a source is cut off, and would meanwhile accept a cancel that never gets
+// there. So each source must have been heard since the request came.
+bool Admissions::waits_for_sources(const Pending& pending) const {
+  const auto* cancel = std::get_if<ledger::Cancel>(&pending.write.command.action);
+  if (cancel == nullptr) return false;
+  const Micros arrived_us = context_.plant_now() - (context_.now() - pending.arrived);
+  return std::ranges::any_of(context_.ledger().sources_to_tell(*cancel),
+                             [&](NodeIndex source) { return context_.heard_us(source) < arrived_us; });
 }
 
 void Admissions::plan(Iterator entry) {

@@ -83,6 +83,7 @@ class Admissions {
   void start(Iterator entry);
   void note_moves(Pending& pending, const std::vector<std::string>& ids);
   [[nodiscard]] bool waits_for_moves(Pending& pending);
+  [[nodiscard]] bool waits_for_sources(const Pending& pending) const;
   void turn_away(RequestId id, std::string why);
   void plan(Iterator entry);
   void on_planned(RequestId id, job_pool::Hold hold, const std::shared_ptr<Answer>& previewed);

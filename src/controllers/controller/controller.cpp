@@ -185,6 +185,7 @@ class Controller::Parts final : private admission::Context {
   [[nodiscard]] const ledger::Ledger& ledger() const override { return *standing.ledger; }
   [[nodiscard]] Micros now() const override { return standing.now; }
   [[nodiscard]] Micros plant_now() const override { return standing.plant_now(); }
+  [[nodiscard]] Micros heard_us(NodeIndex node) const override { return monitor.heard_us(node); }
   [[nodiscard]] std::int64_t plans_for_advice() const override { return settings.plans_for_advice; }
   [[nodiscard]] bool serving() const override { return standing.serving(); }
   [[nodiscard]] RefusalPtr overdue(Micros since) const override { return standing.overdue(since); }

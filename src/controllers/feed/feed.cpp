@@ -186,7 +186,11 @@ void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime no
   const ChainPtr chain = ledger.find(started.chain);
   if (!chain || !is_instant(started.first_release_us)) return;
   const auto holding = std::ranges::find(chain->grants, started.grant, &Holding::id);
-  if (holding == chain->grants.end() || !ledger::is_news(*holding, started.switched_us)) return;
+  const auto command = [&] {
+    return ledger::Started{started.chain, started.grant, started.first_release_us, started.switched_us,
+                           started.has_only_heard};
+  };
+  if (holding == chain->grants.end() || !ledger::is_news(*chain, *holding, command())) return;
   if (!is_common(*holding->grant, start, now)) return;
   // A source whose clock has jumped ahead must not put its chain's start, and the end of the old grant, into the
   // future.
@@ -195,8 +199,7 @@ void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime no
   const Micros latest_us = std::max(micros(now), holding->from_us) + cycles.length_us();
   if (first_us - latest_us > micros(timers::kOverdueAfter))
     first_us = cycles.first_release(cycles.phase_of(first_us), latest_us);
-  log_.propose(
-      {ledger::Started{std::move(started.chain), started.grant, started.first_release_us, started.switched_us}}, {});
+  log_.propose({command()}, {});
 }
 
 bool Feed::is_common(const Grant& grant, Start& start, PlantTime now) {

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "feed/agent_view.h"
+#include "ledger/handover.h"
 #include "ledger/lifecycle.h"
 #include "model/chain_diff.h"
 #include "model/graph.h"
@@ -144,10 +145,18 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
     for (const Duty& duty : duties_of(*before->duty)) sinks.push_back(duty.sink);
     tell_hosts(sinks, end, hold, now);
   }
+  if (const auto trial = ledger::cut_short(*before, after)) {
+    for (const Duty& duty : duties_of(trial->duty)) {
+      const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, true, 0, true}; };
+      const auto cut = [&] { return protocol::EndDuty{after.id(), duty.generation, trial->until_us}; };
+      tell_hosts({&duty.sink, 1}, begin, hold, now);
+      tell_hosts({&duty.sink, 1}, cut, hold, now);
+    }
+  }
   if (!after.duty) return;
   const Micros tried_from_us = before && !before->duty ? before->handover_us.value_or(0) : 0;
   for (const Duty& duty : duties_of(*after.duty)) {
-    const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, after.spec->attached, tried_from_us}; };
+    const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, is_attached_duty(after), tried_from_us}; };
     tell_hosts({&duty.sink, 1}, begin, hold, now);
   }
 }

@@ -29,7 +29,7 @@ void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& draft
   }
   if (!chain.duty) return;
   for (const Duty& duty : duties_of(*chain.duty)) {
-    if (Draft* sink = drafts[duty.sink]) sink->table.duties.push_back({chain.id(), duty, chain.spec->attached});
+    if (Draft* sink = drafts[duty.sink]) sink->table.duties.push_back({chain.id(), duty, is_attached_duty(chain)});
   }
 }
 

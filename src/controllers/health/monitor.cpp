@@ -44,7 +44,7 @@ protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, con
   const Offer service = offer(at);
   return service == Offer::none
              ? protocol::Ack{}
-             : protocol::Ack{service, protocol::Clock{heartbeat.local_us, micros(now)}, at.tables->feature_version};
+             : protocol::Ack{service, clock_.answer(heartbeat.local_us, at.now), at.tables->feature_version};
 }
 
 void Monitor::hear(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
@@ -115,8 +115,7 @@ void Monitor::on_peer(const Situation& at, replica::Member from, PeerMessage mes
 
 void Monitor::pong(const Situation& at, replica::Member to) {
   const std::optional<HostTime> resumed = clock_.resumed_at();
-  out_.to_peers.emplace_back(to, Pong{{peers_[to].echo_us, micros(clock_.read(at.now).value_or(PlantTime()))},
-                                      clock_.source(),
+  out_.to_peers.emplace_back(to, Pong{clock_.answer(peers_[to].echo_us, at.now), clock_.source(),
                                       leads(at) ? std::optional(at.applied) : std::nullopt,
                                       resumed ? std::optional(micros(at.now - *resumed)) : std::nullopt});
 }

@@ -56,6 +56,7 @@ class Monitor {
   }
   [[nodiscard]] Output take_output() { return std::exchange(out_, {}); }
 
+  [[nodiscard]] Micros heard_us(NodeIndex node) const { return evidence_.of(node).sent_us; }
   // As Evidence's `absent_at` and `awaits_answers`.
   [[nodiscard]] std::optional<PlantTime> absent_at(NodeIndex node) const;
   [[nodiscard]] bool awaits_agents(HostTime now) const;

@@ -14,11 +14,18 @@ constexpr std::size_t kQuorum = 3;
 constexpr Duration kAgreement = std::chrono::milliseconds(20);
 // Each voter gets time for a second reading.
 constexpr Duration kToImprove = timers::kHeartbeatEvery * 3 / 2;
+// A leader has several heartbeats from each agent by then.
+constexpr Duration kToSettle = 4 * timers::kDirectEvery;
 
 }  // namespace
 
 std::optional<PlantTime> PlantClock::read(HostTime now) const {
   return offset_us_ ? std::optional(plant_time(micros(now) + *offset_us_)) : std::nullopt;
+}
+
+protocol::Clock PlantClock::answer(std::optional<Micros> asked_us, HostTime now) const {
+  return {asked_us, micros(read(now).value_or(PlantTime())),
+          std::max<Micros>(0, most_offset_us_ - offset_us_.value_or(0))};
 }
 
 void PlantClock::raise(Micros offset_us) { offset_us_ = std::max(offset_us_.value_or(offset_us), offset_us); }
@@ -32,12 +39,26 @@ void PlantClock::hear(const protocol::Clock& clock, TimeSource source, bool from
   if (!from_leader && (source == TimeSource::log || !is_better)) return;
   best_round_trip_ = source > source_ ? round_trip : std::min(best_round_trip_, round_trip);
   offset_us_ = protocol::corrected_offset(offset_us_, clock, micros(now));
+  const bool is_outdated = source > source_ || most_offset_us_ < *offset_us_;
+  most_offset_us_ = protocol::corrected_offset(is_outdated ? kNever : most_offset_us_, clock, micros(now));
   source_ = source;
+  if (from_leader) settles_at_.reset();
+}
+
+void PlantClock::settle(HostTime now) {
+  if (most_offset_us_ <= offset_us_.value_or(kNever)) return;
+  if (!settles_at_) settles_at_ = now + kToSettle;
+  if (now < *settles_at_) return;
+  if (const std::vector<Micros> offsets = sorted_offsets(false); offsets.size() >= 2)
+    raise(std::min(most_offset_us_, offsets[(offsets.size() - 1) / 2]));
+  most_offset_us_ = *offset_us_;
+  settles_at_.reset();
 }
 
 void PlantClock::lead(PlantTime logged, HostTime now) {
   if (is_sure() || logged == PlantTime()) {
     source_ = TimeSource::controller;
+    settle(now);
   } else if (source_ == TimeSource::none) {
     // What it decided by the log's time would lie in the past for the agents. But there may be no agent to ask.
     if (!waiting_since_) waiting_since_ = now;
@@ -48,7 +69,7 @@ void PlantClock::lead(PlantTime logged, HostTime now) {
 }
 
 void PlantClock::take_vote(std::uint64_t boot, std::optional<PlantTime> vote, HostTime now) {
-  if (is_sure()) return votes_.clear();
+  if (is_sure() && !settles_at_) return votes_.clear();
   if (!closes_at_) closes_at_ = now + timers::kLease;
   const auto [entry, is_new] = votes_.try_emplace(boot);
   if (is_new) last_voter_at_ = now;
@@ -91,6 +112,7 @@ void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now)
   const std::vector<Micros> offsets = sorted_offsets(confirmed_ >= needed);
   if (offsets.size() >= needed) {
     raise(offsets[(offsets.size() - 1) / 2]);
+    most_offset_us_ = *offset_us_ + micros(kAgreement);
   } else {
     resumed_at_ = now;
   }

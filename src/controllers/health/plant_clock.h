@@ -21,10 +21,15 @@ enum class TimeSource : std::uint8_t {
 // A controller's plant time, as an offset from the host's monotonic clock. Followers go by the leader's.
 //
 // After all controllers restart, only the agents know the time, and their chains run by it. They then vote once, and
-// the median wins. At no other time does an agent's clock count.
+// the median wins.
+//
+// A time that was read over the network is behind by its journey. Whoever passes it on says by how much at most, so
+// that no agent is set back for it. Within that margin, a new leader follows the agents' median once more.
 class PlantClock {
  public:
   [[nodiscard]] std::optional<PlantTime> read(HostTime now) const;
+  // The answer to a question that was asked at that time of the asker's.
+  [[nodiscard]] protocol::Clock answer(std::optional<Micros> asked_us, HostTime now) const;
   [[nodiscard]] TimeSource source() const { return source_; }
   // Whether agents may go by it.
   [[nodiscard]] bool is_sure() const { return source_ >= TimeSource::agents; }
@@ -54,10 +59,13 @@ class PlantClock {
   };
 
   void raise(Micros offset_us);
+  void settle(HostTime now);
   [[nodiscard]] std::vector<Micros> sorted_offsets(bool only_confirmed) const;
 
   TimeSource source_ = TimeSource::none;
   std::optional<Micros> offset_us_;
+  Micros most_offset_us_ = -kNever;      // the true one is no greater, once it is sure
+  std::optional<HostTime> settles_at_;   // as a leader that may be behind
   Duration best_round_trip_{};           // of the answers from that source
   std::map<std::uint64_t, Vote> votes_;  // by the agent's boot number
   std::size_t confirmed_ = 0;

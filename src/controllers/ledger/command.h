@@ -97,7 +97,8 @@ struct Started {
   GrantId grant = 0;
   Micros first_release_us = 0;
   std::optional<Micros> switched_us;  // of a grant on trial, whose results flow: where the old ones have stopped
-  TAGS(id = 1, grant = 2, first_release_us = 3, switched_us = 4);
+  bool has_only_heard = false;        // of the trial, and will switch then
+  TAGS(id = 1, grant = 2, first_release_us = 3, switched_us = 4, has_only_heard = 5);
 };
 
 // A sink has had no good result of a grant on trial.

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "ledger/ledger.h"
+#include "ledger/lifecycle.h"
 #include "ledger/roster.h"
 #include "model/graph.h"
 #include "model/timers.h"
@@ -26,23 +27,21 @@ bool has_same_one_source(const Spec& one, const Spec& other) {
 // How long before a release its source has its turn.
 Micros lead_of(const Spec& spec) { return spec.attached ? Cycles(spec).length_us() : 0; }
 
-// The first start of a cycle of the old spec at which the new one can take over. No program minds if a simulated source
-// hears of it late.
-Micros next_instant(const Tables& tables, const Spec& old, const Spec& spec) {
-  const Micros to_hear_us = old.attached || spec.attached ? kTimeToHear : 1;
-  return Cycles(old).first_release(0, tables.time_us + to_hear_us + std::max(lead_of(old), lead_of(spec)));
+bool has_other_source(const Spec& old, const Spec& spec) {
+  return sources_of(spec).size() == 1 && std::ranges::count(sources_of(old), spec.source, &Source::node) == 0;
 }
 
-// A timed change may fall within a frame rate's cycle. If the old spec has had the source's turn, the new one gets
-// none.
-Micros first_due(const Chain& chain, Micros at_us) {
-  const Spec& spec = *chain.spec;
-  const Cycles cycles(spec);
-  const auto has_had_turn = [&](const Holding& old) {
-    return old.generation == chain.duty->generation && old.spec->attached && old.spec->period_us == spec.period_us &&
-           old.spec->rate == spec.rate && old.grant->release_us < cycles.phase_of(at_us);
-  };
-  return spec.attached && std::ranges::any_of(chain.grants, has_had_turn) ? cycles.first_release(0, at_us) : at_us;
+// The first start of a cycle of the old spec at which the new one can take over. No program minds if a simulated source
+// hears of it late.
+Micros next_instant(const Tables& tables, const Spec& old, const Spec& spec, Micros more_us = 0) {
+  const Micros to_hear_us = old.attached || spec.attached ? kTimeToHear : 1;
+  return Cycles(old).first_release(0, tables.time_us + more_us + to_hear_us + std::max(lead_of(old), lead_of(spec)));
+}
+
+// A source whose clock has jumped ahead must not put the end of the old grants far into the future.
+Micros believed(const Tables& tables, Micros named_us, Micros switched_us) {
+  const Micros latest_us = tables.time_us + 2 * Micros{tables.plant->timing().hyperperiod_us} + kSecond;
+  return std::clamp(switched_us, named_us, std::max(named_us, latest_us));
 }
 
 }  // namespace
@@ -54,6 +53,30 @@ bool needs_handover(const Tables& tables, const Chain& before, const Spec& spec)
          });
 }
 
+Micros timed_instant(const Chain& chain) {
+  const Micros at_us = chain.next().at.plant_us;
+  const bool has_turns = chain.spec->attached && chain.spec->rate && !chain.is_waiting() && chain.next().is_aligned;
+  return has_turns ? Cycles(*chain.spec).first_release(0, at_us) : at_us;
+}
+
+bool is_news(const Chain& chain, const Holding& holding, const Started& started) {
+  const bool is_of_trial = started.switched_us && holding.tenure == Tenure::on_trial;
+  return started.has_only_heard ? is_of_trial && chain.awaits_source
+                                : is_of_trial || holding.phase == Phase::installing;
+}
+
+std::optional<CutTrial> cut_short(const Chain& before, const Chain& after) {
+  const auto tried = std::ranges::find(before.grants, Tenure::on_trial, &Holding::tenure);
+  if (tried == before.grants.end() || !before.duty || after.duty || !before.spec->attached || before.awaits_source)
+    return std::nullopt;
+  Chain passed = before;
+  passed.due_us = *std::exchange(passed.handover_us, std::nullopt);
+  Holding started = *tried;
+  started.start_us = tried->grant->release_us;
+  take_over(passed, started, after.changed_us);
+  return CutTrial{*passed.duty, end_of_duty(passed, after)};
+}
+
 RefusalPtr no_result(std::string_view cause) {
   return make_refusal(Reason::no_result,
                       fmt::format("the new spec gave no good result, so the old one keeps the chain: {}", cause));
@@ -61,13 +84,23 @@ RefusalPtr no_result(std::string_view cause) {
 
 void begin_trial(const Tables& tables, Chain& chain) {
   const auto old = std::ranges::find_if(chain.grants, [&](const Holding& one) { return is_releasing(chain, one); });
-  const Micros at_us = next_instant(tables, old != chain.grants.end() ? *old->spec : *chain.spec, *chain.spec);
+  const Spec& old_spec = old != chain.grants.end() ? *old->spec : *chain.spec;
+  const bool hear_in_turn = has_other_source(old_spec, *chain.spec);
+  const Micros at_us = next_instant(tables, old_spec, *chain.spec, hear_in_turn ? kTimeToHear : 0);
   // A timed change that comes first supersedes it.
-  if (!chain.timed || at_us < chain.next().at.plant_us) chain.handover_us = at_us;
+  if (chain.timed && at_us >= chain.next().at.plant_us) return;
+  chain.handover_us = at_us;
+  chain.awaits_source = hear_in_turn;
+}
+
+void release_old_sources(const Tables& tables, Chain& chain, Micros switched_us) {
+  chain.handover_us = believed(tables, *chain.handover_us, switched_us);
+  chain.awaits_source = false;
 }
 
 void mark_instants(const Tables& tables, Chain& chain) {
-  const Micros timed_us = chain.timed ? chain.next().at.plant_us : 0;
+  const Micros timed_us = chain.timed ? timed_instant(chain) : 0;
+  chain.awaits_source &= is_on_trial(chain);
   for (Holding& holding : chain.grants) {
     const bool is_draining = holding.phase == Phase::draining;
     const bool is_new = holding.generation == chain.generation;
@@ -80,7 +113,7 @@ void mark_instants(const Tables& tables, Chain& chain) {
     if (!is_on_trial(chain)) continue;
     if (is_new) {
       holding.from_us = *chain.handover_us;
-    } else {
+    } else if (!chain.awaits_source) {
       holding.until_us = std::min(*chain.handover_us, holding.until_us != 0 ? holding.until_us : kNever);
     }
   }
@@ -88,12 +121,9 @@ void mark_instants(const Tables& tables, Chain& chain) {
 
 // The chain's grant has given a good result, from the instant at which its source says that it switched.
 void Ledger::pass_trial(Chain& chain, const Holding& holding, Micros switched_us) const {
-  // A source whose clock has jumped ahead must not put the end of the old grants far into the future.
-  const Micros named_us = *std::exchange(chain.handover_us, std::nullopt);
-  const Micros latest_us = tables_.time_us + 2 * Micros{plant().timing().hyperperiod_us} + kSecond;
-  const Micros at_us = std::clamp(switched_us, named_us, std::max(named_us, latest_us));
+  const Micros at_us = believed(tables_, *std::exchange(chain.handover_us, std::nullopt), switched_us);
   // A chain that has not run is due from now, and one that was interrupted since then.
-  if (chain.duty) chain.due_us = first_due(chain, at_us);
+  if (chain.duty) chain.due_us = at_us;
   take_over(chain, holding, tables_.time_us);
   for (Holding& old : chain.grants) {
     if (old.generation == chain.generation || !is_releasing(chain, old)) continue;

@@ -7,10 +7,12 @@
 //
 // The ledger names the instant: the old grants release nothing from then on, and the new ones nothing before. A source
 // that hears of it late switches at the next instance that it can, so the old grants are held until it has answered.
+// Another camera must first say that it has heard, and only then is the old one told. So late news costs no cycle.
 
 #include <optional>
 #include <string_view>
 
+#include "ledger/command.h"
 #include "ledger/tables.h"
 
 namespace hollowmere::ledger {
@@ -22,19 +24,28 @@ bool needs_handover(const Tables& tables, const Chain& before, const Spec& spec)
 // Its source may have switched or not, so it takes no further put until the trial is over.
 inline bool is_on_trial(const Chain& chain) { return chain.handover_us.value_or(0) != 0; }
 
+// When the present spec stops for its timed change. A frame rate's cycle that has begun by then is still its own.
+Micros timed_instant(const Chain& chain);
+// The cycles of a trial that ends with its chain, or with a timed change.
+struct CutTrial {
+  Duty duty;
+  Micros until_us = 0;
+};
+std::optional<CutTrial> cut_short(const Chain& before, const Chain& after);
+
 // It has just been retired by a changeover that puts it again, and stays due meanwhile.
 inline bool is_interrupted(const Chain& chain, Micros now_us) {
   return chain.state == State::retired && chain.due_us != 0 && chain.due_us == now_us && !chain.duty;
 }
 // Whether a source's report on that grant changes anything.
-inline bool is_news(const Holding& holding, std::optional<Micros> switched_us) {
-  return holding.phase == Phase::installing || (switched_us && holding.tenure == Tenure::on_trial);
-}
+bool is_news(const Chain& chain, const Holding& holding, const Started& started);
 // What a client is told of a change that is taken back for that cause.
 RefusalPtr no_result(std::string_view cause);
 
 // For a chain whose new grants are ready.
 void begin_trial(const Tables& tables, Chain& chain);
+// The new source has heard, and switches then.
+void release_old_sources(const Tables& tables, Chain& chain, Micros switched_us);
 // Tells each grant when it may release. The upcoming ones are not among them.
 void mark_instants(const Tables& tables, Chain& chain);
 

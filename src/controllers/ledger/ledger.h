@@ -77,6 +77,8 @@ class Ledger {
   [[nodiscard]] std::vector<NominationPtr> nominations_of(const Decide& decide) const { return nominated_.of(decide); }
   // Of all timed changes.
   [[nodiscard]] std::vector<Instant> instants() const;
+  // The sources that must hear of a cancel of that time's changes. None if it is refused anyway.
+  [[nodiscard]] std::vector<NodeIndex> sources_to_tell(const Cancel& request) const;
   // When advance() next has a grant to free, or kNever.
   [[nodiscard]] Micros next_drained() const { return expiries_.empty() ? kNever : expiries_.begin()->first.first; }
   // The same, or when it has a nomination to end or a timed change to make.
@@ -93,6 +95,7 @@ class Ledger {
   };
 
   Outcome run(const Decide& decide);
+  [[nodiscard]] RefusalPtr refusal_of(const Cancel& request) const;
   Outcome run(const Cancel& request);
   Outcome run(const Started& started);
   Outcome run(const FailTrial& failure);

@@ -279,12 +279,16 @@ void settle_present(const Tables& tables, Chain& chain) {
   if (has_shed) settle_present(tables, chain);
 }
 
+bool has_switched(const Chain& before, const Chain& after) {
+  return before.timed && before.next().at.plant_us <= after.changed_us;
+}
+
 // The instant at which the grants of the old duty were told to stop, if that is what ends it.
 Micros instant_passed(const Chain& before, const Chain& after) {
   if (is_on_trial(before) && after.duty && after.generation == before.generation) return after.due_us;
-  const Micros at_us =
-      std::min(is_on_trial(before) ? *before.handover_us : kNever, before.timed ? before.next().at.plant_us : kNever);
-  return at_us <= after.changed_us ? at_us : kNever;
+  const Micros tried_us = is_on_trial(before) && !before.awaits_source ? *before.handover_us : kNever;
+  return std::min(tried_us <= after.changed_us ? tried_us : kNever,
+                  has_switched(before, after) ? timed_instant(before) : kNever);
 }
 
 }  // namespace
@@ -358,17 +362,29 @@ void settle(const Tables& tables, Chain& chain) {
   }
   settle_present(tables, chain);
   mark_instants(tables, chain);
+  for (Holding& holding : upcoming) holding.from_us = timed_instant(chain);
   chain.grants.insert(std::ranges::partition_point(chain.grants, stays), upcoming.begin(), upcoming.end());
   if (chain.is_waiting()) note_exposure(tables, Roster(tables, chain), chain);
 }
 
 Micros end_of_duty(const Chain& before, const Chain& after) {
+  // A chain that was retired without draining gave up the instances that were on their way.
+  const bool is_cut_short =
+      after.state == State::retired && !has_switched(before, after) &&
+      std::ranges::none_of(after.grants, [&](const Holding& holding) {
+        return holding.generation == before.duty->generation && holding.stop_us >= after.changed_us;
+      });
+  const Micros kept_us =
+      is_cut_short ? after.changed_us - std::ranges::max(duties_of(*before.duty), {}, &Duty::deadline_us).deadline_us
+                   : kNever;
   if (const Micros at_us = instant_passed(before, after); at_us != kNever) {
     // The period of the last frame is due whole.
     const auto last = std::ranges::find_if(before.grants, [&](const Holding& holding) {
       return holding.generation == before.duty->generation && holding.phase == Phase::active;
     });
-    return last == before.grants.end() ? at_us : Cycles(*before.duty).first_release(last->grant->release_us, at_us);
+    return std::min(kept_us, last == before.grants.end()
+                                 ? at_us
+                                 : Cycles(*before.duty).first_release(last->grant->release_us, at_us));
   }
   if (after.duty) {
     const Micros from_us = after.duty->from_us;
@@ -381,13 +397,7 @@ Micros end_of_duty(const Chain& before, const Chain& after) {
     }
     return from_us;
   }
-  // A chain that was retired without draining gave up the instances that were on their way.
-  const bool cut_short =
-      after.state == State::retired && std::ranges::none_of(after.grants, [&](const Holding& holding) {
-        return holding.generation == before.duty->generation && holding.stop_us >= after.changed_us;
-      });
-  if (!cut_short) return after.changed_us;
-  return after.changed_us - std::ranges::max(duties_of(*before.duty), {}, &Duty::deadline_us).deadline_us;
+  return std::min(kept_us, after.changed_us);
 }
 
 bool is_consistent(const Chain& chain) {
@@ -413,9 +423,9 @@ bool same_status(const Chain& a, const Chain& b) {
   };
   return a.state == b.state && a.standby_missing == b.standby_missing && a.trouble == b.trouble && a.duty == b.duty &&
          a.displacement == b.displacement && a.degraded == b.degraded && a.unheard == b.unheard && a.timed == b.timed &&
-         a.handover_us == b.handover_us && a.hindrance == b.hindrance && a.exposed == b.exposed &&
-         a.gap_us == b.gap_us && a.protection_missing == b.protection_missing && a.source_missing == b.source_missing &&
-         a.sink_missing == b.sink_missing && a.without == b.without &&
+         a.handover_us == b.handover_us && a.awaits_source == b.awaits_source && a.hindrance == b.hindrance &&
+         a.exposed == b.exposed && a.gap_us == b.gap_us && a.protection_missing == b.protection_missing &&
+         a.source_missing == b.source_missing && a.sink_missing == b.sink_missing && a.without == b.without &&
          std::ranges::equal(a.grants, b.grants, {}, look, look);
 }
 

@@ -161,7 +161,10 @@ bool is_lost(const Tables& tables, const Chain& chain, const Holding& holding) {
 
 bool gives_up(const Tables& tables, const Chain& chain, const Need& need, const Holding& holding, bool last_resort) {
   if (need.kind == Need::upcoming) return chain.is_upcoming(holding);
-  return !chain.is_upcoming(holding) &&
+  // It had better go back to an old spec that works than be out while the new one starts again.
+  const bool is_way_back = chain.spec->attached && chain.handover_us && chain.duty &&
+                           holding.generation == chain.duty->generation && rank(tables, chain, holding).works();
+  return !chain.is_upcoming(holding) && !is_way_back &&
          ((last_resort && need.kind == Need::path) || is_lost(tables, chain, holding) ||
           (need.kind == Need::protection && !need.lacks_standby && is_too_slow(tables, chain, holding)));
 }

@@ -6,6 +6,7 @@
 #include "ledger/handover.h"
 #include "ledger/ledger.h"
 #include "ledger/roster.h"
+#include "model/graph.h"
 #include "model/protection.h"
 
 namespace hollowmere::ledger {
@@ -24,14 +25,21 @@ std::vector<GrantPtr> upcoming_grants(const Chain& chain) {
   return grants;
 }
 
+// Those that have been told to stop at an instant.
+std::vector<NodeIndex> stopping_sources(const Chain& chain) {
+  std::vector<NodeIndex> sources;
+  for (const Holding& holding : chain.grants) {
+    if (holding.until_us != 0)
+      std::ranges::transform(sources_of(*holding.spec), std::back_inserter(sources), &Source::node);
+  }
+  return sources;
+}
+
 // A source switches by itself, so one that cannot be told of a cancel would stop its chain at the instant.
 RefusalPtr unheard_source(const Tables& tables, const Chain& chain) {
-  for (const Holding& holding : chain.grants) {
-    const Sources sources = sources_of(*holding.spec);
-    const auto* unheard = std::ranges::find_if(
-        sources, [&](const Source& one) { return is_out_of_touch(tables.health[node_part(one.node)].condition); });
-    if (holding.until_us == 0 || unheard == sources.end() || !tables.has_rules_of(kRelease030)) continue;
-    const PartIndex source = node_part(unheard->node);
+  for (const NodeIndex node : stopping_sources(chain)) {
+    const PartIndex source = node_part(node);
+    if (!is_out_of_touch(tables.health[source].condition) || !tables.has_rules_of(kRelease030)) continue;
     return std::make_shared<const Refusal>(
         Refusal{.reason = Reason::path_unhealthy,
                 .message = fmt::format("no controller reaches {}, the source of {}, so it would switch all the same",
@@ -132,7 +140,6 @@ void Ledger::add_upcoming(Chain& chain, const std::vector<GrantPtr>& grants) {
   for (Holding& added : std::span(chain.grants).last(grants.size())) {
     added.generation = chain.next().generation;
     added.spec = *chain.next().spec;
-    added.from_us = chain.next().at.plant_us;
   }
 }
 
@@ -164,7 +171,7 @@ ChainPtr Ledger::retire_at(const ChainPtr& before, Timed timed) {
 
 // Nothing is freed before the instant, so the new grants must fit beside all that is there.
 Outcome Ledger::set_time(const Decide& decide, const std::vector<bool>& same) {
-  const Timed timed{.at = instant_of(decide), .author = stamp_.author};
+  const Timed timed{.at = instant_of(decide), .author = stamp_.author, .is_aligned = tables_.has_rules_of(kRelease030)};
   Outcome outcome;
   for (std::size_t index = 0; index < decide.steps.size(); ++index) {
     ChainPtr status = find(id_of(decide.steps[index]));
@@ -194,15 +201,29 @@ ChainPtr Ledger::cancel(const ChainPtr& before) {
   return publish(before, std::move(chain));
 }
 
-Outcome Ledger::run(const Cancel& request) {
+RefusalPtr Ledger::refusal_of(const Cancel& request) const {
   const auto found = switches_.find(request.wall_us);
-  if (found == switches_.end()) return {.refusal = make_refusal(Reason::not_found, "no change is set for that time")};
+  if (found == switches_.end()) return make_refusal(Reason::not_found, "no change is set for that time");
   if (found->second.plant_us < tables_.time_us + kLeastNotice)
-    return {.refusal = too_late("it switches within a second, so some sources might not hear of this in time")};
+    return too_late("it switches within a second, so some sources might not hear of this in time");
   for (const std::string& id : found->second.ids) {
-    if (RefusalPtr refusal = unheard_source(tables_, *find(id))) return {.refusal = std::move(refusal)};
+    if (RefusalPtr refusal = unheard_source(tables_, *find(id))) return refusal;
   }
-  for (const std::string& id : absl::btree_set<std::string>(found->second.ids)) cancel(find(id));
+  return nullptr;
+}
+
+std::vector<NodeIndex> Ledger::sources_to_tell(const Cancel& request) const {
+  std::vector<NodeIndex> sources;
+  if (refusal_of(request) || !tables_.has_rules_of(kRelease030)) return sources;
+  for (const std::string& id : switches_.at(request.wall_us).ids)
+    std::ranges::copy(stopping_sources(*find(id)), std::back_inserter(sources));
+  std::erase_if(sources, [&](NodeIndex source) { return is_silent(tables_.health[node_part(source)].condition); });
+  return sources;
+}
+
+Outcome Ledger::run(const Cancel& request) {
+  if (RefusalPtr refusal = refusal_of(request)) return {.refusal = std::move(refusal)};
+  for (const std::string& id : absl::btree_set<std::string>(switches_.at(request.wall_us).ids)) cancel(find(id));
   return {};
 }
 
@@ -225,9 +246,6 @@ Outcome Ledger::run(const Retime& retime) {
     Timed timed = chain.next();
     timed.at.plant_us = plant_us;
     chain.timed = std::make_shared<const Timed>(std::move(timed));
-    for (Holding& holding : chain.grants) {
-      if (chain.is_upcoming(holding)) holding.from_us = plant_us;
-    }
     publish(before, std::move(chain));
   }
   next_switch_ = std::min(next_switch_, plant_us);
@@ -268,15 +286,17 @@ bool Ledger::place_upcoming(const ChainPtr& before, const Repair::Item& item) {
 // The sources have switched by now. This only brings the status and the sinks' duties into line.
 void Ledger::switch_over(const ChainPtr& before) {
   const Timed& next = before->next();
+  const Micros at_us = timed_instant(*before);
   Chain chain = *before;
   // Real programs have a trial as in any other change, so the old spec is held until then.
   const bool is_tried = next.spec && (*next.spec)->attached && before->state == State::running &&
                         upcoming_works(tables_, *before) && needs_handover(tables_, *before, **next.spec);
-  chain.handover_us = is_tried ? std::optional(next.at.plant_us) : std::nullopt;
+  chain.handover_us = is_tried ? std::optional(at_us) : std::nullopt;
+  chain.awaits_source = false;
   for (Holding& holding : chain.grants) {
     if (is_tried || before->is_upcoming(holding) || holding.grant->is_fallback() || holding.phase == Phase::installing)
       continue;
-    holding.stop_us = std::min(next.at.plant_us, holding.phase == Phase::draining ? holding.stop_us : kNever);
+    holding.stop_us = std::min(at_us, holding.phase == Phase::draining ? holding.stop_us : kNever);
     holding.phase = Phase::draining;
   }
   chain.timed.reset();
@@ -289,7 +309,7 @@ void Ledger::switch_over(const ChainPtr& before) {
     if (!before->is_waiting()) chain.spec_revision = tables_.revision + 1;
     chain.spec = *next.spec;
     chain.generation = next.generation;
-    chain.due_us = best_upcoming(*before) != nullptr ? next.at.plant_us : 0;
+    chain.due_us = best_upcoming(*before) != nullptr ? at_us : 0;
   }
   if (next.spec && best_upcoming(*before) == nullptr) {
     // It has a last try, now that the old specs make room.

@@ -15,7 +15,12 @@ Outcome Ledger::run(const Started& started) {
   if (!before) return {};
   Chain chain = *before;
   const auto holding = std::ranges::find(chain.grants, started.grant, &Holding::id);
-  if (holding == chain.grants.end() || !is_news(*holding, started.switched_us)) return {};
+  if (holding == chain.grants.end() || !is_news(chain, *holding, started)) return {};
+  if (started.has_only_heard) {
+    release_old_sources(tables_, chain, *started.switched_us);
+    publish(before, std::move(chain));
+    return {};
+  }
   holding->phase = Phase::active;
   holding->start_us = started.first_release_us;
   if (started.switched_us && holding->tenure == Tenure::on_trial) pass_trial(chain, *holding, *started.switched_us);

@@ -310,7 +310,7 @@ std::span<const std::int32_t> Bookings::lent(ResourceIndex resource) const {
 }
 
 std::span<const std::int32_t> Bookings::calls(NodeIndex node, ProgramKey program, const Spec& spec) const {
-  const ChainKey chain = chain_key(spec.id);
+  const ChainKey chain = borrowing_ != nullptr ? chain_key(spec.id) : kNoChain;
   const auto [entry, is_new] = answers_.calls.try_emplace({node, program, chain});
   if (is_new) entry->second = occupancy_.calls(node, program, chain);
   return entry->second;

@@ -58,7 +58,7 @@ class Bookings {
 
   // What is borrowed in each slot of the period. Valid until the next call.
   [[nodiscard]] std::span<const std::int32_t> lent(ResourceIndex resource) const;
-  // As Occupancy::calls, without the spec's own. Valid until the next call.
+  // As Occupancy::calls. The chain's own count too, unless their slots are being borrowed. Valid until the next call.
   [[nodiscard]] std::span<const std::int32_t> calls(NodeIndex node, ProgramKey program, const Spec& spec) const;
   // What a new grant can take in each slot of the period, in every repeat of it.
   void read_free(ResourceIndex resource, std::span<std::int32_t> free, Effort& effort) const;
