@@ -344,6 +344,47 @@ TEST_P(Fallbacks, WhereTheReserveIsTooSmallTheHigherPriorityGetsIt) {
   }
 }
 
+// A graph's fallback for a node and that for a link into it both start when the node dies.
+TEST_P(Fallbacks, TwoOfOneChainNeedTheReserveOnceForTheSameMessage) {
+  const Way way = protected_way(1, "c");
+  protect(way, fallback_for(way, 4));
+  Install useless = fallback_for(way, 4);
+  Grant too_late = *useless.holding.grant;
+  too_late.hops.back().runs.front().first += 20 * 80;
+  useless.holding.grant = std::make_shared<Grant>(too_late);
+  ++useless.holding.id;
+  rig.send(useless);
+  rig.run(100 * kMs);
+  silence("edge1", kSecond);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
+TEST_P(Fallbacks, ALineAndAGraphOfOneChainTakeNoMoreOfTheReserveThanOneOfThem) {
+  Way way = protected_way(1, "c");
+  way.bytes = 800;
+  Install fallback = fallback_for(way, 4);
+  Grant narrow = *fallback.holding.grant;
+  narrow.hops[1].runs.front().amount = 1'000;
+  fallback.holding.grant = std::make_shared<Grant>(narrow);
+  protect(way, fallback);
+  for (const GrantId id : {2, 3}) {
+    Install other = Way{.id = id, .generation = id, .edge = kEdge2, .chain = "d", .bytes = 100}.install(0);
+    Spec spec = *other.holding.spec;
+    std::tie(spec.source, spec.sink, spec.stages) = std::tuple(kSw1, kEdge2, std::vector<Stage>());
+    Grant grant = *other.holding.grant;
+    grant.hops = {grant.hops[1]};
+    grant.hops.front().runs.front().amount = 500;
+    if (id == 3) grant.wiring = {{sent_by(kSw1)}};
+    other.holding.spec = std::make_shared<Spec>(spec);
+    other.holding.grant = std::make_shared<Grant>(grant);
+    other.path = {kSw1, kEdge2};
+    rig.send(other);
+  }
+  rig.run(100 * kMs);
+  silence("edge1", kSecond);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
 TEST_P(Fallbacks, ATimedChangeOnAFallbackLosesNothing) {
   const Way old_way = protected_way(1, "c");
   const Way new_way = protected_way(2, "c");

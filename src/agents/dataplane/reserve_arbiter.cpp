@@ -23,21 +23,33 @@ bool is_booked(const Flow& flow) { return !flow.is_fallback && !flow.removed(); 
 
 // The flow's runs on the resource other than seats, less what its chain's grants hold there. Of two grants, the earlier
 // holds the slot.
-std::vector<Run> own_runs(const Flow& flow, ResourceIndex resource) {
+std::vector<ReserveArbiter::Need> needs_on(ResourceIndex resource, const Flow& flow) {
+  const std::vector<Flow*>& siblings = flow.siblings->flows;
   std::vector<const Grant*> others;
   const bool shares =
       flow.is_fallback || std::ranges::any_of(flow.legs, [](const Flow::Leg& leg) { return leg.shared != nullptr; });
-  for (const Flow* other : flow.siblings->flows) {
+  for (const Flow* other : siblings) {
     if (shares && is_booked(*other) && (flow.is_fallback || other->holding.id < flow.holding.id))
       others.push_back(&other->grant());
   }
-  const std::vector<Hop> beyond = others.empty() ? std::vector<Hop>() : budget_beyond(flow.grant(), others);
-  std::vector<Run> runs;
-  for (const Hop& hop : others.empty() ? flow.grant().hops : beyond) {
-    if (hop.resource == resource && hop.seats == 0)
-      for_each_in_pattern(flow.rate, hop.runs, [&](const Run& run) { runs.push_back(run); });
+  const auto source_of = [&](const Grant& grant) {
+    return (*std::ranges::find(siblings, &grant, [](const Flow* one) { return &one->grant(); }))->path.front();
+  };
+  std::vector<ReserveArbiter::Need> needs;
+  const auto add = [&](const Hop& hop, std::span<const Run> runs) {
+    if (hop.resource != resource || hop.seats > 0) return;
+    const Message message = flow.places[&hop - flow.grant().hops.data() + 1].message;
+    for (const Run& run : runs) {
+      std::int32_t instance = 0;
+      for_each_in_pattern(flow.rate, {&run, 1}, [&](const Run& own) { needs.push_back({own, message, instance++}); });
+    }
+  };
+  if (!others.empty()) {
+    Sharing(source_of).for_each_beyond(flow.grant(), others, add);
+  } else {
+    for (const Hop& hop : flow.grant().hops) add(hop, hop.runs);
   }
-  return runs;
+  return needs;
 }
 
 // The seats on that resource of a chain's grants, or what its fallback needs besides.
@@ -104,15 +116,13 @@ class ReserveArbiter::Demand {
 
   // Returns how much more that is with this one.
   std::int64_t add(const Claim& claim) {
-    const std::int64_t amount = amount_in(claim.need, claim.period, slot_);
-    std::int64_t held = 0;
-    for (const auto& [other, theirs] : added_) {
-      // The fallbacks of one chain's old and new spec carry each instance once between them.
-      if (other == &claim || (other->siblings == claim.siblings && other->generation != claim.generation))
-        held = std::max(held, theirs);
+    std::int64_t more = 0;
+    for (const Need& need : claim.need) {
+      const Run& run = need.run;
+      std::int64_t start = run.first + (ceil_div(slot_ + 1 - run.first, claim.period) - 1) * claim.period;
+      for (; start + run.count > slot_; start -= claim.period)
+        more += send({claim.siblings, need.message, start - run.first + need.instance}, run.amount);
     }
-    added_.emplace_back(&claim, amount);
-    std::int64_t more = std::max<std::int64_t>(0, amount - held);
     for (const TakenSeat& taken : claim.seats) {
       std::int64_t start = taken.first + (ceil_div(slot_ + 1 - taken.first, taken.period) - 1) * taken.period;
       for (; start + taken.seat->lengths.back() > slot_; start -= taken.period)
@@ -122,6 +132,17 @@ class ReserveArbiter::Demand {
   }
 
  private:
+  // The fallbacks of one chain carry each message of an instance once between them.
+  using Sent = std::tuple<const Siblings*, Message, std::int64_t>;
+
+  std::int64_t send(const Sent& one, std::int64_t amount) {
+    auto* known = std::ranges::find(sent_, one, &std::pair<Sent, std::int64_t>::first);
+    if (known == sent_.end()) known = &sent_.emplace_back(one, 0);
+    const std::int64_t more = std::max<std::int64_t>(0, amount - known->second);
+    known->second += more;
+    return more;
+  }
+
   struct Seated {
     const Siblings* siblings;
     const TakenSeat* taken;
@@ -143,7 +164,7 @@ class ReserveArbiter::Demand {
 
   const Batches& granted_;
   std::int64_t slot_;
-  absl::InlinedVector<std::pair<const Claim*, std::int64_t>, 8> added_;  // with their amounts
+  absl::InlinedVector<std::pair<Sent, std::int64_t>, 8> sent_;  // with their amounts
   absl::InlinedVector<Seated, 8> seated_;
 };
 
@@ -197,11 +218,10 @@ void ReserveArbiter::add_budget(Resource& resource, const Claim& claim) const {
 void ReserveArbiter::update(Claim& claim, ResourceIndex index) {
   if (std::exchange(claim.version, flows_.version()) == flows_.version()) return;
   const Flow* flow = flows_.find(claim.grant);
-  claim.need = flow == nullptr ? std::vector<Run>() : own_runs(*flow, index);
+  claim.need = flow == nullptr ? std::vector<Need>() : needs_on(index, *flow);
   claim.seats = flow == nullptr ? std::vector<TakenSeat>() : seats_on(index, *flow, timing_);
   if (flow == nullptr) return;
   claim.siblings = flow->siblings.get();
-  claim.generation = flow->holding.generation;
   claim.priority = flow->holding.spec->priority;
 }
 
@@ -244,7 +264,7 @@ const std::vector<std::int64_t>& ReserveArbiter::booked_on(ResourceIndex index) 
   resource.batches = {};
   absl::flat_hash_set<const Siblings*> seated;
   for (const Flow* flow : resource.grants) {
-    book(own_runs(*flow, index), period_of(*flow, timing_), 0);
+    for (const Need& need : needs_on(index, *flow)) book({&need.run, 1}, period_of(*flow, timing_), 0);
     if (flow->grant().seats.empty() || !seated.insert(flow->siblings.get()).second) continue;
     Batches::Change unused;
     for (const TakenSeat& seat : seats_on(index, *flow, timing_)) resource.batches.take(seat, 1, unused);
@@ -258,7 +278,7 @@ bool ReserveArbiter::Claim::meets(Slots slots) const {
   const auto repeats_within = [&](std::int64_t first, std::int64_t count) {
     return ceil_div(slots.first + 1 - first - count, period) < ceil_div(slots.end - first, period);
   };
-  return std::ranges::any_of(need, [&](const Run& run) { return repeats_within(run.first, run.count); }) ||
+  return std::ranges::any_of(need, [&](const Need& one) { return repeats_within(one.run.first, one.run.count); }) ||
          std::ranges::any_of(seats,
                              [&](const TakenSeat& one) { return repeats_within(one.first, one.seat->lengths.back()); });
 }

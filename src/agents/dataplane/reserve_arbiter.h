@@ -28,6 +28,13 @@ class ReserveArbiter {
   // Whether the frame that was just refused lost to a higher rank, and not to a lower one that came first.
   [[nodiscard]] bool is_outranked(const Flow& fallback, const Flow::Held& held);
 
+  // Slots in which one message of one instance passes.
+  struct Need {
+    Run run;
+    Message message = Message::none;
+    std::int32_t instance = 0;  // of a frame rate's pattern
+  };
+
  private:
   struct Slots {
     std::int64_t first = 0;
@@ -41,7 +48,6 @@ class ReserveArbiter {
     [[nodiscard]] auto rank() const { return std::tuple(urgency, priority, -since_us, grant); }
 
     GrantId grant = 0;
-    Revision generation = 0;
     const Siblings* siblings = nullptr;  // only to compare
     std::uint8_t urgency = 0;
     bool outranked = false;  // at its last frame
@@ -52,7 +58,7 @@ class ReserveArbiter {
     std::vector<Run> budget;    // all that its fallback has here
     std::vector<Slots> used;    // by its recent frames, which need only a part of its budget
     std::uint64_t version = 0;  // of the flows, for `need`
-    std::vector<Run> need;      // these two beyond its own chain's grants
+    std::vector<Need> need;     // these two beyond its own chain's grants
     std::vector<TakenSeat> seats;
   };
   class Demand;

@@ -58,7 +58,7 @@ Runs beyond(const Runs& own, std::span<const Runs> others) {
 }  // namespace
 
 Walk Sharing::hops_of(const Grant& grant) const {
-  Walk hops = plant_ != nullptr ? walk(*plant_, grant) : walk(0, grant);
+  Walk hops = plant_ != nullptr ? walk(*plant_, grant) : walk(source_of_ ? (*source_of_)(grant) : NodeIndex(0), grant);
   for (WalkedHop& hop : hops) {
     if (is_blind_) hop.message = Message::none;
   }

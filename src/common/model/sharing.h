@@ -4,6 +4,7 @@
 // once during a move, or with a standby, and the slot holds the largest of the amounts. Different messages add up.
 
 #include <absl/functional/function_ref.h>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -22,6 +23,9 @@ class Sharing {
  public:
   // The plant must outlive this.
   explicit Sharing(const Plant& plant) : plant_(&plant) {}
+  // For who has no plant. It gives the source of a line, and must outlive this.
+  using SourceOf = absl::FunctionRef<NodeIndex(const Grant&)>;
+  explicit Sharing(SourceOf source_of) : source_of_(source_of) {}
   // For grants that are known to have the same sources.
   Sharing() = default;
   // The rule of a ledger below feature version 2, which takes all of a chain's messages for one.
@@ -42,6 +46,7 @@ class Sharing {
 
  private:
   const Plant* plant_ = nullptr;
+  std::optional<SourceOf> source_of_;
   bool is_blind_ = false;
 };
 
