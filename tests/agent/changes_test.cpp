@@ -373,6 +373,46 @@ TEST_F(FullLane, ATimedUpgradeIsTriedToo) {
   expect_every_frame("c");
 }
 
+TEST_F(FullLane, ATimedChangeThatComesNearerLosesNoFrame) {
+  spec.stages[0].program = "v2";
+  const Micros at_us = (rig.plant_time() / kSecond + 3) * kSecond;
+  put_at(spec, at_us);
+  run(200 * kMs);
+  ledger.apply({ledger::Retime{{at_us - 200 * kMs, at_us}}});
+  run(4 * kSecond);
+  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "v2"));
+  expect_every_frame("c");
+}
+
+TEST_F(FullLane, ATrialEndsThoughItsSourcesClockWasAheadWhenItHeard) {
+  spec.stages[0].program = "v2";
+  ASSERT_TRUE(put(spec));
+  before_news = [&] {
+    if (ledger.find("c")->handover_us > 0 && rig.at(kCam).clock_us == 0) rig.at(kCam).clock_us = 60 * kSecond;
+  };
+  run(2 * kSecond);
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+}
+
+TEST_F(Changes, ASinkMissesNoPeriodWhenTheGrantsOfAFailedTrialGo) {
+  Spec spec = spec_of("c");
+  spec.protection = Protection::edge;
+  spec.release_us = 0;
+  ASSERT_TRUE(put(spec));
+  run(400 * kMs);
+  spec.stages[0].program = "broken";
+  spec.release_us = kPeriod - 125;
+  ASSERT_TRUE(put(spec));
+  while (!ledger.find("c")->failed_change) run(kMs);
+  run(200 * kMs);
+  carriers.delays = [](const auto&) { return std::vector<Micros>(); };
+  run(400 * kMs);
+  const std::vector<Carriers::Heard> results = heard("c");
+  const std::vector<Micros> turns = sent("c");
+  EXPECT_GE(results.size() + 9, turns.size());
+  EXPECT_TRUE(std::ranges::equal(results, std::span(turns).first(results.size()), {}, &Carriers::Heard::instance_us));
+}
+
 TEST_F(Changes, ASinkThatGetsNothingAroundAChangeOfPeriodHearsACauseForEachFrame) {
   for (int wait_ms = 0; wait_ms < 20; wait_ms += 10) {
     Spec spec = spec_of("c" + std::to_string(wait_ms));

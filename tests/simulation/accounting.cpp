@@ -1,5 +1,7 @@
 #include "simulation/accounting.h"
 
+#include <set>
+
 #include "model/graph.h"
 
 namespace hollowmere::simulation {
@@ -34,6 +36,8 @@ class Accounting {
       : world_(world), plant_(*record.tables().plant), breakdowns_(breakdowns), id_(id), history_(record.history(id)) {
     for (const Record::Status& status : history_) {
       if (specs_.empty() || specs_.back() != status.chain->spec) specs_.push_back(status.chain->spec);
+      if (status.chain->timed && status.chain->next().spec) named_.insert(*status.chain->next().spec);
+      named_.insert(status.chain->spec);
     }
   }
 
@@ -104,7 +108,7 @@ class Accounting {
       const Frame& word = *entry.second;
       return word.trail == 0 &&
              std::abs(word.instance_us - sent.instance_us) < std::max(sent.period_us, word.period_us) &&
-             (word.period_us != sent.period_us || std::ranges::any_of(specs_, [&](const SpecPtr& spec) {
+             (word.period_us != sent.period_us || std::ranges::any_of(named_, [&](const SpecPtr& spec) {
                 return spec->period_us == sent.period_us && are_of_one_cycle(*spec, word, sent);
               }));
     };
@@ -148,7 +152,7 @@ class Accounting {
   }
 
   [[nodiscard]] bool are_of_one_period(const Frame& a, const Frame& b) const {
-    return a.period_us == b.period_us && std::ranges::all_of(specs_, [&](const SpecPtr& spec) {
+    return a.period_us == b.period_us && std::ranges::all_of(named_, [&](const SpecPtr& spec) {
              return spec->period_us != a.period_us || are_of_one_cycle(*spec, a, b);
            });
   }
@@ -159,6 +163,7 @@ class Accounting {
   const std::string& id_;
   const std::vector<Record::Status>& history_;
   std::vector<SpecPtr> specs_;  // in the order in which they took effect
+  std::set<SpecPtr> named_;     // with the timed ones, whether or not they did
 };
 
 }  // namespace

@@ -443,7 +443,13 @@ bool Breakdowns::may_stay(const Chain& chain, const Breakdown& breakdown) const 
   const NodeIndex node = index_of_part(breakdown.parts.front());
   const ProgramKey key = key_of_name(breakdown.program->name);
   const AttachedProgram* program = tables.programs->find(node, ProgramRole::stage, key);
-  return (program->ailment != Ailment::none || tables.programs->is_in_doubt(node, key, chain_key(chain.id()))) &&
+  if (program->ailment == Ailment::none && !tables.programs->is_in_doubt(node, key, chain_key(chain.id())))
+    return false;
+  // The last node that has the program takes chains, however it does.
+  const bool is_the_last = std::ranges::none_of(tables.programs->all, [&](const AttachedProgram& other) {
+    return other.role == ProgramRole::stage && other.node != node && other.name == program->name && other.processes > 0;
+  });
+  return is_the_last ||
          std::holds_alternative<Refusal>(job_pool::planner_for(tables).plan(*chain.spec, {.explain = false}));
 }
 

@@ -246,6 +246,7 @@ class Agent::Parts final : private dataplane::Listener {
     output_.remarks.push_back(fmt::format("Plant time has stepped by {} ms.", (now_.plant - before) / kMillisecond));
     if (now_.plant < before) told_ = told_on_time_;
     dataplane.on_clock_step(before, now_);
+    grants.on_clock_step(now_);
   }
 
   void take(const protocol::Slice& slice) {

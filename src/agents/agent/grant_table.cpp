@@ -166,7 +166,9 @@ void GrantTable::follow_phase(const Entry& entry, const Moment& now) {
   const Holding& holding = entry.holding;
   dataplane_.stop(holding.id, std::min(entry.until_us, holding.phase == Phase::draining ? holding.stop_us : kNever));
   if (holding.phase != Phase::installing) {
-    dataplane_.start(holding.id, entry.release_from(std::max(now.plant + 1, holding.start_us)));
+    // An instant may have come nearer since the source reported its first release.
+    dataplane_.start(holding.id,
+                     entry.release_from(std::max(now.plant + 1, holding.from_us != 0 ? 0 : holding.start_us)));
   } else if (entry.rescue) {
     dataplane_.start(holding.id, entry.release_from(now.plant));
   }
@@ -230,6 +232,19 @@ void GrantTable::pass_sources(const Moment& now) {
   stopping.insert(stopping.end(), starting.begin(), starting.end());
   for (Entry* entry : stopping) {
     if (std::exchange(entry->is_undecided, false)) follow_phase(*entry, now);
+  }
+}
+
+// A source whose clock was ahead has taken itself to be late.
+void GrantTable::on_clock_step(const Moment& now) {
+  for (const GrantId id : ids()) {
+    Entry& entry = entries_.at(id);
+    const Holding& holding = entry.holding;
+    const bool starts_late = entry.from_us > std::max(holding.from_us, now.plant);
+    const bool stops_late = holding.until_us != 0 && entry.until_us > std::max(holding.until_us, now.plant);
+    if (starts_late) starting_.push_back(id);
+    if (stops_late) stopping_.push_back(id);
+    entry.is_undecided |= starts_late || stops_late;
   }
 }
 

@@ -55,6 +55,7 @@ class GrantTable {
   // Null if it has no such grant.
   const Entry* update(const protocol::Update& update, const dataplane::Moment& now);
   void remove(GrantId grant, Micros at_us, const dataplane::Moment& now);
+  void on_clock_step(const dataplane::Moment& now);
   // Call it after each batch of changes, in which a source or a program may have passed from one grant to another.
   void end_batch(const dataplane::Moment& now);
 

@@ -75,7 +75,7 @@ void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
     session_.send(protocol::Started{entry.holding.spec->id, entry.holding.id, 0, entry.from_us, true});
   // A trial does not end before its instant, or the next change could be set for an earlier one.
   if (first_release_us && launch.is_trial && entry.from_us > now.plant)
-    return schedule(entry.holding.id, launch, now.local + entry.from_us - now.plant);
+    return schedule(entry.holding.id, launch, now.local + std::min(entry.from_us - now.plant, kLongestPause));
   const Micros least = entry.in_flood ? kLongestPause : kFirstPause;
   // An election can lose a report, and a displaced chain's two seconds are running.
   const Micros report_every = entry.rescue || launch.is_trial ? kLongestPause : kReportEvery;

@@ -161,7 +161,8 @@ void Carrier::take_answers() {
     Frame& frame = message.label.frame;
     if (!by_source) ++frame.hop;
     const Flow* flow = flow_at_place(frame);
-    if (flow == nullptr || (by_source && frame.release_us >= flow->stop_us)) continue;
+    if (flow == nullptr) continue;
+    if (by_source && frame.release_us >= flow->stop_us) message.drop(Fate::no_grant);
     const Micros injected_us = injected(flow->places[frame.hop].node->spec.jitter);
     // A source's frame may take its place before the release, since no slot begins earlier. That saves a timer.
     const bool goes_at_once = injected_us == 0 && message.is_alive();
@@ -259,7 +260,11 @@ void Carrier::run(Depart task) {
   Frame& frame = task.message.label.frame;
   const Flow::Leg& leg = flow->legs[frame.hop];
   if (task.sent == 0) {
-    if (leg.inputs == 0 && frame.release_us >= flow->stop_us) return;
+    // Its source has had the turn, so the sink is told.
+    if (leg.inputs == 0 && frame.release_us >= flow->stop_us) {
+      task.message.drop(Fate::no_grant);
+      return pass_news(*flow, std::move(task.message));
+    }
     const Passage passage = forwarder_.take_slots(*flow, task.held, now_.plant > task.until_us, frame);
     if (passage == Passage::repeated) return;
     if (passage == Passage::dropped) return pass_news(*flow, std::move(task.message));

@@ -10,8 +10,9 @@ void Forecast::Term::follow_grants() {
   const auto sender = std::ranges::find_if(grants, is_heard);
   way = (sender != grants.end() ? sender : grants.begin())->second.way;
   if (ended_us) return;
-  until_us = -kNever;
-  for (const auto& [id, held] : grants) until_us = std::max(until_us, held.until_us);
+  Micros last_us = -kNever;
+  for (const auto& [id, held] : grants) last_us = std::max(last_us, held.until_us);
+  if (last_us != -kNever) until_us = last_us;
 }
 
 void Forecast::install(const Holding& holding, const Way& way, Micros now) {
@@ -20,8 +21,9 @@ void Forecast::install(const Holding& holding, const Way& way, Micros now) {
   term.period_us = holding.grant->period_us;
   if (holding.from_us != 0 && holding.tenure != Tenure::in_line && term.from_us > std::min(now, holding.from_us))
     term.from_us = holding.from_us;
+  const Micros until_us = holding.until_us != 0 ? holding.until_us : kNever;
   term.least_phase_us = std::min(term.least_phase_us, way.phase_us);
-  term.grants[holding.id] = {way, holding.until_us != 0 ? holding.until_us : kNever};
+  term.grants[holding.id] = {way, holding.grant->is_fallback() ? -kNever : until_us};
   term.follow_grants();
 }
 

@@ -64,7 +64,7 @@ class Forecast {
  private:
   struct Held {
     Way way;
-    Micros until_us = kNever;
+    Micros until_us = kNever;  // a fallback has no source of its own, and so no say
   };
 
   struct Term {
@@ -85,7 +85,8 @@ class Forecast {
     [[nodiscard]] Micros end_us() const { return std::min(until_us, over_us()); }
     [[nodiscard]] bool contains(Micros time) const { return from_us <= time && time < end_us(); }
     [[nodiscard]] bool supersedes(const Term& other, Micros time) const {
-      return from_us > other.from_us && contains(time);
+      return from_us > other.from_us && contains(time) &&
+             release_from(cycles.start_of(cycles.containing(time))) < end_us();
     }
     [[nodiscard]] Micros release_from(Micros time) const { return cycles.first_release(way.phase_us, time); }
     void follow_grants();
