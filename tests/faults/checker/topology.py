@@ -56,8 +56,11 @@ class Paths:
     def must_survive(self, spec, part):
         """Its protection names the part, and the topology has a way around it, however full or slow."""
         is_edge = self.nodes.get(part, {}).get("kind") == "edge"
-        if spec.get("protection") not in (("full", "edge") if is_edge else ("full",)) or part in specs.sources(spec):
+        if spec.get("protection") not in (("full", "edge") if is_edge else ("full",)):
             return False
+        ends = [*specs.sources(spec), *specs.sinks(spec)]
+        if any(part == end or all(part in port for port in self._ports[end]) for end in ends):
+            return False  # which spares most searches of a large plant
         made_at = {source: {source} for source in specs.sources(spec)}
         for index, stage in enumerate(spec["stages"]):
             reached = [made_at[message] | self._reached(made_at[message], part)
