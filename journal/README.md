@@ -39,6 +39,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [planning-together](planning-together.md): planning a changeover as a whole.
 - [making-room](making-room.md): moving running chains so that another fits.
 - [timed-changeovers](timed-changeovers.md): switching at a set time.
+- [every-frame](every-frame.md): one rule for a source's turns and a sink's words, two cameras in turn, and what the long campaigns found.
 - [one-instance](one-instance.md): switching a spec at one instance, and taking it back if it gives no result.
 - [ready-now](ready-now.md): protection and timed changes where features meet, and the checks that a log entry can reach.
 - [planning-questions](planning-questions.md): single points of failure, capacity and other hardware.

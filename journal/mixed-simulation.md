@@ -111,6 +111,8 @@ came 1.5 s after the fault. In one, a cut link made the healthy switch behind it
 
 ## Attached chains, once more
 
+[Every frame](every-frame.md) supersedes this section: the outlet's cases and the slewing are gone, and its open list is done.
+
 This supersedes the attached rows of the table above. The trace now shows each turn of a source and each word to a sink, which made most of these plain
 within one screen. Each was replayed from its seed before and after the mend. They have no unit tests of their own, except the clock's.
 

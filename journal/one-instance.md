@@ -76,14 +76,4 @@ another 1,400 puts are refused for room or put off for a trial.
 
 Results are told in order. If the new spec's first deadline comes before the old spec's last result, that first result is late.
 
-Two cameras in different agents switch at one instance only if both hear in time, for which they get 100 ms.
-
-A retire or a revocation in the middle of a trial ends the old duty at the instant, and the new one never begins. Those few cycles reach the
-sink's program, and are in no count. The ledger cannot know yet where the source has switched, and a guess would count misses that were none.
-
-## Still open
-
-- `simulation --runs 1 --with attached move` fails at 3ba8a39 with `--seed` 1311 (a result of a former spec), 1318 (more lost than `gap_us` allows)
-  and 1397 (three cycles lost on a healthy path). None is diagnosed.
-- An edit that drops protection while the fallback carries the chain drops that fallback too, and loses cycles. Seen at 0127866 with
-  `simulation --with graphs protection --without attached --seed 615 --controllers 5`.
+[Every frame](every-frame.md) has what came later: two cameras, the cycles of a trial that is cut short, and changes on full nodes.

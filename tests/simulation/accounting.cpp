@@ -151,10 +151,17 @@ class Accounting {
     return had_status(from, until, [](const Chain& chain) { return chain.over(); });
   }
 
+  // A frame rate and a plain period may have the same `period_us`. A release lies whole slots into its own cycle.
   [[nodiscard]] bool are_of_one_period(const Frame& a, const Frame& b) const {
-    return a.period_us == b.period_us && std::ranges::all_of(named_, [&](const SpecPtr& spec) {
-             return spec->period_us != a.period_us || are_of_one_cycle(*spec, a, b);
-           });
+    std::set<bool> answers;
+    for (const SpecPtr& spec : named_) {
+      const auto may_be_its = [&](const Frame& frame) {
+        return spec->period_us == frame.period_us &&
+               Cycles(*spec).phase_of(frame.instance_us) % plant_.timing().slot_us == 0;
+      };
+      if (may_be_its(a) && may_be_its(b)) answers.insert(are_of_one_cycle(*spec, a, b));
+    }
+    return answers == std::set{true};
   }
 
   World& world_;

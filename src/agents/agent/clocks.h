@@ -23,8 +23,10 @@ class PlantClock {
 
   // Returns whether a clock that was known has stepped.
   bool correct(const protocol::Clock& clock, Micros local) {
-    const Micros offset = protocol::corrected_offset(offset_, clock, local);
+    Micros offset = protocol::corrected_offset(offset_, clock, local);
     const bool stepped = offset_ && std::abs(offset - *offset_) > kStep;
+    // A clock that was so far off gets no benefit of the controller's doubt.
+    if (stepped) offset = protocol::corrected_offset(offset_, {clock.echo_local_us, clock.plant_us}, local);
     if (stepped || !offset_) latest_ = local + offset;
     offset_ = offset;
     return stepped;

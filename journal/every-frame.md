@@ -1,0 +1,86 @@
+# Every frame, by one rule
+
+This supersedes the sink's outlet and the two cameras of [one-instance](one-instance.md), and the slewing of [mixed-simulation](mixed-simulation.md#attached-chains-once-more).
+
+## The problem
+
+With attached lines and no graphs, 27 of the first 3,000 seeds broke a rule. Twelve were a frame that a sink never heard of, or heard out of order.
+Two rounds of mending such seeds one by one had only halved the rate. The outlet followed one spec's cycle numbers, and had a case for each
+way to begin, to end and to pass to other cycles: `successor`, `first`, `owed_us`, `watched_from_us`, `ended`, a table of closed outlets. Each decided
+whether a frame that had really come was told at all, so each wrong guess lost a frame.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| The source numbers its frames, and the sink tells of the gaps | A gap shows only when a later frame comes, and a sink must hear of a dead path within a period. So the sink has to guess anyway. It also changes the parcel's head, which 0.2.0 must read. |
+| The source sends its switch down both paths | The same: it is lost just when it matters. |
+| A duty from the trial's first instant | A duty also starts the counts, and a late source would count misses that were none. |
+| **Separate what is told from what is expected** | Built. |
+
+## The rule
+
+A turn or a word *follows* the last if its name is later and its cycle is another (`carrier/instance.h`). A source gets a turn only if it follows. A sink is
+told whatever comes, if it follows. So no guess can lose a frame that came, or tell one twice.
+
+The guesses live in `carrier/forecast`, and decide only how long a frame waits for earlier ones, and what a frame is called that never comes. Each spec
+has a term between its two instants. The sink's place is a time, the end of the last word's cycle, and no longer a cycle's number. A late source then needs no
+case: its next frame simply follows, and the new spec is expected from the end of that cycle.
+
+The rewrite passed all 230 tests of the agents at its first run. It saved no lines, but the outlet's state went from 14 fields to 6.
+
+## What else the campaigns found
+
+Each has a test of its own unless it says otherwise.
+
+| Found | Mended by |
+|---|---|
+| A new camera was cut off from the controllers just as its instant was named. The old one stopped, and the chain was out until the cut ended, with every path healthy. | The two hear in turn: the old one is told only when the new one has answered. Late news now gives an overlap and never a gap. It costs a commit and 100 ms. |
+| A timed change fell within a frame rate's cycle, and both specs had a frame in it. | The instant moves to that cycle's end. The ledger's `first_due` went. |
+| A timed change that came nearer began a period late, since its source still went by the first release that it had reported. | It goes by the instant. Every retimed change had this fault. |
+| A source's agent restarted during a first trial, and gave a turn again. | A new process takes its first table's sources to have had their turns for a period. |
+| A source had its turn, and then its grant stopped. The frame vanished. Every retire did this, and the oracle excused it. | It goes on as news. After a retire the sink also expects one period more. |
+| A retire during a trial left its cycles in no count. | The sink gets a duty that begins with the first frame that comes. |
+| A chain that was admitted again by itself had no trial, so its sink expected nothing. | It has one, like any first grant. |
+| A cancel was accepted up to 0.9 s after its source was cut off. | It waits until each source has been heard since it came. |
+| A drain waited for ever for a chain whose frames fail everywhere. | A new grant will do if for 0.9 s it has brought only programs' faults, and no other grant a result. |
+| A new spec's repair gave up the old grant that worked. | That grant stays, so the chain goes back to it. |
+| A hung stage got 0.9 s to come back, after the second in which it had hung. | Its absence dates from the hang. |
+| One of two processes died. A turn waited for the other, ran in another chain's slots, and made that chain overrun. | Such a turn must end within its own slots. |
+| A move to another phase booked its program's only process while the old grant still had it. | The planner counts a chain's own calls, unless it shares their slots. |
+| An agent paused for 27 ms. Its neighbour called that "only late", so the fallback never sent the three real frames that it kept. | A real frame goes on as soon as a defect covers its arrival. |
+| A source's clock was minutes ahead when it heard of a trial, and it waited that long to report. | A step of the clock decides such instants again. |
+
+### Plant time
+
+Several seeds lost cycles to `jitter` for up to eight seconds, and in one plant time stepped back by 110 ms. The slewing of the round before had treated one
+cause, the vote. But every controller's clock is behind by a journey, also that of a follower that has restarted in foul weather, and it set agents back as if it
+were exact. Slewing then kept an agent whose own clock had stepped out of step for longer.
+
+Now each answer says how far behind it may be, and nobody is set back within that. A leader closes its margin after 2.8 s, at the agents' median. The slewing went.
+
+## What I got wrong
+
+- I let bad news be final if the spec had one grant. It had come on a second, which had just been removed. That alone broke 9 of the first 130 seeds.
+- I gave overlapping terms to the newest generation. A timed change is older than a put that comes after it.
+- I took a spec to go on while any of its grants did. A failed trial's fallback has no instant, so its term hid one period of the old spec. Real processes found that.
+- Moving a timed instant to the end of a cycle makes it depend on the present spec, so a later put moves it again, either way. Sources followed neither move.
+- With the margin, an agent whose clock had really stepped came back only to its edge, 20 ms ahead. A step now gets no margin.
+- I meant to let a neighbour tell a cut-off source of a cancel. That needs a new record, and does nothing for a chain within one agent.
+
+## What cannot be had
+
+Two cameras cannot agree on an instance without hearing. If the old one hears late, both send, and the sink hears of one frame for each period. The other
+choices are a gap, or two words in a period of which one is the old program's. The oracle allows this only for frames past the named instant. If the
+two specs share a stage's slots, the first frame to come has them.
+
+A source that loses touch in the milliseconds between its last word and a cancel's commit still switches. So does one whose timed change a retire has ended.
+
+## Changes on full nodes
+
+Ballast fills the lanes until one more chain is refused. A change that needs a second grant retires some, and ballast then takes what is left. So the nodes are
+full at each switch. Without that no change of phase, period or node fits at all.
+
+In virtual time, `changes_test` makes 1,000 such changes with news up to 250 ms late. Seven seeds had 29,000 to 37,000 frames each, all heard once and in order.
+The stricter test found one fault that the old one had not: a sink called a late source's next frame lost before the slower new spec's first could come.
+
