@@ -6,8 +6,8 @@
     machines_switches.py watch DIR --start TIME                          on a client
 
 It takes switches that have no device, and an agent of their own. For each it prints how many of the chains that crossed
-it lost each number of cycles, and how many lost more than their status's gap_us. Misses from jitter are left out, and
-so are chains that are exposed to the switch.
+it lost each number of cycles, why, and how many lost more than their status's gap_us. Misses from jitter are left out,
+and so are chains that are exposed to the switch.
 """
 import argparse
 import json
@@ -69,17 +69,18 @@ def follow(api: Api, each: Round, cycle_us: int) -> None:
     ledger, before = api.get("/v1/ledger"), api.counts()
     sleep_until(each.at + SETTLE_S - 3)
     since = api.counts() - before
-    losses, over = Counter[int](), []
+    losses, causes, over = Counter[int](), Counter[str](), []
     for status in ledger["chains"]:
         name, crosses = status["id"], any(hop.get("from") == each.node for grant in status["grants"]
                                           for hop in grant["hops"])
         if status["state"] == "running" and crosses and each.node not in status["exposed"]["nodes"]:
             lost = since[name, "cycles"] - since[name, "on_time"] - since[name, "jitter"]
             losses[lost] += 1
+            causes += Counter({cause: since[name, cause] for cause in ("lost", "no_grant", "host_lag")})
             if lost * status["spec"].get("period_us", cycle_us) > status["gap_us"]:
                 over.append((name, lost, status["gap_us"]))
     print(json.dumps({"switch": each.node, "chains_by_lost_cycles": dict(sorted(losses.items())),
-                      "over_gap_us": len(over), "such_as": over[:3]}), flush=True)
+                      "causes": causes, "over_gap_us": len(over), "such_as": over[:3]}), flush=True)
 
 
 def main() -> None:

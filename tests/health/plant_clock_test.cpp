@@ -56,6 +56,16 @@ TEST(PlantClock, HeartbeatsThatHaveWaitedDoNotSetItBack) {
   EXPECT_EQ(clock.read(kStart), kTrue);
 }
 
+TEST(PlantClock, AFewWhoseHeartbeatsAllWaitedEquallyLongDoNotSetItBack) {
+  PlantClock clock;
+  for (Duration after{}; !clock.is_sure(); after += 10ms) {
+    for (std::uint64_t boot = 0; boot < 3; ++boot) clock.take_vote(boot, kTrue + after - 100ms, kStart + after);
+    clock.take_vote(100 + after / 10ms, kTrue + after, kStart + after);
+    clock.count_votes(100, kLogged, kStart + after);
+  }
+  EXPECT_EQ(clock.read(kStart), kTrue);
+}
+
 TEST(PlantClock, ABacklogAfterAPauseBeforeTheFirstCountSetsNoTime) {
   PlantClock clock;
   clock.take_vote(0, kTrue, kStart);

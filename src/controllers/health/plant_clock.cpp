@@ -112,6 +112,10 @@ void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now)
   const std::vector<Micros> offsets = sorted_offsets(confirmed_ >= needed);
   if (offsets.size() >= needed) {
     raise(offsets[(offsets.size() - 1) / 2]);
+    // Two heartbeats may have waited equally long. But none makes a clock seem ahead, so a time that many have reached
+    // holds.
+    const std::vector<Micros> all = sorted_offsets(false);
+    if (all.size() >= kQuorum) raise(all[all.size() - std::max(kQuorum, all.size() / 4)]);
     most_offset_us_ = *offset_us_ + micros(kAgreement);
   } else {
     resumed_at_ = now;
