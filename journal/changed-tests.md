@@ -33,6 +33,15 @@ was run against a broken build. `tests/simulation` was not read, and [mixed-simu
 
 The other changes follow new signatures, a moved token file and the page's "1 chain", or add tests.
 
+## With healing
+
+These are by the author of [that change](healing.md), and want a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `healthy_chains_keep_their_grants` | Once a fault is over or 10 s old, a running chain may be moved if a failure has hurt it under this spec, or if some chain has lacked something in the last 15 s. | Healing does that by design. The move may still lose no cycle, and displace nothing. |
+| `Protected.OnAFullPlantTheFallbackBecomesTheGrantAndProtectionReturnsWithTheNode` | It expected both fallbacks on the node that came back. Now it expects the first chain there, and both fallbacks on the spare, as before the failure. | The second chain is protected one drain later. |
+
 ## With the merged checker
 
 These are by the author of [that change](one-checker.md), which lists every rule. They still want a second reader.

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "../ledger/fixture.h"
+#include "admission/groomer.h"
 #include "job_pool/mirror.h"
 #include "model/chain_diff.h"
 #include "repair/service.h"
@@ -35,6 +36,7 @@ class Leader final : public CommandLog {
     const std::vector<PartIndex> parts = parts_changed_by(command, ledger_.plant());
     pool_.on_parts(parts);
     service_.on_parts(ledger_, parts, now);
+    if (grooms) groomer_.on_applied(ledger_.tables(), micros(now));
     return outcome;
   }
 
@@ -47,7 +49,9 @@ class Leader final : public CommandLog {
   // Works until a command is proposed, and says whether one is.
   bool plan() {
     while (proposed_.empty()) {
+      service_.set_homecoming(groomer_.is_homecoming(micros(now)));
       service_.work(ledger_, now, true);
+      if (grooms) groomer_.tend(ledger_, micros(now), true, service_.is_idle());
       std::vector<job_pool::Finished> finished = workers_.run(pool_.take_tasks(micros(now)));
       jobs += finished.size();
       now += job_time * static_cast<int>(finished.size());
@@ -70,6 +74,7 @@ class Leader final : public CommandLog {
   }
 
   HostTime now;
+  bool grooms = false;  // as well as it repairs
   Duration job_time{};
   std::size_t jobs = 0;
 
@@ -80,6 +85,7 @@ class Leader final : public CommandLog {
     pool_.on_changes(changes);
     for (const auto& [before, after] : changes) {
       service_.on_change(ledger_, *after);
+      if (grooms) groomer_.on_change({before, after}, micros(now));
       for_each_only_in(before, after, [&](const Holding& holding) { watched_.release(*holding.grant); });
       for_each_only_in(after, before, [&](const Holding& holding) { EXPECT_TRUE(watched_.book(holding.grant)); });
     }
@@ -88,6 +94,7 @@ class Leader final : public CommandLog {
   Ledger& ledger_;
   job_pool::Pool pool_;
   Service service_{*this, pool_};
+  admission::Groomer groomer_{*this, pool_};
   InlineWorkers workers_;
   std::deque<std::pair<Command, Done>> proposed_;
   Occupancy watched_{ledger_.tables().plant};

@@ -87,9 +87,12 @@ TEST_F(Protected, OnAFullPlantTheFallbackBecomesTheGrantAndProtectionReturnsWith
   for (const char* id : {"a", "b"}) {
     EXPECT_TRUE(lacks(id));
     start(id);
-    EXPECT_EQ(fallbacks(id), (Grants{{kEdgeA, Phase::active}}));
     EXPECT_FALSE(lacks(id));
+    leader.pass(100 * kMillisecond);
+    leader.mend();
+    EXPECT_EQ(fallbacks(id), (Grants{{kEdgeC, Phase::active}}));
   }
+  EXPECT_EQ(grants("a"), (Grants{{kEdgeA, Phase::active}}));
 }
 
 TEST_F(Protected, AChainRemembersTheGrantsThatLastProtectedItUntilItIsProtectedAgain) {

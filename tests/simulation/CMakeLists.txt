@@ -25,7 +25,8 @@ add_test(NAME simulation.promises
                  "chains checked two seconds after their path failed" "unsynced writes dropped" "fault: old disk"
                  "fault: empty disk" "requests that room was made for" "edits that kept their grants"
                  "grants that avoided a dead node" "delivery counts held against earlier ones" "gaps held against gap_us"
-                 "seats beside another frame" "timed changes made" "chains admitted again by themselves")
+                 "seats beside another frame" "timed changes made" "chains admitted again by themselves"
+                 "moves that healed a chain")
 if(NOT SANITIZE)
   set(all_pairs --all-pairs)
 endif()

@@ -136,7 +136,7 @@ void Record::note_features(const ledger::Change& change, const ledger::Command* 
   note_if(after.timed || (change.before && change.before->timed), Feature::timed_change);
   note_if(cause != nullptr && std::holds_alternative<ledger::Cancel>(cause->action), Feature::cancel);
   note_if(decide != nullptr && decide->changeover, Feature::changeover);
-  note_if(decide != nullptr && !decide->moves.empty(),
+  note_if(decide != nullptr && !decide->moves.empty() && decide->moves.front().purpose == Purpose::rebalance,
           decide != nullptr && decide->steps.empty() ? Feature::rebalance : Feature::make_room);
   const auto is_drained = [&](PartIndex part) { return tables().health[part].mode == Mode::draining; };
   for (const Holding& holding : after.grants)
@@ -265,6 +265,14 @@ void Record::check_transition(const ledger::Change& change, const ledger::Comman
   }
   if (new_holdings(change).empty() && !is_new) return;
   if (!is_new) world_.count("grants from repairs and drains");
+  for (const Holding& holding : after.grants) {
+    if (!before || holding.purpose < Purpose::heal || std::ranges::count(before->grants, holding.id, &Holding::id) > 0)
+      continue;
+    world_.count(holding.purpose == Purpose::heal ? "moves that healed a chain" : "moves that yielded to a worn chain");
+    if (cause != nullptr && std::holds_alternative<ledger::Repair>(cause->action)) continue;
+    world_.require(!before->timed && !before->handover_us, "{} is healed while its spec is changing", after.id());
+    world_.require(holding.purpose == Purpose::yield || !before->home.empty(), "{} is healed of nothing", after.id());
+  }
   const analysis::Audit audit = analysis::audit(ledger_.plant(), {&change.after, 1});
   world_.require(audit.faults.empty(), "revision {} fails its audit: {}", after.revision,
                  fmt::join(audit.faults, "; "));

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "admission/healing.h"
 #include "job_pool/mirror.h"
 #include "replica/tally.h"
 #include "simulation/accounting.h"
@@ -69,6 +70,7 @@ class Run {
     await(15 * kSecond, "healing");
     controllers_.require_equal_ledgers();
     require_readmitted();
+    if (world_.percent(50)) require_healing_to_end();
     clients_.cancel_distant_changes();
   }
 
@@ -155,6 +157,19 @@ class Run {
       world_.require(world_.now() < end, "{}, though there is room", what);
       world_.run_for(250 * kMillisecond);
     }
+  }
+
+  // No grant is made for longer than any of healing's own waits, unless a failure has only just been.
+  void require_healing_to_end() {
+    const auto is_worn = [](const ChainPtr& chain) { return !chain->home.empty(); };
+    const Micros end = world_.now() + 30 * kSecond;
+    while (std::ranges::any_of(record_.tables().sorted_chains(), is_worn)) {
+      const GrantId next = record_.tables().next_grant;
+      if (!world_.run_until(admission::kWaitToRestore + kSecond, [&] { return record_.tables().next_grant != next; }))
+        break;
+      world_.require(world_.now() < end, "healing does not come to an end");
+    }
+    await(15 * kSecond, "the last move");
   }
 
   // One that lacks some of its protection gets the plant to itself. It keeps its grant, which a change of the plant

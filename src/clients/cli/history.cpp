@@ -61,9 +61,18 @@ std::string course_of(const json::value& entry) {
                      gap_text(gap_us), text_of(entry, "sink"));
 }
 
+std::string purpose_text(const json::value& entry) {
+  const std::string purpose = text_of(entry, "purpose");
+  if (purpose == "make_room") return "to make room for a request; ";
+  if (purpose == "rebalance") return "to rebalance the plant; ";
+  if (purpose == "merge") return "to merge batches; ";
+  if (purpose == "heal") return "to get back what a failure cost it; ";
+  return purpose == "yield" ? "so that another chain gets back what a failure cost it; " : "";
+}
+
 std::string outage_text(const json::value& entry) {
   const std::string part = parts_text(entry);
-  if (part.empty()) return course_of(entry);
+  if (part.empty()) return purpose_text(entry) + course_of(entry);
   if (const std::string program = text_of(entry, "program"); !program.empty())
     return fmt::format("lost the program {} of {}; {}", program, part, course_of(entry));
   if (text_of(entry, "kind") != "moved") return fmt::format("lost {}; {}", part, course_of(entry));

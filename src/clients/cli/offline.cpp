@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 
 #include "admission/advice.h"
 #include "admission/make_room.h"
@@ -74,6 +75,7 @@ void Offline::play(std::span<const Event> scenario, bool together) {
   for (const Event& event : scenario) {
     const bool of_a_chain = event.op == Event::Op::put || event.op == Event::Op::retire;
     if (!puts.empty() && (!of_a_chain || event.at_ms != puts.front().at_ms || ids.contains(event.id))) flush();
+    heal_if_due(event.at_ms);
     if (together && event.op == Event::Op::put) {
       puts.push_back(event);
       ids.insert(event.id);
@@ -82,13 +84,43 @@ void Offline::play(std::span<const Event> scenario, bool together) {
     }
   }
   flush();
+  heal_if_due(INFINITY);
   while (seats_freed_ > 0) merge();
 }
 
+std::size_t Offline::follow(admission::Itinerary itinerary) {
+  std::size_t moves = 0;
+  while (std::optional<ledger::Decide> wave = itinerary.next_wave(rehearsal_.ledger())) {
+    moves += rehearsal_.apply({std::move(*wave)}).statuses.size();
+  }
+  return moves;
+}
+
+void Offline::heal(admission::Scope scope) {
+  while (const std::size_t moves =
+             follow(admission::plan_healing(rehearsal_.planner(), tables(), scope, progress_).itinerary)) {
+    tally_.healed += moves;
+    rehearsal_.settle();
+  }
+}
+
+void Offline::restore(const Event& event) {
+  rehearsal_.set_homecoming(true);
+  rehearsal_.restore(parts_of(event));
+  heal(admission::Scope::homecoming);
+  rehearsal_.set_homecoming(false);
+  rehearsal_.settle();
+  heals_at_ms_ = event.at_ms + static_cast<double>(admission::kWaitToRestore) / kMillisecond;
+}
+
+void Offline::heal_if_due(double now_ms) {
+  if (!heals_at_ms_ || now_ms < *heals_at_ms_) return;
+  heals_at_ms_.reset();
+  heal(admission::Scope::all);
+}
+
 void Offline::merge() {
-  ledger::Decide decide{.plant_version = tables().plant_version,
-                        .moves = admission::plan_merges(rehearsal_.planner(), tables(), progress_)};
-  seats_freed_ = decide.moves.empty() ? 0 : rehearsal_.apply({std::move(decide)}).statuses.size();
+  seats_freed_ = follow(admission::plan_merges(rehearsal_.planner(), tables(), progress_));
   tally_.merged += seats_freed_;
 }
 
@@ -118,7 +150,7 @@ void Offline::play(const Event& event) {
     case Event::Op::cut:
       return cut(event);
     case Event::Op::restore:
-      return rehearsal_.restore(parts_of(event));
+      return restore(event);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "admission/healing.h"
 #include "admission/plan_request.h"
 #include "client/changes.h"
 #include "model/scenario.h"
@@ -37,6 +38,7 @@ class Offline {
     std::vector<Refused> refused;
     std::optional<std::size_t> admitted_until_full;
     std::size_t merged = 0;  // moves out of thinned-out batches
+    std::size_t healed = 0;  // moves that undo what failures have left behind
     std::size_t displaced = 0;
     std::size_t revoked = 0;
     std::vector<float> planning_us;  // for each put that was planned
@@ -62,7 +64,12 @@ class Offline {
   void retire(const std::string& id);
   // After a chain has been changed or retired.
   void note_change(const ChainPtr& before);
+  // Says how many moves were made.
+  std::size_t follow(admission::Itinerary itinerary);
   void merge();
+  void heal(admission::Scope scope);
+  void heal_if_due(double now_ms);
+  void restore(const Event& event);
   void fail(const Event& event);
   void cut(const Event& event);
 
@@ -70,7 +77,8 @@ class Offline {
   job_pool::Progress progress_;
   repair::Rehearsal rehearsal_;
   Tally tally_;
-  std::size_t seats_freed_ = 0;  // since the last round of merging began
+  std::optional<double> heals_at_ms_;  // in the scenario's time
+  std::size_t seats_freed_ = 0;        // since the last round of merging began
   absl::flat_hash_map<SpecPtr, const client::Change*> applying_;
 };
 

@@ -71,6 +71,7 @@ void print_for_a_program(const Offline::Tally& tally, const Summary& summary) {
       {"retired", tally.retired},
       {"moved_to_make_room", tally.moved},
       {"moved_to_merge_batches", tally.merged},
+      {"moved_to_heal", tally.healed},
       {"displaced", tally.displaced},
       {"replaced", tally.displaced - tally.revoked},
       {"revoked", tally.revoked},
@@ -88,6 +89,7 @@ void print_for_a_person(const Offline::Tally& tally, const Summary& summary) {
   if (tally.admitted_until_full) say("Admitted before the 30th refusal: {}.", *tally.admitted_until_full);
   if (tally.moved > 0) say("Moved {} to make room.", counted(tally.moved, "chain"));
   if (tally.merged > 0) say("Moved {} to merge batches.", counted(tally.merged, "chain"));
+  if (tally.healed > 0) say("Made {} to heal the plant after failures.", counted(tally.healed, "move"));
   if (tally.displaced > 0) {
     say("Failures displaced {} chains: {} were re-placed and {} revoked.", tally.displaced,
         tally.displaced - tally.revoked, tally.revoked);

@@ -12,6 +12,11 @@ constexpr std::array<std::string_view, 5> kStateNames{"admitted", "running", "di
 
 }  // namespace
 
+std::string_view name_of(Purpose purpose) {
+  constexpr std::array<std::string_view, 6> kNames{"", "make_room", "rebalance", "merge", "heal", "yield"};
+  return kNames.at(static_cast<std::size_t>(purpose));
+}
+
 absl::InlinedVector<Duty, 1> duties_of(const Duty& duty) {
   if (duty.sinks.empty()) return {duty};
   absl::InlinedVector<Duty, 1> duties;

@@ -32,8 +32,19 @@ enum class Tenure : std::uint8_t {
   on_trial,  // it releases from `from_us` on, and the source says when results flow
 };
 
+// Why a chain was moved though its path worked.
+enum class Purpose : std::uint8_t {
+  none,
+  make_room,  // for a request
+  rebalance,
+  merge,  // out of a thinned-out batch
+  heal,   // it gets back what a failure cost it
+  yield,  // so that another chain does
+};
+
 std::string_view name_of(State state);
 std::string_view name_of(Phase phase);
+std::string_view name_of(Purpose purpose);
 std::optional<State> state_named(std::string_view name);
 
 // The failure that took a chain's path.
@@ -69,9 +80,10 @@ struct Holding {
   Micros from_us = 0;
   Micros until_us = 0;  // 0 for no end
   Tenure tenure = Tenure::own;
-  bool overbooks = false;  // it is to be replaced, see ledger/overlaps.h
+  bool overbooks = false;           // it is to be replaced, see ledger/overlaps.h
+  Purpose purpose = Purpose::none;  // of the move that made it
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9,
-       superseded = 10, avoidable = 11, from_us = 18, until_us = 19, tenure = 50, overbooks = 60);
+       superseded = 10, avoidable = 11, from_us = 18, until_us = 19, tenure = 50, overbooks = 60, purpose = 61);
 };
 
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.
@@ -145,6 +157,7 @@ struct Chain {
   bool protection_missing = false;  // it has less than it asks for
   // Meanwhile, the grants and fallbacks with which it last had all of it. No search is sure to find them again.
   std::vector<GrantPtr> former_grants;
+  std::vector<GrantPtr> home;  // see ledger/home.h
   // Of an attached chain. Without either program no result flows, so it is admitted and not running.
   bool source_missing = false;
   bool sink_missing = false;
@@ -174,8 +187,8 @@ struct Chain {
   TAGS(spec = 1, state = 2, revision = 3, generation = 4, changed_us = 5, grants = 6, duty = 7, trouble = 8,
        standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13, exposed = 14,
        gap_us = 15, protection_missing = 16, timed = 18, hindrance = 19, due_us = 20, source_missing = 25,
-       sink_missing = 26, changed = 30, applied = 31, former_grants = 40, handover_us = 50, failed_change = 51,
-       awaits_source = 52, without = 60, on_fallback = 70);
+       sink_missing = 26, changed = 30, applied = 31, former_grants = 40, home = 41, handover_us = 50,
+       failed_change = 51, awaits_source = 52, without = 60, on_fallback = 70);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;

@@ -15,6 +15,8 @@
 namespace hollowmere::admission {
 namespace {
 
+using Leg = Itinerary::Leg;
+
 // A round is one log entry, and every move in it is work for the agents.
 constexpr std::size_t kMostMoves = 256;
 // A move disturbs a chain, so the moves must free this share of what their frames took.
@@ -66,24 +68,24 @@ class Round {
  public:
   Round(planner::Planner& planner, const ledger::Tables& tables) : planner_(planner), tables_(tables) {}
   ~Round() {
-    for (const ledger::Move& move : moves_) release_all(planner_, move.grants);
+    for (const Leg& leg : legs_) release_all(planner_, leg.to);
     closing().clear();
   }
   Round(const Round&) = delete;
   Round& operator=(const Round&) = delete;
 
-  std::vector<ledger::Move> run(job_pool::Progress& progress) {
+  std::vector<Leg> run(job_pool::Progress& progress) {
     const std::vector<Party> parties = parties_of(tables_);
     absl::flat_hash_map<ProgramKey, std::int32_t> free_seats;
     for (const Party& party : parties) free_seats[party.place.program] += party.free_seats();
     for (const Party& party : parties) {
-      if (progress.abandoned || moves_.size() >= kMostMoves) break;
+      if (progress.abandoned || legs_.size() >= kMostMoves) break;
       // A batch that is nearly full is likely to fill up again.
       std::int32_t& free = free_seats[party.place.program];
       if (4 * party.frames() > 3 * party.most_seats || free < party.free_seats() + party.frames()) continue;
       if (try_to_empty(party)) free -= party.free_seats() + party.frames();
     }
-    return moves_;
+    return legs_;
   }
 
  private:
@@ -95,13 +97,13 @@ class Round {
     };
     if (joined_.contains(party.place) || std::ranges::any_of(party.chains, stays)) return false;
     closing().push_back(party.place);
-    const std::size_t earlier = moves_.size();
+    const std::size_t earlier = legs_.size();
     if (move_all(party)) {
       moved_.insert(party.chains.begin(), party.chains.end());
-      for (const ledger::Move& move : std::span(moves_).subspan(earlier)) note_seats(*move.grants.front());
+      for (const Leg& leg : std::span(legs_).subspan(earlier)) note_seats(*leg.to.front());
       return true;
     }
-    for (; moves_.size() > earlier; moves_.pop_back()) release_all(planner_, moves_.back().grants);
+    for (; legs_.size() > earlier; legs_.pop_back()) release_all(planner_, legs_.back().to);
     closing().pop_back();
     return false;
   }
@@ -112,11 +114,13 @@ class Round {
     chains.erase(std::unique(chains.begin(), chains.end()), chains.end());
     Grants old;
     for (const Chain* chain : chains) std::ranges::copy(grants_of(*chain), std::back_inserter(old));
+    const std::size_t errand = legs_.size();
     const std::int64_t before = planner_.search().bookings().lane_slots_booked();
     for (const Chain* chain : chains) {
       Grants grants = try_plan(planner_, *chain->spec);
       if (grants.empty() || !book_all(planner_, grants)) return false;
-      moves_.push_back({chain->id(), chain->revision, std::move(grants)});
+      legs_.push_back(
+          {chain->id(), chain->spec_revision, grants_of(*chain), std::move(grants), Purpose::merge, errand});
     }
     const Unbooked gone(planner_, old);
     const std::int64_t taken = party.slots * (tables_.plant->timing().slots() / party.place.period);
@@ -134,16 +138,15 @@ class Round {
 
   planner::Planner& planner_;
   const ledger::Tables& tables_;
-  std::vector<ledger::Move> moves_;
+  std::vector<Leg> legs_;
   absl::flat_hash_set<const Chain*> moved_;
   absl::btree_set<planner::BatchPlace> joined_;  // these have more frames than the tables show
 };
 
 }  // namespace
 
-std::vector<ledger::Move> plan_merges(planner::Planner& planner, const ledger::Tables& tables,
-                                      job_pool::Progress& progress) {
-  return Round(planner, tables).run(progress);
+Itinerary plan_merges(planner::Planner& planner, const ledger::Tables& tables, job_pool::Progress& progress) {
+  return {Round(planner, tables).run(progress), tables.plant_version};
 }
 
 bool frees_a_seat(const Chain* before, const Chain& after) {

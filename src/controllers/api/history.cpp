@@ -145,6 +145,7 @@ void write_outage(std::string& text, const Outage& outage, const Plant& plant) {
     out.add("condition", name_of(outage.condition)).add("mode", name_of(outage.mode));
     if (!outage.program.empty()) out.add("program", outage.program);
   }
+  if (outage.purpose != Purpose::none) out.add("purpose", name_of(outage.purpose));
   add_course(out, outage, plant);
   if (outage.why) write_error(out.key("error"), *outage.why, &plant);
 }

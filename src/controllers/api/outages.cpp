@@ -153,6 +153,7 @@ Outage& Outages::begin(std::uint64_t number, const HistoryEntry& entry, Outage* 
       .revision = entry.revision,
       .spec = *entry.spec,
       .displaced = entry.kind == HistoryEntry::displaced || entry.kind == HistoryEntry::revoked,
+      .purpose = entry.purpose,
       .was_on = entry.was_on,
       .silent_us = is_silent(entry.condition) ? entry.since_us : entry.plant_us,
       .from_us = entry.plant_us,

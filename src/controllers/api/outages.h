@@ -25,7 +25,8 @@ struct Outage {
   std::string program;                       // if only that failed there
   Condition condition = Condition::healthy;  // of the cause
   Mode mode = Mode::open;
-  RefusalPtr why;  // it was revoked
+  Purpose purpose = Purpose::none;  // of a move that no part was the cause of
+  RefusalPtr why;                   // it was revoked
   std::vector<NodeIndex> was_on;
   std::vector<NodeIndex> went_to;
   bool on_fallback = false;                   // a fallback carried it at first

@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "admission/admissions.h"
-#include "admission/merger.h"
+#include "admission/groomer.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "base/prefetch.h"
@@ -63,7 +63,7 @@ class Controller::Parts final : private admission::Context {
     on_new_plant();
     admissions.on_new_ledger();
     repairs.reset(*standing.ledger);
-    merger.on_new_ledger(standing.tables(), standing.now);
+    groomer.on_new_ledger(standing.tables(), standing.now);
   }
 
   void on_entry(const replica::Entry& logged) {
@@ -131,7 +131,9 @@ class Controller::Parts final : private admission::Context {
       monitor.work(situation());
       standing.lags = monitor.lags(situation());
       if (standing.serving()) feed.work(*standing.ledger, host_time(standing.now), plant_time(standing.plant_now()));
+      repairs.set_homecoming(groomer.is_homecoming(standing.now));
       repairs.work(*standing.ledger, host_time(standing.now), standing.leading());
+      groomer.tend(*standing.ledger, standing.now, standing.leading(), repairs.is_idle());
       admissions.work();
       if (standing.serving()) reads.work();
       out_.notes = deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now());
@@ -179,7 +181,7 @@ class Controller::Parts final : private admission::Context {
   admission::Admissions admissions{*this, proposer, pool, settings.self, settings.members};
   Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
   repair::Service repairs{proposer, pool};
-  admission::Merger merger{proposer, pool};
+  admission::Groomer groomer{proposer, pool};
 
  private:
   [[nodiscard]] const ledger::Ledger& ledger() const override { return *standing.ledger; }
@@ -294,6 +296,7 @@ class Controller::Parts final : private admission::Context {
     pool.on_parts(parts);
     admissions.on_parts(parts);
     repairs.on_parts(*standing.ledger, parts, host_time(standing.now));
+    groomer.on_applied(standing.tables(), standing.now);
     if (const auto* agent = std::get_if<ledger::Register>(&command.action)) feed.on_registered(agent->nodes);
     if (standing.tables().plant_version != plant_version) {
       pool.on_new_plant();
@@ -308,7 +311,7 @@ class Controller::Parts final : private admission::Context {
     for (ledger::Change& change : changes) {
       repairs.on_change(*standing.ledger, *change.after);
       admissions.on_change(change.after);
-      merger.on_change(change, standing.now);
+      groomer.on_change(change, standing.now);
       outages_.on_change(change);
       out_.events.push_back(change.after);
       feed.on_change(std::move(change));
@@ -346,7 +349,6 @@ class Controller::Parts final : private admission::Context {
     agreement.tend();
     if (standing.leading()) retime_changes();
     admissions.tend();
-    merger.tend(standing.now, standing.ledger && standing.leading());
     reads.expire([this](const Reads::Read& read) {
       const RefusalPtr refusal = standing.overdue(read.arrived);
       if (refusal) reply(read.id, {refusal});

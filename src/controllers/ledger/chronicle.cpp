@@ -159,6 +159,7 @@ void Chronicle::record_revision(const Chain* before, Chain& after) const {
     entry.went_to = edge_nodes_of(stand_in != nullptr ? stand_in : carrier);
     entry.on_fallback = stand_in != nullptr;
     entry.until_us = carrier->start_us;
+    if (!cause) entry.purpose = carrier->purpose;
   }
   record(std::move(entry));
 }

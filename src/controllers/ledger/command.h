@@ -50,8 +50,9 @@ struct Move {
   std::string id;
   Revision revision = 0;  // of the status that it was planned for
   std::vector<GrantPtr> grants;
-  std::uint32_t wave = 0;  // it needs the room that the earlier waves leave, and only wave 0 begins
-  TAGS(id = 1, revision = 2, grants = 3, wave = 4);
+  std::uint32_t wave = 0;                // it needs the room that the earlier waves leave, and only wave 0 begins
+  Purpose purpose = Purpose::rebalance;  // unless it makes room for the steps of its Decide
+  TAGS(id = 1, revision = 2, grants = 3, wave = 4, purpose = 5);
 };
 
 // A client's request: one step, or an atomic changeover. All of it takes effect, or none.

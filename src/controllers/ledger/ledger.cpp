@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "ledger/authors.h"
 #include "ledger/features.h"
+#include "ledger/home.h"
 #include "ledger/lifecycle.h"
 #include "ledger/overlaps.h"
 #include "ledger/prefetch.h"
@@ -276,6 +277,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
       occupancy_.release(*holding.grant);
     }
   }
+  if (before && tables_.has_rules_of(kRelease030)) note_home(*before, after);
   if (first_expiry(after) != kNever) ++tables_.openings;
   index_switch(before.get(), after);
   CHECK(is_consistent(after));

@@ -132,14 +132,14 @@ class Ledger {
   void add_upcoming(Chain& chain, const std::vector<GrantPtr>& grants);
   void publish_revoked(const ChainPtr& before, Chain revoked);
   [[nodiscard]] bool place_upcoming(const ChainPtr& before, const Repair::Item& item);
-  [[nodiscard]] bool readmit(const ChainPtr& before, const Repair::Item& item);
+  ChainPtr readmit(const ChainPtr& before, const std::vector<GrantPtr>& booked);
   void switch_due();
   void switch_over(const ChainPtr& before);
   void index_switch(const Chain* before, const Chain& after);
   Outcome move_each(const Decide& decide);
   Outcome nominate(const Decide& decide, const std::vector<bool>& same);
   [[nodiscard]] bool book_move(const Move& move, const Decide& decide);
-  ChainPtr begin_move(const Move& move);
+  ChainPtr begin_move(const Move& move, Purpose purpose);
   [[nodiscard]] bool spares_nominations(const Decide& decide, const std::vector<GrantPtr>& grants,
                                         const std::vector<GrantPtr>& yielding);
   void end_nominations(absl::FunctionRef<bool(const Nomination&)> ends);

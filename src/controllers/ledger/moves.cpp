@@ -3,19 +3,35 @@
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
 
+#include "ledger/home.h"
 #include "ledger/ledger.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
+namespace {
+
+bool is_at_rest(const Tables& tables, const Chain& chain) {
+  const auto is_open = [&](const Holding& holding) { return tables.takes_grant(*holding.grant); };
+  return !chain.timed && !is_changing(chain) && std::ranges::all_of(chain.grants, is_open);
+}
+
+bool heals(Purpose purpose) { return purpose == Purpose::heal || purpose == Purpose::yield; }
+
+}  // namespace
 
 bool is_changing(const Chain& chain) {
   return std::ranges::any_of(chain.grants, [](const Holding& holding) { return holding.phase != Phase::active; });
 }
 
 bool is_movable(const Tables& tables, const Chain& chain) {
-  const auto is_open = [&](const Holding& holding) { return tables.takes_grant(*holding.grant); };
-  return chain.state == State::running && !chain.timed && !is_changing(chain) &&
-         std::ranges::all_of(chain.grants, is_open) && !need_of(tables, chain);
+  return chain.state == State::running && is_at_rest(tables, chain) && !need_of(tables, chain);
+}
+
+bool can_be_healed(const Tables& tables, const Chain& chain) {
+  if (!tables.has_rules_of(kRelease030) || !is_at_rest(tables, chain)) return false;
+  const std::optional<Need> need = need_of(tables, chain);
+  if (need && need->kind == Need::readmission) return true;
+  return chain.state == State::running && (!need || need->kind == Need::protection || need->kind == Need::regrowth);
 }
 
 // A new grant is installed as quickly as a repair. It then starts within a period or two, and overlaps the old one by
@@ -101,7 +117,8 @@ void Ledger::end_nominations_of(const Decide& decide) {
 // Books its grants if the move can be made now.
 bool Ledger::book_move(const Move& move, const Decide& decide) {
   const ChainPtr chain = find(move.id);
-  if (!chain || chain->revision != move.revision || !is_movable(tables_, *chain) || move.grants.empty()) return false;
+  if (!chain || chain->revision != move.revision || move.grants.empty()) return false;
+  if (!(heals(move.purpose) ? can_be_healed : is_movable)(tables_, *chain)) return false;
   if (!std::ranges::all_of(move.grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); }))
     return false;
   if (!spares_nominations(decide, move.grants, {}) || !book_all(move.grants)) return false;
@@ -109,11 +126,18 @@ bool Ledger::book_move(const Move& move, const Decide& decide) {
 }
 
 // The chain keeps its generation, as in a drain. So it stays `running`, also if the new path fails.
-ChainPtr Ledger::begin_move(const Move& move) {
+ChainPtr Ledger::begin_move(const Move& move, Purpose purpose) {
   const ChainPtr before = find(move.id);
+  if (before->over()) return readmit(before, move.grants);
   Chain chain = *before;
   for (Holding& holding : chain.grants) holding.superseded = true;
   add_grants(chain, move.grants);
+  if (tables_.has_rules_of(kRelease030)) {
+    chain.grants[before->grants.size()].purpose = purpose;
+    // Healing does not undo what was moved on purpose, and owes a chain that yields its place as good a one.
+    if (!heals(purpose)) chain.home.clear();
+    if (purpose == Purpose::yield && chain.home.empty()) chain.home = place_of(*before);
+  }
   return publish(before, std::move(chain));
 }
 
@@ -121,7 +145,7 @@ Outcome Ledger::move_each(const Decide& decide) {
   Outcome outcome;
   if (decide.plant_version != tables_.plant_version) return outcome;
   for (const Move& move : decide.moves) {
-    if (book_move(move, decide)) outcome.statuses.push_back(begin_move(move));
+    if (book_move(move, decide)) outcome.statuses.push_back(begin_move(move, move.purpose));
   }
   return outcome;
 }
@@ -157,7 +181,7 @@ Outcome Ledger::nominate(const Decide& decide, const std::vector<bool>& same) {
   if (!fits) return {.again = true};
 
   for (const Move& move : decide.moves) {
-    if (move.wave == 0) begin_move(move);
+    if (move.wave == 0) begin_move(move, Purpose::make_room);
   }
   end_nominations_of(decide);
   tables_.nominations.push_back(wanted);

@@ -6,8 +6,8 @@
 
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
+#include "ledger/overlaps.h"
 #include "ledger/roster.h"
-#include "model/pattern.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -19,20 +19,6 @@ GrantPtr as_grant(const Grant& fallback, const Holding& twin) {
   grant.unavoidable.clear();
   std::ranges::set_difference(twin.grant->unavoidable, twin.avoidable, std::back_inserter(grant.unavoidable));
   return std::make_shared<const Grant>(std::move(grant));
-}
-
-bool has_overbooked_slot(const Plant& plant, const Occupancy& occupancy, const Grant& grant, const Hop& hop) {
-  const std::span<const std::int32_t> row = occupancy.row(hop.resource);
-  const std::int32_t period = pattern_slots(grant, plant.timing().slot_us);
-  bool overbooked = false;
-  for_each_in_pattern(grant.rate, hop.runs, [&](const Run& run) {
-    for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot) {
-      for (std::size_t repeat = slot % period; repeat < row.size(); repeat += period) {
-        overbooked |= row[repeat] > plant.capacity(hop.resource);
-      }
-    }
-  });
-  return overbooked;
 }
 
 }  // namespace

@@ -116,19 +116,15 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
   publish_revoked(before, std::move(chain));
 }
 
-// False if it has to wait for displaced chains.
-bool Ledger::readmit(const ChainPtr& before, const Repair::Item& item) {
-  if (!book_all(item.grants)) return true;
-  if (yields(item.grants)) return false;
+ChainPtr Ledger::readmit(const ChainPtr& before, const std::vector<GrantPtr>& booked) {
   Chain chain = *before;
   chain.spec = revoked_spec(*before);
   undergo(chain, LifeEvent::admit);
   chain.generation = tables_.revision + 1;
   if (before->is_waiting()) chain.spec_revision = chain.generation;
   chain.due_us = 0;
-  add_grants(chain, item.grants);
-  publish(before, std::move(chain));
-  return true;
+  add_grants(chain, booked);
+  return publish(before, std::move(chain));
 }
 
 // False if the chain has a path, and must wait for those that have none. An item that has lost a race does nothing.
@@ -144,7 +140,12 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
       }))
     return true;
   if (need.kind == Need::upcoming) return place_upcoming(before, item);
-  if (need.kind == Need::readmission) return readmit(before, item);
+  if (need.kind == Need::readmission) {
+    if (!book_all(item.grants)) return true;
+    if (yields(item.grants)) return false;
+    readmit(before, item.grants);
+    return true;
+  }
 
   Chain chain = *before;
   std::vector<GrantPtr> replaced;
@@ -162,6 +163,8 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
   for (Holding& holding : chain.grants)
     holding.superseded |= moves_whole && !holding.grant->is_fallback() && !chain.is_upcoming(holding);
   add_grants(chain, item.grants, item.twin);
+  if (moves_whole && tables_.has_rules_of(kRelease030))
+    chain.grants[chain.grants.size() - item.grants.size()].purpose = Purpose::heal;
   // What stands in for a provisional grant, or beside it, is provisional too.
   for (Holding& added : std::span(chain.grants).last(item.grants.size()))
     added.repairs = need.kind == Need::path ? before->displacement : need.best->repairs;

@@ -19,18 +19,24 @@ Exposure exposure_with(const Plant& plant, const Spec& spec, const Grants& kept,
   return exposure_of(plant, spec, all);
 }
 
-// Copies of the grants for this chain, if all their room is free.
-Grants if_free(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Grants& grants) {
+// Copies of grants that the chain once had. Empty unless their parts are open and they still prove its spec.
+Grants proven_again(const ledger::Tables& tables, const Chain& chain, const Grants& grants) {
   const auto is_closed = [&](PartIndex part) {
     return !tables.plant->has_part(part) || !tables.health[part].takes_grants();
   };
   for (const GrantPtr& grant : grants) {
     if (any_part(*tables.plant, *grant, is_closed) || !tables.programs->can_run(*grant)) return {};
   }
-  Grants copies = analysis::copy_grants(*tables.plant, *chain.spec, grants);
+  return analysis::copy_grants(*tables.plant, *chain.spec, grants);
+}
+
+Grants if_free(planner::Planner& planner, const Grants& grants) {
   Trial trial(planner);
-  if (!std::ranges::all_of(copies, [&](const GrantPtr& grant) { return trial.book(grant); })) return {};
-  return copies;
+  return std::ranges::all_of(grants, [&](const GrantPtr& grant) { return trial.book(grant); }) ? grants : Grants();
+}
+
+Grants if_free(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Grants& grants) {
+  return if_free(planner, proven_again(tables, chain, grants));
 }
 
 // The search is a heuristic, and a chain's own slots can lead it astray. So two sure signs of room are tried as well:
@@ -83,6 +89,19 @@ planner::Plan standby_again(const ledger::Tables& tables, planner::Planner& plan
 }
 
 }  // namespace
+
+// Each source starts a second grant when it hears of it. With two phases, a join would get frames of different times.
+Grants proven_home(const ledger::Tables& tables, const Chain& chain) {
+  const bool keeps_phase = chain.spec->attached && !chain.spec->other_sources.empty() && !chain.grants.empty();
+  if (chain.home.empty() || chain.home.front()->without.size() > chain.without.size() ||
+      (keeps_phase && chain.home.front()->release_us != chain.grants.front().grant->release_us))
+    return {};
+  return proven_again(tables, chain, chain.home);
+}
+
+Grants free_home(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain) {
+  return if_free(planner, proven_home(tables, chain));
+}
 
 planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                             const ledger::Need& need, bool explain, GrantId& twin) {

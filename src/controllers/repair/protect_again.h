@@ -11,4 +11,9 @@ namespace hollowmere::repair {
 planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                             const ledger::Need& need, bool explain, GrantId& twin);
 
+// Copies of the chain's home grants (ledger/home.h). Empty unless it could go there if the room were free.
+std::vector<GrantPtr> proven_home(const ledger::Tables& tables, const Chain& chain);
+// The same, if all of that room is free.
+std::vector<GrantPtr> free_home(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain);
+
 }  // namespace hollowmere::repair

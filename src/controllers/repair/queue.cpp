@@ -135,6 +135,13 @@ void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>&
   }
 }
 
+void Queue::set_homecoming(bool is_on) {
+  if (!std::exchange(is_homecoming_, is_on) || is_on) return;
+  parked_[1].seen = UINT64_MAX;
+  parked_[1].rest_until = kLongAgo;
+  retries_start_over_ = true;
+}
+
 std::optional<HostTime> Queue::next_due(const ledger::Tables& tables) const {
   if (round_) return std::nullopt;
   if (!due_.empty() || (!cut_off_.empty() && plant_version_ != tables.plant_version)) return kLongAgo;
@@ -279,8 +286,10 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
   const auto last_chances = std::ranges::distance(due_.begin(), due_.lower_bound({Class::first_try, INT32_MIN, 0, ""}));
   Round::Options options{.explains =
                              explanations_left_ > 0 && last_chances <= static_cast<std::ptrdiff_t>(kSmallRound)};
+  options.is_homecoming = is_homecoming_ && rank == Class::retry;
   std::vector<Task> tasks = take_tasks(ledger, rank, now, options);
   round_ = {rank, now, counts_of(ledger.tables()), ledger.tables().revision};
+  round_->was_homecoming = options.is_homecoming;
   return std::make_shared<Round>(ledger.tables(), std::move(tasks), std::move(options));
 }
 
@@ -292,6 +301,7 @@ void Queue::park(const Task& task) {
   if (line == 1 && task.result == Result::cut_off && !round_->parts_changed)
     return void(cut_off_.insert(task.chain->id()));
   if (parked_[line].ids.empty()) parked_[line].seen = round_->counts[line];
+  if (round_->was_homecoming && !is_homecoming_) parked_[line].seen = UINT64_MAX;
   parked_[line].ids.insert(task.chain->id());
 }
 

@@ -34,6 +34,9 @@ class Queue {
   // Their health or mode has changed, which can change a chain's need though its status stays the same.
   void on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts);
 
+  // Meanwhile the retries of chains that have a home (ledger/home.h) take that or nothing.
+  void set_homecoming(bool is_on);
+
   // When next_round() has one, if the ledger stays as it is.
   [[nodiscard]] std::optional<HostTime> next_due(const ledger::Tables& tables) const;
   // Whether a chain that is out of service is waiting for a round of less urgent ones to end.
@@ -110,8 +113,10 @@ class Queue {
     Counts counts;
     Revision revision = 0;
     bool parts_changed = false;
+    bool was_homecoming = false;
   };
   std::optional<Started> round_;
+  bool is_homecoming_ = false;
   bool retries_start_over_ = false;  // a part has changed, so those that have had their turn come first again
   std::size_t explanations_left_;
   bool time_passes_;

@@ -39,6 +39,10 @@ class Rehearsal {
   // They work again, and so does what was silent only because of them.
   void restore(const std::vector<PartIndex>& parts);
 
+  void set_homecoming(bool is_on) { queue_.set_homecoming(is_on); }
+  // Makes the repairs that are due, until nothing is left to drain.
+  void settle();
+
   // Remembers what happens from now on, for `undo`. No chain may be added meanwhile, and nothing may have failed yet.
   void mark();
   // When a grant was made, if that was since the mark.
@@ -57,7 +61,6 @@ class Rehearsal {
   void follow_changes();
   void repair();
   void drain();
-  void settle();
 
   ledger::Ledger ledger_;
   planner::Planner planner_;

@@ -41,6 +41,9 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
 planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
                        bool explain, GrantId& twin, Round::Share share = {}) {
   twin = 0;
+  if (need.kind == Need::protection || (need.kind == Need::readmission && !chain.timed)) {
+    if (job_pool::Grants home = free_home(tables, planner, chain); !home.empty()) return home;
+  }
   const Spec& spec = spec_for(chain, need);
   planner::PlanOptions options = options_for(tables, chain, need, explain);
   // Groups that open a batch in the same gap would lose every draft that sits in it.
@@ -76,6 +79,14 @@ bool awaits_a_part(const ledger::Tables& tables, planner::Planner& planner, cons
     least.survival_us.reset();
   }
   return ends_to_spare(tables, *task.chain, task.need).empty() && !planner.fits_when_empty(least);
+}
+
+// Healing readmits the revoked ones, since it alone knows whether a higher priority needs their homes.
+bool waits_for_home(const ledger::Tables& tables, planner::Planner& planner, const Task& task) {
+  const Chain& chain = *task.chain;
+  if (!ledger::can_be_healed(tables, chain)) return false;
+  return chain.over() ||
+         (task.need.kind == Need::protection && !chain.home.empty() && free_home(tables, planner, chain).empty());
 }
 
 RefusalPtr revocation_of(const Task& task) {
@@ -221,6 +232,10 @@ void Round::draft_group(job_pool::Workspace& workspace, const std::vector<std::s
     Task& task = tasks_[index];
     if (refusals == kMostRefusals || workspace.progress.abandoned) return;
     if (task.result == Result::cut_off) continue;
+    if (options_.is_homecoming && waits_for_home(*workspace.view, workspace.planner, task)) {
+      task.result = Result::no_room;
+      continue;
+    }
     const bool placed =
         place(*workspace.view, trial, task, task.need.has_last_resort() ? Means::last_resort : Means::usual, share);
     task.result = placed                                                    ? Result::placed
@@ -268,6 +283,8 @@ std::vector<Task*> Round::merge_drafts(job_pool::Workspace& workspace, Trial& tr
     const job_pool::Grants drafted = task.grants;
     if (stopped || stale_[index]) {
       task.result = Result::untried;
+    } else if (options_.is_homecoming && waits_for_home(tables, workspace.planner, task)) {
+      task.result = Result::no_room;
     } else if (place(tables, trial, task, Means::usual)) {
       task.result = Result::placed;
     } else {

@@ -58,7 +58,8 @@ class Round {
     // Most are expected to find no place. Each is then a group by itself, since a "no" collides with nothing.
     // Otherwise a group is the chains of one zone or of one batched program, which would all reach for the same room.
     bool sifts = false;
-    bool explains = false;  // a chain without room gets the numbers, at the cost of several more searches
+    bool explains = false;       // a chain without room gets the numbers, at the cost of several more searches
+    bool is_homecoming = false;  // see Queue::set_homecoming
     // What a chain may use rather than be revoked, apart from its own grants.
     std::vector<Victim> victims;  // the last to give way first
     std::vector<PartIndex> held;

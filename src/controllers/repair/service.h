@@ -22,10 +22,13 @@ class Service {
   // Their health or mode has changed.
   void on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts, HostTime now);
 
+  void set_homecoming(bool is_on) { queue_.set_homecoming(is_on); }
+
   // Takes the next step, if one is due.
   void work(const ledger::Ledger& ledger, HostTime now, bool leading);
   // When work() has something to do though nothing else happens.
   [[nodiscard]] std::optional<HostTime> next_due() const { return next_due_; }
+  [[nodiscard]] bool is_idle() const { return !run_; }
 
  private:
   // A round on its way. Callbacks note what has happened, and work() acts on it.

@@ -10,6 +10,7 @@ from checker.statuses import is_live, new_grants, present
 
 # The work that a fault or a drain began can end this long after it, since the controllers may be away meanwhile.
 AFTERMATH_S = 15
+HEALING_RESTS_S = 10
 
 
 def _false_alarm_is_explained(history, statuses, at, within):
@@ -85,16 +86,44 @@ def _moves_on_request(history):
                 yield operation.start, until, answer["reply"].get("moved", [])
 
 
+class _Wear:
+    """What failures have cost the chains, up to the last status that it was shown."""
+
+    def __init__(self, history):
+        self.faults, self.hurt, self.lacking, self.lacked_at = history.faults.in_plant, {}, set(), -inf
+
+    def note(self, status, at):
+        if self.lacking:
+            self.lacked_at = at
+        lacks = status["state"] != "retired" and (
+            status["spec"].get("readmit") if status["state"] == "revoked" else
+            status.get("protection_missing") or status.get("standby_missing") or status.get("without"))
+        (self.lacking.add if lacks else self.lacking.discard)(status["id"])
+        if lacks or status["state"] == "displaced" or status.get("degraded"):
+            self.hurt[status["id"]] = mark(status["spec"])
+
+    def may_move(self, status, at):
+        """Healing begins when a fault is over or old. It moves a chain that a failure has hurt, or any chain for the
+        sake of one that lacks something. That chain is then owed as good a place as it had."""
+        if not any(min(fault["end"], begun(fault) + HEALING_RESTS_S) < at for fault in self.faults):
+            return False
+        if at < self.lacked_at + AFTERMATH_S:
+            self.hurt[status["id"]] = mark(status["spec"])
+        return self.hurt.get(status["id"]) == mark(status["spec"])
+
+
 def healthy_chains_keep_their_grants(history):
-    """Only a fault on its path may take a chain's grant. A drain, a request for room, the merging of batches and the
-    search for missing protection may move it, but never revoke it."""
+    """Only a fault on its path may take a chain's grant. A drain, a request for room, the merging of batches, healing
+    and the search for missing protection may move it, but never revoke it."""
     drains = [{"nodes": first.body["nodes"], "start": first.start, "end": ended.answer["end"] if ended else inf}
               for first, ended in history.maintenance() if first.body["action"] == "drain"]
     requests, lacked_at = list(_moves_on_request(history)), defaultdict(lambda: -inf)
+    wear = _Wear(history)
     for before, status in history.transitions():
+        at = history.told_at[status["revision"]]
+        wear.note(status, at)
         if not is_live(before) or status["state"] == "retired" or mark(before["spec"]) != mark(status["spec"]):
             continue
-        at = history.told_at[status["revision"]]
         if before.get("protection_missing") or any("without" in grant for grant in before["grants"]):
             lacked_at[status["id"]] = at
         is_improved = at < lacked_at[status["id"]] + AFTERMATH_S or _may_be_merged(before)
@@ -106,7 +135,8 @@ def healthy_chains_keep_their_grants(history):
                and not _was_only_a_rescue(history, grant, status) for grant in new_grants(status, before)):
             excuses = [fault for fault in history.faults.in_plant + drains * is_live(status)
                        if begun(fault) - 1 < at < fault["end"] + AFTERMATH_S]
-            if not (_is_hit(history, before, excuses) or _was_taken_back(history, status, excuses)):
+            if not (_is_hit(history, before, excuses) or _was_taken_back(history, status, excuses)
+                    or status["state"] == "running" and wear.may_move(status, at)):
                 alarm = next((history.told_at.get(one["revision"], at) for one in history.story(
                     status["id"], at - AFTERMATH_S, at)[::-1] if one["state"] == "displaced"), at)
                 yield Violation("healthy chains", f"{status['id']} lost a grant at revision {status['revision']}",

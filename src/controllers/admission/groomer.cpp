@@ -1,0 +1,138 @@
+#include "admission/groomer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "admission/healing.h"
+#include "admission/merging.h"
+#include "admission/plan_request.h"
+#include "ledger/home.h"
+
+namespace hollowmere::admission {
+namespace {
+
+// A freed seat is often taken again soon, and then nobody needs to move.
+constexpr Micros kPatience = 2 * kSecond;
+// While chains are repaired, and for a while after, healthy ones keep their grants and free seats stay free.
+constexpr Micros kAfterAFailure = 10 * kSecond;
+// A node's links come back one by one.
+constexpr Micros kGatherFor = 100 * kMillisecond;
+// A homecoming that has moved no chain by then is given up.
+constexpr Micros kHomecomingLapses = kSecond;
+constexpr int kRestPerWork = 10;
+constexpr std::size_t kPlansInARound = 1'000;
+
+bool lacks(const ChainPtr& chain) { return chain && !chain->home.empty() && ledger::is_hurt(*chain); }
+
+bool is_being_groomed(const Chain& chain) {
+  return ledger::is_changing(chain) && std::ranges::any_of(chain.grants, [](const Holding& holding) {
+           return holding.purpose >= Purpose::merge && holding.phase != Phase::draining;
+         });
+}
+
+}  // namespace
+
+void Groomer::on_new_ledger(const ledger::Tables& tables, Micros now) {
+  stop();
+  moving_.clear();
+  lacking_ = 0;
+  closed_parts_ = tables.closed_parts;
+  const auto has_seats = [](const Holding& holding) { return !holding.grant->seats.empty(); };
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    if (chain && std::ranges::any_of(chain->grants, has_seats)) thin_out(now);
+    healing_.is_due |= chain && !chain->home.empty();
+    lacking_ += lacks(chain) ? 1 : 0;
+  });
+}
+
+void Groomer::on_change(const ledger::Change& change, Micros now) {
+  const Chain& chain = *change.after;
+  if (frees_a_seat(change.before.get(), chain)) thin_out(now);
+  healing_.is_due |= !chain.home.empty();
+  lacking_ = lacking_ + (lacks(change.after) ? 1 : 0) - (lacks(change.before) ? 1 : 0);
+  if (!is_being_groomed(chain)) {
+    if (!moving_.empty()) moving_.erase(chain.id());
+  } else if (moving_.insert(chain.id()).second) {
+    moving_until_ = std::max(moving_until_, now + ledger::longest_move(*chain.spec));
+    if (is_homecoming(now)) homecoming_until_ = std::max(homecoming_until_, moving_until_);
+  }
+  const bool is_exposed = chain.protection_missing && change.before && !change.before->protection_missing;
+  if (chain.state != State::displaced && !is_exposed) return;
+  for (Duty* duty : {&healing_, &merging_}) duty->rest_until = std::max(duty->rest_until, now + kAfterAFailure);
+  stop();
+}
+
+void Groomer::on_applied(const ledger::Tables& tables, Micros now) {
+  if (std::exchange(closed_parts_, tables.closed_parts) <= tables.closed_parts) return;
+  healing_.rest_until = now + kWaitToRestore;
+  healing_.is_due |= is_worn_ || lacking_ > 0;
+  if (lacking_ == 0) return;
+  homecoming_ = {.is_due = true, .rest_until = now + kGatherFor};
+  if (is_homecoming(now)) return;
+  stop();
+  homecoming_until_ = now + kHomecomingLapses;
+}
+
+void Groomer::thin_out(Micros now) {
+  if (!std::exchange(merging_.is_due, true)) merging_.rest_until = std::max(merging_.rest_until, now + kPatience);
+}
+
+void Groomer::stop() {
+  if (planning_) planning_->abandoned = true;
+  itinerary_ = {};
+}
+
+void Groomer::tend(const ledger::Ledger& ledger, Micros now, bool leading, bool repairs_are_idle) {
+  now_ = now;
+  healing_.is_due |= std::exchange(openings_, ledger.tables().openings) != ledger.tables().openings && is_worn_;
+  if (now >= moving_until_) moving_.clear();
+  if (!leading || (planning_ && pool_.background_wait() > 0)) return stop();  // or a request needs the thread
+  if (planning_ || is_proposing_ || !moving_.empty() || !repairs_are_idle) return;
+  propose_wave(ledger);
+  if (is_proposing_) return;
+  if (!homecoming_.is_due || lacking_ == 0) homecoming_until_ = 0;
+  for (Duty* duty : {&homecoming_, &healing_, &merging_}) {
+    if ((duty == &homecoming_) == is_homecoming(now) && duty->is_due && now >= duty->rest_until) return plan(*duty);
+  }
+}
+
+void Groomer::plan(Duty& duty) {
+  duty.is_due = false;
+  const bool merges = &duty == &merging_;
+  const Scope scope = &duty == &homecoming_ ? Scope::homecoming : Scope::all;
+  const auto found = std::make_shared<Healing>();
+  job_pool::Job job{.size = kPlansInARound, .wants_view = true};
+  job.work = [found, merges, scope](job_pool::Workspace& workspace) {
+    auto& [planner, view, progress] = workspace;
+    *found = merges ? Healing{plan_merges(planner, *view, progress)} : plan_healing(planner, *view, scope, progress);
+    return job_pool::Grants();
+  };
+  job.done = [this, &duty, found, merges, began = now_](const job_pool::Hold& is_current) {
+    planning_ = nullptr;
+    if (is_current) itinerary_ = std::move(found->itinerary);
+    if (!merges) is_worn_ = found->is_worn;
+    // A plan that was cut short, or whose moves the ledger may turn down, leaves work for another.
+    duty.is_due |= !is_current || !itinerary_.empty();
+    if (merges || (is_current && itinerary_.empty() && &duty == &healing_))
+      duty.rest_until =
+          std::max(duty.rest_until, now_ + std::max(kRestPerWork * (now_ - began), merges ? 0 : kPatience));
+  };
+  planning_ = pool_.submit(std::move(job));
+}
+
+void Groomer::propose_wave(const ledger::Ledger& ledger) {
+  std::optional<ledger::Decide> wave = itinerary_.next_wave(ledger);
+  if (!wave) return;
+  is_proposing_ = true;
+  // The hold keeps new requests off the room until the ledger has the moves.
+  const job_pool::Hold hold = pool_.hold(grants_of(*wave));
+  log_.propose({std::move(*wave)}, [this, hold](const ledger::CommitResult& result) {
+    is_proposing_ = false;
+    if (!result.outcome.statuses.empty()) return;
+    // The room is wanted by a request or a displaced chain.
+    for (Duty* duty : {&healing_, &merging_}) duty->rest_until = std::max(duty->rest_until, now_ + kPatience);
+    homecoming_.rest_until = now_ + kGatherFor;
+  });
+}
+
+}  // namespace hollowmere::admission

@@ -1,0 +1,168 @@
+#include "admission/healing.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "admission/make_room.h"
+#include "admission/shuffle.h"
+#include "model/protection.h"
+
+namespace hollowmere::admission {
+namespace {
+
+using job_pool::Grants;
+using Mover = Shuffle::Mover;
+
+// A wave is one log entry, and every move in it is work for the agents.
+constexpr std::size_t kMostMoves = 512;
+// A search for room that fails takes hundreds of plans.
+constexpr std::size_t kMostSearchesForRoom = 8;
+// A cycle of a gap counts as much as a detour by one more switch, there and back.
+constexpr std::int64_t kLinksPerCycle = 2;
+
+class Search {
+ public:
+  Search(planner::Planner& planner, const ledger::Tables& tables, job_pool::Progress& progress)
+      : planner_(planner), tables_(tables), progress_(progress), shuffle_(planner, tables) {}
+
+  Healing run(Scope scope) {
+    std::vector<Mover*> lacking;
+    std::vector<Mover*> others;
+    for (const ChainPtr& chain : shuffle_.chains()) {
+      if (chain->state != State::revoked && (chain->home.empty() || awaits_a_part(*chain))) continue;
+      Mover& mover = shuffle_.mover_of(chain->id());
+      if (mover.can_move) (mover.lacks ? lacking : others).push_back(&mover);
+    }
+    for (std::vector<Mover*>* movers : {&lacking, &others}) {
+      std::ranges::stable_sort(*movers, std::greater(), [](const Mover* mover) {
+        return std::pair(mover->chain->spec->priority, mover->chain->over());
+      });
+    }
+    bring_back(lacking);
+    std::erase_if(lacking, [&](const Mover* mover) { return !mover->lacks || awaits_a_part(*mover->chain); });
+    if (scope == Scope::all) {
+      for (Mover* mover : others) attempt(&Search::bring_home, *mover);
+      for (Mover* mover : others) attempt(&Search::find_better, *mover);
+      // It reads the tables, so it needs an itinerary to itself.
+      for (Mover* mover : std::span(lacking).first(std::min(lacking.size(), kMostSearchesForRoom))) {
+        if (shuffle_.size() == 0) attempt(&Search::make_room_for, *mover);
+      }
+    }
+    const bool is_worn =
+        !lacking.empty() || std::ranges::any_of(others, [&](const Mover* mover) { return is_worse_off(*mover); });
+    return {{shuffle_.in_waves(), tables_.plant_version}, is_worn};
+  }
+
+ private:
+  void attempt(bool (Search::*errand)(Mover&), Mover& mover) {
+    if (progress_.abandoned || shuffle_.size() >= kMostMoves || !is_worse_off(mover)) return;
+    shuffle_.begin_errand();
+    if (!(this->*errand)(mover)) shuffle_.undo_errand();
+  }
+
+  // A revoked chain that cannot go home takes any place before one of a lower priority is readmitted.
+  void bring_back(std::span<Mover* const> lacking) {
+    std::vector<Mover*> left_out;
+    for (Mover* mover : lacking) {
+      const bool is_revoked = mover->chain->over();
+      if (is_revoked && !left_out.empty() && left_out.back()->chain->spec->priority > mover->chain->spec->priority) {
+        for (Mover* higher : std::exchange(left_out, {})) attempt(&Search::readmit_anywhere, *higher);
+      }
+      attempt(&Search::bring_home, *mover);
+      if (is_revoked && mover->lacks) left_out.push_back(mover);
+    }
+  }
+
+  bool readmit_anywhere(Mover& mover) {
+    const auto any = [](const Grants& /*place*/) { return true; };
+    return shuffle_.move(mover, shuffle_.search(mover, *mover.chain->spec, {}, any), Purpose::heal);
+  }
+
+  bool bring_home(Mover& mover) {
+    if (!shuffle_.send_home(mover)) return false;
+    if (std::ranges::any_of(shuffle_.errand(), &Shuffle::Move::lacked)) return true;
+    // Those that have stepped aside may find their own homes free now.
+    for (std::size_t index = 0, moves = shuffle_.errand().size(); index < moves; ++index) {
+      Mover& other = *shuffle_.errand()[index].mover;
+      if (!other.chain->home.empty() && is_worse_off(other)) shuffle_.send_home(other);
+    }
+    std::int64_t saved = 0;
+    for (const auto& [moved, leg, lacked] : shuffle_.errand())
+      saved += cost_of(*moved, leg.from) - cost_of(*moved, leg.to);
+    return saved > 0;
+  }
+
+  // The planner takes the first place that will do, so it is asked for a shorter gap as a client would.
+  bool find_better(Mover& mover) {
+    const std::int64_t cost = cost_of(mover, mover.place);
+    const auto is_better = [&](const Grants& place) { return cost_of(mover, place) < cost; };
+    const Spec& spec = *mover.chain->spec;
+    const auto with_gap = [&](Micros gap_us) {
+      Spec stricter = spec;
+      stricter.survival_us = static_cast<std::int32_t>(std::min<Micros>(gap_us, spec.survival_us.value_or(INT32_MAX)));
+      return shuffle_.search(mover, stricter, {}, is_better);
+    };
+    Grants place;
+    const Micros at_home_us = gap_of(mover, mover.chain->home);
+    if (const Micros gap_us = gap_of(mover, mover.place); gap_us > at_home_us) {
+      place = with_gap(at_home_us);
+      if (const Micros next_us = gap_us - longest_period_us(spec); place.empty() && next_us > at_home_us)
+        place = with_gap(next_us);
+    }
+    if (place.empty()) place = shuffle_.search(mover, spec, {}, is_better);
+    return shuffle_.move(mover, std::move(place), Purpose::heal);
+  }
+
+  bool make_room_for(Mover& mover) {
+    const ledger::Put put{.spec = mover.chain->spec, .refusal = make_refusal(Reason::no_room, "")};
+    Request request{.decide = {.steps = {put}}};
+    if (!make_room(planner_, shuffle_.holders(), request, progress_)) return false;
+    std::ranges::stable_sort(request.decide.moves, {}, &ledger::Move::wave);
+    for (ledger::Move& move : request.decide.moves) {
+      if (!shuffle_.move(shuffle_.mover_of(move.id), std::move(move.grants), Purpose::yield)) return false;
+    }
+    return shuffle_.move(mover, std::get<ledger::Put>(request.decide.steps.front()).grants, Purpose::heal);
+  }
+
+  // While its failure lasts, the repairs have done for it what can be done.
+  [[nodiscard]] bool awaits_a_part(const Chain& chain) const {
+    const auto is_awaited = [&](PartIndex part) {
+      return tables_.health[part].condition != Condition::healthy && tables_.health[part].mode == Mode::open;
+    };
+    return std::ranges::any_of(chain.home,
+                               [&](const GrantPtr& grant) { return any_part(*tables_.plant, *grant, is_awaited); });
+  }
+
+  [[nodiscard]] Micros gap_of(const Mover& mover, const Grants& place) const {
+    if (mover.chain->spec->protection == Protection::none || place.empty()) return 0;
+    std::vector<const Grant*> all;
+    std::ranges::transform(place, std::back_inserter(all), &GrantPtr::get);
+    return exposure_of(*tables_.plant, *mover.chain->spec, all).gap_us;
+  }
+
+  // The links that carry its frames, and its gap.
+  [[nodiscard]] std::int64_t cost_of(const Mover& mover, const Grants& place) const {
+    std::int64_t cost = kLinksPerCycle * ceil_div(gap_of(mover, place), longest_period_us(*mover.chain->spec));
+    for (const GrantPtr& grant : place)
+      cost += grant->is_fallback() ? 0 : std::ranges::count_if(grant->hops, is_link_resource, &Hop::resource);
+    return cost;
+  }
+
+  [[nodiscard]] bool is_worse_off(const Mover& mover) const {
+    return mover.lacks || cost_of(mover, mover.place) > cost_of(mover, mover.chain->home);
+  }
+
+  planner::Planner& planner_;
+  const ledger::Tables& tables_;
+  job_pool::Progress& progress_;
+  Shuffle shuffle_;
+};
+
+}  // namespace
+
+Healing plan_healing(planner::Planner& planner, const ledger::Tables& tables, Scope scope,
+                     job_pool::Progress& progress) {
+  return Search(planner, tables, progress).run(scope);
+}
+
+}  // namespace hollowmere::admission

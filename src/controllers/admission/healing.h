@@ -1,0 +1,29 @@
+#pragma once
+
+// Undoes what failures have left behind, by moves that lose no cycle.
+
+#include "admission/itinerary.h"
+#include "job_pool/progress.h"
+#include "planner/planner.h"
+
+namespace hollowmere::admission {
+
+// A part that has come back may fail again at once. So moves that only shorten a path or a gap wait for this long.
+inline constexpr Micros kWaitToRestore = 2 * kSecond;
+
+enum class Scope : std::uint8_t {
+  homecoming,  // chains that lack something go home (ledger/home.h), and those in their way make way
+  all,         // also searches for other places, and shortens paths and gaps
+};
+
+struct Healing {
+  Itinerary itinerary;
+  bool is_worn = false;  // some chain is worse off than before its failure, and more room might help it
+};
+
+// Each errand gives a chain back what it lacks, or else shortens the sum of all paths and gaps. So healing comes to an
+// end. The planner must hold the tables' grants, and is left as it was.
+Healing plan_healing(planner::Planner& planner, const ledger::Tables& tables, Scope scope,
+                     job_pool::Progress& progress);
+
+}  // namespace hollowmere::admission

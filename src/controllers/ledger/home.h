@@ -1,0 +1,24 @@
+#pragma once
+
+// A chain's home is what it held before a failure first took something from it. The homes of one failure's chains fit
+// beside each other, so going home undoes that failure exactly, which no search would on a full plant.
+
+#include <span>
+#include <vector>
+
+#include "ledger/tables.h"
+
+namespace hollowmere::ledger {
+
+// It is out of service, or lacks something.
+bool is_hurt(const Chain& chain);
+
+// Its best grant, and then the twins and fallbacks of that. Empty if it has none.
+std::vector<GrantPtr> place_of(const Chain& chain);
+// Whether they have the same ways and slots, in whatever order.
+bool is_same_place(std::span<const GrantPtr> one, std::span<const GrantPtr> other);
+
+// Sets Chain::home when a failure hurts the chain, and clears it once the chain is there again or has another spec.
+void note_home(const Chain& before, Chain& after);
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,152 @@
+#include <gmock/gmock.h>
+
+#include "fixture.h"
+
+namespace hollowmere::repair {
+namespace {
+
+class Healing : public RepairTest {
+ protected:
+  Healing() { leader.grooms = true; }
+
+  // Its grant is on `edge`, and its fallback on C if it is protected.
+  void run_as(const Spec& spec, NodeIndex edge) {
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    for (const NodeIndex other : {kEdgeA, kEdgeB, kEdgeC}) planner.set_open(node_part(other), other == edge);
+    job_pool::Grants grants = std::get<job_pool::Grants>(planner.plan(chain_spec(spec.id)));
+    planner.book(grants.front());
+    planner.set_open(node_part(kEdgeC), true);
+    if (spec.protection != Protection::none) {
+      const planner::Plan added = planner.plan(spec, {.protects = grants});
+      std::ranges::copy(std::get<job_pool::Grants>(added), std::back_inserter(grants));
+    }
+    ASSERT_FALSE(
+        leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = grants}}, .plant_version = 1}}).again);
+    start(spec.id);
+  }
+
+  void run_protected(const std::string& id, NodeIndex edge, std::uint8_t priority) {
+    Spec spec = chain_spec(id);
+    spec.priority = priority;
+    spec.protection = Protection::edge;
+    run_as(spec, edge);
+  }
+
+  void run_readmitted(const std::string& id, NodeIndex edge, std::uint8_t priority,
+                      std::vector<NodeIndex> only_on = {}) {
+    Spec spec = chain_spec(id);
+    spec.priority = priority;
+    spec.readmit = true;
+    spec.stages.front().on = std::move(only_on);
+    run_as(spec, edge);
+  }
+
+  // The agents start whatever they are given.
+  void live_for(Micros time) {
+    for (; time > 0; time -= 50 * kMillisecond) {
+      while (leader.plan()) leader.commit();
+      for (const ChainPtr& chain : ledger.tables().sorted_chains()) start(chain->id());
+      leader.pass(50 * kMillisecond);
+    }
+  }
+
+  void fail(NodeIndex edge) {
+    judge(edge, Condition::failed, ledger.tables().time_us);
+    live_for(3 * kSecond);
+  }
+
+  // A chain that may run only on A is revoked, and a newcomer takes that node the moment it is back.
+  void lose_home_to_a_newcomer() {
+    run_readmitted("pinned", kEdgeA, 5, {kEdgeA});
+    fail(kEdgeA);
+    judge(kEdgeA, Condition::healthy);
+    run_on(kEdgeA, "newcomer", 9);
+  }
+
+  Grants on(NodeIndex edge) { return {{edge, Phase::active}}; }
+  Purpose purpose(const std::string& id) { return ledger.find(id)->grants.front().purpose; }
+};
+
+// The higher priority would take the empty node for its fallback, and the other chain could never leave the spare.
+TEST_F(Healing, AFullPlantIsAsItWasWithinASecond) {
+  run_protected("a", kEdgeA, 1);
+  run_protected("b", kEdgeB, 9);
+  fail(kEdgeA);
+  ASSERT_EQ(grants("a"), on(kEdgeC));
+  judge(kEdgeA, Condition::healthy);
+  live_for(kSecond);
+  EXPECT_EQ(grants("a"), on(kEdgeA));
+  EXPECT_EQ(purpose("a"), Purpose::heal);
+  for (const char* id : {"a", "b"}) {
+    EXPECT_EQ(grants(id, true), on(kEdgeC));
+    EXPECT_TRUE(ledger.find(id)->home.empty());
+  }
+}
+
+TEST_F(Healing, AChainThatIsNoWorseOffStaysAndNothingIsSearchedAtRest) {
+  run_on(kEdgeA, "c", 5);
+  fail(kEdgeA);
+  const Revision revision = ledger.tables().revision;
+  judge(kEdgeA, Condition::healthy);
+  live_for(5 * kSecond);
+  const std::size_t jobs = leader.jobs;
+  live_for(30 * kSecond);
+  EXPECT_EQ(ledger.tables().revision, revision);
+  EXPECT_EQ(leader.jobs, jobs);
+}
+
+TEST_F(Healing, AChainThatNoFailureTouchedYieldsToOneThatWasRevoked) {
+  lose_home_to_a_newcomer();
+  live_for(kSecond);
+  EXPECT_EQ(grants("pinned"), on(kEdgeA));
+  EXPECT_EQ(state("newcomer"), State::running);
+  EXPECT_EQ(purpose("newcomer"), Purpose::yield);
+}
+
+TEST_F(Healing, NoChainYieldsOntoACordonedNode) {
+  leader.apply({SetMode{{node_part(kEdgeB), node_part(kEdgeC)}, Mode::cordoned}});
+  lose_home_to_a_newcomer();
+  live_for(15 * kSecond);
+  EXPECT_EQ(state("pinned"), State::revoked);
+  leader.apply({SetMode{{node_part(kEdgeC)}, Mode::open}});
+  live_for(kSecond);
+  EXPECT_EQ(grants("pinned"), on(kEdgeA));
+  EXPECT_EQ(grants("newcomer"), on(kEdgeC));
+}
+
+TEST_F(Healing, AChainWithATimedChangeDoesNotYield) {
+  lose_home_to_a_newcomer();
+  const Micros at_us = ledger.tables().time_us + 60 * kSecond;
+  leader.apply({Decide{.steps = {Retire{"newcomer"}}, .plant_version = 1, .at = Instant{at_us, at_us}}});
+  ASSERT_TRUE(ledger.find("newcomer")->timed);
+  live_for(15 * kSecond);
+  EXPECT_EQ(grants("newcomer"), on(kEdgeA));
+}
+
+TEST_F(Healing, AHigherPriorityIsReadmittedIntoTheHomeOfALowerOne) {
+  run_readmitted("low", kEdgeA, 1);
+  run_readmitted("high", kEdgeB, 8);
+  run_on(kEdgeC, "c", 0);
+  fail(kEdgeA);
+  fail(kEdgeB);
+  judge(kEdgeA, Condition::healthy);
+  live_for(kSecond);
+  EXPECT_EQ(grants("high"), on(kEdgeA));
+  EXPECT_EQ(state("low"), State::revoked);
+}
+
+TEST_F(Healing, AHomeOutlastsASnapshotButNotANewSpec) {
+  run_on(kEdgeA, "c", 5);
+  const GrantPtr first = ledger.find("c")->grants.front().grant;
+  fail(kEdgeA);
+  EXPECT_THAT(Ledger(decode_tables(encode_tables(ledger.tables()))).find("c")->home,
+              ::testing::ElementsAre(::testing::Pointee(*first)));
+  Spec edited = *ledger.find("c")->spec;
+  edited.priority = 6;
+  leader.apply(
+      {Decide{.steps = {Put{.spec = share(edited), .keeps = present_grants(*ledger.find("c"))}}, .plant_version = 1}});
+  EXPECT_TRUE(ledger.find("c")->home.empty());
+}
+
+}  // namespace
+}  // namespace hollowmere::repair
