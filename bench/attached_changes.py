@@ -71,7 +71,7 @@ def first_spec(name: str, period_us: int = PERIOD_US) -> Json:
 
 
 def changed(before: Json, kind: str, chance: random.Random) -> Json:
-    spec = {**before, "stages": [dict(before["stages"][0])]}
+    spec: Json = {**before, "stages": [dict(before["stages"][0])]}
     if kind == "program":
         spec["stages"][0]["program"] = chance.choice(PROGRAMS)
     elif kind == "size":

@@ -84,3 +84,14 @@ full at each switch. Without that no change of phase, period or node fits at all
 In virtual time, `changes_test` makes 1,000 such changes with news up to 250 ms late. Seven seeds had 29,000 to 37,000 frames each, all heard once and in order.
 The stricter test found one fault that the old one had not: a sink called a late source's next frame lost before the slower new spec's first could come.
 
+`bench/attached_changes.py` does the same with real processes: 3 controllers, 6 agents and 69 programs, on three nodes of one lane with five turns of 20 ms
+in a period. Each turn works for 8 ms. The machine had a load of about 60 on 32 cores. Each run made 1,000 changes, about 167 of each kind.
+
+| Run | Lanes booked at a change: median, least | Frames of the changing chains, and of ballast | Not heard once and in order | Turns that overlapped |
+|---|---|---|---|---|
+| At normal priority | 100%, 90% | 8,215 and 9,018 | 0 | 4 of 16,342 |
+| Under `chrt -f 5` | 100%, 87% | 8,035 and 8,468 | 0 | 0 of 15,695 |
+
+In each of the four overlaps, the first turn had begun 14 to 22 ms late. Nothing makes a turn wait for another program's, since a program that overran could then
+take its neighbour's slots. So one turn at a time holds only while the host is less late than `wcet_us` leaves room for.
+

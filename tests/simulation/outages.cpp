@@ -248,20 +248,24 @@ void Outages::on_change(const ledger::Change& change) {
     for (auto& [sink, outlet] : account.outlets)
       outlet.allowed.push_back({world_.now(), world_.now() + kLongestFlight, kAnyNumber});
   }
-  if (change.before && change.before->duty && after.duty) allow_for_order(account, *change.before->duty);
+  if (const ChainPtr& before = change.before; before && before->duty) {
+    if (after.duty && after.duty->generation != before->duty->generation)
+      allow_for_order(account, *before->duty, *after.spec, after.duty->from_us);
+    if (!after.duty && trial_from(*before) != 0)
+      allow_for_order(account, *before->duty, *before->spec, trial_from(*before));
+  }
   review(account);
 }
 
 // A sink is told in order, so the first results of a quicker spec may have to wait for the last of the one before.
-void Outages::allow_for_order(Account& account, const Duty& before) {
-  const Chain& chain = *account.status;
+void Outages::allow_for_order(Account& account, const Duty& before, const Spec& spec, Micros from_us) {
   Micros wait_us = 0;
   for (const Duty& old : duties_of(before))
-    wait_us = std::max<Micros>(wait_us, old.deadline_us - chain.duty->deadline_us);
-  if (!chain.spec->attached || before.generation == chain.duty->generation || wait_us == 0) return;
-  const Micros switched_at = world_.now() - record_.plant_now() + chain.duty->from_us;
+    wait_us = std::max<Micros>(wait_us, old.deadline_us - sinks_of(spec).front().deadline_us);
+  if (!spec.attached || wait_us == 0) return;
+  const Micros switched_at = world_.now() - record_.plant_now() + from_us;
   for (auto& [sink, outlet] : account.outlets)
-    outlet.allowed.push_back({switched_at, switched_at + kLongestFlight, ceil_div(wait_us, chain.duty->period_us)});
+    outlet.allowed.push_back({switched_at, switched_at + kLongestFlight, ceil_div(wait_us, spec.period_us)});
 }
 
 void Outages::require_reason(const Account& account, const ledger::Change& change) const {

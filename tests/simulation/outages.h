@@ -69,7 +69,7 @@ class Outages {
   void on_change(const ledger::Change& change);
   void review(Account& account);
   void allow(Account& account, Outlet& outlet);
-  void allow_for_order(Account& account, const Duty& before);
+  void allow_for_order(Account& account, const Duty& before, const Spec& spec, Micros from_us);
   [[nodiscard]] bool has_switched(const Chain& chain) const;
   [[nodiscard]] bool is_harmed(const Holding& holding, const WalkedHop& hop) const;
   [[nodiscard]] bool delivers(const Holding& holding, NodeIndex sink) const;

@@ -48,9 +48,9 @@ void PlantClock::hear(const protocol::Clock& clock, TimeSource source, bool from
 void PlantClock::settle(HostTime now) {
   if (most_offset_us_ <= offset_us_.value_or(kNever)) return;
   if (!settles_at_) settles_at_ = now + kToSettle;
-  if (now < *settles_at_) return;
   if (const std::vector<Micros> offsets = sorted_offsets(false); offsets.size() >= 2)
     raise(std::min(most_offset_us_, offsets[(offsets.size() - 1) / 2]));
+  if (now < *settles_at_ && *offset_us_ < most_offset_us_) return;
   most_offset_us_ = *offset_us_;
   settles_at_.reset();
 }
