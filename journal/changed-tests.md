@@ -53,3 +53,19 @@ These are by the author of [that change](one-checker.md), which lists every rule
 | `test_checker`, three tests of false alarms | They call their one rule, and not all. | Their scripts displace a healthy chain, which a new rule rightly reports. |
 | `test_checker_timed` | Its times lie within the script, and an early switch is 0.1 s early, not an hour. | The limit is 80 ms now. |
 | `test_stepped_clocks` | The shim also shifts absolute timeouts back. | It is `check/`'s shim. A real step moves timers and readings together. |
+
+## With every frame by one rule
+
+These are by the author of [that change](every-frame.md), and still want a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| The simulation's frames | Stricter: a retire, a revocation or a timed retire excuses only turns that came after it. A cause stands only for its own cycle. A stepped agent's clock ends the check only for chains with an end there, and only from then. | Promise 8 has none of those exceptions. |
+| The same, two cameras | Looser: past the named instant, one camera's frame may stand for the other's. | [It cannot be had](every-frame.md#what-cannot-be-had) if news is late. `TwoCameras` in `changes_test` allows nothing when it is in time. |
+| The same, a dropped timed change | Looser: a source that has been out of touch since the drop may make the change, and its chain may lose cycles until it hears. | The same. `controller_test` holds that a cancel waits for its sources. |
+| The same, one turn in a period | Two frames are of one period by the specs whose releases they can be, timed ones included. | It took a 20 ms spec that never took effect for any period, and a frame rate for the plain period of the same `period_us`. |
+| The simulation's counts | The upper bound includes a trial that is cut short, and the frame rate's cycle in which a timed change falls. A late first result is allowed in such a trial as in any other. | Those cycles are counted now. |
+| The simulation's two seconds | A chain may stay on a failing program that no other node has. | The manual says so. The oracle took a new place on that same node for a way out. |
+| The simulation's processes | One that comes free is not given a turn that it cannot finish. | `attachment::Workers` does that. |
+| `PlantTime`, slewing | Replaced by a test of the controller's margin. | The slewing is gone. |
+| `changes_test`, random changes | Five chains change and ballast fills the rest, where eight changed on lanes that were 80% full. | Stricter for room. Ballast's frames are checked only with real processes. |

@@ -141,6 +141,15 @@ void Outages::review(Account& account) {
   if (const Micros from_us = chain.duty ? trial_from(chain) : std::max(trial_from(chain), chain.due_us);
       from_us != 0 && !chain.over())
     account.uncounted = {world_.now() - record_.plant_now() + from_us, world_.now()};
+  // A source that has lost touch as the cancel was being decided switches all the same, until it hears.
+  const auto is_unaware = [&](const Source& source) {
+    return breakdowns_.last_in_touch(source.node, world_.now()) <= account.cancelled.from + kWatchEvery;
+  };
+  if (account.cancelled.until != 0 && account.cancelled.until <= world_.now() + kLongestPeriod &&
+      std::ranges::any_of(sources_of(*chain.spec), is_unaware)) {
+    for (auto& [sink, outlet] : account.outlets)
+      outlet.allowed.push_back({world_.now(), world_.now() + kLongestPeriod + kWatchEvery, kAnyNumber});
+  }
   // Its status has said so. The old spec stops all the same.
   bool has_cause = has_switched(chain) && !is_ready_to_switch(chain);
   if (has_cause) account.cover.reset();
@@ -232,6 +241,8 @@ void Outages::on_change(const ledger::Change& change) {
   for (const Holding& holding : after.grants) {
     for (const Sink& sink : sinks_of(*holding.spec)) account.outlets[sink.node];
   }
+  if (change.before && change.before->timed && !after.timed && after.changed_us < change.before->next().at.plant_us)
+    account.cancelled = {world_.now(), world_.now() - record_.plant_now() + change.before->next().at.plant_us};
   update_cover(account, change);
   if (change.before && change.before->duty && change.before->duty != after.duty) account.duty_changed_at = world_.now();
   const bool is_new = !change.before || change.before->spec_revision != after.spec_revision;

@@ -49,6 +49,7 @@ class Outages {
     Micros duty_changed_at = 0;
     Cycles uncounted;  // the last time in which its sinks could not know which spec was due
     std::optional<Cover> cover;
+    Cycles cancelled;                     // from the last cancel of a timed change, until its instant
     std::map<NodeIndex, Outlet> outlets;  // of all its specs so far
   };
   // One chain's count in one life of an agent.

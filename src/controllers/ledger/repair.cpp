@@ -123,6 +123,7 @@ ChainPtr Ledger::readmit(const ChainPtr& before, const std::vector<GrantPtr>& bo
   chain.generation = tables_.revision + 1;
   if (before->is_waiting()) chain.spec_revision = chain.generation;
   chain.due_us = 0;
+  if (needs_handover(tables_, chain, *chain.spec)) chain.handover_us = 0;
   add_grants(chain, booked);
   return publish(before, std::move(chain));
 }
@@ -162,6 +163,9 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
   if (!comes_first && yields(item.grants)) return false;
   for (Holding& holding : chain.grants)
     holding.superseded |= moves_whole && !holding.grant->is_fallback() && !chain.is_upcoming(holding);
+  // With no duty and no grant, nothing would tell its sinks when to expect frames.
+  if (!chain.duty && !chain.handover_us && need.best == nullptr && needs_handover(tables_, chain, *chain.spec))
+    chain.handover_us = 0;
   add_grants(chain, item.grants, item.twin);
   if (moves_whole && tables_.has_rules_of(kRelease030))
     chain.grants[chain.grants.size() - item.grants.size()].purpose = Purpose::heal;
