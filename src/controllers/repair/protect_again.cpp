@@ -5,6 +5,7 @@
 #include <iterator>
 
 #include "analysis/suggested.h"
+#include "ledger/home.h"
 #include "model/protection.h"
 #include "repair/trial.h"
 
@@ -100,6 +101,7 @@ Grants proven_home(const ledger::Tables& tables, const Chain& chain) {
 }
 
 Grants free_home(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain) {
+  if (ledger::is_same_place(chain.home, ledger::place_of(chain))) return {};
   return if_free(planner, proven_home(tables, chain));
 }
 

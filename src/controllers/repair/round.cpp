@@ -37,11 +37,16 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
   return options;
 }
 
+bool may_go_home(const Chain& chain, const Need& need) {
+  return !chain.home.empty() &&
+         (need.kind == Need::protection || need.kind == Need::regrowth || (need.kind == Need::readmission && !chain.timed));
+}
+
 // Sets `twin` if the grants are to stand beside the chain's best one.
 planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
                        bool explain, GrantId& twin, Round::Share share = {}) {
   twin = 0;
-  if (need.kind == Need::protection || (need.kind == Need::readmission && !chain.timed)) {
+  if (may_go_home(chain, need)) {
     if (job_pool::Grants home = free_home(tables, planner, chain); !home.empty()) return home;
   }
   const Spec& spec = spec_for(chain, need);
@@ -85,8 +90,7 @@ bool awaits_a_part(const ledger::Tables& tables, planner::Planner& planner, cons
 bool waits_for_home(const ledger::Tables& tables, planner::Planner& planner, const Task& task) {
   const Chain& chain = *task.chain;
   if (!ledger::can_be_healed(tables, chain)) return false;
-  return chain.over() ||
-         (task.need.kind == Need::protection && !chain.home.empty() && free_home(tables, planner, chain).empty());
+  return chain.over() || (may_go_home(chain, task.need) && free_home(tables, planner, chain).empty());
 }
 
 RefusalPtr revocation_of(const Task& task) {
