@@ -11,7 +11,7 @@ def protected(name, priority):
 class HealingTest(harness.TestCase):
     def test_a_full_plant_gets_its_grants_back_and_the_history_says_why(self):
         cluster = self.start(plant(edges=3, lanes=1))
-        before = {name: cluster.put(protected(name, priority), wait="running") for name, priority in (("a", 1), ("b", 9))}
+        before = {spec["id"]: cluster.put(spec, wait="running") for spec in (protected("a", 1), protected("b", 9))}
         agent = cluster.agent(edge_nodes(before["a"])[0])
         cluster.kill(agent)
         wait_for(lambda: cluster.status("b").get("protection_missing"), "the spare to be taken")

@@ -37,8 +37,9 @@ bool is_same_failure(const Outage& last, const HistoryEntry& entry, const Plant&
 }
 
 bool leaves_fallback(const Outage& last, const HistoryEntry& entry) {
-  return entry.kind == HistoryEntry::moved && entry.parts.empty() && entry.purpose == Purpose::none && last.on_fallback && !last.via &&
-         entry.was_on == last.went_to && entry.plant_us - last.to_us < micros(timers::kPromise);
+  return entry.kind == HistoryEntry::moved && entry.parts.empty() && entry.purpose == Purpose::none &&
+         last.on_fallback && !last.via && entry.was_on == last.went_to &&
+         entry.plant_us - last.to_us < micros(timers::kPromise);
 }
 
 void note_cause(Outage& outage, const HistoryEntry& entry) {
