@@ -2,6 +2,7 @@
 from __future__ import annotations
 
 import asyncio
+import gc
 import itertools
 import json
 import multiprocessing
@@ -40,6 +41,7 @@ class Load:
             return sorted(itertools.chain(*pool.map(self.run_share, range(self.processes))))
 
     def run_share(self, share: int) -> list[Answer]:
+        gc.disable()  # its pauses would count as the cluster's waits
         return asyncio.run(Share(self, self.chains[share::self.processes], list(self.urls)).run())
 
 

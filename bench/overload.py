@@ -27,12 +27,22 @@ from open_loop import Answer, Load
 
 Figures = Iterator[Json]
 DECIDED = (200, 409)
+ALL_CORES = os.sched_getaffinity(0)
 
 
 def waits(answers: list[Answer], statuses: tuple[int, ...] | None = None) -> list[float]:
     """p50, p99 and the longest, in ms."""
     chosen = [answer.waited_ms for answer in answers if statuses is None or answer.status in statuses]
     return spread(chosen) if chosen else []
+
+
+def keep_off_controllers(cluster: Cluster) -> None:
+    """Linux runs a process that is woken over loopback on its waker's core, so the clients and the agents would take
+    the cores that are being measured."""
+    rest = ALL_CORES.difference(*(os.sched_getaffinity(one["pid"]) for one in cluster.manifest["controllers"]))
+    for pid in [os.getpid(), *(agent["pid"] for agent in cluster.manifest["agents"])] if rest else []:
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            os.sched_setaffinity(int(thread.name), rest)
 
 
 class Cases:
@@ -42,6 +52,7 @@ class Cases:
     @contextmanager
     def plant(self, count: int, nodes: int = 400, loaded: bool = True, cores: int = 4,
               **fields: str) -> Iterator[tuple[Cluster, list[Json]]]:
+        os.sched_setaffinity(0, ALL_CORES)
         folder = Path(tempfile.mkdtemp(dir=self.folder))
         run("generate", folder, "--edge-nodes", nodes, "--chains", count, "--seconds", 0, "--seed", self.seed)
         plant = json.loads((folder / "plant.json").read_text())
@@ -49,6 +60,7 @@ class Cases:
         chains = [{**json.loads(line)["chain"], **fields} for line in (folder / "scenario.jsonl").open()]
         with Cluster(folder, plant, agents=8, traffic=0.01) as cluster:
             hold_to_cores(cluster, cores)
+            keep_off_controllers(cluster)
             everything = [*map(own_chain, range(OWN_CHAINS)), *(chains if loaded else [])]
             for first in range(0, len(everything), 250):
                 cluster.call("POST", "/v1/changeovers", puts(everything[first:first + 250]))
