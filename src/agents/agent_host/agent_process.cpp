@@ -1,10 +1,7 @@
 #include "agent_host/agent_process.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -14,6 +11,7 @@
 #include "agent_host/carrier_thread.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "base/priority.h"
 #include "format/document.h"
 #include "format/fields.h"
 #include "net/command_socket.h"
@@ -26,19 +24,6 @@ namespace {
 constexpr Micros kComplainEvery = 10 * kSecond;
 constexpr Micros kLongestRead = micros(timers::kSwitchMargin) / 4;  // a keep-alive may be waiting to be sent
 constexpr Micros kLongestInjectedDelay = 10 * kSecond;  // all that a link carries meanwhile is kept in memory
-
-// From Linux 6.12 on, a task with a short time slice runs soon after it wakes, though it gets no greater share.
-// On a busy machine that keeps keep-alives on time. Older kernels ignore it.
-void ask_for_short_slices() {
-  struct {
-    std::uint32_t size, policy;
-    std::uint64_t flags;
-    std::int32_t nice;
-    std::uint32_t priority;
-    std::uint64_t runtime_ns, deadline_ns, period_ns;
-  } attributes{.size = sizeof attributes, .nice = getpriority(PRIO_PROCESS, 0), .runtime_ns = 300'000};
-  if (sched_getscheduler(0) == SCHED_OTHER) syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
 
 // Agents on one machine then share timer interrupts, and find the kernel's code still in the cache.
 void allow_late_timers() {
@@ -222,7 +207,7 @@ void run_agent(const AgentOptions& options) {
   for (const net::Address& controller : options.controllers) credentials.require_safe(controller);
   std::optional<net::CredentialsWatcher> watcher;
   if (credentials.tls()) watcher.emplace([credentials] { return credentials.reload(); });
-  ask_for_short_slices();
+  ask_for_short_slices(300);  // on a busy machine that keeps keep-alives on time
   allow_late_timers();
   AgentProcess(options, std::move(credentials)).run();
 }

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <unistd.h>
 #include <cstdint>
-#include <tuple>
+
+#include "base/time.h"
 
 namespace hollowmere {
 
@@ -11,6 +11,10 @@ namespace hollowmere {
 enum class Priority : std::uint8_t { normal = 0, lower = 3, background = 10 };
 
 // Once, for the calling thread. Lowering needs no privilege, so it cannot fail.
-inline void set_thread_priority(Priority priority) { std::ignore = nice(static_cast<int>(priority)); }
+void set_thread_priority(Priority priority);
+
+// For the calling thread and those that it starts. From Linux 6.12 on, a thread with a shorter time slice than the
+// running one takes its core when it wakes, though it gets no greater share. Older kernels ignore it.
+void ask_for_short_slices(Micros slice_us);
 
 }  // namespace hollowmere
