@@ -33,6 +33,10 @@ constexpr Micros kWaitForFrames = timers::kMaxLag.count() + 10 * kMillisecond;
 bool is_put(const ledger::Step& step) { return std::holds_alternative<Put>(step); }
 std::size_t count_puts(const Decide& decide) { return std::ranges::count_if(decide.steps, is_put); }
 
+Queue::Kind kind_of(const Write& write, std::size_t puts) {
+  return write.bulk ? Queue::bulk : puts > 0 ? Queue::with_puts : Queue::without_puts;
+}
+
 }  // namespace
 
 bool Admissions::Pending::is_long() const { return puts > kFewPuts || lacked_room; }
@@ -47,8 +51,7 @@ void Admissions::add(RequestId id, Write write) {
   const bool is_upkeep = decide == nullptr;
   const std::size_t puts = is_upkeep ? 0 : count_puts(*decide);
   if (!is_upkeep && !write.bulk) {
-    // A retire needs no plan and frees room, so puts are turned away first.
-    if (ready_.room((puts > 0 ? 1 : 2) * Queue::kLongestWait) <= 0) return turn_away(id, kTooFast);
+    if (ready_.room(kind_of(write, puts)) <= 0) return turn_away(id, kTooFast);
     if (write.make_room && pool_.background_wait() > Queue::kLongestWait)
       return turn_away(id, "too many requests are waiting for room to be made; try again");
   }
@@ -70,7 +73,9 @@ void Admissions::forget(Iterator entry) {
   pending_.erase(entry);
 }
 
-void Admissions::enqueue(Iterator entry, bool first) { ready_.push(entry->first, entry->second.write.bulk, first); }
+void Admissions::enqueue(Iterator entry, bool first) {
+  ready_.push(entry->first, kind_of(entry->second.write, entry->second.puts), first);
+}
 
 bool Admissions::has_work() const {
   return !ready_.empty() && context_.serving() && proposed_ * members_ < kMostProposed &&

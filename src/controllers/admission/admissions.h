@@ -48,7 +48,7 @@ class Admissions {
   // Some tens of times a second: wakes deferred requests, refuses overdue ones, and passes progress on.
   void tend();
 
-  [[nodiscard]] std::int64_t room_for_puts() const { return ready_.room(Queue::kLongestWait); }
+  [[nodiscard]] std::int64_t room_for_puts() const { return ready_.room(Queue::with_puts); }
   [[nodiscard]] std::size_t size() const { return pending_.size() + starts_.size(); }
   [[nodiscard]] const Counters& counters() const { return counters_; }
 

@@ -5,47 +5,59 @@
 #include <limits>
 #include <utility>
 
+#include "base/check.h"
+
 namespace hollowmere::admission {
 namespace {
 
 // So few are always let in, however slow the planning or the log is.
 constexpr double kFew = 64;
+// Each kind keeps a share, so that a flood of one does not stop the others. Retires get more turns than puts, so their
+// line stays empty while chains merely come and go.
+constexpr std::array kTurns{Queue::without_puts, Queue::with_puts, Queue::without_puts, Queue::with_puts,
+                            Queue::without_puts, Queue::with_puts, Queue::without_puts, Queue::bulk};
 
 }  // namespace
 
-void Queue::push(RequestId id, bool bulk, bool first) {
-  std::deque<RequestId>& queue = bulk ? bulk_ : single_;
-  first ? queue.push_front(id) : queue.push_back(id);
+void Queue::push(RequestId id, Kind kind, bool first) {
+  first ? lines_[kind].waiting.push_front(id) : lines_[kind].waiting.push_back(id);
 }
 
 RequestId Queue::pop() {
-  // Bulk writes keep a share, so that a flood of others does not stop them.
-  const bool bulk = single_.empty() || (!bulk_.empty() && ++turns_ % 4 == 0);
-  std::deque<RequestId>& queue = bulk ? bulk_ : single_;
-  const RequestId id = queue.front();
-  queue.pop_front();
-  taken_ += bulk ? 0 : 1;
-  has_emptied_ |= single_.empty();
+  CHECK(!empty());
+  const auto next_line = [this] { return &lines_[kTurns[turns_++ % kTurns.size()]]; };
+  Line* line = next_line();
+  while (line->waiting.empty()) line = next_line();
+  const RequestId id = line->waiting.front();
+  line->waiting.pop_front();
+  ++line->taken;
+  line->has_emptied |= line->waiting.empty();
   return id;
 }
 
+bool Queue::empty() const {
+  return std::ranges::all_of(lines_, [](const Line& line) { return line.waiting.empty(); });
+}
+
 void Queue::erase_if(const std::function<bool(RequestId)>& is_gone) {
-  for (auto* queue : {&single_, &bulk_}) std::erase_if(*queue, is_gone);
+  for (Line& line : lines_) std::erase_if(line.waiting, is_gone);
 }
 
 void Queue::measure(Micros now, bool serving) {
   const auto elapsed = static_cast<double>(now - std::exchange(measured_, now));
-  const auto taken = static_cast<double>(std::exchange(taken_, 0));
-  const bool has_stood = !std::exchange(has_emptied_, single_.empty()) && serving;
   const double kept = std::exp(-elapsed / kLongestWait);
-  recently_taken_ = has_stood ? recently_taken_ * kept + taken : 0;
-  recent_us_ = has_stood ? recent_us_ * kept + elapsed : 0;
+  for (Line& line : lines_) {
+    const auto taken = static_cast<double>(std::exchange(line.taken, 0));
+    const bool has_stood = !std::exchange(line.has_emptied, line.waiting.empty()) && serving;
+    line.recently_taken = has_stood ? line.recently_taken * kept + taken : 0;
+    line.recent_us = has_stood ? line.recent_us * kept + elapsed : 0;
+  }
 }
 
-std::int64_t Queue::room(Micros within) const {
-  if (recent_us_ == 0) return std::numeric_limits<std::int32_t>::max();
-  const double served = recently_taken_ / recent_us_ * static_cast<double>(within);
-  return std::llround(std::max(served, kFew)) - std::ssize(single_);
+std::int64_t Queue::room(Kind kind) const {
+  const Line& line = lines_[kind];
+  if (line.recent_us == 0) return std::numeric_limits<std::int32_t>::max();
+  return std::llround(std::max(line.recently_taken / line.recent_us * kLongestWait, kFew)) - std::ssize(line.waiting);
 }
 
 }  // namespace hollowmere::admission
