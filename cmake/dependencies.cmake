@@ -44,6 +44,6 @@ target_link_libraries(third_party INTERFACE -Wl,--start-group ${archives} ${abse
 add_library(allocator INTERFACE)
 if(NOT SANITIZE)
   find_library(jemalloc_ARCHIVE NAMES jemalloc_pic jemalloc REQUIRED)
-  target_link_libraries(allocator INTERFACE -Wl,--undefined=mallctl,--wrap=mmap ${jemalloc_ARCHIVE})
+  target_link_libraries(allocator INTERFACE -Wl,--undefined=mallctl,--wrap=mmap,--wrap=madvise ${jemalloc_ARCHIVE})
   target_sources(allocator INTERFACE ${PROJECT_SOURCE_DIR}/src/common/allocator/pages.cpp)
 endif()
