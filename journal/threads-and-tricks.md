@@ -1,0 +1,52 @@
+# Threads and tricks, measured one at a time
+
+A controller had 22 kinds of thread, and tricks that had been measured only together, or within the noise. The rule: one stays if it gains 5% of the
+rate or of a wait, on 8 cores or on 32.
+
+## How to see 5% through 20% of noise
+
+Two runs of one program differ by up to a fifth on these virtual machines, so [the earlier verdicts](splitting-the-thread.md) of "none" and "about 1 µs" said
+little. This time every trick got a switch in a shared page of memory, which a script flipped **while one cluster ran**: 22 settings in random order, 0.3 s
+each, of which the first sixth was left out. Each interval's rate is divided by the mean of the 25 around it. Two of the settings were the same, and they
+differ by 0.0 and 0.4%. The standard error of a row is 0.7 to 1.5%.
+
+The load is `hollowmere bench --part rate` at a28321f, on an idle AMD EPYC machine. On 32 cores there were 1,024 clients, three clusters and 30 intervals for
+each row: 46,400 decisions a second, a p99 of 51 ms, and 341 µs of the three controllers' time for each. On 8 cores there were 512 clients, twelve clusters and 77
+intervals: 16,600, 67 ms and 315 µs.
+
+| Switched off; the change in % | Rate, 32 cores | p99 | Rate, 8 cores | p99 | Processor time, 32 and 8 | Verdict |
+|---|---|---|---|---|---|---|
+| The courier | -4.2 | +5 | +1.9 | +1 | -2; -1 | Deleted |
+| The two readers | -2.7 | +1 | +0.9 | 0 | +2; +1 | Deleted |
+| The wrapped `operator new` | -1.8 | +3 | -1.9 | 0 | +2; +3 | Deleted |
+| The page toucher | +0.3 | 0 | -1.9 | +4 | 0; +2 | Deleted |
+| The sweeper | -0.9 | 0 | +0.7 | +1 | 0; 0 | Deleted |
+| The second archiver | +0.6 | -3 | -1.8 | +1 | 0; +4 | Deleted |
+| Half of the API's loops | +0.6 | 0 | +0.7 | +4 | 0; -2 | Deleted |
+| Three quarters of them, where there are eight | +0.9 | -10 | | | -2 | Not quite: one client may send everything to one controller |
+| Prefetch: calls, plans, proposals and starts | -1.0 | +8 | -0.1 | -2 | +2; +1 | Deleted |
+| Prefetch: the planner's routes | -0.4 | +1 | -1.7 | +11 | +2; +3 | Deleted |
+| Prefetch: the agents' news | +1.8 | -2 | -0.9 | +5 | -1; +1 | Deleted |
+| Prefetch: a status's names | -0.8 | +2 | -2.0 | +5 | +1; +3 | Deleted |
+| Prefetch: the ledger | -9.6 | +7 | -3.7 | +5 | +4; +5 | **Stays** |
+| Prefetch: the planners' copies | -4.6 | +9 | -5.6 | +8 | +10; +8 | **Stays** |
+| Prefetch: the archives | -0.5 | +2 | -4.0 | +9 | +5; +7 | **Stays**, since one archiver now does the work of two |
+| Applying the log in slices | +0.5 | -2 | +2.0 | +2 | -2; -1 | Stays, but not for speed |
+| A follower of three commits by itself | -0.1 | -1 | -0.1 | 0 | -1; 0 | Stays for real networks |
+| The first four, the second archiver and the slices | -7.4 | +10 | +5.1 | -8 | -1; -3 | |
+| All prefetches but the ledger's | -6.2 | +11 | -8.4 | +9 | +14; +14 | |
+
+The p99 of an interval is the noisier figure. Rows that can hardly touch it move it by 5 to 10%, so no verdict rests on it alone.
+One client's median wait of 1.25 ms moved by 3% at most for any of the courier, the readers, the sweeper, `operator new`, the prefetches and the commit.
+
+- **The slices** gain nothing, and the comment that said they break up convoys was wrong. They are what lets heartbeats and peers be heard during a backlog.
+- **The commit** saves a round trip, which loopback does not show. It was deleted once on such a measurement, and
+  [cost 15% on separate machines](heartbeats-by-relay.md#one-round-trip-in-each-commit).
+- **Two threads for the agents** cannot be flipped. With one, the site's burst with 1,000 agents collapsed: a p99 of 2 s against 44 to 72 ms, in one run. They stay.
+- **Huge pages** did nothing for that burst in one run. They stay on [the earlier 20%](speed.md#from-one-etcd-to-two) at saturation.
+- The archiver has taken over the sweeper's rare jobs: freeing a replaced ledger or plant, and logging verdicts. The allocator's own thread, which the page toucher started
+  in passing, is now started by name.
+- The other threads are there so that one kind of work cannot wait for another: a disk, a search, a name server. The saturated rate cannot judge them, and they were not flipped.
+  Nor were the prefetches in an agent's table and frames, which gained 23% [when they were built](agents-in-a-burst.md#the-cost-of-a-frame).
+
+A search for copied lines and unused functions in `api/` and `server/` found none worth a change.
