@@ -4,6 +4,7 @@
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
 
+#include "base/priority.h"
 #include "client/calls.h"
 
 namespace hollowmere::lab {
@@ -22,6 +23,7 @@ void note_result(Recording::Outcome& outcome, const json::value& result) {
 }
 
 void Sender::play(const std::atomic<bool>& stop) {
+  ask_for_short_slices(100);  // its own wait for a core would be taken for the cluster's
   send_due();
   client_.loop().run_until([&] { return stop || (next_ == events_.size() && lines_.empty()); });
 }

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "base/machine.h"
+#include "base/priority.h"
 #include "cli/command.h"
 #include "net/command_socket.h"
 #include "net/credentials_watcher.h"
@@ -103,6 +104,7 @@ int run_controller(const Arguments& arguments) {
   const Setup setup = read_setup(arguments);
   net::raise_open_file_limit();
   return_free_pages_in_background();
+  ask_for_short_slices(100);      // a request wakes a dozen threads in a row
   std::signal(SIGXFSZ, SIG_IGN);  // a limit on file size is then a write error, like a full disk
   net::Loop loop;
   loop.stop_on_signals();

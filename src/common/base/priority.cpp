@@ -9,7 +9,11 @@
 
 namespace hollowmere {
 
-void set_thread_priority(Priority priority) { std::ignore = nice(static_cast<int>(priority)); }
+void set_thread_priority(Priority priority) {
+  if (priority == Priority::normal) return;
+  std::ignore = nice(static_cast<int>(priority));
+  ask_for_short_slices(priority == Priority::lower ? 300 : 3 * kMillisecond);
+}
 
 void ask_for_short_slices(Micros slice_us) {
   struct {

@@ -10,7 +10,8 @@ namespace hollowmere {
 // of the core, and one in the background a tenth.
 enum class Priority : std::uint8_t { normal = 0, lower = 3, background = 10 };
 
-// Once, for the calling thread. Lowering needs no privilege, so it cannot fail.
+// Once, for the calling thread. A lower one also gets longer time slices. Lowering needs no privilege, so it cannot
+// fail.
 void set_thread_priority(Priority priority);
 
 // For the calling thread and those that it starts. From Linux 6.12 on, a thread with a shorter time slice than the
