@@ -67,5 +67,19 @@ The aim was 3 cycles, and it is missed. The chains' statuses say so beforehand: 
 so with no slack in the deadline the floor is two or three cycles of 10 ms. The rest is mostly the simulation's own: a simulated frame waits up to a tick at each agent, so after eight agents it
 may be 80 ms behind its slots, and dies in a switch that a real frame would long have passed. A fallback around a switch of a ring branches off near the source, so the whole way counts.
 
-Two cures are open, and I built neither. Passing protected frames on as they come, as on long paths, costs a wake-up for each datagram. Letting the keeping node send again what had passed the
-switch by its virtual time would be true to a real network, but it only changes what the simulation counts. A chain that must not lose more can ask for `survival_us`.
+### The two cures
+
+Both were built later. The same plant ran on one busy machine with 156 agents, and the same three switches were stopped, for about 2,100 crossings.
+
+| | Cycles lost in all | The most by one chain | The agents' cores, with no fault |
+|---|---|---|---|
+| Neither | 115 | 6 | 9.4 |
+| Protected frames are passed on as they come, as on long paths | 18 | 2 | 14.9 |
+| **The keeping node makes up for frames that had passed the switch by their own time** | 10 | 1 | 8.6 |
+
+The first is one more condition for `Flow::is_long`, and costs a wake-up for each datagram. The second costs nothing until a link is silent. The notice says when the link last worked. A kept frame whose
+last slot in the failed part had ended by then is sent on in the turn that it would have had, if it can still have been waiting for ticks. **That is no quicker switch.** It removes a loss that only simulated frames
+have, and does nothing for real ones. I trust it because the first cure, which really moves the frames in time, loses about as few. What is left is the floor above, which a unit test now holds to the cycle.
+`gap_us` still allows for the ticks, since the ledger's old entries depend on it.
+
+RING

@@ -72,6 +72,19 @@ and after eight with the leader, but later after a switch (102 to 134 against 80
 take about 17 ms to gather, and each round waits some 5 ms for the last one's commit. That is the price of one result for every order of reports.
 Planning the next round while the last commits would win back part of it.
 
+**Forty nodes in 110 ms were not reached.** The aim leaves about 18 ms for planning: a chain loses up to 25 ms of frames that were on their way, 47 go to detection, and some 20 to two commits, the
+installation and the next release. An area's 340 chains took the repair thread 45 to 85 ms on a busy machine, with no function above 8%. They all leave by the same uplinks for the same nearest nodes, so drafts made apart collide.
+
+| Three or five areas each, at a load of 66 to 75 | Drafts that were planned again in the merge | Outage p50 and p99, ms |
+|---|---|---|
+| As it is, one group for each zone | None, or 70% where several zones are hit | 130 and 170 |
+| Four groups for each zone | 65 to 90% | 130 and 170 |
+| Each preferring its own share of the nodes, in one large round | 10 to 60% | 110 and 180 |
+| The same, grouped by the source's switch | 15 to 50% | 110 and 170 |
+| And a draft that lost is the hint for its next search | 30 to 80% | 130 and 200 |
+
+Shares gain 20 ms at the median, and nothing for the worst area, whose links run out first. None was kept. Reaching the aim needs a search that is three times quicker on crowded links, or `protection: edge`.
+
 **`what-if`** was wrong because it went straight to the verdict, while the real chains had been placed beside their old grants. It now takes
 the same three steps. Against real failures it named the same chains for 46 of 46 parts of the mill, and for 60 of 60 random parts of a full
 steelworks (414 revoked), at a load average of 30 to 60. For the switch in the table above it foretold 264 and 260 were revoked, not all the
