@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <utility>
 
 #include "model/timers.h"
 #include "protocol/grants.h"
@@ -38,10 +39,10 @@ void LinkNotices::receive(const protocol::LinkNotice& notice, const Moment& now)
   if (found == failure.responses.end() || is_repeat(notice.defect, found->second.last, now)) return;
   Response& response = found->second;
   response.last = notice.defect;
-  absl::erase_if(response.switches, [&](const auto& each) {
-    const auto& [one, clearance] = each.second;
+  absl::erase_if(response.switches, [&](auto& each) {
+    auto& [one, clearance, made_up_for_us] = each.second;
     if (!one.apply(grants_, dataplane_, notice.defect, now)) return true;
-    if (one.has_reserve && notice.defect.until_us - notice.heard_us < micros(timers::kMaxLag))
+    if (one.has_reserve && std::exchange(made_up_for_us, notice.heard_us) != notice.heard_us)
       dataplane_.make_up(one.fallback, clearance, notice.heard_us, now);
     return false;
   });
@@ -85,7 +86,7 @@ void LinkNotices::follow(Failure& failure, const GrantTable::Entry& entry, const
   if (grants_.has_node(entry.path[at.place])) {
     Response& response = failure.responses[at.link];
     for (const Switch& each : switching.switches)
-      response.switches.insert_or_assign(each.fallback, std::pair(each, failed.clearance()));
+      response.switches.insert_or_assign(each.fallback, Takeover{each, failed.clearance()});
     for (const Switching::Upstream& next : switching.upstream) response.upstream.insert(next.link);
   }
   for (const Switching::Upstream& next : switching.upstream) follow(failure, entry, failed, next);

@@ -26,9 +26,14 @@ class LinkNotices {
   [[nodiscard]] bool is_learning() const;
 
  private:
+  struct Takeover {
+    Switch turn;
+    dataplane::Clearance clearance;
+    Micros made_up_for_us = -kNever;  // the notice's `heard_us`
+  };
   // Of one node, to a notice that comes over one of its links.
   struct Response {
-    absl::btree_map<GrantId, std::pair<Switch, dataplane::Clearance>> switches;  // by fallback
+    absl::btree_map<GrantId, Takeover> switches;  // by fallback
     absl::btree_set<ResourceIndex> upstream;
     protocol::Defect last{.until_us = -kNever};
   };

@@ -197,7 +197,8 @@ class Forwarder {
 
   bool send_from(Flow& fallback, Kept& kept, Micros known_us, const Moment& now) {
     protocol::Frame& frame = frame_in(kept.input.message);
-    if (is_stopped(fallback.legs[kept.hop].node) ||
+    const SimulatedNode* node = fallback.legs[kept.hop].node;
+    if (is_stopped(node) || known_us + node->skew_us > kept.turn.until_us ||
         !place_in_budget(fallback, on_hop(frame, kept.hop), known_us, timing_.slot_us))
       return false;
     frame.urgency = fallback.urgency;

@@ -15,7 +15,7 @@ namespace hollowmere::dataplane {
 namespace {
 
 constexpr std::int32_t kMostSlots = 1 << 16;  // more than any hyperperiod has
-constexpr std::int32_t kStretch = 16;         // slots
+constexpr std::int32_t kStretch = 4;          // slots
 constexpr Micros kConfirmed = 128;
 constexpr Micros kAvoidsFarNode = 64;
 
@@ -275,12 +275,9 @@ const std::vector<std::int64_t>& ReserveArbiter::booked_on(ResourceIndex index) 
 }
 
 bool ReserveArbiter::Claim::meets(Slots slots) const {
-  const auto repeats_within = [&](std::int64_t first, std::int64_t count) {
-    return ceil_div(slots.first + 1 - first - count, period) < ceil_div(slots.end - first, period);
-  };
-  return std::ranges::any_of(need, [&](const Need& one) { return repeats_within(one.run.first, one.run.count); }) ||
-         std::ranges::any_of(seats,
-                             [&](const TakenSeat& one) { return repeats_within(one.first, one.seat->lengths.back()); });
+  return std::ranges::any_of(budget, [&](const Run& run) {
+    return ceil_div(slots.first + 1 - run.first - run.count, period) < ceil_div(slots.end - run.first, period);
+  });
 }
 
 absl::InlinedVector<ReserveArbiter::Rival, 8> ReserveArbiter::rivals_of(const Claim& own, ResourceIndex index,
@@ -288,18 +285,19 @@ absl::InlinedVector<ReserveArbiter::Rival, 8> ReserveArbiter::rivals_of(const Cl
   const Resource& resource = resources_[index];
   std::vector<Claim*> nearby;
   std::int64_t last = -1;
+  ++searches_;
   for (std::int64_t slot = wanted.first; slot < wanted.end; ++slot) {
     const std::int64_t stretch = modulo(slot, hyperperiod()) / kStretch;
     if (std::exchange(last, stretch) == stretch) continue;
-    nearby.insert(nearby.end(), resource.by_stretch[stretch].begin(), resource.by_stretch[stretch].end());
+    for (Claim* claim : resource.by_stretch[stretch]) {
+      if (std::exchange(claim->search, searches_) != searches_) nearby.push_back(claim);
+    }
   }
-  std::ranges::sort(nearby, {}, &Claim::grant);
-  nearby.erase(std::ranges::unique(nearby).begin(), nearby.end());
   absl::InlinedVector<Rival, 8> rivals;
   for (Claim* claim : nearby) {
     Claim& other = *claim;
-    update(other, index);
     if (&other == &own || !other.meets(wanted)) continue;
+    update(other, index);
     Rival rival{&other};
     const Flow* flow = !other.outranked && other.rank() > own.rank() ? flows_.find(other.grant) : nullptr;
     if (flow != nullptr) rival.first_until_us = std::min(other.until_us, flow->until_us);

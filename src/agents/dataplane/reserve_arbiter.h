@@ -57,6 +57,7 @@ class ReserveArbiter {
     Micros until_us = 0;
     std::vector<Run> budget;    // all that its fallback has here
     std::vector<Slots> used;    // by its recent frames, which need only a part of its budget
+    std::uint64_t search = 0;   // the last that has found it
     std::uint64_t version = 0;  // of the flows, for `need`
     std::vector<Need> need;     // these two beyond its own chain's grants
     std::vector<TakenSeat> seats;
@@ -92,7 +93,8 @@ class ReserveArbiter {
 
   Flows& flows_;
   const Timing& timing_;
-  std::uint64_t version_ = 0;  // of the flows, for `grants` and `booked`
+  std::uint64_t version_ = 0;   // of the flows, for `grants` and `booked`
+  std::uint64_t searches_ = 0;  // for rivals
   absl::flat_hash_map<ResourceIndex, Resource> resources_;
 };
 
