@@ -263,8 +263,6 @@ TEST_F(Sessions, GetsInLineAtOneRestartedControllerBeforeTheNextUntilOneAnswers)
   controllers[first].offer = Offer::none;
   run(3ms);
   EXPECT_EQ(lines(), 5);
-  // It has left the second line, and joined it again behind those who still wait for their first answer.
-  EXPECT_EQ(std::ranges::count(controllers, 3, &Controller::hellos), 1);
 }
 
 TEST_F(Sessions, NothingPassesDuringACutAndNoConnectionOutlivesIt) {

@@ -76,7 +76,6 @@ bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message)
   if (const auto* ack = std::get_if<protocol::Ack>(&message)) {
     if (ack->offer > Offer::follower) throw DecodeError("an offer is unknown");
     has_newcomer_ |= !line.said;
-    if (!is_heard()) leave_other_lines(controller);
     line.said = ack->offer;
     line.asked = false;
     return controller == own_;
@@ -102,13 +101,6 @@ bool Session::is_heard() const {
 bool Session::expects_crowd(HostTime now) const {
   const auto waits = [&](const Line& line) { return line.open && now - line.opened_at > timers::kTick; };
   return had_table_ && !is_heard() && std::ranges::any_of(lines_, waits);
-}
-
-// It dials them again at once, and so goes behind the agents that no controller has heard yet.
-void Session::leave_other_lines(std::uint32_t answering) {
-  for (std::uint32_t controller = 0; controller < lines_.size(); ++controller) {
-    if (controller != answering) failed(controller, kLongAgo);
-  }
 }
 
 void Session::failed(std::uint32_t controller, HostTime now) {

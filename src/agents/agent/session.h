@@ -74,7 +74,6 @@ class Session {
   [[nodiscard]] bool is_worth_asking(const Line& line, bool preferred) const;
   [[nodiscard]] Duration stretched(Duration duration) const;
   [[nodiscard]] bool is_heard() const;
-  void leave_other_lines(std::uint32_t answering);
   [[nodiscard]] bool gives_head_start(HostTime now) const;
   void dial(HostTime now, Output& output);
   void choose(HostTime now);
