@@ -152,7 +152,8 @@ def live(binary: Path, plant: Json, load: list[Json], faults: list[Json]) -> tup
           harness.Cluster(Path(folder), plant) as cluster):
         cluster.replay(load)
         before = cluster.get("/v1/ledger")
-        cluster.replay(faults)
+        save(Path(folder), plant, faults)
+        cluster.cli("replay", Path(folder) / "scenario.jsonl", timeout=faults[-1]["at_ms"] / 1_000 + 60, expect=None)
         lost, revision, since = lost_cycles(cluster), None, time.monotonic()
         while time.monotonic() < since + AT_REST_S:
             if revision != (revision := cluster.get("/v1/chains?limit=1")["revision"]):

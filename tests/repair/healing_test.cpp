@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "fixture.h"
+#include "ledger/home.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -133,6 +134,19 @@ TEST_F(Healing, AHigherPriorityIsReadmittedIntoTheHomeOfALowerOne) {
   live_for(kSecond);
   EXPECT_EQ(grants("high"), on(kEdgeA));
   EXPECT_EQ(state("low"), State::revoked);
+}
+
+// A chain that came home to both would lose the first, and might be sent home again for ever.
+TEST_F(Healing, AFallbackThatIsBeingReplacedIsNoPartOfAHome) {
+  run_protected("a", kEdgeA, 5);
+  Chain before = *ledger.find("a");
+  Holding& newer = before.grants.emplace_back(Holding(before.grants.back()));
+  ++newer.id;
+  newer.grant = std::make_shared<const Grant>(*newer.grant);
+  Chain after = before;
+  after.protection_missing = true;
+  note_home(before, after);
+  EXPECT_THAT(after.home, ::testing::ElementsAre(before.grants.front().grant, newer.grant));
 }
 
 TEST_F(Healing, AHomeOutlastsASnapshotButNotANewSpec) {

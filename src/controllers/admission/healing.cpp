@@ -5,6 +5,7 @@
 
 #include "admission/make_room.h"
 #include "admission/shuffle.h"
+#include "ledger/home.h"
 #include "model/protection.h"
 
 namespace hollowmere::admission {
@@ -136,7 +137,7 @@ class Search {
   [[nodiscard]] Micros gap_of(const Mover& mover, const Grants& place) const {
     if (mover.chain->spec->protection == Protection::none || place.empty()) return 0;
     std::vector<const Grant*> all;
-    std::ranges::transform(place, std::back_inserter(all), &GrantPtr::get);
+    std::ranges::transform(ledger::lasting(place), std::back_inserter(all), &GrantPtr::get);
     return exposure_of(*tables_.plant, *mover.chain->spec, all).gap_us;
   }
 

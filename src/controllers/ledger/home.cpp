@@ -16,6 +16,20 @@ bool is_hurt(const Chain& chain) {
          chain.standby_missing || chain.degraded || !chain.without.empty();
 }
 
+std::vector<GrantPtr> lasting(std::span<const GrantPtr> grants) {
+  std::vector<GrantPtr> kept;
+  for (std::size_t index = 0; index < grants.size(); ++index) {
+    const auto is_covered_later = [&](PartIndex part) {
+      return std::ranges::any_of(grants.subspan(index + 1), [&](const GrantPtr& later) {
+        return std::ranges::binary_search(later->covers, part);
+      });
+    };
+    if (!grants[index]->is_fallback() || !std::ranges::all_of(grants[index]->covers, is_covered_later))
+      kept.push_back(grants[index]);
+  }
+  return kept;
+}
+
 std::vector<GrantPtr> place_of(const Chain& chain) {
   std::vector<GrantPtr> place;
   for (const Holding& holding : chain.grants) {
@@ -24,7 +38,7 @@ std::vector<GrantPtr> place_of(const Chain& chain) {
         (holding.id == best.id || holding.twin == best.id || holding.id == best.twin))
       place.push_back(holding.grant);
   }
-  return place;
+  return lasting(place);
 }
 
 bool is_same_place(std::span<const GrantPtr> one, std::span<const GrantPtr> other) {

@@ -13,7 +13,9 @@ namespace hollowmere::ledger {
 // It is out of service, or lacks something.
 bool is_hurt(const Chain& chain);
 
-// Its best grant, and then the twins and fallbacks of that. Empty if it has none.
+// Those that a chain would keep of them: a fallback goes once later ones cover all that it does.
+std::vector<GrantPtr> lasting(std::span<const GrantPtr> grants);
+// Its best grant, and then the lasting twins and fallbacks of that. Empty if it has none.
 std::vector<GrantPtr> place_of(const Chain& chain);
 // Whether they have the same ways and slots, in whatever order.
 bool is_same_place(std::span<const GrantPtr> one, std::span<const GrantPtr> other);
