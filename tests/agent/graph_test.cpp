@@ -52,7 +52,10 @@ class Graphs : public testing::TestWithParam<bool> {
     add(link_resource(5, false), 5, made_by(0), {5});
     add(link_resource(left, true), 6, made_by(0), {4});
     add(link_resource(0, true), 7, made_by(0), {7});
-    if (is_fallback) grant.covers = {node_part(kEdge1)};
+    if (is_fallback) {
+      grant.covers = {node_part(kEdge1), link_part(1), link_part(2)};
+      std::ranges::sort(grant.covers);
+    }
     grant.kept_at = is_fallback ? 2 : 0;
     bind_to_chain(grant, spec);
     Holding holding{is_fallback ? 2U : 1U, 1, std::make_shared<Spec>(spec), std::make_shared<Grant>(grant)};
@@ -188,6 +191,24 @@ TEST_P(Graphs, AStageThatIsTooSlowForOneBranchOnlyHasFailedToo) {
 
 TEST_P(Graphs, AFallbackTakesTheFramesThatTwoNodesHaveKept) {
   admit({.protection = Protection::edge});
+  silence(kEdge1, {.nodes = {"edge1"}}, kSecond);
+  EXPECT_THAT(misses(), Each(0));
+}
+
+TEST_P(Graphs, AFallbackAroundADeadNodeComesBeforeOneAroundItsLinkOnly) {
+  admit({.protection = Protection::edge});
+  Way way{.id = 3, .generation = 3, .chain = "d", .release_us = 250, .deadline_us = 10 * kPeriod, .priority = 9};
+  way.protection = Protection::edge;
+  rig.admit(way);
+  std::tie(way.id, way.edge) = std::pair(4, kEdge2);
+  Install rival = changed(way.install(rig.plant_time()), [](Grant& grant, Spec& /*spec*/) {
+    for (Hop& hop : std::span(grant.hops).subspan(1)) hop.runs.front().first += 4 * 80 + 2;
+    grant.covers = {link_part(1)};
+    grant.kept_at = 1;
+  });
+  rival.holding.twin = 3;
+  rig.send(rival);
+  rig.run(100 * kMs);
   silence(kEdge1, {.nodes = {"edge1"}}, kSecond);
   EXPECT_THAT(misses(), Each(0));
 }

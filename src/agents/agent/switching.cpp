@@ -52,7 +52,9 @@ bool FailedHop::add_switches(PlaceIndex place, Switching& out) const {
     for (const auto& [fallback, keepings] : ways) {
       const auto is_here = [&](const protocol::Keeping& one) { return one.needs_notice && one.twin_place == place; };
       if (std::ranges::none_of(keepings, is_here)) continue;
-      out.switches.push_back({fallback->holding.id, entry_.holding.id, avoids_far_node, has_reserve});
+      // A second reason must not take the place of the better one.
+      if (std::ranges::count(out.switches, fallback->holding.id, &Switch::fallback) == 0)
+        out.switches.push_back({fallback->holding.id, entry_.holding.id, avoids_far_node, has_reserve});
       // One that is still loading may be the successor of one that is ready further upstream.
       // And a graph's may be kept at further places.
       found |= fallback->holding.phase != Phase::installing && keepings.size() == 1;
