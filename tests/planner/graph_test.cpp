@@ -66,6 +66,8 @@ TEST(Graphs, ASecondGrantForRealCamerasHasThePhaseOfTheFirst) {
   };
   planner.book(grant_with({.release_us = 3'700}));
   EXPECT_EQ(grant_with({})->release_us, 3'700);
+  EXPECT_EQ(grant_with({.replaces = grant_with({})})->release_us, 3'700);
+  EXPECT_NE(grant_with({.is_out = true})->release_us, 3'700);
   EXPECT_NE(grant_with({.is_new_spec = true})->release_us, 3'700);
 }
 

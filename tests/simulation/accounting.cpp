@@ -73,12 +73,14 @@ class Accounting {
       const Micros until = sent.at + kLongestWait;
       const auto is_served = [&](const Sink& sink) {
         return has_word_of(heard[sink.node], sent) || has_stand_in(log, heard[sink.node], sent) ||
+               (may_be_out_of_phase(sent) && has_heard_of_its_period(log, heard[sink.node], sent)) ||
                breakdowns_.was_broken(sink.node, sent.at - kLongestWait, until);
       };
       // For a source that cannot know it, a chain that has let go of its programs is as good as over.
       const auto has_let_go = [&](const Chain& chain) {
         return from + kLongestWait < sent.at && !chain.spec->attached && chain.duty &&
-               chain.duty->generation == chain.generation && chain.duty->from_us <= sent.instance_us;
+               chain.duty->generation == chain.generation &&
+               (chain.due_us != 0 ? chain.due_us : chain.duty->from_us) <= sent.instance_us;
       };
       const auto is_settled = [&](const Chain& chain) {
         return has_let_go(chain) || std::ranges::all_of(sinks_of(*chain.spec), is_served) ||
@@ -144,6 +146,20 @@ class Accounting {
       }
       return heard.contains(other.instance_us) && latest != nullptr && latest->from_us <= first_us &&
              is_source_of(*latest->spec, sent) != is_source_of(*latest->spec, other);
+    });
+  }
+
+  // A graph's cameras hear one by one of the repair that ends its outage, and one that is out of touch hears nothing.
+  [[nodiscard]] bool may_be_out_of_phase(const Frame& sent) const {
+    const auto is_out = [](const Chain& chain) { return chain.state != State::running; };
+    const Micros from = breakdowns_.last_in_touch(*plant_.find_node(sent.node), sent.at);
+    return from < sent.at || had_status(sent.at - kLongestWait, sent.at, is_out);
+  }
+
+  // A sink hears once for each period, and by one name.
+  [[nodiscard]] bool has_heard_of_its_period(const Programs::Log& log, const Heard& heard, const Frame& sent) const {
+    return std::ranges::any_of(log.sent, [&](const Frame& other) {
+      return other.node != sent.node && heard.contains(other.instance_us) && are_of_one_period(sent, other);
     });
   }
 

@@ -55,6 +55,23 @@ std::vector<attachment::Origin> origins_of(const Flow& flow, std::size_t stage, 
   return origins;
 }
 
+// While a repair changes the phase, one camera may have had its turn in the old and another in the new. A join runs on
+// the instance that most of its inputs are of, and does without the others. Returns how many those are.
+std::size_t keep_one_instance(Message& message, std::span<Message> inputs) {
+  const auto count_of = [&](Micros taken_us) {
+    return std::ranges::count_if(inputs,
+                                 [&](const Message& one) { return one.is_alive() && one.label.taken_us == taken_us; });
+  };
+  Micros& taken_us = message.label.taken_us;
+  for (const Message& input : inputs) {
+    if (count_of(input.label.taken_us) > count_of(taken_us)) taken_us = input.label.taken_us;
+  }
+  for (Message& input : inputs) {
+    if (input.is_alive() && input.label.taken_us != taken_us) input.drop(Fate::no_grant);
+  }
+  return count_of(taken_us);
+}
+
 }  // namespace
 
 void Calls::call_source(const Flow& flow, Message message, Micros finish_us, const Moment& now) {
@@ -71,6 +88,8 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
     const auto leads_here = [&](const Flow::Place& place) { return std::ranges::count(place.next, hop) > 0; };
     inputs.emplace_back(message).label.frame.hop = std::ranges::find_if(flow.places, leads_here) - flow.places.begin();
   }
+  if (inputs.size() > 1 && keep_one_instance(message, inputs) < flow.legs[hop].needed)
+    return answered_.emplace_back(Answered{std::move(message)}).message.drop(Fate::no_grant);
   const std::size_t stage = stage_of(flow.places[hop + 1].message);
   std::vector<attachment::Origin> origins = origins_of(flow, stage, inputs);
   const auto first = std::ranges::find(origins, Cause::none, &attachment::Origin::cause);

@@ -29,6 +29,7 @@ struct PlanOptions {
   GrantPtr mends;
   bool must_gain = false;
   bool is_new_spec = false;  // its sources switch to it at one instance, so it may have any phase
+  bool is_out = false;       // no grant of its spec delivers, so it may have any phase too
   bool explain = true;       // false: every refusal is a plain no_room, which is much quicker
 
   // Hints for planners that race. They change where the search looks first, never whether a chain is admitted.
@@ -40,6 +41,10 @@ struct PlanOptions {
 // Proven grants that fit together, to be booked in this order: a grant, its standby or second copy if the spec asks for
 // one, and its fallbacks. With a twin, only the standby; with `protects`, only what is to be added.
 using Plan = std::variant<std::vector<GrantPtr>, Refusal>;
+
+// Each real camera starts a second grant when it hears of it. With two phases, a join would get frames of different
+// times. So such a graph changes its phase only with its spec, or when it is out.
+inline bool keeps_its_phase(const Spec& spec) { return spec.attached && !spec.other_sources.empty(); }
 
 // Chooses nodes, routes and slots against its own picture of what is booked. Not thread-safe: each thread has one.
 // It reads no clock, and a plan depends on what is booked and closed but not on how that came about.
