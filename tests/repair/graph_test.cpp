@@ -144,6 +144,47 @@ TEST_P(GraphTest, ATimedChangeGoesWithoutAnEndOnlyWhileThatIsAway) {
   EXPECT_FALSE(chain()->hindrance);
 }
 
+TEST_P(GraphTest, ATimedChangeTakesAnEndBackInItsLastSecond) {
+  Spec next = *chain()->spec;
+  next.stages.back().out_bytes = 32;
+  const auto grants = analysis::copy_grants(ledger.plant(), next, grants_of(*chain()));
+  const Instant at{10 * kSecond, 10 * kSecond};
+  leader.apply({Decide{.steps = {Put{.spec = share(next), .grants = grants}}, .plant_version = 1, .at = at}});
+  judge(kDisplay, Condition::failed);
+  settle();
+  leader.pass(at.plant_us - ledger.tables().time_us - 950 * kMillisecond);
+  judge(kDisplay, Condition::healthy);
+  settle();
+  EXPECT_TRUE(is_ready_to_switch(*chain()));
+  leader.pass(100 * kMillisecond);
+  EXPECT_EQ(*chain()->spec, next);
+  EXPECT_EQ(chain()->state, State::running);
+  EXPECT_THAT(chain()->without, IsEmpty());
+}
+
+TEST_P(GraphTest, TakesAnEndBackWhileItsTimedChangeHasNoPlace) {
+  Spec next = chain_spec("strip", 1'000);
+  next.stages[0].on = {kEdgeD};
+  const auto grants = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(next));
+  const Instant at{3'600 * kSecond, 3'600 * kSecond};
+  leader.apply({Decide{.steps = {Put{.spec = share(next), .grants = grants}}, .plant_version = 1, .at = at}});
+  for (const NodeIndex node : {kEdgeD, kDisplay}) judge(node, Condition::failed);
+  settle();
+  ASSERT_TRUE(chain()->hindrance);
+  judge(kDisplay, Condition::healthy);
+  settle();
+  EXPECT_THAT(chain()->without, IsEmpty());
+}
+
+TEST_P(GraphTest, TakesAnEndBackWhileADrainWaitsForIt) {
+  leader.apply({SetMode{{link_part(link_to(kPlc))}, Mode::draining}});
+  judge(kDisplay, Condition::failed);
+  settle();
+  judge(kDisplay, Condition::healthy);
+  settle();
+  EXPECT_THAT(chain()->without, IsEmpty());
+}
+
 TEST_P(GraphTest, ShedsNothingForADrain) {
   leader.apply({SetMode{{link_part(link_to(kDisplay))}, Mode::draining}});
   settle();
@@ -246,6 +287,18 @@ TEST_F(TornGraph, IsNotRevokedForAStageThatItCanSpare) {
   judge_all({kEdgeA}, Condition::failed);
   EXPECT_EQ(state("strip"), State::running);
   EXPECT_THAT(without(), ElementsAre(kCamera));
+}
+
+TEST_F(TornGraph, IsNotProtectedByAFallbackThatServesOnlyItsOtherSink) {
+  leader.apply({SetMode{{node_part(kEdgeC)}, Mode::cordoned}});
+  Spec spec = chain_spec("strip");
+  spec.protection = Protection::edge;
+  spec.other_sinks = {{kDisplay, sent_by(kCamera)}};
+  run(spec, spec);
+  ASSERT_FALSE(ledger.find("strip")->protection_missing);
+  judge_all({is_on(kEdgeA) ? kEdgeB : kEdgeA}, Condition::failed);
+  EXPECT_TRUE(ledger.find("strip")->protection_missing);
+  EXPECT_EQ(ledger.find("strip")->grants.size(), 1U);
 }
 
 TEST_F(TornGraph, ComesBeforeALowerPriorityIfItHasLostASink) {

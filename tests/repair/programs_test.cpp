@@ -208,6 +208,44 @@ TEST_F(Programs, AnOldGrantThatWorksIsNotGivenUpForTheRepairOfANewSpec) {
   EXPECT_TRUE(ledger.find("a")->failed_change);
 }
 
+TEST_F(Programs, AGraphOfTwoCamerasComesBackAtAnInstantThatBothAreTold) {
+  Spec spec = attached("a");
+  spec.readmit = true;
+  spec.other_sources = {{kPlc, 100}};
+  attach(kEdgeA);
+  attach(kPlc, "a", 1, ProgramRole::source);
+  run(spec);
+  lose(kEdgeA, Condition::failed);
+  ASSERT_EQ(state("a"), State::revoked);
+  attach(kEdgeA);
+  leader.mend();
+  ASSERT_EQ(state("a"), State::admitted);
+  EXPECT_EQ(ledger.find("a")->grants.front().tenure, Tenure::in_line);
+}
+
+TEST_F(Programs, AGraphRunsOnWithoutAProgramThatItCanSpareOnTheNodeOfItsJoin) {
+  Spec spec = attached("a");
+  spec.stages = {{.wcet_us = 1'000, .out_bytes = 64, .program = "find"},
+                 {.wcet_us = 1'000, .program = "fuse", .from = {sent_by(kCamera), made_by(0)}, .min_inputs = 1}};
+  for (const char* program : {"find", "fuse"}) attach(kEdgeA, program);
+  run(spec);
+  lose(kEdgeA, Condition::failed);
+  EXPECT_EQ(state("a"), State::running);
+  EXPECT_THAT(ledger.find("a")->without, ElementsAre(kCamera));
+}
+
+TEST_F(Programs, TwoCamerasGetTheNoticeOfATimedChangeForANewSpec) {
+  Spec spec = attached("a");
+  spec.other_sources = {{kPlc, 100}};
+  attach(kEdgeA);
+  attach(kPlc, "a", 1, ProgramRole::source);
+  run(spec);
+  spec.bytes += 1;
+  leader.apply({decide(spec)});
+  leader.apply({Started{"a", ledger.find("a")->grants.front().id, ledger.tables().time_us}});
+  EXPECT_GE(ledger.find("a")->handover_us, ledger.tables().time_us + kSecond);
+}
+
 TEST_F(Programs, AGraphLeavesAProgramThatFailsOnItsFramesAlone) {
   Spec spec = attached("a");
   spec.deadline_us = 80'000;

@@ -88,15 +88,14 @@ Remnant remnant_of(const Spec& spec, std::span<const NodeIndex> lost, std::span<
 }
 
 Remnant remnant_of(const Plant& plant, const Spec& spec, const Grant& grant,
-                   absl::FunctionRef<bool(PartIndex)> is_dead) {
+                   absl::FunctionRef<bool(const WalkedHop&)> is_dead) {
   const Walk hops = walk(spec, grant);
   std::vector<bool> passes(hops.size());
   absl::InlinedVector<StageInput, 16> come;
   for (const WalkedHop& hop : hops) {
     const std::size_t inputs = std::ranges::count_if(hop.after(), [&](HopIndex before) { return passes[before]; });
-    passes[hop.index] = inputs >= (hop.is_job() ? inputs_needed(spec, hop.stage()) : hop.after().size()) &&
-                        !is_dead(part_of(hop.resource)) && !is_dead(node_part(plant.from(hop.resource))) &&
-                        !is_dead(node_part(plant.to(hop.resource)));
+    passes[hop.index] =
+        inputs >= (hop.is_job() ? inputs_needed(spec, hop.stage()) : hop.after().size()) && !is_dead(hop);
     for (const HopIndex before : hop.after()) {
       if (hop.is_job() && passes[before]) come.push_back({hop.stage(), hops[before].message});
     }

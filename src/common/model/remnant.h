@@ -35,9 +35,9 @@ struct Remnant {
 // `cut` are inputs that have no way, though their messages may reach others.
 Remnant remnant_of(const Spec& spec, std::span<const NodeIndex> lost = {}, std::span<const StageInput> cut = {});
 
-// What a grant still delivers while the parts that `is_dead` names carry nothing.
+// What a grant still delivers while the hops that `is_dead` names carry nothing.
 Remnant remnant_of(const Plant& plant, const Spec& spec, const Grant& grant,
-                   absl::FunctionRef<bool(PartIndex)> is_dead);
+                   absl::FunctionRef<bool(const WalkedHop&)> is_dead);
 
 // One path of a graph, as a chain by itself.
 struct Line {

@@ -147,6 +147,8 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
   }
   if (const auto trial = ledger::cut_short(*before, after)) {
     for (const Duty& duty : duties_of(trial->duty)) {
+      // A chain that has never run counts nothing. But a sink that it is without has yet to hear of its frames.
+      if (!before->duty && std::ranges::count(before->without, duty.sink) == 0) continue;
       const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, true, 0, true}; };
       const auto cut = [&] { return protocol::EndDuty{after.id(), duty.generation, trial->until_us}; };
       tell_hosts({&duty.sink, 1}, begin, hold, now);

@@ -6,6 +6,7 @@
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
 #include "ledger/roster.h"
+#include "ledger/timed.h"
 #include "model/graph.h"
 #include "model/timers.h"
 
@@ -67,8 +68,8 @@ bool is_news(const Chain& chain, const Holding& holding, const Started& started)
 
 std::optional<CutTrial> cut_short(const Chain& before, const Chain& after) {
   const auto tried = std::ranges::find(before.grants, Tenure::on_trial, &Holding::tenure);
-  if (tried == before.grants.end() || !before.duty || after.duty || !before.spec->attached || before.awaits_source)
-    return std::nullopt;
+  if (tried == before.grants.end() || after.duty || !before.spec->attached || before.awaits_source) return std::nullopt;
+  if (!before.duty && !after.over()) return std::nullopt;
   Chain passed = before;
   passed.due_us = *std::exchange(passed.handover_us, std::nullopt);
   Holding started = *tried;
@@ -86,7 +87,10 @@ void begin_trial(const Tables& tables, Chain& chain) {
   const auto old = std::ranges::find_if(chain.grants, [&](const Holding& one) { return is_releasing(chain, one); });
   const Spec& old_spec = old != chain.grants.end() ? *old->spec : *chain.spec;
   const bool hear_in_turn = has_other_source(old_spec, *chain.spec);
-  const Micros at_us = next_instant(tables, old_spec, *chain.spec, hear_in_turn ? kTimeToHear : 0);
+  // A join lacks the frames of a camera that hears late, so each gets the time to leave a controller that lags.
+  const bool hear_together = old != chain.grants.end() && !chain.spec->other_sources.empty();
+  const Micros more_us = hear_together ? kLeastNotice - kTimeToHear : hear_in_turn ? kTimeToHear : 0;
+  const Micros at_us = next_instant(tables, old_spec, *chain.spec, more_us);
   // A timed change that comes first supersedes it.
   if (chain.timed && at_us >= chain.next().at.plant_us) return;
   chain.handover_us = at_us;
@@ -101,6 +105,11 @@ void release_old_sources(const Tables& tables, Chain& chain, Micros switched_us)
 void mark_instants(const Tables& tables, Chain& chain) {
   const Micros timed_us = chain.timed ? timed_instant(chain) : 0;
   chain.awaits_source &= is_on_trial(chain);
+  Micros back_us = 0;  // when a spec that has been taken back stops
+  for (const Holding& holding : chain.grants) {
+    if (holding.generation > chain.generation && tables.has_rules_of(kRelease030))
+      back_us = std::max(back_us, holding.until_us);
+  }
   for (Holding& holding : chain.grants) {
     const bool is_draining = holding.phase == Phase::draining;
     const bool is_new = holding.generation == chain.generation;
@@ -110,6 +119,7 @@ void mark_instants(const Tables& tables, Chain& chain) {
     holding.tenure = !chain.handover_us || !is_new ? Tenure::own
                      : is_on_trial(chain)          ? Tenure::on_trial
                                                    : Tenure::in_line;
+    if (is_new && back_us > tables.time_us && holding.from_us == 0) holding.from_us = back_us;
     if (!is_on_trial(chain)) continue;
     if (is_new) {
       holding.from_us = *chain.handover_us;

@@ -56,10 +56,16 @@ struct Need {
   // A sink gets nothing, so it has a displaced chain's turn, and its right to a lower priority's new place.
   [[nodiscard]] bool is_outage() const { return kind == path || has_lost_a_sink; }
   [[nodiscard]] bool has_last_resort() const { return is_outage() && is_final(); }
-  [[nodiscard]] bool mends_a_graph() const { return kind == branch || kind == regrowth; }
+  // Whatever else a graph that runs may need, what it lacks comes first.
+  [[nodiscard]] bool mends_a_graph() const {
+    return kind == branch || (kind > branch && kind <= regrowth && !best->grant->without.empty());
+  }
 };
 
 std::optional<Need> need_of(const Tables& tables, const Chain& chain);
+// A chain that runs may need something for its present spec and for its timed change. This is the one that comes
+// second, and has its turn if the first finds no place.
+std::optional<Need> second_need_of(const Tables& tables, const Chain& chain);
 // The spec that its new grants are to prove.
 const Spec& spec_for(const Chain& chain, const Need& need);
 

@@ -111,6 +111,10 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
   return Need{.kind = Need::protection, .best = best, .lacks_standby = lacks_standby};
 }
 
+Need upcoming_need(const Chain& chain) {
+  return {.kind = Need::upcoming, .best = best_upcoming(chain), .generation = chain.next().generation};
+}
+
 }  // namespace
 
 std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
@@ -120,7 +124,14 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
   if (!chain.hindrance) return present;
   // An end can be away for long, and must not keep a timed change from the repair that it needs.
   if (present && (present->kind != Need::regrowth || is_hindered_by_an_end(chain))) return present;
-  return Need{.kind = Need::upcoming, .best = best_upcoming(chain), .generation = chain.next().generation};
+  return upcoming_need(chain);
+}
+
+std::optional<Need> second_need_of(const Tables& tables, const Chain& chain) {
+  if (!chain.hindrance || chain.state != State::running || !tables.has_rules_of(kRelease030)) return std::nullopt;
+  const std::optional<Need> present = present_need(tables, chain);
+  if (!present || present->kind <= Need::branch) return std::nullopt;
+  return need_of(tables, chain)->kind == Need::upcoming ? present : upcoming_need(chain);
 }
 
 const Spec& spec_for(const Chain& chain, const Need& need) {

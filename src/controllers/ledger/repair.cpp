@@ -89,7 +89,8 @@ Outcome Ledger::run(const Repair& repair) {
     if (!before || before->spec_revision != item.spec_revision) continue;
     if (item.revocation) {
       revoke(before, item, is_current);
-    } else if (const auto need = need_of(tables_, *before)) {
+    } else if (auto need = need_of(tables_, *before)) {
+      if (item.generation != need->generation) need = second_need_of(tables_, *before).value_or(*need);
       const bool waits = !place(before, *need, item);
       if (item.promotes && need->kind == Need::carried && need->is_final() && find(item.id) == before) {
         promote(before, *need);

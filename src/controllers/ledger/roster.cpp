@@ -86,6 +86,16 @@ const Holding* fallback_of(const Tables& tables, const Chain& chain, const Holdi
   return surest;
 }
 
+// Such a fallback cannot stand in for it.
+bool lacks_more_than_its_twin(const Tables& tables, const Chain& chain, const Holding& holding) {
+  const auto twin = std::ranges::find(chain.grants, holding.twin, &Holding::id);
+  if (!holding.grant->is_fallback() || twin == chain.grants.end()) return false;
+  const Remnant own = remnant_of(tables, holding);
+  const Remnant wanted = remnant_of(tables, *twin);
+  return !std::ranges::includes(wanted.without, own.without) ||
+         std::ranges::any_of(own.spared, [&](const StageInput& input) { return wanted.has(input); });
+}
+
 }  // namespace
 
 // As the agents choose it: the first silence along the path is the one whose notice gets back to the keeping node.
@@ -109,8 +119,16 @@ Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fa
 }
 
 Remnant remnant_of(const Tables& tables, const Holding& holding) {
-  return remnant_of(*tables.plant, *holding.spec, *holding.grant,
-                    [&](PartIndex part) { return is_silent_to(tables, *holding.grant, part); });
+  const Plant& plant = *tables.plant;
+  const Spec& spec = *holding.spec;
+  const auto is_dead = [&](PartIndex part) { return is_silent(tables.health[part].condition); };
+  return remnant_of(plant, spec, *holding.grant, [&](const WalkedHop& hop) {
+    const PartIndex part = part_of(hop.resource);
+    // A program that has gone takes no other stage of its node with it.
+    if (hop.is_job() && spec.attached && is_silent(tables.health_of(part, program_key(spec, hop.stage())).condition))
+      return true;
+    return is_dead(part) || is_dead(node_part(plant.from(hop.resource))) || is_dead(node_part(plant.to(hop.resource)));
+  });
 }
 
 Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding) {
@@ -123,7 +141,8 @@ Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding) {
   } else if (holding.phase != Phase::installing && !is_line(*holding.spec)) {
     // One that has yet to start never will, since it waits for an answer from each branch.
     const Remnant remnant = remnant_of(tables, holding);
-    if (!remnant.sinks.empty()) std::tie(ranked.grade, ranked.lacks) = std::pair(Grade::torn, remnant.without.size());
+    if (!remnant.sinks.empty() && !lacks_more_than_its_twin(tables, chain, holding))
+      std::tie(ranked.grade, ranked.lacks) = std::pair(Grade::torn, remnant.without.size());
   }
   return ranked;
 }

@@ -56,8 +56,12 @@ void erase_upcoming(Chain& chain) {
 }  // namespace
 
 const Holding* best_upcoming(const Chain& chain) {
-  const auto found = std::ranges::find_if(chain.grants, [&](const Holding& one) { return chain.is_upcoming(one); });
-  return found == chain.grants.end() ? nullptr : &*found;
+  const Holding* best = nullptr;
+  for (const Holding& one : chain.grants) {
+    if (chain.is_upcoming(one) && (best == nullptr || one.grant->without.size() < best->grant->without.size()))
+      best = &one;
+  }
+  return best;
 }
 
 std::optional<PartIndex> hindrance_of(const Tables& tables, const Chain& chain) {
@@ -74,7 +78,7 @@ std::optional<PartIndex> hindrance_of(const Tables& tables, const Chain& chain) 
   if (grants.size() < (spec.standby ? 2 : 1)) return chain.hindrance;
   std::vector<PartIndex> missing;
   if (spec.protection != Protection::none) missing = exposure_of(*tables.plant, spec, grants).missing;
-  for (const NodeIndex end : grants.front()->without) missing.push_back(node_part(end));
+  for (const NodeIndex end : best_upcoming(chain)->grant->without) missing.push_back(node_part(end));
   return missing.empty() ? std::nullopt : std::optional(missing.front());
 }
 
@@ -272,12 +276,14 @@ void Ledger::publish_revoked(const ChainPtr& before, Chain revoked) {
 // False if it has to wait for displaced chains, or stays where it is.
 bool Ledger::place_upcoming(const ChainPtr& before, const Repair::Item& item) {
   const Timed& next = before->next();
-  if (!leaves_time(tables_, **next.spec, next.at.plant_us) && upcoming_works(tables_, *before)) return false;
-  if (!book_instead(item.grants, upcoming_grants(*before))) return true;
+  // New ones might not be ready in time, so those that work stay. Ones that have an end back come beside them.
+  const bool keeps = !leaves_time(tables_, **next.spec, next.at.plant_us) && upcoming_works(tables_, *before);
+  if (keeps && !is_hindered_by_an_end(*before)) return false;
+  if (!book_instead(item.grants, keeps ? std::vector<GrantPtr>() : upcoming_grants(*before))) return true;
   if (yields(item.grants)) return false;
   if (before->over()) return put_at(before, next, item.grants) != nullptr;
   Chain chain = *before;
-  erase_upcoming(chain);
+  if (!keeps) erase_upcoming(chain);
   add_upcoming(chain, item.grants);
   publish(before, std::move(chain));
   return true;

@@ -16,7 +16,7 @@ namespace hollowmere::ledger {
 // The time that agents are given to hear of a timed change, or of its end.
 inline constexpr Micros kLeastNotice = kSecond;
 
-// The first upcoming grant, or null.
+// The first of the upcoming grants that lack the fewest ends, or null.
 const Holding* best_upcoming(const Chain& chain);
 // A part that its upcoming grants have to leave, or that they would not survive though the spec asks for it. If they
 // are gone, the part that they were lost to.

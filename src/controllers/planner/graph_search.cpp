@@ -237,7 +237,7 @@ Outcome find_whole(GrantSearch& search, const Spec& spec, const Remnant& remnant
 
 // Its `without` alone does not say: a node that is listed as a sink may still be a source.
 Remnant served_by(const Plant& plant, const Spec& spec, const Grant& grant) {
-  return remnant_of(plant, spec, grant, [](PartIndex /*any*/) { return false; });
+  return remnant_of(plant, spec, grant, [](const WalkedHop& /*any*/) { return false; });
 }
 
 bool has_cable(GrantSearch& search, SearchFilter filter, NodeIndex end) {

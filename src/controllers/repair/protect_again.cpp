@@ -25,7 +25,9 @@ Grants proven_again(const ledger::Tables& tables, const Chain& chain, const Gran
   const auto is_closed = [&](PartIndex part) {
     return !tables.plant->has_part(part) || !tables.health[part].takes_grants();
   };
+  const bool keeps_phase = planner::keeps_its_phase(*chain.spec) && !chain.grants.empty();
   for (const GrantPtr& grant : grants) {
+    if (keeps_phase && grant->release_us != chain.grants.front().grant->release_us) return {};
     if (any_part(*tables.plant, *grant, is_closed) || !tables.programs->can_run(*grant)) return {};
   }
   return analysis::copy_grants(*tables.plant, *chain.spec, grants);
@@ -91,12 +93,8 @@ planner::Plan standby_again(const ledger::Tables& tables, planner::Planner& plan
 
 }  // namespace
 
-// Each source starts a second grant when it hears of it. With two phases, a join would get frames of different times.
 Grants proven_home(const ledger::Tables& tables, const Chain& chain) {
-  const bool keeps_phase = chain.spec->attached && !chain.spec->other_sources.empty() && !chain.grants.empty();
-  if (chain.home.empty() || chain.home.front()->without.size() > chain.without.size() ||
-      (keeps_phase && chain.home.front()->release_us != chain.grants.front().grant->release_us))
-    return {};
+  if (chain.home.empty() || chain.home.front()->without.size() > chain.without.size()) return {};
   return proven_again(tables, chain, chain.home);
 }
 

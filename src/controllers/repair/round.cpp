@@ -31,6 +31,7 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
   } else if (chain.duty && chain.duty->generation == chain.generation) {
     options.release_us = static_cast<std::int32_t>(Cycles(*chain.duty).phase_of(chain.duty->from_us));
   }
+  options.is_out = need.kind == Need::path;
   options.must_gain = need.kind == Need::upcoming && ledger::is_hindered_by_an_end(chain);
   // One path for each displaced chain comes before a second for any.
   options.alone = need.kind <= Need::carried;
@@ -53,14 +54,12 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   planner::PlanOptions options = options_for(tables, chain, need, explain);
   // Groups that open a batch in the same gap would lose every draft that sits in it.
   if (std::ranges::any_of(spec.stages, &Stage::can_be_batched)) std::tie(options.shares, options.share) = share;
-  if (need.mends_a_graph()) return regrow(tables, planner, chain, need, std::move(options));
-  if (need.kind == Need::protection) {
-    if (!options.may_lack.empty()) {
-      planner::Plan regrown = regrow(tables, planner, chain, need, std::move(options));
-      if (std::holds_alternative<job_pool::Grants>(regrown)) return regrown;
-    }
-    return protect_again(tables, planner, chain, need, explain, twin);
+  if (need.mends_a_graph()) {
+    planner::Plan plan = regrow(tables, planner, chain, need, options);
+    if (std::holds_alternative<job_pool::Grants>(plan) || need.kind == Need::branch || need.kind == Need::regrowth)
+      return plan;
   }
+  if (need.kind == Need::protection) return protect_again(tables, planner, chain, need, explain, twin);
   planner::Plan plan = planner.plan(spec, options);
   // A timed change that has lost its path takes one alone rather than none, and goes on looking for the rest.
   if (need.kind == Need::upcoming && std::holds_alternative<Refusal>(plan) && asks_for_protection(spec) &&
@@ -192,7 +191,12 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   auto* grants = std::get_if<job_pool::Grants>(&plan);
   if (grants == nullptr) {
     trial.undo_to(before);
-    return false;
+    const std::optional<Need> second = second_need_of(tables, *task.chain);
+    if (!second || second->kind == task.need.kind) return false;
+    Task other{task.chain, *second};
+    if (!place(tables, trial, other, means, share)) return false;
+    task = std::move(other);
+    return true;
   }
   task.grants = std::move(*grants);
   for (const GrantPtr& grant : task.grants) trial.book(grant);
@@ -210,8 +214,9 @@ void Round::draft(job_pool::Workspace& workspace) {
     bool searches = false;
     for (const std::size_t index : groups_[group]) {
       Task& task = tasks_[index];
+      const bool may_gain = task.need.mends_a_graph() || second_need_of(*workspace.view, *task.chain);
       std::optional<std::string> why =
-          task.need.mends_a_graph() ? std::nullopt : connectivity_->why_cut_off(spec_for(*task.chain, task.need));
+          may_gain ? std::nullopt : connectivity_->why_cut_off(spec_for(*task.chain, task.need));
       searches |= !why;
       if (!why) continue;
       task.result = Result::cut_off;
