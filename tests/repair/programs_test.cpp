@@ -298,6 +298,18 @@ TEST_F(Programs, AChainKeepsItsGrantIfItsOnlyProgramIsBackInTimeAndIsRevokedIfNo
   EXPECT_THAT(reason("a"), HasSubstr("has gone, and there is no other place: the program find is not attached"));
 }
 
+TEST_F(Programs, AChainThatComesBackByItselfReleasesNothingBeforeItsSinkKnowsTheInstant) {
+  attach(kEdgeA);
+  Spec spec = attached("a");
+  spec.readmit = true;
+  run(spec);
+  lose(kEdgeA, Condition::failed);
+  ASSERT_EQ(state("a"), State::revoked);
+  attach(kEdgeA);
+  leader.mend();
+  EXPECT_EQ(ledger.find("a")->grants.at(0).tenure, Tenure::in_line);
+}
+
 TEST_F(Programs, AWaitingChainIsPlacedWhenItsProgramStartsElsewhere) {
   attach(kEdgeA);
   run(attached("a"));

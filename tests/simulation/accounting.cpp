@@ -38,6 +38,7 @@ class Accounting {
       if (specs_.empty() || specs_.back() != status.chain->spec) specs_.push_back(status.chain->spec);
       if (status.chain->timed && status.chain->next().spec) named_.insert(*status.chain->next().spec);
       named_.insert(status.chain->spec);
+      for (const Holding& holding : status.chain->grants) grants_.insert(holding.grant);
     }
   }
 
@@ -167,17 +168,21 @@ class Accounting {
     return had_status(from, until, [](const Chain& chain) { return chain.over(); });
   }
 
-  // A frame rate and a plain period may have the same `period_us`. A release lies whole slots into its own cycle.
+  // A frame rate and a plain period may have the same `period_us`, so the phase has to tell whose a frame is.
   [[nodiscard]] bool are_of_one_period(const Frame& a, const Frame& b) const {
-    std::set<bool> answers;
-    for (const SpecPtr& spec : named_) {
-      const auto may_be_its = [&](const Frame& frame) {
-        return spec->period_us == frame.period_us &&
-               Cycles(*spec).phase_of(frame.instance_us) % plant_.timing().slot_us == 0;
-      };
-      if (may_be_its(a) && may_be_its(b)) answers.insert(are_of_one_cycle(*spec, a, b));
-    }
-    return answers == std::set{true};
+    if (a.period_us != b.period_us || b.instance_us - a.instance_us > 2 * a.period_us) return false;
+    const auto rates_of = [&](const Frame& frame) {
+      std::set<Rate> rates;
+      for (const GrantPtr& grant : grants_) {
+        if (grant->period_us == frame.period_us && Cycles(*grant).phase_of(frame.instance_us) == grant->release_us)
+          rates.insert(grant->rate);
+      }
+      return rates;
+    };
+    const std::set<Rate> rates = rates_of(a);
+    const auto own = std::ranges::find_if(
+        named_, [&](const SpecPtr& spec) { return spec->period_us == a.period_us && rates.contains(spec->rate); });
+    return rates.size() == 1 && rates == rates_of(b) && are_of_one_cycle(**own, a, b);
   }
 
   World& world_;
@@ -187,6 +192,7 @@ class Accounting {
   const std::vector<Record::Status>& history_;
   std::vector<SpecPtr> specs_;  // in the order in which they took effect
   std::set<SpecPtr> named_;     // with the timed ones, whether or not they did
+  std::set<GrantPtr> grants_;
 };
 
 }  // namespace

@@ -171,9 +171,10 @@ Outlets::Next Outlets::next_word(const Outlet& outlet, Micros from_us) {
   const Forecast& forecast = outlet.forecast;
   const std::optional<Forecast::Frame> scheduled = forecast.next(outlet.last, from_us);
   const std::optional<Forecast::Frame> unchanged = forecast.unchanged(outlet.last, from_us);
-  const std::optional<Forecast::Frame>& due =
-      unchanged && forecast.is_past_its_term(outlet.last) ? unchanged : scheduled;
   const Word* first = outlet.waiting.empty() ? nullptr : &outlet.waiting.begin()->second;
+  const bool has_gone_on =
+      forecast.is_past_its_term(outlet.last) || (first != nullptr && first->frame.generation == outlet.last.generation);
+  const std::optional<Forecast::Frame>& due = unchanged && has_gone_on ? unchanged : scheduled;
   // A source has its next frame only when the cycle of the last is over, whatever their specs.
   const auto fits = [&](const std::optional<Forecast::Frame>& frame) {
     return frame && (first == nullptr || frame->end_us <= first->frame.name_us);
