@@ -43,6 +43,19 @@ TEST_F(Http, APutThatWouldWaitTooLongIsTurnedAwayUnparsedAndKeepsItsConnection) 
   EXPECT_EQ(client.read_answer().status, 200);
 }
 
+TEST_F(Http, AWaitingPutIsToldThatItsClientHasLeft) {
+  Client patient(server);
+  patient.request("PUT", "/v1/chains/a", spec_text("a"));
+  const ScriptedService::Write awaited = service.take_writes().at(0);
+  client.request("PUT", "/v1/chains/b", spec_text("b"));
+  const ScriptedService::Write left = service.take_writes().at(0);
+  client.close_its_end();
+  EXPECT_TRUE(eventually([&] { return left.write.client_left->load(); }));
+  EXPECT_FALSE(*awaited.write.client_left);
+  left.admit();
+  EXPECT_EQ(client.read_answer().status, 200);
+}
+
 TEST_F(Http, AFaultInOneCallIsAnsweredAndStopsNothing) {
   client.request("DELETE", "/v1/chains/a");
   service.take_writes().at(0).done({});  // which lacks its result

@@ -162,6 +162,8 @@ void Client::send(std::string_view bytes) const {
   EXPECT_EQ(::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
 }
 
+void Client::close_its_end() const { shutdown(socket_, SHUT_WR); }
+
 void Client::request(std::string_view method, std::string_view target, std::string_view body,
                      std::string_view headers) const {
   send(fmt::format("{} {} HTTP/1.1\r\n{}{}Content-Length: {}\r\n\r\n{}", method, target, kAuthorization, headers,

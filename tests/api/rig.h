@@ -89,6 +89,8 @@ class Client {
   Client& operator=(const Client&) = delete;
 
   void send(std::string_view bytes) const;
+  // It can still read.
+  void close_its_end() const;
   // With the token. Each of `headers` ends in CRLF.
   void request(std::string_view method, std::string_view target, std::string_view body = {},
                std::string_view headers = {}) const;

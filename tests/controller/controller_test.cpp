@@ -235,7 +235,7 @@ TEST_F(Controllers, InAFloodANewGrantWaitsForItsAgentsNextWriteButARepairDoesNot
 }
 
 TEST_F(Controllers, ACancelWaitsUntilItsSourcesHaveBeenHeardSinceItCame) {
-  const auto say = [&](protocol::ToController message) { members[0]->on_agent(1, encode(message), now); };
+  const auto say = [&](const protocol::ToController& message) { members[0]->on_agent(1, encode(message), now); };
   say(protocol::Hello{.nodes = {"sw"}, .address = "here", .feature_version = kSupportedFeatureVersion});
   put(0, "c");
   pass(20 * kMillisecond);
@@ -300,6 +300,58 @@ TEST_F(Controllers, ARetryIsNotRefusedForTheRoomThatItsFirstAttemptHolds) {
   pass(200 * kMillisecond);
   EXPECT_EQ(refusal(first), std::nullopt);
   EXPECT_EQ(refusal(retry), std::nullopt);
+}
+
+// Every node is full, and chain "a" is retired but drains for half a second.
+class DrainingGrant : public Controllers {
+ protected:
+  DrainingGrant() {
+    Spec slow = chain_spec("a");
+    slow.deadline_us = 500'000;
+    change(0, ledger::Put{share(slow)});
+    put(0, "b");
+    put(0, "c");
+    pass(10 * kMillisecond);
+    const ledger::Started started{"a", ledger().find("a")->grants.at(0).id};
+    commit(std::make_shared<const std::string>(encode_entry(LogEntry{0, {{.commands = {{started}}}}})));
+    change(0, ledger::Retire{"a"});
+    pass(10 * kMillisecond);
+  }
+
+  RequestId put_a_where(const std::string& other_is) {
+    Spec spec = chain_spec("a", 9'000);
+    spec.release_us = (ledger().find("a")->grants.at(0).grant->release_us + 5'000) % 10'000;
+    spec.stages[0].on = {edge_of(ledger().find(other_is)->grants.at(0))};
+    return change(1, ledger::Put{share(spec)});
+  }
+};
+
+TEST_F(DrainingGrant, APutThatLacksOnlyItsRoomWaitsForIt) {
+  const RequestId request = put_a_where("a");
+  pass(100 * kMillisecond);
+  EXPECT_FALSE(replies.contains(request));
+  pass(kSecond);
+  EXPECT_EQ(refusal(request), std::nullopt);
+}
+
+TEST_F(DrainingGrant, APutThatLacksOtherRoomIsRefusedAtOnce) {
+  const RequestId request = put_a_where("b");
+  pass(20 * kMillisecond);
+  ASSERT_TRUE(replies.contains(request));
+  EXPECT_EQ(refusal(request), Reason::no_room);
+}
+
+TEST_F(Controllers, APutWhoseClientHasLeftIsNotPlanned) {
+  elect(std::nullopt);
+  const auto left = std::make_shared<std::atomic<bool>>(false);
+  const RequestId request =
+      ask(1, Write{.command = {ledger::Decide{{ledger::Put{share(chain_spec("c"))}}}}, .client_left = left});
+  pass(200 * kMillisecond);
+  *left = true;
+  elect(0);
+  pass(20 * kMillisecond);
+  EXPECT_EQ(refusal(request), Reason::busy);
+  EXPECT_EQ(members[1]->counters().plans, 0U);
 }
 
 TEST_F(Controllers, ADryRunReservesNothing) {

@@ -15,8 +15,6 @@ using ledger::Decide;
 using ledger::Put;
 
 constexpr std::size_t kStartsAtOnce = 512;
-// A request with more puts than this could keep a short one waiting, and is planned in the background.
-constexpr std::size_t kFewPuts = 8;
 // With more requests here than this, the other controllers probably have some too.
 constexpr std::size_t kCrowd = 4;
 // For all controllers together. Whatever is proposed is applied before any later repair, so a flood has to wait here
@@ -39,8 +37,6 @@ Queue::Kind kind_of(const Write& write, std::size_t puts) {
 
 }  // namespace
 
-bool Admissions::Pending::is_long() const { return puts > kFewPuts || lacked_room; }
-
 void Admissions::turn_away(RequestId id, std::string why) {
   context_.answer(id, {make_refusal(Reason::busy, std::move(why))});
 }
@@ -55,12 +51,12 @@ void Admissions::add(RequestId id, Write write) {
     if (write.make_room && pool_.background_wait() > Queue::kLongestWait)
       return turn_away(id, "too many requests are waiting for room to be made; try again");
   }
-  Pending pending{.puts = puts, .arrived = context_.now(), .since = context_.now()};
+  ready_.push(id, kind_of(write, puts), is_upkeep);
+  std::shared_ptr<Request> request;
   if (puts > 0 || (!is_upkeep && write.dry_run))
-    pending.request =
-        std::make_shared<Request>(Request{std::move(*decide), write.dry_run, write.make_room, !write.draft});
-  pending.write = std::move(write);
-  enqueue(by_id_[id] = pending_.emplace_hint(pending_.end(), id, std::move(pending)), is_upkeep);
+    request = std::make_shared<Request>(Request{std::move(*decide), write.dry_run, write.make_room, !write.draft});
+  const Iterator entry = by_id_[id] = pending_.try_emplace(pending_.end(), id, std::move(write), puts, context_.now());
+  entry->second.request = std::move(request);
 }
 
 Admissions::Iterator Admissions::find(RequestId id) {
@@ -73,8 +69,14 @@ void Admissions::forget(Iterator entry) {
   pending_.erase(entry);
 }
 
-void Admissions::enqueue(Iterator entry, bool first) {
-  ready_.push(entry->first, kind_of(entry->second.write, entry->second.puts), first);
+void Admissions::requeue(Iterator entry) {
+  entry->second.enter(RequestState::queued);
+  ready_.push(entry->first, kind_of(entry->second.write, entry->second.puts), true);
+}
+
+void Admissions::defer(Iterator entry, Deferral deferral) {
+  entry->second.enter(RequestState::deferred);
+  deferred_.emplace_back(entry->first, deferral);
 }
 
 bool Admissions::has_work() const {
@@ -91,7 +93,9 @@ void Admissions::work() {
 
 void Admissions::start(Iterator entry) {
   auto& [id, pending] = *entry;
-  if (waits_for_moves(pending) || waits_for_sources(pending)) return defer(id);
+  if (!pending.planned && pending.write.client_left && *pending.write.client_left)
+    return finish(entry, {make_refusal(Reason::busy, "the client closed its connection while the request waited")});
+  if (waits_for_moves(pending) || waits_for_sources(pending)) return defer(entry);
   if (pending.request) return plan(entry);
   if (!pending.moved.empty())
     return finish(entry, {.revision = context_.ledger().tables().revision, .moved = std::move(pending.moved)});
@@ -99,7 +103,7 @@ void Admissions::start(Iterator entry) {
     if (plant_changes_.has(id)) {
       plant_changes_.end(id, context_.ledger(), *change);
     } else if (plant_changes_.begin(id, context_.ledger(), *change)) {
-      return defer(id, {context_.now() + kWaitForFrames});
+      return defer(entry, {context_.now() + kWaitForFrames});
     }
   }
   propose(entry, pending.write.command, nullptr);
@@ -182,6 +186,7 @@ void Admissions::plan(Iterator entry) {
                                   : plan_request(workspace.planner, *request, workspace.progress);
     if (workspace.progress.abandoned) return booked;
     if (!previewed) {
+      note_draining(workspace.planner, *request, workspace.progress);
       planned->action = request->decide;
       planned->encoded.value = encode(*planned);
       return booked;
@@ -196,6 +201,7 @@ void Admissions::plan(Iterator entry) {
     return booked;
   };
   job.done = [this, id = entry->first, previewed](job_pool::Hold hold) { on_planned(id, std::move(hold), previewed); };
+  pending.enter(RequestState::planning);
   pending.job = pool_.submit(std::move(job));
 }
 
@@ -203,22 +209,22 @@ void Admissions::on_planned(RequestId id, job_pool::Hold hold, const std::shared
   const auto entry = find(id);
   if (entry == pending_.end()) return;
   Pending& pending = entry->second;
-  pending.job = nullptr;
   if (pending.is_long()) pending.since = context_.now();
-  if (!hold || (previewed == nullptr && !context_.serving())) return enqueue(entry, true);
+  if (!hold || (previewed == nullptr && !context_.serving())) return requeue(entry);
   const Decide& decide = pending.request->decide;
   if (previewed == nullptr) {
-    if (context_.ledger().must_wait(decide)) return defer(id);
+    if (context_.ledger().must_wait(decide)) return defer(entry);
     // A retry may have been refused for the room that its own first attempt holds.
-    if (ledger::first_refused(decide) != nullptr && is_key_proposed(pending)) return defer(id);
-    if (const auto deferral = deferrals_.of(decide, pending.arrived)) return defer(id, *deferral);
+    if (ledger::first_refused(decide) != nullptr && is_key_proposed(pending)) return defer(entry);
+    if (const auto deferral = deferrals_.of(*pending.request, pending.arrived)) return defer(entry, *deferral);
   }
   if (const Request& request = *pending.request; request.explain && lacks_room(request)) {
     if (request.make_room && !pending.is_long()) {
       pending.lacked_room = true;
-      return enqueue(entry, true);
+      return requeue(entry);
     }
     if (!request.make_room && !(request.dry_run && pending.is_long())) {
+      pending.enter(RequestState::advising);
       return advisor_.ask(request, [this, id, hold, previewed](const std::vector<Result>& advised) {
         go_on(id, hold, previewed.get(), advised);
       });
@@ -238,7 +244,7 @@ void Admissions::go_on(RequestId id, job_pool::Hold hold, Answer* previewed, con
     return finish(entry, std::move(*previewed));
   }
   auto& decide = std::get<Decide>(pending.planned->action);
-  if (!pending.is_long() && right_of_way_.must_yield(pending.request->decide, context_.now())) return defer(id);
+  if (!pending.is_long() && right_of_way_.must_yield(pending.request->decide, context_.now())) return defer(entry);
   for (std::size_t step = 0; step < advised.size(); ++step) {
     Put* put = std::get_if<Put>(&decide.steps[step]);
     if (put != nullptr && put->refusal) put->refusal = with_advice(*put->refusal, advised[step]);
@@ -251,13 +257,14 @@ bool Admissions::is_key_proposed(const Pending& pending) const {
   const std::optional<ledger::Claim>& own = pending.write.command.claim;
   return own && std::ranges::any_of(pending_, [&](const auto& other) {
            const std::optional<ledger::Claim>& claim = other.second.write.command.claim;
-           return other.second.proposed && claim && claim->key_low == own->key_low && claim->key_high == own->key_high;
+           return other.second.state() == RequestState::proposed && claim && claim->key_low == own->key_low &&
+                  claim->key_high == own->key_high;
          });
 }
 
 void Admissions::propose(Iterator entry, ledger::Command command, job_pool::Hold hold) {
   ++proposed_;
-  entry->second.proposed = true;
+  entry->second.enter(RequestState::proposed);
   log_.propose(std::move(command), [this, id = entry->first, hold = std::move(hold)](CommitResult result) {
     on_committed(id, std::move(result));
   });
@@ -268,7 +275,6 @@ void Admissions::on_committed(RequestId id, CommitResult result) {
   const auto entry = find(id);
   if (entry == pending_.end()) return;
   Pending& pending = entry->second;
-  pending.proposed = false;
   if (result.kind == CommitResult::unknown) {
     // Its first attempt may still be on its way, so no other answer would be safe.
     return finish(entry,
@@ -279,13 +285,13 @@ void Admissions::on_committed(RequestId id, CommitResult result) {
     if (!result.outcome.again || result.outcome.refusal) return answer(entry, std::move(result.outcome));
     pending.caught_up = true;
     if (pending.request) pending.request->resumes = result.outcome.nominated.value;
-    if (result.outcome.nominated.value) return enqueue(entry, true);
-    if (result.outcome.waits) return defer(id);
+    if (result.outcome.nominated.value) return requeue(entry);
+    if (result.outcome.waits) return defer(entry);
     ++counters_.lost_races;
     if (++pending.races > kMostRaces)
       return finish(entry, {make_refusal(Reason::busy, "other requests kept taking the same slots; try again")});
   }
-  enqueue(entry, true);
+  requeue(entry);
 }
 
 void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
@@ -298,7 +304,7 @@ void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
     ids.reserve(outcome.statuses.size());
     for (const ChainPtr& status : outcome.statuses) ids.push_back(status->id());
     note_moves(pending, ids);
-    return enqueue(entry, true);
+    return requeue(entry);
   }
   answer.moved = std::move(pending.moved);
   if (decide != nullptr) answer.results.resize(decide->steps.size());
@@ -343,13 +349,13 @@ void Admissions::tend() {
   std::erase_if(deferred_, [&](const auto& deferred) {
     const auto entry = find(deferred.first);
     if (entry != pending_.end() && !deferrals_.is_over(deferred.second)) return false;
-    if (entry != pending_.end()) enqueue(entry, true);
+    if (entry != pending_.end()) requeue(entry);
     return true;
   });
   for (auto next = pending_.begin(); next != pending_.end();) {
     const auto entry = next++;
     const Pending& pending = entry->second;
-    if (pending.job && pending.is_long()) {
+    if (pending.state() == RequestState::planning && pending.is_long()) {
       watch_long_job(entry);
     } else if (RefusalPtr refusal = context_.overdue(pending.since)) {
       finish(entry, {std::move(refusal)});

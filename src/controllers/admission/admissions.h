@@ -8,7 +8,7 @@
 #include "admission/advisor.h"
 #include "admission/deferral.h"
 #include "admission/nominated_room.h"
-#include "admission/plan_request.h"
+#include "admission/pending.h"
 #include "admission/plant_change.h"
 #include "admission/queue.h"
 #include "admission/right_of_way.h"
@@ -53,33 +53,14 @@ class Admissions {
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
  private:
-  struct Pending {
-    Write write;
-    std::shared_ptr<Request> request;          // has taken over the write's Decide, if that has puts
-    std::shared_ptr<ledger::Command> planned;  // made from the request by the planner thread
-    std::size_t puts = 0;
-    job_pool::ProgressPtr job;  // while a planner thread has the request
-    Micros arrived = 0;
-    Micros since = 0;                                // when it arrived, or came back from a long job
-    int races = 0;                                   // lost
-    bool caught_up = false;                          // the ledger here is known to be newer than the request
-    bool lacked_room = false;                        // and asks for it, so it is planned among the other chains
-    std::vector<ledger::NominationPtr> nominations;  // that it has waited for
-    std::vector<std::string> moved;                  // for it, so far
-    std::vector<std::string> moving;                 // those that it still waits for
-    Micros moving_until = 0;
-
-    bool proposed = false;
-
-    [[nodiscard]] bool is_long() const;
-  };
   using Iterator = std::map<RequestId, Pending>::iterator;
 
   [[nodiscard]] Iterator find(RequestId id);
   void forget(Iterator entry);
-  void enqueue(Iterator entry, bool first);
+  // It goes before those that have had no turn.
+  void requeue(Iterator entry);
   // By default until the next call of tend().
-  void defer(RequestId id, Deferral deferral = {}) { deferred_.emplace_back(id, deferral); }
+  void defer(Iterator entry, Deferral deferral = {});
   void start(Iterator entry);
   void note_moves(Pending& pending, const std::vector<std::string>& ids);
   [[nodiscard]] bool waits_for_moves(Pending& pending);

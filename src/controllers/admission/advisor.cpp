@@ -9,6 +9,8 @@ namespace {
 
 constexpr Micros kChangeWaits = 10 * kMillisecond;
 constexpr Micros kDryRunWaits = 5 * kSecond;
+// Reading so many chains takes about that long.
+constexpr std::size_t kMostChainsForChanges = 10'000;
 constexpr int kMostRunning = 2;
 constexpr int kRestPerWork = 10;
 constexpr Micros kBurst = 10 * kSecond;
@@ -19,6 +21,7 @@ void Advisor::ask(const Request& refused, Then then) {
   Ration& ration = refused.dry_run ? for_dry_runs_ : for_changes_;
   const Micros began = context_.now();
   if (ration.running >= kMostRunning || ration.paid_until > began + kBurst) return then({});
+  if (!refused.dry_run && context_.ledger().tables().chains.size() > kMostChainsForChanges) return then({});
   ++ration.running;
   const auto request = std::make_shared<Request>(refused);
   request->dry_run = true;

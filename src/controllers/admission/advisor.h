@@ -11,8 +11,8 @@
 
 namespace hollowmere::admission {
 
-// Gets advice (advice.h) for refusals, by a dry run in the background. A change waits only a moment for it, and a
-// client's own dry run longer.
+// Gets advice (advice.h) for refusals, by a dry run in the background. A change waits only a moment for it, and
+// not at all on a plant where it could not come by then. A client's own dry run waits longer.
 class Advisor {
  public:
   // Gets that dry run's results, or none if they did not come in time.

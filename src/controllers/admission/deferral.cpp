@@ -54,15 +54,15 @@ std::optional<PartIndex> Deferrals::silent_link_near(const Spec& spec) const {
   return std::nullopt;
 }
 
-std::optional<Deferral> Deferrals::of(const ledger::Decide& decide, Micros arrived) const {
+std::optional<Deferral> Deferrals::of(const Request& request, Micros arrived) const {
   const Micros until = arrived + kWaitForRoom;
-  const ledger::Put* put = ledger::first_refused(decide);
+  const ledger::Put* put = ledger::first_refused(request.decide);
   if (put == nullptr || context_.now() >= until) return std::nullopt;
   const Refusal& refusal = **put->refusal;
   if (refusal.reason == Reason::impossible) return std::nullopt;
   if (refusal.reason == Reason::path_unhealthy && refusal.part)
     return is_in_doubt(*refusal.part) ? std::optional(Deferral{until, refusal.part}) : std::nullopt;
-  if (const ChainPtr chain = context_.ledger().find(put->spec->id)) {
+  if (const ChainPtr chain = context_.ledger().find(put->spec->id); chain && request.fits_once_drained) {
     for (const Holding& holding : chain->grants) {
       if (holding.phase != Phase::draining) continue;
       const Micros drained = ledger::drained_at(holding) - context_.plant_now() + context_.now();

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "admission/context.h"
+#include "admission/plan_request.h"
 
 namespace hollowmere::admission {
 
@@ -14,8 +15,8 @@ struct Deferral {
   std::optional<PartIndex> doubted;
 };
 
-// Puts a refusal off for a moment if its cause is about to pass: the chain's own old grant is draining, or a part in
-// its way or its neighbourhood is in doubt.
+// Puts a refusal off for a moment if its cause is about to pass: it lacks only the room of the chain's own draining
+// grant, or a part in its way or its neighbourhood is in doubt.
 class Deferrals {
  public:
   explicit Deferrals(const Context& context) : context_(context) {}
@@ -24,7 +25,7 @@ class Deferrals {
   void on_parts(std::span<const PartIndex> parts);
   void on_new_ledger();
 
-  [[nodiscard]] std::optional<Deferral> of(const ledger::Decide& decide, Micros arrived) const;
+  [[nodiscard]] std::optional<Deferral> of(const Request& request, Micros arrived) const;
   [[nodiscard]] bool is_over(const Deferral& deferral) const;
 
  private:

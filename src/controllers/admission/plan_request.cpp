@@ -232,6 +232,30 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
   return attempt.finish(placed && !request.dry_run && !progress.abandoned);
 }
 
+void note_draining(planner::Planner& planner, Request& request, job_pool::Progress& progress) {
+  request.fits_once_drained = false;
+  const ledger::Put* refused = ledger::first_refused(request.decide);
+  if (refused == nullptr || (*refused->refusal)->reason == Reason::impossible) return;
+  Grants draining;
+  for (const ChainPtr& chain : request.present) {
+    if (!chain || chain->id() != refused->spec->id) continue;
+    for (const Holding& holding : chain->grants) {
+      if (holding.phase == Phase::draining) draining.push_back(holding.grant);
+    }
+  }
+  // With room to be made, it may be the moves that they are in the way of.
+  request.fits_once_drained = !draining.empty();
+  if (draining.empty() || request.make_room) return;
+  Request trial = request;
+  trial.explain = false;
+  for (ledger::Step& step : trial.decide.steps) {
+    if (auto* put = std::get_if<ledger::Put>(&step)) put->refusal.reset();
+  }
+  const Unbooked drained(planner, draining);
+  release_all(planner, plan_request(planner, trial, progress));
+  request.fits_once_drained = ledger::first_refused(trial.decide) == nullptr;
+}
+
 int turn_of(const ledger::Step& drafted) {
   const auto* put = std::get_if<ledger::Put>(&drafted);
   return put == nullptr || !put->grants.empty() || !put->keeps.empty() ? 0 : 10 - put->spec->priority;

@@ -41,6 +41,9 @@ struct Request {
   ledger::NominationPtr nomination;     // one of those for its ids, or null
   std::vector<GrantPtr> nominated;      // for its ids; the planner has them booked, as holds
 
+  // Set by note_draining: it is refused, but would not be without the draining grants of its refused chain.
+  bool fits_once_drained = false;
+
   [[nodiscard]] bool is_all_or_none() const { return !dry_run || decide.changeover; }
 };
 
@@ -50,6 +53,9 @@ void read_ledger(const ledger::Ledger& ledger, Request& request);
 // Plans the puts as a whole, and tries first the grants that they come with. The planner must mirror the ledger that
 // was read. If all are placed and it is no dry run, their grants stay booked and are returned; otherwise nothing does.
 std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, job_pool::Progress& progress);
+
+// For a request that has just been planned. It leaves the planner as it was.
+void note_draining(planner::Planner& planner, Request& request, job_pool::Progress& progress);
 
 // A changeover that is not atomic is first drafted as a whole, in a dry run. Its steps are then decided one by one, in
 // turns: first all that the draft has placed, and then the other puts by priority. A turn begins when the last is over.

@@ -2,6 +2,7 @@
 
 // A client's change of the ledger, and the answer to it.
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -31,6 +32,8 @@ struct Write {
   job_pool::ProgressPtr progress;
   bool make_room = false;  // other chains may be moved so that its puts fit; gives `moved`
   bool draft = false;      // a dry run that explains no refusal, and gives `draft` instead of results
+  // May be null. Once it is set, the request is answered `busy` unless its planning has begun.
+  std::shared_ptr<const std::atomic<bool>> client_left;
 };
 
 struct Result {

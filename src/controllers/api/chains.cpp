@@ -22,7 +22,10 @@ void answer_status(Call& call, controller::Reply& reply) {
 }
 
 void decide_step(Call& call, const WriteOptions& options, const ledger::Step& step, const Plant* plant) {
-  decide(call, options.write(ledger::Decide{{step}}, [&] { return describe(step, plant); }), answer_status);
+  controller::Write write = options.write(ledger::Decide{{step}}, [&] { return describe(step, plant); });
+  // A retire frees room, whoever hears of it.
+  if (std::holds_alternative<ledger::Put>(step)) write.client_left = call.request.client_left;
+  decide(call, std::move(write), answer_status);
 }
 
 }  // namespace

@@ -36,6 +36,7 @@ constexpr std::size_t kLargeRead = 128 << 10;
 // Between requests, and while an answer is being worked out, a connection is given this many timeouts.
 constexpr int kIdleTimeouts = 20;
 constexpr Micros kReportEvery = kSecond;
+constexpr Micros kLookForClientEvery = 100 * kMillisecond;
 // Otherwise the kernel takes megabytes for each client that does not read. Thousands of those use up its memory for
 // TCP, which stalls every other connection of the machine.
 constexpr int kMostUnsentBytes = 32 << 10;
@@ -110,6 +111,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void respond(Response response) {
     progress_ = nullptr;
+    asked_at_ = kNever;
     if (reporting_) {
       after_report_ = [this, response = std::move(response)]() mutable { respond(std::move(response)); };
       return;
@@ -121,6 +123,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void begin(Response start, Executor::Task sent) {
     progress_ = nullptr;
+    asked_at_ = kNever;
     if (reporting_) {
       after_report_ = [this, start = std::move(start), sent = std::move(sent)] { begin(start, sent); };
       return;
@@ -184,6 +187,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     progress_ = welcome_->progress;
     changes_ = welcome_->changes;
     if (progress_) report_later();
+    asked_at_ = monotonic_now();
+    client_left_->store(false, std::memory_order_relaxed);
+    if (!looks_for_client_) look_for_client_later();
     std::exchange(welcome_, {})->run(std::move(parser_->get().body()));
   }
 
@@ -197,6 +203,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool has_closed_its_end() {
     pollfd watched{socket_.native_handle(), POLLRDHUP, 0};
     return poll(&watched, 1, 0) > 0;
+  }
+
+  // One timer serves all the requests that come meanwhile, so a quick answer costs no system call.
+  void look_for_client_later() {
+    looks_for_client_ = asked_at_ != kNever;
+    if (!looks_for_client_) return;
+    loop_->post_after(kLookForClientEvery, [weak = weak_from_this(), asked_at = asked_at_] {
+      const auto self = weak.lock();
+      if (!self) return;
+      if (self->asked_at_ == asked_at && self->has_closed_its_end()) *self->client_left_ = true;
+      self->look_for_client_later();
+    });
   }
 
   // A client that has closed its end may still be reading. Only a write tells, and HTTP/1.0 has nothing to write.
@@ -233,6 +251,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     request.idempotency_key = header(message, "Idempotency-Key");
     request.if_match = header(message, "If-Match");
     request.if_none_match = header(message, "If-None-Match");
+    request.client_left = client_left_;
     if (!parser_->chunked()) request.content_length = parser_->content_length().value_or(0);
     if (auto verdict = site_->handler.on_head(std::move(request), Exchange(loop_, weak_from_this())))
       resume(std::move(*verdict));
@@ -354,6 +373,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool head_only_ = false;
 
   job_pool::ProgressPtr progress_;  // until the answer of a call that may take long begins
+  Micros asked_at_ = kNever;        // until the answer begins
+  std::shared_ptr<std::atomic<bool>> client_left_ = std::make_shared<std::atomic<bool>>(false);
+  bool looks_for_client_ = false;
   bool changes_ = false;
   bool wants_reports_ = false;
   bool reporting_ = false;  // a report is being written, so the answer has to wait

@@ -2,6 +2,7 @@
 
 // An HTTP/1.1 server that knows nothing of the API. Boost.Beast and TLS stay behind this header.
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -26,6 +27,8 @@ struct Request {
   std::optional<std::string> if_match;
   std::optional<std::string> if_none_match;
   std::optional<std::uint64_t> content_length;  // unknown for a body that comes in chunks
+  // Set while the answer is awaited, if that takes long and the client has closed its end. It may still be reading.
+  std::shared_ptr<const std::atomic<bool>> client_left;
 };
 
 struct Response {

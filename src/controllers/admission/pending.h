@@ -1,0 +1,84 @@
+#pragma once
+
+// A request's life cycle at its controller. It can be answered in any state, which ends it.
+//
+//                 ┌───────────────── needs no plan ─────────────────┐
+//    ─► queued ───┴──► planning ──┬──► advising ──┬─────────────────┴──► proposed
+//         ▲               │       └───────────────┤                         │
+//         │               ▼                       ▼                         │
+//         ├─ plan again ──┴─────────────────── deferred ◄──── must wait ────┤
+//         └─────────────────────────────────────────────────── lost a race ─┘
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "admission/plan_request.h"
+#include "base/check.h"
+
+namespace hollowmere::admission {
+
+enum class RequestState : std::uint8_t {
+  queued,    // for its turn
+  planning,  // on a planner thread
+  advising,  // it lacks room, and waits to be told who holds that
+  proposed,  // on its way through the log
+  deferred,  // what is in its way is about to pass
+};
+
+constexpr bool may_follow(RequestState from, RequestState to) {
+  using enum RequestState;
+  switch (to) {
+    case queued:
+      return from == planning || from == proposed || from == deferred;
+    case planning:
+      return from == queued;
+    case advising:
+      return from == planning;
+    case proposed:
+      return from == queued || from == planning || from == advising;
+    case deferred:
+      return from != deferred;
+  }
+  return false;
+}
+
+// A request with more puts than this could keep a short one waiting, and is planned in the background.
+inline constexpr std::size_t kFewPuts = 8;
+
+// A write that has not been answered, with what its attempts have found out.
+class Pending {
+ public:
+  Pending(Write given, std::size_t count, Micros now)
+      : write(std::move(given)), puts(count), arrived(now), since(now) {}
+
+  [[nodiscard]] RequestState state() const { return state_; }
+  void enter(RequestState next) {
+    CHECK(may_follow(state_, next));
+    state_ = next;
+    job = nullptr;
+  }
+
+  [[nodiscard]] bool is_long() const { return puts > kFewPuts || lacked_room; }
+
+  Write write;
+  std::shared_ptr<Request> request;          // has taken over the write's Decide, if that has puts
+  std::shared_ptr<ledger::Command> planned;  // made from the request by the planner thread
+  std::size_t puts;
+  job_pool::ProgressPtr job;  // while planning
+  Micros arrived;
+  Micros since;                                    // when it arrived, or came back from a long job
+  int races = 0;                                   // lost
+  bool caught_up = false;                          // the ledger here is known to be newer than the request
+  bool lacked_room = false;                        // and asks for it, so it is planned among the other chains
+  std::vector<ledger::NominationPtr> nominations;  // that it has waited for
+  std::vector<std::string> moved;                  // for it, so far
+  std::vector<std::string> moving;                 // those that it still waits for
+  Micros moving_until = 0;
+
+ private:
+  RequestState state_ = RequestState::queued;
+};
+
+}  // namespace hollowmere::admission
