@@ -133,6 +133,13 @@ def each_frame_is_told(history):
                                 f"{[status['revision'] for status in story]}")
 
 
+def _runs_a_bad_spec(status, entry):
+    """A timed one starts with no controller too."""
+    following = status.get("next", {})
+    return specs.is_doomed(status["spec"]) or (
+        specs.is_doomed(following.get("spec", {})) and entry["instance"] >= following["at_us"])
+
+
 def _healthy_steps(history, kind, role):
     """Each entry with the one before it, where the chain was in force and no fault touched it."""
     for stay in _stays(_promised(history, kind), role):
@@ -140,7 +147,7 @@ def _healthy_steps(history, kind, role):
             start, end = before["at"] - before.get("age_us", 0) / 1e6, entry["at"]
             story = history.story(entry["chain"], start - 1, end)
             if (all(is_live(status) and "reason" not in status and "without" not in status
-                    and not specs.is_doomed(status["spec"]) for status in story)
+                    and not _runs_a_bad_spec(status, entry) for status in story)
                     and any(status["state"] == "running" for status in history.story(entry["chain"], 0, start))
                     and not history.faults.touching(entry["chain"], start, end)):
                 yield before, entry, story, history.faults.stall_on(story, start - 0.1, end, ("agent", "program"))
