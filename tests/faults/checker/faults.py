@@ -34,7 +34,7 @@ def targets(fault):
 
 
 def describe(fault):
-    whom = fault["program"] if "program" in fault else parts_of(fault) or fault["controllers"]
+    whom = fault["program"] if "program" in fault else parts_of(fault)[:4] or fault["controllers"]
     return f"the {fault['how']} of {whom} at {begun(fault):.2f}"
 
 

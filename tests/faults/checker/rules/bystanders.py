@@ -4,6 +4,7 @@ from math import inf
 
 from checker.faults import DEAF, FAILED_S, SUSPECT_S, begun
 from checker.rules import Violation
+from checker.rules.diary import whole_histories
 from checker.rules.repairs import NOTICED_S, REPAIR_S
 from checker.specs import mark
 from checker.statuses import is_live, new_grants, present
@@ -91,6 +92,14 @@ class _Wear:
 
     def __init__(self, history):
         self.faults, self.hurt, self.lacking, self.lacked_at = history.faults.in_plant, {}, set(), -inf
+        self.history, self.diaries = history, whole_histories(history)
+
+    def is_told(self, status, at):
+        """The history gives the reason for each move."""
+        since = self.history.revision_at(at - AFTERMATH_S)
+        return all(any(entry.get("purpose") in ("heal", "yield") and entry["chain"] == status["id"]
+                       and since <= entry["revision"] <= status["revision"] for entry in entries)
+                   for entries in self.diaries)
 
     def note(self, status, at):
         if self.lacking:
@@ -109,7 +118,7 @@ class _Wear:
             return False
         if at < self.lacked_at + AFTERMATH_S:
             self.hurt[status["id"]] = mark(status["spec"])
-        return self.hurt.get(status["id"]) == mark(status["spec"])
+        return self.hurt.get(status["id"]) == mark(status["spec"]) and self.is_told(status, at)
 
 
 def healthy_chains_keep_their_grants(history):

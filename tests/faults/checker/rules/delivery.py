@@ -4,10 +4,10 @@ from itertools import pairwise
 from math import inf
 
 from checker import specs
-from checker.faults import DROPPED_S, SETTLING_S
+from checker.faults import DEAF, DROPPED_S, SETTLING_S
 from checker.rules import Violation
 from checker.specs import mark, period_us
-from checker.statuses import is_live, is_waiting, lost_cycles, spec_of
+from checker.statuses import is_live, is_switch, is_waiting, lost_cycles, spec_of
 
 # The last delivery report may trail the sinks by this much.
 REPORT_LAG_S = 3
@@ -51,6 +51,13 @@ def _interruptions(history):
         "interrupt" in change.operation.query or sum(other.id == change.id for other in change.operation.changes) > 1)}
 
 
+def _switches_unready(history, chain_id, start, end):
+    """A timed change is made even if an agent that is cut off could not be told of it."""
+    return any(is_switch(before, status) and not before["next"]["ready"]
+               for cut in history.faults.during(start, end, DEAF)
+               for before, status in pairwise(history.story(chain_id, cut["start"], cut["end"] + SETTLING_S)))
+
+
 def _healthy_intervals(history):
     """Each sink of a simulated chain that no fault touched between two reports, with its story and counts then."""
     interruptions = _interruptions(history)
@@ -61,6 +68,8 @@ def _healthy_intervals(history):
             if not story or any(not is_live(status) or status["spec"].get("attached") or is_waiting(status)
                                 or status["state"] == "admitted" and "reason" in status
                                 or mark(status["spec"]) in interruptions for status in story):
+                continue
+            if _switches_unready(history, chain_id, start, end):
                 continue
             for sink, old, new in _by_sink(story, first["counts"][chain_id], second["counts"][chain_id]):
                 if not (history.faults.touching(chain_id, start, end, sink)

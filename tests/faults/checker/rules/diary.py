@@ -15,12 +15,12 @@ def controllers_tell_one_history(history):
             yield Violation("history", f"controllers tell different histories: {only[:2]}")
 
 
-def _whole_histories(history):
+def whole_histories(history):
     return [read["entries"] for read in _reads(history)[:1] if not read["omitted"] and "complete_after" not in read]
 
 
 def each_request_is_told_once(history):
-    for entries in _whole_histories(history):
+    for entries in whole_histories(history):
         told = Counter((entry.get("message"), entry.get("chain"), entry["kind"]) for entry in entries)
         for change in history.changes:
             operation = change.operation
@@ -41,7 +41,7 @@ def each_request_is_told_once(history):
 
 
 def each_revocation_is_told_once(history):
-    for entries in _whole_histories(history):
+    for entries in whole_histories(history):
         told = Counter(entry["chain"] for entry in entries if entry.get("state") == "revoked"
                        and entry["chain"] in history.chains and entry["kind"] != "cancelled")
         happened = Counter(status["id"] for before, status in history.transitions()

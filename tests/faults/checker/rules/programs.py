@@ -5,7 +5,7 @@ from itertools import groupby, pairwise
 from checker import specs
 from checker.faults import DEAF, FAINT, REAL_FRAME_S, begun
 from checker.rules import Violation
-from checker.statuses import is_live, is_switch
+from checker.statuses import is_live, is_switch, present
 
 PROMISE = "every frame"
 # A result that its program took in time may be written down this much later.
@@ -108,7 +108,7 @@ def _was_struck(history, turn):
 
 def _is_stale(history, turn):
     """Its chain had ended while its agent was away, and the agent cannot know that yet."""
-    return not any(map(is_live, history.story(turn["chain"], turn["at"] - 1, turn["at"]))) and any(
+    return not any(map(present, history.story(turn["chain"], turn["at"] - 1, turn["at"]))) and any(
         turn["at"] < fault["end"] + 0.5 for fault in _ends_faults(history, turn, turn["at"], turn["at"]))
 
 

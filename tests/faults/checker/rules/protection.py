@@ -27,6 +27,9 @@ def statuses_say_what_is_exposed(history):
     for status in filter(_is_protected, history.events.values()):
         where, exposed = f"{status['id']} at revision {status['revision']}", set(parts_of(status.get("exposed", {})))
         grants, its_fallbacks = in_force(status["grants"]), in_force(fallbacks(status))
+        if "without" not in status and any("without" not in grant for grant in _ready(grants)):
+            # What serves only some ends of a whole graph does not stand in for it.
+            grants, its_fallbacks = ([one for one in some if "without" not in one] for some in (grants, its_fallbacks))
         if status.get("protection_missing"):
             vital = paths.vital(grants + its_fallbacks, its_fallbacks)
         else:

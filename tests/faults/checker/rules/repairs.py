@@ -120,36 +120,43 @@ def failed_parts_get_no_grant(history):
 
 
 def _running_long_after(history, fault):
-    """With whether a stall can have put off the chain's next status for so long."""
-    due = fault["start"] + REPAIR_S
-    for chain_id in history.chains:
-        for status in history.story(chain_id, due, fault["end"]):
-            if status["state"] == "running":
-                later = history.next_status(chain_id, status["revision"])
-                until = history.told_at[later["revision"]] if later else inf
-                yield status, history.faults.delay_of([status], fault["start"], until) > until - due
+    """The statuses that still name one of its parts."""
+    parts = set(parts_of(fault))
+    return [status for chain_id in history.chains
+            for status in history.story(chain_id, fault["start"] + REPAIR_S, fault["end"])
+            if status["state"] == "running"
+            and any(history.paths.touches(grant, parts) for grant in status["grants"] + fallbacks(status))]
+
+
+def _was_put_off(history, status, fault):
+    """Whether a stall can have put off the chain's next status for so long."""
+    later = history.next_status(status["id"], status["revision"])
+    until = history.told_at[later["revision"]] if later else inf
+    return history.faults.delay_of([status], fault["start"], until) > until - fault["start"] - REPAIR_S
 
 
 def no_chain_returns_to_a_failed_path(history):
     """A repair in time is worth nothing if it is undone while the fault lasts."""
     for fault in _lasting_faults(history):
-        for status, stalled in _running_long_after(history, fault):
+        for status in _running_long_after(history, fault):
             if history.paths.is_stranded(status, parts_of(fault)):
                 yield Violation("two seconds", f"{status['id']} is running at revision {status['revision']} with no "
-                                f"way around, long after {describe(fault)}", stalled)
+                                f"way around, long after {describe(fault)}",
+                                _was_put_off(history, status, fault))
 
 
 def no_status_counts_on_a_failed_part(history):
     """A grant or a fallback that needs a dead part protects against nothing, and the status must show that."""
     paths = history.paths
     for fault in _lasting_faults(history):
-        for status, stalled in _running_long_after(history, fault):
+        for status in _running_long_after(history, fault):
             grants, its_fallbacks = ([one for one in in_force(some) if not paths.touches(one, parts_of(fault))]
                                      for some in (status["grants"], fallbacks(status)))
             if "exposed" in status and (working := grants or its_fallbacks):
                 if hidden := paths.vital(working, its_fallbacks) - set(parts_of(status["exposed"])):
                     yield Violation("protected", f"{status['id']} at revision {status['revision']} does not list "
-                                    f"{sorted(hidden)} as exposed, long after {describe(fault)}", stalled)
+                                    f"{sorted(hidden)} as exposed, long after {describe(fault)}",
+                                    _was_put_off(history, status, fault))
 
 
 RULES = [nothing_went_wrong, no_grant_without_quorum]

@@ -33,6 +33,8 @@ def _thieves(history, lost, faults):
     for revision in range(history.revision_at(begun(faults[0])) + 1, lost["revision"]):
         if not (status := history.events.get(revision)) or status["id"] == lost["id"]:
             continue
+        if not any(_fits_grants_of(lost["spec"], spec_of(status, grant)) for grant in status["grants"]):
+            continue
         before, then = history.status_at(status["id"], revision - 1), history.status_at(status["id"], lost["revision"])
         is_newcomer = revision > reported["revision"] and (status["changed"]["by"] != "cluster" or not is_live(before))
         for grant in new_paths(before, status):
