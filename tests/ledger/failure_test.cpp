@@ -81,6 +81,14 @@ TEST_F(Failure, AnUnreachableAgentKeepsItsChainsButCannotStartOne) {
   EXPECT_FALSE(need("new")->is_final());
 }
 
+TEST_F(Failure, AChainOfWhichNothingIsHeardIsNotDisplacedBeforeItHasStarted) {
+  apply(request(put_on("a", kEdgeA)));
+  for (const NodeIndex node : {kSwitch, kCamera, kPlc, kEdgeA})
+    apply({SetHealth{{{node_part(node), Condition::unheard}}}});
+  EXPECT_EQ(state("a"), State::admitted);
+  EXPECT_TRUE(ledger.find("a")->unheard);
+}
+
 TEST_F(Failure, AFalseAlarmNeitherRevokesNorRestartsAGrantThatIsStartingUp) {
   Spec spec = chain_spec("c");
   spec.stages[0].startup_us = 10 * kSecond;
@@ -131,6 +139,22 @@ TEST_F(Failure, AStandbyKeepsTheChainRunningAndIsReplaced) {
   start("c");
   EXPECT_FALSE(ledger.find("c")->standby_missing);
   EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::active}, {kEdgeC, Phase::active}}));
+}
+
+TEST_F(Failure, ARepairAfterAFalseAlarmDoesNotBelongToAFailureThatComesMuchLater) {
+  run_with_standby();
+  for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge(edge, Condition::suspect);
+  rescue_on(kEdgeC);
+  for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge(edge, Condition::held);
+  pass(100 * kMillisecond);
+  judge(kEdgeA, Condition::healthy);
+  repair("c", {.grants = {grant_on(kEdgeA)}, .twin = need("c")->best->id});
+  start("c");
+  pass(kSecond);
+  judge(kEdgeC, Condition::suspect, kSecond);
+  ASSERT_EQ(grants("c").front(), std::pair(kEdgeA, Phase::active));
+  const ChainPtr chain = ledger.find("c");
+  EXPECT_EQ(chain->grants.front().repairs.value().since_us, 0);
 }
 
 TEST_F(Failure, AChainWithAStandbyRunsOnlyOnceBothGrantsDo) {

@@ -17,7 +17,7 @@ class Protected : public RepairTest {
     admit("b", kEdgeB, kEdgeA, 1);
   }
 
-  void admit(const std::string& id, NodeIndex edge, NodeIndex closed, std::uint8_t priority) {
+  void admit(const std::string& id, NodeIndex edge, NodeIndex closed, std::uint8_t priority, bool covers_link = true) {
     Spec spec = chain_spec(id);
     spec.priority = priority;
     spec.protection = Protection::edge;
@@ -27,6 +27,9 @@ class Protected : public RepairTest {
     planner.book(grants.front());
     planner.set_open(node_part(kEdgeC), true);
     std::ranges::copy(std::get<job_pool::Grants>(planner.plan(spec, {.protects = grants})), std::back_inserter(grants));
+    Grant fallback = *grants.back();
+    if (!covers_link) fallback.covers = {node_part(edge)};
+    grants.back() = std::make_shared<const Grant>(std::move(fallback));
     leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = grants}}, .plant_version = 1}});
     EXPECT_EQ(this->grants(id), (Grants{{edge, Phase::installing}}));
     start(id);
@@ -276,6 +279,15 @@ TEST_F(Protected, AfterTwoFailuresTheReserveGoesToTheHigherPriority) {
   EXPECT_EQ(state("b"), State::revoked);
 }
 
+TEST_F(Protected, ButNotToOneThatCarriesAroundAPartWhichItDoesNotCover) {
+  retire("a");
+  admit("a", kEdgeA, kEdgeB, 9, false);
+  leader.apply({SetHealth{{{link_part(link_to(kEdgeA)), Condition::failed}, {node_part(kEdgeB), Condition::failed}}}});
+  leader.mend();
+  EXPECT_EQ(state("a"), State::revoked);
+  EXPECT_EQ(grants("b").front(), std::pair(kEdgeC, Phase::installing));
+}
+
 TEST_F(Protected, ADrainHandsOverOnlyOnceTheNewFallbackIsReady) {
   retire("b");
   leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
@@ -295,6 +307,9 @@ TEST_F(Protected, AFallbackLeavesANodeThatIsDrained) {
   EXPECT_EQ(fallbacks("a").size(), 2U);
   EXPECT_FALSE(lacks("a"));
   start("a");
+  // It may have frames on it, around a failure that nobody has reported yet.
+  EXPECT_EQ(fallbacks("a"), (Grants{{kEdgeB, Phase::active}, {kEdgeC, Phase::draining}}));
+  leader.pass(50 * kMillisecond);
   EXPECT_EQ(fallbacks("a"), (Grants{{kEdgeB, Phase::active}}));
 }
 

@@ -21,8 +21,10 @@ bool is_releasing(const Chain& chain, const Holding& holding) {
          !chain.is_upcoming(holding);
 }
 
-bool has_same_one_source(const Spec& one, const Spec& other) {
-  return one.source == other.source && sources_of(one).size() == 1 && sources_of(other).size() == 1;
+// Simulated frames of another source simply overlap, so the new source may hear of the change as late as it likes.
+bool hands_over(const Spec& old, const Spec& spec) {
+  return old.attached || spec.attached ||
+         (old.source == spec.source && sources_of(old).size() == 1 && sources_of(spec).size() == 1);
 }
 
 // How long before a release its source has its turn.
@@ -50,7 +52,7 @@ Micros believed(const Tables& tables, Micros named_us, Micros switched_us) {
 bool needs_handover(const Tables& tables, const Chain& before, const Spec& spec) {
   if (!tables.has_rules_of(kRelease030) || tables.programs->assumed) return false;
   return spec.attached || std::ranges::any_of(before.grants, [&](const Holding& old) {
-           return is_releasing(before, old) && (old.spec->attached || has_same_one_source(*old.spec, spec));
+           return is_releasing(before, old) && hands_over(*old.spec, spec);
          });
 }
 
@@ -123,7 +125,7 @@ void mark_instants(const Tables& tables, Chain& chain) {
     if (!is_on_trial(chain)) continue;
     if (is_new) {
       holding.from_us = *chain.handover_us;
-    } else if (!chain.awaits_source) {
+    } else if (!chain.awaits_source && hands_over(*holding.spec, *chain.spec)) {
       holding.until_us = std::min(*chain.handover_us, holding.until_us != 0 ? holding.until_us : kNever);
     }
   }
@@ -144,7 +146,8 @@ void Ledger::pass_trial(Chain& chain, const Holding& holding, Micros switched_us
 
 // False if there is no old spec that works.
 bool Ledger::take_back(const ChainPtr& before, RefusalPtr why) {
-  if (!before->handover_us || !before->duty) return false;
+  if (!before->duty || before->duty->generation == before->generation || !tables_.has_rules_of(kRelease030))
+    return false;
   const Roster old(tables_, *before, before->duty->generation);
   if (!old.works()) return false;
   Chain chain = *before;

@@ -108,8 +108,15 @@ void keep_fallbacks(const Tables& tables, const Chain& chain, std::vector<Holdin
     if (twin == grants.end() || ranked.grade >= Grade::stranded) continue;
     // A newer spec supersedes what has not started, and may have taken its room.
     if (holding.phase == Phase::installing && holding.generation != chain.generation) continue;
-    if (twin->phase != Phase::draining) {
-      if (!is_replaced(tables, chain, ranked)) grants.push_back(holding);
+    if (twin->phase != Phase::draining && holding.phase == Phase::draining) {
+      if (drained_at(holding) > tables.time_us) grants.push_back(holding);
+    } else if (twin->phase != Phase::draining) {
+      if (!is_replaced(tables, chain, ranked)) {
+        grants.push_back(holding);
+      } else if (holding.phase == Phase::active && tables.has_rules_of(kRelease030)) {
+        // It may be carrying already, around a failure that has yet to be reported.
+        grants.push_back(drained_from(holding, tables.time_us + Cycles(*holding.grant).length_us()));
+      }
     } else if (holding.phase != Phase::installing) {
       grants.push_back(drained_from(holding, twin->stop_us));
     }
@@ -152,6 +159,19 @@ void note_exposure(const Tables& tables, const Roster& roster, Chain& chain) {
 bool is_still_the_cause(const Tables& tables, const Chain& chain, const Ranked& best) {
   return chain.displacement && lasts(tables, *chain.displacement) &&
          (best.grade == Grade::stranded || uses(*tables.plant, *best.holding->grant, chain.displacement->cause));
+}
+
+// The frames that left before a move are on the old grants, which may have a longer gap.
+void note_gap_of_draining(const Tables& tables, Chain& chain) {
+  if (chain.protection_missing || !is_protected(chain) || !tables.has_rules_of(kRelease030)) return;
+  std::vector<const Holding*> family;
+  for (const Holding& holding : chain.grants) {
+    if (holding.phase == Phase::draining && holding.generation == chain.generation &&
+        (!family.empty() || !holding.grant->is_fallback()))
+      family.push_back(&holding);
+  }
+  if (!family.empty() && !chain.over())
+    chain.gap_us = std::max(chain.gap_us, exposure_of(tables, chain, family).gap_us);
 }
 
 // Once a displaced chain has seen its path fail, that stays its reason: the two seconds do not start again.
@@ -207,7 +227,10 @@ void correct_causes(const Tables& tables, const Roster& roster, std::vector<Hold
   const Ranked& worst = roster.grants.back();
   if (worst.works() || !lasts(tables, failure_of(tables, worst))) return;
   for (Holding& holding : grants) {
-    if (holding.repairs && holding.id > worst.holding->id && !lasts(tables, *holding.repairs))
+    // One that ran well before that failure took no room from its victims.
+    const bool is_older = holding.phase == Phase::active && tables.has_rules_of(kRelease030) &&
+                          holding.start_us + micros(timers::kMostPatience) < failure_of(tables, worst).since_us;
+    if (holding.repairs && holding.id > worst.holding->id && !lasts(tables, *holding.repairs) && !is_older)
       holding.repairs = failure_of(tables, worst);
   }
 }
@@ -220,6 +243,18 @@ std::vector<GrantPtr> staying_grants(const Chain& chain) {
     if (stays(holding)) grants.push_back(holding.grant);
   }
   return grants;
+}
+
+Micros first_due(const Chain& chain, const Holding& holding, Micros now) {
+  const Cycles cycles(*chain.spec);
+  return cycles.first_release(cycles.phase_of(holding.start_us),
+                              chain.due_us != 0 ? chain.due_us : std::max(now, holding.start_us));
+}
+
+// A timed change stops the old spec before the new one's first release, so the duty ends then.
+bool is_overtaken(const Tables& tables, const Chain& chain, const Holding& holding) {
+  return chain.timed && chain.duty && tables.has_rules_of(kRelease030) &&
+         first_due(chain, holding, tables.time_us) >= chain.next().at.plant_us;
 }
 
 // The chain is without its upcoming grants.
@@ -249,7 +284,8 @@ void settle_present(const Tables& tables, Chain& chain) {
   } else if (!chain.is_waiting()) {
     const Roster roster(tables, chain);
     if (!has_taken_over(chain) && roster.complete()) {
-      if (!chain.handover_us) take_over(chain, *roster.grants[0].holding, tables.time_us);
+      if (!chain.handover_us && !is_overtaken(tables, chain, *roster.grants[0].holding))
+        take_over(chain, *roster.grants[0].holding, tables.time_us);
       // A source has its turns also while there is no sink, unless that would stop an old spec that has one.
       const bool can_begin = !chain.source_missing && (!chain.sink_missing || !chain.duty);
       if (chain.handover_us == 0 && can_begin) begin_trial(tables, chain);
@@ -275,6 +311,7 @@ void settle_present(const Tables& tables, Chain& chain) {
   const bool has_shed =
       grants.size() < chain.grants.size() && std::ranges::any_of(chain.grants, &Grant::is_fallback, &Holding::grant);
   chain.grants = std::move(grants);
+  note_gap_of_draining(tables, chain);
   // A fallback that it has let go may have held up a hand-over, or have counted as protection.
   if (has_shed) settle_present(tables, chain);
 }
@@ -338,13 +375,7 @@ bool is_carrying(const Tables& tables, const Chain& chain, const Holding& fallba
 // grants have stopped at one instant, so the new spec is due from then, however late the ledger hears of it.
 void take_over(Chain& chain, const Holding& holding, Micros now) {
   const Spec& spec = *chain.spec;
-  const Cycles cycles(spec);
-  const Micros from_us = chain.due_us != 0 ? chain.due_us : std::max(now, holding.start_us);
-  chain.duty = {chain.generation,
-                spec.sink,
-                spec.period_us,
-                spec.deadline_us,
-                cycles.first_release(cycles.phase_of(holding.start_us), from_us),
+  chain.duty = {chain.generation, spec.sink, spec.period_us, spec.deadline_us, first_due(chain, holding, now),
                 spec.rate};
   if (!has_graph_form(spec)) return;
   const Sinks sinks = sinks_of(spec);

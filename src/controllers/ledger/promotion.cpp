@@ -21,13 +21,25 @@ GrantPtr as_grant(const Grant& fallback, const Holding& twin) {
   return std::make_shared<const Grant>(std::move(grant));
 }
 
+// A fallback may also carry around a failure that it does not cover, but no reserve was kept for that. A dead node's
+// links are silent too.
+bool has_reserve(const Tables& tables, const Holding& twin, const Holding& fallback) {
+  const Trigger trigger = trigger_of(tables, twin, fallback);
+  const auto is_silent_node = [&](PartIndex part) {
+    return !is_link_part(part) && is_silent(tables.health[part].condition);
+  };
+  return !tables.has_rules_of(kRelease030) || trigger == Trigger::silent_end ||
+         (trigger == Trigger::link && !any_part(*tables.plant, *twin.grant, is_silent_node));
+}
+
 }  // namespace
 
 // After one failure this always succeeds, since the reserve holds all the fallbacks for any one part. After several, a
 // chain that finds the reserve taken loses its fallback, and is displaced like any other.
 void Ledger::promote(const ChainPtr& before, const Need& need) {
   const GrantPtr grant = as_grant(*need.fallback->grant, *need.best);
-  const bool booked = book_from_reserve(*before, grant);
+  const bool booked =
+      book_from_reserve({has_reserve(tables_, *need.best, *need.fallback), before->spec->priority}, grant);
   const ChainPtr present = find(before->id());  // it may have lost another fallback of its own
   Chain chain = *present;
   if (booked) {
@@ -39,8 +51,9 @@ void Ledger::promote(const ChainPtr& before, const Need& need) {
 }
 
 // Books the grant, and drops the fallbacks that no longer fit beside it: idle ones first, and then by priority. One
-// that carries a chain of the same or a higher priority stays; if that is too much, nothing is booked or dropped.
-bool Ledger::book_from_reserve(const Chain& chain, const GrantPtr& grant) {
+// that carries a chain with as good a claim stays; if that is too much, nothing is booked or dropped. A claim is
+// whether the reserve was kept for it, and then its priority.
+bool Ledger::book_from_reserve(std::pair<bool, int> claim, const GrantPtr& grant) {
   if (occupancy_.book(grant)) return true;
   std::vector<ResourceIndex> crowded;
   std::vector<PartIndex> parts;
@@ -65,10 +78,9 @@ bool Ledger::book_from_reserve(const Chain& chain, const GrantPtr& grant) {
       if (!holding.grant->is_fallback() || std::ranges::none_of(holding.grant->hops, is_in_the_way)) continue;
       const bool carries = is_carrying(tables_, *other, holding);
       // The reserve holds one fallback of each chain for a failure, so only the surest has a right to stay.
-      const bool is_surest =
-          carries &&
-          rank(tables_, *other, *std::ranges::find(other->grants, holding.twin, &Holding::id)).fallback == &holding;
-      if (!is_surest || other->spec->priority < chain.spec->priority)
+      const auto twin = std::ranges::find(other->grants, holding.twin, &Holding::id);
+      const bool is_surest = carries && rank(tables_, *other, *twin).fallback == &holding;
+      if (!is_surest || decltype(claim)(has_reserve(tables_, *twin, holding), other->spec->priority) < claim)
         rivals.push_back({other, &holding, is_surest, carries});
     }
   }

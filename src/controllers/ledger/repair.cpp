@@ -109,8 +109,8 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
     const bool has_time =
         before->displacement && tables_.time_us < before->displacement->began_us() + micros(timers::kRecheckUntil);
     if (has_time && !is_current) return;
-    // A program that dies of its first frame must not cost the chain that the old one can still serve.
-    if (before->spec->attached && take_back(before, no_result((*before->trouble)->message))) return;
+    // A new spec that loses its place before it has run must not cost the chain that the old one can still serve.
+    if (take_back(before, no_result((*before->trouble)->message))) return;
   }
   Chain chain = *before;
   undergo(chain, LifeEvent::revoke, *item.revocation);

@@ -5,12 +5,14 @@
 namespace hollowmere::ledger {
 namespace {
 
-Grade grade_of(const Health& health, Phase phase) {
+Grade grade_of(const Tables& tables, const Health& health, Phase phase) {
   if (health.condition == Condition::failed) return Grade::failed;
   if (health.condition == Condition::down) return Grade::down;
   if (health.condition == Condition::suspect) return Grade::suspect;
   // An agent that no controller reaches goes on with what it has, but cannot take anything new.
-  if (is_out_of_touch(health.condition) && phase == Phase::installing) return Grade::stranded;
+  // Where nothing at all is heard, the controllers may be the island.
+  const bool says_nothing = health.condition == Condition::unheard && tables.has_rules_of(kRelease030);
+  if (is_out_of_touch(health.condition) && phase == Phase::installing && !says_nothing) return Grade::stranded;
   if (health.condition == Condition::degraded) return Grade::degraded;
   if (health.mode == Mode::draining) return Grade::evacuated;
   return health.condition == Condition::held ? Grade::held : Grade::good;
@@ -40,7 +42,7 @@ Ranked rank_path(const Tables& tables, const Holding& holding) {
   PartIndex worst_part = 0;
   const Plant& plant = *tables.plant;
   const auto weigh = [&](PartIndex part) {
-    Grade grade = grade_of(tables.health[part], holding.phase);
+    Grade grade = grade_of(tables, tables.health[part], holding.phase);
     if (grade == Grade::degraded && is_in_vain(tables, holding)) grade = Grade::failed;
     if (grade > worst ||
         (grade == worst && grade >= Grade::suspect && blame_of(plant, part) > blame_of(plant, worst_part))) {
@@ -54,7 +56,7 @@ Ranked rank_path(const Tables& tables, const Holding& holding) {
   for (const ProgramUse& use : called_programs(*holding.grant)) {
     const Grade grade = tables.programs->is_in_doubt(use.node, use.program, holding.grant->chain)
                             ? Grade::degraded
-                            : grade_of(tables.health_of(node_part(use.node), use.program), holding.phase);
+                            : grade_of(tables, tables.health_of(node_part(use.node), use.program), holding.phase);
     if (grade > ranked.grade) ranked = {&holding, grade, grade, node_part(use.node), use.program};
   }
   return ranked;
@@ -100,7 +102,8 @@ bool lacks_more_than_its_twin(const Tables& tables, const Chain& chain, const Ho
 
 // As the agents choose it: the first silence along the path is the one whose notice gets back to the keeping node.
 Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fallback) {
-  if (!fallback.grant->is_fallback() || fallback.twin != grant.id || !counts_for_protection(tables, fallback))
+  if (!fallback.grant->is_fallback() || fallback.twin != grant.id || !counts_for_protection(tables, fallback) ||
+      (fallback.phase == Phase::draining && grant.phase != Phase::draining))
     return Trigger::none;
   const auto far_end = [&](const Hop& hop) { return node_part(tables.plant->to(hop.resource)); };
   const auto broken = std::ranges::find_if(grant.grant->hops, [&](const Hop& hop) {
