@@ -55,6 +55,8 @@ class Fallbacks : public testing::TestWithParam<bool> {
     rig.admit(way);
     rig.send(fallback);
     rig.run(100 * kMs);
+    // It is reported a deadline later.
+    if (rig.started.back().grant != fallback.holding.id) rig.run(kPeriod);
     ASSERT_EQ(rig.started.back().grant, fallback.holding.id);
   }
   void silence(const std::string& node, Micros duration) {
@@ -95,6 +97,17 @@ TEST_P(Fallbacks, OneCarriesOnAfterAnEditHasGivenUpProtection) {
   rig.run(100 * kMs);
   silence("edge1", kSecond);
   EXPECT_NEAR(switched(), 104, 3);
+}
+
+TEST_P(Fallbacks, OneIsReportedReadyOnlyWhenNoFrameIsLeftThatItCouldNotCarry) {
+  const Way way = protected_way(1, "c");
+  rig.admit(way);
+  rig.run(kSecond);
+  rig.send(fallback_for(way, 4));
+  rig.run(way.deadline_us - kPeriod);
+  EXPECT_EQ(rig.started.back().grant, way.id);
+  rig.run(3 * kPeriod);
+  EXPECT_EQ(rig.started.back().grant, way.id + 100);
 }
 
 TEST_P(Fallbacks, TheyAlsoCarryInAClusterThatMayHaveOlderAgents) {
