@@ -355,6 +355,16 @@ TEST_F(Verdicts, NorBecauseTheLinksToItFromThoseThatAreHeardWereCutLongBefore) {
   }
 }
 
+TEST_F(Verdicts, ASwitchWhoseOtherNeighboursAreOutOfTouchHasTimeToReportACutLinkItself) {
+  out_of_touch = {edge(0), sw(5)};
+  pass(500ms);
+  cut[ring_link(0)] = now;
+  out_of_touch.insert(sw(0));
+  pass(100ms);
+  EXPECT_EQ(link(ring_link(0)), Condition::suspect);
+  EXPECT_EQ(node(sw(0)), Condition::healthy);
+}
+
 TEST_F(Verdicts, AHalfReadBacklogCondemnsNoNodeAtTheEndOfACutLink) {
   cut[ring_link(0)] = now;
   now += 700ms;

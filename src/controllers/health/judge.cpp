@@ -151,6 +151,8 @@ class Evaluation {
   [[nodiscard]] Condition missed(const std::vector<NodeIndex>& agent) const {
     Condition best = Condition::failed;
     bool together = false;
+    bool lacks_a_witness = false;
+    Duration longest{};
     for (const NodeIndex node : agent) {
       for (const Plant::Port& port : plant_.ports(node)) {
         if (share_heartbeat(node, port.to)) continue;
@@ -158,12 +160,14 @@ class Evaluation {
         // With no heartbeat to go by, every link must say so.
         const bool may_wait = is_awaited(node);
         if ((may_wait || !evidence_.of(node).exists()) && !is_silent(link.condition)) return Condition::healthy;
+        lacks_a_witness |= !is_silent(link.condition);
         if (!has_lease(port.to) || is_starting(port.to, port.link)) continue;
         if (!is_silent(link.condition)) {
           if (is_heard(port.to)) return Condition::healthy;
           continue;
         }
         best = std::min(best, link.condition);
+        longest = std::max(longest, now_ - link.since);
         const Testimony& own = evidence_.of(node);
         const LinkReport* report = own.report_on(port.link);
         const bool outlived_it = (report != nullptr && report->state == LinkState::silent) ||
@@ -171,6 +175,9 @@ class Evaluation {
         together |= !outlived_it && (may_wait || link.since - own.sent() < timers::kOverdueAfter);
       }
     }
+    // One cut link is all that there may be to it, and the agent's own report of that may come next.
+    if (lacks_a_witness && std::min(longest, unheard_for(agent.front())) < 2 * timers::kHeartbeatEvery)
+      return Condition::healthy;
     return together ? best : Condition::healthy;
   }
 
