@@ -176,6 +176,15 @@ void Havoc::step_clock() {
   const Micros step = world_.spread(kMillisecond, 100 * kSecond);
   world_.trace("{} steps its clock by {} us", member, step);
   group_[member].process.step_clock(step);
+  watch_for_lead(member, world_.now() + kSecond);
+}
+
+// Only a leader's clock moves plant time, and a follower's is corrected at the leader's next answer.
+void Havoc::watch_for_lead(Member member, Micros until) {
+  const bool is_corrected = group_.leader().value_or(member) != member && group_[member].process.running() &&
+                            group_[member].role.leader == group_.leader() && group_.weather() == Weather{};
+  if (!is_corrected) return world_.count("steps of a clock that may keep plant time");
+  if (world_.now() < until) world_.after(kMillisecond, [=, this] { watch_for_lead(member, until); });
 }
 
 }  // namespace hollowmere::simulation

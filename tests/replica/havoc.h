@@ -54,6 +54,7 @@ class Havoc {
   void foul_weather();
   void slow_disk();
   void step_clock();
+  void watch_for_lead(Member member, Micros until);
 
   World& world_;
   Group& group_;

@@ -190,9 +190,7 @@ Breakdowns::Breakdown* Breakdowns::inflict(Kind kind, NodeIndex node, LinkIndex 
 
   if (kind == Kind::kill || kind == Kind::pause) {
     breakdown.parts = parts_in(host);
-    for (const PartIndex part : breakdown.parts) {
-      if (kind == Kind::kill) dues_.forget_counts_at(index_of_part(part));
-    }
+    if (kind == Kind::kill) dues_.keep_counts(host.core->tallies(host.process.now()));
     kind == Kind::kill ? agents_.kill(host, world_.percent(50)) : host.process.pause();
   } else {
     if (kind == Kind::silence_link) breakdown = {kind, &host, {.links = {plant_->links()[link].id}}, {link_part(link)}};
@@ -338,7 +336,7 @@ bool Breakdowns::harms(const Breakdown& breakdown, const Holding& holding) const
 
 bool Breakdowns::touches(const Breakdown& breakdown, const Holding& holding) const {
   if (breakdown.kind != Kind::cut_management) return harms(breakdown, holding);
-  return crosses(holding, parts_in(*breakdown.host));
+  return holding.phase == Phase::installing && crosses(holding, parts_in(*breakdown.host));
 }
 
 bool Breakdowns::is_one_part(const Breakdown& breakdown) {
@@ -428,7 +426,11 @@ bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) 
   const ChainPtr chain = record_.status_at(before.id(), record_.revision());
   if (chain->generation != before.generation || chain->over()) return true;
   return std::ranges::any_of(chain->grants, [&](const Holding& holding) {
-    const bool runs = chain->state == State::running && holding.phase == Phase::active;
+    // A stall on its new path is another alarm, with its own two seconds.
+    const bool is_stalled = std::ranges::any_of(present_, [&](const Breakdown* each) {
+      return each->kind == Kind::stall && each->struck_at > world_.now() - kAftermath && harms(*each, holding);
+    });
+    const bool runs = (chain->state == State::running || is_stalled) && holding.phase == Phase::active;
     const bool loads =
         holding.phase == Phase::installing && !holding.grant->is_fallback() && startup_of(*chain->spec) > 0;
     return (runs || loads) && !chain->is_upcoming(holding) && !harms(breakdown, holding);
@@ -468,7 +470,13 @@ void Breakdowns::check_two_seconds(const Breakdown& breakdown, std::vector<Chain
 
 void Breakdowns::require_each_cycle_counted_once() {
   world_.run_for(micros(timers::kMaxLag) + 150 * kMillisecond);  // until the last misses count
-  if (!time_was_bent()) dues_.require_counted(world_, agents_.deliveries(), has_stepped_a_clock());
+  std::map<NodeIndex, Micros> unwatched;
+  for (const Breakdown& each : breakdowns_) {
+    // The cycles that were on their way count too.
+    for (const PartIndex part : each.kind == Kind::kill ? each.parts : std::vector<PartIndex>())
+      unwatched[index_of_part(part)] += std::min(each.over_at, world_.now()) - each.struck_at + kAftermath;
+  }
+  if (!time_was_bent()) dues_.require_counted(world_, agents_.deliveries(), unwatched, has_stepped_a_clock());
 }
 
 }  // namespace hollowmere::simulation

@@ -87,7 +87,7 @@ class Breakdowns {
   // When the clock of the node's agent first stepped, or never.
   [[nodiscard]] Micros stepped_at(NodeIndex node) const;
   [[nodiscard]] bool has_stepped_a_clock() const { return stepped_ != nullptr; }
-  [[nodiscard]] bool time_was_bent() const { return world_.counts().contains("fault: clock step"); }
+  [[nodiscard]] bool time_was_bent() const { return record_.time_was_bent(); }
   // Until the last breakdown that was checked had been dealt with.
   [[nodiscard]] Micros took() const { return took_; }
 

@@ -34,6 +34,7 @@ void Dues::note(const ledger::Change& change) {
   for (const Duty& duty : duties) {
     Due& due = account.rows[row_id(after.id(), duty.index)];
     due.sinks.insert(duty.sink);
+    due.shortest_period_us = std::min<Micros>(due.shortest_period_us, duty.period_us);
     // The cycles of a trial are not the old spec's.
     const Micros trial_us = !after.duty || switches ? before.handover_us.value_or(0) : 0;
     due.least += cycles_ended_by(duty, std::min(until_us - given_up, trial_us != 0 ? trial_us : kNever));
@@ -50,7 +51,12 @@ void Dues::note(const ledger::Change& change) {
   }
 }
 
-void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries, bool a_clock_stepped) const {
+void Dues::keep_counts(const std::vector<Delivery>& deliveries) {
+  for (const Delivery& delivery : deliveries) kept_[delivery.id] += static_cast<std::int64_t>(delivery.cycles());
+}
+
+void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries,
+                           const std::map<NodeIndex, Micros>& unwatched, bool a_clock_stepped) const {
   std::map<std::string, std::int64_t> counted;
   for (const Delivery& delivery : deliveries) counted[delivery.id] += static_cast<std::int64_t>(delivery.cycles());
   for (const auto& [chain, account] : accounts_) {
@@ -58,11 +64,13 @@ void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries
     const std::int64_t forgotten = account.switched_unready || a_clock_stepped ? account.backdated : 0;
     for (const auto& [id, due] : account.rows) {
       if (!account.over) continue;
-      const bool whole = std::ranges::none_of(due.sinks, [&](NodeIndex sink) { return forgetful_.contains(sink); });
+      std::int64_t uncounted = forgotten + (kept_.contains(id) ? kept_.at(id) : 0);
+      for (const auto& [node, time_us] : unwatched)
+        uncounted += due.sinks.contains(node) ? time_us / due.shortest_period_us : 0;
       world.require(counted[id] <= due.most, "{} has counted {} cycles, and only {} were due", id, counted[id],
                     due.most);
-      world.require(!whole || counted[id] >= due.least - forgotten, "{} has counted only {} cycles, and {} were due",
-                    id, counted[id], due.least);
+      world.require(counted[id] >= due.least - uncounted, "{} has counted only {} cycles, and {} were due", id,
+                    counted[id], due.least);
       world.count("chains whose count was held against their history");
     }
   }

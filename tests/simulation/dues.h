@@ -16,15 +16,17 @@ class Dues {
  public:
   void note(const ledger::Change& change);
   // A process that is killed takes its counts with it.
-  void forget_counts_at(NodeIndex node) { forgetful_.insert(node); }
-  // For chains that are over.
-  void require_counted(World& world, const std::vector<Delivery>& deliveries, bool a_clock_stepped) const;
+  void keep_counts(const std::vector<Delivery>& deliveries);
+  // For chains that are over. `unwatched` says for how long each node had no agent that could count.
+  void require_counted(World& world, const std::vector<Delivery>& deliveries,
+                       const std::map<NodeIndex, Micros>& unwatched, bool a_clock_stepped) const;
 
  private:
   struct Due {
     std::int64_t least = 0;
     std::int64_t most = 0;
     std::set<NodeIndex> sinks;
+    Micros shortest_period_us = kNever;
   };
   struct Account {
     std::map<std::string, Due> rows;  // a graph has one for each sink
@@ -34,7 +36,7 @@ class Dues {
   };
 
   std::map<std::string, Account> accounts_;
-  std::set<NodeIndex> forgetful_;
+  std::map<std::string, std::int64_t> kept_;  // by row
 };
 
 }  // namespace hollowmere::simulation

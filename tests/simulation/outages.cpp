@@ -20,6 +20,7 @@ constexpr Micros kLongestPeriod = 42 * kMillisecond;
 constexpr Micros kProvisional = micros(timers::kPromise);
 // A silence dates from the last keep-alive, which on a starved host may be well before the fault.
 constexpr Micros kSoonestRevocation = 750 * kMillisecond;
+constexpr Micros kBusyPatience = 100 * kMillisecond;
 // Until an agent has left a controller that lags.
 constexpr Micros kCatchUp = 700 * kMillisecond;
 
@@ -71,6 +72,7 @@ Outages::Outages(World& world, Mix& mix, Record& record, Agents& agents, Breakdo
 
 void Outages::watch() {
   if (ended_) return;
+  if (!breakdowns_.time_was_bent()) straight_until_ = world_.now();
   for (auto& [id, account] : accounts_) review(account);
   for (std::size_t number = 0; number < readers_.size(); ++number) {
     Agents::Host& host = agents_.hosts()[number];
@@ -136,8 +138,10 @@ bool Outages::is_safe(const Chain& chain, NodeIndex sink) const {
 
 void Outages::review(Account& account) {
   const Chain& chain = *account.status;
-  if (account.cover && world_.now() > account.cover->breakdown->over_at) account.cover.reset();
-  if (has_switched(chain)) account.duty_changed_at = world_.now();
+  if (account.cover && (world_.now() > account.cover->breakdown->over_at ||
+                        record_.plant_now() + 2 * kWatchEvery >= account.cover->until_plant_us))
+    account.cover.reset();
+  if (has_switched(chain) || trial_from(chain) != 0) account.duty_changed_at = world_.now();
   if (const Micros from_us = chain.duty ? trial_from(chain) : std::max(trial_from(chain), chain.due_us);
       from_us != 0 && !chain.over())
     account.uncounted = {world_.now() - record_.plant_now() + from_us, world_.now()};
@@ -188,7 +192,9 @@ std::optional<Outages::Cover> Outages::cover_of(const Chain& chain, const Breakd
       has_any(chain.exposed, breakdown.parts))
     return std::nullopt;
   Cover cover{&breakdown};
-  bool has_gap = breakdown.kind != Kind::skew && !mix_.has(Feature::busy_agents);
+  bool has_gap = breakdown.kind != Kind::skew;
+  // The gap is stated for the set detection time, which busy agents stretch.
+  const Micros patience_us = mix_.has(Feature::busy_agents) ? kBusyPatience : 0;
   std::int64_t most_lost = 0;
   for (const Revision generation : generations_of(chain)) {
     std::vector<const Grant*> grants;
@@ -202,10 +208,13 @@ std::optional<Outages::Cover> Outages::cover_of(const Chain& chain, const Breakd
     if (!spec) return std::nullopt;
     const Exposure exposure = exposure_of(*record_.tables().plant, *spec, grants);
     const bool is_exposed = spec->protection == Protection::none || has_any(exposure.exposed, breakdown.parts);
-    if (is_exposed && generation != chain.generation && !is_due && chain.timed) return std::nullopt;
+    if (is_exposed && generation != chain.generation && !is_due && chain.timed) {
+      cover.until_plant_us = chain.next().at.plant_us;
+      continue;
+    }
     has_gap &= !is_exposed || (generation == chain.generation && is_due);
     const Micros gap_us = generation == chain.generation ? chain.gap_us : exposure.gap_us;
-    most_lost = std::max(most_lost, hollowmere::Cycles(*spec).containing(gap_us + 1));
+    most_lost = std::max(most_lost, hollowmere::Cycles(*spec).containing(gap_us + patience_us + 1));
   }
   if (has_gap) cover.most_lost = most_lost;
   return cover;
@@ -290,13 +299,16 @@ void Outages::require_reason(const Account& account, const ledger::Change& chang
   const bool is_in_doubt = breakdowns_.is_cut_off(after.spec->source);
   world_.require(was_touched || is_in_doubt || after.state != State::displaced,
                  "{} is displaced, though its path is healthy", after.id());
-  if (after.state != State::revoked) return;
+  if (after.state != State::revoked || (is_in_doubt && !was_touched)) return;
   const bool is_out = std::ranges::all_of(sinks_of(*change.before->spec),
                                           [&](const Sink& sink) { return account.outlets.at(sink.node).is_out; });
   world_.require(was_touched && (is_out || !is_in_service(*change.before)), "{} is revoked, though {} is healthy",
                  after.id(), is_line(*after.spec) ? "its path" : "the way to a sink");
   world_.require(!account.cover, "{} is revoked by a failure that it was protected against", after.id());
-  world_.require(!is_in_service(*change.before) || breakdowns_.first_struck_at() + kSoonestRevocation < world_.now(),
+  // A witness takes a step of its clock for a stall, through which the silence may have lasted.
+  const Micros soonest =
+      breakdowns_.has_stepped_a_clock() ? micros(timers::kFailAfter - timers::kMostPatience) : kSoonestRevocation;
+  world_.require(!is_in_service(*change.before) || breakdowns_.first_struck_at() + soonest < world_.now(),
                  "{} is revoked before its path has had time to come back", after.id());
   require_no_doubted_place(*change.before);
 }
@@ -353,6 +365,7 @@ void Outages::read(Agents::Host& host, Reader& reader) {
 void Outages::require_allowed(const std::string& id, Outlet& outlet) const {
   std::ranges::stable_sort(outlet.allowed, std::greater(), &Cycles::count);
   for (Cycles& missed : outlet.missed) {
+    if (missed.until > straight_until_ && breakdowns_.time_was_bent()) continue;
     bool had_gap = false;
     for (Cycles& allowed : outlet.allowed) {
       if (allowed.until < missed.from || missed.until < allowed.from) continue;
@@ -369,7 +382,6 @@ void Outages::require_allowed(const std::string& id, Outlet& outlet) const {
 
 void Outages::require_no_lost_cycle() {
   ended_ = true;
-  if (breakdowns_.time_was_bent()) return;
   for (auto& [id, account] : accounts_) {
     for (auto& [sink, outlet] : account.outlets) require_allowed(id, outlet);
   }

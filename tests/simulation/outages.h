@@ -34,6 +34,7 @@ class Outages {
   struct Cover {
     const Breakdowns::Breakdown* breakdown = nullptr;
     std::optional<std::int64_t> most_lost;
+    Micros until_plant_us = kNever;  // when a timed change takes it to a path that is exposed
   };
   // One sink of one chain.
   struct Outlet {
@@ -90,6 +91,7 @@ class Outages {
   std::map<std::string, Account> accounts_;
   std::vector<Reader> readers_;  // by agent
   std::set<std::uint32_t> interrupting_;
+  Micros straight_until_ = 0;  // plant time had not been bent by then
   bool ended_ = false;
 };
 

@@ -57,8 +57,7 @@ void Record::apply(const replica::Entry& entry) {
   entries_.push_back(*entry.data);
   const auto logged = controller::decode_entry(*entry.data);
   // It began after the world did, and only a leader's clock may move it.
-  world_.require(logged.plant_us <= world_.now() || world_.counts().contains("fault: clock step"),
-                 "plant time has jumped to {}", logged.plant_us);
+  world_.require(logged.plant_us <= world_.now() || time_was_bent(), "plant time has jumped to {}", logged.plant_us);
   // An entry may be old when it is first applied, so the least lag is the true one.
   if (plant_began_at_ == 0 || plant_now() < logged.plant_us) plant_began_at_ = world_.now() - logged.plant_us;
   ledger_.advance(logged.plant_us, logged.wall_us);

@@ -38,6 +38,9 @@ class Record {
   [[nodiscard]] std::string recorded_as(std::string name) const;
   [[nodiscard]] replica::Index applied() const { return applied_; }
   [[nodiscard]] Revision revision() const { return tables().revision; }
+  [[nodiscard]] bool time_was_bent() const {
+    return world_.counts().contains("steps of a clock that may keep plant time");
+  }
   [[nodiscard]] Micros plant_now() const { return world_.now() - plant_began_at_; }
   // Whether no command is half done at that revision.
   [[nodiscard]] bool is_boundary(Revision revision) const { return boundaries_.contains(revision); }
