@@ -3,7 +3,7 @@
 [Moving work off the controller's thread](splitting-the-thread.md) gained 6%, so the next attempt was to do less. The aims were twice etcd's puts,
 and twice the 3,500 fully protected decisions a second that 0.2.0 had made on 8 cores, on a site of rings and daisy chains.
 
-**Protected decisions are 2.0 to 2.7 times 0.2.0's, but not 7,000 a second. Plain ones stay at about 1.4 times etcd's.**
+**Protected decisions are 2.0 to 2.7 times 0.2.0's, but not 7,000 a second. Plain ones stay at 1.2 to 1.5 times etcd's.**
 
 Unless they say otherwise, the figures are from an idle 32-core AMD EPYC virtual machine, with the builds in turn, three times.
 
@@ -24,7 +24,7 @@ do not have, so only the ratio compares. The second column is the peak of `bench
 The third row also has draws that are worked out once for a fallback (39d8284). The fourth has the new encoder and fewer threads too.
 On the halls, `schedule` wrote the same ledger, byte for byte, before and after the gates and the reserve.
 
-**Wrong guess: planning dominates.** Booking did. Five copies of the bookings follow each change in each controller: the ledger's, and those of
+**Wrong guess: planning dominates.** Booking did. Up to five copies of the bookings follow each change in each controller: the ledger's, and those of
 the repair, admission and two background planners. In a profile the reserve and the sharing of slots had about 40% of the samples, and the search a fifth.
 
 ### The reserve
@@ -50,14 +50,14 @@ By itself that took a plan from 654 to 193 µs, on a busy machine.
 
 ### Why it had fallen below 0.2.0
 
-It was 17 to 23% lower on the halls, and between 17% lower and 1% higher on the tree. On the tree, the extra time was all in the three threads that book, and
-none in the API, the log or the archives. The repair planner does nothing but book, and took 1 to 25% more. Since graphs, two grants share a slot only for
+It was 17 to 23% lower on the halls, and between 17% lower and 1% higher on the tree. On the tree, four fifths of the extra time was in the three threads
+that book. The repair planner does nothing but book, and took 1 to 25% more. Since graphs, two grants share a slot only for
 the same message, so each comparison first walks both. That took sharing from 7.8 to 10.4% of the samples on the halls, and it ran for each covered part, twice for each booking.
 This explains where the time went, but not all of the halls' loss. We did not bisect, since that code is gone.
 
 ## Plain chains
 
-`bench/scale/decision.py --clients 2048` for 7 s. etcd made 36,400; 35,500; and 35,600 puts a second in the same runs. The three ways are in
+`hollowmere bench --part rate --clients 2048 --duration 7s`, with the threads' time taken as in `bench/scale/decision.py`. etcd made 36,400; 35,500; and 35,600 puts a second in the same runs. The three ways are in
 `bench/scale/three_ways.patch`, which applies to 6c6eca9. Each is against the second row.
 
 | Build | Decisions a second | All controllers' µs for one | One archiver's |
@@ -70,7 +70,7 @@ This explains where the time went, but not all of the halls' loss. We did not bi
 | Without readers, courier and sweeper (1abb8f9) | 47,900; 49,600; 43,100 | 311; 302; 337 | 15 |
 
 - **Only the leader plans.** The clients went straight to the leader, so this is its best case, with nothing forwarded. It saves 15% of the processor time, since the followers'
-  admission planners book nothing. But the leader's thread takes 21 µs a decision in place of 17, and is then full. With protection it loses a third to a half,
+  admission planners book nothing. But the leader's thread takes 21 µs a decision in place of 17, and is then full. With protection it loses a quarter to a half,
   because one controller's planners do the work of three. It would also need the old way kept for a cluster that still has 0.2.0.
 - **No revision for a drained grant.** A decision is 1.7 revisions in place of 2.4. The grant must still be released everywhere, so only the archiver gains. And it is not
   allowed: a status lists all that holds capacity, and every change of a status takes a revision. In two of three runs the controllers gave different statuses for one revision.
@@ -91,5 +91,5 @@ A request's states are one enum (`admission/pending.h`), and each transition is 
 - **A draining grant.** A refusal waited for the chain's draining grant, whether or not that was in the way. It is now planned once more without it, and waits only if it then fits.
   A request that makes room still waits, since the grant may be in the way of its moves.
 - **Advice.** A key must give the same answer each time, so advice has to be in the log with its refusal, or not in the answer at all. On a small plant it still delays its own refusal,
-  by up to 10 ms. Above 10,000 chains it never came in time, yet a few refusals loaded a background planner, which took up to 6% of the samples in a flood. There a change now goes without at once,
+  by up to 10 ms. Reading the chains alone takes about a microsecond for each, so above 10,000 it cannot come in time. Yet a few refusals loaded a background planner, which took up to 6% of the samples in a flood. There a change now goes without at once,
   and a dry run gives the advice.

@@ -23,7 +23,6 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 | Work | Why it matters | Aim |
 |---|---|---|
 | **Healing after failures** | After some 25 failures and returns, full plants hold fewer chains, paths are up to 37% longer, gaps have doubled, and some chains never get their protection back. | Improve such chains in the background, with no lost cycle and no move for nothing. After 50 failures: as many chains, as many protected, and gaps and paths within 10%. Protection back within 1 s of a switch's return, where it takes 3 to 10 s. |
-| **Winning back the rate** | It is 1.4 to 1.5 times etcd's at best. [Moving work off the one thread](splitting-the-thread.md) gained 6%, so there must be less work. | Twice etcd's, and twice the 3,500 fully protected decisions a second on 8 cores. Try each alone: only the leader plans; a drained grant ends with no revision; archives keep the log's bytes. |
 | **Measuring the threads and speed tricks** | Only [those in the network code](speed-tricks-in-net.md) were measured one at a time. | Delete each that gains under 5%. The planner's value of gaps for batches [is thin too](batches.md#from-88-to-96). |
 
 `src/` was to shrink from 62,000 lines to 57,000, and has grown to 73,000 with batches and graphs. [One forwarder](one-forwarder.md) saved no lines.
@@ -35,7 +34,8 @@ The search for contested room [stays among the ledger's rules](ready-now.md#one-
 |---|---|---|
 | Outage p99 when 40 nodes fail | 110 ms | [Figures](../docs/figures.md#outages) |
 | Goodput at twice and five times the peak load: 70 to 81%, and 43 to 50%. At five times a 429 takes up to 1.1 s at p99. | 90%, and 100 ms | [overload](overload.md#too-much-load) |
-| The peak of fully protected decisions on 2 cores is 16 to 20% below 0.2.0's, for no known reason. | No loss | The same |
+| Decisions a second: 1.2 to 1.5 times etcd's puts. The controller's thread is full, and nothing in its profile stands out. | Twice etcd's | [less-work](less-work.md#plain-chains) |
+| Fully protected decisions on 8 cores: 3,600 to 4,100 a second, which is twice 0.2.0's by the same script | 7,000 | [less-work](less-work.md#protected-chains) |
 | Chains held with batches where links run out first: up to 3.5% fewer than with none | Never fewer | [batches](batches.md) |
 | Outages of batched chains | Two cycles more than without batches | [batches](batches.md#live) |
 | Cycles that a fully protected chain loses to a ring's switch: up to 11 | 3 | [link-notices](link-notices.md#what-a-rings-switch-costs) has the floor and two cures. |
@@ -48,7 +48,7 @@ The search for contested room [stays among the ledger's rules](ready-now.md#one-
 - A torn graph has no right to a lower priority's new place, and keeps its dead branch while a part on its healthy side is cordoned. A fork costs a guard that it need not ([graphs](graphs.md#left-open)).
 - Nothing shows that an idle program has recovered, and one sick process of two on a node is not named ([sick-programs](sick-programs.md#whose-fault-is-a-failed-frame)).
 - Headers are booked at their worst, 11.4%, where 4.2% could do. Whoever can read a link can copy the mark that filters a flood ([real-hosts](real-hosts.md#headers)).
-- A put whose client has gone is still planned, and advice delays its own refusal by up to 10 ms ([overload](overload.md)).
+- Up to 10,000 chains, advice delays its own refusal by up to 10 ms ([less-work](less-work.md#a-requests-waits)).
 - A list of chains sorts them all, in 80 ms on the site ([a-truthful-page](a-truthful-page.md#what-open-pages-cost)).
 
 ## Not tested

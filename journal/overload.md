@@ -18,8 +18,7 @@ The pace is measured only while a queue stands and there is a quorum, and is for
 chains would shed the next burst of cheap ones, and an election would shed everything. The steps of a changeover are never shed, since they come
 through a window of their own. Tokens and maintenance go to the front.
 
-Puts whose clients have gone are still planned. Noticing a closed socket costs a system call or a timer for each request, and the wait is now so short
-that only a client with less patience than half a second leaves one behind.
+Puts whose clients have gone were still planned at first. [They no longer are](less-work.md#a-requests-waits).
 
 ## Advice
 
@@ -69,7 +68,7 @@ All runs had a 32-core AMD EPYC virtual machine to themselves. Where both are gi
 The collapse is gone, but **the aim of 90% is missed at both loads, and that of a 429 within 100 ms at five times**. A likely cause is that some 20,000
 refusals a second share two cores with the planner. That was not profiled. Decisions also wait up to four times the half second that shedding aims at.
 
-**The peak itself is 16 to 20% lower than 0.2.0's** in each pair, and the ranges do not overlap. The cause is not known.
+**The peak itself is 16 to 20% lower than 0.2.0's** in each pair, and the ranges do not overlap. [It was in the booking](less-work.md#why-it-had-fallen-below-020), and is mended.
 
 The first form of this case moved 2,400 fully protected chains, with controllers on 4 cores. It had no stable peak, so it was rewritten.
 0.2.0 made 87 to 98 decisions a second, and had no goodput at five times that. The new version's peak was 3,403, 9,568 and 2,559, with 429s at a p99 of 7 to 13 ms
