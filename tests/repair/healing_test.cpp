@@ -104,6 +104,40 @@ TEST_F(Healing, AChainThatNoFailureTouchedYieldsToOneThatWasRevoked) {
   EXPECT_EQ(purpose("newcomer"), Purpose::yield);
 }
 
+// It says `protection_missing` between the start of its new grant and that of its new fallback. After a failure,
+// healing would drop its itinerary and rest for ten seconds.
+TEST_F(Healing, AProtectedChainsOwnMoveIsNotTakenForAFailure) {
+  run_protected("a", kEdgeA, 5);
+  fail(kEdgeC);
+  ASSERT_EQ(grants("a", true), on(kEdgeB));
+  judge(kEdgeC, Condition::healthy);
+  const ChainPtr chain = ledger.find("a");
+  const Move move{.id = "a", .revision = chain->revision, .grants = grants_of(*chain), .purpose = Purpose::yield};
+  ASSERT_EQ(leader.apply({Decide{.plant_version = 1, .moves = {move}}}).statuses.size(), 1U);
+  live_for(kSecond);
+  const std::size_t jobs = leader.jobs;
+  live_for(2 * kSecond);
+  EXPECT_GT(leader.jobs, jobs);
+}
+
+TEST_F(Healing, ARevokedChainThatHasOtherRoomDoesNotWaitLongForItsHome) {
+  run_readmitted("c", kEdgeA, 5, {kEdgeA, kEdgeB});
+  run_on(kEdgeB, "brief", 5);
+  fail(kEdgeA);
+  judge(kEdgeA, Condition::healthy);
+  Spec slow = chain_spec("slow");
+  slow.stages.front().program = "large";
+  slow.stages.front().startup_us = 20 * kSecond;
+  run_as(slow, kEdgeA);
+  for (int tick = 0; tick < 60; ++tick) {
+    while (leader.plan()) leader.commit();
+    leader.pass(50 * kMillisecond);
+    if (tick == 10) retire("brief");
+  }
+  ASSERT_EQ(grants("slow").front(), std::pair(kEdgeC, Phase::installing));
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+}
+
 TEST_F(Healing, NoChainYieldsOntoACordonedNode) {
   leader.apply({SetMode{{node_part(kEdgeB), node_part(kEdgeC)}, Mode::cordoned}});
   lose_home_to_a_newcomer();

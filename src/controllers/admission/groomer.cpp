@@ -19,6 +19,8 @@ constexpr Micros kAfterAFailure = 10 * kSecond;
 constexpr Micros kGatherFor = 100 * kMillisecond;
 // A homecoming that has moved no chain by then is given up.
 constexpr Micros kHomecomingLapses = kSecond;
+// Chains that have other room must not wait for many slow moves.
+constexpr Micros kLongestHomecoming = 2500 * kMillisecond;
 constexpr int kRestPerWork = 10;
 constexpr std::size_t kPlansInARound = 1'000;
 
@@ -54,9 +56,11 @@ void Groomer::on_change(const ledger::Change& change, Micros now) {
     if (!moving_.empty()) moving_.erase(chain.id());
   } else if (moving_.insert(chain.id()).second) {
     moving_until_ = std::max(moving_until_, now + ledger::longest_move(*chain.spec));
-    if (is_homecoming(now)) homecoming_until_ = std::max(homecoming_until_, moving_until_);
+    if (is_homecoming(now)) homecoming_until_ = homecoming_began_ + kLongestHomecoming;
   }
-  const bool is_exposed = chain.protection_missing && change.before && !change.before->protection_missing;
+  // In a move it says so too, from when its new grant has started until the fallbacks of that have.
+  const bool is_exposed = chain.protection_missing && change.before && !change.before->protection_missing &&
+                          std::ranges::none_of(chain.grants, &Holding::superseded);
   if (chain.state != State::displaced && !is_exposed) return;
   for (Duty* duty : {&healing_, &merging_}) duty->rest_until = std::max(duty->rest_until, now + kAfterAFailure);
   stop();
@@ -70,6 +74,7 @@ void Groomer::on_applied(const ledger::Tables& tables, Micros now) {
   homecoming_ = {.is_due = true, .rest_until = now + kGatherFor};
   if (is_homecoming(now)) return;
   stop();
+  homecoming_began_ = now;
   homecoming_until_ = now + kHomecomingLapses;
 }
 

@@ -46,6 +46,7 @@ class Groomer {
   Duty homecoming_;
   Duty healing_;
   Duty merging_;
+  Micros homecoming_began_ = 0;
   Micros homecoming_until_ = 0;
   bool is_worn_ = false;  // the last plan left a chain worse off than before its failure
 
