@@ -38,15 +38,99 @@ each message. While both released around a change, one copy found the lane taken
 
 A wrong guess: that such a sink never gets its duty again, since no grant passes it. The ledger's index by link does list it.
 
-## What is open
-
-| Seed | What happens |
-|---|---|
-| A 615 at 0127866 | An edit that ends a chain's protection drops the fallback that is carrying it, and costs three cycles. See `keep_fallbacks`. |
-| A 858 and 1087 at 0127866, B 6163 at 9c4d65e | A join loses an input that it can spare, but no end is lost: the source still feeds another sink or stage. `without` cannot say that, so the graph stays on the failed part and its status is silent. No missed cycle was seen. |
-| A 1236 at 0127866 | A torn graph on a closed edge node keeps its grant, since even the pruned one may not go there. The other sink runs on. The check of two seconds does not allow for it. |
-| B 5428 at 9c4d65e | A torn graph is neither pruned nor rerouted in two seconds, and one sink gets nothing. Not traced to its cause. |
-| B 5867 at 9c4d65e | One cycle as `no_grant` on a line that is retired without draining during a hand-over. Not traced to its cause. |
-| A 706 and 1381 at 0127866 | A `readmit` chain stays revoked beside room, and a graph with a standby is not protected again on an empty plant. Not traced to their causes. |
+## The second round
 
 Seeds are on 5 controllers if they are odd, and else on 3.
+
+At a28321f, `--with graphs --without attached` broke a rule in 11 of about 4,000 seeds, and only 6 of those were about graphs. Fewer than half of a run's chains were graphs, and
+no edit changed a shape. So a campaign that asks for graphs now makes nine chains in ten one, and reshapes them. **One new check found more than all the old ones:** at rest, a graph
+that lacks an end must get it back if a fresh plan fits. Until then a sink could be left out for good, and every check passed, since the status said so.
+
+### A join that lacks an input, but no end
+
+`without` names nodes, and a grant may lack an input only if it names one. A camera that feeds a stage and also the join behind it was still heard when the stage died. So the pruned grant
+failed its proof, and the graph stayed on the dead node: all five "on a failed path after two seconds". If the join had shared that node, the graph was revoked, though it could have run.
+
+| Option | Verdict |
+|---|---|
+| List the dead edge node, or the stage | The field is for sources and sinks, and programs read it so. |
+| Drop the whole camera | It may feed a sink that nothing has touched. |
+| **A remnant knows each spared input, and names the sources behind it** | Chosen. A source is listed if a sink lacks any of what it contributes. The search may give up an input as it gives up an end. |
+
+Pruning had gone by messages too, and kept a dead way to a join if the same message reached somebody else.
+
+### Whose turn a lost sink has
+
+A torn graph came after all displaced chains, and also yielded to any that waited. On a full plant its PLC so waited until the last of them was revoked, whatever its priority.
+
+| Option | Verdict |
+|---|---|
+| Repair it like a line, and prune only where a line is revoked | The neatest, with no new state. But for 0.9 s its fallbacks would be torn too, and a second failure would then revoke a protected graph. |
+| Make its new grant provisional, like a line's | A higher priority could then take the whole grant, and the healthy sinks with it. |
+| **Prune at once, and remember the failure that cost a sink** | Chosen. For two seconds it is planned with the displaced chains, yields only to higher priorities, and may take a lower one's new place. What is left of its own hops never waits. |
+
+### Cordons
+
+A pruned grant is a new grant, so a cordon on the healthy side forbade it. Allowing only that would have been worse than the fault: the dead branch used to come back by itself with its display, and
+a pruned one could not. So a graph that is mended may use the cordoned parts that it is on, if it finds nothing else.
+
+### One need hid another
+
+A chain has one need at a time, and one that finds no place stays first for good. A missing standby, a drain that waits and a timed change without a place each kept a display away after it was back.
+The same hid a line's timed change behind its missing protection. Now a graph tries to regrow before whatever else its present spec needs, and the timed change and the present spec take turns.
+
+### The rest
+
+| Found by | Fault | Mend |
+|---|---|---|
+| The new check | A regrowth that failed in its own phase reported that no phase could help. | It reports its last real try. |
+| Lost cycles | A spec with fewer sinks borrowed the graph's grant with the spare branch, and the agent took the last hop for the sink. | A branch that leads to no sink proves nothing. |
+| Never heard | A new spec borrowed a pruned grant, and took over without a sink that was back. | Only whole grants are lent. |
+| The audit; real processes | Rebalancing, and a read of the cluster's status, took a grant's n-th job for stage n. The first moved a stage to a forbidden node. **The second aborted every controller that was asked.** | Both go by the job's stage. A search for the pattern found no third. |
+| `gap_us` | A dead node starts the graph's fallback for the node and that for a link into it. They share a slot for one message, which the ledger books once. The agent counted it twice, and gave it to the useless one. | The arbiter counts by chain, message and instance. That replaces its rule for two specs. |
+| The same | The fallback for the node also covers that link, and was started again with the link's lower rank. | The first reason stands. |
+| `gap_us` | The agent did not know a line's source, so a line and a graph of one chain took a shared slot twice from the reserve. | It passes the source. |
+| Real processes | A fallback over a dead part counted as torn, and so as protection, if any sink was left to it. | It must serve all that its twin does. |
+| A wrong revocation | A program that had gone silenced its whole node for the grant, and so a join there that could spare it. | Only its own job is dead. |
+| Reading | Upcoming grants that work were never replaced in their last second, so a sink that had just come back was lost again. | Regrown ones come beside them. |
+| Reading | A cancel asked only whether the first camera could hear of it. | All must. |
+
+### Several real cameras
+
+With `--with graphs attached`, 12 of the first 470 seeds broke a rule, all in one of the first two ways.
+
+**Two phases.** Each camera takes up a second grant when it hears of it, so for one cycle a join got frames of two instants. The rule against a new phase had exempted every repair, also of a graph that still ran on its
+fallback, and the ways back to former grants. Now only a graph that is out may change it, and a join runs on the instant that most of its inputs have. Carrying only frames of a grant's own phase looks simpler, but a dead
+old grant with an earlier phase would then take every turn, and the new one would never start.
+
+**Readmission** started each camera when its own branch was ready, for seconds if the join was loading, and no sink heard of those frames. It now has a handover, as a put has.
+
+**A camera that hears late** of a new spec's instant starves the join meanwhile. No exchange of messages can make two cameras sure of each other.
+
+| Option | Verdict |
+|---|---|
+| Tell the instant over the probes, along the grant's own links | It would lose cycles only on a broken path. But a source would have to change its table ahead of its feed. Not built. |
+| Wait for each camera's word, and put the instant off otherwise | The same race, one message later. |
+| **The notice of a timed change, one second** | Chosen. An agent leaves a controller that lags within 0.7 s. It makes such a change 0.9 s slower. |
+
+Two more: a sink that a first trial was without never heard of its frames if the chain ended meanwhile, and a repair during a take-back started before the instant of the return.
+
+The oracle was wrong twice. A sink hears once in a period and by one name, so it cannot also hear of a camera that is out of phase. That is now allowed if the chain was not running or the camera is out of touch.
+And a camera that is out of touch cannot be answered from the instant at which a spec without programs took over, where the check had that spec's first release.
+
+### The gap of 23 cycles
+
+GAP
+
+### Campaigns
+
+CAMPAIGNS
+
+## What is open
+
+- **A spared stage that fails frame after frame** costs a protected graph that input until it has moved. No cycle is lost. Two things stand in the fallback's way: a sink takes the first result, and a join that stays on
+  its node is called once for an instance, with the twin's inputs. A cure needs a mark on partial results, a sink that waits for a whole one, and a join that pools its grants' inputs or is called twice. Waiting
+  makes results later just when a camera has died, so it was not built.
+- A camera that hears of a new spec more than a second late still costs the cycles between. So does an instant that is committed a second after it was named, as when the majority is lost in between.
+- A sink that a grant on trial is without hears nothing of its frames if that grant fails for good before the trial ends.
+- A camera that was out of touch through a first trial can start one cycle after its graph's count does.

@@ -90,7 +90,6 @@ branch for good. What is left of a grant and its fallbacks is a function of them
 | Random plants with failures, judged by an independent checker | A device that is both a source and a sink is listed once in `without`, and reading the list back lost both roles. A graph was offered its former grants, which lacked more, for ever. No ledger was overbooked or unproven. |
 | 2,000 stations sent at once to a cluster | 60 were refused, and none by `schedule`. Racing plans overbook a slot for a moment, and the search took its own last check, which saw that, for a lack of room. |
 
-## Left open
+## Left open at first
 
-- A torn graph's repair has no right to a lower priority's new place, as a displaced chain's has. If the plant is full, its lost sink waits for room.
-- A new grant may use no cordoned part. So a torn graph with a cordoned part on its healthy side keeps its dead branch until the cordon ends.
+A torn graph had no right to a lower priority's new place, and kept its dead branch beside a cordon. [graph-faults](graph-faults.md#the-second-round) mends both.

@@ -207,6 +207,15 @@ TEST_P(GraphTest, LendsItsGrantsToNoSpecWithFewerSinks) {
   EXPECT_THAT(analysis::copy_grants(ledger.plant(), next, grants_of(*chain())), IsEmpty());
 }
 
+TEST_P(GraphTest, LendsANewSpecNoGrantThatLacksAnEnd) {
+  Spec next = *chain()->spec;
+  next.stages.back().out_bytes = 32;
+  EXPECT_FALSE(analysis::copy_own_grants(ledger.plant(), next, *chain(), {}).empty());
+  judge(kDisplay, Condition::failed);
+  settle();
+  EXPECT_THAT(analysis::copy_own_grants(ledger.plant(), next, *chain(), {}), IsEmpty());
+}
+
 TEST_P(GraphTest, IsNotCancelledWhileAnyOfItsSourcesCannotHearOfThat) {
   const Instant at{3'600 * kSecond, 3'600 * kSecond};
   leader.apply({Decide{.steps = {Retire{"strip"}}, .plant_version = 1, .at = at}});

@@ -70,7 +70,8 @@ std::vector<GrantPtr> copy_own_grants(const Plant& plant, const Spec& spec, cons
     std::vector<GrantPtr> copies;
     for (const Holding& holding : chain.grants) {
       if (holding.generation != generation || holding.phase == Phase::draining || closed.contains(holding.id)) continue;
-      GrantPtr copy = copy_for(plant, spec, *holding.grant);
+      // The ends that a graph lacks may be back before the copy takes over.
+      GrantPtr copy = holding.grant->without.empty() ? copy_for(plant, spec, *holding.grant) : nullptr;
       if (!copy) break;
       copies.push_back(std::move(copy));
     }
