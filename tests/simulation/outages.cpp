@@ -33,6 +33,16 @@ bool cuts_a_drain_short(const ledger::Change& change) {
          });
 }
 
+// A chain that was displaced before it first ran has such a repair too, though no sink has been out.
+bool loses_a_provisional_repair(const ledger::Change& change) {
+  const Chain& after = *change.after;
+  return change.before && std::ranges::any_of(change.before->grants, [&](const Holding& holding) {
+           return holding.repairs && holding.repairs == after.displacement &&
+                  after.changed_us < holding.repairs->began_us() + kProvisional &&
+                  std::ranges::count(after.grants, holding.id, &Holding::id) == 0;
+         });
+}
+
 std::set<Revision> generations_of(const Chain& chain) {
   std::set<Revision> generations;
   for (const Holding& holding : chain.grants) generations.insert(holding.generation);
@@ -257,8 +267,8 @@ void Outages::on_change(const ledger::Change& change) {
   const bool is_new = !change.before || change.before->spec_revision != after.spec_revision;
   const bool interrupts = is_new && interrupting_.contains(serial_of(*after.spec));
   if (interrupts) mix_.note(Feature::interrupt, after.id());
-  const bool is_taken_back =
-      after.state == State::displaced && !account.cover && account.out_at + kProvisional > world_.now();
+  const bool is_taken_back = after.state == State::displaced && !account.cover &&
+                             (account.out_at + kProvisional > world_.now() || loses_a_provisional_repair(change));
   if (change.before && (cuts_a_drain_short(change) || interrupts || is_taken_back)) {
     account.cover.reset();
     for (auto& [sink, outlet] : account.outlets) allow(account, outlet);
