@@ -138,6 +138,21 @@ TEST_P(Graphs, ASinkThatNoGrantReachesCountsWhatWasDueBeforeItHeardOfItsDutyButO
   }
 }
 
+TEST(AttachedGraph, ASinkThatTheGrantIsWithoutHearsOfEachFrameOfATrial) {
+  Works works;
+  Install install = changed(attached().install(works.rig.plant_time()), [](Grant& grant, Spec& spec) {
+    spec.other_sinks = {{.node = kCam}};
+    grant.without = {kCam};
+    for (const WalkedHop& hop : walk(spec, Grant(grant)))
+      grant.wiring.push_back({hop.message, hop.index == 0 ? std::vector<HopIndex>() : std::vector{hop.index - 1}});
+  });
+  install.holding.tenure = Tenure::on_trial;
+  install.holding.from_us = (works.rig.plant_time() / kPeriod + 10) * kPeriod;
+  works.rig.send(install);
+  works.rig.run(600 * kMs);
+  EXPECT_NEAR(std::ranges::count(works.carriers.heard, Cause::no_grant, &Carriers::Heard::cause), 50, 3);
+}
+
 // As around a change from one to the other, while both release.
 TEST_P(Graphs, ALineOfTheSameChainSharesItsSlots) {
   admit({});

@@ -1,6 +1,7 @@
 #include "simulation/agents.h"
 
 #include "base/codec.h"
+#include "model/graph.h"
 #include "protocol/neighbour.h"
 
 namespace hollowmere::simulation {
@@ -147,7 +148,9 @@ std::string Agents::mismatch(const ledger::Tables& tables) const {
         const auto is_here = [&](PartIndex part) {
           return !is_link_part(part) && plant_->home(index_of_part(part)) == host.node;
         };
-        if (any_part(*plant_, *holding.grant, is_here)) expected.push_back(holding.id);
+        const auto is_told = [&](const Sink& sink) { return holding.spec->attached && is_here(node_part(sink.node)); };
+        if (any_part(*plant_, *holding.grant, is_here) || std::ranges::any_of(sinks_of(*holding.spec), is_told))
+          expected.push_back(holding.id);
       }
     }
     std::ranges::sort(expected);

@@ -127,8 +127,11 @@ Forecast::Chances Forecast::chances_of(const Frame& frame) const {
       continue;
     }
     add(term.way);
-    for (const auto& [id, held] : term.grants) add(held.way);
-    chances.has_other_grant |= term.grants.size() > term.grants.count(frame.grant);
+    for (const auto& [id, held] : term.grants) {
+      if (!held.way.reaches_sink) continue;
+      add(held.way);
+      chances.has_other_grant |= id != frame.grant;
+    }
   }
   return chances;
 }

@@ -18,7 +18,8 @@ class Forecast {
   struct Way {
     Micros phase_us = 0;
     Micros deadline_us = 0;
-    Micros patience_us = 0;  // from the release, and no longer than the deadline
+    Micros patience_us = 0;    // from the release, and no longer than the deadline
+    bool reaches_sink = true;  // a graph's grant may be without it
   };
 
   struct Frame : Instance {

@@ -61,19 +61,32 @@ Micros Outlets::began_us(const Moment& now) {
   return now.plant - (now.local - *began_local_);
 }
 
+std::vector<std::pair<NodeIndex, Forecast::Way>> Outlets::ways_of(const Flow& flow) const {
+  std::vector<std::pair<NodeIndex, Forecast::Way>> ways;
+  const Sinks sinks = sinks_of(*flow.holding.spec);
+  for (std::ptrdiff_t index = 0; index < std::ssize(sinks); ++index) {
+    const Sink& sink = sinks[index];
+    if (fabric_.node(sink.node) == nullptr) continue;
+    const auto place = std::ranges::find(flow.places, static_cast<std::int8_t>(index), &Flow::Place::sink);
+    ways.emplace_back(sink.node, place != flow.places.end()
+                                     ? way_of(flow, place - flow.places.begin())
+                                     : Forecast::Way{flow.release_us, sink.deadline_us, sink.deadline_us, false});
+  }
+  return ways;
+}
+
 void Outlets::install(const Flow& flow, const Moment& now) {
-  for (std::size_t place = 0; place < flow.places.size(); ++place) {
-    if (!flow.places[place].is_sink() || flow.places[place].node == nullptr) continue;
-    Outlet& outlet = outlet_of({flow.holding.spec->id, flow.path[place]});
-    outlet.forecast.install(flow.holding, way_of(flow, place), now.plant);
+  for (const auto& [sink, way] : ways_of(flow)) {
+    Outlet& outlet = outlet_of({flow.holding.spec->id, sink});
+    outlet.forecast.install(flow.holding, way, now.plant);
     wake(outlet, now.plant);
   }
 }
 
 void Outlets::remove(const Flow& flow, const Moment& now) {
-  for (std::size_t place = 0; place < flow.places.size(); ++place) {
-    const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
-    if (!flow.places[place].is_sink() || found == outlets_.end()) continue;
+  for (const Sink& sink : sinks_of(*flow.holding.spec)) {
+    const auto found = outlets_.find({flow.holding.spec->id, sink.node});
+    if (found == outlets_.end()) continue;
     found->second.forecast.remove(flow.holding, now.plant);
     wake(found->second, now.plant);
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/graph.h"
+
 namespace hollowmere::feed {
 
 std::vector<NodeIndex> hosted_by(const Plant& plant, const std::vector<NodeIndex>& named) {
@@ -47,6 +49,13 @@ std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant) {
   for (const Hop& hop : grant.hops) path.push_back(plant.to(hop.resource));
   path.insert(path.end(), sources.begin() + 1, sources.end());
   return path;
+}
+
+std::vector<NodeIndex> audience_of(const Plant& plant, const Holding& holding) {
+  std::vector<NodeIndex> nodes = path_of(plant, *holding.grant);
+  if (holding.grant->without.empty() || !holding.spec->attached) return nodes;
+  for (const Sink& sink : sinks_of(*holding.spec)) nodes.push_back(sink.node);
+  return nodes;
 }
 
 std::vector<std::string> ids_for(const Plant& plant, const Grant& grant) {

@@ -21,6 +21,8 @@ protocol::Slice slice_for(const ledger::Tables& tables, std::span<const NodeInde
 absl::InlinedVector<NodeIndex, 4> starts_of(const Plant& plant, const Grant& grant);
 // The node of each place (protocol/places.h). Of a line, that is the node before each hop, and then the sink.
 std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant);
+// The nodes whose agents get the grant: its path, and the real sinks that it is without, which hear of each frame too.
+std::vector<NodeIndex> audience_of(const Plant& plant, const Holding& holding);
 // Install::ids.
 std::vector<std::string> ids_for(const Plant& plant, const Grant& grant);
 

@@ -106,12 +106,12 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
   const Duration usual_hold = std::max(least_hold_, Duration(flood_.hold(subscribers_, micros(now))));
   const Duration hold = rescue || was_out ? Duration::zero() : usual_hold;
   const auto install = [&](const Holding& holding) {
-    const std::vector<NodeIndex> path = path_of(*plant_, *holding.grant);
     const bool in_flood = micros(hold) >= FloodGauge::kLongHold;
     tell_hosts(
-        path,
+        audience_of(*plant_, holding),
         [&] {
-          return protocol::Install{holding, path, after.changed_us, rescue, in_flood, ids_for(*plant_, *holding.grant)};
+          return protocol::Install{holding,  path_of(*plant_, *holding.grant), after.changed_us, rescue,
+                                   in_flood, ids_for(*plant_, *holding.grant)};
         },
         hold, now);
   };
@@ -120,7 +120,7 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
     // A grant that has drained carries nothing, so that news is not worth waking an agent: it goes with the next.
     const bool drained = holding.phase == Phase::draining && ledger::drained_at(holding) <= after.changed_us;
     const auto remove = [&] { return protocol::Remove{holding.id, after.changed_us}; };
-    tell_hosts(path_of(*plant_, *holding.grant), remove, drained ? std::nullopt : std::optional(hold), now);
+    tell_hosts(audience_of(*plant_, holding), remove, drained ? std::nullopt : std::optional(hold), now);
   });
   for_each_only_in(change.after, before, [&](const Holding& holding) {
     install(holding);
@@ -147,8 +147,6 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
   }
   if (const auto trial = ledger::cut_short(*before, after)) {
     for (const Duty& duty : duties_of(trial->duty)) {
-      // A chain that has never run counts nothing. But a sink that it is without has yet to hear of its frames.
-      if (!before->duty && std::ranges::count(before->without, duty.sink) == 0) continue;
       const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, true, 0, true}; };
       const auto cut = [&] { return protocol::EndDuty{after.id(), duty.generation, trial->until_us}; };
       tell_hosts({&duty.sink, 1}, begin, hold, now);

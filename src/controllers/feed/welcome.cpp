@@ -20,7 +20,7 @@ void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& draft
   for (const Holding& holding : chain.grants) {
     const std::vector<NodeIndex> path = path_of(plant, *holding.grant);
     const bool rescue = chain.state == State::displaced && holding.phase == Phase::installing;
-    for (const NodeIndex node : path) {
+    for (const NodeIndex node : audience_of(plant, holding)) {
       if (drafts[node] == nullptr) continue;
       std::vector<protocol::Install>& grants = drafts[node]->table.grants;
       if (grants.empty() || grants.back().holding.id != holding.id)

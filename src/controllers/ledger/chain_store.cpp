@@ -144,6 +144,9 @@ void ChainStore::note_links(const Plant& plant, std::size_t position, const Chai
     for (const Hop& hop : holding.grant->hops) {
       if (is_link_resource(hop.resource)) links.push_back(index_of_resource(hop.resource));
     }
+    for (const NodeIndex end : holding.grant->without) {
+      for (const Plant::Port& port : plant.ports(end)) links.push_back(port.link);
+    }
   }
   // Its sink goes on counting when the grants that led there are gone, or are without it.
   const auto serves_duty = [&](const Holding& holding) { return holding.generation == chain.duty->generation; };

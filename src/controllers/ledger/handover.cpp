@@ -70,8 +70,8 @@ bool is_news(const Chain& chain, const Holding& holding, const Started& started)
 
 std::optional<CutTrial> cut_short(const Chain& before, const Chain& after) {
   const auto tried = std::ranges::find(before.grants, Tenure::on_trial, &Holding::tenure);
-  if (tried == before.grants.end() || after.duty || !before.spec->attached || before.awaits_source) return std::nullopt;
-  if (!before.duty && !after.over()) return std::nullopt;
+  if (tried == before.grants.end() || !before.duty || after.duty || !before.spec->attached || before.awaits_source)
+    return std::nullopt;
   Chain passed = before;
   passed.due_us = *std::exchange(passed.handover_us, std::nullopt);
   Holding started = *tried;
