@@ -49,7 +49,7 @@ that lacks an end must get it back if a fresh plan fits. Until then a sink could
 ### A join that lacks an input, but no end
 
 `without` names nodes, and a grant may lack an input only if it names one. A camera that feeds a stage and also the join behind it was still heard when the stage died. So the pruned grant
-failed its proof, and the graph stayed on the dead node: all five "on a failed path after two seconds". If the join had shared that node, the graph was revoked, though it could have run.
+failed its proof, and the graph stayed on the dead node. That was two of the five "on a failed path after two seconds"; the other three had drains or cordons in their mix, and were not traced further. If the join had shared that node, the graph was revoked, though it could have run.
 
 | Option | Verdict |
 |---|---|
@@ -97,7 +97,7 @@ The same hid a line's timed change behind its missing protection. Now a graph tr
 
 ### Several real cameras
 
-With `--with graphs attached`, 12 of the first 470 seeds broke a rule, all in one of the first two ways.
+With `--with graphs attached`, 12 of the first 470 seeds broke a rule: 8 by two phases, 2 by readmission, and 2 by the oracle's fault.
 
 **Two phases.** Each camera takes up a second grant when it hears of it, so for one cycle a join got frames of two instants. The rule against a new phase had exempted every repair, also of a graph that still ran on its
 fallback, and the ways back to former grants. Now only a graph that is out may change it, and a join runs on the instant that most of its inputs have. Carrying only frames of a grant's own phase looks simpler, but a dead
@@ -113,18 +113,27 @@ old grant with an earlier phase would then take every turn, and the new one woul
 | Wait for each camera's word, and put the instant off otherwise | The same race, one message later. |
 | **The notice of a timed change, one second** | Chosen. An agent leaves a controller that lags within 0.7 s. It makes such a change 0.9 s slower. |
 
-Two more: a sink that a first trial was without never heard of its frames if the chain ended meanwhile, and a repair during a take-back started before the instant of the return.
+**A sink that a grant is without** knew of frames only from its duty, and a spec on trial has none. Sending a tentative duty when the trial is cut short mended one seed and left three. Now the sink's agent gets the grant,
+marked as one that does not reach it. And a repair during a take-back started before the instant of the return; it now waits for that.
 
-The oracle was wrong twice. A sink hears once in a period and by one name, so it cannot also hear of a camera that is out of phase. That is now allowed if the chain was not running or the camera is out of touch.
+The oracle was wrong three times. A repair may be taken back also if its chain had never run. A sink hears once in a period and by one name, so it cannot also hear of a camera that is out of phase. That is now allowed if the chain was not running or the camera is out of touch.
 And a camera that is out of touch cannot be answered from the instant at which a spec without programs took over, where the check had that spec's first release.
 
 ### The gap of 23 cycles
 
-GAP
+The [run](one-forwarder.md#2000-stations-live) that had it judged each sink by its longest gap over seven failures, none of which was undone. Its records are gone, so it was played again: 1,621 stations on 16 agents, half
+of them with frames; two edge nodes, a switch, four cameras and four sinks, one after another and for good. This time the counts and the ledger were read before each failure.
+
+| Judged by | Sinks | With a gap |
+|---|---|---|
+| The ledger just before each failure: sinks of a graph that it hit, which did not need that part | 143 | None lost a cycle. |
+| The first ledger and the longest gap: sinks beside a dead sink or a spared camera, which needed no failed part | 17 | Two, of 90 cycles. Each failure alone spared them, but by then their grants needed the camera that failed. |
+
+So that way of judging makes such gaps by itself, and the old ones were exactly as long as the switch's. That is the likely cause, and not a proven one.
 
 ### Campaigns
 
-CAMPAIGNS
+Being measured.
 
 ## What is open
 
@@ -132,5 +141,4 @@ CAMPAIGNS
   its node is called once for an instance, with the twin's inputs. A cure needs a mark on partial results, a sink that waits for a whole one, and a join that pools its grants' inputs or is called twice. Waiting
   makes results later just when a camera has died, so it was not built.
 - A camera that hears of a new spec more than a second late still costs the cycles between. So does an instant that is committed a second after it was named, as when the majority is lost in between.
-- A sink that a grant on trial is without hears nothing of its frames if that grant fails for good before the trial ends.
 - A camera that was out of touch through a first trial can start one cycle after its graph's count does.
