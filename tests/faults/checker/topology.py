@@ -2,7 +2,7 @@
 from collections import defaultdict
 
 from checker import specs
-from checker.statuses import covered, fallbacks, in_force, is_live, is_waiting
+from checker.statuses import covered, fallbacks, in_force, is_live, is_waiting, spec_of
 
 
 def may_run(stage, node):
@@ -25,13 +25,23 @@ class Paths:
     def neighbours(self, node):
         return {to for _, to in self._ports[node]}
 
-    def way_to(self, grant, sink):
-        """The parts that one sink's results pass."""
+    def way_to(self, grant, sink, without=()):
+        """The parts that one sink's results pass, apart from those that only some sources' frames do."""
         ways = []
-        for hop, after, _ in specs.hops(grant):
-            ways.append(self._parts.get(hop.get("link"), set()).union(*(ways[index] for index in after)))
+        for hop, after, message in specs.hops(grant):
+            before = [ways[index] for index in after if ways[index]]
+            is_fed = before or not after and message not in without
+            ways.append(self._parts.get(hop.get("link"), set()).union(*before) if is_fed else set())
         return set().union(*(way for hop, way in zip(grant["hops"], ways)
                              if sink in self._parts.get(hop.get("link"), ()) and hop["from"] != sink))
+
+    def _needs(self, status, grant, parts):
+        """A graph may keep the slots of an end that it says it does without."""
+        if not (without := status.get("without")):
+            return self.touches(grant, parts)
+        ways = [self.way_to(grant, sink, without) for sink in specs.sinks(spec_of(status, grant))
+                if sink not in without]
+        return not (any(ways) and set().union(*ways).isdisjoint(parts))
 
     def touches(self, grant, parts):
         return not self.parts(grant).isdisjoint(parts)
@@ -40,7 +50,7 @@ class Paths:
         """Every grant needs one of these parts, and no fallback leads around them."""
         if is_waiting(status):
             return False
-        return all(self.touches(grant, parts) for grant in in_force(status["grants"])) and all(
+        return all(self._needs(status, grant, parts) for grant in in_force(status["grants"])) and all(
             self.touches(one, parts) or covered(one).isdisjoint(parts) for one in in_force(fallbacks(status)))
 
     def is_stranded(self, status, parts):

@@ -13,6 +13,8 @@ from checker.statuses import is_live, is_switch, is_waiting, lost_cycles, spec_o
 REPORT_LAG_S = 3
 # A miss is counted this long after its deadline, at the latest.
 COUNTED_S = 1.2
+# The least time between two reports in which a chain must deliver. A move to a slower path may delay it for longer.
+INTERVAL_S = 0.3
 # Plant time and the recorder's clock may come from different machines.
 CLOCK_DRIFT = 1e-4
 
@@ -58,12 +60,17 @@ def _switches_unready(history, chain_id, start, end):
                for before, status in pairwise(history.story(chain_id, cut["start"], cut["end"] + SETTLING_S)))
 
 
+def _longest_deadline_s(story):
+    return max((status["spec"]["deadline_us"] for status in story), default=0) / 1e6
+
+
 def _healthy_intervals(history):
     """Each sink of a simulated chain that no fault touched between two reports, with its story and counts then."""
     interruptions = _interruptions(history)
-    for first, second in _intervals(history, 0.3, unheard_too=False):
-        start, end = first["start"] - COUNTED_S, second["end"]
+    for first, second in _intervals(history, INTERVAL_S, unheard_too=False):
         for chain_id in first["counts"].keys() & second["counts"].keys():
+            start, end = first["start"] - COUNTED_S, second["end"]
+            start -= _longest_deadline_s(history.story(chain_id, start, end))
             story = history.story(chain_id, start, end + 0.1)
             if not story or any(not is_live(status) or status["spec"].get("attached") or is_waiting(status)
                                 or status["state"] == "admitted" and "reason" in status
@@ -89,6 +96,7 @@ def healthy_chains_deliver(history):
         if (new["on_time"] == old["on_time"] and history.begin.get("traffic", 1) == 1
                 and all(status["state"] == "running" for status in story)
                 and history.told_at.get(revisions[0], -inf) < start
+                and (len(story) == 1 or _longest_deadline_s(story) < INTERVAL_S)
                 and not history.faults.during(start, end, "kill", SETTLING_S)):
             yield Violation("on time", f"{chain_id} is running, but nothing reached its sink by {end:.2f}",
                             history.faults.delay_of(story, start, end) >= DROPPED_S)
