@@ -250,8 +250,8 @@ TEST(PlantTime, IsNotSetBackByAControllerThatMayBeSoFarBehind) {
   EXPECT_FALSE(clock.correct({0, 502'000}, 0));
   EXPECT_FALSE(clock.correct({kSecond, kSecond + 500'000, 2'000}, kSecond));
   EXPECT_EQ(clock.at(kSecond), kSecond + 502'000);
-  EXPECT_FALSE(clock.correct({2 * kSecond, 2 * kSecond + 500'000, 500}, 2 * kSecond));
-  EXPECT_EQ(clock.at(2 * kSecond), 2 * kSecond + 500'500);
+  EXPECT_FALSE(clock.correct({2 * kSecond, 2 * kSecond + 500'000, 1'900}, 2 * kSecond));
+  EXPECT_EQ(clock.at(2 * kSecond), 2 * kSecond + 501'900);
   EXPECT_TRUE(clock.correct({9 * kSecond, 3 * kSecond, 2'000}, 9 * kSecond));
   EXPECT_EQ(clock.at(9 * kSecond), 3 * kSecond);
 }
