@@ -83,6 +83,7 @@ Outages::Outages(World& world, Mix& mix, Record& record, Agents& agents, Breakdo
 void Outages::watch() {
   if (ended_) return;
   if (!breakdowns_.time_was_bent()) straight_until_ = world_.now();
+  allow_for_clock_steps();
   for (auto& [id, account] : accounts_) review(account);
   for (std::size_t number = 0; number < readers_.size(); ++number) {
     Agents::Host& host = agents_.hosts()[number];
@@ -92,6 +93,19 @@ void Outages::watch() {
     if (host.process.running() && world_.now() >= reader.read_at + kReadEvery) read(host, reader);
   }
   world_.after(kWatchEvery, [this] { watch(); });
+}
+
+// A follower passes a step of its monotonic clock on to its agents, until the leader answers or it stops serving them.
+// Real frames miss their slots meanwhile.
+void Outages::allow_for_clock_steps() {
+  const auto steps = world_.counts().find("fault: clock step");
+  if (steps == world_.counts().end() || std::exchange(clock_steps_, steps->second) == steps->second) return;
+  for (auto& [id, account] : accounts_) {
+    if (std::ranges::none_of(account.status->grants, [](const Holding& holding) { return holding.spec->attached; }))
+      continue;
+    for (auto& [sink, outlet] : account.outlets)
+      outlet.allowed.push_back({world_.now() - kLongestFlight, world_.now() + kCatchUp, kAnyNumber});
+  }
 }
 
 // The sources switch by themselves, whether or not the ledger has noticed.

@@ -69,6 +69,7 @@ class Outages {
   void watch();
   void on_breakdown(const Breakdowns::Breakdown& breakdown);
   void on_change(const ledger::Change& change);
+  void allow_for_clock_steps();
   void review(Account& account);
   void allow(Account& account, Outlet& outlet);
   void allow_for_order(Account& account, const Duty& before, const Spec& spec, Micros from_us);
@@ -91,7 +92,8 @@ class Outages {
   std::map<std::string, Account> accounts_;
   std::vector<Reader> readers_;  // by agent
   std::set<std::uint32_t> interrupting_;
-  Micros straight_until_ = 0;  // plant time had not been bent by then
+  std::uint64_t clock_steps_ = 0;  // of controllers
+  Micros straight_until_ = 0;      // plant time had not been bent by then
   bool ended_ = false;
 };
 
