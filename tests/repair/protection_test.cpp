@@ -295,6 +295,7 @@ TEST_F(Protected, ADrainHandsOverOnlyOnceTheNewFallbackIsReady) {
   const ChainPtr moving = ledger.find("a");
   leader.apply({Started{"a", moving->grants.front().id, 0}});
   EXPECT_EQ(grants("a").back(), std::pair(kEdgeA, Phase::active));
+  EXPECT_FALSE(lacks("a"));
   start("a");
   EXPECT_EQ(grants("a").back(), std::pair(kEdgeA, Phase::draining));
   EXPECT_FALSE(lacks("a"));

@@ -113,6 +113,22 @@ TEST_F(TimedTest, AChainThatWaitsIsReadmittedMeanwhileAndKeepsItsTimedChange) {
   EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::active}, {kEdgeA, Phase::draining}}));
 }
 
+TEST_F(TimedTest, SoIsOneWhoseTimedChangeHasNoPlaceWhicheverItLostFirst) {
+  for (const auto& [first, second] : {std::pair(kEdgeA, kEdgeB), std::pair(kEdgeB, kEdgeA)}) {
+    put(spec_of("c", {kEdgeA}, 5, true), kEdgeA);
+    put(spec_of("c", {kEdgeB}), kEdgeB, kSix);
+    fail(first);
+    fail(second);
+    judge_and_mend(kEdgeA, Condition::healthy);
+    start("c");
+    EXPECT_EQ(state("c"), State::running);
+    EXPECT_EQ(*chain()->spec, spec_of("c", {kEdgeA}, 5, true));
+    EXPECT_TRUE(chain()->timed && chain()->hindrance);
+    retire("c");
+    judge_and_mend(kEdgeB, Condition::healthy);
+  }
+}
+
 TEST_F(TimedTest, ACancelLeavesARevokedChainRevokedAndReadyToComeBack) {
   put(spec_of("c", {kEdgeA}, 5, true), kEdgeA);
   put(spec_of("c", {kEdgeB}), kEdgeB, kSix);

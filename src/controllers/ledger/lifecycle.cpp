@@ -131,7 +131,12 @@ void add_exposure(const Tables& tables, const Roster& roster, bool in_service, C
     chain.exposed = std::move(all);
   };
   // While a running chain waits for a better grant to start, what counts is those that carry it.
-  const auto carrier = std::ranges::find_if(roster.grants, &Ranked::delivers);
+  auto carrier = std::ranges::find_if(roster.grants, &Ranked::delivers);
+  // They also stay until its fallbacks and its standby have started.
+  const auto former = std::find_if(roster.grants.begin() + roster.kept, roster.grants.end(), [&](const Ranked& one) {
+    return one.delivers() && one.grade < Grade::carried && one.lacks == roster.grants[0].lacks;
+  });
+  if (former != roster.grants.end() && !roster.complete() && tables.has_rules_of(kRelease030)) carrier = former;
   const bool is_moving = in_service && carrier != roster.grants.end() && carrier != roster.grants.begin();
   const std::span<const Ranked> grants = is_moving ? std::span(carrier, roster.grants.end()) : roster.kept_grants();
   if (!roster.works() || grants[0].fallback != nullptr) {
