@@ -365,6 +365,16 @@ TEST_F(Verdicts, ASwitchWhoseOtherNeighboursAreOutOfTouchHasTimeToReportACutLink
   EXPECT_EQ(node(sw(0)), Condition::healthy);
 }
 
+TEST_F(Verdicts, TheLastWordOfAnAgentThatIsOutOfTouchKeepsNoLinkFailed) {
+  cut[edge_link(0)] = now;
+  pass(2s);
+  out_of_touch = {edge(0)};
+  pass(100ms);
+  cut.clear();
+  pass(250ms);
+  EXPECT_TRUE(all_is_well());
+}
+
 TEST_F(Verdicts, AHalfReadBacklogCondemnsNoNodeAtTheEndOfACutLink) {
   cut[ring_link(0)] = now;
   now += 700ms;

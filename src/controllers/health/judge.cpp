@@ -113,6 +113,11 @@ class Evaluation {
     // It is from a backlog, in which the word that ends the alarm may come next.
     if (!is_silent(was.condition) && sent < evidence_.roll_called()) return std::nullopt;
     if (report != nullptr && report->state == LinkState::silent) {
+      // By now the other end knows of the silence too, so its word alone says whether that goes on.
+      const NodeIndex other = plant_.links()[link].a == end ? plant_.links()[link].b : plant_.links()[link].a;
+      if (!is_heard(end) && is_heard(other) &&
+          evidence_.of(other).sent() - plant_time(report->since_us) >= timers::kFailAfter)
+        return std::nullopt;
       // The first witness dates a silence, so a verdict is the same whoever hears of it, and however late. That date
       // stands, also if the witness then restarts or its clock steps.
       const PlantTime since = is_silent(was.condition) ? was.since : std::min(plant_time(report->since_us), sent);
