@@ -9,10 +9,12 @@ add_dependencies(tests simulation)
 
 if(SANITIZE)
   set(runs 100)
+  set(sound_runs 100)
   set(drills 100)
   set(scenes 60)
 else()
   set(runs 500)
+  set(sound_runs 1500)
   set(drills 1000)
   set(scenes 200)
 endif()
@@ -20,7 +22,7 @@ endif()
 # those two and allows nothing, and the other has everything and allows only the open kinds.
 set(sound --without attached graphs)
 add_test(NAME simulation.promises
-         COMMAND simulation --runs ${runs} --threads 8 ${sound} --reach "races lost in the log" "snapshots installed"
+         COMMAND simulation --runs ${sound_runs} --threads 8 ${sound} --reach "races lost in the log" "snapshots installed"
                  "retries across a change of leader" "decisions repeated for a key" "cold starts" "chains revoked"
                  "chains checked two seconds after their path failed" "unsynced writes dropped" "fault: old disk"
                  "fault: empty disk" "requests that room was made for" "edits that kept their grants"

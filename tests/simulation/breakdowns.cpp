@@ -366,14 +366,24 @@ bool Breakdowns::explains(PartIndex part) const {
 }
 
 bool Breakdowns::is_cut_off(NodeIndex node) const {
-  const NodeIndex home = plant_->home(node);
-  return std::ranges::all_of(plant_->ports(home), [&](const Plant::Port& port) {
-    const auto breaks = [&](const Breakdown* each) {
-      const auto has = [&](PartIndex part) { return std::ranges::count(each->parts, part) > 0; };
-      return !each->program && (has(link_part(port.link)) || has(node_part(plant_->home(port.to))));
-    };
-    return plant_->home(port.to) == home || std::ranges::any_of(present_, breaks);
-  });
+  const auto has_lost_controllers = [&](NodeIndex home) {
+    return std::ranges::any_of(present_, [&](const Breakdown* each) {
+      return each->kind == Kind::cut_management && each->host->node == home;
+    });
+  };
+  std::vector<NodeIndex> region{plant_->home(node)};
+  for (std::size_t next = 0; next < region.size(); ++next) {
+    for (const Plant::Port& port : plant_->ports(region[next])) {
+      const NodeIndex far = plant_->home(port.to);
+      const auto breaks = [&](const Breakdown* each) {
+        const auto has = [&](PartIndex part) { return std::ranges::count(each->parts, part) > 0; };
+        return !each->program && (has(link_part(port.link)) || has(node_part(far)));
+      };
+      if (std::ranges::count(region, far) == 0 && std::ranges::none_of(present_, breaks)) region.push_back(far);
+    }
+  }
+  return region.size() == 1 ||
+         (std::ranges::all_of(region, has_lost_controllers) && region.size() < agents_.hosts().size());
 }
 
 bool Breakdowns::was_broken(NodeIndex node, Micros from, Micros until) const {

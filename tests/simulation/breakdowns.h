@@ -78,7 +78,8 @@ class Breakdowns {
   [[nodiscard]] static bool is_one_part(const Breakdown& breakdown);
   // Whether something is wrong with the part's agents or their neighbours.
   [[nodiscard]] bool explains(PartIndex part) const;
-  // Whether all its links to other agents are broken, or lead to a node that is.
+  // Whether all its links to other agents are broken, or lead to a node that is. Or the same of its region, if no
+  // controller hears that.
   [[nodiscard]] bool is_cut_off(NodeIndex node) const;
   [[nodiscard]] bool was_broken(NodeIndex node, Micros from, Micros until) const;
   // The last time, up to `at`, at which the node's agent surely followed the ledger.
