@@ -69,3 +69,21 @@ These are by the author of [that change](every-frame.md), and still want a secon
 | The simulation's processes | One that comes free is not given a turn that it cannot finish. | `attachment::Workers` does that. |
 | `PlantTime`, slewing | Replaced by a test of the controller's margin. | The slewing is gone. |
 | `changes_test`, random changes | Five chains change and ballast fills the rest, where eight changed on lanes that were 80% full. | Stricter for room. Ballast's frames are checked only with real processes. |
+
+## With the long campaigns
+
+These are by the author of [that change](long-campaigns.md), and still want a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| The simulation, a controller's clock | Stricter: a step ends the checks only if that controller may keep plant time. Cycles that were lost before it are still judged. | A follower's step must harm nothing. |
+| The same, busy agents | Stricter: `gap_us` holds with 100 ms more, where it was not checked. | The gap is stated for the set detection time. |
+| The same, a killed sink | Stricter: its counts may lack only the time that it was away, and half a second. | There was no lower bound. |
+| The same, an agent that is cut off | Stricter: it excuses only grants that have yet to start. Looser: a chain may be revoked if its source's region is cut off from its neighbours and the controllers. | The manual says both. |
+| The same, a timed change to an exposed path | Stricter: protection holds until the instant. | |
+| The same, the two seconds | Looser: a repaired chain may be displaced again by a stall on its new path. | That is another alarm. |
+| The same, the soonest revocation | Looser: 500 ms and not 750, once an agent's clock has stepped. | A witness takes that for a stall, and dates a silence up to 400 ms back. |
+| The same, reading a sink | One that is out of touch during a trial is not read, as at any other change of duty. | What it took back later was set against newer misses. |
+| The same, advice | It tries to make room in 3% of the runs. | It took 29% of the time, and no check reads it. |
+| `Fallbacks`, the set-up | It waits one period more for a fallback's report, if need be. | That comes a deadline later now. |
+| `AFallbackLeavesANodeThatIsDrained` | The old fallback drains before it goes. | It may have frames on it. |

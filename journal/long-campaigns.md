@@ -1,0 +1,67 @@
+# Towards 200,000 clean runs
+
+This goes on from [mixed-simulation](mixed-simulation.md), for chains that are lines with simulated frames. **Both aims were missed:** a run is 1.8 times
+cheaper, not three, and the campaigns had tens of thousands of runs, not 200,000.
+
+## What a run costs
+
+I believed that failing searches on a full plant took half of the time. The profile said more exactly whose they were.
+
+| Part of a run, before | Share |
+|---|---|
+| Advice: a trial of making room, 24 times in a run, which only words a refusal | 29% |
+| Requests that make room | 15% |
+| All other requests | 18% |
+| Repairs | 6% |
+| Raft, ledgers, agents, frames and checks | 28% |
+
+| Tried | Result |
+|---|---|
+| Keeping lent slots, gaps and calls for the length of one search; a chain's draws summed once | Kept. The plans are the same bit for bit. These functions had a fifth of the profile. I did not time it apart from the next. |
+| Advice makes its 40 plans in 3% of the runs, and none in the others | Kept. No check reads its verdict, and requests that make room run the same search in full. |
+| Giving up on making room if the chain does not fit with all others gone | Dropped. A third of the searches are of that kind, but they take a ninth of the time. The dear ones fit, and fail on the moves. |
+| Running a background job only when it ends, so that abandoned ones cost nothing | Not built. Only a third of advice is abandoned, and results would no longer be stale. |
+| A build with a profile, link-time optimization and the machine's own instructions | Dropped. 0.30 s for 0.35, with the same output, but it takes 50 minutes of processor time to build. |
+| Linking only the cores | Kept, for the build. |
+
+Seeds 1 to 100 took 63.3 s of processor time before and 35.1 s after, run side by side on an overloaded machine. That includes other work on the planner and
+the codec. The profile is flat now: no function has over 2%. The planner is still half of it, so the next step would be to share one plan between the
+controllers that a client retries at. That needs a hash of the bookings, and would hide a planner whose answer depends on its past.
+
+## What the campaigns found
+
+With no aim, 3 of 4,000 seeds broke a rule. Forcing four features with `--with` gave up to five times as many. Nearly every seed had a cause of its own.
+
+| Message | Cause | Now |
+|---|---|---|
+| revoked though protected | The new spec's only place failed before it had run, while the old one ran on. Only attached chains went back. | Any spec that has not taken over is taken back. |
+| revoked though protected | A fallback that carried around a part which it does not cover kept the reserve from one that it was kept for. | Priority counts only among those with the same right. |
+| lost cycles | Three specs in a row: a handover at the second camera stopped the first, which still had the duty. | Only grants that hand over are told to stop. |
+| lost cycles | A move took over at a release just past a timed retire, so the old spec was due for a frame that it had been told not to send. | No spec takes over past a timed instant. |
+| lost cycles | A standby that had been made after a false alarm was put down to a real failure 0.6 s later, and so could be taken. | Only a grant that is no older than that failure is. |
+| over `gap_us` | An edit gave up protection while a fallback carried. The ledger kept it, but the agents stopped passing notices. | They go by how the grant was planned. |
+| over `gap_us` | A replaced fallback was removed with frames on it, around a failure that was not reported yet. | It drains. |
+| over `gap_us` | A new standby counted from its report, though earlier frames were only on its twin. | It is reported a deadline later. So is a fallback. |
+| over `gap_us` | After a move the status gave the new grants' gap, while frames were still on the old ones. | It gives the longer until they have drained. This has no unit test. |
+| on a failed path, with rolling faults | Each restarted leader counted a dead switch's silence from its own start. | It goes on from the ledger's date. |
+| displaced though healthy | Three switches waited for handshakes, and the only agents that were heard had skewed clocks. | The ways to a node count only once it cannot be in line. |
+| displaced though healthy | One end's report of a cut link came before the other's, whose other neighbours were out of touch. | It has two heartbeats to report. |
+| displaced though healthy | A chain that had not started was displaced when nothing at all was heard. | `unheard` strands no grant. |
+| displaced though healthy | An agent's last word before it lost touch kept a mended link failed. | An old silence goes by the end that is heard. |
+| not settled | A source waited 97 s for a trial's instant, by a clock that was corrected 40 ms later. | It looks again every 100 ms. This has no unit test. |
+
+In a move, a protected chain also said that it lacked protection from its new grant's start until its fallbacks', though the old ones still ran.
+
+For the stale report I first asked whether the link was `failed`. The unit test showed that it then flaps, since a link that is healthy again no longer
+meets that condition. The judge remembers nothing, so its rules must not depend on their own verdicts in that way.
+
+A `readmit` chain whose timed put has no place comes back, whichever it lost first. I could not make that fail, and there is a test now.
+
+## What is left
+
+- A cancel is accepted, and all controllers then stand still until past the instant. The source has switched, and the entry applies afterwards. One seed.
+- Not traced: a fallback's frames were refused their slots after a link failed one way; a frame was refused its slots at a handover just after a pause of all
+  controllers; a sink lost two cycles at a retire while its source was cut off. One seed each.
+- Two chains with full protection did not get it back on an empty plant, before missing standbys and protection became one need. It has not come again.
+- A controller that has not applied a token's revocation shows that token its own metrics, be it cut off or restarted from an earlier snapshot. No write closes
+  that window, since the revocation does not wait for it. Only refusing named tokens without a quorum would, which [was weighed](revoked-tokens.md#calls-that-need-no-quorum).
