@@ -216,6 +216,7 @@ def timed_switches_are_exact(history):
             continue
         history.cases["timed switches of attached chains"] += 1
         earlier = {version(one["spec"]) for one in history.chains[status["id"]] if one["revision"] < status["revision"]}
+        earlier.discard(version(status["spec"]))  # a revoked chain shows it while it waits
         for result in good[status["id"]]:
             seen = result["content"][0]
             if abs(result["instance"] - at_us) < 300000 and (
