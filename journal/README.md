@@ -57,6 +57,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [repairs](repairs.md): repairs that preempt: the design that replaced it.
 - [shared-reserve](shared-reserve.md): one reserve that all single failures share.
 - [one-kind-of-twin](one-kind-of-twin.md): a missing standby as missing protection.
+- [keep-alives-first](keep-alives-first.md): why a busy agent collapsed, and long verdicts that changed the leader.
 - [switch-over](switch-over.md): switching to a fallback without a controller; link-notices supersedes its notices.
 - [dead-sinks](dead-sinks.md): counting cycles at a sink that has died; partly superseded by roll-call.
 - [delivery-counts](delivery-counts.md): counts that never go backwards; partly superseded by roll-call.

@@ -42,7 +42,17 @@ Loading the 2,000 stations with `replay`, which is when it collapsed. Each figur
 
 So the cure that I had expected to do it did little alone. The notices were the largest part, and I had not suspected them.
 
-STATIONS
+`bench/stations.py --protection edge` then lets an edge node, an area's switch, a camera and a sink fall silent in turn, with all frames, for some 34 million cycles.
+
+| Build, and agents | Missed to `host_lag` | Cycles lost by stations that no failure touched |
+|---|---|---|
+| Before, 16 | 1,985,239 | 83,622 |
+| The steps above, 16; three runs | 12; 24,602; 0 | 0; 366; 0 |
+| The same, 128 | 1 | 0 |
+STATIONS2
+
+The bad run was the switch's. Each edge node then misses its link to it, and starts the fallbacks around itself, for which no reserve is kept. They all compete, and finding a frame's rivals took a third
+of the busiest agent's time. It now looks at stretches of 4 slots, sorts nothing, and works out a rival's need only if its budget is in the way.
 
 ## Where `up` puts large switches
 
@@ -68,4 +78,10 @@ The guess [in link-notices](link-notices.md#measured) was right. The `controller
 But its followers are applying the same entry. So a thread that computes within an entry now counts as running (`server/applier_watch`). One that waits there, or gets under a quarter of a core, does not.
 Splitting the verdict would have shown chains as running on a path that the ledger knows to be silent.
 
-STAR
+| `bench/agent_pauses.py --traffic 1 --period-us 500000`, the load and four pauses, twice | Changes of leader | An agent's longest stall, ms | Revoked |
+|---|---|---|---|
+| Before | 1; 2 | 543; 373 | 0 |
+| Now | 0; 0 | 352; 246 | 0 |
+
+That stall is the time to answer on the fault socket, at a load of 65 to 80. What is left of it is one message with 20,000 new grants, a sixth of it page faults. Keep-alives leave meanwhile, but frames wait,
+and those beyond 250 ms count as `host_lag`. A later run had one of 460 ms.

@@ -90,3 +90,4 @@ sinks were silenced in turn, two seconds apart.
 **With `protection: edge` the same run failed**, at 16 and at 128 agents. `up` puts two area switches and two core switches into one process,
 whose one thread was then always busy. Its keep-alives came late, that switched fallbacks, and those added to its load: a quarter to two fifths of
 the cycles on healthy paths were missed. With 1,000 protected stations that process took 0.62 of a core, and one of 89,930 cycles was missed.
+[Keep-alives first](keep-alives-first.md) has the real cause, and the cure.

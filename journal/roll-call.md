@@ -80,6 +80,34 @@ After a restart, the last verdict on the stopped node came 3.3 and 5.2 s later, 
 controller does all of them, though one connection for each agent would be enough to go on. Dialling the others later might gain two thirds, unless the controllers start one
 after another, when all agents would crowd the first. I did not build it.
 
+## Again on separate machines
+
+34 virtual machines of 2 cores with an MTU of 1,500, the same plant, and a meter of stalls and of processor time on each. In the first 20 rounds nothing was revoked and no count fell, but seven displaced healthy chains, and one lost 192 cycles.
+
+**The noisy machine was not the whole story.** No agents' machine stalled for more than 35 ms. There were two kinds of alarm, mostly towards one machine that held two area switches and ten cell switches.
+
+| Kind | Evidence | Now |
+|---|---|---|
+| Within 4 s of a restart | Silences of 42 to 62 ms, just while that machine's agents shook hands with three controllers each. It was 60% busy at the median. | An agent that stands in line, with no controller, announces stalls of 50 ms. They fade like real ones. Eight restarts then had no alarm. |
+| At any time | One link or a few, for 42 to 63 ms. Three came in 35 s before the first fault of the second run. | Nothing. They are the tunnel's, and the [learned wait](false-alarms-on-machines.md) is forgotten at each restart. |
+
+**The lost cycles were a step of plant time by -100 ms** after a restart. The vote closes on three confirmed clocks, so I believe that their heartbeats had all waited equally long; I could not make it happen again. Logs of eight more restarts showed
+the median 2 to 21 ms below the highest vote each time. A vote can only be too low, so a time that three voters and a quarter of all have reached now holds too.
+
+**The verdict after a restart** waits for the last agent's first handshake.
+
+| | Until the stopped node had `failed`, s |
+|---|---|
+| All controllers dialled at once | 3.3; 5.2 (above) |
+| Dialled 120 ms apart, in each agent's own order | 3.1; 2.9; 4.0 |
+| And an agent that is answered goes to the back of the other lines | 3.3; 3.4; 3.1; 3.0 |
+VERDICT
+
+The second change made the order perfect and gained nothing: each controller let in only 90 agents a second. A handshake cost 5.5 ms on its one thread for agents, and 3 ms of that is P-384, which these hosts prefer. It also kept
+an agent on one controller for longer, and the simulation displaced healthy chains in 9 of 200 runs with slow handshakes and a cut. It was taken out again. A controller with two cores now has two such threads.
+
+PAUSES
+
 ## Controllers that fail in turn
 
 `simulation --rolling --controllers 5` failed 6 of seeds 1 to 1,000, which release 0.2.0 had passed. Its longest passing repair took 1,890 ms. There were three causes.
