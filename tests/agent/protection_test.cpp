@@ -221,6 +221,29 @@ TEST(LinkNotices, ANeighbourThatRestartsAtOnceCostsNoMoreThanOneThatStaysAway) {
   }
 }
 
+TEST(LinkNotices, ANetworkThatKeepsHoldingDatagramsUpEitherWaySetsOffNoFallback) {
+  for (const NodeIndex slow_to : {kSw1, kEdge1}) {
+    Rig rig;
+    rig.run(50 * kMs);
+    const Way way = protected_way(1, "c");
+    rig.admit(way);
+    rig.send(fallback_for(way, 2));
+    rig.run(100 * kMs);
+    rig.delay = [&](const Datagram& datagram) {
+      const Micros phase = rig.now() % (73 * kMs);
+      return std::stoi(datagram.to) == static_cast<int>(slow_to) && phase < 25 * kMs ? 25 * kMs - phase : 0;
+    };
+    rig.run(kSecond);
+    const std::uint64_t at_first = rig.at(kSw1).agent->counters().frames_switched;
+    EXPECT_GT(at_first, 0) << slow_to;
+    rig.run(2 * kSecond);
+    EXPECT_EQ(rig.at(kSw1).agent->counters().frames_switched, at_first) << slow_to;
+    rig.at(kEdge1).paused = true;
+    rig.run(kSecond);
+    EXPECT_LE(missed(rig.delivery()), 2) << slow_to;
+  }
+}
+
 TEST(LinkNotices, AHostThatKeepsStallingSetsOffNoFallbackButItsDeathCostsNoMoreForThat) {
   Rig rig;
   rig.run(50 * kMs);
@@ -451,14 +474,17 @@ TEST(FalseSwitch, CostsNoCycleEvenToAChainThatNeedsTheSameReserve) {
   rig.run(100 * kMs);
   rig.fault(kSw2, {Fault::Kind::silence, {}, {"l2"}});
   rig.run(300 * kMs);
-  const std::uint64_t before = rig.at(kSw1).agent->counters().frames_switched;
+  std::uint64_t switched = 0;
   for (int stall = 0; stall < 10; ++stall) {
+    const std::uint64_t before = rig.at(kSw1).agent->counters().frames_switched;
     rig.at(kEdge1).paused = true;
     rig.run(20 * kMs);
     rig.at(kEdge1).paused = false;
     rig.run(80 * kMs);
+    switched += rig.at(kSw1).agent->counters().frames_switched - before;
+    rig.run(60 * kSecond);  // until the stall is forgotten
   }
-  EXPECT_GT(rig.at(kSw1).agent->counters().frames_switched - before, 103);
+  EXPECT_GT(switched, 103);
   rig.run(500 * kMs);
   EXPECT_EQ(missed(rig.delivery("c")), 0);
 }

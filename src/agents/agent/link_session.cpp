@@ -67,6 +67,8 @@ protocol::KeepAlive LinkSession::keep_alive(const MonitorSettings& settings, con
     deaf_ms = std::clamp<Micros>((now.local - heard_local_) / kMillisecond, 1, UINT16_MAX);
   } else if (!inner_ && echo_ && now.local - settings.unread_us > missed_at(arrived_local_, settings)) {
     deaf_ms = std::min(ceil_div(now.local - arrived_local_, kMillisecond), least_deafness_ms(settings) - 1);
+  } else if (now.local - late_local_ <= 2 * settings.tick_us && now.local - lost_local_ > micros(timers::kMaxLag)) {
+    deaf_ms = protocol::KeepAlive::kOnlyLate;
   }
   return {.link = link_,
           .discriminator = settings.discriminator,
@@ -115,9 +117,15 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   if (refusing_ || is_far_deaf) return false;
   if (state_ == LinkState::silent) come_up(settings, now);
   const Micros missed = missed_at(heard_local_, settings);
-  if (arrival.local > missed && static_cast<std::uint16_t>(sequence_ - confirmed_sequence_) != 1) {
+  const bool has_lost = static_cast<std::uint16_t>(sequence_ - confirmed_sequence_) != 1;
+  lateness_us_ -= lateness_us_ * settings.tick_us / micros(timers::kFlapWindow);
+  if (has_lost) lost_local_ = arrival.local;
+  if (arrival.local > missed && has_lost) {
     defect_from_ = std::min(defect_from_, missed);
     defect_until_ = arrival.local;
+  } else if (arrival.local > missed) {
+    late_local_ = arrival.local;
+    note_lateness(arrival.local - missed);
   }
   confirmed_sequence_ = sequence_;
   confirmed_awake_ = now.awake;
@@ -129,12 +137,18 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   return enter(stays_bad ? LinkState::degraded : working_state(now), now.local);
 }
 
+void LinkSession::note_lateness(Micros late_us) {
+  if (late_us < kLongestWait) lateness_us_ = std::max(lateness_us_, late_us + micros(timers::kSwitchMargin));
+}
+
 // The frames that a link loses one way are this end's to send on. What it did not send in time says nothing of the
 // link.
 void LinkSession::note_far_deafness(Micros deaf_us, Micros arrived_local, const MonitorSettings& settings) {
   const Micros missed = missed_at(std::max(arrived_local - deaf_us, settings.resumed_local), settings);
   if (missed < arrived_local) {
     far_missed_local_ = std::min(far_missed_local_, missed);
+  } else if (far_missed_local_ != kNever && deaf_us == protocol::KeepAlive::kOnlyLate * kMillisecond) {
+    note_lateness(arrived_local - std::exchange(far_missed_local_, kNever));
   } else if (far_missed_local_ != kNever) {
     defect_from_ = std::min(defect_from_, std::exchange(far_missed_local_, kNever));
     defect_until_ = arrived_local;
@@ -218,7 +232,8 @@ std::optional<protocol::Defect> LinkSession::take_defect(const MonitorSettings& 
 }
 
 bool LinkSession::may_be_stall(const protocol::Defect& defect, const MonitorSettings& settings) const {
-  const Micros wait_us = std::min(kStallMargin / 2 * stalls_us(settings) - micros(timers::kSwitchMargin), kLongestWait);
+  const Micros wait_us = std::min(
+      kStallMargin / 2 * std::max(stalls_us(settings), lateness_us_) - micros(timers::kSwitchMargin), kLongestWait);
   return !defect.ended && !defect.confirmed && defect.until_us - defect.from_us + link_delay_us_ < wait_us;
 }
 

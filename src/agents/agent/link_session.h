@@ -67,7 +67,7 @@ class LinkSession {
   // Since the last call: when a keep-alive was overdue by even a little. That is too early to tell a controller, but
   // not to use a fallback. Call it at each tick.
   std::optional<protocol::Defect> take_defect(const MonitorSettings& settings, const MonitorTime& now);
-  // It goes on, but is not much longer than the recent stalls of the two hosts.
+  // It goes on, but is not much longer than the recent stalls of the two hosts, or of the network between them.
   [[nodiscard]] bool may_be_stall(const protocol::Defect& defect, const MonitorSettings& settings) const;
   // When the link last worked, in plant time.
   [[nodiscard]] Micros heard_before(const protocol::Defect& defect, const MonitorSettings& settings) const;
@@ -87,6 +87,7 @@ class LinkSession {
   [[nodiscard]] Micros stalls_us(const MonitorSettings& settings) const;
   // Returns whether it is newer than all before it.
   bool count_losses(std::uint16_t sequence, const MonitorSettings& settings, const MonitorTime& now);
+  void note_lateness(Micros late_us);
   void note_far_deafness(Micros deaf_us, Micros arrived_local, const MonitorSettings& settings);
   void count_error(const MonitorSettings& settings, const MonitorTime& now);
   void come_up(const MonitorSettings& settings, const MonitorTime& now);
@@ -109,6 +110,9 @@ class LinkSession {
   Micros far_missed_local_ = kNever;      // since when the other end says that it misses this one
   Micros defect_from_ = kNever;           // these two by the local clock, for one that has ended
   Micros defect_until_ = 0;
+  Micros lateness_us_ = 0;       // the most by which keep-alives were late of late, either way, with none lost
+  Micros late_local_ = -kNever;  // when the last one came that was overdue,
+  Micros lost_local_ = -kNever;  // and the last that followed a loss
   Micros received_awake_;
   Micros received_local_;
   std::optional<protocol::KeepAlive::Echo> echo_;

@@ -34,6 +34,9 @@ struct KeepAlive {
     PACKED_FIELDS;
   };
 
+  // As `deaf_ms`: what was overdue has come, and nothing was lost.
+  static constexpr std::uint16_t kOnlyLate = 1;
+
   LinkIndex link = 0;
   std::uint16_t discriminator = 0;  // new at each start of the process
   std::uint16_t sequence = 0;       // counts ticks that it has run, so a stall leaves no gap and a loss does
