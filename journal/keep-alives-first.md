@@ -19,7 +19,7 @@ I timed each handler of the agent's loop by the wall clock and by the thread's o
 ## No fallback for a stall
 
 A simulated frame can be switched after the event, by the time that its notice carries. So nothing is lost by waiting. An end now tells of a silence only once it is
-twice as long as the recent stalls of the two hosts, and at most 62 ms late. On a steady host nothing changes, and a late one damps its own false switches.
+twice as long as the recent stalls of the two hosts, or as [the link's own lateness](link-notices.md#on-separate-machines), and at most 62 ms late. On a steady host nothing changes, and a late one damps its own false switches.
 Agents with protected real frames never wait.
 
 | Option | Verdict |
@@ -49,7 +49,7 @@ So the cure that I had expected to do it did little alone. The notices were the 
 | Before, 16 | 1,985,239 | 83,622 |
 | The steps above, 16; three runs | 12; 24,602; 0 | 0; 366; 0 |
 | The same, 128 | 1 | 0 |
-STATIONS2
+| With the cheaper search below, 16; at loads of 52, 84 and 106 | 0; 0; 7,569 | 0; 0; 16 |
 
 The bad run was the switch's. Each edge node then misses its link to it, and starts the fallbacks around itself, for which no reserve is kept. They all compete, and finding a frame's rivals took a third
 of the busiest agent's time. It now looks at stretches of 4 slots, sorts nothing, and works out a rival's need only if its budget is in the way.

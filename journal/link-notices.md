@@ -82,4 +82,6 @@ last slot in the failed part had ended by then is sent on in the turn that it wo
 have, and does nothing for real ones. I trust it because the first cure, which really moves the frames in time, loses about as few. What is left is the floor above, which a unit test now holds to the cycle.
 `gap_us` still allows for the ticks, since the ledger's old entries depend on it.
 
-RING
+### On separate machines
+
+To be measured.

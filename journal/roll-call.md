@@ -101,12 +101,16 @@ the median 2 to 21 ms below the highest vote each time. A vote can only be too l
 | All controllers dialled at once | 3.3; 5.2 (above) |
 | Dialled 120 ms apart, in each agent's own order | 3.1; 2.9; 4.0 |
 | And an agent that is answered goes to the back of the other lines | 3.3; 3.4; 3.1; 3.0 |
-VERDICT
+| Without that, and with two threads for agents, on slower machines | 3.1; 2.6; 4.1 |
 
 The second change made the order perfect and gained nothing: each controller let in only 90 agents a second. A handshake cost 5.5 ms on its one thread for agents, and 3 ms of that is P-384, which these hosts prefer. It also kept
 an agent on one controller for longer, and the simulation displaced healthy chains in 9 of 200 runs with slow handshakes and a cut. It was taken out again. A controller with two cores now has two such threads.
 
-PAUSES
+**So the two seconds are still missed after a restart with TLS**, on 2 cores: 175 handshakes for each controller take 2 s there. A chain whose witnesses are heard early is repaired early.
+
+With all of that, 20 more rounds on 34 other machines revoked nothing, lost no cycle, let no count fall and did not step plant time. None of the six restarts displaced a chain. Six of the 14 pauses did, 28 to 208 chains each.
+But these machines stalled often, one of them 56 times for over 35 ms, and the meter had a stall on the accused machine in the same second for all but one of those alarms. One of four rounds with no fault of the controllers displaced 19 too.
+The first false alarm after a start always costs displacements, so the aim of none can be shown only on machines that do not stall.
 
 ## Controllers that fail in turn
 
