@@ -55,6 +55,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [link-notices](link-notices.md): one notice for a silent link, links that fail one way, and what a ring's switch costs.
 - [who-is-revoked](who-is-revoked.md): who is revoked when room is short: the first design.
 - [repairs](repairs.md): repairs that preempt: the design that replaced it.
+- [healing](healing.md): chains go back to their places when a part returns, and why the order matters more than the search.
 - [shared-reserve](shared-reserve.md): one reserve that all single failures share.
 - [one-kind-of-twin](one-kind-of-twin.md): a missing standby as missing protection.
 - [keep-alives-first](keep-alives-first.md): why a busy agent collapsed, and long verdicts that changed the leader.

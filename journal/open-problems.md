@@ -22,7 +22,6 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 
 | Work | Why it matters | Aim |
 |---|---|---|
-| **Healing after failures** | After some 25 failures and returns, full plants hold fewer chains, paths are up to 37% longer, gaps have doubled, and some chains never get their protection back. | Improve such chains in the background, with no lost cycle and no move for nothing. After 50 failures: as many chains, as many protected, and gaps and paths within 10%. Protection back within 1 s of a switch's return, where it takes 3 to 10 s. |
 | **Measuring the threads and speed tricks** | Only [those in the network code](speed-tricks-in-net.md) were measured one at a time. | Delete each that gains under 5%. The planner's value of gaps for batches [is thin too](batches.md#from-88-to-96). |
 
 `src/` was to shrink from 62,000 lines to 57,000, and has grown to 73,000 with batches and graphs. [One forwarder](one-forwarder.md) saved no lines.
@@ -37,6 +36,7 @@ The search for contested room [stays among the ledger's rules](ready-now.md#one-
 | Decisions a second: 1.2 to 1.5 times etcd's puts. The controller's thread is full, and nothing in its profile stands out. | Twice etcd's | [less-work](less-work.md#plain-chains) |
 | Fully protected decisions on 8 cores: 3,600 to 4,100 a second, which is twice 0.2.0's by the same script | 7,000 | [less-work](less-work.md#protected-chains) |
 | Chains held with batches where links run out first: up to 3.5% fewer than with none | Never fewer | [batches](batches.md) |
+| After 50 failures, 24 full plants lack 3 of 2,496 chains and 11 of 1,477 protections. Gaps on trees are 12% longer, and 47% on the worst. | None, and 10% | [healing](healing.md#open) |
 | Outages of batched chains | Two cycles more than without batches | [batches](batches.md#live) |
 | Cycles that a fully protected chain loses to a ring's switch: up to 11 | 3 | [link-notices](link-notices.md#what-a-rings-switch-costs) has the floor and two cures. |
 | p99 at 20,000 changes a second with 1,000 agents | 20 ms on one machine. On a hundred, 50 ms, and 500 ms with the leader lost and a slow disk. | [agents-in-a-burst](agents-in-a-burst.md), [separate-machines](separate-machines.md) |
