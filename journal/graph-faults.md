@@ -141,4 +141,6 @@ Being measured.
   its node is called once for an instance, with the twin's inputs. A cure needs a mark on partial results, a sink that waits for a whole one, and a join that pools its grants' inputs or is called twice. Waiting
   makes results later just when a camera has died, so it was not built.
 - A camera that hears of a new spec more than a second late still costs the cycles between. So does an instant that is committed a second after it was named, as when the majority is lost in between.
+- A join that lacks an input sends no news. So if one camera and a sink's agent both hear late of a first instant, that sink is never told of the other cameras' frames before then. A join that gave
+  up at the end of its slots, and said so, would mend that.
 - A camera that was out of touch through a first trial can start one cycle after its graph's count does.

@@ -8,13 +8,12 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 | Problem | Where |
 |---|---|
 | The simulation of all features breaks a rule in 15 of CI's 1,549 seeds, which `--known` lets pass: 8 frames never told to a sink, 4 with lost cycles, 2 out of order and 1 repair past two seconds. Without attached chains and graphs it broke one in 7 of 3,000 new seeds (`--seed 7000001`: 753, 1487, 2052, 2250, 2272, 2554 and 2828 above 7,000,000), none traced. The aim is 200,000 clean runs. Most of what fails involves attached chains or graphs. Some of it may be the oracle's fault. | [mixed-simulation](mixed-simulation.md#what-is-open) has the kinds and their counts. |
-| When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. | [outside-check-3](outside-check-3.md#what-broke) |
-| A torn graph is sometimes not repaired within two seconds, and a join that loses an input it can spare may stay on the failed part. | [graph-faults](graph-faults.md) |
+| When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. | [graph-faults](graph-faults.md#what-is-open) |
+| A camera that hears of a new spec over a second late starves its graph's join meanwhile. If a sink's agent hears late too, that sink is never told of those frames. | [graph-faults](graph-faults.md#what-is-open) |
 | A source that loses touch just as a cancel is decided switches all the same. A former camera that hears late goes on beside the new one, and the sink hears of one frame for both. | [every-frame](every-frame.md#what-cannot-be-had) |
 | After all controllers restart with TLS, 524 handshakes put the last verdict off by 3 to 5 s. A lone vote on plant time takes 2.7 s. | [roll-call](roll-call.md#measured), [changed-tests](changed-tests.md) |
 | One of 2,932 crossings of a ring's stopped switch passed its `gap_us`, by a cycle. | [link-notices](link-notices.md#what-a-rings-switch-costs) |
 | 2,000 protected stations overload the agent that serves several core switches. Late keep-alives start fallbacks, which add load, and healthy chains miss up to two fifths of their cycles. | [one-forwarder](one-forwarder.md#2000-stations-live) |
-| Three sinks beside a dead sink or a spared camera had a gap of 23 cycles. It was not traced. | The same |
 | With 20,000 protected chains that all carry frames, an agent stalls for 504 ms, and the leader changes. One verdict probably holds the controller's thread too long. | [link-notices](link-notices.md#measured) |
 | A controller that crashes between a token's revocation and its snapshot, or returns with an old disk, shows that token its own metrics. | [revoked-tokens](revoked-tokens.md#calls-that-need-no-quorum) |
 
@@ -45,7 +44,7 @@ The search for contested room [stays among the ledger's rules](ready-now.md#one-
 
 ## Limits of the design
 
-- A torn graph has no right to a lower priority's new place, and keeps its dead branch while a part on its healthy side is cordoned. A fork costs a guard that it need not ([graphs](graphs.md#left-open)).
+- A fork costs a guard that it need not ([graphs](graphs.md#planning-a-series-of-lines)).
 - Nothing shows that an idle program has recovered, and one sick process of two on a node is not named ([sick-programs](sick-programs.md#whose-fault-is-a-failed-frame)).
 - Headers are booked at their worst, 11.4%, where 4.2% could do. Whoever can read a link can copy the mark that filters a flood ([real-hosts](real-hosts.md#headers)).
 - Up to 10,000 chains, advice delays its own refusal by up to 10 ms ([less-work](less-work.md#a-requests-waits)).
