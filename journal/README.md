@@ -99,6 +99,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [rate-after-the-rebuild](rate-after-the-rebuild.md): what the rebuilt controller cost in rate.
 - [beside-the-main-thread](beside-the-main-thread.md): what else would limit the rate.
 - [splitting-the-thread](splitting-the-thread.md): work taken off the controller's thread, the burst, memory and four sites.
+- [less-work](less-work.md): cheaper protected decisions, three ways to a higher rate that lost, and a request's waits.
 - [memory](memory.md): a controller's memory under constant change.
 - [agents-in-a-burst](agents-in-a-burst.md): a thousand agents and a burst, on one machine.
 - [separate-machines](separate-machines.md): what broke on a hundred machines.
