@@ -44,7 +44,9 @@ some circles, but leaves a chain unprotected while they install.
 ## Rules
 
 - **The potential** is the number of chains that lack something, and then the sum of all links and twice all gaps, in cycles. An errand is tried out whole, and made only if it lowers that.
-- **Priority beats a home.** A revoked chain that cannot go home takes any place before a lower priority is readmitted. So only healing readmits during a homecoming.
+- **Priority beats a home.** A revoked chain that cannot go home takes any place before a lower priority is readmitted. So only healing sends revoked chains home.
+  The checker of real faults saw a graph come home while its exact twin of a higher priority stayed out, probably because the search missed that place. A higher priority
+  with the same ends is now offered the lower one's home if that is free. That case has no test of its own.
 - **No nominations.** Making room keeps its room for the request. Healing keeps none, so no request waits for it. A request can still be refused for room that a move holds twice.
 - **One driver.** The merger of batches became the groomer, which runs both as itineraries. `rebalance` stays with its request, since it answers by idempotency key. Drains stay
   with the repairs, since they follow a need of the ledger's.
@@ -82,6 +84,11 @@ deadline and any `startup_us`. On a full plant that can pass a second.
 When two chains retire before each failure and four are offered, homes go stale. Against the same changes with no failure, the twelve plants of seeds 11 and 12 held 6 chains more
 of 980 with no healing, and 10 fewer with it, while the mean gap grew by 35% and 2%. Which newcomers get in is chance: single plants differ by up to 6 either way.
 A long gap also packs better than a short one, since its fallback starts at once, so some of that may be a real price.
+
+## Several failures at once
+
+With `--cells 8 --seeds 21 --loads protected mixed --overlap 3`, six plants of 16 edge nodes lost 17 of 843 chains and 23 of 671 protections without healing, and gaps grew by 26%.
+With it they lost 6 and 6, and gaps fell by 6%.
 
 ## Real processes
 

@@ -7,6 +7,7 @@
 #include "admission/shuffle.h"
 #include "ledger/home.h"
 #include "model/protection.h"
+#include "repair/protect_again.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -64,14 +65,27 @@ class Search {
   // A revoked chain that cannot go home takes any place before one of a lower priority is readmitted.
   void bring_back(std::span<Mover* const> lacking) {
     std::vector<Mover*> left_out;
+    std::size_t outranking = 0;  // so many of them have a higher priority than the present one
     for (Mover* mover : lacking) {
       const bool is_revoked = mover->chain->over();
-      if (is_revoked && !left_out.empty() && left_out.back()->chain->spec->priority > mover->chain->spec->priority) {
-        for (Mover* higher : std::exchange(left_out, {})) attempt(&Search::readmit_anywhere, *higher);
-      }
-      attempt(&Search::bring_home, *mover);
+      while (is_revoked && outranking < left_out.size() &&
+             left_out[outranking]->chain->spec->priority > mover->chain->spec->priority)
+        attempt(&Search::readmit_anywhere, *left_out[outranking++]);
+      const auto takes_its_home = [&](Mover* higher) { return take_home_of(*mover->chain, *higher); };
+      if (!is_revoked || std::ranges::none_of(std::span(left_out).first(outranking), takes_its_home))
+        attempt(&Search::bring_home, *mover);
       if (is_revoked && mover->lacks) left_out.push_back(mover);
     }
+  }
+
+  // A search can miss the very place that a like chain has had.
+  bool take_home_of(const Chain& lower, Mover& higher) {
+    const Spec& spec = *higher.chain->spec;
+    if (!higher.lacks || spec.source != lower.spec->source || spec.sink != lower.spec->sink) return false;
+    Chain heir = *higher.chain;
+    heir.home = lower.home;
+    shuffle_.begin_errand();
+    return shuffle_.move(higher, repair::proven_home(tables_, heir), Purpose::heal);
   }
 
   bool readmit_anywhere(Mover& mover) {

@@ -39,8 +39,7 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
 }
 
 bool may_go_home(const Chain& chain, const Need& need) {
-  return !chain.home.empty() && (need.kind == Need::protection || need.kind == Need::regrowth ||
-                                 (need.kind == Need::readmission && !chain.timed));
+  return !chain.home.empty() && (need.kind == Need::protection || need.kind == Need::regrowth);
 }
 
 // Sets `twin` if the grants are to stand beside the chain's best one.
