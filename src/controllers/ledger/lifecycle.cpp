@@ -177,6 +177,7 @@ void note_gap_of_draining(const Tables& tables, Chain& chain) {
   }
   if (!family.empty() && !chain.over())
     chain.gap_us = std::max(chain.gap_us, exposure_of(tables, chain, family).gap_us);
+  chain.protection_missing = !family.empty() && chain.gap_us > chain.spec->survival_us.value_or(INT32_MAX);
 }
 
 // Once a displaced chain has seen its path fail, that stays its reason: the two seconds do not start again.
