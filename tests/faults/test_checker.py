@@ -38,7 +38,7 @@ class DoctoredHistories(ScriptedTest):
     def test_an_acknowledged_put_that_is_lost(self):
         self.script.call("PUT", "/v1/chains/b", 200, {**self.admitted, "id": "b", "spec": B, "revision": 3}, B)
         self.script.put(C, 1)
-        self.assert_breaks("admitted is saved")
+        self.assert_breaks("admitted is saved", "linearizable")
 
     def test_a_chain_that_is_retired_unasked(self):
         self.script.tell(A, "retired", [])

@@ -46,6 +46,7 @@ class History:
             if "id" in event["line"]:
                 self.events.setdefault(event["line"]["revision"], event["line"])
                 self.told_at.setdefault(event["line"]["revision"], event["at"])
+        self._date_by_answers()
         self._tellings = list(zip(self.told_at.values(), accumulate(self.told_at, max)))
         self.events = dict(sorted(self.events.items()))
         self.last = max(self.events, default=self.first)
@@ -71,6 +72,18 @@ class History:
                     self.retired_at[status["id"]].append(status["revision"])
             for spec in _specs_put(before, status):
                 self.put_at[mark(spec)].append(status["revision"])
+
+    def _date_by_answers(self):
+        """On a busy machine the streams are read late. An answer shows that all revisions up to its own were made."""
+        shown = sorted((call["reply"]["revision"], call["end"]) for call in self.entries["call"]
+                       if call["code"] in (200, 404) and call["path"].startswith(("/v1/chains", "/v1/ledger"))
+                       and "revision" in call["reply"] and "dry_run" not in call["path"])
+        earliest = inf
+        for revision in sorted(self.told_at, reverse=True):
+            while shown and shown[-1][0] >= revision:
+                earliest = min(earliest, shown.pop()[1])
+            self.told_at[revision] = min(self.told_at[revision], earliest)
+        self.told_at = dict(sorted(self.told_at.items(), key=lambda told: told[1]))
 
     def may_cancel(self, before, status):
         """Whether a request to cancel the timed change of one status can have led to the next."""
@@ -118,7 +131,7 @@ class History:
         return statuses[max(first - 1, 0):last]
 
     def revision_at(self, time):
-        """The newest revision that a stream had told by then."""
+        """The newest revision that a stream or an answer had told by then."""
         count = bisect_right(self._tellings, time, key=lambda telling: telling[0])
         return self._tellings[count - 1][1] if count else self.first
 

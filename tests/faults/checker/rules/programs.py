@@ -191,13 +191,16 @@ def specs_change_at_one_instance(history):
 
 
 def failed_trials_are_taken_back(history):
-    """A spec whose every frame fails gives way to the one that ran, unless a fault has taken that one's path."""
+    """A spec whose every frame fails gives way to the one that ran, unless a fault has taken that one's path. A fault
+    on its own path puts that off."""
     for before, status in history.transitions():
         if not (before and before["state"] == "running" and specs.is_doomed(status["spec"])):
             continue
         history.cases["bad specs put on running chains"] += 1
         start = history.told_at[status["revision"]]
         due = history.faults.settled_at(start + status["spec"]["deadline_us"] / 1e6 + TRIAL_S)
+        due = max([due, *(history.faults.settled_at(fault["end"])
+                          for fault in history.faults.touching(status["id"], start, due))])
         story = [one for one in history.story(status["id"], start, due) if one["revision"] >= status["revision"]]
         if all(one["state"] == "admitted" and one["spec"] == status["spec"] for one in story):
             yield Violation(PROMISE, f"the bad spec of {status['id']} at revision {status['revision']} was never "
