@@ -87,3 +87,10 @@ These are by the author of [that change](long-campaigns.md), and still want a se
 | The same, advice | It tries to make room in 3% of the runs. | It took 29% of the time, and no check reads it. |
 | `Fallbacks`, the set-up | It waits one period more for a fallback's report, if need be. | That comes a deadline later now. |
 | `AFallbackLeavesANodeThatIsDrained` | The old fallback drains before it goes. | It may have frames on it. |
+
+## False switches
+
+| Test | Change | Why |
+|---|---|---|
+| `FalseSwitch` in `protection_test` | A minute now lies between its ten stalls. The limits are the same. | [Stalls that recur](keep-alives-first.md#no-fallback-for-a-stall) no longer cause the false switches that it needs. |
+| `NoGapIsLongerThanStated…` | Stricter: the cycles lost must equal the floor. | [Ticks no longer add to it](link-notices.md#the-two-cures). |

@@ -84,4 +84,20 @@ have, and does nothing for real ones. I trust it because the first cure, which r
 
 ### On separate machines
 
-To be measured.
+34 virtual machines of 2 cores, with TLS and an MTU of 1,500. Each row is one series of switches, but the third has two.
+
+| Build | Crossings | The most cycles lost | Past `gap_us` |
+|---|---|---|---|
+| Making up for the ticks | 7,942 | 5 | 1 |
+| The same again | 9,687 | 5 | 4 |
+| A fully protected chain starts no fallback that has no reserve; on other, noisier machines | 12,858 | 16 | 53 |
+| **And a link learns how late its keep-alives come**; on those machines | 7,196 | 2 | 0 |
+
+What was left after the cure was counted as `no_grant`, and one machine showed hardly any. I first blamed the fallbacks without reserve, from one line of a local trace, and the third row shows that they were not the cause.
+A trace of each refusal on the machines did show it. The tunnels hold datagrams up for 4 to 20 ms all the time, with no host stalled, so some fallback was always carrying for nothing. A real failure's first frames
+have the urgency of a silence of a few milliseconds, and they lag, so those false ones had outranked them or taken their slots. Making up for the ticks had made each false switch larger, too.
+
+Two things now stop those switches. The [wait for stalls](keep-alives-first.md#no-fallback-for-a-stall) also covers the most that this link's keep-alives were late with none lost, which fades in 30 s. And a complaint of the far end
+had always ended as if frames were lost, which sends the kept ones. That end now says when it had only waited, by a `deaf_ms` of 1, which 0.2.0 reads as any other end.
+
+The last row is one run. Its chains were loaded in two parts, the first while some agents were still starting, so fewer cross each switch. A delay that is longer than any before it still causes a false switch, and real frames never wait.

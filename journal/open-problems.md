@@ -11,10 +11,10 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 | When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. | [graph-faults](graph-faults.md#what-is-open) |
 | A camera that hears of a new spec over a second late starves its graph's join meanwhile. If a sink's agent hears late too, that sink is never told of those frames. | [graph-faults](graph-faults.md#what-is-open) |
 | A source that loses touch just as a cancel is decided switches all the same. A former camera that hears late goes on beside the new one, and the sink hears of one frame for both. | [every-frame](every-frame.md#what-cannot-be-had) |
-| After all controllers restart with TLS, 524 handshakes put the last verdict off by 3 to 5 s. A lone vote on plant time takes 2.7 s. | [roll-call](roll-call.md#measured), [changed-tests](changed-tests.md) |
-| One of 2,932 crossings of a ring's stopped switch passed its `gap_us`, by a cycle. | [link-notices](link-notices.md#what-a-rings-switch-costs) |
-| 2,000 protected stations overload the agent that serves several core switches. Late keep-alives start fallbacks, which add load, and healthy chains miss up to two fifths of their cycles. | [one-forwarder](one-forwarder.md#2000-stations-live) |
-| With 20,000 protected chains that all carry frames, an agent stalls for 504 ms, and the leader changes. One verdict probably holds the controller's thread too long. | [link-notices](link-notices.md#measured) |
+| After all controllers restart with TLS on 2 cores, the handshakes put the last verdict off by 2.6 to 4.1 s. A lone vote on plant time takes 2.7 s. | [roll-call](roll-call.md#again-on-separate-machines), [changed-tests](changed-tests.md) |
+| A false switch that no earlier stall has announced can take the reserve from a real failure's first frames, past their `gap_us`. | [link-notices](link-notices.md#on-separate-machines) |
+| A machine that stalls for 44 ms displaces healthy chains, in 6 of 20 rounds of pauses. A restart of the controllers forgets the learned wait. | [roll-call](roll-call.md#again-on-separate-machines) |
+| An agent passes no frame while it installs one message. With 20,000 grants that takes up to 460 ms on a busy machine, and costs cycles. | [keep-alives-first](keep-alives-first.md#one-verdict-on-20000-chains) |
 | A controller that crashes between a token's revocation and its snapshot, or returns with an old disk, shows that token its own metrics. | [revoked-tokens](revoked-tokens.md#calls-that-need-no-quorum) |
 
 ## Not begun
@@ -30,15 +30,14 @@ The search for contested room [stays among the ledger's rules](ready-now.md#one-
 
 | Measure | Aim | Where |
 |---|---|---|
-| Outage p99 when 40 nodes fail | 110 ms | [Figures](../docs/figures.md#outages) |
+| Outage p99 when 40 nodes fail | 110 ms | [Figures](../docs/figures.md#outages); [repairs](repairs.md) has what was tried. |
 | Goodput at twice and five times the peak load: 70 to 81%, and 43 to 50%. At five times a 429 takes up to 1.1 s at p99. | 90%, and 100 ms | [overload](overload.md#too-much-load) |
 | Decisions a second: 1.2 to 1.5 times etcd's puts. The controller's thread is full, and nothing in its profile stands out. | Twice etcd's | [less-work](less-work.md#plain-chains) |
 | Fully protected decisions on 8 cores: 3,600 to 4,100 a second, which is twice 0.2.0's by the same script | 7,000 | [less-work](less-work.md#protected-chains) |
 | Chains held with batches where links run out first: up to 3.5% fewer than with none | Never fewer | [batches](batches.md) |
 | After 50 failures, 24 full plants lack 3 of 2,496 chains and 11 of 1,477 protections. Gaps on trees are 12% longer, and 47% on the worst. | None, and 10% | [healing](healing.md#open) |
 | Outages of batched chains | Two cycles more than without batches | [batches](batches.md#live) |
-| Cycles that a fully protected chain loses to a ring's switch: up to 11 | 3 | [link-notices](link-notices.md#what-a-rings-switch-costs) has the floor and two cures. |
-| p99 at 20,000 changes a second with 1,000 agents | 20 ms on one machine. On a hundred, 50 ms, and 500 ms with the leader lost and a slow disk. | [agents-in-a-burst](agents-in-a-burst.md), [separate-machines](separate-machines.md) |
+| p99 at 20,000 changes a second with 1,000 agents. On a saturated network, losing the leader starts one election after another. | 20 ms on one machine, and 50 ms on a hundred | [agents-in-a-burst](agents-in-a-burst.md), [separate-machines](separate-machines.md#the-site-once-more) |
 | A controller's memory under constant change | Flat, and shown to be | [memory](memory.md) |
 | Real frames on time for ten minutes | 99.9% at 20 ms. It has never run on a quiet host. | [real-frames](real-frames.md#ten-minutes-twice-and-never-on-a-quiet-host) |
 

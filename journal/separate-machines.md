@@ -69,6 +69,25 @@ through a tunnel. We suspect that those streams starve the requests, and did not
 A watcher also misled us. It had followed the leader that was cut off, and so saw the revocations 3.2 to 3.8 s after the fault. The new leader's log has
 the verdicts within 1.4 s, and the sinks' longest gap was 1.1 s. That new leader was the controller with the slow disk, which cost nothing that we could see.
 
+## The site once more
+
+Five controllers of 8 cores, 100 machines of 2 cores with 1,000 agents, and four clients, with TLS and a tenth of the frames. Each row is one burst on a fresh cluster, started with `bench/machines.py`.
+The faults are a pause of the leader for 2.5 s, and a follower's disk held to 200 operations a second. The last two rows had a somewhat later build, and other machines.
+
+| MTU | Case | The slowest client's p50 and p99 to `admitted`, ms |
+|---|---|---|
+| 1,500 | One client follows the events | 26 and 206 |
+| 1,500 | None does | 49 and 247 |
+| 1,500 | The faults | Not done 10 s after its end; at least seven changes of leader |
+| 60,000 | No fault | 30 and 125 |
+| 60,000 | The faults | 52 and 318; one change of leader, to the slow disk |
+
+The aim of 50 ms is missed with either size. The `controller` thread was 62 to 80% busy, and each of the tunnel's two processes 53 to 76% of a core. In both runs whose logs I read, all controllers also wrote a snapshot of 128 MB at the same entry, in the burst, for 1.4 to 2.7 s.
+I did not separate those three. Snapshots at different entries would be the cheapest thing to try.
+
+With small packets the faults still melt the cluster down. Connections between controllers timed out, the threads for agents were nearly twice as busy as in the plain burst, and no leader lasted more than about 3 s. I believe that agents
+move to each new leader while the followers have no offer, and that their tables then crowd out its heartbeats. I did not trace it. Pacing tables by what the agents have acknowledged would not depend on the network's speed.
+
 ## Races between controllers
 
 Followers plan blind to each other's proposals, and a tight packer picks the same best gap everywhere. The usual remedy, to plan again
