@@ -7,13 +7,13 @@ never got their protection back. No capacity had leaked: each repair was a fair 
 
 `bench/planner/wear.py` repeats that in `schedule`. It offers a ring, a daisy chain and a tree about twice the chains that fit, so that small chains fill
 the last holes. Then 50 edge nodes, switches and links fail and return, one at a time. [Figures](../docs/figures.md#healing) has the result. Before healing,
-the same 24 plants lost 233 of 2,496 chains and 124 of 1,477 protections, where they now lose 3 and 11. Batched plants lost an eighth of their chains, and the others 1 to 6%.
+the same 24 plants lost 233 of 2,496 chains and 124 of 1,477 protections, where they now lose 3 and 8. Batched plants lost an eighth of their chains, and the others 1 to 6%.
 Mean gaps grew by 39% on rings and 178% on trees. On daisy chains they shrank by 6%, and paths by 17%.
 
 ## What was tried
 
 Twelve plants of 8 edge nodes with 813 chains, 621 of them protected, after 20 failures each (`--cells 4 --failures 20 --loads protected mixed --seeds 1 2`).
-The figures of the manual are from other seeds, and from before the last two faults below were mended.
+The figures of the manual are from other seeds.
 
 | Option | Chains held | Protected | Mean gap, and the worst plant's |
 |---|---|---|---|
@@ -62,6 +62,7 @@ In 1,000 runs with all features, 1,287 moves healed a chain and 277 yielded to o
   no groomer, so the benchmark could not show it. A revoked chain waited for its home all that while, so a homecoming now ends after 2.5 s, whatever happens.
 
 After those, 1,500 runs with `--with protection readmit full_plant --without attached graphs` made 3,658 healing moves and broke no rule.
+Nor did 1,500 runs with all features (`--seed 20001`), which made 1,733.
 
 ## Protection after a switch returns
 

@@ -35,7 +35,7 @@ The search for contested room [stays among the ledger's rules](ready-now.md#one-
 | Decisions a second: 1.2 to 1.5 times etcd's puts. The controller's thread is full, and nothing in its profile stands out. | Twice etcd's | [less-work](less-work.md#plain-chains) |
 | Fully protected decisions on 8 cores: 3,600 to 4,100 a second, which is twice 0.2.0's by the same script | 7,000 | [less-work](less-work.md#protected-chains) |
 | Chains held with batches where links run out first: up to 3.5% fewer than with none | Never fewer | [batches](batches.md) |
-| After 50 failures, 24 full plants lack 3 of 2,496 chains and 11 of 1,477 protections. Gaps on trees are 12% longer, and 47% on the worst. | None, and 10% | [healing](healing.md#open) |
+| After 50 failures, 24 full plants lack 3 of 2,496 chains and 8 of 1,477 protections. Gaps on trees are 12% longer, and 47% on the worst. | None, and 10% | [healing](healing.md#open) |
 | Outages of batched chains | Two cycles more than without batches | [batches](batches.md#live) |
 | p99 at 20,000 changes a second with 1,000 agents. On a saturated network, losing the leader starts one election after another. | 20 ms on one machine, and 50 ms on a hundred | [agents-in-a-burst](agents-in-a-burst.md), [separate-machines](separate-machines.md#the-site-once-more) |
 | A controller's memory under constant change | Flat, and shown to be | [memory](memory.md) |
