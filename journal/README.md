@@ -98,6 +98,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [speed-tricks-in-net](speed-tricks-in-net.md): spinning and core pinning, measured one at a time.
 - [rate-after-the-rebuild](rate-after-the-rebuild.md): what the rebuilt controller cost in rate.
 - [beside-the-main-thread](beside-the-main-thread.md): what else would limit the rate.
+- [threads-and-tricks](threads-and-tricks.md): each thread and trick switched off in a running cluster, and which were deleted.
 - [splitting-the-thread](splitting-the-thread.md): work taken off the controller's thread, the burst, memory and four sites.
 - [less-work](less-work.md): cheaper protected decisions, three ways to a higher rate that lost, and a request's waits.
 - [memory](memory.md): a controller's memory under constant change.

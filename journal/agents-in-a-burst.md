@@ -128,3 +128,19 @@ of the idle 10, so they do not fit on this machine.
 | A frame on the steelworks, with 524 agents | 3.4 (earlier) and 5.7 µs: a small difference of two noisy figures, about 7 or 8 cores less 6 |
 
 The margin is thin. The controllers' own threads are three quarters busy in the burst, and the agents still take 9 to 10 cores to do nothing.
+
+## Time slices
+
+With the pinning gone, the burst had a p99 of 44 and 72 ms on an idle machine. Nothing is full: the agents take 13.5 cores and a controller 3, but each of a controller's threads
+waits for a core about as long as it runs, and the API's loops three times as long. Agents ask the kernel for slices of 300 µs, which lets them take a core when they wake. The controllers had the
+default. So we guessed that shorter slices for the controllers were the cure: 100 µs, and 300 for the nicer threads. The settings were flipped every 0.6 s in one run, with `replay`'s own.
+
+| p50; p99 to `admitted`, ms | Default slices | Short |
+|---|---|---|
+| 1,000 agents | 11.1; 31 | 10.2; 33 |
+| The same, with the agents held to 18 cores and the controllers to 14 | 7.0; 27 | 6.2; 22 |
+| 2,000 changes a second and 4 agents, beside compilers, with 100 µs for all threads | 4.6; 19 | 2.1; 8.3 |
+
+**The guess was mostly wrong for the burst.** The slices stay for the last row and the 8% of the median. The saturated rate did not move, on 8 cores or 32.
+Two plain runs of `bench/scale/run.py burst` then gave a p50 of 20 and 11 ms, and a p99 of 60 and 36. **The aim of 20 ms is missed.** Even cores of their own do not quite reach it, so the pinning stays deleted.
+On a host that withheld much of the processors' time the burst collapsed twice, with hundreds to thousands of false alarms and waits of 20 s. The agents' idle ticks are what would have to get cheaper.

@@ -57,3 +57,23 @@ The live heap is about 700, and a third of that is the planners' pictures. Retur
 825 against 838 MiB in a short run, so the allocator was again left alone.
 
 A run of 10 minutes and 42 million changes is not quite flat. The peak of each minute was 877, 887, 901, 909, 914, 948, 965, 978, 982 and 991 MiB.
+
+## Why it crept, and where it ends
+
+One controller on the site grew from about 940 to 1,225 MiB over 16 million changes, while the profiler's live heap stayed between 770 and 900 MB. **Wrong guesses: the rows of slots, and the
+delivery counts.** The counts do grow with each new id, by about 10 MB there, and end at 200,000 rows for an agent.
+
+The allocator said that it held 975 MiB, and the kernel 1,245. The difference was as large as the process's huge pages. When the allocator gives back a part of a huge page, the kernel splits it. Later `khugepaged`
+fills the hole to join it again, a few megabytes in ten seconds, and the allocator never knows.
+
+| Option | Verdict |
+|---|---|
+| Give nothing back, or only whole huge pages | Flat, but at the sum of every thread's peak. |
+| No huge pages | Loses what they gain on a fresh heap. |
+| **A huge page that was split stays split** | Taken. It is one more `madvise` at each end of a range, and the process had about 340 mappings. |
+
+Then one controller with one agent took 30 million changes in 40 minutes, on a busy machine (`hollowmere bench --part rate --controllers 1 --agents 1 --planners 4` on the site).
+The median of each ten minutes' samples was 923, 936, 946 and 1,009 MiB, and the samples lay between 912 and 1,112. The last quarter rose to 1,110 and fell back to 985; the run also had a stall of 10 s.
+The most at any instant was 1,317. So it stays at about 0.95 GiB, with swings, and a slow rise of 1 MiB a minute is not ruled out. Three controllers were not run this long.
+
+Only about 100 MiB of the heap is still in huge pages after a minute of change. Whether they gain their 20% in a long run was not measured.

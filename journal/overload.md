@@ -113,3 +113,45 @@ The other cases ran with `--seed 78` at dcb0b65, once each. They were not run on
 | Their p99, ms | 59; 55; 89 | 58; 55; 59 |
 
 The median rate is 9% lower, though the ranges overlap. The rest is within the runs' spread.
+
+## From half the peak to most of it
+
+Three things took the goodput, and the first guess was only one of them.
+
+1. **A refusal cost as much as half a put.** It was parsed, checked against the plant, handed to the controller's thread and handed back. Now that thread
+   publishes after each round how many puts still fit, and the API counts that number down before it parses. A flag in place of the number would let
+   in a whole round's arrivals each time it cleared.
+2. **Retires stood in the puts' line.** A thread's time for each put had risen, though it did nothing new. We think the cause is that a chain that waited half a second for its retire was started and drained, and
+   made the plant fuller meanwhile. The line's pace also swung between waves of cheap and dear requests. Each kind now has its own line and pace, and retires get
+   four turns to the puts' three.
+3. **The load generator** takes 2 cores at twice the peak and 5 at five times, and was free to run on the controllers' cores. The script now keeps it and the agents off
+   them, and turns Python's collector off. **Wrong guess:** that this was most of the loss. The old program did little better with it, and the new one no worse without.
+
+| `bench/overload.py --seed 78 overload` | Peak | Decided in time at twice; five times | p99 of a 429, ms | The host withheld |
+|---|---|---|---|---|
+| Before, with the old script | 5,772 | 65; 36% | 72; 614 | Little |
+| Before | 3,649 | 82; 41% | 42; 1,448 | Much |
+| Shed before parsing | 6,094 | 89; 57% | 18; 367 | Much |
+| The same, with the generator free | 4,148 | 98; 73% | 18; 42 | Much |
+| The same, with short time slices | 4,723 | 80; 67% | 16; 189 | Much |
+| **And a line for retires** | 6,512 | 110; 91% | 17; 51 | Little |
+| | 6,212 | 101; 80% | 22; 55 | Little |
+| | 6,643 | 95; 85% | 22; 56 | Little |
+
+The middle rows are single runs on a disturbed host, so they do not say what each step gained. In the last three no client gave up, decisions had a p99 of 0.8 to 1.3 s, and the
+repair took 0.21 to 0.31 s. They were taken on 6abdfb0 with these changes, before protected chains became cheaper to book. More than 100% is possible because a standing queue makes larger batches than 280 clients do.
+
+**Five times the load still misses 90% in two runs of three.** The API's loop takes 37% of a core there against 20% at the peak. That is about 20 µs for each of 9,000 refusals a second, and 9% of a
+controller's two cores. A higher peak makes that share larger. Reading the sockets in batches while shedding might halve it, and was not tried.
+
+## A full link
+
+Streams, lists and tables competed with Raft as equals. A limit on the streams' bytes needs the link's speed, which a controller does not know. The kernel does, so the sockets
+now carry priorities: the log and the controllers' messages first, then agents and short answers, then streams and long lists. The thread that writes events is also nicer.
+
+| `bench/full_link.py`, on a busy machine | Admitted in time, of 4,000 | p50, ms | p99, ms |
+|---|---|---|---|
+| Before | 905; 1,016; 1,405 | 2,000; 2,000; 1,499 | The clients' 2 s |
+| After | All | 4.4; 4.2; 4.8 | 13; 13; 22 |
+
+This helps only where the queue is the host's own and heeds the priority, as `pfifo_fast` does. `fq_codel` and a switch's queue do not. An agent's table shares its connection with its news, so it yields to the log alone.

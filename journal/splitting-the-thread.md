@@ -1,5 +1,6 @@
 # Splitting the controller's thread
 
+The courier, the readers and the allocator's tricks have since [been measured again and deleted](threads-and-tricks.md).
 Advice on refusals has since moved to the background after all: see [overload](overload.md#advice).
 
 The [rebuilt controller](rate-after-the-rebuild.md) made 43,000 decisions a second, against 62,000 for 66dbdd8. The aim was twice etcd's

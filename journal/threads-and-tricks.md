@@ -49,4 +49,31 @@ One client's median wait of 1.25 ms moved by 3% at most for any of the courier, 
 - The other threads are there so that one kind of work cannot wait for another: a disk, a search, a name server. The saturated rate cannot judge them, and they were not flipped.
   Nor were the prefetches in an agent's table and frames, which gained 23% [when they were built](agents-in-a-burst.md#the-cost-of-a-frame).
 
+## All deletions together
+
+404db16 against 6abdfb0 with the changes to the queue and the allocator that followed, and with short time slices off. `hollowmere bench --part rate outage`, in turns,
+with the seeds 1 to 3. On 8 cores two clusters of each ran side by side.
+
+| | Before | After |
+|---|---|---|
+| Decisions a second, 32 cores and 1,024 clients | 50,200; 51,600; 48,900 | 47,400; 47,500; 49,400 |
+| Their p99, ms | 50; 52; 54 | 70; 51; 48 |
+| Decisions a second, 8 cores | 18,500; 18,500; 19,000; 18,300; 16,800; 16,500 | 18,700; 18,500; 20,500; 20,200; 17,600; 18,200 |
+| Their p99, ms | 65; 61; 62; 71; 71; 74 | 60; 56; 56; 56; 62; 67 |
+| Outage p99, ms: one node | 80; 80; 80 | 80; 80; 70 |
+| Eight nodes and the leader | 100; 110; 100 | 100; 120; 110 |
+| A switch | 140; 130; 140 | 130; 130; 120 |
+| An area | 170; 140; 150 | 150; 140; 170 |
+
+**So it is not quite "no worse": the mean rate is 4% lower where cores are plenty, and 6% higher where they are short.** The helpers did buy a little on an idle
+32 cores. Five kinds of thread fewer were judged worth that, since a plant's controller has few cores. Chains held were not measured again.
+
+An earlier try at this comparison says nothing. The host withheld 29 to 893 s of processor time in each run, most of it from the new version's, and rates
+on 32 cores were 44,300; 36,300; 22,100 before and 14,400; 19,100; 21,900 after. In the runs above it withheld 1 to 8 s.
+
+## A fault in a call
+
+An exception in any of the API's threads ended the process, so one bad read stopped each controller that was asked. Those threads only read views.
+Such a call now gets 500, and a task that belongs to no call is logged and dropped. A failed `CHECK` still stops the process.
+
 A search for copied lines and unused functions in `api/` and `server/` found none worth a change.
