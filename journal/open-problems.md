@@ -21,7 +21,6 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 
 | Work | Why it matters | Aim |
 |---|---|---|
-| **Measuring the threads and speed tricks** | Only [those in the network code](speed-tricks-in-net.md) were measured one at a time. | Delete each that gains under 5%. The planner's value of gaps for batches [is thin too](batches.md#from-88-to-96). |
 
 `src/` was to shrink from 62,000 lines to 57,000, and has grown to 73,000 with batches and graphs. [One forwarder](one-forwarder.md) saved no lines.
 The search for contested room [stays among the ledger's rules](ready-now.md#one-of-each-in-the-ledger).
@@ -31,14 +30,15 @@ The search for contested room [stays among the ledger's rules](ready-now.md#one-
 | Measure | Aim | Where |
 |---|---|---|
 | Outage p99 when 40 nodes fail | 110 ms | [Figures](../docs/figures.md#outages); [repairs](repairs.md) has what was tried. |
-| Goodput at twice and five times the peak load: 70 to 81%, and 43 to 50%. At five times a 429 takes up to 1.1 s at p99. | 90%, and 100 ms | [overload](overload.md#too-much-load) |
+| Goodput at five times the peak load: 80 to 91% | 90% | [overload](overload.md#from-half-the-peak-to-most-of-it) |
+| The rate on an idle 32 cores is 4% lower without the deleted threads. Huge pages were not measured in a long run, and the planner's value of gaps for batches [is thin](batches.md#from-88-to-96). | No loss, and no trick under 5% | [threads-and-tricks](threads-and-tricks.md#all-deletions-together) |
 | Decisions a second: 1.2 to 1.5 times etcd's puts. The controller's thread is full, and nothing in its profile stands out. | Twice etcd's | [less-work](less-work.md#plain-chains) |
 | Fully protected decisions on 8 cores: 3,600 to 4,100 a second, which is twice 0.2.0's by the same script | 7,000 | [less-work](less-work.md#protected-chains) |
 | Chains held with batches where links run out first: up to 3.5% fewer than with none | Never fewer | [batches](batches.md) |
 | After 50 failures, 24 full plants lack 3 of 2,496 chains and 8 of 1,477 protections. Gaps on trees are 12% longer, and 47% on the worst. | None, and 10% | [healing](healing.md#open) |
 | Outages of batched chains | Two cycles more than without batches | [batches](batches.md#live) |
 | p99 at 20,000 changes a second with 1,000 agents. On a saturated network, losing the leader starts one election after another. | 20 ms on one machine, and 50 ms on a hundred | [agents-in-a-burst](agents-in-a-burst.md), [separate-machines](separate-machines.md#the-site-once-more) |
-| A controller's memory under constant change | Flat, and shown to be | [memory](memory.md) |
+| A controller's memory stays near 950 MiB for 40 minutes, with peaks of 1,317. A slow rise is not ruled out. | Flat, within 1 GiB | [memory](memory.md#why-it-crept-and-where-it-ends) |
 | Real frames on time for ten minutes | 99.9% at 20 ms. It has never run on a quiet host. | [real-frames](real-frames.md#ten-minutes-twice-and-never-on-a-quiet-host) |
 
 ## Limits of the design

@@ -66,7 +66,7 @@ with the seeds 1 to 3. On 8 cores two clusters of each ran side by side.
 | An area | 170; 140; 150 | 150; 140; 170 |
 
 **So it is not quite "no worse": the mean rate is 4% lower where cores are plenty, and 6% higher where they are short.** The helpers did buy a little on an idle
-32 cores. Five kinds of thread fewer were judged worth that, since a plant's controller has few cores. Chains held were not measured again.
+32 cores. Four kinds of thread fewer were judged worth that, since a plant's controller has few cores. Chains held were not measured again.
 
 An earlier try at this comparison says nothing. The host withheld 29 to 893 s of processor time in each run, most of it from the new version's, and rates
 on 32 cores were 44,300; 36,300; 22,100 before and 14,400; 19,100; 21,900 after. In the runs above it withheld 1 to 8 s.
