@@ -57,8 +57,26 @@ meets that condition. The judge remembers nothing, so its rules must not depend 
 
 A `readmit` chain whose timed put has no place comes back, whichever it lost first. I could not make that fail, and there is a test now.
 
+## The last campaigns
+
+All ran on one build, from seed 8,000,001.
+
+| Kind | Runs | Violations |
+|---|---|---|
+| `--without attached graphs` | 7,000 | 4 |
+| The same, seeds 1 to 1,500, which CI runs | 1,500 | 0 |
+| `--drills`; `--rolling` on five controllers | 1,000 each | 0 |
+| Each of the six scenes | 300 | 0 |
+
+The rate of 1 in 1,750 is about that of the first campaign, though of other causes and under a stricter oracle. Other features were added meanwhile.
+
 ## What is left
 
+- A chain with a standby moves to a new pair. The first of the pair is reported at once, so the status says protected while earlier frames are only on the
+  other one's node (8,001,872). Only twins and fallbacks wait a deadline.
+- A handover comes within a period of a move to a later phase, and one period gets no frame (8,002,515).
+- A new spec's node dies while its fallback is installing. With only one link reported, the second copy counts as the grant and needs no fallback, so the
+  spec takes over from an old one that was healthy (8,002,919). Seed 8,004,319 lost one cycle, and was not traced.
 - A cancel is accepted, and all controllers then stand still until past the instant. The source has switched, and the entry applies afterwards. One seed.
 - Not traced: a fallback's frames were refused their slots after a link failed one way; a frame was refused its slots at a handover just after a pause of all
   controllers; a sink lost two cycles at a retire while its source was cut off. One seed each.

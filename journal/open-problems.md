@@ -7,7 +7,7 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 
 | Problem | Where |
 |---|---|
-| The simulation of all features breaks a rule in 15 of CI's 1,549 seeds, which `--known` lets pass: 8 frames never told to a sink, 4 with lost cycles, 2 out of order and 1 repair past two seconds. Without attached chains and graphs it broke one in 7 of 3,000 new seeds (`--seed 7000001`: 753, 1487, 2052, 2250, 2272, 2554 and 2828 above 7,000,000), none traced. The aim is 200,000 clean runs. Most of what fails involves attached chains or graphs. Some of it may be the oracle's fault. | [mixed-simulation](mixed-simulation.md#what-is-open) has the kinds and their counts. |
+| The simulation of all features breaks a rule in 15 of CI's 1,549 seeds, which `--known` lets pass: 8 frames never told to a sink, 4 with lost cycles, 2 out of order and 1 repair past two seconds. The aim is 200,000 clean runs. Most of what fails involves attached chains or graphs. Some of it may be the oracle's fault. | [mixed-simulation](mixed-simulation.md#what-is-open) has the kinds and their counts. |
 | When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. | [graph-faults](graph-faults.md#what-is-open) |
 | A camera that hears of a new spec over a second late starves its graph's join meanwhile. If a sink's agent hears late too, that sink is never told of those frames. | [graph-faults](graph-faults.md#what-is-open) |
 | A source that loses touch just as a cancel is decided switches all the same. A former camera that hears late goes on beside the new one, and the sink hears of one frame for both. | [every-frame](every-frame.md#what-cannot-be-had) |
@@ -15,7 +15,8 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 | A false switch that no earlier stall has announced can take the reserve from a real failure's first frames, past their `gap_us`. | [link-notices](link-notices.md#on-separate-machines) |
 | A machine that stalls for 44 ms displaces healthy chains, in 6 of 20 rounds of pauses. A restart of the controllers forgets the learned wait. | [roll-call](roll-call.md#again-on-separate-machines) |
 | An agent passes no frame while it installs one message. With 20,000 grants that takes up to 460 ms on a busy machine, and costs cycles. | [keep-alives-first](keep-alives-first.md#one-verdict-on-20000-chains) |
-| A controller that crashes between a token's revocation and its snapshot, or returns with an old disk, shows that token its own metrics. | [revoked-tokens](revoked-tokens.md#calls-that-need-no-quorum) |
+| A controller that has not applied a token's revocation, be it cut off or restarted, shows that token its own metrics. | [revoked-tokens](revoked-tokens.md#calls-that-need-no-quorum) |
+| Without attached chains and graphs, 4 of 7,000 new seeds lose one cycle too many. Those that were traced had a failure or a second change within a period or two of a move. | [long-campaigns](long-campaigns.md#what-is-left) |
 
 ## Not begun
 
@@ -54,4 +55,3 @@ The search for contested room [stays among the ledger's rules](ready-now.md#one-
 - Batches have run on no GPU, and the warning of real-time throttling has never fired.
 - The simulation has no HTTP server and no programs' sockets, so its rules for a hung process are a second copy. It does not find the entry that aborted 0.2.0 ([mixed-simulation](mixed-simulation.md#what-it-finds-in-020)).
 - Making room, large changeovers and sick controllers [were measured](overload.md#measured) on one machine only.
-- The simulation no longer checks that readmission goes by priority.
