@@ -133,7 +133,17 @@ So that way of judging makes such gaps by itself, and the old ones were exactly 
 
 ### Campaigns
 
-Being measured.
+With nine chains in ten a graph, a run took about a second of processor time on an overloaded machine. So these are far from the 200,000 runs that were the aim.
+
+| At c841862 | Runs | Broke a rule |
+|---|---|---|
+| `--with graphs --without attached`, from seeds 60001 and 61001 | 1,300 | 0 |
+| `--with graphs attached`, from seed 50001 | 1,000 | 2: seeds 50114 and 50489 |
+
+In both, a camera that no controller reached went on with a spec that had been replaced, and some sinks did not hear of its frames.
+
+Two campaigns a few commits earlier were stopped after at least 660 runs each, and broke a rule in 8. Two were the join that sends no news. One looks like a repair that was taken back while the next spec was in line, which the check
+does not allow for. Two were lines beside a step of a controller's clock. Not traced: a jump of plant time, a sink that counted too few after its agent was killed, and a graph that stayed without a sink beside room.
 
 ## What is open
 
@@ -143,4 +153,5 @@ Being measured.
 - A camera that hears of a new spec more than a second late still costs the cycles between. So does an instant that is committed a second after it was named, as when the majority is lost in between.
 - A join that lacks an input sends no news. So if one camera and a sink's agent both hear late of a first instant, that sink is never told of the other cameras' frames before then. A join that gave
   up at the end of its slots, and said so, would mend that.
+- A camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames.
 - A camera that was out of touch through a first trial can start one cycle after its graph's count does.
