@@ -153,5 +153,6 @@ does not allow for. Two were lines beside a step of a controller's clock. Not tr
 - A camera that hears of a new spec more than a second late still costs the cycles between. So does an instant that is committed a second after it was named, as when the majority is lost in between.
 - A join that lacks an input sends no news. So if one camera and a sink's agent both hear late of a first instant, that sink is never told of the other cameras' frames before then. A join that gave
   up at the end of its slots, and said so, would mend that.
+- The ledger drops a link's own fallback when a newer one around a node lists that link, though that one cannot start whole for it. Real processes showed a status that said protected for a second meanwhile.
 - A camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames.
 - A camera that was out of touch through a first trial can start one cycle after its graph's count does.
