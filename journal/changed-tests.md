@@ -52,6 +52,11 @@ These are by the author of [that change](one-checker.md), which lists every rule
 | `healthy_chains_keep_their_grants` | A chain with a seat, or a graph that lacks an end, may be moved. | The manual promises both moves. They may still lose no cycle. |
 | `test_checker`, three tests of false alarms | They call their one rule, and not all. | Their scripts displace a healthy chain, which a new rule rightly reports. |
 | `test_checker_timed` | Its times lie within the script, and an early switch is 0.1 s early, not an hour. | The limit is 80 ms now. |
+| The dating of revisions | An answer dates all revisions up to its own, if no stream has told them yet. `test_an_acknowledged_put_that_is_lost` now breaks a second promise. | They had been made by then. A busy recorder reads its streams late. |
+| `cordoned_nodes_get_no_grant` | A graph that loses or takes back an end may stay on a closed node that it has. | It could not be mended otherwise. |
+| The two seconds, for a graph | It is running again once its status says that it does without what failed. | Its other sinks get results. Its dead branch may keep its slots. |
+| `no_status_counts_on_a_failed_part` | While the only clear grant is still being installed, the fallback that carries the chain counts too. | The status describes what runs. |
+| Healing's moves | Stricter: `history` must give healing as the reason. | As their second reader: on a full plant some chain always lacks something, so the excuse covered every move. |
 | `test_stepped_clocks` | The shim also shifts absolute timeouts back. | It is `check/`'s shim. A real step moves timers and readings together. |
 
 ## With every frame by one rule

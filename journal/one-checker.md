@@ -19,7 +19,7 @@ The base tells specs apart by their deadlines, and `check/` needs twins with equ
 
 ## The rules, before and after
 
-There are 50 rules now. All 31 of `tests/faults` stay, under their names, but for two: `no_switch_is_early` is part of `timed_changes_are_made_on_time`, and
+There are 52 rules now. All 31 of `tests/faults` stay, under their names, but for two: `no_switch_is_early` is part of `timed_changes_are_made_on_time`, and
 `healthy_chains_lose_no_cycle` is `steady_chains_lose_no_cycle`. These were `check/`'s:
 
 | In `check/` | Now | Which was stricter |
@@ -55,8 +55,8 @@ There are 50 rules now. All 31 of `tests/faults` stay, under their names, but fo
 | Those of `from_release.py` | The same script | It needs no record. |
 
 Promise 8 had no rule for its sources, nor for a frame during a fault. `no_period_has_two_turns`, `healthy_sources_get_every_turn`, `each_frame_is_told` and
-`specs_change_at_one_instance` are new. `check/spoil.py` spoiled a real record in 20 ways, by hand after a run of three minutes. Each way is now a test on a
-scripted record, and all 107 such tests take 0.3 s.
+`specs_change_at_one_instance` are new, and so are `failed_trials_are_taken_back` and `revoked_tokens_get_nothing`. `check/spoil.py` spoiled a real record in 20 ways, by hand after a run of three minutes. Each way is now a test on a
+scripted record, and all 109 such tests take 0.3 s.
 
 One judge of `check/` was wrong. A revoked chain with a timed put is `admitted`, and a cancel leaves it revoked, as the manual says. That is no longer a new revocation.
 

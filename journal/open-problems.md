@@ -17,6 +17,8 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 | An agent passes no frame while it installs one message. With 20,000 grants that takes up to 460 ms on a busy machine, and costs cycles. | [keep-alives-first](keep-alives-first.md#one-verdict-on-20000-chains) |
 | A controller that has not applied a token's revocation, be it cut off or restarted, shows that token its own metrics. | [revoked-tokens](revoked-tokens.md#calls-that-need-no-quorum) |
 | Without attached chains and graphs, 4 of 7,000 new seeds lose one cycle too many. Those that were traced had a failure or a second change within a period or two of a move. | [long-campaigns](long-campaigns.md#what-is-left) |
+| Healing can give a whole graph the grants that it had without an end, as its protection. The status says protected, and one failure then cost a sink 464 cycles. | [outside-check-4](outside-check-4.md#what-broke) |
+| Seen once each: a timed change was made 20 s late, just after the controllers' wall clocks were set right; and a graph on a fallback did not list one of its links as exposed. | [outside-check-4](outside-check-4.md#what-broke) |
 
 ## Not begun
 
@@ -55,3 +57,4 @@ The search for contested room [stays among the ledger's rules](ready-now.md#one-
 - Batches have run on no GPU, and the warning of real-time throttling has never fired.
 - The simulation has no HTTP server and no programs' sockets, so its rules for a hung process are a second copy. It does not find the entry that aborted 0.2.0 ([mixed-simulation](mixed-simulation.md#what-it-finds-in-020)).
 - Making room, large changeovers and sick controllers [were measured](overload.md#measured) on one machine only.
+- The outside checker cannot keep up with the site, and does not measure its relay's stalls ([outside-check-4](outside-check-4.md#not-tested)).
