@@ -31,7 +31,7 @@ The rewrite passed all 230 tests of the agents at its first run. It saved no lin
 
 ## What else the campaigns found
 
-Each has a test of its own unless it says otherwise.
+Each has a test of its own. They were written from the traces, and most were not run against the code from before the mend.
 
 | Found | Mended by |
 |---|---|
@@ -95,3 +95,22 @@ in a period. Each turn works for 8 ms. The machine had a load of about 60 on 32 
 In each of the four overlaps, the first turn had begun 14 to 22 ms late. Nothing makes a turn wait for another program's, since a program that overran could then
 take its neighbour's slots. So one turn at a time holds only while the host is less late than `wcet_us` leaves room for.
 
+## The last campaign
+
+`simulation --with attached --without graphs --seed 2000001 --runs 7000` at 802461f broke a rule in 6 seeds, where 27 of 3,000 had at the start, under a looser
+oracle. **That is one in 1,170, and far from 200,000 clean runs.** Five threads of a saturated machine gave 4 to 10 runs a second.
+
+| Seed | What the trace shows |
+|---|---|
+| 2004710 | A repair's grant runs beside the fallback that carries the chain, and 32 frames overrun. Their jobs overlap on one node, so it is probably one process booked for both. |
+| 2001530 | An agent's clock steps by 56 ms, under busy controllers. Afterwards one frame in five is late. It has probably stayed within the follower's margin. |
+| 2006095 | A sink gets a result of a spec that the chain never had, just after a retire. Probably a timed change that the source had begun. |
+| 2000548 | A simulated chain loses one cycle when a handover follows a move within 10 ms. |
+| 2005068 | A sink does not hear of one frame of a chain that changes its phase. Not traced. |
+| 2004795 | One lost cycle. Not traced. |
+
+Seen in earlier campaigns, and not mended:
+
+- A fallback that is replaced just as its twin's node dies is removed with frames on it, which costs a cycle more than `gap_us`. It should drain.
+- A first trial begins while its sink's agent is out of touch and its path is dead. The sink cannot know of those frames.
+- A follower passes a step of its monotonic clock on to its agents for up to a few heartbeats, and real frames miss meanwhile. The oracle allows that for 0.7 s.
