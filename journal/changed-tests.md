@@ -71,6 +71,7 @@ These are by the author of [that change](every-frame.md), and still want a secon
 | The same, one turn in a period | Two frames are of one period by the specs whose releases they can be, timed ones included. | It took a 20 ms spec that never took effect for any period, and a frame rate for the plain period of the same `period_us`. |
 | The simulation's counts | The upper bound includes a trial that is cut short, and the frame rate's cycle in which a timed change falls. A late first result is allowed in such a trial as in any other. | Those cycles are counted now. |
 | The simulation's two seconds | A chain may stay on a failing program that no other node has. | The manual says so. The oracle took a new place on that same node for a way out. |
+| The simulation's lost cycles | Looser: attached chains may miss for 0.7 s after a follower's monotonic clock steps. | Its agents go by it until the leader answers. The promises do not name this fault. |
 | The simulation's processes | One that comes free is not given a turn that it cannot finish. | `attachment::Workers` does that. |
 | `PlantTime`, slewing | Replaced by a test of the controller's margin. | The slewing is gone. |
 | `changes_test`, random changes | Five chains change and ballast fills the rest, where eight changed on lanes that were 80% full. | Stricter for room. Ballast's frames are checked only with real processes. |

@@ -10,6 +10,7 @@ This is the one list of what is known to be wrong, missed or not built, as of 0.
 | The simulation of all features breaks a rule in 15 of CI's 1,549 seeds, which `--known` lets pass: 8 frames never told to a sink, 4 with lost cycles, 2 out of order and 1 repair past two seconds. The aim is 200,000 clean runs. Most of what fails involves attached chains or graphs. Some of it may be the oracle's fault. | [mixed-simulation](mixed-simulation.md#what-is-open) has the kinds and their counts. |
 | When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. | [graph-faults](graph-faults.md#what-is-open) |
 | A camera that hears of a new spec over a second late starves its graph's join meanwhile. If a sink's agent hears late too, that sink is never told of those frames. | [graph-faults](graph-faults.md#what-is-open) |
+| With attached lines and no graphs, 6 of 7,000 seeds break a rule. In the worst, a repair's grant and the fallback that carries the chain overrun each other. | [every-frame](every-frame.md#the-last-campaign) |
 | A source that loses touch just as a cancel is decided switches all the same. A former camera that hears late goes on beside the new one, and the sink hears of one frame for both. | [every-frame](every-frame.md#what-cannot-be-had) |
 | After all controllers restart with TLS on 2 cores, the handshakes put the last verdict off by 2.6 to 4.1 s. A lone vote on plant time takes 2.7 s. | [roll-call](roll-call.md#again-on-separate-machines), [changed-tests](changed-tests.md) |
 | A false switch that no earlier stall has announced can take the reserve from a real failure's first frames, past their `gap_us`. | [link-notices](link-notices.md#on-separate-machines) |
