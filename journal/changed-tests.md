@@ -35,7 +35,7 @@ The other changes follow new signatures, a moved token file and the page's "1 ch
 
 ## With healing
 
-These are by the author of [that change](healing.md), and want a second reader.
+This table and the next four are by the authors of the changes. [The second reading](#the-second-reading-of-these) follows them. These came with [healing](healing.md).
 
 | Test | Change | Why |
 |---|---|---|
@@ -44,7 +44,7 @@ These are by the author of [that change](healing.md), and want a second reader.
 
 ## With the merged checker
 
-These are by the author of [that change](one-checker.md), which lists every rule. They still want a second reader.
+[That change](one-checker.md) lists every rule.
 
 | Test | Change | Why |
 |---|---|---|
@@ -61,7 +61,7 @@ These are by the author of [that change](one-checker.md), which lists every rule
 
 ## With every frame by one rule
 
-These are by the author of [that change](every-frame.md), and still want a second reader.
+See [every-frame](every-frame.md).
 
 | Test | Change | Why |
 |---|---|---|
@@ -78,7 +78,7 @@ These are by the author of [that change](every-frame.md), and still want a secon
 
 ## With the long campaigns
 
-These are by the author of [that change](long-campaigns.md), and still want a second reader.
+See [long-campaigns](long-campaigns.md).
 
 | Test | Change | Why |
 |---|---|---|
@@ -100,3 +100,47 @@ These are by the author of [that change](long-campaigns.md), and still want a se
 |---|---|---|
 | `FalseSwitch` in `protection_test` | A minute now lies between its ten stalls. The limits are the same. | [Stalls that recur](keep-alives-first.md#no-fallback-for-a-stall) no longer cause the false switches that it needs. |
 | `NoGapIsLongerThanStated…` | Stricter: the cycles lost must equal the floor. | [Ticks no longer add to it](link-notices.md#the-two-cures). |
+
+## The second reading of these
+
+This is by a model that wrote none of them. It covers the five tables above, and the rules that [graph-faults](graph-faults.md#several-real-cameras) and
+[outside-check-4](outside-check-4.md) loosened. It is from those pages, and from the text of the simulation's loosened rules for frames, clocks and repairs. Nothing was run.
+The measure is the promises' own words: that the manual describes a behaviour does not make it a promise kept.
+
+### They excuse a real departure
+
+Each is in [open-problems](open-problems.md#departures-that-the-checks-allow).
+
+| Rule | Promise | Why it is a departure | The excuse's limits |
+|---|---|---|---|
+| Healing may move a chain that the failure did not touch | 6 | Healthy chains keep their grants, and such a chain never gives way. Sending a hurt chain home does follow. | It may lose no cycle, and `history` must give the reason. |
+| One camera's frame stands for its successor's | 8 | Each frame is owed a word, and a change takes effect at one instance. | The chain, past the named instant. The oracle does not ask that the news was late; only `TwoCameras` does. |
+| One word a period for a graph's camera that is out of phase | 8 | That camera's frame gets no word under its own name. That a sink hears once a period is the design's choice. | The chain, while the camera is out of touch or just after the graph was not running. |
+| A source that is out of touch makes a dropped timed change | 5, 8 | A spec that the ledger never put in force gives results, and a healthy path loses cycles. | The chain, until the source hears. |
+| A timed change is made though it is not ready | 5 | With the agents cut off from the controllers, a healthy path lost 21 cycles or more. | That change's chains. |
+| Attached chains may miss for 0.7 s after a follower's monotonic clock steps | 5 | The path is healthy, and the promise makes no exception for a controller's clock. | In time only. It covers every attached chain, whichever controller its agents follow. |
+| A move to a shorter deadline may make its first results late | A move loses no cycle | The order and the mark of promise 8 hold, but each such result is a miss. | The chain's first results. |
+| `gap_us` with 100 ms more for busy agents | 7, as `survival_us` bounds it | It is stricter than no check, but the status does not show the longer gap. | Runs with busy agents. |
+
+### They follow from the promises
+
+| Rule | Why |
+|---|---|
+| `has_let_go` dates from `due_us` | A spec takes effect at one instance. From there the chain has no programs, so no sink's program is owed a word. It holds only for a source that is out of touch. |
+| A chain that never ran may have its repair taken back | Promise 6 lets any repair be taken back within its own 2 s, and the rule keeps that bound. |
+| A stall excuses single violations, and a repaired chain may be displaced by a stall on its new path | A part that is silent for 44 ms has failed, as far as anyone can know. That is a new failure, with its own two seconds. |
+| A cut-off region's chain may be revoked | Promise 6 spares chains only when most of the plant is silent, and judges regions one by one. |
+| The soonest revocation is 500 ms after an agent's clock has stepped | No promise sets a least time, and the path must still have failed. The excuse lasts for the rest of the run, which is longer than it needs. |
+| A chain may stay on a failing program that no other node has | Narrowly. No protection can cover that part, and each frame gets its cause. But the chain is neither moved nor revoked. |
+| A chain with a seat, or a graph that lacks an end, may be moved | Neither move makes room after another's failure, and neither may lose a cycle. The rule cannot tell a merge from any other move of a seated chain. |
+| A graph is running again once it says `without`, and may stay on a closed node while it is mended | The rest of a graph is to run on and lose no cycle. It gets no part that it did not have. |
+| The fallback that carries counts in a status; a fallback's report comes a period later; an old fallback drains; both fallbacks return to the spare | Promise 7 is about what runs. None of them allows a longer gap. |
+| A killed sink's counts may lack its time away; a sink that is out of touch in a trial is not read; the upper bound includes a cut trial | Counts must never fall, which is still checked. |
+| Two frames are of one period by their specs; revisions are dated by any answer; misses are counted after the deadline; a waiting chain's `spec`; a turn for a chain that has ended | The checkers had the facts wrong. |
+| Promise 8 is not judged until the last agent is upgraded | Release 0.2.0 did not make it. |
+| `FalseSwitch` spaces its stalls; `test_checker`'s scripts; the clock shim; the simulation's processes and advice; `PlantTime`; `changes_test` | They change the set-up and no limit. `FalseSwitch` needs false switches, and would otherwise test nothing. |
+
+The other rows are stricter than before.
+
+Three blind spots excuse no known fault, but could hide one. A step of the clock of a controller that may keep plant time ends the checks of frames and counts for every chain. A trial that is
+cut short has no lower bound on its count. And CI's campaign of all features lets four kinds of violation pass in any number, by `--known`.

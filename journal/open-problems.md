@@ -3,50 +3,76 @@
 This is the one list of what is known to be wrong, missed or not built, as of 0.3.0. Each line links to its evidence. Take a line out when it is done.
 [Figures](../docs/figures.md) has the current numbers.
 
+## The last simulation campaigns
+
+The aim is 200,000 clean runs. Each row is from another commit, and seeds shift with every change. Some violations may be the oracle's fault.
+
+| Campaign | Runs | Broke a rule | Where |
+|---|---|---|---|
+| Lines with simulated frames | 7,000 | 4 | [long-campaigns](long-campaigns.md#the-last-campaigns) |
+| The same, CI's seeds; drills; rolling faults; six scenes | 1,500; 1,000; 1,000; 300 each | 0 | The same |
+| Attached lines | 7,000 | 6 | [every-frame](every-frame.md#the-last-campaign) |
+| Graphs with simulated frames | 1,300 | 0 | [graph-faults](graph-faults.md#campaigns) |
+| Attached graphs | 1,000 | 2 | The same |
+| All features, with healing | 1,500 | 0 | [healing](healing.md#what-the-simulation-found) |
+
 ## Promises that are broken in rare cases
 
 | Problem | Where |
 |---|---|
-| The simulation of all features breaks a rule in 15 of CI's 1,549 seeds, which `--known` lets pass: 8 frames never told to a sink, 4 with lost cycles, 2 out of order and 1 repair past two seconds. The aim is 200,000 clean runs. Most of what fails involves attached chains or graphs. Some of it may be the oracle's fault. | [mixed-simulation](mixed-simulation.md#what-is-open) has the kinds and their counts. |
+| A line can lose one cycle too many when a failure or a second change comes within a period or two of a move. A new pair with a standby says protected a deadline too soon. | [long-campaigns](long-campaigns.md#what-is-left) |
+| A repair's grant and the fallback that carries an attached chain can overrun each other, which cost 32 frames. An agent's clock that stepped by 56 ms left one frame in five late. A sink cannot know of a first trial's frames while it is out of touch and its path is dead. | [every-frame](every-frame.md#the-last-campaign) |
+| A graph's camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames. After a first trial it can start a cycle later than the count. | [graph-faults](graph-faults.md#what-is-open) |
+| Not traced, one seed each: a frame that a sink never heard of, single lost cycles, a jump of plant time, a count that was too low, and a graph that stayed without a sink beside room. | The three pages above |
 | When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. | [graph-faults](graph-faults.md#what-is-open) |
 | A camera that hears of a new spec over a second late starves its graph's join meanwhile. If a sink's agent hears late too, that sink is never told of those frames. | [graph-faults](graph-faults.md#what-is-open) |
-| With attached lines and no graphs, 6 of 7,000 seeds break a rule. In the worst, a repair's grant and the fallback that carries the chain overrun each other. | [every-frame](every-frame.md#the-last-campaign) |
-| A source that loses touch just as a cancel is decided switches all the same. A former camera that hears late goes on beside the new one, and the sink hears of one frame for both. | [every-frame](every-frame.md#what-cannot-be-had) |
-| After all controllers restart with TLS on 2 cores, the handshakes put the last verdict off by 2.6 to 4.1 s. A lone vote on plant time takes 2.7 s. | [roll-call](roll-call.md#again-on-separate-machines), [changed-tests](changed-tests.md) |
+| After all controllers restart with TLS on 2 cores, the handshakes put the last verdict off until 2.6 to 4.1 s, which is past the two seconds. A lone vote on plant time takes 2.7 s. | [roll-call](roll-call.md#again-on-separate-machines), [changed-tests](changed-tests.md) |
 | A false switch that no earlier stall has announced can take the reserve from a real failure's first frames, past their `gap_us`. | [link-notices](link-notices.md#on-separate-machines) |
-| A machine that stalls for 44 ms displaces healthy chains, in 6 of 20 rounds of pauses. A restart of the controllers forgets the learned wait. | [roll-call](roll-call.md#again-on-separate-machines) |
+| A machine that stalls for 44 ms displaces healthy chains, in 6 of 20 rounds of pauses. So does a link that holds datagrams up for as long. A restart of the controllers forgets the learned wait. | [roll-call](roll-call.md#again-on-separate-machines), [outside-check-4](outside-check-4.md#false-alarms-that-no-stall-explains) |
 | An agent passes no frame while it installs one message. With 20,000 grants that takes up to 460 ms on a busy machine, and costs cycles. | [keep-alives-first](keep-alives-first.md#one-verdict-on-20000-chains) |
 | A controller that has not applied a token's revocation, be it cut off or restarted, shows that token its own metrics. | [revoked-tokens](revoked-tokens.md#calls-that-need-no-quorum) |
-| Without attached chains and graphs, 4 of 7,000 new seeds lose one cycle too many. Those that were traced had a failure or a second change within a period or two of a move. | [long-campaigns](long-campaigns.md#what-is-left) |
 | Healing can give a whole graph the grants that it had without an end, as its protection. The status says protected, and one failure then cost a sink 464 cycles. | [outside-check-4](outside-check-4.md#what-broke) |
 | Seen once each: a timed change was made 20 s late, just after the controllers' wall clocks were set right; and a graph on a fallback did not list one of its links as exposed. | [outside-check-4](outside-check-4.md#what-broke) |
 
-## Not begun
+## Departures that the checks allow
 
-| Work | Why it matters | Aim |
+These promises are broken too. The checks excuse them, so no campaign counts them. [changed-tests](changed-tests.md#they-excuse-a-real-departure) has each excuse and its limits.
+
+| Promise | Departure | Where |
 |---|---|---|
-
-`src/` was to shrink from 62,000 lines to 57,000, and has grown to 73,000 with batches and graphs. [One forwarder](one-forwarder.md) saved no lines.
-The search for contested room [stays among the ledger's rules](ready-now.md#one-of-each-in-the-ledger).
+| 6 | Healing moves chains that the failure did not touch: 51 in two minutes on a full ring. None lost a cycle. | [outside-check-4](outside-check-4.md#where-the-product-and-the-promises-words-differ) |
+| 8 | A former camera that hears late goes on beside the new one, and the sink hears of one frame for both. | [every-frame](every-frame.md#what-cannot-be-had) |
+| 8 | A graph's camera can be out of phase after an outage, or while it is out of touch. Its frames then get no word of their own. | [graph-faults](graph-faults.md#several-real-cameras) |
+| 5, 8 | A source that loses touch as a timed change is cancelled, or ended by a retire, switches all the same. So does one whose cancel the controllers apply only after the instant. The chain may lose cycles until it hears. | [every-frame](every-frame.md#what-cannot-be-had), [long-campaigns](long-campaigns.md#what-is-left) |
+| 5 | A timed change is made even if it is not ready. With all agents cut off from the controllers, that cost a healthy path 21 cycles or more. | [outside-check-4](outside-check-4.md#where-the-product-and-the-promises-words-differ) |
+| 5 | A follower passes a step of its monotonic clock on to its agents, and real frames miss for up to 0.7 s. | [every-frame](every-frame.md#the-last-campaign) |
+| A move loses no cycle | After a move to a shorter deadline the first results can be late, since they stay in order. | [one-instance](one-instance.md#what-cannot-be-had) |
+| 7 | Busy agents detect a failure later, so a gap can pass `gap_us` and `survival_us`. The simulation allows 100 ms. | [changed-tests](changed-tests.md#with-the-long-campaigns) |
 
 ## Aims that are missed
 
 | Measure | Aim | Where |
 |---|---|---|
-| Outage p99 when 40 nodes fail | 110 ms | [Figures](../docs/figures.md#outages); [repairs](repairs.md) has what was tried. |
+| Outage p99 when 40 nodes fail: 140 to 170 ms | 110 ms | [Figures](../docs/figures.md#outages); [repairs](repairs.md) has what was tried. |
 | Goodput at five times the peak load: 80 to 91% | 90% | [overload](overload.md#from-half-the-peak-to-most-of-it) |
 | The rate on an idle 32 cores is 4% lower without the deleted threads. Huge pages were not measured in a long run, and the planner's value of gaps for batches [is thin](batches.md#from-88-to-96). | No loss, and no trick under 5% | [threads-and-tricks](threads-and-tricks.md#all-deletions-together) |
 | Decisions a second: 1.2 to 1.5 times etcd's puts. The controller's thread is full, and nothing in its profile stands out. | Twice etcd's | [less-work](less-work.md#plain-chains) |
 | Fully protected decisions on 8 cores: 3,600 to 4,100 a second, which is twice 0.2.0's by the same script | 7,000 | [less-work](less-work.md#protected-chains) |
 | Chains held with batches where links run out first: up to 3.5% fewer than with none | Never fewer | [batches](batches.md) |
 | After 50 failures, 24 full plants lack 3 of 2,496 chains and 8 of 1,477 protections. Gaps on trees are 12% longer, and 47% on the worst. | None, and 10% | [healing](healing.md#open) |
-| Outages of batched chains | Two cycles more than without batches | [batches](batches.md#live) |
-| p99 at 20,000 changes a second with 1,000 agents. On a saturated network, losing the leader starts one election after another. | 20 ms on one machine, and 50 ms on a hundred | [agents-in-a-burst](agents-in-a-burst.md), [separate-machines](separate-machines.md#the-site-once-more) |
+| Outages of batched chains: 250 to 280 ms at p99 when 40 nodes fail, against 130 to 140 | Two cycles more than without batches | [batches](batches.md#live) |
+| p99 at 20,000 changes a second with 1,000 agents: 36 to 60 ms on one machine, and 125 to 247 on 109. With an MTU of 1,500, losing the leader then starts one election after another. The burst also collapsed twice on a host that withheld much time. | 20 ms on one machine, and 50 ms on a hundred | [agents-in-a-burst](agents-in-a-burst.md#time-slices), [separate-machines](separate-machines.md#the-site-once-more) |
+| p99 to `admitted` among fully protected chains: 7.5 to 9.1 ms, not measured again for 0.3.0 | 5 ms | [Figures](../docs/figures.md#waits) |
 | A controller's memory stays near 950 MiB for 40 minutes, with peaks of 1,317. A slow rise is not ruled out. | Flat, within 1 GiB | [memory](memory.md#why-it-crept-and-where-it-ends) |
-| Real frames on time for ten minutes | 99.9% at 20 ms. It has never run on a quiet host. | [real-frames](real-frames.md#ten-minutes-twice-and-never-on-a-quiet-host) |
+| Real frames on time for ten minutes: 95.4% at 32 ms. It has never run on a quiet host. | 99.9% at 20 ms | [real-frames](real-frames.md#ten-minutes-twice-and-never-on-a-quiet-host) |
+| `src/` has grown from 62,000 lines to 76,000. What is left is mechanisms, and not repetition. | 57,000 | [tree-by-process](tree-by-process.md#size) |
 
 ## Limits of the design
 
+- Healing's homecoming ends after 2.5 s, which slow programs can pass, and it seeks room for only eight chains ([healing](healing.md#open)).
+- Two programs' turns on one lane can overlap if the host starts the first late: 4 of 16,342 did on a busy machine ([every-frame](every-frame.md#changes-on-full-nodes)).
+- The log goes before event streams only in the host's own queue, and only if that heeds priorities ([overload](overload.md#a-full-link)).
+- The search for contested room [stays among the ledger's rules](ready-now.md#one-of-each-in-the-ledger), since old logs need it there.
 - A fork costs a guard that it need not ([graphs](graphs.md#planning-a-series-of-lines)).
 - Nothing shows that an idle program has recovered, and one sick process of two on a node is not named ([sick-programs](sick-programs.md#whose-fault-is-a-failed-frame)).
 - Headers are booked at their worst, 11.4%, where 4.2% could do. Whoever can read a link can copy the mark that filters a flood ([real-hosts](real-hosts.md#headers)).
@@ -59,3 +85,5 @@ The search for contested room [stays among the ledger's rules](ready-now.md#one-
 - The simulation has no HTTP server and no programs' sockets, so its rules for a hung process are a second copy. It does not find the entry that aborted 0.2.0 ([mixed-simulation](mixed-simulation.md#what-it-finds-in-020)).
 - Making room, large changeovers and sick controllers [were measured](overload.md#measured) on one machine only.
 - The outside checker cannot keep up with the site, and does not measure its relay's stalls ([outside-check-4](outside-check-4.md#not-tested)).
+- The real faults have not run under the sanitizers, nor with the C header or large frames. Healing has not run on separate machines (the same page).
+- CI's campaign of all features lets four kinds of violation pass, by `--known`. A step of the leader's clock ends a run's checks of frames and counts ([changed-tests](changed-tests.md#they-follow-from-the-promises)).
