@@ -229,7 +229,7 @@ Handing a frame to a stage and back takes a median of 87 µs from C and 103 µs 
 | Plant | Chains that carry frames | Pauses | Longest stall of an agent, ms |
 |---|---|---|---|
 | One switch that all chains cross | 1% | 9 | 210 |
-| The same, at a period of 500 ms | All | 4 | 504 |
+| The same, at a period of 500 ms; two runs, in which the leader stayed | All | 4 each | 352; 246, and 460 in a later run |
 | A site of rings and daisy chains, fully protected | 1% | 4 | 402 |
 
 ## Four sites
@@ -245,3 +245,281 @@ Handing a frame to a stage and back takes a median of 87 µs from C and 103 µs 
 
 With `bench/failover/repairs.py --doubt 3 --seconds 300`, the site of rings had 100,861 suspicions in five minutes. It revoked nothing and kept its leader,
 other puts took 58 ms, and all chains ran 0.2 s after the last stall.
+
+## Making room, and whole sets
+
+From here on the sections came from the manual's figures, with their plants: `WORKS` is the steelworks of 3,000 chains on 524 agents, and `SITE` the site of 75,000 on 32,
+where 1% carry frames. Both came from a generator outside this repository, with uneven traffic. Unless a section says otherwise, it ran on one otherwise idle 32-core AMD EPYC virtual machine, over loopback
+with real syncs, and each number in a cell is one run. "This release" is 0.3.0. These commands make similar plants:
+
+```sh
+hollowmere generate WORKS
+hollowmere generate SITE --edge-nodes 10000 --seconds 10 --changes-per-second 20000
+```
+
+The table was not measured again for this release.
+
+| Workload | Command | Result |
+|---|---|---|
+| The steelworks, kept at 96% of its compute through 90,000 changes; 3 seeds | `bench/make_room.py` | 0.8 to 1.2% of the puts are refused. With `--make-room` it is 0.00 to 0.29%, for 0.2 to 0.4 moves for each put. |
+| TSNBench's 160 unicast sets with large frames that need no cut-through | `bench/together.py` | 153 are placed whole with `--together`, each within 0.5 s of processor time, and 120 one put at a time. |
+
+## Batches on more plants
+
+These add to [the figures](../docs/figures.md#what-batches-buy), by the same method. The packer batches compute alone, and ignores links, deadlines and phases.
+
+| Of the limit | No batches | The packer | Batches | Gain |
+|---|---|---|---|---|
+| The steelworks with 12 programs, mostly small models | 45 to 52% | 95 to 97% | 97.0 to 97.1% | 1.9 to 2.1 times |
+| The same with `"protection": "edge"` | 44 to 50% | | 92.9 to 93.4% | 1.9 to 2.1 |
+| Detectors, whose batch of eight gains 1.1 to 1.5 times | 74 to 79% | 95 to 96% | 97.3 to 97.5% | 1.2 to 1.3 |
+| Lists of 4 to 16 that bend or rise in steps | 25 to 33% | 96% | 95.7 to 96.6% | 2.9 to 3.8 |
+| 400 programs, most of them rare | 45 to 50% | 83 to 85% | 91.3 to 92.2% | 1.8 to 2.0 |
+| A ring with 40 such uneven lists | 23 to 36% | 95 to 96% | 96.5 to 97.1% | 2.7 to 4.3 |
+| A daisy chain with 100 programs | 44 to 50% | 93 to 95% | 93.5 to 94.9% | 1.9 to 2.2 |
+| Two kinds of GPU, and 60 programs that need memory | 44 to 48% | 95 to 97% | 96.7 to 97.2% | 2.0 to 2.2 |
+| Periods of 10, 20 and 40 ms | 45 to 52% | 98% | 94.8 to 95.3% | 1.8 to 2.1 |
+
+Kept at 90% of the limit through 100,000 changes, neither the steelworks nor a ring with 100 programs refused a put.
+A put took 40 to 54 µs to plan on the steelworks, and 153 to 184 µs with protection, on a busy machine.
+
+## Graphs
+
+A station has 2 to 8 cameras and 1 to 3 sinks. Half of them fuse the pictures in one job. The others run a model in batches on each picture,
+and fuse the verdicts. The runs used the steelworks with wide links and stations from the same outside generator, on a busy machine.
+`bench/planner/families.py DIR 1 stations` makes a similar workload.
+
+| Measure | Command | Result |
+|---|---|---|
+| Planning a station of 8 cameras and 3 sinks, mean of 209 | the same | 0.34 ms |
+| TSNBench's 192 multicast sets with large frames that need no cut-through | `bench/together.py` | 187 are placed whole with `--together`, each within 0.6 s of processor time, and 129 one put at a time. |
+| Its 136 such sets with small frames | the same | All, each within 0.1 s. |
+| 224 random graphs, simulated for 20,000 cycles | `planner_test` | 86 cycles were missed, and the sinks' bounds allow 135. |
+
+`bench/stations.py` ran 2,000 stations on 8 agents, a quarter of them with frames, and let one part after another fall silent.
+
+| Silent part | Stations on it | After 2 s | Most cycles lost by a sink that needs it | Cycles lost by other sinks |
+|---|---|---|---|---|
+| An edge node | 13 | All run | 11 | 0 |
+| A switch | 424 | All run | 30 | 0 |
+| A camera's link | 41 | 26 run without it. The 15 that cannot spare it are revoked. | | 0 |
+| A display's link | 53 | All run without it. | | 0 |
+
+With `--protection edge --agents 16` and all frames, on a busy machine, the sinks that no failure touched lost 0; 0; 16 of some 34 million cycles, and
+`host_lag` cost 0; 0; 7,569. A sink behind the edge node lost at most 4.
+
+## A changeover's waits
+
+Milliseconds on the steelworks. It was not measured again for this release.
+
+| Requests | Command | p50 | p99 |
+|---|---|---|---|
+| A changeover at 8 changes a second, to the decision | `bench/wait_and_rate.py BINARY --seconds 15` | 2.2; 2.1; 2.0 | 5.0; 4.1; 3.5 |
+
+## The burst with faults, and with fewer agents
+
+Milliseconds to `admitted` on the site, at 20,000 changes a second. These were not measured again for this release. With 1,000 agents the machine is full, so the script gives its
+clients a controller's share of the cores.
+
+| Case | `bench/scale/run.py` | p50 | p99 |
+|---|---|---|---|
+| The leader and 100 nodes are lost meanwhile | `burst-with-faults` | 99; 17 | 829; 422 |
+| 32 agents | `burst --agents 32` | 3 | 10 |
+| The same, with those faults | `burst-with-faults --agents 32` | 4 | 226 |
+
+The first row misses its aim of 250 ms at p99. With 1,000 agents the median to `running` is 130 to 200 ms, since
+[a flood rides on the agents' ticks](../docs/internals/architecture.md#the-agents-feed).
+
+## Memory
+
+Under constant change on the site, a controller stays at about 950 MiB. Over 30 million changes, its samples lay between 912 and 1,112 MiB, and its
+peak was 1,317 (`hollowmere bench --part rate --controllers 1 --agents 1 --planners 4 --duration 2400s` on the site, on a busy machine).
+
+## Refusals, changeovers and sick controllers
+
+The other cases of `bench/overload.py`, on 4 cores for each controller, meet their aims:
+
+| Case | What is timed | Result | Aim |
+|---|---|---|---|
+| `refusals` | Another client's p99 beside 64 refused ones | 6.2; 5.9; 6.6 ms | 20 ms |
+| | The same with `"protection": "edge"` | 11.3; 10.6; 10.8 ms | 20 ms |
+| `make-room` | The same beside 32 that make room, who mostly get 429 | 3.6 ms | 20 ms |
+| `changeovers` | The slowest of four at once, of 5,000 chains each | 6.1 s | An answer |
+| `starved` | p99 with the leader, or a follower, held to a tenth of a core | 3.8 ms, or 3.5 ms | 50 ms |
+| `slow-disk` | The same with syncs of 6 s | 3.9 ms, or 4.0 ms | 50 ms |
+
+The last two send 2,000 puts a second to the controllers that say they are ready, and leave out the first 2 s. The cluster named the ailment each time.
+
+While 60 event streams fill a link of 100 Mbit/s, puts have a p99 of 13; 13; 22 ms (`bench/full_link.py`).
+
+## Loading the site
+
+This section was not measured again for this release.
+
+| 75,000 chains | Command | Seconds |
+|---|---|---|
+| In changeovers of 200, two at a time for each controller | `hollowmere replay` | 2.2; 2.2; 2.3 |
+| From one file, through one controller | `hollowmere apply -f` | 10.7; 10.5; 11.2 |
+| As the first row, all fully protected; 923 to 953 find no room | `bench/protected_load.py SITE --agents 32` | 11.1; 11.7; 10.5 |
+
+With all chains protected, the largest controller's memory peaks at 1,768; 1,838; and 1,631 MiB.
+
+## Outages with batches
+
+The p99 in milliseconds. The first column is from before [the threads were deleted](threads-and-tricks.md#all-deletions-together). No run revoked a chain.
+
+```sh
+hollowmere bench --seed 7107 --part outage        # the first column
+bench/batched_outages.py build/bin/hollowmere     # the others: wide links, 24 agents, a quarter of the frames
+```
+
+| Failure | The steelworks | 3,000 plain chains | 8,000 batched chains |
+|---|---|---|---|
+| One edge node | 80; 80; 80 | 70; 80; 70 | 90; 90; 80 |
+| Eight edge nodes and the leader | 110; 120; 120 | 110; 110; 110 | 130; 140; 140 |
+| A switch | 140; 140; 140 | 130; 120; 120 | 190; 190; 210 |
+| An area's 40 edge nodes | 160; 150; 150 | 140; 140; 130 | 250; 280; 260 |
+
+**Forty nodes miss the aim of 110 ms. Batched chains miss theirs, of 20 ms more than plain ones,** except for one node. A failure displaces nearly three times as many.
+
+## Protected chains, with no controller
+
+One run, with 4,000 [fully protected](../docs/protection.md) chains and all controllers stopped. Misses from jitter are
+left out, and so are chains whose status lists the part as `exposed`. The table was not measured again for this release.
+
+```sh
+bench/switch_over.py WORKS edge:10 link:4 switch:2
+```
+
+| Failure | Deadline | Chains | Cycles that each lost |
+|---|---|---|---|
+| An edge node | under 50 ms | 27 | 2 or 3 |
+| | 50 to 100 ms | 26 | none for 20, and 1 for 6 |
+| | from 100 ms | 25 | none |
+| A link | any | 156 | none |
+| A switch | any | 1,402 | none |
+
+No chain lost more than its `gap_us`, and no chain elsewhere lost anything.
+
+On 34 virtual machines, `bench/machines_switches.py` stopped the twelve switches of a backbone ring in turn, with the controllers running. Of 7,196 crossings by fully
+protected chains, 19 lost one cycle and one lost two, in one run. None passed its `gap_us`.
+
+## Pauses
+
+All three controllers are paused for 0.3 to 30 s, or in every third round killed and started that much later. They have 2 cores each, and TLS
+to 524 agents with 3,700 chains. In every other round an edge node stops too.
+
+```sh
+hollowmere generate works --chains 3700
+bench/controller_pauses.py local works --rounds 50 --traffic 0.1
+```
+
+| Where | Rounds | With a revocation, or a count that fell | With healthy chains displaced |
+|---|---|---|---|
+| One machine, which other work kept busy | 50 | 0 | 0 |
+| 34 virtual machines, several of which stalled for over 35 ms | 20 | 0 | 6 |
+
+**That misses the aim of none.** All but one of those alarms came with a stall of the accused machine. The final verdict on the stopped node came 0.7 to 1.1 s
+after a pause, **and 2.6 to 4.1 s after a restart**, for the handshakes.
+
+## Repairs on full plants and sites
+
+This section was not measured again for this release.
+The time from a failure until its last chain is running or revoked, as a client reads it in the event stream. The last column is
+the 99th percentile of another client's puts at the same controller meanwhile. Processes that fail as a whole get SIGSTOP, and
+the other parts are silenced by the fault socket. Each cluster ran on one AMD EPYC virtual machine with nothing else on it.
+
+```sh
+hollowmere generate works --chains 5000 --seconds 0
+bench/failover/repairs.py build/bin/hollowmere works --stages 3 --fail 'a1-edge*' --agents 32 --traffic 0.1
+```
+
+| Plant and failure | Cores | Runs | Slowest, s | Other puts, ms |
+|---|---|---|---|---|
+| The steelworks, full of three-stage chains; an area's 40 nodes | 8 | 3 | 1.17 to 1.22 | 3 |
+| The same, with each controller on 2 cores (`--cores 2`) | 8 | 3 | 1.20 to 1.40 | 7 to 12 |
+| The steelworks with 3,000 chains of eight stages; an area switch | 8 | 3 | 0.95 to 1.03 | 8 to 10 |
+| Ten full steelworks of three-stage chains; 40 nodes | 32 | 1 | 1.35 | 10 |
+| A site of rings and daisy chains with 75,000 chains; eight area switches and the leader | 32 | 2 | 1.23 to 1.24 | 78 to 92 |
+| The same site; 10,000 chains at once, of which 3,900 have no place (`--displace`) | 32 | 2 | 1.41 to 1.50 | 81 to 98 |
+| The same site with 1,000 agents; one agent (`--fail-agents`) | 32 | 2 | 0.95 to 1.01 | 9 to 19 |
+| A site of trees at 20,000 changes a second; 300 nodes and a follower, with the other on 2 cores (`--starve`) | 32 | 2 | 1.61 to 1.91 | 1,040 to 1,310 |
+
+`bench/failover/forecasts.py` holds `what-if` against the real failure. They named the same chains for 200 of 200 parts of a full
+steelworks, and for 99 of 100 with three-stage chains. The exception was an area switch, with 264 foretold and 260 revoked.
+
+## Protection after a switch returns
+
+When an area switch of the steelworks returns, the last of 108 to 479 fully protected chains has its protection back after 0.10 to 0.29 s
+(`bench/failover/protection_returns.py --traffic 0 --agents 24 --how socket`, on a busy machine).
+
+## Real frames in changes and batches
+
+The table adds to [the figures](../docs/figures.md#real-frames), and was not measured again for this release. With no jitter at all, the least deadline over six links would be 2 ms.
+In the run of ten minutes the host held single hops up for as long as 26 ms.
+
+| Case | Stolen | Deadline | On time: all, and the worst chain | Latency p50, p99.9 |
+|---|---|---|---|---|
+| 40 chains for 10 minutes, beside the simulated steelworks | 3.7% | 32 ms | 95.4%, 94.9% | 1.9, 37 ms |
+| 10 chains for 30 s, while a neighbour floods and 32 processes spin | 0.3% | 20 ms | 99.96%, 99.90% | 17, 18 ms |
+| The same programs over plain UDP, beside that neighbour | 0.1% | 20 ms | 59.5%, 18.3% | 0.3, 55 ms |
+| A drain that moves 5 chains | 0.1% | 20 ms | No result lost | 17, 17 ms |
+| A stopped node under 6 protected chains | 0.1% | 20 ms | Gaps of 20 ms, with a `gap_us` of 50 ms | |
+
+**Changes on full nodes.** `chrt -f 5 bench/attached_changes.py` makes 1,000 random changes of program, size, phase, period, node and protection, on three
+full nodes of one lane. All 8,035 numbered frames reached their sinks once and in order, and none of 15,695 turns overlapped another. Without `chrt`, on a machine
+with a load of 60, four turns began so late that they did.
+
+**Batches on one core.** `examples/batches/demo.py` admits cameras at 20 frames a second until one is refused, for a network of 12 million weights in OpenCV.
+It then checks 10 s of results by the wall clock. These are three runs at real-time priority on a 32-core machine with a load of 70 to 90.
+
+| | Cameras | Results right and on time |
+|---|---|---|
+| Frame by frame | 6, 5, 4 | All |
+| In batches of up to 8 | 16, 16, 12 | 99.25%, all, all |
+
+The other work slowed memory, which favours batches. On a calmer host the network's median times gain 2.2 times. No GPU was used.
+
+## Planning
+
+This section was not measured again for this release.
+Seconds for the whole command, in three runs, on a 32-core AMD EPYC virtual machine that other work kept about fully loaded. The other
+plant has a tenth fewer edge nodes.
+
+```sh
+hollowmere generate works --seconds 0     # or with --chains 5000, or --edge-nodes 10000
+bench/failover/planning.py build/bin/hollowmere works --agents 8 --traffic 0
+```
+
+| Command | Steelworks, 3,000 chains | The same, offered 5,000 | Site, 75,000 chains |
+|---|---|---|---|
+| `what-if --all` | 0.32 to 0.45 | 0.76 to 0.79 | 8.7 to 10.3 |
+| Its processor time | 2.2 | 5.6 | 103 |
+| Another client's dry runs, p99 with it and without, in ms | 48, 20 | 60, 40 | 58, 41 |
+| `capacity`, with `--new-sources` or without | 0.02 to 0.05 | 0.02 to 0.03 | 0.16 to 0.36 |
+| `plan --plant` | 0.10 to 0.16 | 0.33 to 0.60 | 3.5 to 4.5 |
+| `schedule` of `get -o json` on the other plant | 0.15 to 0.22 | 1.0 to 1.3 | 5.2 to 5.4 |
+| `validate` of the plant as CSV | 0.01 to 0.02 | 0.02 | 0.19 to 0.34 |
+
+On the site, `what-if --all` takes about 1.4 GB more of the controller's memory while it runs.
+
+## Changeovers
+
+This section was not measured again for this release.
+Seconds for the whole command, on a 32-core AMD EPYC virtual machine that other work kept about fully loaded. A line is a tenth of the
+chains. In its changeover a tenth of those give way to others, and the rest send 5% more.
+
+```sh
+hollowmere generate works --seconds 0     # or with --edge-nodes 10000, and then --traffic 0.01 --notice 30 below
+bench/changeovers.py works
+```
+
+| Command | Steelworks, 3,000 chains, three runs | Site, 75,000 chains, one run |
+|---|---|---|
+| `apply -f DIR` of all chains; `plan --prune` of them | 0.76 to 0.86; 0.33 to 0.41 | 26; 7.9 |
+| `get -l`; `retire -l` of a line | 0.03 to 0.04; 0.05 to 0.07 | 0.37; 1.4 |
+| `plan --prune --save` of a line | 0.10 to 0.14 | 2.1 |
+| `apply` of that plan; of its undo file | 0.16 to 0.18; 0.15 to 0.19 | 2.9; 2.2 |
+| `apply --at`, until ready; `cancel` | 0.14 to 0.25; 0.02 to 0.03 | 3.0; 0.10 |
+
+The ledger recorded each switch 13 to 19 ms after its time of day, and no chain that carried frames lost a cycle.

@@ -40,7 +40,7 @@ link is already silent (1 storm in 1,500).
 
 ## Real processes
 
-`bench/failover/repairs.py`, with [the method in Figures](../docs/figures.md#repairs-on-full-plants-and-sites). On 8 cores the builds
+`bench/failover/repairs.py`, with [this method](component-figures.md#repairs-on-full-plants-and-sites). On 8 cores the builds
 took turns. The sites had 200 agents and frames for 1% of the chains. Slowest repair in seconds, and another client's puts at p99 in ms:
 
 | Case | 66dbdd8 | Rebuilt | Puts, 66dbdd8 | Puts, rebuilt |
