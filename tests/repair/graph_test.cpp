@@ -216,6 +216,20 @@ TEST_P(GraphTest, LendsANewSpecNoGrantThatLacksAnEnd) {
   EXPECT_THAT(analysis::copy_own_grants(ledger.plant(), next, *chain(), {}), IsEmpty());
 }
 
+TEST_P(GraphTest, IsNotProtectedByATwinThatLacksAnEnd) {
+  const GrantPtr whole = chain()->grants.front().grant;
+  judge(kDisplay, Condition::failed);
+  settle();
+  const GrantPtr reduced = chain()->grants.front().grant;
+  ASSERT_THAT(reduced->without, ElementsAre(kDisplay));
+  Spec spec = *chain()->spec;
+  spec.protection = Protection::none;
+  EXPECT_THAT(analysis::accept_suggested(ledger.plant(), spec, {whole, whole}), ::testing::SizeIs(2));
+  EXPECT_THAT(analysis::accept_suggested(ledger.plant(), spec, {whole, reduced}), IsEmpty());
+  EXPECT_THAT(exposure_of(ledger.plant(), spec, std::array{whole.get(), reduced.get()}).exposed,
+              ::testing::Contains(link_part(link_to(kDisplay))));
+}
+
 TEST_P(GraphTest, IsNotCancelledWhileAnyOfItsSourcesCannotHearOfThat) {
   const Instant at{3'600 * kSecond, 3'600 * kSecond};
   leader.apply({Decide{.steps = {Retire{"strip"}}, .plant_version = 1, .at = at}});

@@ -18,7 +18,7 @@ bool shares_an_edge_node(const Grant& grant, const Grant& twin) {
 }
 
 bool goes_with(const Plant& plant, const Spec& spec, const Grant& grant, const Grant& first) {
-  if (grant.release_us != first.release_us) return false;
+  if (grant.release_us != first.release_us || !std::ranges::includes(first.without, grant.without)) return false;
   // The ledger keeps no second copy for `edge` protection, so one must not count as that.
   if (!grant.is_fallback())
     return spec.standby ? !shares_an_edge_node(grant, first) : spec.protection != Protection::edge;

@@ -71,6 +71,8 @@ std::vector<PartIndex> unsurvived_parts(const Plant& plant, const Chain& chain) 
   std::vector<const Grant*> grants;
   grants.reserve(present.size());
   for (const Grant& grant : present) grants.push_back(&grant);
+  // While a graph takes an end back, it is judged for the ends that it has so far.
+  std::ranges::stable_partition(grants, [&](const Grant* grant) { return grant->without == chain.without; });
   std::vector<PartIndex> parts = exposure_of(plant, *chain.spec, grants).missing;
   std::erase_if(parts, [&](PartIndex part) { return !has_way_around(plant, *chain.spec, part); });
   return parts;

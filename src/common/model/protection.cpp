@@ -180,7 +180,8 @@ Exposure exposure_of(const Plant& plant, const Spec& spec, std::span<const Grant
   const auto least_gap = [&](PartIndex part) {
     std::optional<Micros> least;
     for (const Grant* twin : grants) {
-      if (twin->is_fallback()) continue;
+      // A graph's twin is no help if it lacks an end that the first grant serves.
+      if (twin->is_fallback() || !std::ranges::includes((*first)->without, twin->without)) continue;
       if (twin != *first && !uses(plant, *twin, part)) return std::optional<Micros>(0);
       for (const Grant* fallback : grants) {
         if (contains(fallback->covers, part) && common_hops(*twin, *fallback) >= fallback->kept_at &&
