@@ -35,7 +35,7 @@ endif()
 add_test(NAME simulation.all_features
          COMMAND simulation --runs ${runs} --threads 8 ${all_pairs}
                  --reach "frames of attached sources accounted for" "batches of attached frames"
-                 --known "never heard of frame" "had instance" "cycles on a healthy path" "on a failed path")
+                 --known "cycles on a healthy path")
 set_tests_properties(simulation.promises simulation.all_features PROPERTIES PROCESSORS 8 TIMEOUT 1800)
 add_test(NAME simulation.two_seconds
          COMMAND simulation --drills --runs ${drills} --threads 4
