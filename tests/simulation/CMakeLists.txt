@@ -18,8 +18,8 @@ else()
   set(drills 1000)
   set(scenes 200)
 endif()
-# Attached chains and graphs have rare faults that are still open (journal/mixed-simulation.md). So one test goes without
-# those two and allows nothing, and the other has everything and allows only the open kinds.
+# Attached chains and graphs have rare faults that are still open (journal/open-problems.md). So one test goes without
+# those two and allows nothing, and the other has everything and allows only the open kind that its seeds show.
 set(sound --without attached graphs)
 add_test(NAME simulation.promises
          COMMAND simulation --runs ${sound_runs} --threads 8 ${sound} --reach "races lost in the log" "snapshots installed"
@@ -90,7 +90,7 @@ if(NOT SANITIZE)
   plant_bug(no_recheck ledger/admission.cpp "if (book_all(grants))"
             "if (std::ranges::count_if(grants, [&](const GrantPtr& grant) { return occupancy_.book(grant); }) >= 0)"
             "overbooks")
-  plant_bug(thin_reserve model/reserve.cpp "std::int64_t{sums[slot]} + draw.amount" "std::max(sums[slot], draw.amount)"
+  plant_bug(thin_reserve model/reserve.cpp "sums[slot] + amount" "std::max(std::int64_t{sums[slot]}, amount)"
             "overbooks the reserve" --with protection full_plant)
   plant_bug(free_seat model/seats.cpp "lengths[frames % seats - 1]" "lengths[0]" "overbooks" --with batches full_plant)
   plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale" ${sound} protection)
