@@ -144,3 +144,8 @@ The other rows are stricter than before.
 
 Three blind spots excuse no known fault, but could hide one. A step of the clock of a controller that may keep plant time ends the checks of frames and counts for every chain. A trial that is
 cut short has no lower bound on its count. And CI's campaign of all features lets four kinds of violation pass in any number, by `--known`.
+
+## A move whose new path dies
+
+`test_the_new_path_dies_while_both_grants_run` waited for a revocation. Such a move is now taken back, so it waits for that. It keeps its bound on the cycles, and
+now also demands that the chain runs and has lost none. `NoWayForAStandby` likewise now demands a standby where it had accepted fallbacks alone. Neither had a second reader.

@@ -156,3 +156,15 @@ does not allow for. Two were lines beside a step of a controller's clock. Not tr
 - The ledger drops a link's own fallback when a newer one around a node lists that link, though that one cannot start whole for it. Real processes showed a status that said protected for a second meanwhile.
 - A camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames.
 - A camera that was out of touch through a first trial can start one cycle after its graph's count does.
+
+## A twin that lacks an end
+
+The outside check found a whole graph whose second copy and fallbacks still lacked a sink. Its status said protected, and one failure cost that sink 464
+cycles. It was blamed on healing, wrongly. While the graph took the sink back, it had held a whole grant beside its reduced one. That set was remembered as
+its former grants, and tried again when protection was missing. Neither the check of suggested grants nor the exposure compared the twins' ends.
+
+Both do now. My first version broke the audit in 1 seed of 60: while a graph regrows, its first grant is the whole one that is still installing, and the reduced
+pair rightly protects what runs. So the audit begins with a grant that lacks what the status lacks.
+
+A link's fallback was also dropped as soon as a node's fallback that lists the link was active, though that one cannot start whole for the link alone.
+It now stays until another really stands in. That has no test of its own but `test_real_programs`, which found it.

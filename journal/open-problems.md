@@ -31,7 +31,6 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | A machine that stalls for 44 ms displaces healthy chains, in 6 of 20 rounds of pauses. So does a link that holds datagrams up for as long. A restart of the controllers forgets the learned wait. | [roll-call](roll-call.md#again-on-separate-machines), [outside-check-4](outside-check-4.md#false-alarms-that-no-stall-explains) |
 | An agent passes no frame while it installs one message. With 20,000 grants that takes up to 460 ms on a busy machine, and costs cycles. | [keep-alives-first](keep-alives-first.md#one-verdict-on-20000-chains) |
 | A controller that has not applied a token's revocation, be it cut off or restarted, shows that token its own metrics. | [revoked-tokens](revoked-tokens.md#calls-that-need-no-quorum) |
-| Healing can give a whole graph the grants that it had without an end, as its protection. The status says protected, and one failure then cost a sink 464 cycles. | [outside-check-4](outside-check-4.md#what-broke) |
 | Seen once each: a timed change was made 20 s late, just after the controllers' wall clocks were set right; and a graph on a fallback did not list one of its links as exposed. | [outside-check-4](outside-check-4.md#what-broke) |
 
 ## Departures that the checks allow
@@ -86,4 +85,4 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 - Making room, large changeovers and sick controllers [were measured](overload.md#measured) on one machine only.
 - The outside checker cannot keep up with the site, and does not measure its relay's stalls ([outside-check-4](outside-check-4.md#not-tested)).
 - The real faults have not run under the sanitizers, nor with the C header or large frames. Healing has not run on separate machines (the same page).
-- CI's campaign of all features lets four kinds of violation pass, by `--known`. A step of the leader's clock ends a run's checks of frames and counts ([changed-tests](changed-tests.md#they-follow-from-the-promises)).
+- CI's campaign of all features lets lost cycles on a healthy path pass, by `--known`, since its seed 1727 loses one frame of a line that is edited three times in 8 ms. A step of the leader's clock ends a run's checks of frames and counts ([changed-tests](changed-tests.md#they-follow-from-the-promises)).

@@ -146,3 +146,9 @@ Both came from the mixed simulation, and both are a backlog's word taken for a p
   call, so the controller stopped waiting for it, and a healthy node became `unreachable` (seed 298 without attached chains and graphs). Only a fresh word counts now.
 - All controllers restarted, and were paused for 2.9 s before their first count of the agents' clocks. The vote had closed by then, and half of the votes were a
   backlog's, so plant time went back by 371 ms (seed 1467). A stall reopened the vote only between two counts. It now does before the first one too.
+
+## A region whose controller falls silent
+
+Drill 734: a dead switch had cut a region off from its neighbours, and its agents all used one follower. That follower was then cut off. The leader called the
+region down after 270 ms, though its agents need longer to turn to another controller. Now the ways to a node count against it only after that time, unless
+somebody has been heard through its controller since. Waiting always would have been simpler, but would slow the verdict on every region that loses power.

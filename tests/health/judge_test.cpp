@@ -66,7 +66,7 @@ class Verdicts : public ::testing::Test {
         links.reports.push_back({port.link, home, LinkState::silent, micros(*since)});
       }
     }
-    evidence.hear(plant, home + 1, {.plant_us = micros(now), .links = links}, now);
+    evidence.hear(plant, home + 1, {.plant_us = micros(now), .links = links, .controller = controllers[home]}, now);
   }
 
   void kill(std::initializer_list<NodeIndex> cells) {
@@ -88,6 +88,7 @@ class Verdicts : public ::testing::Test {
   std::map<NodeIndex, PlantTime> dead;
   std::map<LinkIndex, PlantTime> cut;
   std::set<NodeIndex> out_of_touch;
+  std::map<NodeIndex, std::optional<std::uint32_t>> controllers;  // that the agents subscribe to
   std::map<std::pair<NodeIndex, LinkIndex>, LinkState> says;
 };
 
@@ -353,6 +354,17 @@ TEST_F(Verdicts, NorBecauseTheLinksToItFromThoseThatAreHeardWereCutLongBefore) {
     pass(400ms);
     EXPECT_EQ(node(sw(0)), Condition::healthy);
   }
+}
+
+TEST_F(Verdicts, AgentsBehindCutLinksHaveTimeToLeaveAControllerThatFellSilent) {
+  controllers = {{sw(0), 2}, {edge(0), 2}};
+  cut = {{ring_link(0), now}, {ring_link(5), now}};
+  pass(2s);
+  out_of_touch = {sw(0), edge(0)};
+  pass(timers::kFailover - 20ms);
+  EXPECT_EQ(node(sw(0)), Condition::healthy);
+  pass(timers::kFailAfter - timers::kFailover + 20ms);
+  EXPECT_EQ(node(sw(0)), Condition::failed);
 }
 
 TEST_F(Verdicts, ASwitchWhoseOtherNeighboursAreOutOfTouchHasTimeToReportACutLinkItself) {

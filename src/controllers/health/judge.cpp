@@ -1,5 +1,6 @@
 #include "health/judge.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <algorithm>
 #include <optional>
 #include <vector>
@@ -237,7 +238,11 @@ class Evaluation {
     for (NodeIndex node = 0; node < ways_.size(); ++node) {
       if (!plant_.has_part(node_part(node)) || plant_.nodes()[node].kind == NodeKind::device || is_new(node)) continue;
       ++plant_size_;
-      if (!is_heard(node)) last_words_.push_back(evidence_.of(node).sent());
+      const Testimony& last = evidence_.of(node);
+      if (!is_heard(node)) last_words_.push_back(last.sent());
+      if (!last.controller) continue;
+      PlantTime& newest = newest_through_.try_emplace(*last.controller, last.sent()).first->second;
+      newest = std::max(newest, last.sent());
     }
     std::ranges::sort(last_words_);
   }
@@ -248,6 +253,14 @@ class Evaluation {
     const auto together = std::ranges::upper_bound(last_words_, last + timers::kLease) -
                           std::ranges::lower_bound(last_words_, last - timers::kLease);
     return 2 * together > plant_size_;
+  }
+
+  // Nobody has been heard through its controller since, so that may be what has fallen silent.
+  [[nodiscard]] bool may_be_changing_controller(NodeIndex node) const {
+    const Testimony& last = evidence_.of(node);
+    const auto newest = last.controller ? newest_through_.find(*last.controller) : newest_through_.end();
+    return newest != newest_through_.end() && newest->second <= last.sent() + timers::kHeartbeatEvery &&
+           unheard_for(node) < timers::kFailover;
   }
 
   [[nodiscard]] Verdict best_link(NodeIndex node) const {
@@ -280,8 +293,9 @@ class Evaluation {
 
     const bool island = fell_silent_with_most_of_the_plant(node);
     // If the controllers may be the island, only the word of a node's own witnesses counts.
-    // So too for one that may only be waiting for its handshake, after the controller that relayed it has gone.
-    const bool may_wait = evidence_.may_be_in_line(node, now_) && !is_silent(was.condition);
+    // So too while it may only be on its way here, after the controller that relayed it has gone.
+    const bool may_wait =
+        (evidence_.may_be_in_line(node, now_) || may_be_changing_controller(node)) && !is_silent(was.condition);
     const Condition way = is_informed() && !island && !may_wait ? ways_[node].value_or(missed_[node]) : missed_[node];
     if (is_silent(way)) {
       const Condition floor = has_lease(node) ? Condition::suspect : silence_of(was.condition);
@@ -309,8 +323,9 @@ class Evaluation {
   std::vector<Condition> missed_;               // by node
   std::vector<std::optional<Condition>> ways_;  // by node; nothing if there is no way at all
   bool all_alive_ = false;
-  std::ptrdiff_t plant_size_ = 0;      // in switches and edge nodes
-  std::vector<PlantTime> last_words_;  // of those that are not heard, ascending
+  std::ptrdiff_t plant_size_ = 0;                                 // in switches and edge nodes
+  std::vector<PlantTime> last_words_;                             // of those that are not heard, ascending
+  absl::flat_hash_map<std::uint32_t, PlantTime> newest_through_;  // by controller
 };
 
 }  // namespace
