@@ -43,3 +43,8 @@ simulated runs with steps. Rewinding is simpler and exact.
 
 `up --backup` began with 1 to 4 lost cycles, because a sink counted from its own first table while other agents were still
 starting. A sink that takes over a running chain now counts from the first frame, if one comes within a second.
+
+## A sink that restarts under a displaced chain
+
+A sink that has just started counts a running chain from its first frame, if that comes within a second. It did the same for a displaced chain whose new grant
+was still loading, and so left out a second of lost cycles (`--regions --seed 61`). The grace now needs a grant that had started. The seed is its only test.

@@ -35,6 +35,7 @@ void Sinks::expect(const Holding& holding, std::size_t sink, Micros now) {
   const Micros watched_from_us = holding.phase == Phase::installing ? std::min(watching_since_, now) : now;
   Account& account = account_of({holding.generation, sink}, watched_from_us);
   ++account.grants;
+  account.came_running |= holding.phase != Phase::installing;
   account.cycles = Cycles(*holding.grant);
 }
 
@@ -97,7 +98,7 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
 
 void Sinks::open(Account& account, const Duty& duty, Micros now) {
   account.log.emplace(duty, account.watched_from_us);
-  if (account.watched_from_us <= watching_since_) account.log->join(watching_since_);
+  if (account.came_running && account.watched_from_us <= watching_since_) account.log->join(watching_since_);
   for (const auto& [first_us, last_us, fate] : std::exchange(account.early, {})) {
     for (Micros at_us = first_us; at_us < last_us; at_us = account.cycles.after(at_us, 1))
       account.log->record(at_us, fate, std::min(now, at_us));

@@ -56,7 +56,8 @@ class Sinks {
     Micros until_us = kNever;       // its source may have passed to another spec then, which the ledger will tell
     std::optional<Duty> tentative;  // it begins with the first frame
     Micros tentative_until_us = kNever;
-    Revision tried_for = 0;  // while it is on trial: the generation that has the duty
+    Revision tried_for = 0;     // while it is on trial: the generation that has the duty
+    bool came_running = false;  // one of its grants had started when this sink heard of it
   };
 
   struct Past {
