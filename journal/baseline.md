@@ -33,3 +33,23 @@ Known faults at the tag: on a busy host, stalls were taken for failures (684 fal
 and on two shared cores those second grants filled the plant, so that real faults then revoked 358 chains. On `site`, 158
 of 75,000 chains stayed `admitted` for more than 15 s. Refusals on `fill-links` blamed an edge node when the backbone was
 short.
+
+## 0.3.0 against 0.2.0
+
+`hollowmere bench --seed 8191` on an idle 32-core AMD EPYC, alternately, at ba0a33d and 796ca03. Every run passed its checks and revoked nothing. The host held up 0.2.0's first run.
+The baseline itself was not run again.
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| Chains held: tree | 4,554; 4,545; 4,542 | 4,563; 4,559; 4,531 |
+| Ring | 1,165; 1,165; 1,168 | 1,169; 1,166; 1,169 |
+| Daisy chain | 1,161; 1,170; 1,172 | 1,156; 1,162; 1,165 |
+| Outage p99, ms: a node | 80; 80; 80 | 80; 80; 70 |
+| Eight and the leader | 110; 110; 100 | 110; 90; 100 |
+| A switch | 140; 130; 140 | 130; 130; 140 |
+| Forty nodes | 160; 140; 150 | 130; 160; 150 |
+| p99 to `admitted`, ms | 5.9; 3.5; 3.2 | 2.6; 2.7; 3.5 |
+| Decisions a second, 512 clients | 34,877; 43,841; 41,218 | 37,178; 39,552; 36,294 |
+| Their p99, ms | 101; 83; 84 | 38; 29; 34 |
+
+The rate is about a tenth lower, and its tail less than half as long.

@@ -163,7 +163,8 @@ The outside check found a whole graph whose second copy and fallbacks still lack
 cycles. It was blamed on healing, wrongly. While the graph took the sink back, it had held a whole grant beside its reduced one. That set was remembered as
 its former grants, and tried again when protection was missing. Neither the check of suggested grants nor the exposure compared the twins' ends.
 
-Both do now. My first version broke the audit in 1 seed of 60: while a graph regrows, its first grant is the whole one that is still installing, and the reduced
+Both do now, and the run that found it (`real_faults.py here DIR --seed 31 --mix edge,switch,restart,two_edges,cable,switch,restart,deaf --scenes 18`) breaks no rule.
+ My first version broke the audit in 1 seed of 60: while a graph regrows, its first grant is the whole one that is still installing, and the reduced
 pair rightly protects what runs. So the audit begins with a grant that lacks what the status lacks.
 
 A link's fallback was also dropped as soon as a node's fallback that lists the link was active, though that one cannot start whole for the link alone.

@@ -55,6 +55,7 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 | Outage p99 when 40 nodes fail: 140 to 170 ms | 110 ms | [Figures](../docs/figures.md#outages); [repairs](repairs.md) has what was tried. |
 | Goodput at five times the peak load: 80 to 91% | 90% | [overload](overload.md#from-half-the-peak-to-most-of-it) |
 | The rate on an idle 32 cores is 4% lower without the deleted threads. Huge pages were not measured in a long run, and the planner's value of gaps for batches [is thin](batches.md#from-88-to-96). | No loss, and no trick under 5% | [threads-and-tricks](threads-and-tricks.md#all-deletions-together) |
+| Decisions a second with 512 clients are a tenth below 0.2.0's. | At most 5% | [baseline](baseline.md#030-against-020) |
 | Decisions a second: 1.2 to 1.5 times etcd's puts. The controller's thread is full, and nothing in its profile stands out. | Twice etcd's | [less-work](less-work.md#plain-chains) |
 | Fully protected decisions on 8 cores: 3,600 to 4,100 a second, which is twice 0.2.0's by the same script | 7,000 | [less-work](less-work.md#protected-chains) |
 | Chains held with batches where links run out first: up to 3.5% fewer than with none | Never fewer | [batches](batches.md) |
@@ -84,5 +85,5 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 - The simulation has no HTTP server and no programs' sockets, so its rules for a hung process are a second copy. It does not find the entry that aborted 0.2.0 ([mixed-simulation](mixed-simulation.md#what-it-finds-in-020)).
 - Making room, large changeovers and sick controllers [were measured](overload.md#measured) on one machine only.
 - The outside checker cannot keep up with the site, and does not measure its relay's stalls ([outside-check-4](outside-check-4.md#not-tested)).
-- The real faults have not run under the sanitizers, nor with the C header or large frames. Healing has not run on separate machines (the same page).
+- The real faults have not run with the C header or large frames. Healing has not run on separate machines (the same page).
 - CI's campaign of all features lets lost cycles on a healthy path pass, by `--known`, since its seed 1727 loses one frame of a line that is edited three times in 8 ms. A step of the leader's clock ends a run's checks of frames and counts ([changed-tests](changed-tests.md#they-follow-from-the-promises)).

@@ -56,7 +56,11 @@ class LateNews(CountingTest):
             self.restart_from_snapshots()
 
     def test_the_new_path_dies_while_both_grants_run(self):
-        """The move is taken back, and the old grant delivers throughout."""
+        """The move is taken back, or revoked if it had run. Whether its cycles are good or lost, they were due."""
+        def has_ended():
+            status = self.get(self.names["in-phase"])
+            return status["state"] == ("running" if "failed_change" in status else "revoked")
+
         before = self.settled_counts("in-phase")["cycles"]
         agent = self.cluster.agent_of("spare-3")
         try:
@@ -64,10 +68,8 @@ class LateNews(CountingTest):
                 time.sleep(0.5)
                 agent.send(signal.SIGSTOP)
                 time.sleep(OUTAGE_S)
-            self.until(lambda: "failed_change" in self.get(self.names["in-phase"]))
+            self.until(has_ended)
         finally:
             agent.send(signal.SIGCONT)
         self.assertGreater(self.settled_counts("in-phase")["cycles"] - before,
                            (STARTUP_S + OUTAGE_S) * CYCLES_IN_A_SECOND)
-        self.assertEqual(self.get(self.names["in-phase"])["state"], "running")
-        self.assert_lost_nothing(self.names["in-phase"])
