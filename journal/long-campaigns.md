@@ -83,3 +83,24 @@ The rate of 1 in 1,750 is about that of the first campaign, though of other caus
 - Two chains with full protection did not get it back on an empty plant, before missing standbys and protection became one need. It has not come again.
 - A controller that has not applied a token's revocation shows that token its own metrics, be it cut off or restarted from an earlier snapshot. No write closes
   that window, since the revocation does not wait for it. Only refusing named tokens without a quorum would, which [was weighed](revoked-tokens.md#calls-that-need-no-quorum).
+
+## All features, after the last fix
+
+`simulation --seed 9000001 --runs 8000` met all 1,482 pairs, and 13 runs broke a rule. That is one in 600, where it had been one in 100. None of these is traced.
+An idle machine makes 60 runs a second on 30 threads, so 200,000 take an hour.
+
+| Seed | Controllers | Message |
+|---|---|---|
+| 9000089 | 5 | steady4 is not protected again, though the plant is empty |
+| 9001534 | 3 | the result 4259000 of c9 at 4299660 is not of its present spec |
+| 9001811 | 5 | c23 lost cycles on a healthy path: 3 between 4890000 and 5400000 |
+| 9001886 | 3 | c11 lost cycles on a healthy path: 5 between 4690000 and 5200000 |
+| 9002144 | 3 | c45 0 has counted only 97 cycles, and 306 were due |
+| 9003064 | 3 | c10 lost cycles on a healthy path: 1 between 5290000 and 6900000 |
+| 9003832 | 3 | steady3 lost cycles on a healthy path: 1 between 5990000 and 6500000 |
+| 9004677 | 5 | steady0 lost cycles on a healthy path: 2 between 5190000 and 5700000 |
+| 9005001 | 5 | no progress after healing: a change of steady0 has no answer |
+| 9005136 | 3 | c2 lost cycles on a healthy path: 1 between 1590000 and 2100000 |
+| 9005552 | 3 | a sink of c18 never heard of frame 3155000, sent at 3161864 |
+| 9006898 | 3 | c2 is not whole again, though there is room |
+| 9007058 | 3 | hot1 lost cycles on a healthy path: 1 between 1871985 and 2900000 |

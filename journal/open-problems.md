@@ -14,7 +14,7 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | Attached lines | 7,000 | 6 | [every-frame](every-frame.md#the-last-campaign) |
 | Graphs with simulated frames | 1,300 | 0 | [graph-faults](graph-faults.md#campaigns) |
 | Attached graphs | 1,000 | 2 | The same |
-| All features, with healing | 1,500 | 0 | [healing](healing.md#what-the-simulation-found) |
+| All features, after the last fix | 8,000 | 13 | [long-campaigns](long-campaigns.md#all-features-after-the-last-fix) |
 
 ## Promises that are broken in rare cases
 

@@ -92,10 +92,10 @@ bool Agents::inject(Host& host, const agent::Fault& fault) {
 
 void Agents::connect(Host& host, Member member) {
   const auto session = host.sessions[member] = std::make_shared<Controllers::Session>();
-  *session =
-      controllers_.connect(member, [&host, member, held = std::weak_ptr(session)](std::optional<std::string> frame) {
+  *session = controllers_.connect(
+      member, [&host, member, held = std::weak_ptr(session)](const std::optional<std::string>& frame) {
         if (held.expired()) return;
-        host.process.give([&host, member, held, frame = std::move(frame)] {
+        host.process.give([&host, member, held, frame] {
           if (held.expired()) return;
           if (frame) return host.core->on_controller(member, *frame, host.process.now());
           host.core->on_controller_closed(member, host.process.now());
