@@ -21,6 +21,7 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | Problem | Where |
 |---|---|
 | A line can lose one cycle too many when a failure or a second change comes within a period or two of a move. A new pair with a standby says protected a deadline too soon. | [long-campaigns](long-campaigns.md#what-is-left) |
+| If a chain's new node falls sick within a second of the old one, the frames are blamed, and the chain stays there for good. It can fail `test_sick_programs`. | [sick-programs](sick-programs.md#two-nodes-that-fall-sick-within-a-second) |
 | A repair's grant and the fallback that carries an attached chain can overrun each other, which cost 32 frames. An agent's clock that stepped by 56 ms left one frame in five late. A sink cannot know of a first trial's frames while it is out of touch and its path is dead. | [every-frame](every-frame.md#the-last-campaign) |
 | A graph's camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames. After a first trial it can start a cycle later than the count. | [graph-faults](graph-faults.md#what-is-open) |
 | Not traced, one seed each: a frame that a sink never heard of, single lost cycles, a jump of plant time, a count that was too low, and a graph that stayed without a sink beside room. | The three pages above |
@@ -64,7 +65,6 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 | p99 at 20,000 changes a second with 1,000 agents: 36 to 60 ms on one machine, and 125 to 247 on 109. With an MTU of 1,500, losing the leader then starts one election after another. The burst also collapsed twice on a host that withheld much time. | 20 ms on one machine, and 50 ms on a hundred | [agents-in-a-burst](agents-in-a-burst.md#time-slices), [separate-machines](separate-machines.md#the-site-once-more) |
 | p99 to `admitted` among fully protected chains: 7.5 to 9.1 ms, not measured again for 0.3.0 | 5 ms | [Figures](../docs/figures.md#waits) |
 | A controller's memory stays near 950 MiB for 40 minutes, with peaks of 1,317. A slow rise is not ruled out. | Flat, within 1 GiB | [memory](memory.md#why-it-crept-and-where-it-ends) |
-| Real frames on time for ten minutes: 95.4% at 32 ms. It has never run on a quiet host. | 99.9% at 20 ms | [real-frames](real-frames.md#ten-minutes-twice-and-never-on-a-quiet-host) |
 | `src/` has grown from 62,000 lines to 76,000. What is left is mechanisms, and not repetition. | 57,000 | [tree-by-process](tree-by-process.md#size) |
 
 ## Limits of the design

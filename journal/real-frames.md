@@ -118,3 +118,8 @@ first, the processors waited 2,180 s in all, and the chains of the search for th
 suggests that stolen time is the cause: it was 87.7% on time with 3.05% stolen, and 99.96% with 0.28%. That is two points and no proof. Runs of
 30 to 40 s on a busy machine with under 0.5% stolen had 99.95 to 99.98% in all, and 99.83 to 99.88% for the worst chain. The steelworks'
 524 agents keep 45% of the cores busy and wake them all the time, which may be what makes a host take them away.
+
+## Ten minutes on a quiet host
+
+`bench/real_programs/run.py --parts chains --seconds 600` ran once at 606549f, on a 32-core AMD EPYC of which 0.27% was stolen. The 40 chains had 99.950% of their results within
+20 ms, and the worst 99.923%. 1,082 were late and 111 overran. None was corrupt, doubled or out of order. Latency was 13.8 ms at p50 and 14.5 ms at p99.9.

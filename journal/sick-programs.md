@@ -74,3 +74,12 @@ The fallback seemed unused, but its stages did run. The sink still got the grant
   and growing it with `mremap` escapes both.
 - **`--program-group`** failed because an owner may give a file only to its own groups. It may name any group in the file's access list, so the unit needs no change.
 - **Real-time throttling** has no cure in a process. On a core of its own a stage needs no such priority, so the manual no longer advises it. The warning is untested, since this machine does not throttle.
+
+## Two nodes that fall sick within a second
+
+`test_a_chain_leaves_a_stage_that_fails_overruns_or_hangs` failed once in a full run under TSan, and in 2 of 42 runs side by side. In the one that I traced, the chain
+had moved, and its new node fell sick within a second of the old one's last failure. The frames were blamed. `has_excuse` then excuses every later streak for as long as the
+frames stay blamed, so no other node is tried after 30 s, though the manual says so. The chain stayed for all of the test's 180 s.
+
+This is not mended, and the test is unchanged. The excuse is there for a graph that spares the stage, which must not wander. A likely cure: no excuse for a node that had done
+well on that chain after the first node's failures began.
