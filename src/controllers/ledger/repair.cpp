@@ -131,8 +131,8 @@ ChainPtr Ledger::readmit(const ChainPtr& before, const std::vector<GrantPtr>& bo
 
 // False if the chain has a path, and must wait for those that have none. An item that has lost a race does nothing.
 bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item& item) {
-  const bool moves_whole = need.kind == Need::protection && item.twin == 0 &&
-                           (!need.lacks_standby || tables_.feature_version >= kRelease030);
+  const bool moves_whole =
+      need.kind == Need::protection && item.twin == 0 && (!need.lacks_standby || tables_.has_rules_of(kRelease030));
   const bool adds_twins = need.kind == Need::protection && !moves_whole;
   if (item.grants.empty() || item.generation != need.generation || item.twin != (adds_twins ? need.best->id : 0))
     return true;

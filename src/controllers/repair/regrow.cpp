@@ -5,6 +5,7 @@
 
 #include "analysis/proof.h"
 #include "ledger/roster.h"
+#include "model/protection.h"
 #include "model/seats.h"
 
 namespace hollowmere::repair {
@@ -75,7 +76,7 @@ planner::Plan search(const ledger::Tables& tables, planner::Planner& planner, co
     std::tie(options.must_gain, options.alone) = std::pair(must_gain, alone);
     return planner.plan(spec, options);
   };
-  const bool has_twins = spec.standby || spec.protection != Protection::none;
+  const bool has_twins = asks_for_protection(spec);
   planner::Plan plan = plan_as(true, false);
   if (std::holds_alternative<Refusal>(plan) && has_twins) plan = plan_as(true, true);
   if (std::holds_alternative<Grants>(plan) || need.kind != ledger::Need::branch) return plan;
