@@ -1,7 +1,6 @@
 #include "replay/replay.h"
 
-#include <absl/time/clock.h>
-
+#include "base/wall_clock.h"
 #include "cli/remote.h"
 #include "cli/terminal.h"
 #include "commands/figures.h"
@@ -20,8 +19,7 @@ int replay(const Arguments& arguments) {
   target.settings.wait_for_controllers = true;
   net::raise_open_file_limit();
   const Micros start_us = arguments.integer("--start", 0, std::int64_t{1} << 32) * kSecond;
-  const lab::Teamwork teamwork{monotonic_now() + start_us - absl::ToUnixMicros(absl::Now()),
-                               !arguments.has("--no-events")};
+  const lab::Teamwork teamwork{monotonic_now() + start_us - wall_now_us(), !arguments.has("--no-events")};
   const lab::Recording recording = lab::replay(target.settings, target.local, plant, events, remark, {}, teamwork);
   const boost::json::value report = lab::report(recording);
   arguments.json() ? print_json(report) : print_report(report);

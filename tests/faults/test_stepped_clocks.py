@@ -1,4 +1,6 @@
-"""No agent's monotonic clock moves plant time, whichever controllers have just restarted."""
+"""No agent's monotonic clock moves plant time, whichever controllers have just restarted. A wall clock that has been
+set right counts at once."""
+import datetime
 import struct
 import time
 
@@ -53,3 +55,21 @@ class SteppedClocks(ManualTest):
             time.sleep(1)
         self.assert_time_stands()
         self.assert_lost_nothing("bystander")
+
+
+class WallClocks(ManualTest):
+    def test_a_time_that_is_set_just_after_the_clock_is_read_by_the_new_clock(self):
+        step_file = self.cluster.folder / "wall-step"
+        step_file.write_bytes(struct.pack("qq", 0, -600 * 10 ** 9))
+        self.cluster.controllers[0].end()
+        self.cluster.controllers[0].start(**preloading("stepped_clock.so"), CLOCK_STEP_FILE=str(step_file))
+        self.until(lambda: not self.cluster.idle_controllers())
+        time.sleep(5)  # a reader that extrapolates has learned the clock's rate by now
+        with step_file.open("r+b") as file:
+            file.write(bytes(16))
+        at = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(seconds=1800)
+        changes = [{"op": "put", "chain": {"id": "later", **job("safe-1")}}]
+        self.expect(200, "POST", "/v1/changeovers", {"at": at.isoformat(), "changes": changes}, to=0)
+        [changeover] = self.expect(200, "GET", "/v1/changeovers")["changeovers"]
+        plant_us = self.until(lambda: self.expect(200, "GET", "/v1/cluster").get("plant_us"))
+        self.assertAlmostEqual((changeover["at_us"] - plant_us) / 1e6, 1800, delta=120)

@@ -4,7 +4,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
-#include <absl/time/clock.h>
 #include <fmt/format.h>
 #include <algorithm>
 #include <ctime>
@@ -12,6 +11,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/wall_clock.h"
 #include "format/text.h"
 
 namespace hollowmere::cli {
@@ -95,7 +95,7 @@ std::optional<Typed> parse_typed(const std::string& text, Tense tense) {
 }
 
 absl::Time parse(const std::string& text, Tense tense) {
-  const absl::Time now = absl::Now();
+  const absl::Time now = wall_now();
   const bool is_past = tense == Tense::past;
   if (const auto span = parse_span(text); span && (is_past || text.starts_with('+')))
     return is_past ? std::max(now - *span, absl::UnixEpoch()) : now + *span;

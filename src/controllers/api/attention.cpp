@@ -1,6 +1,5 @@
 #include "api/attention.h"
 
-#include <absl/time/clock.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,6 +11,7 @@
 #include "api/programs.h"
 #include "api/timed.h"
 #include "api/timings.h"
+#include "base/wall_clock.h"
 #include "ledger/features.h"
 
 namespace hollowmere::api {
@@ -36,7 +36,7 @@ void judge_controllers(std::vector<Problem>& problems, const controller::Cluster
 // An open connection outlives its certificate, so nothing else shows the danger until one breaks.
 void judge_certificates(std::vector<Problem>& problems, std::span<const net::Certificate> certificates) {
   constexpr Micros kNotice = 30 * 86'400 * kSecond;
-  const Micros now_us = absl::ToUnixMicros(absl::Now());
+  const Micros now_us = wall_now_us();
   Problem expired{"certificate", "expired", true, "expired"};
   Problem expiring{"certificate", "expiring", false, "about to expire"};
   for (const net::Certificate& one : certificates) {

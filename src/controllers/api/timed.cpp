@@ -2,7 +2,6 @@
 
 #include "api/timed.h"
 
-#include <absl/time/clock.h>
 #include <fmt/format.h>
 #include <algorithm>
 #include <array>
@@ -12,6 +11,7 @@
 #include "api/survey.h"
 #include "api/writes.h"
 #include "base/error.h"
+#include "base/wall_clock.h"
 #include "format/write.h"
 
 namespace hollowmere::api {
@@ -39,7 +39,7 @@ Micros parse_wall_time(std::string_view text) {
     throw InputError("at: must be a time with its zone, such as 2031-05-04T06:00:00+02:00, not " + format::quote(text),
                      "at");
   }
-  if (time - absl::Now() > absl::Microseconds(kLongestNotice))
+  if (time - wall_now() > absl::Microseconds(kLongestNotice))
     throw InputError(fmt::format("at: {} is more than 31 days away", format::quote(text)), "at");
   return absl::ToUnixMillis(time) * kMillisecond;
 }
@@ -48,7 +48,7 @@ Micros parse_wall_time(std::string_view text) {
 void with_instant(Call& call, Micros wall_us, std::function<void(Call&, const Instant&)> then) {
   call.ask(controller::ReadRevision{}, [wall_us, then = std::move(then)](Call& call, controller::Reply& /*reply*/) {
     // The wall clock is read first, so the delay between the two readings never makes a switch early.
-    const Micros ahead_us = wall_us - absl::ToUnixMicros(absl::Now());
+    const Micros ahead_us = wall_us - wall_now_us();
     call.ask(controller::ReadCluster{.with_view = false}, [=](Call& call, controller::Reply& reply) {
       if (!reply.cluster->plant_us || !reply.plant)
         return call.refuse(Reason::no_quorum, "this controller does not know plant time yet");
@@ -62,7 +62,7 @@ void with_instant(Call& call, Micros wall_us, std::function<void(Call&, const In
 Instant present_of(const ledger::Tables& tables, std::optional<Micros> plant_us) {
   const Micros now_us = plant_us.value_or(tables.time_us);
   const bool is_known = plant_us && tables.wall_us != 0;
-  return {now_us, is_known ? tables.wall_us + (now_us - tables.time_us) : absl::ToUnixMicros(absl::Now())};
+  return {now_us, is_known ? tables.wall_us + (now_us - tables.time_us) : wall_now_us()};
 }
 
 bool is_off_time(const Instant& at, const Plant& plant, const Instant& now) {

@@ -1,12 +1,12 @@
 #include "server/controller_host.h"
 
-#include <absl/time/clock.h>
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/log.h"
 #include "base/priority.h"
+#include "base/wall_clock.h"
 #include "server/backup.h"
 
 namespace hollowmere::server {
@@ -107,7 +107,7 @@ Micros ControllerHost::round() {
   for (job_pool::Finished& finished : planners_.take_finished()) core_.on_planned(std::move(finished), monotonic_now());
   take_calls(monotonic_now());
   const Micros polled = monotonic_now();
-  controller::Outbox outbox = core_.poll(polled, absl::ToUnixMicros(absl::Now()));
+  controller::Outbox outbox = core_.poll(polled, wall_now_us());
   if (outbox.submit) replica_.submit(outbox.submit->term, std::move(outbox.submit->entry));
   if (outbox.hurry) replica_.hurry();
   replica_.applier().end_round();

@@ -1,10 +1,10 @@
 #include "server/seeding.h"
 
-#include <absl/time/clock.h>
 #include <fmt/core.h>
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/wall_clock.h"
 #include "controller/log_entry.h"
 #include "legacy/upgrade.h"
 #include "net/credentials.h"
@@ -26,7 +26,7 @@ Seeded seed(const fs::path& directory, const Backup& state, replica::Seed how) {
 }
 
 Backup in_new_epoch(Backup state) {
-  const std::uint64_t epoch = next_epoch(state.tables, absl::ToUnixMicros(absl::Now()));
+  const std::uint64_t epoch = next_epoch(state.tables, wall_now_us());
   ledger::begin_epoch(state.tables, epoch, epoch);
   return state;
 }
