@@ -75,6 +75,16 @@ class Frames(ScriptedTest):
             self.results[2] |= change
             self.assert_finds("healthy_sinks_get_every_result")
 
+    def test_a_retire_stops_only_the_frames_that_are_not_yet_released(self):
+        """The streams tell of it at 7 s, after the last result."""
+        for decided, age_us, is_right in [("06.029", 1000, True), ("06.040", 1000, False), ("06.029", 50000, False)]:
+            self.setUp()
+            self.script.retire(NEW)["reply"]["changed"] = changed = {"at": f"1970-01-01T00:00:{decided}Z"}
+            for event in self.script.events(self.script.revision):
+                event["line"]["changed"] = changed
+            self.results[-1] |= {"cause": "no_grant", "content": None, "age_us": age_us}
+            self.assert_finds(*["healthy_sinks_get_every_result"] * (not is_right))
+
     def test_a_switch_at_another_instance(self):
         for k, its_spec in [(SWITCH - 1, NEW), (SWITCH, OLD)]:
             self.setUp()

@@ -1,6 +1,7 @@
 """The eighth promise: what attached programs sent and got. A spec's version is the size of its sources' frames."""
 from collections import defaultdict
 from itertools import groupby, pairwise
+from math import inf
 
 from checker import specs
 from checker.faults import DEAF, FAINT, REAL_FRAME_S, begun
@@ -140,12 +141,25 @@ def _runs_a_bad_spec(status, entry):
         specs.is_doomed(following.get("spec", {})) and entry["instance"] >= following["at_us"])
 
 
+def _story_of(history, entry, start):
+    """A retire stops the frames that are not yet released, and no others. A sink can hear so before any stream does."""
+    story = history.story(entry["chain"], start, entry["at"])
+    following = story and history.next_status(entry["chain"], story[-1]["revision"])
+    if following and following["state"] == "retired" and history.decided_at(following) <= entry["at"]:
+        story = [*story, following]
+    retire = next((status for status in story if status["state"] == "retired"), None)
+    released_at = entry["at"] - entry.get("age_us", 0) / 1e6
+    if retire and released_at + WAKING_US / 1e6 < (history.stamped_at(retire) or -inf):
+        return story[:story.index(retire)]
+    return story
+
+
 def _healthy_steps(history, kind, role):
     """Each entry with the one before it, where the chain was in force and no fault touched it."""
     for stay in _stays(_promised(history, kind), role):
         for before, entry in pairwise(stay):
             start, end = before["at"] - before.get("age_us", 0) / 1e6, entry["at"]
-            story = history.story(entry["chain"], start - 1, end)
+            story = _story_of(history, entry, start - 1)
             if (all(is_live(status) and "reason" not in status and "without" not in status
                     and not _runs_a_bad_spec(status, entry) for status in story)
                     and any(status["state"] == "running" for status in history.story(entry["chain"], 0, start))
