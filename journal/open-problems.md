@@ -21,7 +21,6 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | Problem | Where |
 |---|---|
 | A line can lose one cycle too many when a failure or a second change comes within a period or two of a move. A new pair with a standby says protected a deadline too soon. | [long-campaigns](long-campaigns.md#what-is-left) |
-| If a chain's new node falls sick within a second of the old one, the frames are blamed, and the chain stays there for good. It can fail `test_sick_programs`. | [sick-programs](sick-programs.md#two-nodes-that-fall-sick-within-a-second) |
 | A repair's grant and the fallback that carries an attached chain can overrun each other, which cost 32 frames. An agent's clock that stepped by 56 ms left one frame in five late. A sink cannot know of a first trial's frames while it is out of touch and its path is dead. | [every-frame](every-frame.md#the-last-campaign) |
 | A graph's camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames. After a first trial it can start a cycle later than the count. | [graph-faults](graph-faults.md#what-is-open) |
 | Not traced, one seed each: a frame that a sink never heard of, single lost cycles, a jump of plant time, a count that was too low, and a graph that stayed without a sink beside room. | The three pages above |

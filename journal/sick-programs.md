@@ -81,5 +81,14 @@ The fallback seemed unused, but its stages did run. The sink still got the grant
 had moved, and its new node fell sick within a second of the old one's last failure. The frames were blamed. `has_excuse` then excuses every later streak for as long as the
 frames stay blamed, so no other node is tried after 30 s, though the manual says so. The chain stayed for all of the test's 180 s.
 
-This is not mended, and the test is unchanged. The excuse is there for a graph that spares the stage, which must not wander. A likely cure: no excuse for a node that had done
-well on that chain after the first node's failures began.
+It then failed CI. The judge lacked one fact: the new node *had done well* on frames that the old one failed on, so those two failures cannot have one cause.
+A streak now carries the last good one before it. Two nodes' failures clear each other only if neither did well while the other failed, and the lasting excuse holds
+only for a node that has not done well since the frames were blamed. That is the graph which spares the stage, and must not wander.
+
+| Option | Why not |
+|---|---|
+| Only end the lasting excuse | The test would pass, but the chain would be out for 30 s. |
+| Any good frame after the other's first failure parts the two | A camera that is good for one frame in ten would try another node twice as often. |
+| The agent reports the good streak as one of its own | It would also count as proof that the first node has failed, and proof can revoke. |
+
+None of those three was built. The test is unchanged.

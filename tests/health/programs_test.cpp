@@ -230,6 +230,36 @@ TEST_F(SickPrograms, AChainThatHasMovedAndFailsAgainStays) {
   EXPECT_EQ(word_on(kEdgeB), kWell);
 }
 
+TEST_F(SickPrograms, ANewNodeThatDidWellAndFallsSickAtOnceIsLeftToo) {
+  run(6, {{kEdgeA, Kind::bad}});
+  run(1, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::good}});
+  set(kEdgeA, 0);
+  set(kEdgeA, 1);
+  run(3, {{kEdgeB, Kind::good}});
+  run(5, {{kEdgeB, Kind::bad}});
+  EXPECT_EQ(word_on(kEdgeB), kOnTrial);
+  EXPECT_EQ(word_on(kCamera), kWell);
+}
+
+TEST_F(SickPrograms, FramesThatWereBlamedForTwoSickNodesGetAnotherTry) {
+  run(6, {{kEdgeA, Kind::bad}});
+  set(kEdgeA, 0);
+  set(kEdgeA, 1);
+  run(3, {{kEdgeB, Kind::good}});
+  run(100, {{kEdgeB, Kind::bad}});
+  EXPECT_EQ(word_on(kCamera), kSpoils);
+  run(200, {{kEdgeB, Kind::bad}});
+  EXPECT_EQ(word_on(kEdgeB), kOnTrial);
+}
+
+TEST_F(SickPrograms, FramesThatGoBadOnTwoNodesTogetherAreAtFault) {
+  run(10, {{kEdgeA, Kind::good}, {kEdgeB, Kind::good}});
+  run(1, {{kEdgeA, Kind::bad}});
+  run(400, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::bad}});
+  EXPECT_EQ(word_on(kCamera), kSpoils);
+  for (const NodeIndex node : {kEdgeA, kEdgeB}) EXPECT_EQ(word_on(node), kWell);
+}
+
 TEST_F(SickPrograms, AnotherStageOfTheSameChainProvesNothing) {
   run(20, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::good, "c", 2}});
   EXPECT_EQ(word_on(kEdgeA), kOnTrial);

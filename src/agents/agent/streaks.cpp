@@ -31,7 +31,9 @@ void Streaks::add(const carrier::TurnEnd& turn, Micros now) {
   // A failure on trial turns its chain to a fallback, but is put down to the new spec, so such failures make no streak.
   if (!goes_on || record.streak.is_good != is_good || (turn.is_on_trial && !is_good)) {
     keep_if_long(record);
-    record = {{turn.chain, turn.release_us, turn.release_us, is_good, false, turn.stage}};
+    const Streak last = record.streak;
+    record = {{turn.chain, turn.release_us, turn.release_us, is_good, false, turn.stage,
+               last.is_good ? last.from_us : last.good_from_us, last.is_good ? last.until_us : last.good_until_us}};
   }
   record.streak.until_us = std::max(record.streak.until_us, turn.release_us);
   ++record.frames;

@@ -37,12 +37,14 @@ struct Streak {
   Micros until_us = 0;
   bool is_good = false;
   bool goes_on = false;
-  std::uint8_t stage = 0;  // from 1
+  std::uint8_t stage = 0;   // from 1
+  Micros good_from_us = 0;  // the last good streak before this one, if there was any
+  Micros good_until_us = 0;
   bool operator==(const Streak&) const = default;
 
   [[nodiscard]] Micros length_us() const { return until_us - from_us; }
 
-  TAGS(chain = 1, from_us = 2, until_us = 3, is_good = 4, goes_on = 5, stage = 6);
+  TAGS(chain = 1, from_us = 2, until_us = 3, is_good = 4, goes_on = 5, stage = 6, good_from_us = 7, good_until_us = 8);
 };
 
 // Of one program on one node.

@@ -2,14 +2,29 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <algorithm>
+#include <concepts>
 
 #include "model/timers.h"
 
 namespace hollowmere::health {
 namespace {
 
-// Two nodes that fail on a chain's frames within this time of each other fail on the same frames.
 constexpr Micros kAtOnce = kSecond;
+
+bool overlaps(const Streak& streak, Micros from_us, Micros until_us) {
+  return from_us <= streak.until_us && streak.from_us <= until_us;
+}
+
+bool does_better(const Streak& own, const Streak& other) {
+  return other.is_good && overlaps(own, other.from_us, other.until_us);
+}
+
+// Failures at about the same time have one cause, unless one node did well on frames that the other failed on.
+bool fails_alike(const Streak& own, const Streak& other) {
+  return !other.is_good && overlaps(own, other.from_us - kAtOnce, other.until_us + kAtOnce) &&
+         !overlaps(own, other.good_from_us, other.good_until_us) &&
+         !overlaps(other, own.good_from_us, own.good_until_us);
+}
 
 // Tells a stage that fails from frames that make it fail, by how its other nodes do on the same chain.
 class Inquiry {
@@ -42,7 +57,7 @@ class Inquiry {
       has_failures |= is_of_illness;
       if (is_of_illness && !is_excused) {
         is_blamed = true;
-        is_proven |= streak.length_us() >= micros(timers::kFailAfter) && is_matched(told, streak, true, 0);
+        is_proven |= streak.length_us() >= micros(timers::kFailAfter) && has_witness(told, streak, does_better);
       } else if (streak.goes_on && streak.length_us() >= micros(timers::kDoubtAfter)) {
         const bool tries_elsewhere = has_way_out && !is_excused;
         if (tries_elsewhere) verdict.streaks.push_back(streak);
@@ -77,26 +92,27 @@ class Inquiry {
     Streak streak;
   };
 
-  // Whether another node did well, or failed, on the same stage of the same frames.
-  [[nodiscard]] bool is_matched(const AttachedProgram& told, const Streak& own, bool is_good, Micros slack_us) const {
+  // Another node, on the same stage of the same chain.
+  [[nodiscard]] bool has_witness(const AttachedProgram& told, const Streak& own,
+                                 std::predicate<Streak, Streak> auto relation) const {
     return std::ranges::any_of(streaks_.at({key_of_name(told.name), own.chain}), [&](const Witness& other) {
-      return other.node != told.node && other.streak.stage == own.stage && other.streak.is_good == is_good &&
-             other.streak.from_us <= own.until_us + slack_us && own.from_us <= other.streak.until_us + slack_us;
+      return other.node != told.node && other.streak.stage == own.stage && relation(own, other.streak);
     });
   }
 
   // A graph that can spare the stage does move to the other node. There it stays, also once the first has forgotten.
   [[nodiscard]] bool has_excuse(const AttachedProgram& told, const Streak& streak) const {
     const auto spoiled = was_spoiled_.find(streak.chain);
-    const bool came_later = spoiled != was_spoiled_.end() && streak.from_us > spoiled->second;
-    return came_later || is_matched(told, streak, false, kAtOnce);
+    const bool has_never_done_better =
+        spoiled != was_spoiled_.end() && streak.good_until_us < spoiled->second && spoiled->second < streak.from_us;
+    return has_never_done_better || has_witness(told, streak, fails_alike);
   }
 
   // It began with the first node's failures.
   void note_spoiled(const AttachedProgram& told, const Streak& streak) {
     Micros& since_us = spoiled_.try_emplace(streak.chain, streak.from_us).first->second;
     for (const auto& [node, other] : streaks_.at({key_of_name(told.name), streak.chain})) {
-      if (!other.is_good && streak.from_us <= other.until_us + kAtOnce) since_us = std::min(since_us, other.from_us);
+      if (fails_alike(streak, other)) since_us = std::min(since_us, other.from_us);
     }
   }
 
