@@ -152,3 +152,8 @@ moment, so it waits for either end. It keeps its bound on the cycles. I first al
 chain's new path had failed, so no promise forbids it, and I took the demand out again.
 
 `NoWayForAStandby` now demands a standby where it had accepted fallbacks alone. Neither had a second reader.
+
+## Edits under frames that are on their way
+
+`AnEditThatKeepsTheGrantLosesNoCycleAndTakesEffect` shortens a deadline so that no frame can keep it, which no planner would admit. It expected misses from the
+edit's instant on. That is the fault of [seed 1727](long-campaigns.md#an-edit-changed-frames-that-had-left), so it now counts them from two seconds later, and requires every cycle of a whole second to miss.

@@ -245,7 +245,42 @@ TEST_P(Frames, AnEditThatKeepsTheGrantLosesNoCycleAndTakesEffect) {
   EXPECT_NEAR(rig.delivery().on_time, 198, 2);
   EXPECT_EQ(missed(rig.delivery()), 0);
   edit({.deadline_us = kMs});
-  EXPECT_NEAR(rig.delivery().jitter, 75, 3);
+  rig.run(kSecond);
+  const std::uint64_t late = rig.delivery().jitter;
+  rig.run(kSecond);
+  EXPECT_NEAR(rig.delivery().jitter - late, 100, 1);
+}
+
+// The grant proves a large frame with a short job, and a small one with a long job, but no mix of the two. Another
+// chain has the only lane just before it.
+TEST_P(Frames, FramesThatAreOnTheirWayAtAnEditArrive) {
+  Rig narrow(GetParam(), 1, {}, 1);
+  narrow.run(50 * kMs);
+  narrow.admit({.id = 2, .generation = 2, .chain = "before"});
+  const auto install_of = [&](std::int32_t bytes, std::int32_t wcet_us) {
+    Install install = Way{.bytes = bytes}.install(0);
+    Spec spec = *install.holding.spec;
+    spec.stages.front().wcet_us = wcet_us;
+    Grant grant = *install.holding.grant;
+    grant.hops[0].runs = {{1, 2, 1500}};
+    grant.hops[1].runs = {{15, 2, 1500}};
+    grant.hops[2].runs = {{17, 2, 1}};
+    install.holding.spec = std::make_shared<Spec>(spec);
+    install.holding.grant = std::make_shared<Grant>(grant);
+    install.holding.phase = Phase::active;
+    return install;
+  };
+  narrow.send(install_of(1000, 125));
+  narrow.send(Way{}.duty((narrow.plant_time() / kPeriod + 5) * kPeriod));
+  for (int round = 0; round < 10; ++round) {
+    for (const auto& [bytes, wcet_us] : {std::pair(1000, 125), {1000, 250}, {2000, 125}, {1000, 250}}) {
+      narrow.send(install_of(bytes, wcet_us));
+      narrow.run(1'301 * kMs);
+    }
+  }
+  EXPECT_GT(narrow.delivery().on_time, 5'000);
+  EXPECT_EQ(missed(narrow.delivery()), 0);
+  EXPECT_EQ(missed(narrow.delivery("before")), 0);
 }
 
 // The slot has 1,500 bytes, and a full frame takes 1,542.

@@ -46,7 +46,7 @@ inline std::optional<Flow::Held> place_in_budget(const Flow& flow, const protoco
   const std::optional<std::int64_t> done = done_from(flow, leg, ready);
   if (!done) return std::nullopt;
   return Flow::Held{slots.in_plant_time(*done) * slot_us - skew_us, frame, static_cast<std::int32_t>(ready),
-                    static_cast<std::int32_t>(*done)};
+                    static_cast<std::int32_t>(*done), leg.work};
 }
 
 // Takes the frame's slots from what the resource can physically carry. Returns how much that was beyond what other
@@ -71,13 +71,13 @@ inline std::optional<std::int64_t> spend(const Flow& flow, const Flow::Held& hel
                                          leg.port->capacity_at(slots.in_plant_time(slot) * slot_us));
       }
     };
-    simulator::send(leg.runs, held.ready, leg.work, framing_of(flow, leg), on_burst);
+    simulator::send(leg.runs, held.ready, held.work, framing_of(flow, leg), on_burst);
   } else if (leg.seat != nullptr) {
-    if (added(held.done - leg.work, 1) == 0) return 0;
-    had_room = leg.node->batches.seat(*leg.seat, slots.in_plant_time(held.done - leg.work), slot_us, leg.node->lanes,
+    if (added(held.done - held.work, 1) == 0) return 0;
+    had_room = leg.node->batches.seat(*leg.seat, slots.in_plant_time(held.done - held.work), slot_us, leg.node->lanes,
                                       leg.node->spec.lanes);
   } else {
-    for (std::int64_t slot = held.done - leg.work; had_room && slot < held.done; ++slot)
+    for (std::int64_t slot = held.done - held.work; had_room && slot < held.done; ++slot)
       had_room = leg.node->lanes.spend(slots.in_plant_time(slot), added(slot, 1), leg.node->spec.lanes);
   }
   return had_room ? std::optional(total) : std::nullopt;

@@ -10,6 +10,7 @@ namespace hollowmere::dataplane {
 namespace {
 
 constexpr Micros kKeepRemoved = 4 * micros(timers::kMaxLag);
+constexpr Micros kKeepEdited = 4 * micros(timers::kMaxLag);
 
 constexpr Micros kMostInstances = 4'096;
 
@@ -35,6 +36,14 @@ std::int64_t depth_of(const Spec& spec, const Grant& grant) {
     depths.push_back(before + (hop.is_job() ? 0 : 1));
   }
   return depths.empty() ? 0 : std::ranges::max(depths);
+}
+
+void ease(Flow& flow, std::span<const Flow::Place> places, std::span<const Flow::Leg> legs) {
+  for (std::size_t place = 0; place < places.size(); ++place)
+    flow.places[place].deadline_us = std::max(flow.places[place].deadline_us, places[place].deadline_us);
+  for (std::size_t hop = 0; hop < legs.size(); ++hop) {
+    if (legs[hop].node != nullptr) flow.legs[hop].work = std::min(flow.legs[hop].work, legs[hop].work);
+  }
 }
 
 }  // namespace
@@ -64,6 +73,10 @@ void Flows::install(const protocol::Install& message, Micros loaded_local, const
     flow = nullptr;
   }
   if (flow == nullptr) flow = &add(message, loaded_local);
+  if (const SpecPtr& spec = flow->holding.spec; spec && !spec->attached && *spec != *message.holding.spec) {
+    flow->edited_local = now.local;
+    edited_.emplace_back(now.local, message.holding.id);
+  }
   flow->holding = message.holding;
   resolve(*flow, now);
   relate(*flow->siblings);
@@ -129,8 +142,8 @@ void Flows::relate(Siblings& siblings) {
 void Flows::resolve(Flow& flow, const Moment& now) {
   ++version_;
   const Walk hops = walk(*flow.holding.spec, flow.grant());
-  flow.places.assign(flow.path.size(), {});
-  flow.legs.assign(hops.size(), {});
+  const auto earlier_places = std::exchange(flow.places, std::vector<Flow::Place>(flow.path.size()));
+  const auto earlier_legs = std::exchange(flow.legs, std::vector<Flow::Leg>(hops.size()));
   for (std::size_t place = 0; place < flow.path.size(); ++place)
     flow.places[place].node = fabric_.node(flow.path[place]);
   flow.sources.clear();
@@ -154,6 +167,7 @@ void Flows::resolve(Flow& flow, const Moment& now) {
     flow.hops_here.push_back(hop.index);
   }
   resolve_sinks(flow, now);
+  if (flow.edited_local) ease(flow, earlier_places, earlier_legs);
 }
 
 void Flows::resolve_hop(Flow& flow, const WalkedHop& hop) {
@@ -228,6 +242,13 @@ void Flows::sweep(const Moment& now) {
   for (; !removed_.empty() && removed_.front().first < now.local - kKeepRemoved; removed_.pop_front()) {
     const Flow* flow = find(removed_.front().second);
     if (flow != nullptr && flow->removed()) erase(*flow);
+  }
+  for (; !edited_.empty() && edited_.front().first < now.local - kKeepEdited; edited_.pop_front()) {
+    Flow* flow = find(edited_.front().second);
+    if (flow == nullptr || flow->edited_local != edited_.front().first) continue;
+    flow->edited_local.reset();
+    resolve(*flow, now);
+    relate(*flow->siblings);
   }
 }
 

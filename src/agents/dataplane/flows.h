@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <tuple>
@@ -87,6 +88,7 @@ struct Flow {
     protocol::Frame frame;
     std::int32_t ready = 0;
     std::int32_t done = 0;
+    std::int32_t work = 0;  // the hop's when it came, whatever an edit has made of that since
   };
 
   std::vector<Held> held;  // simulated ones
@@ -98,6 +100,7 @@ struct Flow {
   Micros stop_us = kNever;   // nothing is released from then on
   Micros until_us = kNever;  // the budget is the grant's own until then
   Micros loaded_local = 0;
+  std::optional<Micros> edited_local;  // while simulated frames of an earlier spec may be on their way
   std::int32_t release_us = 0;
   std::int32_t period_us = 0;
   Rate rate;
@@ -138,7 +141,8 @@ class Flows {
   // `sinks` is null if another table counts for this one.
   Flows(Fabric& fabric, Sinks* sinks) : fabric_(fabric), sinks_(sinks) {}
 
-  // A grant that it already has keeps its frames, and takes the new spec.
+  // A grant that it already has keeps its frames, and takes the new spec. Agents hear of an edit at different times,
+  // and its proof does not cover a mix of two specs. So for a while simulated frames get the easier terms of both.
   void install(const protocol::Install& message, Micros loaded_local, const Moment& now);
   // As Dataplane's calls of the same names. The first returns the flow, if it has started only now.
   Flow* start(GrantId grant, Micros first_release_us);
@@ -146,7 +150,7 @@ class Flows {
   void remove(GrantId grant, Micros at_us, const Moment& now);
   // Call it whenever the fabric has been configured.
   void resolve(const Moment& now);
-  // Call it now and then, to let go of removed grants.
+  // Call it now and then, to let go of removed grants and of earlier specs.
   void sweep(const Moment& now);
 
   [[nodiscard]] Flow* find(GrantId grant) {
@@ -175,6 +179,7 @@ class Flows {
   std::uint64_t version_ = 1;
   absl::flat_hash_map<std::tuple<ChainKey, std::int32_t, Rate, std::int32_t>, std::weak_ptr<Siblings>> siblings_;
   std::deque<std::pair<Micros, GrantId>> removed_;  // by local time
+  std::deque<std::pair<Micros, GrantId>> edited_;   // the same
 };
 
 }  // namespace hollowmere::dataplane

@@ -316,7 +316,7 @@ bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const 
   const std::vector<std::int64_t>& booked = booked_on(index);
   Claim& own = claim_of(fallback, held, index);
   const Resource& resource = resources_[index];
-  const std::int64_t first = leg.is_link ? std::max(held.ready, leg.runs.front().first) : held.done - leg.work;
+  const std::int64_t first = leg.is_link ? std::max(held.ready, leg.runs.front().first) : held.done - held.work;
   const Slots wanted{slots.in_plant_time(first), slots.in_plant_time(held.done)};
   own.outranked = false;
   // Mostly there is room for all, and ranking them would cost the square of their number.
