@@ -9,13 +9,14 @@ On a cluster that machines.py has started and that is loaded, with the same TIME
     controller_pauses.py watch DIR --start TIME                          on a client
 
 In every other round an edge node's agent stops too, at about the same time. The plant must have room for its chains.
-Each round gets a line, in which all but the last three numbers should be 0:
+Each round gets a line, in which all but the last four numbers should be 0:
   displaced  chains that were displaced, and had no grant on that node
   revoked    any chain
   fell       delivery counts that were lower than in the read before
   lost       cycles counted as lost, of chains that had no grant on that node
   touched    chains that had one
   answer_s   from the controllers' return until the first of them answered
+  running_s  until the last of the touched chains ran again, by the leader's wall clock
   verdict_s  and until that node had `failed`
 """
 import argparse
@@ -33,6 +34,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 from typing import Any, Callable, Iterator
 from urllib.parse import urlsplit
@@ -152,6 +154,15 @@ def await_verdict(api: Api, each: Round) -> float | None:
     return None
 
 
+def running_s(each: Round, statuses: list[Json]) -> float | None:
+    states, times = dict[str, str](), []
+    for status in statuses:
+        if status["state"] == "running" and states.get(status["id"], "running") != "running":
+            times.append(datetime.fromisoformat(status["changed"]["at"]).timestamp())
+        states[status["id"]] = status["state"]
+    return round(max(times) - each.back, 2) if times else None
+
+
 def follow(api: Api, each: Round) -> dict[str, float | None]:
     sleep_until(each.at - 1.5)
     ledger, reads = api.get("/v1/ledger"), [api.counts()]
@@ -171,7 +182,9 @@ def follow(api: Api, each: Round) -> dict[str, float | None]:
             "fell": sum(len(before - after) for before, after in zip(reads, reads[1:])),
             "lost": max(sum(count for (chain, name), count in (read - reads[0]).items()
                             if name == "lost" and chain not in touched) for read in reads),
-            "touched": len(touched), "answer_s": round(answer_s, 2), "verdict_s": verdict.result()}
+            "touched": len(touched), "answer_s": round(answer_s, 2),
+            "running_s": running_s(each, [status for status in later if status["id"] in touched]),
+            "verdict_s": verdict.result()}
 
 
 def report(api: Api, rounds: list[Round]) -> None:
