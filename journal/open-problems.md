@@ -30,7 +30,6 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | A false switch that no earlier stall has announced can take the reserve from a real failure's first frames, past their `gap_us`. | [link-notices](link-notices.md#on-separate-machines) |
 | A machine that stalls for 44 ms displaces healthy chains, in 6 of 20 rounds of pauses. So does a link that holds datagrams up for as long. A restart of the controllers forgets the learned wait. | [roll-call](roll-call.md#again-on-separate-machines), [outside-check-4](outside-check-4.md#false-alarms-that-no-stall-explains) |
 | An agent passes no frame while it installs one message. With 20,000 grants that takes up to 460 ms on a busy machine, and costs cycles. | [keep-alives-first](keep-alives-first.md#one-verdict-on-20000-chains) |
-| A controller that has not applied a token's revocation, be it cut off or restarted, shows that token its own metrics. | [revoked-tokens](revoked-tokens.md#calls-that-need-no-quorum) |
 | Seen once each: a timed change was made 20 s late, just after the controllers' wall clocks were set right; and a graph on a fallback did not list one of its links as exposed. | [outside-check-4](outside-check-4.md#what-broke) |
 
 ## Departures that the checks allow

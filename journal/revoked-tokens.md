@@ -26,5 +26,13 @@ token worked there, and a token newer than the snapshot did not, so Prometheus r
 | A file of its own for the tokens | Another file, with its own damage cases. |
 | **A snapshot after each change of tokens** | Chosen. Three lines, and tokens change a few times a year. It also covers revoked certificates. |
 
-A controller that crashes between the entry and its snapshot, or comes back with an old disk, still shows an old token its own metrics. In
-quarantine those hold nothing of the ledger.
+A controller that is cut off, crashes between the entry and its snapshot, or comes back with an old disk, still shows an old token its own metrics.
+That was listed as a broken promise, and it is none. The promise is that the token gets nothing that was *decided after* its revocation. A controller applies
+the log in order, so one that does not know of the revocation knows of no later decision either. It can tell how far the others have come, and who leads, but not what they decided.
+Refusing named tokens without a quorum would blind the monitoring just when it matters. `test_revoked_tokens` asks a cut-off follower for all that it will tell.
+
+## A request that is held back
+
+Going through those calls showed a real leak. `GET /v1/certificates` asks the controller nothing, so its token was checked only with the request's head. A client could
+send the head, hold back the end of a chunked body until after the revocation, and then read which keys had been revoked since. Other reads had the same gap for a
+moment, where they use a cache or the history after the controller's reply. Now every answer to a call that has written nothing checks the token once it is made.

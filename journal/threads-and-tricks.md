@@ -74,6 +74,6 @@ on 32 cores were 44,300; 36,300; 22,100 before and 14,400; 19,100; 21,900 after.
 ## A fault in a call
 
 An exception in any of the API's threads ended the process, so one bad read stopped each controller that was asked. Those threads only read views.
-Such a call now gets 500, and a task that belongs to no call is logged and dropped. A failed `CHECK` still stops the process.
+Such a call now gets 503 `internal_error`. It was 500 at first, but clients of 0.2.0 know only 503 as "the outcome is unknown: retry with the same key". The tests fail on that reason, since a retry would hide it. And a task that belongs to no call is logged and dropped. A failed `CHECK` still stops the process.
 
 A search for copied lines and unused functions in `api/` and `server/` found none worth a change.

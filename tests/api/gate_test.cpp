@@ -44,6 +44,23 @@ TEST_F(NamedTokens, AreNotCalledWrongByAControllerThatCannotKnow) {
   EXPECT_EQ(status_of("GET /v1/ledger", "mistyped"), 401);
 }
 
+TEST_F(NamedTokens, GetNothingLaterByHoldingARequestBack) {
+  create(ledger::Role::read);
+  ASSERT_EQ(status_of("GET /v1/certificates", "hm_alice"), 200);
+  client_.send(
+      "GET /v1/certificates HTTP/1.1\r\nAuthorization: Bearer hm_alice\r\nExpect: 100-continue\r\n"
+      "Transfer-Encoding: chunked\r\n\r\n");
+  ASSERT_EQ(client_.read_head().status, 100);
+  service_.lag(ledger::Access{.revoked = {{std::string(64, 'a'), "later"}}});
+  Client other(server_);
+  other.request("GET", "/v1/ledger");
+  ASSERT_EQ(other.read_answer().status, 200);
+  client_.send("0\r\n\r\n");
+  const Answer answer = client_.read_answer();
+  EXPECT_EQ(answer.status, 401);
+  EXPECT_THAT(answer.body, testing::Not(testing::HasSubstr("later")));
+}
+
 TEST_F(NamedTokens, EndTheirStreamsWhenTheyAreRevoked) {
   create(ledger::Role::read);
   send("GET /v1/events", "hm_alice");

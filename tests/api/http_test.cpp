@@ -60,7 +60,7 @@ TEST_F(Http, AFaultInOneCallIsAnsweredAndStopsNothing) {
   client.request("DELETE", "/v1/chains/a");
   service.take_writes().at(0).done({});  // which lacks its result
   const Answer answer = client.read_answer();
-  EXPECT_EQ(answer.status, 500);
+  EXPECT_EQ(answer.status, 503);
   EXPECT_EQ(answer.json().at("reason"), "internal_error");
   client.request("GET", "/healthz");
   EXPECT_EQ(client.read_answer().status, 200);

@@ -165,6 +165,7 @@ class Cluster:
             connection.request(method, path, data, {"Authorization": f"Bearer {self.token}", **(headers or {})})
             response = connection.getresponse()
             raw = response.read()
+            assert response.status != 503 or b'"internal_error"' not in raw, raw  # a retry would hide it
             is_json = raw and "json" in response.getheader("Content-Type", "")
             return Reply(response.status, json.loads(raw) if is_json else raw, response.headers)
         finally:

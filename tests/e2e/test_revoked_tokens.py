@@ -52,6 +52,25 @@ class RevokedTokens(harness.TestCase):
         self.assertEqual(self.cluster.get("/v1/ledger")["chains"], [])
         self.assertNotIn("cordoned", json.dumps(self.cluster.get("/v1/cluster")))
 
+    def test_a_cut_off_follower_can_be_watched_and_tells_nothing_that_came_later(self):
+        old = self.create("old", "read")
+        wait_for(lambda: self.ask(old, "GET", "/v1/ledger") == 200, "the token to work")
+        self.fault("cut peers")
+        leader = self.cluster.leader()
+        self.assertEqual(self.cluster.request("DELETE", "/v1/tokens/old", None, leader).status, 200)
+        later = self.cluster.request("PUT", "/v1/chains/newcomer?wait=running", chain("newcomer"), leader)
+        self.assertEqual(later.status, 200)
+        key = {"name": "newcomer", "key_sha256": "1" * 64}
+        self.assertEqual(self.cluster.request("POST", "/v1/certificates/revoked", key, leader).status, 200)
+        for path in "/metrics", "/v1/certificates", "/v1/activity", "/v1/cluster":
+            answer = self.cluster.request("GET", path, None, self.follower, {"Authorization": "Bearer " + old})
+            self.assertEqual(answer.status, 200)
+            self.assertNotIn("newcomer", str(answer.body))
+        self.assertEqual(set(answer.body["chains"].values()), {0})
+        self.assertLess(answer.body["revision"], later.body["revision"])
+        self.fault("restore")
+        wait_for(lambda: self.ask(old, "GET", "/metrics") == 401, "the revocation")
+
     def test_a_controller_that_restarts_alone_knows_which_tokens_stand(self):
         old, new = self.create("old", "read"), self.create("new", "read")
         self.cluster.cli("token", "revoke", "old")

@@ -108,10 +108,12 @@ void Call::run(const Continuation& step) {
         {.reason = too_large ? Reason::too_large : Reason::bad_input, .message = error.what(), .field = error.field()});
   } catch (const std::exception& error) {
     log(Level::error, "call_failed", {{"method", request.method}, {"target", request.target}, {"cause", error.what()}});
-    answer({500, api::json([](Object& out) {
-              out.add("reason", "internal_error");
-              out.add("message", "this call failed for a fault in the controller, which its log names");
-            })});
+    http::Response response{503, api::json([](Object& out) {
+                              out.add("reason", "internal_error");
+                              out.add("message", "a fault in the controller, which its log names, ended this call");
+                            })};
+    response.headers.emplace_back("Retry-After", "1");
+    answer(std::move(response));
   }
 }
 
@@ -128,6 +130,8 @@ void Call::turn_away_revoked() {
   if (!has_written_) return refuse(Reason::unauthorized, "this token is revoked");
   refuse(Reason::timed_out, "this token was revoked during the call, so the outcome is unknown");
 }
+
+bool Call::has_lost_its_token() const { return !has_written_ && context.gate.is_revoked(caller); }
 
 void Call::ask_anyway(controller::Request question, OnReply then) {
   auto* write = std::get_if<controller::Write>(&question);
@@ -194,6 +198,7 @@ void Call::answer(std::string json, std::optional<Revision> etag) {
 }
 
 void Call::answer(http::Response response, std::optional<Revision> etag) {
+  if (response.status != 401 && has_lost_its_token()) return turn_away_revoked();
   fails_condition(response, etag);
   ++context.tally.answers.at(response.status);
   if (response.content_type == "application/json" && !response.body.empty()) response.body += '\n';
@@ -226,7 +231,7 @@ struct Call::Listing {
 
 void Call::answer_list(http::Response start, std::string_view key, std::size_t count, WriteItem write_item,
                        std::optional<Revision> etag) {
-  if (fails_condition(start, etag)) return answer(std::move(start));
+  if (has_lost_its_token() || fails_condition(start, etag)) return answer(std::move(start));
   start.body.pop_back();
   start.body += fmt::format(",\"{}\":[", key);
   const auto listing = std::make_shared<Listing>(Listing{count, std::move(write_item)});

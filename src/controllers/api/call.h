@@ -43,7 +43,7 @@ http::Response error_response(const Refusal& refusal, const Plant* plant = nullp
                               std::optional<Revision> revision = {});
 
 // One request, from its head to its answer. It moves on in steps, one at a time, each on the call's executor: the
-// one that its route's weight picks. A step that throws InputError answers with it, and any other with 500.
+// one that its route's weight picks. A step that throws InputError answers with it, and any other with 503.
 class Call : public std::enable_shared_from_this<Call> {
  public:
   using Continuation = std::function<void(Call&)>;
@@ -103,6 +103,8 @@ class Call : public std::enable_shared_from_this<Call> {
   void continue_list(const std::shared_ptr<Listing>& listing);
 
   void turn_away_revoked();
+  // A read may use what this controller has applied since the call began, so it asks this once its answer is made.
+  [[nodiscard]] bool has_lost_its_token() const;
 
   std::optional<boost::json::value> json_;
   bool has_written_ = false;

@@ -163,17 +163,18 @@ void ControllerHost::take_calls(Micros now) {
   }
 }
 
+// The tokens go first, so that a revoked one sees nothing later.
 void ControllerHost::publish(controller::Outbox& outbox) {
-  if (outbox.plant) {
-    const std::lock_guard lock(plant_mutex_);
-    outbox.garbage.push_back(std::exchange(plant_, outbox.plant));
-  }
   if (const ledger::Ledger* ledger = core_.ledger(); ledger != nullptr && ledger->tables().access != access_) {
     std::vector<std::string> revoked;
     for (const ledger::RevokedKey& key : ledger->tables().access->revoked) revoked.push_back(key.sha256);
     credentials_.revoke(revoked);
     const std::lock_guard lock(plant_mutex_);
     access_ = ledger->tables().access;
+  }
+  if (outbox.plant) {
+    const std::lock_guard lock(plant_mutex_);
+    outbox.garbage.push_back(std::exchange(plant_, outbox.plant));
   }
 }
 

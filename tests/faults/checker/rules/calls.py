@@ -21,6 +21,8 @@ def answers_are_well_formed(history):
             yield Violation("well formed", f"op {call['op']} was a good request, and got {code}: {reply}")
         elif code and code >= 400 and not (isinstance(reply, dict) and reply.get("reason") and reply.get("message")):
             yield Violation("well formed", f"op {call['op']} got {code} without a reason and a message")
+        elif code == 503 and reply["reason"] == "internal_error":
+            yield Violation("well formed", f"op {call['op']} was a good request, and got {code}: {reply}")
         elif code == 404 and "revision" not in reply:
             yield Violation("well formed", f"op {call['op']} got 404 without the ledger's revision")
 
