@@ -11,10 +11,6 @@ namespace {
 
 using protocol::Fate;
 
-// A model's first calls are often slow, and one bad frame is no verdict.
-constexpr Micros kLeastTrial = 500 * kMillisecond;
-constexpr std::int64_t kLeastFrames = 3;
-
 bool is_on_trial(const GrantTable::Entry* entry) {
   return entry != nullptr && entry->holding.tenure == Tenure::on_trial;
 }
@@ -50,8 +46,7 @@ std::optional<protocol::NoResult> Trials::ask(const GrantTable::Entry& entry, Mi
   Trial& trial = trials_[holding.id];
   if (now - std::exchange(trial.asked_us, now) > micros(timers::kOverdueAfter)) trial.began_us = now;
   const Micros lasted_us = now - std::max(trial.began_us, holding.from_us);
-  if (lasted_us < std::max(kLeastTrial, kLeastFrames * Cycles(spec).length_us()) + latest_deadline_us(spec))
-    return std::nullopt;
+  if (lasted_us < trial_us(spec)) return std::nullopt;
   return protocol::NoResult{spec.id, holding.id, describe(spec, trial.fate, trial.culprit)};
 }
 

@@ -128,6 +128,13 @@ std::int32_t latest_deadline_us(const Spec& spec) {
   return std::ranges::max(sinks_of(spec), {}, &Sink::deadline_us).deadline_us;
 }
 
+// A model's first calls are often slow, and one bad frame is no verdict.
+Micros trial_us(const Spec& spec) {
+  constexpr Micros kLeastTrial = 500 * kMillisecond;
+  constexpr std::int64_t kLeastFrames = 3;
+  return std::max(kLeastTrial, kLeastFrames * Cycles(spec).length_us()) + latest_deadline_us(spec);
+}
+
 Spec sooner_by(Spec spec, Micros us) {
   const auto advance = [&](std::int32_t& deadline_us) {
     if (deadline_us > 0) deadline_us = static_cast<std::int32_t>(std::max<Micros>(deadline_us - us, 1));

@@ -50,6 +50,8 @@ std::vector<Line> lines_of(const Spec& spec);
 
 // Of any sink.
 std::int32_t latest_deadline_us(const Spec& spec);
+// How long an attached chain's new spec has to give a good result.
+Micros trial_us(const Spec& spec);
 
 // The same chain, with every sink's deadline so much sooner. None falls below a microsecond.
 Spec sooner_by(Spec spec, Micros us);

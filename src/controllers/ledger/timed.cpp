@@ -294,19 +294,22 @@ void Ledger::switch_over(const ChainPtr& before) {
   const Timed& next = before->next();
   const Micros at_us = timed_instant(*before);
   Chain chain = *before;
-  // Real programs have a trial as in any other change, so the old spec is held until then.
-  const bool is_tried = next.spec && (*next.spec)->attached && before->state == State::running &&
-                        upcoming_works(tables_, *before) && needs_handover(tables_, *before, **next.spec);
+  // Real programs have a trial as in any other change. A spec that runs is held until then, also if a put is in line.
+  const bool is_tried = next.spec && (*next.spec)->attached && upcoming_works(tables_, *before) &&
+                        needs_handover(tables_, *before, **next.spec);
+  const bool waits = before->handover_us == 0 && before->duty;
+  const bool holds_old = is_tried && (before->state == State::running ||
+                                      (waits && Roster(tables_, *before, before->duty->generation).delivers()));
   chain.handover_us = is_tried ? std::optional(at_us) : std::nullopt;
   chain.awaits_source = false;
   for (Holding& holding : chain.grants) {
-    if (is_tried || before->is_upcoming(holding) || holding.grant->is_fallback() || holding.phase == Phase::installing)
+    if (holds_old || before->is_upcoming(holding) || holding.grant->is_fallback() || holding.phase == Phase::installing)
       continue;
     holding.stop_us = std::min(at_us, holding.phase == Phase::draining ? holding.stop_us : kNever);
     holding.phase = Phase::draining;
   }
   chain.timed.reset();
-  if (!is_tried) chain.duty.reset();
+  if (!holds_old) chain.duty.reset();
   chain.failed_change.reset();
   chain.trouble.reset();
   chain.displacement.reset();
