@@ -184,6 +184,16 @@ TEST_P(Graphs, AJoinNeedsAllOfItsInputs) {
   EXPECT_THAT(misses(), Each(about(30)));
 }
 
+// The sink's agent has heard of no instant, so it expects nothing.
+TEST_P(Graphs, AJoinThatLacksAnInputTellsTheSinkOfTheFramesThatCame) {
+  rig.fault(kCam, {.nodes = {"cam"}});
+  Install grant = install({}, kEdge1);
+  grant.holding.phase = Phase::active;
+  rig.send(grant);
+  rig.run(50 * kPeriod);
+  EXPECT_THAT(std::ranges::count(carriers.heard, Cause::lost, &Carriers::Heard::cause), about(GetParam() ? 49 : 0));
+}
+
 TEST_P(Graphs, ALostCameraOrDisplayStopsNothingThatCanSpareIt) {
   admit({.min_inputs = 1});
   silence(kCam, {.nodes = {"cam"}}, 30 * kPeriod);

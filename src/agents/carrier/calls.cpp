@@ -112,15 +112,15 @@ void Calls::inherit(const Flow& flow, const Moment& now) {
   }
 }
 
-// Two specs may share a stage's slots. Both have a frame for them if one of two cameras has heard late of the change.
-bool Calls::has_rival(const Key& key, const Window& window) const {
+// Specs of one phase may share a stage's slots. Both have a frame for them if a camera has heard late of the change.
+bool Calls::has_rival(const Key& key, Micros release_us, const Window& window) const {
   Key first = key;
   Key last = key;
   first.generation_or_bytes = 0;
   last.generation_or_bytes = UINT64_MAX;
   return std::any_of(by_key_.lower_bound(first), by_key_.upper_bound(last), [&](const auto& entry) {
     const Call& other = calls_.at(entry.second);
-    return other.start_us < window.due_us && window.start_us < other.due_us;
+    return other.release_us == release_us && other.start_us < window.due_us && window.start_us < other.due_us;
   });
 }
 
@@ -144,7 +144,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
     if (!instance.follows(last)) return;
     last = instance;
   }
-  if (!is_source && !by_key_.contains(key) && has_rival(key, window))
+  if (!is_source && !by_key_.contains(key) && has_rival(key, frame.release_us, window))
     return answered_.emplace_back(Answered{message}).message.drop(Fate::no_grant);
   const auto [known, is_new] = by_key_.try_emplace(key, tags_ + 1);
   if (!is_new) {
@@ -156,6 +156,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                                                                  : -kNever;
   calls_[++tags_] = {.key = key,
                      .program = program,
+                     .release_us = frame.release_us,
                      .taken_us = message.label.taken_us,
                      .start_us = window.start_us,
                      .due_us = window.due_us,

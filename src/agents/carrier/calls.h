@@ -91,6 +91,7 @@ class Calls {
   struct Call {
     Key key;
     attachment::Program program;
+    Micros release_us = 0;
     Micros taken_us = 0;
     Micros start_us = 0;
     Micros due_us = 0;
@@ -107,7 +108,7 @@ class Calls {
 
   void call(const Flow& flow, const attachment::Program& program, const Message& message,
             std::vector<attachment::Origin> origins, const Window& window, const Moment& now);
-  [[nodiscard]] bool has_rival(const Key& key, const Window& window) const;
+  [[nodiscard]] bool has_rival(const Key& key, Micros release_us, const Window& window) const;
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
   void answer(const Call& call, protocol::Frame frame);
   void note_run_time(const Call& call, Duration run_time);

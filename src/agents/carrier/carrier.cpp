@@ -29,6 +29,17 @@ Micros first_turn(const dataplane::Flows& flows, const Flow& flow) {
   return turn_us;
 }
 
+// A camera that hears late goes on past its instant. The slots that it shares are then the next camera's.
+bool is_of_former_camera(const Flow& flow, Micros release_us) {
+  const Holding& own = flow.holding;
+  return own.until_us != 0 && own.until_us <= release_us &&
+         std::ranges::any_of(flow.siblings->flows, [&](const Flow* other) {
+           const Holding& next = other->holding;
+           return next.from_us == own.until_us && !other->removed() &&
+                  std::ranges::count(sources_of(*next.spec), own.spec->source, &Source::node) == 0;
+         });
+}
+
 }  // namespace
 
 Carrier::Carrier(const Settings& settings, Host& host)
@@ -237,9 +248,23 @@ void Carrier::cross(const Flow& flow, Message message, Micros at_us) {
 }
 
 void Carrier::run(Arrive task) {
+  const Label label = task.message.label;
+  Flow* flow = flow_at_place(label.frame);
+  if (flow == nullptr) return;
   // If this host is late with a message that came in time, the lateness counts on the next hop.
-  if (Flow* flow = flow_at_place(task.message.label.frame))
-    forwarder_.arrive(*flow, std::move(task.message), task.at_us, now_);
+  forwarder_.arrive(*flow, std::move(task.message), task.at_us, now_);
+  for (const std::uint32_t hop : flow->places[label.frame.hop].next) {
+    const Frame frame = dataplane::on_hop(label.frame, hop);
+    if (flow->legs[hop].inputs > 1 && forwarder_.joins().waits(frame))
+      schedule(dataplane::turn_of(*flow, frame, slot_us()).until_us, GiveUp{{frame, label.taken_us}});
+  }
+}
+
+void Carrier::run(GiveUp task) {
+  Flow* flow = flow_at_hop(task.label.frame);
+  if (flow == nullptr || !forwarder_.joins().give_up(task.label.frame)) return;
+  task.label.frame.fate = Fate::lost;
+  pass_news(*flow, {task.label});
 }
 
 void Carrier::deliver(Flow& flow, Message message, const Moment& now) {
@@ -261,7 +286,8 @@ void Carrier::run(Depart task) {
   const Flow::Leg& leg = flow->legs[frame.hop];
   if (task.sent == 0) {
     // Its source has had the turn, so the sink is told.
-    if (leg.inputs == 0 && frame.release_us >= flow->stop_us) {
+    if (leg.inputs == 0 ? frame.release_us >= flow->stop_us
+                        : leg.shared != nullptr && is_of_former_camera(*flow, frame.release_us)) {
       task.message.drop(Fate::no_grant);
       return pass_news(*flow, std::move(task.message));
     }
@@ -288,7 +314,7 @@ void Carrier::run(Depart task) {
   const Micros due_us = leg.seat != nullptr ? start_us + leg.work * slot_us() : task.held.due_us;
   const Calls::Window window{start_us, due_us, task.until_us,
                              last_chance_for_all(*flow, task.held.frame, task.held.frame.hop + 1, slot_us())};
-  calls_.call_stage(*flow, std::move(task.message), forwarder_.take_inputs(task.held.frame), window, now_);
+  calls_.call_stage(*flow, std::move(task.message), forwarder_.joins().take(task.held.frame), window, now_);
 }
 
 void Carrier::share_crossing(const Flow& flow, Depart& task, bool has_own_slots) {

@@ -70,7 +70,11 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
     std::size_t sent = 0;  // pieces
     ParcelHead head;
   };
-  using Task = std::variant<CallSource, Arrive, Depart>;
+  // A join's slots have ended. If it still lacks an input, the sinks must hear of those that did come.
+  struct GiveUp {
+    Label label;
+  };
+  using Task = std::variant<CallSource, Arrive, Depart, GiveUp>;
 
   struct Traffic {
     std::uint32_t parcels_sent = 0;
@@ -100,6 +104,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void run(CallSource task);
   void run(Arrive task);
   void run(Depart task);
+  void run(GiveUp task);
 
   // Null unless the place, or the hop, that the frame names is here and works.
   Flow* flow_at_place(const protocol::Frame& frame);

@@ -80,8 +80,8 @@ class Forwarder {
     return Passage::dropped;
   }
 
-  // Of a real frame that holds its slots on a join: the messages that have come, each with its place.
-  std::vector<Message> take_inputs(const protocol::Frame& frame) { return joins_.take(frame); }
+  // A real frame takes its inputs from these.
+  Joins<Message>& joins() { return joins_; }
 
   // As Dataplane's calls of the same names.
   void switch_over(GrantId grant, const protocol::Defect& defect, bool avoids_far_node, const Moment& now) {

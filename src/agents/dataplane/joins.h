@@ -54,6 +54,18 @@ class Joins {
     return messages;
   }
 
+  // Whether the hop that the frame names has some of its inputs, and waits for more.
+  [[nodiscard]] bool waits(const protocol::Frame& frame) const {
+    const auto found = open_.find({frame.grant, frame.hop, frame.release_us});
+    return found != open_.end() && !found->second.is_decided;
+  }
+  // Its slots are over. False if it no longer waited.
+  bool give_up(const protocol::Frame& frame) {
+    if (!waits(frame)) return false;
+    take(frame);
+    return open_.at({frame.grant, frame.hop, frame.release_us}).is_decided = true;
+  }
+
   // `test` gets a grant, its hop, and the time until which its inputs were to be kept.
   template <class Test>
   void forget_if(Test test) {
