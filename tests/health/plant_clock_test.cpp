@@ -99,6 +99,13 @@ TEST(PlantClock, AFollowerGoesByTheLeaderAloneAndAnAnswerThatWasHeldUpChangesNot
   EXPECT_EQ(clock.read(kStart), kTrue);
 }
 
+TEST(PlantClock, AFollowerWhoseClockHasJumpedComesBackToTheLeadersTimeAndNotToItsMargin) {
+  PlantClock clock;
+  clock.hear({micros(kStart), micros(kTrue), 20'000}, TimeSource::controller, true, kStart);
+  clock.hear({micros(kStart + 3s), micros(kTrue + 1s), 20'000}, TimeSource::controller, true, kStart + 3s);
+  EXPECT_EQ(clock.read(kStart + 3s), kTrue + 1s);
+}
+
 TEST(PlantClock, AFirstAnswerThatWasHeldUpIsIgnoredOrMendedByTheNext) {
   PlantClock clock;
   clock.hear({micros(kStart), micros(kTrue)}, TimeSource::controller, true, kStart + 1s);

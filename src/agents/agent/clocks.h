@@ -23,19 +23,14 @@ class PlantClock {
 
   // Returns whether a clock that was known has stepped.
   bool correct(const protocol::Clock& clock, Micros local) {
-    Micros offset = protocol::corrected_offset(offset_, clock, local);
+    const Micros offset = protocol::followed_offset(offset_, clock, local);
     const bool stepped = offset_ && std::abs(offset - *offset_) > kStep;
-    // A clock that has jumped gets no benefit of the controller's doubt.
-    if (offset_ && *offset_ - offset > kMostDrift)
-      offset = protocol::corrected_offset(offset_, {clock.echo_local_us, clock.plant_us}, local);
     if (stepped || !offset_) latest_ = local + offset;
     offset_ = offset;
     return stepped;
   }
 
  private:
-  static constexpr Micros kMostDrift = kMillisecond;  // between two answers
-
   std::optional<Micros> offset_;
   Micros latest_ = 0;
 };

@@ -32,4 +32,12 @@ inline Micros corrected_offset(std::optional<Micros> offset, const Clock& clock,
   return std::clamp(offset.value_or(least), least, most);
 }
 
+// The same, but a clock that has jumped ahead gets no benefit of the speaker's doubt.
+inline Micros followed_offset(std::optional<Micros> offset, const Clock& clock, Micros local_us) {
+  constexpr Micros kMostDrift = kMillisecond;  // between two answers
+  const Micros corrected = corrected_offset(offset, clock, local_us);
+  const bool has_jumped = offset && *offset - corrected > kMostDrift;
+  return has_jumped ? corrected_offset(offset, {clock.echo_local_us, clock.plant_us}, local_us) : corrected;
+}
+
 }  // namespace hollowmere::protocol

@@ -38,7 +38,7 @@ void PlantClock::hear(const protocol::Clock& clock, TimeSource source, bool from
   const bool is_better = source > source_ || round_trip < best_round_trip_ / 2;
   if (!from_leader && (source == TimeSource::log || !is_better)) return;
   best_round_trip_ = source > source_ ? round_trip : std::min(best_round_trip_, round_trip);
-  offset_us_ = protocol::corrected_offset(offset_us_, clock, micros(now));
+  offset_us_ = protocol::followed_offset(offset_us_, clock, micros(now));
   const bool is_outdated = source > source_ || most_offset_us_ < *offset_us_;
   most_offset_us_ = protocol::corrected_offset(is_outdated ? kNever : most_offset_us_, clock, micros(now));
   source_ = source;
