@@ -58,8 +58,17 @@ bool needs_handover(const Tables& tables, const Chain& before, const Spec& spec)
 
 Micros timed_instant(const Chain& chain) {
   const Micros at_us = chain.next().at.plant_us;
-  const bool has_turns = chain.spec->attached && chain.spec->rate && !chain.is_waiting() && chain.next().is_aligned;
-  return has_turns ? Cycles(*chain.spec).first_release(0, at_us) : at_us;
+  const Spec* spec = chain.spec.get();
+  // A spec that is in line may never have the source, and may come too late for the sources to follow another instant.
+  if (chain.handover_us == 0) {
+    const auto old = std::ranges::find_if(chain.grants, [&](const Holding& one) {
+      return one.generation != chain.generation && is_releasing(chain, one);
+    });
+    spec = old != chain.grants.end() ? old->spec.get() : nullptr;
+  }
+  const bool has_turns =
+      spec != nullptr && spec->attached && spec->rate && !chain.is_waiting() && chain.next().is_aligned;
+  return has_turns ? Cycles(*spec).first_release(0, at_us) : at_us;
 }
 
 bool is_news(const Chain& chain, const Holding& holding, const Started& started) {
@@ -90,7 +99,8 @@ void begin_trial(const Tables& tables, Chain& chain) {
   const Spec& old_spec = old != chain.grants.end() ? *old->spec : *chain.spec;
   const bool hear_in_turn = has_other_source(old_spec, *chain.spec);
   // A join lacks the frames of a camera that hears late, so each gets the time to leave a controller that lags.
-  const bool hear_together = old != chain.grants.end() && !chain.spec->other_sources.empty();
+  const bool hear_together =
+      old != chain.grants.end() && (!chain.spec->other_sources.empty() || !old_spec.other_sources.empty());
   const Micros more_us = hear_together ? kLeastNotice - kTimeToHear : hear_in_turn ? kTimeToHear : 0;
   const Micros at_us = next_instant(tables, old_spec, *chain.spec, more_us);
   // A timed change that comes first supersedes it. One that has a trial itself needs a proven spec to go back to.
