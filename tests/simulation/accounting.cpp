@@ -79,8 +79,9 @@ class Accounting {
       };
       // For a source that cannot know it, a chain that has let go of its programs is as good as over.
       const auto has_let_go = [&](const Chain& chain) {
-        return from + kLongestWait < sent.at && !chain.spec->attached && chain.duty &&
-               chain.duty->generation == chain.generation &&
+        if (from + kLongestWait >= sent.at) return false;
+        if (chain.timed && !chain.next().spec && chain.next().at.plant_us <= sent.instance_us) return true;
+        return !chain.spec->attached && chain.duty && chain.duty->generation == chain.generation &&
                (chain.due_us != 0 ? chain.due_us : chain.duty->from_us) <= sent.instance_us;
       };
       const auto is_settled = [&](const Chain& chain) {
@@ -126,8 +127,11 @@ class Accounting {
       if (!chain.timed || !chain.next().spec || result.instance_us < chain.next().at.plant_us) return false;
       const Spec& spec = **chain.next().spec;
       const Micros turn_at = result.at - latest_deadline_us(spec) - result.period_us;
-      const auto is_out = [&](Micros at) { return breakdowns_.last_in_touch(spec.source, at) < at; };
-      return (is_out(turn_at) || is_out(result.at)) && leaves_trail(plant_, spec, result.node, result.trail);
+      const auto is_out = [&](const Source& source) {
+        return breakdowns_.last_in_touch(source.node, turn_at) < turn_at ||
+               breakdowns_.last_in_touch(source.node, result.at) < result.at;
+      };
+      return std::ranges::any_of(sources_of(spec), is_out) && leaves_trail(plant_, spec, result.node, result.trail);
     });
   }
 

@@ -93,6 +93,10 @@ void Machine::call(const Program& program, attachment::Turn turn) {
                     : is_source                                                  ? now + run_time
                                                                                  : take_lane(crew, run_time, latest);
   for (const attachment::Turn& each : batch) {
+    if (world_.traces_frames && !is_source) {
+      world_.trace("stage {} on {} is called for {} of {}: it needs {} us, and has {}", program.name, program.node,
+                   micros(each.instance.name), each.instance.chain, run_time, micros(each.finish_by) - now);
+    }
     const auto end = [&](Micros time, Cause cause, attachment::Buffer output = {}, std::optional<Duration> took = {}) {
       answers_.emplace(time, Answer{program, {each.tag, cause, std::move(output), took}});
     };
