@@ -87,6 +87,11 @@ bool takes_over(const Plant& plant, const Grant& twin, const Grant& fallback, Pa
   });
 }
 
+bool covers(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
+  return contains(fallback.covers, part) && common_hops(twin, fallback) >= fallback.kept_at &&
+         takes_over(plant, twin, fallback, part);
+}
+
 }  // namespace
 
 std::vector<PartIndex> parts_on(const Plant& plant, const Grant& grant) {
@@ -173,6 +178,10 @@ Micros gap_us(const Plant& plant, const Grant& twin, const Grant& fallback, Part
   return switch_over(plant, twin, fallback, part).gap_us;
 }
 
+bool stands_in(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
+  return fallback.wiring.empty() || !uses(plant, twin, part) || covers(plant, twin, fallback, part);
+}
+
 Exposure exposure_of(const Plant& plant, const Spec& spec, std::span<const Grant* const> grants) {
   Exposure exposure;
   const auto first = std::ranges::find_if_not(grants, &Grant::is_fallback);
@@ -184,8 +193,7 @@ Exposure exposure_of(const Plant& plant, const Spec& spec, std::span<const Grant
       if (twin->is_fallback() || !std::ranges::includes((*first)->without, twin->without)) continue;
       if (twin != *first && !uses(plant, *twin, part)) return std::optional<Micros>(0);
       for (const Grant* fallback : grants) {
-        if (contains(fallback->covers, part) && common_hops(*twin, *fallback) >= fallback->kept_at &&
-            takes_over(plant, *twin, *fallback, part))
+        if (covers(plant, *twin, *fallback, part))
           least = std::min(least.value_or(kNever), gap_us(plant, *twin, *fallback, part));
       }
     }

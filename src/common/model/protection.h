@@ -40,6 +40,10 @@ SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallb
 // The cycles that can be lost when the part fails and the fallback takes over from its twin, times the period.
 Micros gap_us(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part);
 
+// Whether the chain goes on when the fallback's part fails. A graph's fallback around a node lists the links into it,
+// but does not stand in for one of those alone if it needs a branch that would never hear of the failure.
+bool stands_in(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part);
+
 struct Exposure {
   std::vector<PartIndex> exposed;  // whose loss would stop the chain; ascending
   // Those that its protection names and the topology has a way around, and those whose loss would take longer than

@@ -178,11 +178,6 @@ class Protector {
     });
   }
 
-  // It does not if it needs a branch that would never hear of the failure.
-  [[nodiscard]] bool stands_in(const Grant& fallback, PartIndex part) const {
-    return !contains(exposure_of(plant_, spec_, std::array{&twin(), &fallback}).exposed, part);
-  }
-
   // Takes the way as late as loses no cycle, or else as late as the deadline and the room allow, down to `least`.
   bool take_latest(const Grant& way, PartIndex part, const Parts& covers, std::int32_t least) {
     const auto periods = [&](Micros us) { return static_cast<std::int32_t>(us / spec_.period_us); };
@@ -191,7 +186,7 @@ class Protector {
         time_allowed_us(spec_, std::ranges::max(sinks_of(spec_), {}, &Sink::deadline_us).deadline_us);
     const std::int32_t most = periods(allowed_us + way.release_us - Micros{last.first} * plant_.timing().slot_us);
     const Grant prompt = detours().as_fallback(way, covers, 0);
-    if (!is_line(spec_) && !stands_in(prompt, part)) return false;
+    if (!stands_in(plant_, twin(), prompt, part)) return false;
     const std::int32_t wanted = pays_for_short_gaps_ || !reuses_a_job(prompt) ? periods(gap_of(prompt)) : least;
     for (std::int32_t late = std::min(wanted, most); late >= std::min(least, wanted); --late) {
       if (take(detours().proven(detours().as_fallback(way, covers, late)))) return true;
