@@ -11,10 +11,10 @@
 #include <thread>
 #include <vector>
 
-#include "admission/plan_put.h"
 #include "format/read.h"
 #include "repair/rehearsal.h"
 #include "repair/what_if.h"
+#include "strategies/plan_put.h"
 
 namespace hollowmere {
 namespace {
@@ -66,7 +66,7 @@ int main(int count, char** arguments) {
   repair::Rehearsal rehearsal(ledger::genesis(plant, 1, true), progress);
   for (const Event& event : format::load_scenario(arguments[2], *plant)) {
     if (event.op == Event::Op::put)
-      rehearsal.apply({admission::plan_put(rehearsal.ledger(), rehearsal.planner(), event.chain)});
+      rehearsal.apply({lab::plan_put(rehearsal.ledger(), rehearsal.planner(), event.chain)});
   }
   return fail_each_part(rehearsal.ledger(), count > 3 ? std::stoi(arguments[3]) : 1);
 }

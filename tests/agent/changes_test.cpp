@@ -10,12 +10,12 @@
 #include <map>
 #include <random>
 
-#include "admission/plan_put.h"
 #include "base/codec.h"
 #include "carriers.h"
 #include "feed/outlet.h"
 #include "job_pool/mirror.h"
 #include "ledger/handover.h"
+#include "strategies/plan_put.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -65,14 +65,13 @@ class Changes : public testing::Test {
       attach(spec.sink, ProgramRole::sink, spec.id);
     }
     planner::Planner planner = job_pool::planner_for(ledger.tables());
-    const ledger::Outcome outcome =
-        ledger.apply({admission::plan_put(ledger, planner, std::make_shared<const Spec>(spec))});
+    const ledger::Outcome outcome = ledger.apply({lab::plan_put(ledger, planner, std::make_shared<const Spec>(spec))});
     return !outcome.again && !outcome.refusal;
   }
 
   void put_at(const Spec& spec, Micros at_us) {
     planner::Planner planner = job_pool::planner_for(ledger.tables());
-    ledger::Decide decide = admission::plan_put(ledger, planner, std::make_shared<const Spec>(spec));
+    ledger::Decide decide = lab::plan_put(ledger, planner, std::make_shared<const Spec>(spec));
     decide.at = {at_us, at_us};
     ASSERT_FALSE(ledger.apply({decide}).refusal);
   }

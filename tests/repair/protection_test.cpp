@@ -1,10 +1,10 @@
 #include <gmock/gmock.h>
 
-#include "admission/plan_put.h"
 #include "admission/plant_change.h"
 #include "analysis/suggested.h"
 #include "fixture.h"
 #include "repair/what_if.h"
+#include "strategies/plan_put.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -166,7 +166,7 @@ TEST_F(Protected, AStatusPromisesNoProtectionThatTheSpecStillRunningLacks) {
   spec.protection = Protection::edge;
   spec.stages[0].on = {kEdgeB, kEdgeC};
   planner::Planner planner = job_pool::planner_for(ledger.tables());
-  leader.apply({admission::plan_put(ledger, planner, share(spec))});
+  leader.apply({lab::plan_put(ledger, planner, share(spec))});
   EXPECT_TRUE(lacks("c"));
   EXPECT_THAT(ledger.find("c")->exposed, ::testing::Contains(node_part(kEdgeA)));
   start("c");
@@ -222,7 +222,7 @@ TEST_F(Protected, AChainIsProtectedAnewWhenThePlantGainsAWayAround) {
   Spec spec = chain_spec("c", 1'000);
   spec.protection = Protection::full;
   planner::Planner planner = job_pool::planner_for(ledger.tables());
-  leader.apply({admission::plan_put(ledger, planner, share(spec))});
+  leader.apply({lab::plan_put(ledger, planner, share(spec))});
   start("c");
   const auto is_exposed = [&] {
     return std::ranges::count(ledger.find("c")->exposed, link_part(link_to(kCamera))) > 0;
@@ -249,7 +249,7 @@ TEST_F(Protected, AnEditThatGivesUpProtectionNoLongerWaitsForAFallback) {
   Spec spec = chain_spec("c");
   spec.protection = Protection::edge;
   planner::Planner planner = job_pool::planner_for(ledger.tables());
-  leader.apply({admission::plan_put(ledger, planner, share(spec))});
+  leader.apply({lab::plan_put(ledger, planner, share(spec))});
   leader.apply({Started{"c", ledger.find("c")->grants.front().id, 0}});
   ASSERT_EQ(state("c"), State::admitted);
   const Put edit{.spec = share(chain_spec("c")), .keeps = present_grants(*ledger.find("c"))};

@@ -5,11 +5,11 @@
 #include <set>
 #include <thread>
 
-#include "admission/plan_put.h"
 #include "analysis/survival.h"
 #include "repair/connectivity.h"
 #include "repair/rehearsal.h"
 #include "repair/what_if.h"
+#include "strategies/plan_put.h"
 #include "workload/generate.h"
 
 namespace hollowmere::repair {
@@ -34,7 +34,7 @@ ledger::Tables full_plant(const std::string& topology) {
     if (index % 5 == 0) spec.protection = index % 2 == 0 ? Protection::full : Protection::edge;
     spec.standby = index % 15 == 1;
     spec.stages.front().startup_us = index % 7 == 0 ? kSecond : 0;
-    rehearsal.apply({admission::plan_put(rehearsal.ledger(), rehearsal.planner(), std::make_shared<const Spec>(spec))});
+    rehearsal.apply({lab::plan_put(rehearsal.ledger(), rehearsal.planner(), std::make_shared<const Spec>(spec))});
   }
   return scratch_copy(rehearsal.ledger().tables(), true);
 }

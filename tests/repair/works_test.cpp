@@ -1,9 +1,9 @@
 #include <set>
 
-#include "admission/plan_put.h"
 #include "fixture.h"
 #include "repair/rehearsal.h"
 #include "repair/what_if.h"
+#include "strategies/plan_put.h"
 #include "workload/generate.h"
 
 namespace hollowmere::repair {
@@ -14,7 +14,7 @@ class Works {
  public:
   explicit Works(int chains) : workload_(workload::generate({.edge_nodes = 120, .chains = chains, .seconds = 0})) {
     for (const Event& event : workload_.scenario)
-      rehearsal_.apply({admission::plan_put(rehearsal_.ledger(), rehearsal_.planner(), event.chain)});
+      rehearsal_.apply({lab::plan_put(rehearsal_.ledger(), rehearsal_.planner(), event.chain)});
   }
 
   [[nodiscard]] const Tables& tables() const { return rehearsal_.ledger().tables(); }
@@ -83,7 +83,7 @@ TEST(RoomyWorks, OnlyARequestThatCompetesWithDisplacedChainsWaits) {
                    return ledger.plant().nodes()[chain->spec->source].id.starts_with(zone);
                  }))->spec;
     spec.id = "new-in-" + zone;
-    return ledger.apply({admission::plan_put(ledger, planner, share(spec))});
+    return ledger.apply({lab::plan_put(ledger, planner, share(spec))});
   };
   EXPECT_TRUE(ask_like_one_in("a0").waits);
   EXPECT_EQ(ask_like_one_in("a2").statuses.size(), 1U);

@@ -96,7 +96,6 @@ class CostModel {
   [[nodiscard]] bool may_join_a_batch() const {
     return takes_seat_ && (bookings_.borrowing() != nullptr || bookings_.open_batches().any(program_));
   }
-  [[nodiscard]] bool has_ladders() const { return savable_ > 0; }
   // The slots that a way is likely to take with the richest ladder.
   [[nodiscard]] float least_time(const PathCost& path) const {
     return path.fixed + path.spread - 0.9F * savable_ * (path.spread - path.widest);
