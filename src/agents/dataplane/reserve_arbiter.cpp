@@ -1,14 +1,11 @@
 #include "dataplane/reserve_arbiter.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <algorithm>
 #include <cstdlib>
 #include <numeric>
 #include <ranges>
 #include <span>
 
-#include "model/pattern.h"
-#include "model/sharing.h"
 #include "model/timers.h"
 
 namespace hollowmere::dataplane {
@@ -19,88 +16,18 @@ constexpr std::int32_t kStretch = 4;          // slots
 constexpr Micros kConfirmed = 128;
 constexpr Micros kAvoidsFarNode = 64;
 
-bool is_booked(const Flow& flow) { return !flow.is_fallback && !flow.removed(); }
-
-// The flow's runs on the resource other than seats, less what its chain's grants hold there. Of two grants, the earlier
-// holds the slot.
-std::vector<ReserveArbiter::Need> needs_on(ResourceIndex resource, const Flow& flow) {
-  const std::vector<Flow*>& siblings = flow.siblings->flows;
-  std::vector<const Grant*> others;
-  const bool shares =
-      flow.is_fallback || std::ranges::any_of(flow.legs, [](const Flow::Leg& leg) { return leg.shared != nullptr; });
-  for (const Flow* other : siblings) {
-    if (shares && is_booked(*other) && (flow.is_fallback || other->holding.id < flow.holding.id))
-      others.push_back(&other->grant());
-  }
-  const auto source_of = [&](const Grant& grant) {
-    return (*std::ranges::find(siblings, &grant, [](const Flow* one) { return &one->grant(); }))->path.front();
-  };
-  std::vector<ReserveArbiter::Need> needs;
-  const auto add = [&](const Hop& hop, std::span<const Run> runs) {
-    if (hop.resource != resource || hop.seats > 0) return;
-    const Message message = flow.places[&hop - flow.grant().hops.data() + 1].message;
-    for (const Run& run : runs) {
-      std::int32_t instance = 0;
-      for_each_in_pattern(flow.rate, {&run, 1}, [&](const Run& own) { needs.push_back({own, message, instance++}); });
-    }
-  };
-  if (!others.empty()) {
-    Sharing(source_of).for_each_beyond(flow.grant(), others, add);
-  } else {
-    for (const Hop& hop : flow.grant().hops) add(hop, hop.runs);
-  }
-  return needs;
-}
-
-// The seats on that resource of a chain's grants, or what its fallback needs besides.
-std::vector<TakenSeat> seats_on(ResourceIndex resource, const Flow& flow, const Timing& timing) {
-  if (is_link_resource(resource)) return {};
-  std::vector<const Grant*> grants;
-  for (const Flow* other : flow.siblings->flows) {
-    if (is_booked(*other) || other == &flow) grants.push_back(&other->grant());
-  }
-  std::vector<TakenSeat> seats = seats_taken_by(grants, timing.slot_us);
-  const PartIndex part = flow.is_fallback ? flow.grant().covers.front() : kGranted;
-  std::erase_if(seats,
-                [&](const TakenSeat& seat) { return node_resource(seat.node) != resource || seat.part != part; });
-  return seats;
-}
-
-// Summed over all instances. `slot` counts from the start of plant time.
-std::int64_t amount_in(std::span<const Run> runs, std::int64_t period, std::int64_t slot) {
-  std::int64_t amount = 0;
-  for (const Run& run : runs) {
-    amount += run.amount *
-              (ceil_div(std::int64_t{run.first} + run.count - slot, period) - ceil_div(run.first - slot, period));
-  }
-  return amount;
-}
-
-std::int32_t period_of(const Flow& flow, const Timing& timing) {
-  return std::max(1, pattern_slots(flow.grant(), timing.slot_us));
-}
-
 std::int64_t capacity_of(const Flow::Leg& leg, Micros at_us) {
   return leg.is_link ? leg.port->capacity_at(at_us) : leg.node->spec.lanes;
 }
 
 std::int64_t modulo(std::int64_t slot, std::int64_t period) { return (slot % period + period) % period; }
 
-// Calls `take` with each slot of the hyperperiod that an instance of the run falls on.
-void for_each_slot(const Run& run, std::int64_t period, std::int64_t hyperperiod, auto take) {
-  for (std::int64_t own = run.first; own < std::int64_t{run.first} + run.count; ++own) {
-    for (std::int64_t slot = modulo(own, period); slot < hyperperiod; slot += period) take(slot);
-  }
-}
-
 // Ascending. All of them, if its instances are not evenly spaced within each hyperperiod.
-std::vector<std::int64_t> stretches_of(const Flow& flow, ResourceIndex resource, std::int32_t period,
-                                       std::int32_t hyperperiod) {
-  std::vector<bool> is_met(ceil_div(hyperperiod, kStretch), static_cast<bool>(flow.rate) || hyperperiod % period != 0);
-  for (const Hop& hop : flow.grant().hops) {
-    for (const Run& run : hop.resource == resource ? std::span<const Run>(hop.runs) : std::span<const Run>())
-      for_each_slot(run, period, hyperperiod, [&](std::int64_t slot) { is_met[slot / kStretch] = true; });
-  }
+std::vector<std::int64_t> stretches_of(const Flow& flow, std::span<const Draw> budget, std::int32_t hyperperiod) {
+  const auto is_uneven = [&](const Draw& draw) { return hyperperiod % draw.period != 0; };
+  std::vector<bool> is_met(ceil_div(hyperperiod, kStretch), flow.rate || std::ranges::any_of(budget, is_uneven));
+  for (const Draw& draw : budget)
+    for_each_slot(draw, hyperperiod, [&](std::uint32_t slot) { is_met[slot / kStretch] = true; });
   std::vector<std::int64_t> stretches(is_met.size());
   std::iota(stretches.begin(), stretches.end(), 0);
   std::erase_if(stretches, [&](std::int64_t stretch) { return !is_met[stretch]; });
@@ -108,65 +35,6 @@ std::vector<std::int64_t> stretches_of(const Flow& flow, ResourceIndex resource,
 }
 
 }  // namespace
-
-// What some fallbacks need of one slot together.
-class ReserveArbiter::Demand {
- public:
-  Demand(const Batches& granted, std::int64_t slot) : granted_(granted), slot_(slot) {}
-
-  // Returns how much more that is with this one.
-  std::int64_t add(const Claim& claim) {
-    std::int64_t more = 0;
-    for (const Need& need : claim.need) {
-      const Run& run = need.run;
-      std::int64_t start = run.first + (ceil_div(slot_ + 1 - run.first, claim.period) - 1) * claim.period;
-      for (; start + run.count > slot_; start -= claim.period)
-        more += send({claim.siblings, need.message, start - run.first + need.instance}, run.amount);
-    }
-    for (const TakenSeat& taken : claim.seats) {
-      std::int64_t start = taken.first + (ceil_div(slot_ + 1 - taken.first, taken.period) - 1) * taken.period;
-      for (; start + taken.seat->lengths.back() > slot_; start -= taken.period)
-        more += seat({claim.siblings, &taken, start});
-    }
-    return more;
-  }
-
- private:
-  // The fallbacks of one chain carry each message of an instance once between them.
-  using Sent = std::tuple<const Siblings*, Message, std::int64_t>;
-
-  std::int64_t send(const Sent& one, std::int64_t amount) {
-    auto* known = std::ranges::find(sent_, one, &std::pair<Sent, std::int64_t>::first);
-    if (known == sent_.end()) known = &sent_.emplace_back(one, 0);
-    const std::int64_t more = std::max<std::int64_t>(0, amount - known->second);
-    known->second += more;
-    return more;
-  }
-
-  struct Seated {
-    const Siblings* siblings;
-    const TakenSeat* taken;
-    std::int64_t start;
-  };
-
-  std::int64_t seat(const Seated& one) {
-    const Seat& kind = *one.taken->seat;
-    const Batch* batch = one.start < 0 ? nullptr : granted_.find(kind.program, one.start, kind.lengths);
-    std::int32_t frames = batch == nullptr ? 0 : batch->frames;
-    for (const auto& [siblings, taken, start] : seated_) {
-      if (start != one.start || taken->seat->program != kind.program || taken->seat->lengths != kind.lengths) continue;
-      if (siblings == one.siblings && taken->stage == one.taken->stage) return 0;
-      ++frames;
-    }
-    seated_.push_back(one);
-    return amount_in(lanes_added(kind.lengths, frames, frames + 1), kind.lengths.back(), slot_ - one.start);
-  }
-
-  const Batches& granted_;
-  std::int64_t slot_;
-  absl::InlinedVector<std::pair<Sent, std::int64_t>, 8> sent_;  // with their amounts
-  absl::InlinedVector<Seated, 8> seated_;
-};
 
 // A silent link may be a dead node. Then the reserve is meant for the fallbacks that avoid that node, and the others
 // are of no use.
@@ -195,34 +63,32 @@ ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow
   resource.by_stretch.resize(ceil_div(hyperperiod(), kStretch));
   if (is_new) {
     Claim& claim = found->second;
-    claim.period = period_of(fallback, timing_);
     for (const Hop& hop : fallback.grant().hops) {
-      if (hop.resource == index)
-        for_each_in_pattern(fallback.rate, hop.runs, [&](const Run& run) { claim.budget.push_back(run); });
+      if (hop.resource != index) continue;
+      for_each_draw(fallback.grant(), timing_.slot_us, index, hop.runs,
+                    [&](const Draw& draw, std::int32_t /*instance*/) { claim.budget.push_back(draw); });
     }
     add_budget(resource, claim);
-    for (const std::int64_t stretch : stretches_of(fallback, index, claim.period, hyperperiod()))
+    for (const std::int64_t stretch : stretches_of(fallback, claim.budget, hyperperiod()))
       resource.by_stretch[stretch].push_back(&claim);
   }
   return found->second;
 }
 
 void ReserveArbiter::add_budget(Resource& resource, const Claim& claim) const {
-  // Instances that are not evenly spaced within each hyperperiod may fall on any slot.
-  const std::int64_t period = std::gcd(claim.period, hyperperiod());
-  for (const Run& run : claim.budget)
-    for_each_slot(run, period, hyperperiod(), [&](std::int64_t slot) { resource.claimed[slot] += run.amount; });
+  for (Draw draw : claim.budget) {
+    // Instances that are not evenly spaced within each hyperperiod may fall on any slot.
+    draw.period = std::gcd(draw.period, hyperperiod());
+    add_draw(draw, 1, std::span(resource.claimed));
+  }
 }
 
 // A need changes with the chain's other grants, as when its slots have become a grant.
 void ReserveArbiter::update(Claim& claim, ResourceIndex index) {
   if (std::exchange(claim.version, flows_.version()) == flows_.version()) return;
   const Flow* flow = flows_.find(claim.grant);
-  claim.need = flow == nullptr ? std::vector<Need>() : needs_on(index, *flow);
-  claim.seats = flow == nullptr ? std::vector<TakenSeat>() : seats_on(index, *flow, timing_);
-  if (flow == nullptr) return;
-  claim.siblings = flow->siblings.get();
-  claim.priority = flow->holding.spec->priority;
+  claim.need = flow == nullptr ? Footprint() : footprint_on(index, *flow, timing_);
+  if (flow != nullptr) claim.priority = flow->holding.spec->priority;
 }
 
 void ReserveArbiter::claim(const Flow& fallback, const Flow::Held& held) {
@@ -255,28 +121,14 @@ const std::vector<std::int64_t>& ReserveArbiter::booked_on(ResourceIndex index) 
   Resource& resource = resources_[index];
   if (!resource.booked.empty()) return resource.booked;
   resource.booked.resize(hyperperiod());
-  const auto book = [&](std::span<const Run> runs, std::int64_t period, std::int32_t shift) {
-    for (Run run : runs) {
-      run.first += shift;
-      for_each_slot(run, period, hyperperiod(), [&](std::int64_t slot) { resource.booked[slot] += run.amount; });
-    }
-  };
-  resource.batches = {};
-  absl::flat_hash_set<const Siblings*> seated;
-  for (const Flow* flow : resource.grants) {
-    for (const Need& need : needs_on(index, *flow)) book({&need.run, 1}, period_of(*flow, timing_), 0);
-    if (flow->grant().seats.empty() || !seated.insert(flow->siblings.get()).second) continue;
-    Batches::Change unused;
-    for (const TakenSeat& seat : seats_on(index, *flow, timing_)) resource.batches.take(seat, 1, unused);
-  }
-  for (const Batch& batch : resource.batches.all())
-    book(lanes_added(batch.lengths, 0, batch.frames), resource.batches.slots(), batch.first);
+  resource.batches = book_grants(index, resource.grants, timing_, resource.booked);
   return resource.booked;
 }
 
 bool ReserveArbiter::Claim::meets(Slots slots) const {
-  return std::ranges::any_of(budget, [&](const Run& run) {
-    return ceil_div(slots.first + 1 - run.first - run.count, period) < ceil_div(slots.end - run.first, period);
+  return std::ranges::any_of(budget, [&](const Draw& draw) {
+    return ceil_div(slots.first + 1 - draw.first - draw.count, draw.period) <
+           ceil_div(slots.end - draw.first, draw.period);
   });
 }
 
@@ -339,17 +191,18 @@ bool ReserveArbiter::wins(Claim& own, const Flow::Leg& leg, ResourceIndex index,
   bool is_taken = false;
   for (std::int64_t slot = wanted.first; slot < wanted.end && !own.outranked; ++slot) {
     Demand demand(resource.batches, slot);
-    const std::int64_t need = demand.add(own);
+    const std::int64_t need = demand.add(own.need);
     // A frame with a seat may lengthen its batch anywhere, depending on who else comes.
-    if (need == 0 && (leg.seat == nullptr || own.seats.empty())) continue;
+    if (need == 0 && (leg.seat == nullptr || own.need.seats.empty())) continue;
     const std::int64_t capacity = capacity_of(leg, slot * timing_.slot_us);
     std::int64_t room = capacity - booked[static_cast<std::uint64_t>(slot) % booked.size()] - need;
     for (const Rival& rival : rivals)
-      room -= slot * timing_.slot_us < rival.first_until_us ? demand.add(*rival.claim) : 0;
+      room -= slot * timing_.slot_us < rival.first_until_us ? demand.add(rival.claim->need) : 0;
     // Frames are served at ticks, and not in the order of their slots, so a lower rank may have been here first.
     const auto has_slot = [&](const Slots& used) { return used.first <= slot && slot < used.end; };
     std::int64_t taken = 0;
-    for (const Rival& rival : rivals) taken += std::ranges::any_of(rival.used, has_slot) ? demand.add(*rival.claim) : 0;
+    for (const Rival& rival : rivals)
+      taken += std::ranges::any_of(rival.used, has_slot) ? demand.add(rival.claim->need) : 0;
     own.outranked = room < 0;
     is_taken |= room < taken;
   }

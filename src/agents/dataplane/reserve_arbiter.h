@@ -7,9 +7,8 @@
 #include <tuple>
 #include <vector>
 
-#include "dataplane/flows.h"
+#include "dataplane/demand.h"
 #include "dataplane/frame_slots.h"
-#include "model/seats.h"
 
 namespace hollowmere::dataplane {
 
@@ -28,13 +27,6 @@ class ReserveArbiter {
   // Whether the frame that was just refused lost to a higher rank, and not to a lower one that came first.
   [[nodiscard]] bool is_outranked(const Flow& fallback, const Flow::Held& held);
 
-  // Slots in which one message of one instance passes.
-  struct Need {
-    Run run;
-    Message message = Message::none;
-    std::int32_t instance = 0;  // of a frame rate's pattern
-  };
-
  private:
   struct Slots {
     std::int64_t first = 0;
@@ -48,21 +40,17 @@ class ReserveArbiter {
     [[nodiscard]] auto rank() const { return std::tuple(urgency, priority, -since_us, grant); }
 
     GrantId grant = 0;
-    const Siblings* siblings = nullptr;  // only to compare
     std::uint8_t urgency = 0;
     bool outranked = false;  // at its last frame
     std::int32_t priority = 0;
-    std::int32_t period = 0;  // in slots
     Micros since_us = 0;
     Micros until_us = 0;
-    std::vector<Run> budget;    // all that its fallback has here
+    std::vector<Draw> budget;   // all that its fallback has here
     std::vector<Slots> used;    // by its recent frames, which need only a part of its budget
     std::uint64_t search = 0;   // the last that has found it
     std::uint64_t version = 0;  // of the flows, for `need`
-    std::vector<Need> need;     // these two beyond its own chain's grants
-    std::vector<TakenSeat> seats;
+    Footprint need;
   };
-  class Demand;
 
   struct Resource {
     std::vector<const Flow*> grants;

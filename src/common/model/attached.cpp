@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "model/pattern.h"
+#include "model/draw.h"
 #include "model/remnant.h"
 #include "model/walk.h"
 
@@ -83,16 +83,12 @@ void AttachedPrograms::set(const AttachedProgram& program) {
 std::vector<std::int32_t> calls_of(const Grant& grant, const Timing& timing, NodeIndex node, ProgramKey program) {
   std::vector<std::int32_t> calls(timing.slots());
   if (!grant.attached) return calls;
-  const std::int32_t period = pattern_slots(grant, timing.slot_us);
   auto use = grant.programs.begin();
   for (const WalkedHop& job : jobs_of(grant)) {
     if (use == grant.programs.end()) break;
     if (const ProgramUse& here = *use++; here.node != node || here.program != program || job.hop->seats > 0) continue;
-    for_each_in_pattern(grant.rate, job.hop->runs, [&](const Run& run) {
-      for (std::int64_t start = run.first % period; start < std::ssize(calls); start += period) {
-        for (std::int64_t slot = start; slot < start + run.count; ++slot) calls[slot % std::ssize(calls)] += run.amount;
-      }
-    });
+    for_each_draw(grant, timing.slot_us, job.resource, job.runs(),
+                  [&](const Draw& draw, std::int32_t /*instance*/) { add_draw(draw, 1, std::span(calls)); });
   }
   return calls;
 }

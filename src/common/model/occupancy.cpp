@@ -6,16 +6,9 @@
 #include <utility>
 
 #include "base/check.h"
-#include "model/pattern.h"
-#include "model/sharing.h"
 
 namespace hollowmere {
 namespace {
-
-// The draw's period divides the row's length.
-void add_draw(const Draw& draw, std::int32_t sign, std::span<std::int32_t> row) {
-  for_each_slot(draw, row.size(), [&](std::int32_t slot) { row[slot] += sign * draw.amount; });
-}
 
 absl::InlinedVector<const Grant*, 8> pointers_to(std::span<const GrantPtr> grants) {
   absl::InlinedVector<const Grant*, 8> pointers;
@@ -39,7 +32,7 @@ bool Occupancy::book(const GrantPtr& grant) {
   bool within = true;
   if (grant->chain == kNoChain) {
     CHECK(!grant->is_fallback() && grant->seats.empty());
-    within = add(grant->hops, *grant, 1);
+    within = add_beside(*grant, {}, 1);
   } else {
     auto& booked = by_chain_[grant->chain];
     const std::vector<Draw> before = present_draws(grant->chain, booked);
@@ -72,7 +65,7 @@ void Occupancy::release(const Grant& grant) {
     if (chains.empty()) callers_.erase({use.node, use.program});
   }
   if (grant.chain == kNoChain) {
-    add(grant.hops, grant, -1);
+    add_beside(grant, {}, -1);
     return;
   }
   const auto chain = by_chain_.find(grant.chain);
@@ -118,13 +111,11 @@ void Occupancy::take_seat(const TakenSeat& seat, std::int32_t sign) {
   Batches& batches = batches_[seat.node];
   Batches::Change change;
   batches.take(seat, sign, change);
-  Row& row = rows_[node_resource(seat.node)];
-  row.make_room_for(batches.slots());
+  const std::span<std::int32_t> row = rows_[node_resource(seat.node)].make_room_for(batches.slots());
   if (batches.all().empty()) batches_.erase(seat.node);
   const auto book_granted = [&](std::vector<Draw>& draws, std::int32_t way) {
     std::ranges::sort(draws);
-    for (; !draws.empty() && draws.back().part == kGranted; draws.pop_back())
-      add_draw(draws.back(), way, {row.amounts.get(), static_cast<std::size_t>(row.slots)});
+    for (; !draws.empty() && draws.back().part == kGranted; draws.pop_back()) add_draw(draws.back(), way, row);
   };
   book_granted(change.added, 1);
   book_granted(change.removed, -1);
@@ -161,21 +152,20 @@ void Occupancy::change_reserve(std::span<const Draw> draws, bool adds) {
 }
 
 bool Occupancy::is_within(const Grant& grant) const {
-  const std::int32_t period = pattern_slots(grant, plant_->timing().slot_us);
-  bool within = true;
-  for (const Hop& hop : grant.hops) {
-    const Row& row = rows_[hop.resource];
-    for_each_in_pattern(grant.rate, hop.runs, [&](const Run& run) {
-      for (std::int32_t start = run.first % period; start < row.slots; start += period) {
-        for (std::int32_t slot = 0; slot < std::min(run.count, row.slots); ++slot) {
-          // As unsigned, a sum that has overflowed still reads as too much.
-          const auto amount = static_cast<std::uint32_t>(row.amounts[(start + slot) % row.slots]);
-          within &= amount <= static_cast<std::uint32_t>(row.capacity);
-        }
-      }
+  return std::ranges::none_of(grant.hops, [&](const Hop& hop) { return is_overbooked(grant, hop); });
+}
+
+bool Occupancy::is_overbooked(const Grant& grant, const Hop& hop) const {
+  const Row& row = rows_[hop.resource];
+  bool is_over = false;
+  for_each_draw(grant, plant_->timing().slot_us, hop.resource, hop.runs, [&](Draw draw, std::int32_t /*instance*/) {
+    draw.count = std::min(draw.count, row.slots);
+    // As unsigned, a sum that has overflowed still reads as too much.
+    for_each_slot(draw, row.slots, [&](std::uint32_t slot) {
+      is_over |= static_cast<std::uint32_t>(row.amounts[slot]) > static_cast<std::uint32_t>(row.capacity);
     });
-  }
-  return within;
+  });
+  return is_over;
 }
 
 std::span<const GrantPtr> Occupancy::booked_for(ChainKey chain) const {
@@ -204,7 +194,7 @@ std::vector<std::int32_t> Occupancy::calls(NodeIndex node, ProgramKey program, C
     }
     std::ranges::transform(all, most, all.begin(), std::plus());
   }
-  for (const Draw& draw : seated.added) add_draw(draw, 1, all);
+  for (const Draw& draw : seated.added) add_draw(draw, 1, std::span(all));
   return all;
 }
 
@@ -273,42 +263,25 @@ bool Occupancy::add_beside(const Grant& grant, std::span<const GrantPtr> sibling
   for (const GrantPtr& sibling : siblings) {
     if (!sibling->is_fallback() && can_share(grant, *sibling)) sharers.push_back(sibling.get());
   }
-  return sharers.empty() ? add(grant.hops, grant, sign) : add(sharing().budget_beyond(grant, sharers), grant, sign);
-}
-
-void Occupancy::Row::make_room_for(std::int32_t period) {
-  if (slots == period || (slots > 0 && slots % period == 0)) return;
-  const std::int32_t longer = slots == 0 ? period : std::lcm(slots, period);
-  auto repeated = std::make_unique<std::int32_t[]>(longer);
-  for (std::int32_t start = 0; slots > 0 && start < longer; start += slots)
-    std::copy_n(amounts.get(), slots, repeated.get() + start);
-  amounts = std::move(repeated);
-  slots = longer;
-}
-
-bool Occupancy::add(std::span<const Hop> hops, const Grant& grant, std::int32_t sign) {
-  const std::int32_t period = pattern_slots(grant, plant_->timing().slot_us);
   bool within = true;
-  for (const Hop& hop : hops) {
-    if (hop.seats > 0) continue;
-    rows_[hop.resource].make_room_for(period);
-    std::int32_t* row = rows_[hop.resource].amounts.get();
-    const std::int32_t slots = rows_[hop.resource].slots;
-    const std::int64_t capacity = rows_[hop.resource].capacity;
-    for_each_in_pattern(grant.rate, hop.runs, [&](const Run& run) {
-      for (std::int32_t start = run.first % period; start < slots; start += period) {
-        std::int32_t slot = start;
-        for (std::int32_t left = run.count; left > 0; --left) {
-          // Summed in 64 bits, so that an overflow shows as overbooking. The narrowing wraps, and release undoes it.
-          const std::int64_t sum = std::int64_t{row[slot]} + sign * run.amount;
-          within &= sum <= capacity;
-          row[slot] = static_cast<std::int32_t>(sum);
-          if (++slot == slots) slot = 0;
-        }
-      }
-    });
-  }
+  const auto add = [&](const Hop& /*hop*/, const Draw& draw, std::int32_t /*instance*/) {
+    Row& row = rows_[draw.resource];
+    within &= add_draw(draw, sign, row.make_room_for(draw.period)) <= row.capacity;
+  };
+  for_each_draw_beyond(grant, plant_->timing().slot_us, sharing(), sharers, add);
   return within;
+}
+
+std::span<std::int32_t> Occupancy::Row::make_room_for(std::int32_t period) {
+  if (slots != period && (slots == 0 || slots % period != 0)) {
+    const std::int32_t longer = slots == 0 ? period : std::lcm(slots, period);
+    auto repeated = std::make_unique<std::int32_t[]>(longer);
+    for (std::int32_t start = 0; slots > 0 && start < longer; start += slots)
+      std::copy_n(amounts.get(), slots, repeated.get() + start);
+    amounts = std::move(repeated);
+    slots = longer;
+  }
+  return {amounts.get(), static_cast<std::size_t>(slots)};
 }
 
 }  // namespace hollowmere

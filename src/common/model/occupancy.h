@@ -38,6 +38,8 @@ class Occupancy {
   [[nodiscard]] std::span<const std::int32_t> row(ResourceIndex resource) const;
   // In any slot, or in the node's memory.
   [[nodiscard]] bool is_overbooked(ResourceIndex resource) const;
+  // In any slot of one hop of a booked grant.
+  [[nodiscard]] bool is_overbooked(const Grant& grant, const Hop& hop) const;
   [[nodiscard]] Sharing sharing() const { return is_blind_ ? Sharing::blind() : Sharing(*plant_); }
   // Null if there is none. Valid until the next change.
   [[nodiscard]] const Reserve* reserve(ResourceIndex resource) const { return rows_[resource].reserve.get(); }
@@ -61,11 +63,11 @@ class Occupancy {
     std::int32_t capacity = 0;  // the plant's, kept here to save a cache miss
     std::int32_t slots = 0;
 
-    void make_room_for(std::int32_t period);
+    // Gives the amounts.
+    std::span<std::int32_t> make_room_for(std::int32_t period);
   };
 
   bool add_beside(const Grant& grant, std::span<const GrantPtr> siblings, std::int32_t sign);
-  bool add(std::span<const Hop> hops, const Grant& grant, std::int32_t sign);
   std::vector<Draw> present_draws(ChainKey chain, std::span<const GrantPtr> siblings);
   [[nodiscard]] std::vector<Draw> draws_of(std::span<const GrantPtr> siblings) const;
   [[nodiscard]] std::vector<TakenSeat> seats_of(std::span<const GrantPtr> siblings) const;

@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "base/prefetch.h"
-#include "model/pattern.h"
 
 namespace hollowmere {
 namespace {
@@ -40,15 +39,11 @@ std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t sl
   const std::size_t ordinary = carrying.size();
   for (auto fallback = grants.begin(); fallback != grants.end(); ++fallback) {
     if (!(*fallback)->is_fallback()) continue;
-    const std::int32_t period = pattern_slots(**fallback, slot_us);
     // Mostly all of its parts have the same grants beside it.
     std::optional<decltype(carrying)> beside;
     absl::InlinedVector<Draw, 64> beyond;
-    const auto note = [&](const Hop& hop, std::span<const Run> runs) {
-      if (hop.seats > 0) return;
-      for_each_in_pattern((*fallback)->rate, runs, [&](const Run& run) {
-        beyond.push_back({hop.resource, 0, period, run.first % period, run.count, run.amount});
-      });
+    const auto note = [&](const Hop& /*hop*/, const Draw& draw, std::int32_t /*instance*/) {
+      beyond.emplace_back(draw).first %= draw.period;
     };
     for (const PartIndex part : (*fallback)->covers) {
       carrying.resize(ordinary);
@@ -56,7 +51,7 @@ std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t sl
                    [&](const Grant* earlier) { return std::ranges::binary_search(earlier->covers, part); });
       if (beside != carrying) {
         beyond.clear();
-        sharing.for_each_beyond(**fallback, beside.emplace(carrying), note);
+        for_each_draw_beyond(**fallback, slot_us, sharing, beside.emplace(carrying), note);
       }
       for (Draw& draw : beyond) draw.part = part;
       draws.insert(draws.end(), beyond.begin(), beyond.end());

@@ -1,35 +1,12 @@
 #pragma once
 
-#include <compare>
 #include <cstdint>
 #include <span>
 #include <vector>
 
-#include "model/sharing.h"
+#include "model/draw.h"
 
 namespace hollowmere {
-
-// What the failure of one part would take of one resource, for one run of a fallback.
-struct Draw {
-  ResourceIndex resource = 0;
-  PartIndex part = 0;
-  std::int32_t period = 0;  // in slots
-  std::int32_t first = 0;
-  std::int32_t count = 0;
-  std::int32_t amount = 0;
-  auto operator<=>(const Draw&) const = default;
-};
-
-// Calls `visit` with each slot that the draw takes in a row, whose length its period divides.
-template <class Visit>
-void for_each_slot(const Draw& draw, std::size_t row_slots, Visit visit) {
-  const auto slots = static_cast<std::int32_t>(row_slots);
-  for (std::int32_t start = draw.first < draw.period ? draw.first : draw.first % draw.period; start < slots;
-       start += draw.period) {
-    for (std::int32_t left = draw.count, slot = start; left > 0; --left, slot = slot + 1 == slots ? 0 : slot + 1)
-      visit(slot);
-  }
-}
 
 // What one chain's fallbacks need beyond its grants, for each part that they cover, apart from seats. Sorted.
 std::vector<Draw> draws_of(std::span<const Grant* const> grants, std::int32_t slot_us, Sharing sharing);

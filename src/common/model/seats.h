@@ -32,9 +32,6 @@ void for_each_start(const Rate& rate, std::int32_t first, Visit visit) {
     visit(static_cast<std::int32_t>(rate.with_leaps(instance * rate.period() + first)));
 }
 
-// Stands for the part of a frame that needs no failure.
-inline constexpr PartIndex kGranted = ~PartIndex{0};
-
 // One frame in a batch, once in every `period` slots. It points into its grant.
 struct TakenSeat {
   NodeIndex node = 0;

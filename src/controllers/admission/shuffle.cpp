@@ -7,7 +7,6 @@
 
 #include "admission/together.h"
 #include "ledger/home.h"
-#include "ledger/overlaps.h"
 #include "planner/grant_search.h"
 #include "repair/protect_again.h"
 
@@ -122,7 +121,7 @@ bool Shuffle::may_leave(const Mover& mover) const {
 // processes.
 std::vector<Shuffle::Mover*> Shuffle::rivals_of(const Grants& target) {
   const auto is_crowded = [&](const Grant& grant, const Hop& hop) {
-    return ledger::has_overbooked_slot(*tables_.plant, planner_.search().bookings().occupancy(), grant, hop);
+    return planner_.search().bookings().occupancy().is_overbooked(grant, hop);
   };
   book(target);
   std::vector<ResourceIndex> crowded;

@@ -1,7 +1,6 @@
 #include "ledger/overlaps.h"
 
 #include <algorithm>
-#include "model/pattern.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -37,20 +36,6 @@ bool mark_overlaps(const Occupancy& occupancy, Chain& chain) {
     earlier.push_back(&grant);
   }
   return has_marked;
-}
-
-bool has_overbooked_slot(const Plant& plant, const Occupancy& occupancy, const Grant& grant, const Hop& hop) {
-  const std::span<const std::int32_t> row = occupancy.row(hop.resource);
-  const std::int32_t period = pattern_slots(grant, plant.timing().slot_us);
-  bool overbooked = false;
-  for_each_in_pattern(grant.rate, hop.runs, [&](const Run& run) {
-    for (std::int32_t slot = run.first; slot < run.first + run.count; ++slot) {
-      for (std::size_t repeat = slot % period; repeat < row.size(); repeat += period) {
-        overbooked |= row[repeat] > plant.capacity(hop.resource);
-      }
-    }
-  });
-  return overbooked;
 }
 
 }  // namespace hollowmere::ledger

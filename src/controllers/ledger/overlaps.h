@@ -11,6 +11,4 @@ namespace hollowmere::ledger {
 // says whether there was one. The occupancy tells messages apart.
 bool mark_overlaps(const Occupancy& occupancy, Chain& chain);
 
-bool has_overbooked_slot(const Plant& plant, const Occupancy& occupancy, const Grant& grant, const Hop& hop);
-
 }  // namespace hollowmere::ledger

@@ -6,7 +6,6 @@
 
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
-#include "ledger/overlaps.h"
 #include "ledger/roster.h"
 
 namespace hollowmere::ledger {
@@ -72,8 +71,7 @@ bool Ledger::book_from_reserve(std::pair<bool, int> claim, const GrantPtr& grant
   for (const ChainPtr& other : chains_on(parts)) {
     for (const Holding& holding : other->grants) {
       const auto is_in_the_way = [&](const Hop& hop) {
-        return std::ranges::count(crowded, hop.resource) > 0 &&
-               has_overbooked_slot(plant(), occupancy_, *holding.grant, hop);
+        return std::ranges::count(crowded, hop.resource) > 0 && occupancy_.is_overbooked(*holding.grant, hop);
       };
       if (!holding.grant->is_fallback() || std::ranges::none_of(holding.grant->hops, is_in_the_way)) continue;
       const bool carries = is_carrying(tables_, *other, holding);
