@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "model/graph.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::feed {
@@ -30,14 +31,12 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
 
   void say(const ToController& message) {
     feed.on_frame(1, encode(message));
-    for (int round = 0; round < 2; ++round) feed.work(ledger, now += 10ms, PlantTime(1s));
+    for (int round = 0; round < 2; ++round) feed.work(ledger, now += 10ms, plant_now);
   }
-  void admit(const std::string& id, NodeIndex edge) {
-    GrantPtr grant = grant_on(edge);
-    propose(
-        {ledger::Decide{.steps = {ledger::Put{.spec = share(chain_spec(id)), .grants = {grant}}}, .plant_version = 1}},
-        {});
+  void admit(const Spec& spec, const GrantPtr& grant) {
+    propose({ledger::Decide{.steps = {ledger::Put{.spec = share(spec), .grants = {grant}}}, .plant_version = 1}}, {});
   }
+  void admit(const std::string& id, NodeIndex edge) { admit(chain_spec(id), grant_on(edge)); }
   Outlet::Output output() {
     outlet.take(feed.take_orders(), now);
     return outlet.take_output(now);
@@ -60,6 +59,7 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
             }}};
   Outlet outlet;
   HostTime now;
+  PlantTime plant_now{1s};
 };
 
 TEST_F(Feeds, AnAgentOfAnEarlierFeatureVersionIsRejected) {
@@ -148,6 +148,23 @@ TEST_F(Feeds, ASourceWhoseClockIsAheadCannotPutAStartIntoTheFuture) {
   admit("a", kEdgeA);
   say(Started{"a", ledger.find("a")->grants.at(0).id, micros(1h)});
   EXPECT_EQ(ledger.find("a")->grants.at(0).start_us, micros(1s + 10ms));
+}
+
+TEST_F(Feeds, AGraphStartsThoughTheControllerOfItsFirstSourceDoesNotHearTheOther) {
+  Spec spec = chain_spec("a");
+  spec.other_sources = {{kEdgeB, 1'000}};
+  Grant grant = *grant_on(kEdgeA);
+  grant.wiring = {{sent_by(kCamera)}, {sent_by(kEdgeB)}, {made_by(0), {0, 1}}, {made_by(0), {2}}, {made_by(0), {3}}};
+  admit(spec, std::make_shared<const Grant>(std::move(grant)));
+  feed.on_frame(2, encode(ToController(
+                       Hello{.nodes = {"edge-b"}, .address = "there", .feature_version = kSupportedFeatureVersion})));
+  for (const Phase phase : {Phase::installing, Phase::active}) {
+    const Started started{"a", ledger.find("a")->grants.at(0).id, micros(1s)};
+    feed.on_frame(2, encode(ToController(started)));
+    say(started);
+    EXPECT_EQ(ledger.find("a")->grants.at(0).phase, phase);
+    plant_now += 100ms;
+  }
 }
 
 }  // namespace

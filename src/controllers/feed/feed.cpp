@@ -219,7 +219,9 @@ bool Feed::is_common(const Grant& grant, Start& start, PlantTime now) {
   for (const NodeIndex node : sources) {
     if (is_its_own(node)) known->second.by_source[node] = started;
   }
-  if (first == nullptr || known->second.by_source.size() < sources.size()) return false;
+  // The first source's controller may not hear the others. So once the reports are repeated, any controller tells.
+  const bool is_to_tell = first != nullptr || known->second.began + timers::kHeartbeatEvery / 2 < now;
+  if (!is_to_tell || known->second.by_source.size() < sources.size()) return false;
   for (const auto& [node, other] : known->second.by_source) {
     started.first_release_us = std::max(started.first_release_us, other.first_release_us);
     started.switched_us = std::max(started.switched_us, other.switched_us);
