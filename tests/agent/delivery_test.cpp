@@ -325,6 +325,19 @@ TEST(Restart, ASinkThatNeverGetsAFrameCountsThemAllAsLost) {
   EXPECT_NEAR(rig.delivery().lost, 198, 3);
 }
 
+TEST(Restart, ASinkCountsTheWaitForARepair) {
+  Rig rig;
+  rig.run(50 * kMs);
+  rig.admit({});
+  rig.run(kSecond);
+  rig.at(kEdge1).paused = true;
+  rig.restart(kSw2);
+  rig.run(700 * kMs);
+  rig.start({.id = 2, .edge = kEdge2});
+  rig.run(kSecond);
+  EXPECT_NEAR(rig.delivery().lost, 70, 5);
+}
+
 TEST_P(Frames, AChainThatIsOutShowsItsGapSoFar) {
   rig.admit({});
   rig.run(500 * kMs);

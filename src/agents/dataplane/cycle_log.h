@@ -19,6 +19,7 @@ class CycleLog {
   // This process has just started. If the duty is older, the other agents on its path may be starting too, so counting
   // begins with the first frame, unless that is long in coming.
   void join(Micros at_us);
+  void end_joining() { joining_until_ = 0; }
 
   [[nodiscard]] const Duty& duty() const { return duty_; }
 

@@ -37,6 +37,8 @@ void Sinks::expect(const Holding& holding, std::size_t sink, Micros now) {
   ++account.grants;
   account.came_running |= holding.phase != Phase::installing;
   account.cycles = Cycles(*holding.grant);
+  // A chain that needs a new path has not only waited for agents that are starting.
+  if (account.log && holding.phase == Phase::installing && !holding.grant->is_fallback()) account.log->end_joining();
 }
 
 void Sinks::unexpect(Key key) { --accounts_.at(key).grants; }
