@@ -314,6 +314,8 @@ void Breakdowns::watch() {
   if (!controllers_.majority_works()) no_majority_at_ = now;
   std::erase_if(present_, [&](const Breakdown* breakdown) { return breakdown->over_at < now; });
   for (Breakdown* breakdown : present_) {
+    // Nobody mends a step of a clock. It has not been corrected if the links are still to notice it.
+    if (breakdown->kind == Kind::clock_step && !is_cleared(*breakdown)) breakdown->over_at = kNever;
     if (breakdown->over_at == kNever && is_cleared(*breakdown)) breakdown->over_at = now + kAftermath;
   }
   for (const Agents::Host& host : agents_.hosts()) {
