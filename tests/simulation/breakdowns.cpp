@@ -148,6 +148,7 @@ void Breakdowns::stall(Agents::Host& host, Micros duration) {
   });
   if (last != present_.end()) {
     std::tie((*last)->mended, (*last)->is_brief, (*last)->over_at) = std::tuple(false, false, kNever);
+    (*last)->stalled_again_at = world_.now();
     on_begin(**last);
     return world_.after(duration, [this, again = *last] { mend(*again); });
   }
@@ -440,7 +441,8 @@ bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) 
   return std::ranges::any_of(chain->grants, [&](const Holding& holding) {
     // A stall on its new path is another alarm, with its own two seconds.
     const bool is_stalled = std::ranges::any_of(present_, [&](const Breakdown* each) {
-      return each->kind == Kind::stall && each->struck_at > world_.now() - kAftermath && harms(*each, holding);
+      return each->kind == Kind::stall &&
+             std::max(each->struck_at, each->stalled_again_at) > world_.now() - kAftermath && harms(*each, holding);
     });
     const bool runs = (chain->state == State::running || is_stalled) && holding.phase == Phase::active;
     const bool loads =

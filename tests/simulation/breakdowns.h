@@ -46,6 +46,7 @@ class Breakdowns {
     Programs::State program_was;
     bool is_brief = false;  // a lone stall that loses no simulated frame
     Micros struck_at = 0;
+    Micros stalled_again_at = 0;
     bool mended = false;
     Micros over_at = kNever;  // a little after its agent serves again
   };

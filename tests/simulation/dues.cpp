@@ -44,7 +44,7 @@ void Dues::note(const ledger::Change& change) {
   }
   // Those of a trial that is cut short count from its first frame.
   if (after.duty || before.handover_us.value_or(0) == 0 || !before.spec->attached) return;
-  const std::int64_t tried = Cycles(*before.spec).between(*before.handover_us, after.changed_us) + 1;
+  const std::int64_t tried = Cycles(*before.spec).between(*before.handover_us, until_us) + 1;
   for (std::uint8_t sink = 0; sink < sinks_of(*before.spec).size(); ++sink) {
     const auto index = has_graph_form(*before.spec) ? std::optional(sink) : std::nullopt;
     account.rows[row_id(after.id(), index)].most += std::max<std::int64_t>(0, tried);
@@ -60,11 +60,13 @@ void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries
   std::map<std::string, std::int64_t> counted;
   for (const Delivery& delivery : deliveries) counted[delivery.id] += static_cast<std::int64_t>(delivery.cycles());
   for (const auto& [chain, account] : accounts_) {
-    // A sink counts from when it has a grant, and if its clock steps it forgets the frames that it has no duty for yet.
-    const std::int64_t forgotten = account.switched_unready || a_clock_stepped ? account.backdated : 0;
     for (const auto& [id, due] : account.rows) {
       if (!account.over) continue;
-      std::int64_t uncounted = forgotten + (kept_.contains(id) ? kept_.at(id) : 0);
+      // A sink counts from when it has a grant. If it is killed or its clock steps, it forgets the frames that it has
+      // no duty for yet.
+      const bool was_killed = std::ranges::any_of(due.sinks, [&](NodeIndex sink) { return unwatched.contains(sink); });
+      std::int64_t uncounted = account.switched_unready || a_clock_stepped || was_killed ? account.backdated : 0;
+      uncounted += kept_.contains(id) ? kept_.at(id) : 0;
       for (const auto& [node, time_us] : unwatched)
         uncounted += due.sinks.contains(node) ? time_us / due.shortest_period_us : 0;
       world.require(counted[id] <= due.most, "{} has counted {} cycles, and only {} were due", id, counted[id],
