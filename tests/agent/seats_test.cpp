@@ -60,21 +60,25 @@ class Seats : public testing::TestWithParam<bool> {
     const Way way = next(edge);
     admit(way, install(way, run));
   }
-  // A seat on the first edge node, and four periods later one on the second if that fails.
-  void protect() {
+  // A seat on the first edge node, and so many periods later one on the second if that fails.
+  void protect(std::initializer_list<int> periods = {4}) {
     Way way = next(kEdge1);
     way.protection = Protection::edge;
     admit(way, install(way));
-    const GrantId twin = std::exchange(way.id, way.id + 100);
+    const GrantId twin = way.id;
     way.edge = kEdge2;
-    Install fallback = changed(install(way), [](Grant& grant, Spec&) {
-      for (Hop& hop : std::span(grant.hops).subspan(1)) hop.runs.front().first += 4 * 80;
-      grant.hops.back().runs.front().first += 10;
-      grant.covers = {node_part(kEdge1)};
-      grant.kept_at = 1;
-    });
-    fallback.holding.twin = twin;
-    rig.send(fallback);
+    for (const int late : periods) {
+      way.id += 100;
+      Install fallback = changed(install(way), [&](Grant& grant, Spec&) {
+        for (Hop& hop : std::span(grant.hops).subspan(1)) hop.runs.front().first += late * 80;
+        grant.hops.back().runs.front().first += 6 + late;
+        for (const int hop : {1, 3}) grant.hops[hop].runs.front().first -= late - 4;
+        grant.covers = {node_part(kEdge1)};
+        grant.kept_at = 1;
+      });
+      fallback.holding.twin = twin;
+      rig.send(fallback);
+    }
   }
   // For each chain, whether it misses more than a few cycles in the next second.
   std::vector<bool> suffering() {
@@ -125,6 +129,13 @@ TEST_P(Seats, FallbacksTakeTheFreeSeatsByPriorityAndHarmNoGrant) {
   occupy({kBatchStart + 6, 2, 1}, kEdge2);
   rig.fault(kEdge1, {.nodes = {"edge1"}});
   EXPECT_THAT(suffering(), ElementsAre(false, false, true, false, false, false, false));
+}
+
+TEST_P(Seats, TwoFallbacksOfAChainThatBringDifferentInstancesToABatchNeedTwoSeats) {
+  protect({4, 5});
+  seat(5, kEdge2);
+  rig.fault(kEdge1, {.nodes = {"edge1"}});
+  EXPECT_THAT(suffering(), Each(false));
 }
 
 }  // namespace

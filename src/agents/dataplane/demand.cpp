@@ -97,7 +97,8 @@ std::int64_t Demand::seat(const Seated& one) {
   std::int32_t frames = batch == nullptr ? 0 : batch->frames;
   for (const auto& [siblings, taken, start] : seated_) {
     if (start != one.start || taken->seat->program != kind.program || taken->seat->lengths != kind.lengths) continue;
-    if (siblings == one.siblings && taken->stage == one.taken->stage) return 0;
+    // Seats that are whole periods apart bring different instances to one batch.
+    if (siblings == one.siblings && taken->stage == one.taken->stage && taken->first == one.taken->first) return 0;
     ++frames;
   }
   seated_.push_back(one);
