@@ -55,9 +55,10 @@ bool FailedHop::add_switches(PlaceIndex place, Switching& out) const {
       // A second reason must not take the place of the better one.
       if (std::ranges::count(out.switches, fallback->holding.id, &Switch::fallback) == 0)
         out.switches.push_back({fallback->holding.id, entry_.holding.id, avoids_far_node, has_reserve});
-      // One that is still loading may be the successor of one that is ready further upstream.
+      // One that is still loading, or is being replaced, may have a counterpart further upstream.
       // And a graph's may be kept at further places.
-      found |= fallback->holding.phase != Phase::installing && keepings.size() == 1;
+      const bool is_replaced = fallback->holding.phase == Phase::draining && entry_.holding.phase != Phase::draining;
+      found |= fallback->holding.phase != Phase::installing && !is_replaced && keepings.size() == 1;
     }
     return found;
   };
