@@ -139,6 +139,8 @@ def healthy_chains_keep_their_grants(history):
         if status["state"] in ("running", "admitted") and (is_improved or any(
                 since < at < until and (moved is None or status["id"] in moved) for since, until, moved in requests)):
             continue
+        if (before["state"], status["state"]) == ("displaced", "revoked") and not present(before):
+            continue  # only old grants were left to drain, and a revocation frees them too
         # A grant that has not started can be given up, say when its agent is out of reach, if the chain lives on.
         if any("spec" not in grant and not (is_live(status) and grant.get("phase") == "installing")
                and not _was_only_a_rescue(history, grant, status) for grant in new_grants(status, before)):

@@ -113,11 +113,22 @@ def _is_stale(history, turn):
         turn["at"] < fault["end"] + 0.5 for fault in _ends_faults(history, turn, turn["at"], turn["at"]))
 
 
+def _was_told_in_the_old_phase(history, turn, story, causes):
+    """A source takes a new phase by itself, and only its frames show when. If a fault takes the first of them, the sink
+    hears of their periods under the old phase's names."""
+    phases = {grant["release_us"] for status in story for grant in status["grants"]}
+    is_new = any(grant["release_us"] == turn["instance"] % history.plant["cycle_us"] and grant["phase"] == "installing"
+                 for status in history.story(turn["chain"], turn["at"], turn["at"] + 0.1) for grant in status["grants"])
+    return (len(phases) > 1 and is_new and _period(history, turn) in causes
+            and history.faults.touching(turn["chain"], turn["at"], turn["at"] + 1))
+
+
 def each_frame_is_told(history):
     """A sink hears nothing while it or its own agent is down, or while its graph does without it."""
-    by_version, told = _specs(history), defaultdict(set)
+    by_version, told, causes = _specs(history), defaultdict(set), defaultdict(set)
     for result in history.entries["result"]:
         told[result["chain"], result["node"]].add(result["instance"])
+        causes[result["chain"], result["node"]] |= {_period(history, result)} if result["cause"] else set()
     for turn in _promised(history, "turn"):
         if turn["role"] != "source" or _was_struck(history, turn) or _is_stale(history, turn):
             continue
@@ -129,6 +140,7 @@ def each_frame_is_told(history):
                 continue
             story = history.story(turn["chain"], start - 1, end)
             if not (_ends_faults(history, {"role": "sink", "node": sink, "name": turn["chain"]}, start, end + 1)
+                    or _was_told_in_the_old_phase(history, turn, story, causes[turn["chain"], sink])
                     or any(status["state"] == "retired" or sink in status.get("without", []) for status in story)):
                 yield Violation(PROMISE, f"{_name(turn)} was sent, and {sink} never heard of it; revisions "
                                 f"{[status['revision'] for status in story]}")

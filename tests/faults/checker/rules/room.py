@@ -37,9 +37,14 @@ def _thieves(history, lost, faults):
             continue
         before, then = history.status_at(status["id"], revision - 1), history.status_at(status["id"], lost["revision"])
         is_newcomer = revision > reported["revision"] and (status["changed"]["by"] != "cluster" or not is_live(before))
+        # A revoked chain keeps the room that was reserved for its timed put.
+        held = history.status_at(status["id"], reported["revision"])
+        reserved = [grant["hops"] for grant in held["grants"] if grant.get("upcoming")] if held else []
         for grant in new_paths(before, status):
             spec = spec_of(status, grant)
             is_lower = status["state"] == "displaced" and _priority(spec) < _priority(lost["spec"])
+            if grant["hops"] in reserved:
+                continue
             if ((is_newcomer or is_lower) and _fits_grants_of(lost["spec"], spec) and not grant.get("without")
                     and any(one["hops"] == grant["hops"] and one.get("phase") != "draining" for one in then["grants"])
                     and not history.paths.touches(grant, useless)):
