@@ -186,6 +186,24 @@ TEST_F(Programs, AMoveToAnotherPhaseDoesNotCountOnTheProcessThatItsOldGrantHas) 
       std::ranges::equal(calls(both.at(0)), calls(both.at(1)), [](int one, int other) { return one + other <= 1; }));
 }
 
+TEST_F(Programs, TwoGrantsOfAChainShareAProcessOnlyForTheSameStage) {
+  attach(kEdgeA, "find", 1);
+  Spec spec = attached("a");
+  spec.stages[0].wcet_us = 1'000;
+  spec.stages.push_back(spec.stages[0]);
+  run(spec);
+  const GrantPtr own = ledger.find("a")->grants.at(0).grant;
+  const Walk jobs = jobs_of(*own);
+  Grant later = *own;
+  later.hops[jobs[0].index].runs = jobs[1].hop->runs;
+  later.hops[jobs[1].index].runs.front().first += jobs[1].hop->runs.front().count;
+  for (const auto& [second, fits] : {std::pair(*own, true), std::pair(later, false)}) {
+    Occupancy occupancy(ledger.tables().plant);
+    ASSERT_TRUE(occupancy.book(own) && occupancy.book(std::make_shared<const Grant>(second)));
+    EXPECT_EQ(occupancy.has_processes(second, *ledger.tables().programs), fits);
+  }
+}
+
 TEST_F(Programs, AnOldGrantThatWorksIsNotGivenUpForTheRepairOfANewSpec) {
   attach(kEdgeA, "find", 3);
   Spec spec = attached("a");

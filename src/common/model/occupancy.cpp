@@ -16,6 +16,32 @@ absl::InlinedVector<const Grant*, 8> pointers_to(std::span<const GrantPtr> grant
   return pointers;
 }
 
+// Of one chain, apart from its seats. A stage is called once for an instance, however many grants pass it, and one
+// fallback carries at a time. If it `is_blind`, the chain counts with the most that any one grant needs.
+std::vector<std::int32_t> calls_by(std::span<const GrantPtr> chain, const Timing& timing, NodeIndex node,
+                                   ProgramKey program, bool is_blind) {
+  if (chain.size() == 1) return calls_of(*chain.front(), timing, node, program);
+  std::vector<std::int32_t> granted(timing.slots());
+  std::vector<std::int32_t> most(granted.size());
+  absl::InlinedVector<const Grant*, 8> counted;
+  for (const bool is_fallback : {false, true}) {
+    for (const GrantPtr& grant : chain) {
+      if (grant->is_fallback() != is_fallback) continue;
+      Grant added = *grant;
+      Sharing().for_each_beyond(*grant, counted, [&](const Hop& hop, std::span<const Run> runs) {
+        added.hops[&hop - grant->hops.data()].runs.assign(runs.begin(), runs.end());
+      });
+      std::vector<std::int32_t> sum = calls_of(added, timing, node, program);
+      std::ranges::transform(sum, granted, sum.begin(), std::plus());
+      std::ranges::transform(most, sum, most.begin(), std::ranges::max);
+      if (is_fallback || is_blind) continue;
+      granted = std::move(sum);
+      counted.push_back(grant.get());
+    }
+  }
+  return most;
+}
+
 }  // namespace
 
 Occupancy::Occupancy(PlantPtr plant, bool is_blind) : is_blind_(is_blind) { set_plant(std::move(plant)); }
@@ -173,7 +199,6 @@ std::span<const GrantPtr> Occupancy::booked_for(ChainKey chain) const {
   return found == by_chain_.end() ? std::span<const GrantPtr>() : found->second;
 }
 
-// A chain's grants carry the same instances, so it counts with the most that any of them needs.
 std::vector<std::int32_t> Occupancy::calls(NodeIndex node, ProgramKey program, ChainKey without) const {
   std::vector<std::int32_t> all(plant_->timing().slots());
   const auto callers = callers_.find({node, program});
@@ -188,11 +213,8 @@ std::vector<std::int32_t> Occupancy::calls(NodeIndex node, ProgramKey program, C
     for (const TakenSeat& seat : std::span(seats.begin(), std::unique(seats.begin(), seats.end()))) {
       if (seat.node == node && seat.seat->program == program) batches.take(seat, 1, seated);
     }
-    std::vector<std::int32_t> most(all.size());
-    for (const GrantPtr& grant : booked_for(chain)) {
-      std::ranges::transform(most, calls_of(*grant, plant_->timing(), node, program), most.begin(), std::ranges::max);
-    }
-    std::ranges::transform(all, most, all.begin(), std::plus());
+    std::ranges::transform(all, calls_by(booked_for(chain), plant_->timing(), node, program, is_blind_), all.begin(),
+                           std::plus());
   }
   for (const Draw& draw : seated.added) add_draw(draw, 1, std::span(all));
   return all;
@@ -202,11 +224,13 @@ bool Occupancy::finds_processes(const Grant& grant, const AttachedPrograms& atta
   return std::ranges::all_of(grant.programs, [&](const ProgramUse& use) {
     const std::int32_t processes = attached.processes(use.node, ProgramRole::stage, use.program);
     if (processes >= plant_->capacity(node_resource(use.node))) return true;
-    if (std::ranges::count(grant.seats, use.program, &Seat::program) > 0)
-      return std::ranges::max(calls(use.node, use.program)) <= processes;
+    const bool adds_own = is_blind_ && grant.seats.empty();
+    Grant unseated = grant;
+    for (Hop& hop : unseated.hops) hop.seats = 0;
     return std::ranges::equal(
-        calls_of(grant, plant_->timing(), use.node, use.program), calls(use.node, use.program, grant.chain),
-        [&](std::int32_t own, std::int32_t others) { return own == 0 || own + others <= processes; });
+        calls_of(unseated, plant_->timing(), use.node, use.program),
+        calls(use.node, use.program, adds_own ? grant.chain : kNoChain),
+        [&](std::int32_t own, std::int32_t all) { return own == 0 || all + (adds_own ? own : 0) <= processes; });
   });
 }
 
