@@ -333,6 +333,56 @@ TEST_F(TwoCameras, ATimedChangeWithinAFrameRatesCycleGivesThatOneFrame) {
   EXPECT_EQ(cycles.containing(turns.back()) - cycles.containing(turns.front()) + 1, std::ssize(turns));
 }
 
+TEST_F(Changes, APutThatComesTooLateToBeTriedDoesNotMoveATimedChange) {
+  Spec spec = spec_of("c");
+  ASSERT_TRUE(put(spec));
+  run(400 * kMs);
+  const Micros at_us = (rig.plant_time() / kSecond + 2) * kSecond + 2 * kPeriod;
+  spec.stages[0].program = "v2";
+  put_at(spec, at_us);
+  run(at_us - rig.plant_time() - 2 * kPeriod);
+  spec.rate = Rate::best(90'000, 160, 125);
+  spec.period_us = spec.rate.period() * 125;
+  ASSERT_GT(Cycles(spec).first_release(0, at_us), at_us);
+  ASSERT_TRUE(put(spec));
+  EXPECT_EQ(ledger::timed_instant(*ledger.find("c")), at_us);
+  run(kSecond);
+  expect_every_frame("c");
+}
+
+TEST_F(TwoCameras, BothHaveASecondToHearThatOneOfThemGoesOnAlone) {
+  spec.other_sources = {{kPlc, 500}};
+  ASSERT_TRUE(put(spec));
+  run(600 * kMs);
+  ASSERT_EQ(ledger.find("c")->state, State::running);
+  spec.other_sources.clear();
+  ASSERT_TRUE(put(spec));
+  run(200 * kMs);
+  EXPECT_GT(ledger.find("c")->handover_us, rig.plant_time() + 700 * kMs);
+}
+
+TEST_F(TwoCameras, AFormerOneThatHearsLateCostsTheNextOneNoFrame) {
+  spec.sink = kPlc;
+  spec.stages[0].on = {kEdge1};
+  for (const std::int32_t phase_us : {0, 250}) {
+    spec.id = fmt::format("c{}", phase_us);
+    spec.source = kCam;
+    spec.release_us = 0;
+    ASSERT_TRUE(put(spec));
+    run(400 * kMs);
+    rig.fault(kCam, {Fault::Kind::cut});
+    spec.source = kPlc;
+    spec.release_us = phase_us;
+    ASSERT_TRUE(put(spec));
+    run(2 * kSecond);
+    EXPECT_EQ(ledger.find(spec.id)->state, State::running);
+    EXPECT_TRUE(std::ranges::all_of(heard(spec.id), &Carriers::Heard::is_intact)) << phase_us;
+    rig.fault(kCam, {Fault::Kind::restore});
+    retire(spec.id);
+    run(2 * kSecond);
+  }
+}
+
 TEST_F(FullLane, ASinkWhoseAgentRestartsHearsOfNoFrameTwice) {
   rig.restart(kPlc);
   carriers.restart(kPlc);
@@ -370,6 +420,22 @@ TEST_F(FullLane, ATimedUpgradeIsTriedToo) {
   EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "broken", "v1"));
   EXPECT_EQ(ledger.find("c")->state, State::running);
   expect_every_frame("c");
+}
+
+// The timed spec was named first, so its generation is the older one.
+TEST_F(FullLane, ARepairWaitsForTheInstantAtWhichAFailedTimedChangeHandsBack) {
+  spec.stages[0].program = "broken";
+  put_at(spec, (rig.plant_time() / kSecond + 3) * kSecond);
+  spec.stages[0].program = "v2";
+  ASSERT_TRUE(put(spec));
+  for (int ms = 0; ms < 5'000 && !ledger.find("c")->failed_change; ++ms) run(kMs);
+  Chain chain = *ledger.find("c");
+  const Micros back_us = std::ranges::find(chain.grants, chain.generation, &Holding::generation)->from_us;
+  ASSERT_GT(back_us, rig.plant_time());
+  chain.grants.push_back({.id = 99, .generation = chain.generation, .spec = chain.spec});
+  chain.grants.back().grant = chain.grants.front().grant;
+  ledger::mark_instants(ledger.tables(), chain);
+  EXPECT_EQ(chain.grants.back().from_us, back_us);
 }
 
 TEST_F(FullLane, ATimedChangeThatComesNearerLosesNoFrame) {

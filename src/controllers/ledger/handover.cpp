@@ -21,6 +21,12 @@ bool is_releasing(const Chain& chain, const Holding& holding) {
          !chain.is_upcoming(holding);
 }
 
+// It drains, and has been told its last instant.
+bool has_stopped(const Tables& tables, const Holding& holding) {
+  return holding.phase == Phase::draining && holding.until_us != 0 && holding.until_us <= holding.stop_us &&
+         tables.has_rules_of(kRelease030);
+}
+
 // Simulated frames of another source simply overlap, so the new source may hear of the change as late as it likes.
 bool hands_over(const Spec& old, const Spec& spec) {
   return old.attached || spec.attached ||
@@ -121,15 +127,13 @@ void mark_instants(const Tables& tables, Chain& chain) {
   chain.awaits_source &= is_on_trial(chain);
   Micros back_us = 0;  // when a spec that has been taken back stops
   for (const Holding& holding : chain.grants) {
-    if (holding.generation > chain.generation && tables.has_rules_of(kRelease030))
+    if (chain.failed_change && holding.generation != chain.generation && has_stopped(tables, holding))
       back_us = std::max(back_us, holding.until_us);
   }
   for (Holding& holding : chain.grants) {
     const bool is_draining = holding.phase == Phase::draining;
     const bool is_new = holding.generation == chain.generation;
-    const bool has_stopped =
-        is_draining && holding.until_us != 0 && holding.until_us <= holding.stop_us && tables.has_rules_of(kRelease030);
-    if (!has_stopped && (!is_draining || chain.timed)) holding.until_us = timed_us;
+    if (!has_stopped(tables, holding) && (!is_draining || chain.timed)) holding.until_us = timed_us;
     holding.tenure = !chain.handover_us || !is_new ? Tenure::own
                      : is_on_trial(chain)          ? Tenure::on_trial
                                                    : Tenure::in_line;
