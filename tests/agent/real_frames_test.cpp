@@ -236,6 +236,19 @@ TEST_P(RealFrames, TheSinkHearsOfEveryPeriodThroughARepairAndOfNoneAfterTheEnd) 
   EXPECT_EQ(carriers.heard.size(), told);
 }
 
+// A new table starts every grant again, and the carrier may get that order late.
+TEST(RealSources, OneThatHasHadItsLastTurnDoesNotReleaseThatFrameAgain) {
+  dataplane::Fabric fabric(0);
+  dataplane::Flows flows(fabric, nullptr);
+  flows.install(attached().install(0), -kNever, {});
+  dataplane::Flow& flow = *flows.start(1, kPeriod);
+  flows.stop(1, 2 * kPeriod);
+  flow.take_release();
+  ASSERT_EQ(flow.upcoming_release(0), kNever);
+  flows.start(1, kPeriod);
+  EXPECT_EQ(flow.upcoming_release(0), kNever);
+}
+
 // The last link is between two agents here.
 TEST(RealSinks, ALongDeadlineLeavesNoSilenceAndWhatIsToldAsMissingCountsSo) {
   Works works;

@@ -52,6 +52,7 @@ void Flow::restart(Micros now_plant) {
   held.clear();
   for (Leg& leg : legs) leg.served = {};
   defect = Flow{}.defect;
+  released_us = -kNever;
   if (next_release_us != kNever)
     next_release_us = protocol::first_release(grant(), std::max(now_plant, holding.from_us));
 }
@@ -221,8 +222,10 @@ Flow* Flows::start(GrantId grant, Micros first_release_us) {
   // A timed change may have come nearer.
   if (flow->next_release_us != kNever && (flow->has_released || flow->next_release_us <= first_release_us))
     return nullptr;
-  flow->next_release_us = first_release_us;
-  flow->has_released = false;
+  // A real frame has its turn a period ahead, so one that has stopped may be told to start before its last.
+  const bool is_repeated = flow->has_released && first_release_us <= flow->released_us;
+  flow->next_release_us = is_repeated ? Cycles(*flow).after(flow->released_us, 1) : first_release_us;
+  flow->has_released = is_repeated;
   return flow;
 }
 

@@ -97,8 +97,9 @@ struct Flow {
   absl::InlinedVector<std::uint16_t, 8> hops_here;
   protocol::Places sources;  // those that are here
   Micros next_release_us = kNever;
-  Micros stop_us = kNever;   // nothing is released from then on
-  Micros until_us = kNever;  // the budget is the grant's own until then
+  Micros released_us = -kNever;  // the last
+  Micros stop_us = kNever;       // nothing is released from then on
+  Micros until_us = kNever;      // the budget is the grant's own until then
   Micros loaded_local = 0;
   std::optional<Micros> edited_local;  // while simulated frames of an earlier spec may be on their way
   std::int32_t release_us = 0;
@@ -127,6 +128,7 @@ struct Flow {
   Micros upcoming_release(Micros now_plant);
   Micros take_release() {
     has_released = true;
+    released_us = next_release_us;
     return std::exchange(next_release_us, Cycles(*this).after(next_release_us, 1));
   }
 
