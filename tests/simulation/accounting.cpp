@@ -18,6 +18,17 @@ bool are_of_one_cycle(const Spec& spec, const Frame& a, const Frame& b) {
   return Cycles(spec).containing(a.instance_us) == Cycles(spec).containing(b.instance_us);
 }
 
+// Whether it is a source of that graph, of which nothing goes to that sink.
+bool passes_by(const Spec& spec, NodeIndex source, const Sink& sink) {
+  Messages behind{sink.from};
+  for (std::size_t stage = spec.stages.size(); stage-- > 0;) {
+    if (std::ranges::count(behind, made_by(stage)) > 0)
+      std::ranges::copy(inputs_of(spec, stage), std::back_inserter(behind));
+  }
+  return std::ranges::count(sources_of(spec), source, &Source::node) > 0 &&
+         std::ranges::count(behind, sent_by(source)) == 0;
+}
+
 // An instance is named by its agent's clock, so a step of that ends what can be said of the chain.
 Programs::Log before_step(Programs::Log log, const Plant& plant, const Breakdowns& breakdowns) {
   Micros stepped_at = kNever;
@@ -84,11 +95,14 @@ class Accounting {
         return !chain.spec->attached && chain.duty && chain.duty->generation == chain.generation &&
                (chain.due_us != 0 ? chain.due_us : chain.duty->from_us) <= sent.instance_us;
       };
+      const auto serves_all = [&](const SpecPtr& spec) {
+        return std::ranges::all_of(sinks_of(*spec), [&](const Sink& sink) {
+          return is_served(sink) || passes_by(*spec, *plant_.find_node(sent.node), sink);
+        });
+      };
       const auto is_settled = [&](const Chain& chain) {
-        return has_let_go(chain) || std::ranges::all_of(sinks_of(*chain.spec), is_served) ||
-               std::ranges::any_of(chain.grants, [&](const Holding& holding) {
-                 return std::ranges::all_of(sinks_of(*holding.spec), is_served);
-               });
+        return has_let_go(chain) || serves_all(chain.spec) ||
+               std::ranges::any_of(chain.grants, serves_all, &Holding::spec);
       };
       world_.require(was_over(from, sent.at) || had_status(from, until, is_settled),
                      "a sink of {} never heard of frame {}, sent at {}", id_, sent.instance_us, sent.at);
