@@ -236,6 +236,23 @@ TEST_P(RealFrames, TheSinkHearsOfEveryPeriodThroughARepairAndOfNoneAfterTheEnd) 
   EXPECT_EQ(carriers.heard.size(), told);
 }
 
+// The sink's agent has heard of no instant, and the second frame fails before the first one's result has come.
+TEST(RealSinks, BadNewsWaitsForAnEarlierFrameThatWasNotAnnounced) {
+  Works works;
+  Install install = changed(attached({.deadline_us = 4 * kPeriod}).install(0), [](Grant& grant, Spec& /*spec*/) {
+    grant.hops.back().runs.front().first += 2 * 80;
+  });
+  install.holding.phase = Phase::active;
+  int turns = 0;
+  works.carriers.answer = [&](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.role == Role::stage && ++turns > 1 ? Cause::failed : Cause::none};
+  };
+  works.rig.send(install);
+  works.rig.run(200 * kMs);
+  EXPECT_EQ(works.carriers.heard.at(0).cause, Cause::none);
+  EXPECT_EQ(works.misses().size(), 1);
+}
+
 // A new table starts every grant again, and the carrier may get that order late.
 TEST(RealSources, OneThatHasHadItsLastTurnDoesNotReleaseThatFrameAgain) {
   dataplane::Fabric fabric(0);

@@ -194,8 +194,12 @@ Outlets::Next Outlets::next_word(const Outlet& outlet, Micros from_us) {
   };
   if (first != nullptr && (!fits(due) || (unchanged && first->frame.has_cycle_of(*unchanged)))) {
     const Forecast::Chances chances = forecast.chances_of(first->frame);
+    if (first->message.is_alive()) return {-kNever};
     // Another grant may do better than bad news.
-    return {first->message.is_alive() || !chances.has_other_grant ? -kNever : chances.until_us + 1};
+    if (chances.has_other_grant) return {chances.until_us + 1};
+    // It needs no slots, so it overtakes results, and this agent may not have heard when they were to begin.
+    const bool may_be_ahead = outlet.last.end_us < first->frame.start_us;
+    return {may_be_ahead ? chances.until_us + 1 - (first->frame.end_us - first->frame.start_us) : -kNever};
   }
   if (!due) return {kNever};
   Micros until_us = forecast.chances_of(*due).until_us;
