@@ -65,6 +65,17 @@ class Frames(ScriptedTest):
         del self.results[2]
         self.assert_finds("each_frame_is_told")
 
+    def test_a_lost_frame_may_be_told_in_another_phase_only_before_one_of_its_own_has_come(self):
+        for lost, is_right in [(1, True), (2, False)]:
+            self.setUp()
+            self.script.entries.append({"kind": "fault", "how": "pause", "controllers": [], "nodes": [],
+                                        "links": ["backbone"], "start": 5, "end": 5.5})
+            for k in range(1, FRAMES):
+                self.turns[k]["instance"] += 125
+                self.results[k] |= {"cause": "lost", "content": None} if k == lost else {
+                    "instance": self.turns[k]["instance"]}
+            self.assert_finds(*["each_frame_is_told"] * (not is_right))
+
     def test_a_period_with_no_turn(self):
         del self.turns[2], self.results[2]
         self.assert_finds("healthy_sources_get_every_turn", "healthy_sinks_get_every_result")

@@ -15,6 +15,8 @@ WAKING_US = 20000
 LEAVING_S = 4
 # A new spec has its deadline and this long to give a good result.
 TRIAL_S = 0.5
+# A grant that has been left drains for so long at most.
+OLD_PHASE_S = 1.5
 
 
 def version(spec):
@@ -113,22 +115,23 @@ def _is_stale(history, turn):
         turn["at"] < fault["end"] + 0.5 for fault in _ends_faults(history, turn, turn["at"], turn["at"]))
 
 
-def _was_told_in_the_old_phase(history, turn, story, causes):
+def _was_told_in_the_old_phase(history, turn, results):
     """A source takes a new phase by itself, and only its frames show when. If a fault takes the first of them, the sink
-    hears of their periods under the old phase's names."""
-    phases = {grant["release_us"] for status in story for grant in status["grants"]}
-    is_new = any(grant["release_us"] == turn["instance"] % history.plant["cycle_us"] and grant["phase"] == "installing"
-                 for status in history.story(turn["chain"], turn["at"], turn["at"] + 0.1) for grant in status["grants"])
-    return (len(phases) > 1 and is_new and _period(history, turn) in causes
+    hears a cause for their periods under the old phase's names, for as long as the old grant drains."""
+    earlier = [one for one in history.entries["turn"] if (one["chain"], one["role"]) == (turn["chain"], "source")
+               and turn["at"] - OLD_PHASE_S < one["at"] < turn["at"]]
+    changed_at = max((one["instance"] for one in earlier
+                      if (one["instance"] - turn["instance"]) % history.plant["cycle_us"]), default=inf)
+    words = [one for one in results if _period(history, one) <= _period(history, turn) and one["instance"] > changed_at]
+    return (any(_period(history, one) == _period(history, turn) for one in words) and all(one["cause"] for one in words)
             and history.faults.touching(turn["chain"], turn["at"], turn["at"] + 1))
 
 
 def each_frame_is_told(history):
     """A sink hears nothing while it or its own agent is down, or while its graph does without it."""
-    by_version, told, causes = _specs(history), defaultdict(set), defaultdict(set)
+    by_version, told = _specs(history), defaultdict(dict)
     for result in history.entries["result"]:
-        told[result["chain"], result["node"]].add(result["instance"])
-        causes[result["chain"], result["node"]] |= {_period(history, result)} if result["cause"] else set()
+        told[result["chain"], result["node"]][result["instance"]] = result
     for turn in _promised(history, "turn"):
         if turn["role"] != "source" or _was_struck(history, turn) or _is_stale(history, turn):
             continue
@@ -140,7 +143,7 @@ def each_frame_is_told(history):
                 continue
             story = history.story(turn["chain"], start - 1, end)
             if not (_ends_faults(history, {"role": "sink", "node": sink, "name": turn["chain"]}, start, end + 1)
-                    or _was_told_in_the_old_phase(history, turn, story, causes[turn["chain"], sink])
+                    or _was_told_in_the_old_phase(history, turn, told[turn["chain"], sink].values())
                     or any(status["state"] == "retired" or sink in status.get("without", []) for status in story)):
                 yield Violation(PROMISE, f"{_name(turn)} was sent, and {sink} never heard of it; revisions "
                                 f"{[status['revision'] for status in story]}")
