@@ -110,6 +110,21 @@ TEST_P(Fallbacks, OneIsReportedReadyOnlyWhenNoFrameIsLeftThatItCouldNotCarry) {
   EXPECT_EQ(rig.started.back().grant, way.id + 100);
 }
 
+TEST_P(Fallbacks, NorIsANewGrantThatGivesARunningChainItsProtectionBack) {
+  Way way = protected_way(1, "c");
+  rig.admit(way);
+  rig.run(kSecond);
+  way.id = 2;
+  way.edge = kEdge2;
+  Install install = way.install(rig.plant_time());
+  install.protects = true;
+  rig.send(install);
+  rig.run(way.deadline_us - kPeriod);
+  EXPECT_EQ(rig.started.back().grant, 1U);
+  rig.run(3 * kPeriod);
+  EXPECT_EQ(rig.started.back().grant, 2U);
+}
+
 TEST_P(Fallbacks, TheyAlsoCarryInAClusterThatMayHaveOlderAgents) {
   rig.feature_version = kRelease020;
   const Way way = protected_way(1, "c");

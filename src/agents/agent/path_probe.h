@@ -45,7 +45,7 @@ class PathProbe {
     Micros pause_us = 0;
     std::optional<Micros> first_release_us;
     bool is_trial = false;
-    bool joins_twin = false;  // a standby or a fallback for a grant that runs already
+    bool protects = false;  // a chain that runs already
   };
 
   void schedule(GrantId grant, Launch& launch, Micros at_local);

@@ -141,8 +141,9 @@ struct Install {
   bool rescue = false;    // its chain is displaced, so the source releases without waiting for the probe's answer
   bool in_flood = false;  // one of so many that its probe wakes nobody, and moves on at each agent's tick
   std::vector<std::string>
-      ids;  // of an attached chain: those of the path's nodes, and then of those that it is without
-  TAGS(holding = 1, path = 2, at_us = 3, rescue = 4, in_flood = 5, ids = 10);
+      ids;                // of an attached chain: those of the path's nodes, and then of those that it is without
+  bool protects = false;  // its chain runs with less protection than it asks for
+  TAGS(holding = 1, path = 2, at_us = 3, rescue = 4, in_flood = 5, ids = 10, protects = 11);
 };
 
 // Sent to the agents of the source and the sink, and of the node that keeps frames for a fallback.

@@ -66,4 +66,9 @@ std::vector<std::string> ids_for(const Plant& plant, const Grant& grant) {
   return ids;
 }
 
+bool protects(const Chain& chain, const Holding& holding) {
+  return chain.state == State::running && holding.generation == chain.generation &&
+         (chain.protection_missing || chain.standby_missing);
+}
+
 }  // namespace hollowmere::feed

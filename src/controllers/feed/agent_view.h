@@ -25,5 +25,7 @@ std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant);
 std::vector<NodeIndex> audience_of(const Plant& plant, const Holding& holding);
 // Install::ids.
 std::vector<std::string> ids_for(const Plant& plant, const Grant& grant);
+// Install::protects.
+bool protects(const Chain& chain, const Holding& holding);
 
 }  // namespace hollowmere::feed

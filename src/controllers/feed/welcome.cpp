@@ -24,7 +24,8 @@ void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& draft
       if (drafts[node] == nullptr) continue;
       std::vector<protocol::Install>& grants = drafts[node]->table.grants;
       if (grants.empty() || grants.back().holding.id != holding.id)
-        grants.push_back({holding, path, chain.changed_us, rescue, false, ids_for(plant, *holding.grant)});
+        grants.push_back(
+            {holding, path, chain.changed_us, rescue, false, ids_for(plant, *holding.grant), protects(chain, holding)});
     }
   }
   if (!chain.duty) return;
