@@ -169,12 +169,16 @@ void Outages::review(Account& account) {
   if (const Micros from_us = chain.duty ? trial_from(chain) : std::max(trial_from(chain), chain.due_us);
       from_us != 0 && !chain.over())
     account.uncounted = {world_.now() - record_.plant_now() + from_us, world_.now()};
-  // A source that has lost touch as the cancel was being decided switches all the same, until it hears.
-  const auto is_unaware = [&](const Source& source) {
-    return breakdowns_.last_in_touch(source.node, world_.now()) <= account.cancelled.from + kWatchEvery;
+  const auto has_not_heard = [&](Micros decided_at) {
+    return std::ranges::any_of(sources_of(*chain.spec), [&](const Source& source) {
+      return breakdowns_.last_in_touch(source.node, world_.now()) <= decided_at + kWatchEvery;
+    });
   };
-  if (account.cancelled.until != 0 && account.cancelled.until <= world_.now() + kLongestPeriod &&
-      std::ranges::any_of(sources_of(*chain.spec), is_unaware)) {
+  // A source that has lost touch as the cancel was being decided switches all the same, until it hears. And one that
+  // has stopped for a trial stays so.
+  if ((account.cancelled.until != 0 && account.cancelled.until <= world_.now() + kLongestPeriod &&
+       has_not_heard(account.cancelled.from)) ||
+      (account.taken_back_at && has_not_heard(*account.taken_back_at))) {
     for (auto& [sink, outlet] : account.outlets)
       outlet.allowed.push_back({world_.now(), world_.now() + kLongestPeriod + kWatchEvery, kAnyNumber});
   }
@@ -289,6 +293,7 @@ void Outages::on_change(const ledger::Change& change) {
   }
   if (change.before && after.failed_change && after.failed_change != change.before->failed_change) {
     // Until the old spec's sources have heard.
+    if (trial_from(*change.before) != 0) account.taken_back_at = world_.now();
     for (auto& [sink, outlet] : account.outlets)
       outlet.allowed.push_back({world_.now(), world_.now() + kLongestFlight, kAnyNumber});
   }

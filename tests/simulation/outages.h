@@ -51,6 +51,7 @@ class Outages {
     Cycles uncounted;  // the last time in which its sinks could not know which spec was due
     std::optional<Cover> cover;
     Cycles cancelled;                     // from the last cancel of a timed change, until its instant
+    std::optional<Micros> taken_back_at;  // when a trial that had stopped the old spec last failed
     std::map<NodeIndex, Outlet> outlets;  // of all its specs so far
   };
   // One chain's count in one life of an agent.
