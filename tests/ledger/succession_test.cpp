@@ -69,5 +69,56 @@ TEST_F(Succession, NoSpecTakesOverPastATimedRetire) {
   EXPECT_EQ(state("c"), State::retired);
 }
 
+// The grant that it has just left would have served that period, and the new one's first release lies in the next.
+TEST_F(Succession, APeriodWhoseFrameAHandoverWithholdsIsNotDue) {
+  const auto with_phase = [](NodeIndex edge, std::int32_t slots, std::int32_t phase) {
+    Grant grant = *grant_on(edge, slots);
+    grant.release_us = phase * 1'000;
+    for (Hop& hop : grant.hops) hop.runs.front().first += phase;
+    return std::make_shared<const Grant>(std::move(grant));
+  };
+  const Duty duty = *chain()->duty;
+  ASSERT_EQ(duty.from_us % 10'000, 500);
+  pass(2'000);
+  apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
+  repair("c", {.grants = {with_phase(kEdgeB, 6, 1)}});
+  apply({Started{"c", chain()->grants.front().id, kSecond + 11'000}});
+  ASSERT_EQ(grants("c"), (Grants{{kEdgeB, Phase::active}, {kEdgeA, Phase::draining}}));
+  apply(request(Put{.spec = share(chain_spec("c", 5'000)), .grants = {with_phase(kEdgeC, 5, 3)}}));
+  const GrantId next = chain()->grants.front().id;
+  apply({Started{"c", next, kSecond + 3'000}});
+  ASSERT_EQ(chain()->handover_us, kSecond + 10'000);
+  apply({Started{"c", next, kSecond + 13'000, kSecond + 10'000}});
+  const auto& ended = ledger.tables().ended;
+  ASSERT_EQ(ended.size(), 1U);
+  EXPECT_EQ(cycles_ended_by(duty, ended[ended.begin_position()].until_us), cycles_ended_by(duty, kSecond + 10'000));
+}
+
+TEST_F(Succession, ASecondCopyDoesNotTakeOverWhileItsTwinsFallbackLoads) {
+  Put put = from_the_other_camera(kEdgeB, 3);
+  Spec spec = *put.spec;
+  spec.protection = Protection::edge;
+  Grant fallback = *from_the_other_camera(kEdgeA, 3).grants[0];
+  for (Hop& hop : std::span(fallback.hops).subspan(1)) hop.runs.front().first += 6;
+  fallback.covers = {node_part(kEdgeB), link_part(link_to(kEdgeB))};
+  std::ranges::sort(fallback.covers);
+  fallback.kept_at = 1;
+  std::vector<GrantPtr> grants;
+  for (Grant grant : {*put.grants[0], *from_the_other_camera(kEdgeC, 3).grants[0], fallback}) {
+    bind_to_chain(grant, spec);
+    grants.push_back(std::make_shared<const Grant>(std::move(grant)));
+  }
+  apply(request(Put{.spec = share(spec), .grants = grants}));
+  const Revision old = chain()->duty->generation;
+  ASSERT_NE(chain()->generation, old);
+  for (const ChainPtr status = chain(); const Holding& holding : status->grants) {
+    if (!holding.grant->is_fallback()) apply({Started{"c", holding.id, ledger.tables().time_us}});
+  }
+  judge(kEdgeB, Condition::suspect, ledger.tables().time_us);
+  EXPECT_EQ(chain()->duty->generation, old);
+  start("c");
+  EXPECT_EQ(chain()->duty->generation, chain()->generation);
+}
+
 }  // namespace
 }  // namespace hollowmere::ledger

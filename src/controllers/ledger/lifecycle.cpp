@@ -341,6 +341,20 @@ Micros instant_passed(const Chain& before, const Chain& after) {
                   has_switched(before, after) ? timed_instant(before) : kNever);
 }
 
+// The first release that the instant keeps from the old duty's grants. In a move they may have several phases.
+Micros first_withheld(const Chain& chain, Micros at_us) {
+  const bool weighs_all = !chain.timed || chain.next().is_aligned;  // as from kRelease030
+  Micros first_us = kNever;
+  for (const Holding& holding : chain.grants) {
+    if (holding.generation != chain.duty->generation) continue;
+    const Micros release_us = Cycles(*chain.duty).first_release(holding.grant->release_us, at_us);
+    if (holding.phase == Phase::active && !weighs_all) return release_us;
+    if (holding.phase == Phase::active || (weighs_all && release_us < holding.stop_us))
+      first_us = std::min(first_us, release_us);
+  }
+  return first_us != kNever ? first_us : at_us;
+}
+
 }  // namespace
 
 void undergo(Chain& chain, LifeEvent event, RefusalPtr why) {
@@ -423,12 +437,7 @@ Micros end_of_duty(const Chain& before, const Chain& after) {
                    : kNever;
   if (const Micros at_us = instant_passed(before, after); at_us != kNever) {
     // The period of the last frame is due whole.
-    const auto last = std::ranges::find_if(before.grants, [&](const Holding& holding) {
-      return holding.generation == before.duty->generation && holding.phase == Phase::active;
-    });
-    return std::min(kept_us, last == before.grants.end()
-                                 ? at_us
-                                 : Cycles(*before.duty).first_release(last->grant->release_us, at_us));
+    return std::min(kept_us, first_withheld(before, at_us));
   }
   if (after.duty) {
     const Micros from_us = after.duty->from_us;

@@ -170,9 +170,11 @@ Roster::Roster(const Tables& tables, const Chain& chain, Revision generation) {
       kept = 2;
     }
   }
+  // A second copy may rank first only because its twin's link is the first of a dead node's to be reported.
+  const GrantId original = tables.has_rules_of(kRelease030) ? best.twin : 0;
   fallbacks_ready = std::ranges::none_of(chain.grants, [&](const Holding& holding) {
     return holding.phase == Phase::installing && holding.grant->is_fallback() &&
-           (holding.twin == grants[0].holding->id || holding.twin == grants[kept - 1].holding->id) &&
+           (holding.twin == best.id || holding.twin == original || holding.twin == grants[kept - 1].holding->id) &&
            rank_path(tables, holding).works();
   });
 }
