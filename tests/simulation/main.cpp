@@ -27,7 +27,7 @@ struct Flag {
 };
 
 // By Kind.
-constexpr std::array<Flag, 9> kFlags{{
+constexpr std::array<Flag, 10> kFlags{{
     {"--mix", "A random subset of all features and faults; the default"},
     {"--drills", "One breakdown, with other faults timed around it"},
     {"--rolling", "One breakdown, while controllers fall silent one after another"},
@@ -37,6 +37,7 @@ constexpr std::array<Flag, 9> kFlags{{
     {"--clocks", "The clock of an agent or a follower steps, around restarts of controllers"},
     {"--shifts", "Every chain begins, changes and ends at a set time"},
     {"--readmissions", "Room is freed while revoked chains of several priorities wait for it"},
+    {"--haste", "Changes, moves and a breakdown hit one chain within a few periods"},
 }};
 
 struct Plan {

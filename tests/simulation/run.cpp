@@ -56,6 +56,7 @@ class Run {
     if (kind == Kind::clocks) return play_clock_step(scene);
     if (kind == Kind::shifts) return play_three_shifts(scene);
     if (kind == Kind::readmissions) return play_readmissions(scene);
+    if (kind == Kind::haste) return play_haste(scene);
     clients_.admit_steady_chains(world_.percent(30) ? kChainsToFill : 8);
     if (world_.percent(30)) clients_.rage(world_.spread(60 * kMillisecond, 240 * kMillisecond));
     kind == Kind::rolling ? drill_.run_rolling() : drill_.run([this] { breakdowns_.strike_for_good(); });
@@ -253,7 +254,7 @@ Layout plant_for(World& world, const Mix& mix, Kind kind) {
 
 Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choice& choice,
                      const std::filesystem::path& keep_log_as) {
-  Mix mix(world, kind == Kind::mix ? (draw_features(world) | choice.with) & ~choice.without : kPlain, choice.with);
+  Mix mix(world, ((kind == Kind::mix ? draw_features(world) : kPlain) | choice.with) & ~choice.without, choice.with);
   Run run(world, mix, members, plant_for(world, mix, kind));
   run.start();
   kind == Kind::mix ? run.storm() : run.drill(kind);

@@ -48,5 +48,8 @@ void play_clock_step(const Scene& scene);
 void play_three_shifts(const Scene& scene);
 // Room that is freed on a full plant goes to the revoked chain of the highest priority that can use it.
 void play_readmissions(const Scene& scene);
+// A few chains are changed, moved and struck again and again, each time while frames of the last change are on their
+// way.
+void play_haste(const Scene& scene);
 
 }  // namespace hollowmere::simulation

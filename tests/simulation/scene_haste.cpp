@@ -1,0 +1,91 @@
+#include <array>
+
+#include "ledger/timed.h"
+#include "simulation/scenes.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+using Kind = Breakdowns::Kind;
+
+constexpr std::array kIds{"c0", "c1", "c2", "c3", "c4"};
+constexpr Micros kLasts = 8 * kSecond;
+constexpr Micros kLongestPause = 100 * kMillisecond;
+
+// One round: some changes of every chain, and a breakdown.
+class Haste {
+ public:
+  explicit Haste(const Scene& scene) : scene_(scene), world_(scene.world) {}
+
+  void play() {
+    if (world_.percent(15)) set_times();
+    for (Micros left = world_.between(1, 3); left > 0; --left) {
+      change();
+      pause();
+    }
+    if (world_.percent(80)) break_down();
+    if (world_.percent(30)) change();
+    world_.run_until(2 * kSecond, [&] { return scene_.breakdowns.present().empty(); });
+    if (!drained_.empty()) scene_.clients.send({ledger::SetMode{drained_, Mode::open}});
+    world_.run_for(world_.spread(20 * kMillisecond, 300 * kMillisecond));
+  }
+
+ private:
+  // Null if the chain that it draws has none.
+  const Holding* any_grant() {
+    const ChainPtr chain = scene_.status(world_.any_of(kIds));
+    return !chain || chain->grants.empty() ? nullptr : &world_.any_of(chain->grants);
+  }
+
+  ledger::Step step_for(const std::string& id) {
+    const ChainPtr chain = scene_.status(id);
+    if (!chain || chain->over()) return ledger::Put{std::make_shared<const Spec>(scene_.clients.random_spec(id))};
+    return world_.percent(10) ? ledger::Step(ledger::Retire{id})
+                              : ledger::Put{scene_.clients.edited_spec(*chain->spec)};
+  }
+
+  void change() {
+    for (const char* id : kIds) {
+      if (world_.percent(50)) scene_.clients.send({ledger::Decide{{step_for(id)}}});
+    }
+    if (const Holding* holding = world_.percent(40) ? any_grant() : nullptr) {
+      drained_.push_back(part_of(world_.any_of(holding->grant->hops).resource));
+      scene_.clients.send({ledger::SetMode{{drained_.back()}, Mode::draining}});
+    }
+  }
+
+  // The rest of the round comes just before their instant, or just after.
+  void set_times() {
+    const Instant at = scene_.clients.instant_in(ledger::kLeastNotice + kLongestPause);
+    for (const char* id : kIds)
+      scene_.clients.send({ledger::Decide{.steps = {step_for(id)}, .changeover = true, .at = at}});
+    world_.run_for(at.plant_us - scene_.record.plant_now() - world_.spread(kMillisecond, 2 * kLongestPause));
+  }
+
+  // Sometimes from the next revision, as when a grant has loaded.
+  void pause() {
+    world_.run_for(world_.spread(kMillisecond, 10 * kMillisecond));
+    const Revision revision = scene_.record.revision();
+    if (world_.percent(30)) world_.run_until(3 * kLongestPause, [&] { return scene_.record.revision() != revision; });
+    world_.run_for(world_.spread(100, kLongestPause));
+  }
+
+  void break_down() {
+    const Kind kind =
+        world_.any_of(std::array{Kind::kill, Kind::pause, Kind::silence_node, Kind::silence_link, Kind::one_way});
+    scene_.breakdowns.strike(kind, any_grant(), world_.spread(20 * kMillisecond, 1'200 * kMillisecond));
+    world_.run_for(world_.spread(kMillisecond, kLongestPause));
+  }
+
+  const Scene& scene_;
+  World& world_;
+  std::vector<PartIndex> drained_;
+};
+
+}  // namespace
+
+void play_haste(const Scene& scene) {
+  for (const Micros end = scene.world.now() + kLasts; scene.world.now() < end;) Haste(scene).play();
+}
+
+}  // namespace hollowmere::simulation
