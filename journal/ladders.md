@@ -3,7 +3,7 @@
 ## The problem
 
 With 2 ms of jitter at p99 on six links, one proven guard on each hop loses 28.75 ms, and a quarter of the steelworks'
-chains have deadlines of 30 ms or less. We built five ways to allow for jitter, all still selectable (four of them now in `lab/strategies`), and offered each the
+chains have deadlines of 30 ms or less. We built five ways to allow for jitter, all still selectable (four of them now in `offline/strategies`), and offered each the
 same 4,600 chains.
 
 | Strategy | Admitted | Cycles on time |

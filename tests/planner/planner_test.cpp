@@ -6,10 +6,10 @@
 #include <set>
 
 #include "analysis/proof.h"
+#include "offline/strategies.h"
 #include "planner/desk.h"
 #include "planner/exact.h"
 #include "planner/workshop.h"
-#include "strategies/strategies.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -277,7 +277,7 @@ TEST(Ladders, ProveADeadlineThatGuardsCannotAndCostNothingWhenThereIsSlack) {
   const Cell cell(1, 1, workshop::kTiming, 300);
   const Spec tight = chain(cell.camera, cell.plc, 2'700, {300});
   Desk desk(cell.sketch.plant());
-  EXPECT_TRUE(std::holds_alternative<Refusal>(lab::plan_by(lab::Strategy::proven_guards, desk.planner, tight)));
+  EXPECT_TRUE(std::holds_alternative<Refusal>(offline::plan_by(offline::Strategy::proven_guards, desk.planner, tight)));
   desk.admit(tight);
   const Spec loose = chain(cell.camera, cell.plc, 9'000, {300});
   const std::vector<analysis::Breakdown> sinks = analysis::explain(*desk.plant, loose, *desk.admit(loose).front());

@@ -11,7 +11,6 @@
 
 #include "base/percentile.h"
 #include "cli/command.h"
-#include "cli/offline.h"
 #include "cli/terminal.h"
 #include "format/document.h"
 #include "format/lines.h"
@@ -19,17 +18,20 @@
 #include "format/read.h"
 #include "format/text.h"
 #include "format/write.h"
+#include "offline/offline.h"
 
 namespace hollowmere::cli {
 namespace {
 
-lab::Strategy strategy_named(const std::string& name) {
-  const auto* found = std::ranges::find(lab::kStrategyNames, name);
-  if (found == lab::kStrategyNames.end()) {
+using offline::Offline;
+
+offline::Strategy strategy_named(const std::string& name) {
+  const auto* found = std::ranges::find(offline::kStrategyNames, name);
+  if (found == offline::kStrategyNames.end()) {
     throw InputError(
-        fmt::format("--strategy: {} is not one of {}", format::quote(name), fmt::join(lab::kStrategyNames, ", ")));
+        fmt::format("--strategy: {} is not one of {}", format::quote(name), fmt::join(offline::kStrategyNames, ", ")));
   }
-  return static_cast<lab::Strategy>(found - lab::kStrategyNames.begin());
+  return static_cast<offline::Strategy>(found - offline::kStrategyNames.begin());
 }
 
 struct Summary {
@@ -123,8 +125,8 @@ Input load_input(const std::string& path, const Plant& plant) {
 }
 
 int schedule(const Arguments& arguments) {
-  const lab::Strategy strategy = strategy_named(arguments.text("--strategy"));
-  if (strategy != lab::Strategy::ladders && (arguments.has("--together") || arguments.has("--make-room")))
+  const offline::Strategy strategy = strategy_named(arguments.text("--strategy"));
+  if (strategy != offline::Strategy::ladders && (arguments.has("--together") || arguments.has("--make-room")))
     throw InputError("--strategy compares single plans, so it takes neither --together nor --make-room");
   const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
   if (!arguments.has("FILE")) throw InputError("name a scenario or chain files after the plant");
@@ -133,21 +135,22 @@ int schedule(const Arguments& arguments) {
   for (const std::string& path : arguments.list("FILE"))
     mistakes.attempt([&] { inputs.push_back(load_input(path, *plant)); });
   mistakes.raise();
-  Offline offline(plant, {strategy, arguments.has("--together"), arguments.has("--make-room")});
+  Offline scheduler(plant, {strategy, arguments.has("--together"), arguments.has("--make-room")});
   for (const Input& input : inputs) {
     const auto* scenario = std::get_if<std::vector<Event>>(&input);
-    scenario != nullptr ? offline.play(*scenario) : offline.apply(std::get<client::Changes>(input));
+    scenario != nullptr ? scheduler.play(*scenario) : scheduler.apply(std::get<client::Changes>(input));
   }
 
-  const std::vector<ChainPtr> chains = offline.tables().sorted_chains();
+  const std::vector<ChainPtr> chains = scheduler.tables().sorted_chains();
   if (arguments.has("--ledger")) {
     // A status takes some 500 bytes. Room that stays untouched costs nothing, and growing would copy.
     std::string text;
     text.reserve(1'024 * chains.size());
-    format::write_ledger(text, offline.tables().revision, chains, *plant);
+    format::write_ledger(text, scheduler.tables().revision, chains, *plant);
     format::save_text(arguments.text("--ledger"), text += '\n');
   }
-  (arguments.json() ? print_for_a_program : print_for_a_person)(offline.tally(), summarize(offline.tally(), chains));
+  (arguments.json() ? print_for_a_program : print_for_a_person)(scheduler.tally(),
+                                                                summarize(scheduler.tally(), chains));
   return kOk;
 }
 
@@ -160,7 +163,7 @@ const Registration kSchedule({
      {"--ledger", "Write the last ledger to this file"},
      {"--together", "Plan the puts of one at_ms as one changeover", Option::flag},
      {"--make-room", "Move other chains so that a put fits", Option::flag},
-     {"--strategy", fmt::format("For comparisons: {}", fmt::join(lab::kStrategyNames, ", ")), Option::optional,
+     {"--strategy", fmt::format("For comparisons: {}", fmt::join(offline::kStrategyNames, ", ")), Option::optional,
       "ladders"}},
     schedule,
 });

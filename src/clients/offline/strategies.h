@@ -8,7 +8,7 @@
 
 #include "planner/planner.h"
 
-namespace hollowmere::lab {
+namespace hollowmere::offline {
 
 enum class Strategy : std::uint8_t {
   ladders,         // the planner itself
@@ -23,4 +23,4 @@ inline constexpr std::array<std::string_view, 5> kStrategyNames{"ladders", "prov
 // Plans against what the planner has booked, and books nothing. Only the planner's own refusals say why.
 planner::Plan plan_by(Strategy strategy, planner::Planner& planner, const Spec& spec);
 
-}  // namespace hollowmere::lab
+}  // namespace hollowmere::offline

@@ -1,4 +1,4 @@
-#include "cli/offline.h"
+#include "offline/offline.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
@@ -11,7 +11,7 @@
 #include "base/check.h"
 #include "format/read.h"
 
-namespace hollowmere::cli {
+namespace hollowmere::offline {
 namespace {
 
 using Clock = std::chrono::steady_clock;
@@ -46,7 +46,7 @@ void Offline::apply(const client::Changes& changes) {
     applying_[change.spec] = &change;
   }
   const bool makes_room = std::exchange(options_.make_room, options_.make_room || changes.make_room);
-  play(events, options_.strategy == lab::Strategy::ladders);
+  play(events, options_.strategy == Strategy::ladders);
   options_.make_room = makes_room;
   applying_.clear();
 }
@@ -190,7 +190,7 @@ void Offline::put(ledger::Put put, float planning_us) {
 }
 
 void Offline::plan_for_comparison(ledger::Put& put) {
-  planner::Plan plan = lab::plan_by(options_.strategy, rehearsal_.planner(), *put.spec);
+  planner::Plan plan = plan_by(options_.strategy, rehearsal_.planner(), *put.spec);
   if (Refusal* refusal = std::get_if<Refusal>(&plan)) {
     put.refusal = std::make_shared<const Refusal>(std::move(*refusal));
   } else {
@@ -203,7 +203,7 @@ ledger::Outcome Offline::decide(admission::Request& request, float& planning_us)
   admission::read_ledger(rehearsal_.ledger(), request);
   request.nominated.clear();  // nobody races this planner, so it has not booked them
   const auto begun = Clock::now();
-  if (options_.strategy != lab::Strategy::ladders) {
+  if (options_.strategy != Strategy::ladders) {
     if (!request.unchanged.front()) plan_for_comparison(std::get<ledger::Put>(request.decide.steps.front()));
     planning_us += micros_since(begun);
     return rehearsal_.apply({request.decide});
@@ -237,4 +237,4 @@ void Offline::cut(const Event& event) {
   rehearsal_.apply({std::move(set)});
 }
 
-}  // namespace hollowmere::cli
+}  // namespace hollowmere::offline

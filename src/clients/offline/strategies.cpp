@@ -1,4 +1,4 @@
-#include "strategies/strategies.h"
+#include "offline/strategies.h"
 
 #include <algorithm>
 #include <optional>
@@ -7,7 +7,7 @@
 #include "analysis/hop_timing.h"
 #include "planner/grant_search.h"
 
-namespace hollowmere::lab {
+namespace hollowmere::offline {
 namespace {
 
 using planner::Aim;
@@ -114,4 +114,4 @@ planner::Plan plan_by(Strategy strategy, planner::Planner& planner, const Spec& 
   return std::vector{std::make_shared<const Grant>(std::move(*grant))};
 }
 
-}  // namespace hollowmere::lab
+}  // namespace hollowmere::offline

@@ -10,10 +10,10 @@
 #include "admission/plan_request.h"
 #include "client/changes.h"
 #include "model/scenario.h"
+#include "offline/strategies.h"
 #include "repair/rehearsal.h"
-#include "strategies/strategies.h"
 
-namespace hollowmere::cli {
+namespace hollowmere::offline {
 
 // A controller's planner and ledger without a cluster or a clock: a grant starts as soon as it is made, an old one is
 // freed at once, and a failure runs its course before the next event.
@@ -22,7 +22,7 @@ class Offline {
   static constexpr std::size_t kRefusalsOfAFullPlant = 30;
 
   struct Options {
-    lab::Strategy strategy = lab::Strategy::ladders;  // for puts; repairs are always the planner's own
+    Strategy strategy = Strategy::ladders;  // for puts; repairs are always the planner's own
     bool together = false;
     bool make_room = false;
   };
@@ -82,4 +82,4 @@ class Offline {
   absl::flat_hash_map<SpecPtr, const client::Change*> applying_;
 };
 
-}  // namespace hollowmere::cli
+}  // namespace hollowmere::offline
