@@ -26,7 +26,7 @@ add_group(agents ABOVE hm_common LAYERS dataplane attachment carrier agent agent
 add_group(controllers ABOVE hm_common
           LAYERS ledger planner replica job_pool health repair admission delivery feed controller legacy server api)
 # The one program has all three, and its offline commands plan with the controllers' own code.
-add_group(clients ABOVE hm_agents hm_controllers LAYERS timetable client offline cluster)
+add_group(clients ABOVE hm_agents hm_controllers LAYERS measured timetable client offline cluster)
 
 # lab/ generates workloads, replays them and measures. It uses the product, whose libraries cannot include it.
 file(GLOB_RECURSE lab_sources CONFIGURE_DEPENDS lab/*.cpp)

@@ -4,9 +4,9 @@
 
 #include "analysis/audit.h"
 #include "base/check.h"
-#include "format/delays.h"
 #include "format/write.h"
 #include "fuzz/target.h"
+#include "measured/delays.h"
 #include "simulator/bench_plant.h"
 
 namespace hollowmere::fuzz {
@@ -72,13 +72,13 @@ std::vector<std::string> ledger_seeds() {
 void read_delays(std::string_view text) {
   if (text.empty()) return;
   const auto has = [&](int bit) { return (text.front() >> bit & 1) != 0; };
-  DelayHints hints{.unit = has(0) ? "ms" : "",
-                   .column = has(1) ? "2" : "",
-                   .histogram = has(2),
-                   .mark = has(3) ? DecimalMark::comma : DecimalMark::unstated};
+  measured::DelayHints hints{.unit = has(0) ? "ms" : "",
+                             .column = has(1) ? "2" : "",
+                             .histogram = has(2),
+                             .mark = has(3) ? DecimalMark::comma : DecimalMark::unstated};
   if (has(4)) hints.samples = 1'000;
   if (has(7)) hints.interval_us = kSecond;
-  const Delays delays = parse_delays(text.substr(1), hints);
+  const measured::Delays delays = measured::parse_delays(text.substr(1), hints);
   const auto table =
       analysis::bound_tail(std::span(delays.series).first(std::min<std::size_t>(delays.series.size(), 3)), 0.95);
   CHECK(std::ranges::is_sorted(table, {}, &Jitter::Point::us) && table.back().tail > 0 && table.front().tail <= 1);

@@ -7,11 +7,11 @@
 #include "cli/remote.h"
 #include "cli/run_times.h"
 #include "cli/terminal.h"
-#include "format/delays.h"
 #include "format/document.h"
 #include "format/fields.h"
 #include "format/text.h"
 #include "format/write.h"
+#include "measured/delays.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -29,11 +29,11 @@ struct Finding {
   [[nodiscard]] std::int64_t provable_hops() const { return static_cast<std::int64_t>(kMaxMiss / unseen()); }
 };
 
-format::DelayHints hints_of(const Arguments& arguments) {
-  format::DelayHints hints{.unit = arguments.text("--unit"),
-                           .column = arguments.text("--column"),
-                           .count_column = arguments.text("--count-column"),
-                           .histogram = arguments.has("--histogram")};
+measured::DelayHints hints_of(const Arguments& arguments) {
+  measured::DelayHints hints{.unit = arguments.text("--unit"),
+                             .column = arguments.text("--column"),
+                             .count_column = arguments.text("--count-column"),
+                             .histogram = arguments.has("--histogram")};
   if (arguments.has("--decimal-point")) hints.mark = format::DecimalMark::point;
   if (arguments.has("--decimal-comma")) hints.mark = format::DecimalMark::comma;
   if (arguments.has("--samples")) hints.samples = arguments.integer("--samples", 1, analysis::kMaxSamples);
@@ -41,14 +41,14 @@ format::DelayHints hints_of(const Arguments& arguments) {
   return hints;
 }
 
-format::Delays read_file(const Arguments& arguments) {
-  const format::DelayHints hints = hints_of(arguments);
+measured::Delays read_file(const Arguments& arguments) {
+  const measured::DelayHints hints = hints_of(arguments);
   const std::string path = arguments.text("FILE");
-  return format::naming(path, [&] { return format::parse_delays(format::read_text(path), hints); });
+  return format::naming(path, [&] { return measured::parse_delays(format::read_text(path), hints); });
 }
 
 // A series for each direction of a link, or each edge node, that attached chains have used.
-format::Delays ask_cluster(const Arguments& arguments) {
+measured::Delays ask_cluster(const Arguments& arguments) {
   const std::string kind = arguments.text("--measured");
   if (kind != "links" && kind != "nodes") throw InputError("--measured takes links or nodes");
   const char* id_field = kind == "links" ? "link" : "node";
@@ -70,9 +70,9 @@ format::Delays ask_cluster(const Arguments& arguments) {
         fmt::format("no {} {}been measured; only the frames of attached chains are", id_field,
                     only.empty() ? "has " : fmt::format("with the id or the profile {} has ", format::quote(only))));
   }
-  format::Delays delays{.reading = fmt::format("the jitter of {}{}",
-                                               counted(parts, kind == "links" ? "link direction" : "node"),
-                                               all.size() < parts ? ", pooled" : "")};
+  measured::Delays delays{.reading = fmt::format("the jitter of {}{}",
+                                                 counted(parts, kind == "links" ? "link direction" : "node"),
+                                                 all.size() < parts ? ", pooled" : "")};
   for (const auto& bins : all) {
     analysis::Series& series = delays.series.emplace_back();
     for (const auto& [us, count] : bins) series.bins.push_back({us, count});
@@ -92,7 +92,7 @@ Finding examine(const Arguments& arguments) {
                   .hops = arguments.integer("--hops", 1, 1'000)};
   if (const char* fault = format::name_fault(finding.profile.name)) throw InputError(fmt::format("--name {}", fault));
 
-  const format::Delays delays = arguments.has("FILE") ? read_file(arguments) : ask_cluster(arguments);
+  const measured::Delays delays = arguments.has("FILE") ? read_file(arguments) : ask_cluster(arguments);
   finding.profile.table = analysis::bound_tail(delays.series, finding.confidence);
   finding.reading = delays.reading;
   for (const analysis::Series& series : delays.series) finding.samples = std::min(finding.samples, series.samples());

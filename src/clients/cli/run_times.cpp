@@ -9,19 +9,19 @@
 
 #include "cli/remote.h"
 #include "cli/terminal.h"
-#include "format/delays.h"
 #include "format/document.h"
 #include "format/fields.h"
 #include "format/text.h"
+#include "measured/delays.h"
 
 namespace hollowmere::cli {
 namespace {
 
-using format::RunTimes;
+using measured::RunTimes;
 
-RunTimes read_file(const Arguments& arguments, const format::DelayHints& hints) {
+RunTimes read_file(const Arguments& arguments, const measured::DelayHints& hints) {
   const std::string path = arguments.text("--run-times");
-  return format::naming(path, [&] { return format::parse_run_times(format::read_text(path), hints); });
+  return format::naming(path, [&] { return measured::parse_run_times(format::read_text(path), hints); });
 }
 
 RunTimes ask_cluster(const Arguments& arguments) {
@@ -55,7 +55,7 @@ std::vector<Micros> bound(const RunTimes& times, double margin) {
 
 }  // namespace
 
-int profile_run_times(const Arguments& arguments, const format::DelayHints& hints) {
+int profile_run_times(const Arguments& arguments, const measured::DelayHints& hints) {
   if (arguments.has("FILE") || arguments.has("--measured") ||
       arguments.has("--run-times") == arguments.has("--program"))
     throw InputError("give only one of FILE, --measured, --run-times and --program");

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "cli/command.h"
-#include "format/delays.h"
+#include "measured/delays.h"
 
 namespace hollowmere::cli {
 
 // `profile --run-times FILE` and `profile --program NAME`: prints a list for `wcet_us` that bounds what was measured.
-int profile_run_times(const Arguments& arguments, const format::DelayHints& hints);
+int profile_run_times(const Arguments& arguments, const measured::DelayHints& hints);
 
 }  // namespace hollowmere::cli

@@ -8,7 +8,6 @@
 #include <charconv>
 #include <cmath>
 
-#include "format/tally.h"
 #include "format/text.h"
 
 namespace hollowmere::format {
@@ -94,6 +93,15 @@ bool is_summary_label(std::string_view cell) {
 }
 
 }  // namespace
+
+std::optional<double> microseconds_in(std::string_view unit) {
+  const auto is = [unit](std::initializer_list<std::string_view> names) { return std::ranges::count(names, unit) > 0; };
+  if (is({"ns", "nsec", "nsecs", "nanos", "nanosecond", "nanoseconds"})) return 1e-3;
+  if (is({"us", "\u00b5s", "\u03bcs", "usec", "usecs", "micros", "microsecond", "microseconds"})) return 1;
+  if (is({"ms", "msec", "msecs", "millis", "millisecond", "milliseconds"})) return 1e3;
+  if (is({"s", "sec", "secs", "second", "seconds"})) return 1e6;
+  return std::nullopt;
+}
 
 bool may_mark_thousands(std::string_view cell) {
   const std::size_t mark = cell.find_first_of(".,");

@@ -1,13 +1,19 @@
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "format/delays.h"
 #include "format/lines.h"
 
 namespace hollowmere::format {
+
+enum class DecimalMark : std::uint8_t { unstated, point, comma };
+
+// Microseconds in one of a unit such as "ms", or nothing if the word is no unit.
+std::optional<double> microseconds_in(std::string_view unit);
 
 // How finely the numbers of a column are written. Programs drop the zeros at a number's end, so the finest cell speaks
 // for all.

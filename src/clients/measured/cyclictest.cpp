@@ -11,9 +11,9 @@
 
 #include "format/fields.h"
 #include "format/lines.h"
-#include "format/tally.h"
+#include "measured/tally.h"
 
-namespace hollowmere::format {
+namespace hollowmere::measured {
 namespace {
 
 constexpr std::size_t kMaxThreads = 1'024;
@@ -31,18 +31,18 @@ struct Measurement {
   std::vector<Thread> threads;
 
   void add(std::size_t thread, double latency, double count) {
-    threads[thread].latencies.add((latency + 1) * microseconds_in(unit).value(), count);
+    threads[thread].latencies.add((latency + 1) * format::microseconds_in(unit).value(), count);
   }
   [[nodiscard]] bool has_seen(std::size_t thread, double latency) const {
     const Tally& seen = threads[thread].latencies;
-    return !seen.empty() && static_cast<double>(seen.longest()) > latency * microseconds_in(unit).value();
+    return !seen.empty() && static_cast<double>(seen.longest()) > latency * format::microseconds_in(unit).value();
   }
 };
 
 // The whole numbers that make up the text, or nothing if it has anything else.
 std::optional<std::vector<double>> numbers_in(std::string_view text) {
   std::vector<double> numbers;
-  while (!(text = trimmed(text)).empty()) {
+  while (!(text = format::trimmed(text)).empty()) {
     std::uint64_t number = 0;
     const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
     if (error != std::errc() || numbers.size() > kMaxThreads + 1) return std::nullopt;
@@ -57,7 +57,7 @@ std::optional<std::vector<double>> numbers_in(std::string_view text) {
 std::optional<std::uint32_t> number_after(std::string_view text, std::string_view label) {
   const std::size_t at = text.rfind(label);
   if (at == std::string_view::npos) return std::nullopt;
-  text = trimmed(text.substr(at + label.size()));
+  text = format::trimmed(text.substr(at + label.size()));
   std::uint32_t number = 0;
   const bool found = std::from_chars(text.data(), text.data() + text.size(), number).ec == std::errc();
   return found ? std::optional(number) : std::nullopt;
@@ -83,12 +83,12 @@ Measurement read_histogram(std::string_view text, std::string_view unit) {
   const std::vector<double> longest = summary(text, "# Max Latencies:", threads);
   const std::vector<double> overflows = summary(text, "# Histogram Overflows:", threads);
   Measurement run{"histogram", unit, std::vector<Thread>(threads)};
-  Lines lines(text);
+  format::Lines lines(text);
   while (lines.next().value_or("# Histogram").find("# Histogram") == std::string_view::npos) {
   }
   while (const auto line = lines.next()) {
-    if (trimmed(*line).starts_with("# Min Latencies:")) break;
-    if (trimmed(*line).starts_with('#')) continue;
+    if (format::trimmed(*line).starts_with("# Min Latencies:")) break;
+    if (format::trimmed(*line).starts_with('#')) continue;
     lines.blame([&] {
       const auto row = numbers_in(*line);
       if (!row || row->size() <= threads) throw InputError("is not a latency and a count for each thread");
@@ -118,11 +118,11 @@ Measurement read_samples(std::string_view text, std::string_view unit) {
   constexpr std::size_t kLatencyWidth = 8;
   Measurement run{"samples", unit};
   std::vector<std::optional<double>> next_cycles;
-  Lines lines(text);
+  format::Lines lines(text);
   while (const auto line = lines.next()) {
     const auto row = sample_in(*line);
-    if (!row && !absl::ascii_isdigit(trimmed(*line).front())) continue;  // cyclictest's own remarks
-    if (!row && run.threads.empty()) break;                              // another kind of file
+    if (!row && !absl::ascii_isdigit(format::trimmed(*line).front())) continue;  // cyclictest's own remarks
+    if (!row && run.threads.empty()) break;                                      // another kind of file
     lines.blame([&] {
       if (!row) throw InputError("is not thread: cycle: latency");
       const bool unended = line->end() == text.end();
@@ -147,7 +147,7 @@ Measurement read_samples(std::string_view text, std::string_view unit) {
 // Lines such as "T: 0 ( 81) P:80 I:200 C: 300 Min: 7 Act: 10 Avg: 10 Max: 36". The lines "Thread 0 Interval: 700" are
 // of no use, since they give the interval of the next thread.
 void read_progress_lines(std::string_view text, Measurement& run) {
-  Lines lines(text);
+  format::Lines lines(text);
   while (const auto line = lines.next()) {
     const auto thread = number_after(*line, "T:");
     if (!thread || number_after(*line, " C:").value_or(0) == 0) continue;
@@ -161,22 +161,22 @@ void read_progress_lines(std::string_view text, Measurement& run) {
 }
 
 Measurement read_json(std::string_view text) {
-  const boost::json::value document = parse_json(text);
-  const Fields top((Field(document)));
+  const boost::json::value document = format::parse_json(text);
+  const format::Fields top((format::Field(document)));
   Measurement run{"JSON", top.get("resolution_in_ns").integer<int>(0, 1) == 1 ? "ns" : "us"};
   const auto command = top.find("cmdline:");
   std::optional<Micros> interval_us;
   for (const char* option : {" -i", " --interval", " --interval="}) {
     if (const auto given = number_after(command ? command->text() : "", option); given > 0U) interval_us = *given;
   }
-  const Fields threads(top.get("thread"));
-  const auto count_in = [](const Field& field) { return field.number(0, analysis::kMaxSamples); };
+  const format::Fields threads(top.get("thread"));
+  const auto count_in = [](const format::Field& field) { return field.number(0, analysis::kMaxSamples); };
   for (std::size_t i = 0; i < top.get("num_threads").integer<std::size_t>(1, kMaxThreads); ++i) {
-    const Fields thread(threads.get(std::to_string(i)));
+    const format::Fields thread(threads.get(std::to_string(i)));
     const auto histogram = thread.find("histogram");
     if (!histogram) throw InputError("has only cyclictest's summary; run it with -h 10000 to get a histogram");
     run.threads.push_back({.interval_us = interval_us});
-    const Fields bins(*histogram);
+    const format::Fields bins(*histogram);
     for (const auto& bin : histogram->value().get_object()) {
       const auto latency = numbers_in(bin.key());
       if (!latency || latency->size() != 1) histogram->fail("has a key that is no latency");
@@ -191,18 +191,18 @@ Measurement read_json(std::string_view text) {
 
 // cyclictest writes each number of a histogram with six digits.
 bool is_bare_histogram(std::string_view text) {
-  Lines lines(text);
+  format::Lines lines(text);
   std::optional<std::string_view> line;
-  while ((line = lines.next()) && !absl::ascii_isdigit(trimmed(*line).front())) {
+  while ((line = lines.next()) && !absl::ascii_isdigit(format::trimmed(*line).front())) {
   }
-  const std::string_view row = trimmed(line.value_or(""));
+  const std::string_view row = format::trimmed(line.value_or(""));
   const auto digits = [&](std::size_t from) { return row.substr(from).find_first_not_of("0123456789"); };
   return row.size() >= 13 && row.starts_with("00") && digits(0) == 6 && row[6] != '.' && digits(7) >= 6;
 }
 
 std::optional<Measurement> read_measurement(std::string_view text, std::string_view unit) {
   const auto has = [text](std::string_view part) { return text.find(part) != std::string_view::npos; };
-  if (trimmed(text).starts_with('{') && has("\"resolution_in_ns\"")) return read_json(text);
+  if (format::trimmed(text).starts_with('{') && has("\"resolution_in_ns\"")) return read_json(text);
   const bool histogram = has("# Min Latencies:") || is_bare_histogram(text);
   Measurement run = histogram ? read_histogram(text, unit) : read_samples(text, unit);
   if (run.threads.empty()) {
@@ -246,4 +246,4 @@ std::optional<Delays> parse_cyclictest(std::string_view text, const DelayHints& 
   return delays;
 }
 
-}  // namespace hollowmere::format
+}  // namespace hollowmere::measured

@@ -1,4 +1,4 @@
-#include "format/delays.h"
+#include "measured/delays.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
@@ -8,11 +8,11 @@
 #include <cmath>
 
 #include "format/table.h"
-#include "format/tally.h"
 #include "format/text.h"
+#include "measured/tally.h"
 #include "model/spec.h"
 
-namespace hollowmere::format {
+namespace hollowmere::measured {
 namespace {
 
 using Words = std::initializer_list<std::string_view>;
@@ -67,10 +67,12 @@ std::size_t delay_column(const Table& table, const DelayHints& hints, std::optio
 std::string unit_of(const Table& table, std::size_t column, const DelayHints& hints) {
   std::string headed;
   for (const std::string& word : words_of(table.heading(column))) {
-    if (microseconds_in(word)) headed = word;
+    if (format::microseconds_in(word)) headed = word;
   }
-  if (!hints.unit.empty() && !headed.empty() && microseconds_in(hints.unit) != microseconds_in(headed)) {
-    throw InputError(fmt::format("--unit is {}, but the heading is {}", hints.unit, quote(table.heading(column))));
+  if (!hints.unit.empty() && !headed.empty() &&
+      format::microseconds_in(hints.unit) != format::microseconds_in(headed)) {
+    throw InputError(
+        fmt::format("--unit is {}, but the heading is {}", hints.unit, format::quote(table.heading(column))));
   }
   if (!hints.unit.empty() || !headed.empty()) return hints.unit.empty() ? headed : hints.unit;
   // Milliseconds read as microseconds would give a profile that is no bound at all.
@@ -85,13 +87,13 @@ std::string unit_of(const Table& table, std::size_t column, const DelayHints& hi
 // Tools that keep a histogram count what fell outside it on a line of its own, which would pass for a remark or a
 // title.
 void refuse_unlisted_samples(std::string_view text) {
-  Lines lines(text);
+  format::Lines lines(text);
   while (const auto line = lines.next()) {
     const std::string words = absl::AsciiStrToLower(std::string(*line));
     for (const char* label : {"overflow", "outlier", "out of range"}) {
       if (words.find_first_of("123456789", words.find(label)) == std::string::npos) continue;
       throw InputError(fmt::format("line {}: {} counts samples that are in no bin; give them one, with an upper edge",
-                                   lines.number(), quote(trimmed(*line))));
+                                   lines.number(), format::quote(format::trimmed(*line))));
     }
   }
 }
@@ -120,7 +122,7 @@ Delays parse_table(std::string_view text, const DelayHints& hints) {
   if (counts) table.check_points(*counts);
   table.check_for_summary(counts.value_or(delays));
   const std::string unit = unit_of(table, delays, hints);
-  const double unit_us = microseconds_in(unit).value();
+  const double unit_us = format::microseconds_in(unit).value();
   const std::string place =
       fmt::format("in column {}, in {}, from line {}", delays + 1, unit, table.lines_before_rows() + 1);
   if (!counts) return {{read_samples(table, delays, unit_us)}, "samples " + place};
@@ -128,7 +130,8 @@ Delays parse_table(std::string_view text, const DelayHints& hints) {
   refuse_unlisted_samples(text);
   const std::string& heading = table.heading(*counts);
   if (mentions(heading, {"cumulative", "cum", "cdf", "ccdf"})) {
-    throw InputError(fmt::format("the column {} holds running totals; give each bin's own count", quote(heading)));
+    throw InputError(
+        fmt::format("the column {} holds running totals; give each bin's own count", format::quote(heading)));
   }
   const HistogramForm form{.edges = delays,
                            .counts = *counts,
@@ -142,8 +145,8 @@ Delays parse_table(std::string_view text, const DelayHints& hints) {
 }
 
 void check_unit(const DelayHints& hints) {
-  if (!hints.unit.empty() && !microseconds_in(hints.unit)) {
-    throw InputError("--unit must be ns, us, ms or s, not " + quote(hints.unit));
+  if (!hints.unit.empty() && !format::microseconds_in(hints.unit)) {
+    throw InputError("--unit must be ns, us, ms or s, not " + format::quote(hints.unit));
   }
 }
 
@@ -163,7 +166,7 @@ std::size_t time_column(const Table& table, const DelayHints& hints, std::size_t
   const std::size_t times = hints.column.empty() ? 1 - sizes : table.column_named(hints.column);
   const std::string& heading = table.heading(times);
   if (times == sizes || heading.find('/') != std::string::npos || mentions(heading, {"fps", "throughput", "per"}))
-    throw InputError(fmt::format("the column {} does not hold the time of a whole batch", quote(heading)));
+    throw InputError(fmt::format("the column {} does not hold the time of a whole batch", format::quote(heading)));
   return times;
 }
 
@@ -175,7 +178,7 @@ RunTimes parse_run_times(std::string_view text, const DelayHints& hints) {
   const std::size_t sizes = size_column(table);
   const std::size_t times = time_column(table, hints, sizes);
   table.check_points(times);
-  const double unit_us = microseconds_in(unit_of(table, times, hints)).value();
+  const double unit_us = format::microseconds_in(unit_of(table, times, hints)).value();
   const double unseen_us = unseen_in(table, times, unit_us);
   RunTimes longest;
   table.for_each_row([&](const Table::Row& row) {
@@ -201,4 +204,4 @@ Delays parse_delays(std::string_view text, const DelayHints& hints) {
   return std::move(*cyclictest);
 }
 
-}  // namespace hollowmere::format
+}  // namespace hollowmere::measured

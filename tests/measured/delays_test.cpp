@@ -1,11 +1,13 @@
-#include "format/delays.h"
+#include "measured/delays.h"
 
 #include "format/samples.h"
 
-namespace hollowmere::format {
+namespace hollowmere::measured {
 namespace {
 
 using Bins = std::vector<analysis::Series::Bin>;
+using format::complaint;
+using format::DecimalMark;
 using testing::HasSubstr;
 
 Bins bins_of(std::string_view text, const DelayHints& hints = {}) {
@@ -147,4 +149,4 @@ TEST(Cyclictest, ItsListOfSamplesIsRead) {
 }
 
 }  // namespace
-}  // namespace hollowmere::format
+}  // namespace hollowmere::measured

@@ -7,12 +7,11 @@
 #include <optional>
 #include <string_view>
 
-#include "format/delays.h"
+#include "measured/delays.h"
 
-namespace hollowmere::format {
+namespace hollowmere::measured {
 
-// Microseconds in one of a unit such as "ms", or nothing if the word is no unit.
-std::optional<double> microseconds_in(std::string_view unit);
+using format::Table;
 
 // Adds up weights by delay, which it rounds up to whole microseconds.
 class Tally {
@@ -45,7 +44,6 @@ struct HistogramForm {
   std::optional<std::int64_t> samples;
 };
 
-class Table;
 analysis::Series read_histogram(const Table& table, const HistogramForm& form);
 
-}  // namespace hollowmere::format
+}  // namespace hollowmere::measured

@@ -11,10 +11,9 @@
 #include <vector>
 
 #include "analysis/tail_bound.h"
+#include "format/table.h"
 
-namespace hollowmere::format {
-
-enum class DecimalMark : std::uint8_t { unstated, point, comma };
+namespace hollowmere::measured {
 
 // What the user says about a file. Anything left out comes from its header.
 struct DelayHints {
@@ -22,7 +21,7 @@ struct DelayHints {
   std::string column;        // of the delays: a heading, or a number from 1
   std::string count_column;  // makes the table a histogram
   bool histogram = false;    // of two columns: the bins' lower edges, then their counts
-  DecimalMark mark = DecimalMark::unstated;
+  format::DecimalMark mark = format::DecimalMark::unstated;
   std::optional<std::int64_t> samples;  // behind a histogram of shares
   std::optional<Micros> interval_us;    // cyclictest's -i, where the file does not give it
 };
@@ -40,4 +39,4 @@ using RunTimes = std::map<std::int64_t, Micros>;
 // A table with a column of sizes and one of times. A size may have any number of rows.
 RunTimes parse_run_times(std::string_view text, const DelayHints& hints);
 
-}  // namespace hollowmere::format
+}  // namespace hollowmere::measured

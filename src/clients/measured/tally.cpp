@@ -1,4 +1,4 @@
-#include "format/tally.h"
+#include "measured/tally.h"
 
 #include <fmt/format.h>
 
@@ -8,22 +8,13 @@
 
 #include "base/error.h"
 
-namespace hollowmere::format {
+namespace hollowmere::measured {
 namespace {
 
 // Rounds up, but not for the last bit of a product such as 1.1 * 1000.
 std::int64_t round_up(double number) { return static_cast<std::int64_t>(std::ceil(number * (1 - 1e-12))); }
 
 }  // namespace
-
-std::optional<double> microseconds_in(std::string_view unit) {
-  const auto is = [unit](std::initializer_list<std::string_view> names) { return std::ranges::count(names, unit) > 0; };
-  if (is({"ns", "nsec", "nsecs", "nanos", "nanosecond", "nanoseconds"})) return 1e-3;
-  if (is({"us", "\u00b5s", "\u03bcs", "usec", "usecs", "micros", "microsecond", "microseconds"})) return 1;
-  if (is({"ms", "msec", "msecs", "millis", "millisecond", "milliseconds"})) return 1e3;
-  if (is({"s", "sec", "secs", "second", "seconds"})) return 1e6;
-  return std::nullopt;
-}
 
 void Tally::add(double us, double weight) {
   constexpr double kLongestUs = 3.6e9;
@@ -58,4 +49,4 @@ analysis::Series Tally::series(std::int64_t most_samples, double scale) const {
   return series;
 }
 
-}  // namespace hollowmere::format
+}  // namespace hollowmere::measured

@@ -7,10 +7,10 @@
 #include <cmath>
 
 #include "format/table.h"
-#include "format/tally.h"
 #include "format/text.h"
+#include "measured/tally.h"
 
-namespace hollowmere::format {
+namespace hollowmere::measured {
 namespace {
 
 struct Bin {
@@ -23,8 +23,8 @@ std::vector<Bin> read_bins(const Table& table, const HistogramForm& form) {
   table.for_each_row([&](const Table::Row& row) {
     const auto [bin, is_new] = weights.emplace(table.number(row, form.edges) * form.unit_us, 0);
     if (!is_new && form.lower_edges) {
-      throw InputError(
-          fmt::format("the bin {} is listed twice; are these samples, with a counter?", quote(row[form.edges])));
+      throw InputError(fmt::format("the bin {} is listed twice; are these samples, with a counter?",
+                                   format::quote(row[form.edges])));
     }
     bin->second += table.number(row, form.counts);
     if (weights.size() > 1'000'000) throw TooLarge("there are over 1000000 bins");
@@ -70,7 +70,7 @@ void move_to_upper_edges(std::vector<Bin>& bins) {
 }
 
 // Turns each share into the most samples that can have been rounded to it.
-void count_shares(std::vector<Bin>& bins, const Precision& precision, double samples) {
+void count_shares(std::vector<Bin>& bins, const format::Precision& precision, double samples) {
   double sum = 0;
   double doubt = 0;
   for (const Bin& bin : bins) {
@@ -102,7 +102,7 @@ void count_shares(std::vector<Bin>& bins, const Precision& precision, double sam
 analysis::Series read_histogram(const Table& table, const HistogramForm& form) {
   std::vector<Bin> bins = read_bins(table, form);
   refuse_running_totals(bins);
-  const Precision precision = table.precision(form.counts);
+  const format::Precision precision = table.precision(form.counts);
   if (form.samples) {
     count_shares(bins, precision, static_cast<double>(*form.samples));
   } else if (form.shares || !precision.whole()) {
@@ -114,4 +114,4 @@ analysis::Series read_histogram(const Table& table, const HistogramForm& form) {
   return tally.series(form.samples.value_or(analysis::kMaxSamples));
 }
 
-}  // namespace hollowmere::format
+}  // namespace hollowmere::measured
