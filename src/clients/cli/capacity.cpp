@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "cli/other_plant.h"
 #include "cli/terminal.h"
+#include "cli/wording.h"
 #include "client/changes.h"
 #include "format/text.h"
 

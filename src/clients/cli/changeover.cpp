@@ -8,6 +8,7 @@
 #include "cli/selection.h"
 #include "cli/terminal.h"
 #include "cli/timed.h"
+#include "cli/wording.h"
 #include "controller/request.h"
 
 namespace hollowmere::cli {

@@ -7,6 +7,7 @@
 #include "cli/gap.h"
 #include "cli/terminal.h"
 #include "cli/timed.h"
+#include "cli/wording.h"
 
 namespace hollowmere::cli {
 namespace {

@@ -3,6 +3,7 @@
 
 #include "cli/remote.h"
 #include "cli/terminal.h"
+#include "cli/wording.h"
 
 namespace hollowmere::cli {
 namespace {

@@ -4,6 +4,7 @@
 #include "cli/stamps.h"
 #include "cli/terminal.h"
 #include "cli/timed.h"
+#include "cli/wording.h"
 
 namespace hollowmere::cli {
 namespace {

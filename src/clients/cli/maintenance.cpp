@@ -4,6 +4,7 @@
 #include "cli/remote.h"
 #include "cli/terminal.h"
 #include "cli/what_if.h"
+#include "cli/wording.h"
 
 namespace hollowmere::cli {
 namespace {

@@ -2,6 +2,7 @@
 #include "cli/files.h"
 #include "cli/remote.h"
 #include "cli/terminal.h"
+#include "cli/wording.h"
 #include "format/write.h"
 
 namespace hollowmere::cli {

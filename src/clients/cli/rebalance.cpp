@@ -1,5 +1,6 @@
 #include "cli/remote.h"
 #include "cli/terminal.h"
+#include "cli/wording.h"
 
 namespace hollowmere::cli {
 namespace {

@@ -5,6 +5,7 @@
 #include "cli/remote.h"
 #include "cli/terminal.h"
 #include "cli/timed.h"
+#include "cli/wording.h"
 
 namespace hollowmere::cli {
 namespace {

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "cli/remote.h"
 #include "cli/terminal.h"
+#include "cli/wording.h"
 
 namespace hollowmere::cli {
 namespace {

@@ -8,6 +8,7 @@
 #include "cli/stamps.h"
 #include "cli/terminal.h"
 #include "cli/timed.h"
+#include "cli/wording.h"
 #include "format/document.h"
 
 namespace hollowmere::cli {

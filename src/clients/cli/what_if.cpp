@@ -9,6 +9,7 @@
 #include "cli/other_plant.h"
 #include "cli/parts.h"
 #include "cli/terminal.h"
+#include "cli/wording.h"
 
 namespace hollowmere::cli {
 namespace {

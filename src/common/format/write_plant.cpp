@@ -1,0 +1,89 @@
+#include <array>
+
+#include "format/put.h"
+#include "format/write.h"
+
+namespace hollowmere::format {
+namespace {
+
+template <class Part>
+std::vector<const Part*> present(const std::vector<Part>& parts) {
+  std::vector<const Part*> kept;
+  for (const Part& part : parts) {
+    if (!part.removed) kept.push_back(&part);
+  }
+  return kept;
+}
+
+void put_jitter(std::string& out, JitterIndex jitter, const Layout& layout) {
+  if (jitter != kNoJitter) put(out, R"(,"jitter":)", layout.profiles[jitter].name);
+}
+
+void write_node(std::string& out, const Node& node, const Layout& layout) {
+  static constexpr std::array<std::string_view, 3> kKinds{"device", "edge", "switch"};
+  put(out, R"({"id":)", node.id);
+  put(out, R"(,"kind":)", kKinds.at(static_cast<std::size_t>(node.kind)));
+  if (!node.zone.empty()) put(out, R"(,"zone":)", node.zone);
+  if (node.kind == NodeKind::edge) put(out, R"(,"lanes":)", node.lanes);
+  if (node.memory_mb) put(out, R"(,"memory_mb":)", *node.memory_mb);
+  if (!node.labels.empty()) put(out, R"(,"labels":)", node.labels);
+  put_jitter(out, node.jitter, layout);
+  if (!node.description.empty()) put(out, R"(,"description":)", node.description);
+  out += '}';
+}
+
+void write_link(std::string& out, const Link& link, const Layout& layout) {
+  put(out, R"({"id":)", link.id);
+  put(out, R"(,"a":)", layout.nodes[link.a].id);
+  put(out, R"(,"b":)", layout.nodes[link.b].id);
+  put(out, R"(,"mbps":)", link.mbps);
+  if (link.delay_us != 0) put(out, R"(,"delay_us":)", link.delay_us);
+  put_jitter(out, link.jitter, layout);
+  if (link.reservable != 1) put(out, R"(,"reservable":)", link.reservable);
+  if (!link.description.empty()) put(out, R"(,"description":)", link.description);
+  out += '}';
+}
+
+}  // namespace
+
+void write_profile(std::string& out, const Jitter& profile) {
+  write_string(out, profile.name);
+  if (profile.table.empty()) {
+    put(out, R"(:{"exponential_p99_us":)", profile.exponential_p99_us);
+  } else {
+    out += R"(:{"table":)";
+    write_list(out, profile.table, [&](const Jitter::Point& point) {
+      put(out, "[", point.us);
+      put(out, ",", point.tail);
+      out += ']';
+    });
+  }
+  out += '}';
+}
+
+void write_layout(std::string& out, const Layout& layout) {
+  const Timing& timing = layout.timing;
+  out += '{';
+  if (!layout.name.empty()) {
+    put(out, R"("name":)", layout.name);
+    out += ',';
+  }
+  put(out, R"("cycle_us":)", timing.cycle_us);
+  put(out, R"(,"slot_us":)", timing.slot_us);
+  put(out, R"(,"hyperperiod_us":)", timing.hyperperiod_us);
+  put(out, R"(,"clock_error_us":)", timing.clock_error_us);
+  put(out, R"(,"jitter_independent":)", timing.jitter_independent);
+  if (!layout.description.empty()) put(out, R"(,"description":)", layout.description);
+  out += R"(,"jitter":{)";
+  for (const Jitter& profile : layout.profiles) {
+    if (&profile != layout.profiles.data()) out += ',';
+    write_profile(out, profile);
+  }
+  out += R"(},"nodes":)";
+  write_list(out, present(layout.nodes), [&](const Node* node) { write_node(out, *node, layout); });
+  out += R"(,"links":)";
+  write_list(out, present(layout.links), [&](const Link* link) { write_link(out, *link, layout); });
+  out += '}';
+}
+
+}  // namespace hollowmere::format

@@ -1,0 +1,235 @@
+// Statuses and refusals.
+
+#include <ranges>
+
+#include "analysis/rate_advice.h"
+#include "format/put.h"
+#include "format/write.h"
+#include "model/pattern.h"
+
+namespace hollowmere::format {
+namespace {
+
+// Opens an object, and names the resource in it as a hop does.
+void open_resource(std::string& out, ResourceIndex resource, const Plant& plant) {
+  if (is_link_resource(resource)) {
+    put(out, R"({"link":)", plant.links()[index_of_resource(resource)].id);
+    put(out, R"(,"from":)", plant.nodes()[plant.from(resource)].id);
+  } else {
+    put(out, R"({"node":)", plant.nodes()[index_of_resource(resource)].id);
+  }
+}
+
+void write_hop(std::string& out, const Grant& grant, const Hop& hop, const Plant& plant) {
+  open_resource(out, hop.resource, plant);
+  if (!grant.wiring.empty()) {
+    const Wire& wire = grant.wiring[&hop - grant.hops.data()];
+    write_list(out += R"(,"after":)", wire.after, [&](HopIndex before) { write_number(out, before); });
+    if (!is_link_resource(hop.resource)) put(out, R"(,"stage":)", stage_of(wire.message));
+  }
+  out += R"(,"runs":)";
+  write_list(out, hop.runs, [&](const Run& run) {
+    put(out, "[", run.first);
+    put(out, ",", run.count);
+    put(out, ",", run.amount);
+    out += ']';
+  });
+  if (hop.seats > 0) put(out, R"(,"seats":)", +hop.seats);
+  out += '}';
+}
+
+void open_grant(std::string& out, const Grant& grant, const Plant& plant) {
+  put(out, R"({"release_us":)", grant.release_us);
+  if (grant.cuts_frames) out += R"(,"cuts_frames":true)";
+  put_ids(out, R"(,"without":)", grant.without, plant.nodes());
+  out += R"(,"hops":)";
+  write_list(out, grant.hops, [&](const Hop& hop) { write_hop(out, grant, hop, plant); });
+}
+
+void put_parts(std::string& out, std::string_view key, const std::vector<PartIndex>& parts, const Plant& plant) {
+  write_parts(out += key, parts, plant);
+}
+
+// Grants stand in the order of their health, so the second may be a dead one that only awaits its verdict.
+bool is_standby(const Chain& chain, const Holding& second) {
+  const Holding& first = chain.grants.front();
+  return chain.spec->standby && (!chain.standby_missing || second.twin == first.id || first.twin == second.id);
+}
+
+bool has_other_spec(const Chain& chain, const Holding& holding) {
+  return holding.generation != chain.generation || (holding.phase == Phase::draining && *holding.spec != *chain.spec);
+}
+
+// All that follows the hops.
+void close_grant(std::string& out, const Chain& chain, const Holding& holding, bool standby, const Plant& plant) {
+  put(out, R"(,"id":)", holding.id);
+  put(out, R"(,"phase":)", name_of(holding.phase));
+  if (holding.grant->is_fallback()) {
+    put_parts(out, R"(,"covers":)", holding.grant->covers, plant);
+    put(out, R"(,"grant":)", holding.twin);
+    put(out, R"(,"kept_at":)", holding.grant->kept_at);
+  }
+  if (chain.is_upcoming(holding)) out += R"(,"upcoming":true)";
+  if (has_other_spec(chain, holding)) {
+    out += R"(,"spec":)";
+    write_spec(out, *holding.spec, plant);
+  }
+  out += standby ? R"(,"standby":true})" : "}";
+}
+
+// Either its fallbacks, or its other grants. One with a rate is listed once for each instance.
+void write_holdings(std::string& out, const Chain& chain, const Plant& plant, bool fallbacks) {
+  int serving = 0;
+  const auto is_wanted = [&](const Holding& holding) { return holding.grant->is_fallback() == fallbacks; };
+  write_list(out, chain.grants | std::views::filter(is_wanted), [&](const Holding& holding) {
+    const bool serves = !fallbacks && holding.phase != Phase::draining && !has_other_spec(chain, holding);
+    const bool standby = serves && ++serving == 2 && is_standby(chain, holding);
+    if (!holding.grant->rate) {
+      open_grant(out, *holding.grant, plant);
+      return close_grant(out, chain, holding, standby, plant);
+    }
+    int index = 0;
+    for (const Grant& instance : instances_of(*holding.grant)) {
+      if (index > 0) out += ',';
+      open_grant(out, instance, plant);
+      put(out, R"(,"instance":)", index++);
+      close_grant(out, chain, holding, standby, plant);
+    }
+  });
+}
+
+void put_rate(std::string& out, const Spec& spec, const Plant& plant) {
+  put(out, R"(,"booked_hz":)", spec.rate.booked_hertz());
+  put(out, R"(,"wait_us":)", spec.rate.wait_us(spec.deadline_us));
+  if (const std::string waste = analysis::waste_of_rate(plant.timing(), spec); !waste.empty())
+    put(out, R"(,"advice":)", waste);
+}
+
+// All but the reason, which the caller has written.
+void put_details(std::string& out, const Refusal& refusal, const Plant& plant) {
+  put(out, R"(,"message":)", refusal.message);
+  if (const auto& shortage = refusal.shortage) {
+    out += R"(,"resource":)";
+    open_resource(out, shortage->resource, plant);
+    put(out, R"(},"needed":)", shortage->needed);
+    put(out, R"(,"available":)", shortage->available);
+    put(out, R"(,"unit":)", is_link_resource(shortage->resource) ? "bytes" : "slots");
+  }
+  if (refusal.best_deadline_us) put(out, R"(,"best_deadline_us":)", *refusal.best_deadline_us);
+  if (refusal.best_survival_us) put(out, R"(,"best_survival_us":)", *refusal.best_survival_us);
+  if (refusal.part) put(out, is_link_part(*refusal.part) ? R"(,"link":)" : R"(,"node":)", plant.part_id(*refusal.part));
+  if (!refusal.field.empty()) put(out, R"(,"field":)", refusal.field);
+  if (!refusal.chains.empty()) put(out, R"(,"chains":)", refusal.chains);
+  if (refusal.make_room_helps) out += R"(,"make_room_helps":true)";
+  if (refusal.interrupt_helps) out += R"(,"interrupt_helps":true)";
+}
+
+}  // namespace
+
+void write_parts(std::string& out, const std::vector<PartIndex>& parts, const Plant& plant) {
+  for (const bool links : {false, true}) {
+    out += links ? R"(,"links":)" : R"({"nodes":)";
+    write_list(out, parts | std::views::filter([&](PartIndex part) { return is_link_part(part) == links; }),
+               [&](PartIndex part) { write_string(out, plant.part_id(part)); });
+  }
+  out += '}';
+}
+
+std::string_view author_of(const Stamp& stamp) { return stamp.author ? (*stamp.author)->name : kClusterAuthor; }
+
+void write_stamp(std::string& out, const Stamp& stamp) {
+  write_time(out += R"({"at":)", stamp.wall_us);
+  put(out, R"(,"by":)", author_of(stamp));
+  if (stamp.author && !(*stamp.author)->message.empty()) put(out, R"(,"message":)", (*stamp.author)->message);
+  out += '}';
+}
+
+void write_next(std::string& out, const Chain& chain, const Plant& plant) {
+  const Timed& next = chain.next();
+  put(out, R"({"change":)", std::string_view(chain.is_waiting() ? "add" : next.spec ? "move" : "retire"));
+  write_time(out += R"(,"at":)", next.at.wall_us);
+  put(out, R"(,"at_us":)", next.at.plant_us);
+  put(out, R"(,"ready":)", is_ready_to_switch(chain));
+  if (const auto& part = chain.hindrance) {
+    put(out, is_link_part(*part) ? R"(,"hindrance":{"link":)" : R"(,"hindrance":{"node":)", plant.part_id(*part));
+    out += '}';
+  }
+  if (next.spec) write_spec(out += R"(,"spec":)", **next.spec, plant);
+  out += '}';
+}
+
+void write_status(std::string& out, const Chain& chain, const Plant& plant) {
+  put(out, R"({"id":)", chain.id());
+  put(out, R"(,"state":)", name_of(chain.state));
+  put(out, R"(,"revision":)", chain.revision);
+  if (chain.changed.wall_us != 0) write_stamp(out += R"(,"changed":)", chain.changed);
+  if (chain.applied.wall_us != 0) write_stamp(out += R"(,"applied":)", chain.applied);
+  out += R"(,"spec":)";
+  write_spec(out, *chain.spec, plant);
+  out += R"(,"grants":)";
+  write_holdings(out, chain, plant, false);
+  const bool is_protected = chain.spec->protection != Protection::none;
+  if (is_protected || std::ranges::any_of(chain.grants, &Grant::is_fallback, &Holding::grant)) {
+    out += R"(,"fallbacks":)";
+    write_holdings(out, chain, plant, true);
+  }
+  if (is_protected && (chain.state == State::admitted || chain.state == State::running)) {
+    put_parts(out, R"(,"exposed":)", chain.exposed, plant);
+    put(out, R"(,"gap_us":)", chain.gap_us);
+  }
+  if (chain.spec->rate && !chain.over()) put_rate(out, *chain.spec, plant);
+  if (chain.timed) write_next(out += R"(,"next":)", chain, plant);
+  if (chain.protection_missing) out += R"(,"protection_missing":true)";
+  if (chain.trouble) {
+    put(out, R"(,"reason":)", name_of((*chain.trouble)->reason));
+    put_details(out, **chain.trouble, plant);
+  }
+  if (chain.failed_change) {
+    const Refusal& why = *(*chain.failed_change)->why;
+    put(out, R"(,"failed_change":{"reason":)", name_of(why.reason));
+    put(out, R"(,"message":)", why.message);
+    out += '}';
+  }
+  put_ids(out, R"(,"without":)", chain.without, plant.nodes());
+  if (chain.standby_missing) out += R"(,"standby_missing":true)";
+  if (chain.degraded) put(out, R"(,"degraded":)", plant.links()[*chain.degraded].id);
+  if (chain.unheard) out += R"(,"unheard":true)";
+  if (chain.source_missing) out += R"(,"source_missing":true)";
+  if (chain.sink_missing) out += R"(,"sink_missing":true)";
+  out += '}';
+}
+
+void write_ledger(std::string& out, Revision revision, std::span<const ChainPtr> chains, const Plant& plant) {
+  out.reserve(out.size() + 1'024 * chains.size());  // a typical status; growing would copy megabytes again and again
+  put(out, R"({"revision":)", revision);
+  out += R"(,"chains":)";
+  write_list(out, chains, [&](const ChainPtr& chain) { write_status(out, *chain, plant); });
+  out += '}';
+}
+
+void write_refusal(std::string& out, const Refusal& refusal, const Plant& plant, std::optional<Revision> revision) {
+  put(out, R"({"reason":)", name_of(refusal.reason));
+  put_details(out, refusal, plant);
+  if (revision) put(out, R"(,"revision":)", *revision);
+  out += '}';
+}
+
+void write_deliveries(std::string& out, std::span<const Delivery> chains) {
+  write_list(out, chains, [&](const Delivery& chain) {
+    put(out, R"({"id":)", chain.id);
+    put(out, R"(,"cycles":)", chain.cycles());
+    put(out, R"(,"on_time":)", chain.on_time);
+    put(out, R"(,"longest_gap_cycles":)", chain.longest_gap_cycles);
+    const char* before = R"(,"missed":{")";
+    for (const MissCause& cause : kMissCauses) {
+      if (!cause.is_shown(chain)) continue;
+      out.append(std::exchange(before, R"(,")")).append(cause.name);
+      put(out, R"(":)", chain.*cause.count);
+    }
+    out += '}';
+    if (!chain.sinks.value.empty()) write_deliveries(out += R"(,"sinks":)", chain.sinks.value);
+    out += '}';
+  });
+}
+
+}  // namespace hollowmere::format
