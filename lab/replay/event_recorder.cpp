@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/sorted.h"
 #include "client/calls.h"
 #include "client/watch.h"
 #include "format/fields.h"
@@ -112,8 +113,8 @@ std::vector<PartIndex> EventRecorder::parts_in(const boost::json::value& status)
       parts.insert(parts.end(), {link_part(*link), node_part(ends.a), node_part(ends.b)});
     }
   }
-  std::ranges::sort(parts);
-  return {parts.begin(), std::unique(parts.begin(), parts.end())};
+  sort_and_drop_repeats(parts);
+  return parts;
 }
 
 }  // namespace hollowmere::lab

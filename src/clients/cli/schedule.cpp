@@ -101,7 +101,7 @@ void print_for_a_person(const Offline::Tally& tally, const Summary& summary) {
   for (std::size_t i = 0; i < std::min(tally.refused.size(), kShown); ++i) {
     say("Refused {}: {}.", tally.refused[i].id, tally.refused[i].refusal->message);
   }
-  if (tally.refused.size() > kShown) say("... and {} more, which -o json lists", tally.refused.size() - kShown);
+  note_the_rest(tally.refused.size(), kShown);
 }
 
 // Only a scenario tells the time. Standard input can be read once, so this goes by the text.

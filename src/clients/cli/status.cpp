@@ -82,7 +82,7 @@ void print_plant(const json::value& view, const Target& target) {
                text_of(part, "condition") == "healthy" || us < 0 ? "" : fmt::format("{:.1f} s", us / kSecond)});
   }
   table.print();
-  if (parts.size() > kMostParts) say("... and {} more, which -o json lists", parts.size() - kMostParts);
+  note_the_rest(parts.size(), kMostParts);
 }
 
 // A row for each stage's program. Sources and sinks are many, and one that is missing needs attention anyway.

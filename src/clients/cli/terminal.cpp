@@ -88,6 +88,10 @@ std::string json_text(const json::value& value) {
   return text;
 }
 
+void note_the_rest(std::size_t all, std::size_t shown) {
+  if (all > shown) say("... and {} more, which -o json lists", all - shown);
+}
+
 void print_json(const json::value& value) { print_bytes(json_text(value) + '\n'); }
 
 void remark(const std::string& line) { write_error(harmless(line) + '\n'); }

@@ -24,6 +24,8 @@ template <class... Values>
 void say(fmt::format_string<Values...> pattern, Values&&... values) {
   print_line(fmt::format(pattern, std::forward<Values>(values)...));
 }
+// After the first few of a list.
+void note_the_rest(std::size_t all, std::size_t shown);
 // On one line.
 void print_json(const boost::json::value& value);
 std::string json_text(const boost::json::value& value);

@@ -13,7 +13,7 @@ void print_for_a_person(const analysis::Audit& audit) {
   constexpr std::size_t kShown = 20;
   const std::size_t faults = audit.faults.size();
   for (std::size_t i = 0; i < std::min(faults, kShown); ++i) print_line(audit.faults[i]);
-  if (faults > kShown) say("... and {} more, which -o json lists", faults - kShown);
+  note_the_rest(faults, kShown);
   if (faults == 0) {
     say("OK: every path is legal, every deadline is proven and no slot is overbooked.");
   } else {

@@ -21,10 +21,6 @@ using client::text_of;
 
 constexpr std::size_t kMostShown = 20;
 
-void note_the_rest(std::size_t all, std::size_t shown) {
-  if (all > shown) say("... and {} more, which -o json lists", all - shown);
-}
-
 std::string gap_text(double us) { return us == 0 ? "no lost cycle" : "a gap of about " + duration_text(us); }
 
 // One row for each fate and length of gap, the longest first. Gaps within a factor of two share a row.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/sorted.h"
 #include "cli/terminal.h"
 #include "client/calls.h"
 
@@ -28,8 +29,7 @@ std::string edge_nodes_of(const boost::json::value& status, bool upcoming) {
     const auto branches = [](const boost::json::value& hop) { return field_of(hop, "after").is_array(); };
     const bool is_graph = std::ranges::any_of(client::list_of(grant, "hops"), branches);
     if (is_graph) {
-      std::ranges::sort(nodes);
-      nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
+      sort_and_drop_repeats(nodes);
     }
     // A second copy runs on the same edge nodes as its twin.
     std::string path = fmt::format("{}", fmt::join(nodes, is_graph ? "+" : ">"));

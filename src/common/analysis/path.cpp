@@ -93,7 +93,7 @@ class Follower {
     if (std::ranges::count(made_, hop.message) > 0) return fmt::format("stage {} runs twice", hop.stage());
     made_.push_back(hop.message);
     const Stage& stage = spec_.stages[hop.stage()];
-    if (!has_labels(node, stage) || !allows(stage, index))
+    if (!may_run(plant_, stage, index))
       return fmt::format("{} does not meet the needs of stage {}", node.id, hop.stage());
     if (!gets_its_inputs(hop)) return fmt::format("stage {} does not get its inputs", hop.stage());
     if (hop.hop->seats > 0) return seat_fault(hop, stage, node);
@@ -179,6 +179,10 @@ bool has_labels(const Node& node, const Stage& stage) {
 
 bool allows(const Stage& stage, NodeIndex node) {
   return stage.on.empty() || std::ranges::find(stage.on, node) != stage.on.end();
+}
+
+bool may_run(const Plant& plant, const Stage& stage, NodeIndex node) {
+  return plant.nodes()[node].kind == NodeKind::edge && allows(stage, node) && has_labels(plant.nodes()[node], stage);
 }
 
 std::optional<std::string> path_fault(const Plant& plant, const Spec& spec, const Grant& grant) {

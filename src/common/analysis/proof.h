@@ -13,9 +13,10 @@ namespace hollowmere::analysis {
 // The most slots in one hop's runs. It bounds the work of a proof.
 inline constexpr std::int64_t kMaxHopSlots = 1 << 20;
 
-// An edge node may run a stage if both hold.
 bool has_labels(const Node& node, const Stage& stage);
 bool allows(const Stage& stage, NodeIndex node);
+// It is an edge node, and both of those hold.
+bool may_run(const Plant& plant, const Stage& stage, NodeIndex node);
 
 // Why the grant is not a legal path and budget for the spec, or nothing if it is. Capacity is not its concern.
 // Safe on any grant whose resources are below the plant's bound, removed parts included.

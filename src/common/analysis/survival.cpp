@@ -51,9 +51,7 @@ bool has_way_around(const Plant& plant, const Spec& spec, PartIndex part) {
     const Messages inputs = inputs_of(spec, stage);
     Nodes hosts = places[inputs.front()];
     absl::erase_if(hosts, [&](NodeIndex index) {
-      const Node& node = plant.nodes()[index];
-      return node.kind != NodeKind::edge || !has_labels(node, spec.stages[stage]) ||
-             !allows(spec.stages[stage], index) ||
+      return !may_run(plant, spec.stages[stage], index) ||
              !std::ranges::all_of(inputs, [&](Message input) { return places[input].contains(index); });
     });
     spread(made_by(stage), std::move(hosts));

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/sorted.h"
 #include "format/read.h"
 #include "format/text.h"
 #include "model/graph.h"
@@ -55,8 +56,7 @@ std::vector<PartIndex> read_parts(const Field& field, const Plant& plant) {
   if (const auto links = lists.find("links")) {
     for (const Field link : links->items()) parts.push_back(link_part(read_link(link, plant)));
   }
-  std::ranges::sort(parts);
-  parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
+  sort_and_drop_repeats(parts);
   return parts;
 }
 

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/sorted.h"
+
 namespace hollowmere {
 namespace {
 
@@ -43,8 +45,7 @@ Plant::Plant(Layout layout)
     capacity_[node_resource(index)] = node.lanes;
     if (node.kind == NodeKind::edge) edge_labels_.insert(edge_labels_.end(), node.labels.begin(), node.labels.end());
   }
-  std::ranges::sort(edge_labels_);
-  edge_labels_.erase(std::unique(edge_labels_.begin(), edge_labels_.end()), edge_labels_.end());
+  sort_and_drop_repeats(edge_labels_);
   for (const std::string_view label : edge_labels_) spellings_[plainly(label)].push_back(label);
   for (LinkIndex index = 0; index < links().size(); ++index) {
     const Link& link = links()[index];

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/sorted.h"
 #include "model/timers.h"
 #include "model/walk.h"
 
@@ -98,8 +99,7 @@ std::vector<PartIndex> parts_on(const Plant& plant, const Grant& grant) {
   std::vector<PartIndex> parts;
   parts.reserve(2 * grant.hops.size() + 1);
   any_part(plant, grant, [&](PartIndex part) { return parts.push_back(part), false; });
-  std::ranges::sort(parts);
-  parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
+  sort_and_drop_repeats(parts);
   return parts;
 }
 

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <ranges>
 
+#include "base/sorted.h"
+
 namespace hollowmere {
 namespace {
 
@@ -28,8 +30,7 @@ void complete(const Spec& spec, Remnant& remnant, absl::FunctionRef<bool(const S
   for (const Message message : missed) {
     if (is_from_source(message)) remnant.without.push_back(source_of(message));
   }
-  std::ranges::sort(remnant.without);
-  remnant.without.erase(std::unique(remnant.without.begin(), remnant.without.end()), remnant.without.end());
+  sort_and_drop_repeats(remnant.without);
 }
 
 // A message and whoever takes it: a stage, or a sink whose number follows those of the stages.

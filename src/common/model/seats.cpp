@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "base/sorted.h"
 #include "model/pattern.h"
 #include "model/walk.h"
 
@@ -85,8 +86,7 @@ std::vector<TakenSeat> seats_taken_by(std::span<const Grant* const> grants, std:
     }
   }
   if (taken.size() < 2) return taken;
-  std::ranges::sort(taken);
-  taken.erase(std::unique(taken.begin(), taken.end()), taken.end());
+  sort_and_drop_repeats(taken);
   std::vector<TakenSeat> needed;
   for (const TakenSeat& one : taken) {
     TakenSeat granted = one;

@@ -6,6 +6,7 @@
 
 #include "admission/together.h"
 #include "base/error.h"
+#include "base/sorted.h"
 #include "format/limits.h"
 #include "job_pool/mirror.h"
 #include "model/graph.h"
@@ -63,8 +64,7 @@ Capacity capacity_for(const ledger::Tables& tables, std::span<const SpecPtr> set
   if (options.new_sources) {
     for (const SpecPtr& spec : set)
       std::ranges::transform(sources_of(*spec), std::back_inserter(devices), &Source::node);
-    std::ranges::sort(devices);
-    devices.erase(std::unique(devices.begin(), devices.end()), devices.end());
+    sort_and_drop_repeats(devices);
     grown.plant = with_more_devices(*tables.plant, devices, options.limit);
   }
   planner::Planner planner = job_pool::planner_for(grown);

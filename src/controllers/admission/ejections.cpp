@@ -123,8 +123,7 @@ std::vector<Ejections::Way> Ejections::ways_for(const Stage& stage) const {
     const std::int32_t length = slots(wcet_on(stage, node));
     if (length <= job.length || length > job.room()) continue;
     const double cost = cost_of_ejecting(job, length);
-    if (cost < kNoWay && analysis::has_labels(node, stage) && analysis::allows(stage, job.node))
-      ways.push_back({job.chain, job.node, cost});
+    if (cost < kNoWay && analysis::may_run(plant_, stage, job.node)) ways.push_back({job.chain, job.node, cost});
   }
   std::ranges::stable_sort(ways, {}, &Way::cost);
   return ways;

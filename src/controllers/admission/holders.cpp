@@ -35,9 +35,7 @@ bool may_visit(const Plant& plant, const Spec& spec, NodeIndex index) {
   const Node& node = plant.nodes()[index];
   if (node.kind != NodeKind::edge)
     return node.kind == NodeKind::network_switch || std::ranges::count(ends_of(spec), index) > 0;
-  return std::ranges::any_of(spec.stages, [&](const Stage& stage) {
-    return analysis::has_labels(node, stage) && analysis::allows(stage, index);
-  });
+  return std::ranges::any_of(spec.stages, [&](const Stage& stage) { return analysis::may_run(plant, stage, index); });
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include <numeric>
 
 #include "admission/plan_request.h"
+#include "base/sorted.h"
 
 namespace hollowmere::api {
 namespace {
@@ -168,8 +169,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
       if (!result.status && !result.refusal) result.refusal = untried;
     }
     steps_ = {};
-    std::ranges::sort(reply_.moved);
-    reply_.moved.erase(std::unique(reply_.moved.begin(), reply_.moved.end()), reply_.moved.end());
+    sort_and_drop_repeats(reply_.moved);
     then_(*call_, reply_);
   }
 

@@ -11,6 +11,7 @@
 #include "api/routes.h"
 #include "api/writes.h"
 #include "base/error.h"
+#include "base/sorted.h"
 #include "format/read.h"
 #include "repair/what_if.h"
 
@@ -25,12 +26,6 @@ constexpr std::size_t kMaxZones = 1'000;
 // Telling which chains are stuck takes as long as planning the drain. With more than these, that waits until it has
 // come to rest.
 constexpr std::size_t kFewRiders = 500;
-
-std::vector<PartIndex> without_repeats(std::vector<PartIndex> parts) {
-  std::ranges::sort(parts);
-  parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
-  return parts;
-}
 
 bool is_changing_grants(const ChainPtr& chain) {
   return std::ranges::any_of(chain->grants, [](const Holding& holding) { return holding.phase != Phase::active; });
@@ -81,11 +76,12 @@ std::vector<PartIndex> read_parts(const Fields& body, const Plant& plant) {
   if (const auto zones = body.find("zones")) {
     for (const Field zone : zones->items(kMaxZones)) {
       std::ranges::copy(named_zone(plant, zone.name(), zone.path()), std::back_inserter(parts));
-      parts = without_repeats(std::move(parts));
+      sort_and_drop_repeats(parts);
     }
   }
   if (parts.empty()) throw InputError("name at least one of nodes, links or zones", "nodes");
-  return without_repeats(std::move(parts));
+  sort_and_drop_repeats(parts);
+  return parts;
 }
 
 void add_ids(Object& out, std::string_view name, std::vector<ChainPtr> chains) {
@@ -111,7 +107,8 @@ void get_maintenance(Call& call) {
       parts = parts_of_note(*view);
       std::erase_if(parts, [&](PartIndex part) { return view->health[part].mode == Mode::open; });
     }
-    answer_progress(call, *view, without_repeats(std::move(parts)), false);
+    sort_and_drop_repeats(parts);
+    answer_progress(call, *view, parts, false);
   });
 }
 

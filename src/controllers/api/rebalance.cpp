@@ -9,14 +9,14 @@
 #include "api/routes.h"
 #include "api/writes.h"
 #include "base/error.h"
+#include "base/sorted.h"
 #include "job_pool/mirror.h"
 
 namespace hollowmere::api {
 namespace {
 
 void answer(Call& call, Revision revision, std::vector<std::string> moved) {
-  std::ranges::sort(moved);
-  moved.erase(std::unique(moved.begin(), moved.end()), moved.end());
+  sort_and_drop_repeats(moved);
   call.answer(json([&](Object& out) { out.add("revision", revision).list("moved", moved); }));
 }
 

@@ -41,11 +41,6 @@ std::int64_t free_on(const Plant& plant, const Occupancy& occupancy, ResourceInd
   return plant.capacity(resource) * slots - repeats * std::accumulate(row.begin(), row.end(), std::int64_t{0});
 }
 
-bool may_run(const Plant& plant, const Stage& stage, NodeIndex node) {
-  return plant.nodes()[node].kind == NodeKind::edge && analysis::allows(stage, node) &&
-         analysis::has_labels(plant.nodes()[node], stage);
-}
-
 // Visits `start` and then the switches around it, nearest first, until `visit` returns true. Says whether it did.
 template <class Visit>
 bool walk_outward(const Plant& plant, NodeIndex start, Visit visit) {
@@ -93,7 +88,7 @@ bool Scarcity::is_scarce(const Tables& tables, const Occupancy& occupancy, const
     if (is_link_resource(hop.resource)) return is_link_scarce(plant, occupancy, hop.resource);
     const NodeIndex edge = index_of_resource(hop.resource);
     return std::ranges::any_of(pools_, [&](const auto& keyed) {
-      return may_run(plant, keyed.second.stage, edge) && is_short(tables, occupancy, keyed.second, edge);
+      return analysis::may_run(plant, keyed.second.stage, edge) && is_short(tables, occupancy, keyed.second, edge);
     });
   });
 }
@@ -110,7 +105,7 @@ bool Scarcity::is_short(const Tables& tables, const Occupancy& occupancy, const 
       // Cameras hang on switches of their own, beside the one that has the nodes.
       if (!counted.insert(port.to).second) continue;
       spare -= kSlack * amount_at(pool.by_home, port.to);
-      if (may_run(plant, pool.stage, port.to) && tables.health[node_part(port.to)].takes_grants())
+      if (analysis::may_run(plant, pool.stage, port.to) && tables.health[node_part(port.to)].takes_grants())
         spare += free_on(plant, occupancy, node_resource(port.to)) / lane * lane;
     }
     return spare >= 0;

@@ -23,7 +23,7 @@ Hosts hosts_of(const Plant& plant, const AttachedPrograms& programs, const Spec&
   Hosts hosts;
   for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
     const std::int32_t lanes = plant.capacity(node_resource(node));
-    if (lanes == 0 || !analysis::has_labels(plant.nodes()[node], stage) || !analysis::allows(stage, node)) continue;
+    if (lanes == 0 || !analysis::may_run(plant, stage, node)) continue;
     const std::string& id = plant.nodes()[node].id;
     const std::int32_t processes = programs.processes(node, ProgramRole::stage, program_key(spec, index));
     const AttachedProgram* known = programs.find(node, ProgramRole::stage, program_key(spec, index));

@@ -3,14 +3,14 @@
 #include <algorithm>
 
 #include "analysis/proof.h"
+#include "base/sorted.h"
 
 namespace hollowmere::planner {
 
 NodeKinds::NodeKinds(const Topology& topology, Effort& effort) : topology_(topology), effort_(effort) {
   for (std::uint32_t district = 0; district < topology.district_count(); ++district)
     samples_.push_back(topology.sample_of(district));
-  std::ranges::sort(samples_);
-  samples_.erase(std::unique(samples_.begin(), samples_.end()), samples_.end());
+  sort_and_drop_repeats(samples_);
 }
 
 void NodeKinds::open(const Stage& stage) {

@@ -7,6 +7,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/sorted.h"
 #include "model/protection.h"
 #include "model/remnant.h"
 #include "model/walk.h"
@@ -131,8 +132,7 @@ class Protector {
       if (is_link_resource(hop.resource) && contains(parts, node_part(plant_.to(hop.resource))))
         all.push_back(part_of(hop.resource));
     }
-    std::ranges::sort(all);
-    all.erase(std::unique(all.begin(), all.end()), all.end());
+    sort_and_drop_repeats(all);
     return all;
   }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/sorted.h"
+
 namespace hollowmere::planner {
 namespace {
 
@@ -47,8 +49,7 @@ bool Router::find(const Spec& spec, bool thorough, Route& route, const Hints& hi
   // Only the cheapest way to each switch is kept, and that may have used up what a later layer cannot do without.
   for (std::size_t round = 0; !search(route); ++round) {
     if (!thorough || clashes_.empty() || round > spec.stages.size()) return false;
-    std::ranges::sort(clashes_);
-    clashes_.erase(std::unique(clashes_.begin(), clashes_.end()), clashes_.end());
+    sort_and_drop_repeats(clashes_);
     for (const ResourceIndex resource : clashes_) costs_.penalize(resource);
   }
   return true;

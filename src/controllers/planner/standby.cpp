@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/sorted.h"
 #include "model/protection.h"
 #include "planner/graph_search.h"
 #include "planner/own_slots.h"
@@ -188,8 +189,7 @@ std::vector<PartIndex> unavoidable_parts(GrantSearch& search, const Spec& spec, 
   const Parts needless = overlap.needless(parts);
   parts = only(std::move(parts), [&](PartIndex part) { return !contains(needless, part); });
   std::ranges::transform(ends_of(spec), std::back_inserter(parts), node_part);
-  std::ranges::sort(parts);
-  parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
+  sort_and_drop_repeats(parts);
   return parts;
 }
 

@@ -31,10 +31,7 @@ bool Connectivity::has_way_nearby(const Spec& spec) const {
   absl::flat_hash_set<NodeIndex> seen{first->to};
   for (std::size_t next = 0; next < reached.size() && looked_at_++ < allowance; ++next) {
     const NodeIndex node = reached[next];
-    std::erase_if(homeless, [&](const Stage* stage) {
-      return plant.nodes()[node].kind == NodeKind::edge && analysis::has_labels(plant.nodes()[node], *stage) &&
-             analysis::allows(*stage, node);
-    });
+    std::erase_if(homeless, [&](const Stage* stage) { return analysis::may_run(plant, *stage, node); });
     for (const Plant::Port& port : plant.ports(node)) {
       has_sink |= port.to == spec.sink && is_open(port);
       if (leads_on(port) && seen.insert(port.to).second) reached.push_back(port.to);
