@@ -13,6 +13,16 @@ namespace json = boost::json;
 
 constexpr std::uint8_t kLeastProtected = 8;  // of the priorities
 
+// A record's reader tells one put of a chain from another by this label.
+void number_the_puts(std::vector<Event>& scenario) {
+  for (std::size_t i = 0; i < scenario.size(); ++i) {
+    if (!scenario[i].chain) continue;
+    Spec spec = *scenario[i].chain;
+    spec.labels = {{"serial", std::to_string(i)}};
+    scenario[i].chain = std::make_shared<const Spec>(std::move(spec));
+  }
+}
+
 // A storm of silent failures, but for the one with the leader, which is a real crash.
 workload::Workload workload_of(const Arguments& arguments) {
   const workload::Recipe steelworks;
@@ -30,6 +40,7 @@ workload::Workload workload_of(const Arguments& arguments) {
     spec.protection = spec.priority > kLeastProtected ? Protection::full : Protection::edge;
     event.chain = std::make_shared<const Spec>(std::move(spec));
   }
+  if (arguments.has("--record")) number_the_puts(workload.scenario);
   return workload;
 }
 
@@ -56,6 +67,8 @@ json::object demo_json(const lab::DemoResult& outcome) {
 int demo(const Arguments& arguments) {
   client::catch_interrupts();
   const workload::Workload workload = workload_of(arguments);
+  std::optional<lab::Record> record;
+  if (arguments.has("--record")) record.emplace(arguments.text("--record"));
   cluster::UpOptions options;
   if (arguments.has("--agents")) options.agents = arguments.integer("--agents", 1, 100'000);
   options.traffic = arguments.number("--traffic", 0.001, 1);
@@ -69,7 +82,7 @@ int demo(const Arguments& arguments) {
       manifest.live_page(client::integer_of(client::get(client, "/v1/cluster"), "leader") == 0 ? 1 : 0);
   remark(fmt::format("3 controllers and {} are up. Watch it live: {}", counted(manifest.agents.size(), "agent process"),
                      page));
-  const lab::DemoResult outcome = lab::check_promises(temporary, workload, remark);
+  const lab::DemoResult outcome = lab::check_promises(temporary, workload, remark, record ? &*record : nullptr);
   const bool kept = std::ranges::all_of(outcome.checks, &lab::PromiseCheck::kept);
 
   json::object result = demo_json(outcome);
@@ -91,6 +104,7 @@ const Registration kDemo({
     "demo",
     "Run the steelworks through a changeover with crashes, and judge each promise",
     {{"--keep", "Leave the cluster up afterwards", Option::flag},
+     {"--record", "A file for the changeover's calls and events, which an outside checker can judge"},
      {"--edge-nodes", "The size of the plant, which carries 7.5 chains for each", Option::optional, "400"},
      {"--seconds", "How long the changeover lasts", Option::optional, "30"},
      {"--agents", "Agent processes [default: as for `up`]"},

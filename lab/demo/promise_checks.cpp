@@ -137,12 +137,12 @@ class DoubtTrial {
 }  // namespace
 
 DemoResult check_promises(const TemporaryCluster& cluster, const workload::Workload& workload,
-                          const cluster::Progress& progress) {
+                          const cluster::Progress& progress, Record* record) {
   const client::Settings settings = cluster.manifest().client_settings();
   RevisionChecker checker(workload.plant);
-  const Recording recording =
-      replay(settings, cluster.manifest(), workload.plant, workload.scenario, progress,
-             [&](const json::value& status, std::string_view line) { checker.see(status, line); });
+  const Recording recording = replay(
+      settings, cluster.manifest(), workload.plant, workload.scenario, progress,
+      [&](const json::value& status, std::string_view line) { checker.see(status, line); }, {}, record);
   const json::value figures = report(recording);
   progress("Checking the controllers' ledgers");
   cluster::await_ready(cluster.manifest(), kRecovery);

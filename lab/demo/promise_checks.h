@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "replay/record.h"
 #include "replay/temporary_cluster.h"
 #include "workload/generate.h"
 
@@ -21,7 +22,8 @@ struct DemoResult {
 };
 
 // Plays a scenario that restores all its faults, then puts the cluster in doubt, and judges what it saw.
+// The record, if there is one, gets the scenario's part.
 DemoResult check_promises(const TemporaryCluster& cluster, const workload::Workload& workload,
-                          const cluster::Progress& progress);
+                          const cluster::Progress& progress, Record* record);
 
 }  // namespace hollowmere::lab

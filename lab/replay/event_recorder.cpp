@@ -24,9 +24,11 @@ State state_in(const boost::json::value& status) {
 
 }  // namespace
 
-EventRecorder::EventRecorder(const client::Settings& settings, PlantPtr plant, bool faults, Observer observer)
-    : plant_(std::move(plant)), faults_(faults), observer_(std::move(observer)) {
-  read_ledger(settings);
+EventRecorder::EventRecorder(const client::Settings& settings, PlantPtr plant, bool faults, Observer observer,
+                             Record* record)
+    : plant_(std::move(plant)), faults_(faults), observer_(std::move(observer)), record_(record) {
+  const boost::json::value ledger = read_ledger(settings);
+  if (record_ != nullptr) record_->begin(*plant_, settings.endpoints.size(), ledger);
   listener_ = std::async(std::launch::async, [this, settings] { listen(settings); });
 }
 
@@ -48,9 +50,15 @@ void EventRecorder::listen(const client::Settings& settings) {
   const auto loop = std::make_shared<client::Loop>(settings.ca_file);
   std::deque<client::Client> clients;
   std::deque<client::Watch> watches;
+  std::vector<std::size_t> streams(settings.endpoints.size());  // in the record
+  const auto start_stream = [&](std::size_t i, Revision after) {
+    if (record_ != nullptr) streams[i] = record_->watch(i, after);
+    return after;
+  };
   for (std::size_t i = 0; i < (faults_ ? settings.endpoints.size() : 1); ++i) {
-    const auto on_status = [this, &watches](const boost::json::value& status, std::string_view line) {
+    const auto on_status = [&, i](const boost::json::value& status, std::string_view line) {
       const auto revision = static_cast<Revision>(client::integer_of(status, "revision"));
+      if (record_ != nullptr) record_->event(streams[i], status);
       if (observer_) {
         observer_(status, line);
       } else {
@@ -60,36 +68,37 @@ void EventRecorder::listen(const client::Settings& settings) {
       const std::scoped_lock lock(mutex_);
       if (revision <= position_.revision) return;
       position_.revision = revision;
-      record(status);
+      note(status);
     };
-    const auto on_gap = [this, &settings, &watches, i] {
+    const auto on_gap = [&, i] {
       // One stream that is behind the others is no gap in the record.
-      if (watches[i].revision() < position_.revision) return position_.revision;
-      const Revision revision = read_ledger(settings);
+      if (watches[i].revision() < position_.revision) return start_stream(i, position_.revision);
+      read_ledger(settings);
       const std::scoped_lock lock(mutex_);
       ++position_.gaps;
-      return revision;
+      return start_stream(i, position_.revision);
     };
-    watches.emplace_back(clients.emplace_back(faults_ ? settings.only(i) : settings, loop), position_.revision,
-                         client::Watch::Handlers{on_status, on_gap});
+    watches.emplace_back(clients.emplace_back(faults_ ? settings.only(i) : settings, loop),
+                         start_stream(i, position_.revision), client::Watch::Handlers{on_status, on_gap});
   }
   loop->run_until([this] { return stop_.load(); });
 }
 
-Revision EventRecorder::read_ledger(const client::Settings& settings) {
+boost::json::value EventRecorder::read_ledger(const client::Settings& settings) {
   client::Client client(settings);
-  const boost::json::value ledger = client::get(client, "/v1/ledger");
+  boost::json::value ledger = client::get(client, "/v1/ledger");
   const std::scoped_lock lock(mutex_);
   for (const boost::json::value& status : client::list_of(ledger, "chains")) {
     if (observer_) observer_(status, "");
-    record(status);
+    note(status);
   }
   // A chain that the ledger no longer lists was retired meanwhile.
   position_.unsettled = std::ranges::count_if(client::list_of(ledger, "chains"), unsettled, state_in);
-  return position_.revision = client::integer_of(ledger, "revision");
+  position_.revision = client::integer_of(ledger, "revision");
+  return ledger;
 }
 
-void EventRecorder::record(const boost::json::value& status) {
+void EventRecorder::note(const boost::json::value& status) {
   const boost::json::value& spec = client::field_of(status, "spec");
   const double rate_hz = client::number_of(spec, "rate_hz");
   const auto period_us = rate_hz > 0 ? std::lround(1e6 / rate_hz) : client::integer_of(spec, "period_us");

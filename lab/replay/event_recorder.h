@@ -8,6 +8,7 @@
 
 #include "client/client.h"
 #include "model/chain.h"
+#include "replay/record.h"
 
 namespace hollowmere::lab {
 
@@ -37,7 +38,7 @@ class EventRecorder {
   using Observer = std::function<void(const boost::json::value& status, std::string_view line)>;
 
   // With `faults` it notes paths, and listens to every controller, so that a silent one delays no news.
-  EventRecorder(const client::Settings& settings, PlantPtr plant, bool faults, Observer observer);
+  EventRecorder(const client::Settings& settings, PlantPtr plant, bool faults, Observer observer, Record* record);
   ~EventRecorder();
 
   // Passes on what has gone wrong on the thread.
@@ -46,13 +47,14 @@ class EventRecorder {
 
  private:
   void listen(const client::Settings& settings);
-  Revision read_ledger(const client::Settings& settings);
-  void record(const boost::json::value& status);
+  boost::json::value read_ledger(const client::Settings& settings);
+  void note(const boost::json::value& status);
   [[nodiscard]] std::vector<PartIndex> parts_in(const boost::json::value& status) const;
 
   PlantPtr plant_;
   bool faults_;
   Observer observer_;
+  Record* record_;
   std::mutex mutex_;
   Timelines timelines_;
   Position position_;

@@ -30,8 +30,8 @@ constexpr Micros kProgressEvery = 5 * kSecond;
 class Player {
  public:
   Player(const client::Settings& settings, const std::optional<cluster::Manifest>& local, const PlantPtr& plant,
-         std::span<const Event> events, const cluster::Progress& progress)
-      : client_(settings), progress_(progress), events_(events), recording_{plant, events} {
+         std::span<const Event> events, const cluster::Progress& progress, Record* record)
+      : client_(settings), progress_(progress), record_(record), events_(events), recording_{plant, events} {
     recording_.outcomes.resize(events.size());
     for (const Event& event : events) {
       if (is_request(event)) continue;
@@ -47,7 +47,8 @@ class Player {
   Player& operator=(const Player&) = delete;
 
   Recording play(const EventRecorder::Observer& observer, const Teamwork& teamwork) {
-    if (teamwork.watches) recorder_.emplace(client_.settings(), recording_.plant, injector_.has_value(), observer);
+    if (teamwork.watches)
+      recorder_.emplace(client_.settings(), recording_.plant, injector_.has_value(), observer, record_);
     const std::int64_t alarms_before = false_alarms();
     if (recorder_) ask_tally();
     await_answers();
@@ -69,6 +70,7 @@ class Player {
       recording_.ended = std::max(recording_.ended, outcome.done);
     }
     wind_down();
+    if (record_ != nullptr) record_->end();
     recording_.false_alarms = std::max<std::int64_t>(false_alarms() - alarms_before, 0);
     recording_.retries = client_.retries();
     for (Sender& sender : senders_) recording_.retries += sender.client().retries();
@@ -100,7 +102,7 @@ class Player {
   void send_chunk(std::size_t first, std::size_t end) {
     ++open_;
     const client::Request request = client::changeover_for(events_.subspan(first, end - first), *recording_.plant);
-    client_.send(request, [this, first, end](const client::Response& response) {
+    Record::send(record_, client_, request, [this, first, end](const client::Response& response) {
       --open_;
       const json::value body = client::body_of(response);
       for (std::size_t i = first; i < end; ++i) {
@@ -119,7 +121,7 @@ class Player {
     const double per_second = 1000.0 * static_cast<double>(timed.size()) / std::max(timed.back().at_ms, 1.0);
     const auto wanted = static_cast<std::size_t>(burst ? std::ceil(per_second / kEventsPerLaneSecond) : 1);
     while (senders_.size() < std::min({wanted, kMostLanes, usable_cores()})) {
-      Sender& sender = senders_.emplace_back(client_.settings(), recording_);
+      Sender& sender = senders_.emplace_back(client_.settings(), recording_, record_);
       if (burst) sender.client().warm_up();
     }
     for (std::size_t i = recording_.initial; i < events_.size(); ++i) {
@@ -243,6 +245,7 @@ class Player {
 
   client::Client client_;
   const cluster::Progress& progress_;
+  Record* record_;
   std::span<const Event> events_;
   Recording recording_;
   std::optional<FaultInjector> injector_;
@@ -260,8 +263,8 @@ class Player {
 
 Recording replay(const client::Settings& settings, const std::optional<cluster::Manifest>& local, const PlantPtr& plant,
                  std::span<const Event> events, const cluster::Progress& progress,
-                 const EventRecorder::Observer& observer, const Teamwork& teamwork) {
-  return Player(settings, local, plant, events, progress).play(observer, teamwork);
+                 const EventRecorder::Observer& observer, const Teamwork& teamwork, Record* record) {
+  return Player(settings, local, plant, events, progress, record).play(observer, teamwork);
 }
 
 }  // namespace hollowmere::lab

@@ -52,9 +52,10 @@ struct Teamwork {
 };
 
 // Faults need `local`. Throws InputError, before anything is sent, for a scenario that cannot be played.
+// A record needs an observer, without which the streams are not all read.
 Recording replay(const client::Settings& settings, const std::optional<cluster::Manifest>& local, const PlantPtr& plant,
                  std::span<const Event> events, const cluster::Progress& progress,
-                 const EventRecorder::Observer& observer = {}, const Teamwork& teamwork = {});
+                 const EventRecorder::Observer& observer = {}, const Teamwork& teamwork = {}, Record* record = nullptr);
 
 // The figures of a recording. docs/commands.md describes the fields.
 boost::json::object report(const Recording& recording);

@@ -42,7 +42,7 @@ void Sender::send_due() {
 void Sender::send(std::size_t event, bool overdue) {
   client::Request request = client::request_for(recording_.events[event], *recording_.plant);
   request.overdue = overdue;
-  client_.send(request, [this, event](const client::Response& reply) {
+  Record::send(record_, client_, request, [this, event](const client::Response& reply) {
     answered(event, reply);
     const auto line = lines_.find(recording_.events[event].id);
     if (line->second.empty()) return lines_.erase(line);

@@ -18,7 +18,8 @@ void note_result(Recording::Outcome& outcome, const boost::json::value& result);
 // go one after another. Senders write only their own events' outcomes, so each can have a thread.
 class Sender {
  public:
-  Sender(const client::Settings& settings, Recording& recording) : client_(settings), recording_(recording) {}
+  Sender(const client::Settings& settings, Recording& recording, Record* record)
+      : client_(settings), recording_(recording), record_(record) {}
 
   // In the scenario's order.
   void add(std::size_t event) { events_.push_back(event); }
@@ -34,6 +35,7 @@ class Sender {
 
   client::Client client_;
   Recording& recording_;
+  Record* record_;
   std::vector<std::size_t> events_;
   std::size_t next_ = 0;
   absl::flat_hash_map<std::string_view, std::vector<std::size_t>> lines_;  // events behind a chain's open request

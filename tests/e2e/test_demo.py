@@ -4,10 +4,16 @@ import json
 import os
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import harness
 from harness import run
+
+sys.path.append(str(Path(__file__).parents[1] / "faults"))
+from checker.history import History  # noqa: E402
+from checker.record import load  # noqa: E402
+from checker.rules import calls, ledger  # noqa: E402
 
 SMALL = ["--edge-nodes", "16", "--seconds", "15", "--agents", "4"]
 
@@ -26,7 +32,8 @@ class DemoTest(harness.TestCase):
         return found
 
     def test_judges_seven_promises_and_can_stay_up(self):
-        done = run("demo", *SMALL, "--keep", "-o", "json", expect=None, **self.options)
+        record = self.folder / "record.jsonl"
+        done = run("demo", *SMALL, "--keep", "--record", record, "-o", "json", expect=None, **self.options)
         self.assertIn(done.returncode, (0, 1), done.stderr)
         result = json.loads(done.stdout)
         self.addCleanup(run, "down", "--dir", result["dir"])
@@ -37,6 +44,15 @@ class DemoTest(harness.TestCase):
         self.assertEqual([len(fault["controllers"]) for fault in result["report"]["faults"]], [0, 1, 0, 0])
         self.assertRegex(done.stderr, r"http://127.0.0.1:\d+/#token=")
         self.assertIn("chain-", run("get", "--dir", result["dir"]).stdout)
+        self.assert_outside_rules_agree(History(load(record)))
+
+    def assert_outside_rules_agree(self, history):
+        """With the first three verdicts: admitted is saved, no overbooking and one order."""
+        self.assertGreater(sum(bool(change.accepted) for change in history.changes), 100)
+        self.assertEqual({watch["to"] for watch in history.entries["watch"]}, {0, 1, 2})
+        for rule in (calls.answers_stand, calls.puts_have_a_cause, calls.calls_are_linearizable,
+                     ledger.nothing_is_overbooked, ledger.streams_agree):
+            self.assertEqual(list(rule(history)), [])
 
     def end_demo(self, word, number):
         argv = [harness.BINARY, "demo", *SMALL]
