@@ -204,6 +204,19 @@ TEST_F(Programs, TwoGrantsOfAChainShareAProcessOnlyForTheSameStage) {
   }
 }
 
+TEST_F(Programs, AnUpgradeInTheSameSlotsNeedsAProcessOfTheNewProgram) {
+  attach(kEdgeA, "find", 1);
+  run(attached("a"));
+  const GrantPtr own = ledger.find("a")->grants.at(0).grant;
+  Grant upgraded = *own;
+  bind_to_chain(upgraded, attached("a", "newer"));
+  Occupancy occupancy(ledger.tables().plant);
+  ASSERT_TRUE(occupancy.book(own) && occupancy.book(std::make_shared<const Grant>(upgraded)));
+  EXPECT_FALSE(occupancy.has_processes(upgraded, *ledger.tables().programs));
+  attach(kEdgeA, "newer", 1);
+  EXPECT_TRUE(occupancy.has_processes(upgraded, *ledger.tables().programs));
+}
+
 TEST_F(Programs, AnOldGrantThatWorksIsNotGivenUpForTheRepairOfANewSpec) {
   attach(kEdgeA, "find", 3);
   Spec spec = attached("a");

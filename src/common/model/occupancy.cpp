@@ -16,6 +16,16 @@ absl::InlinedVector<const Grant*, 8> pointers_to(std::span<const GrantPtr> grant
   return pointers;
 }
 
+// The grant without its jobs of other programs, whose slots a new spec may share though it needs a process of its own.
+Grant with_calls_only(const Grant& grant, ProgramKey program) {
+  Grant calls = grant;
+  auto use = grant.programs.begin();
+  for (const WalkedHop& job : jobs_of(grant)) {
+    if (use == grant.programs.end() || use++->program != program) calls.hops[job.index].runs.clear();
+  }
+  return calls;
+}
+
 // Of one chain, apart from its seats. A stage is called once for an instance, however many grants pass it, and one
 // fallback carries at a time. If it `is_blind`, the chain counts with the most that any one grant needs.
 std::vector<std::int32_t> calls_by(std::span<const GrantPtr> chain, const Timing& timing, NodeIndex node,
@@ -23,12 +33,12 @@ std::vector<std::int32_t> calls_by(std::span<const GrantPtr> chain, const Timing
   if (chain.size() == 1) return calls_of(*chain.front(), timing, node, program);
   std::vector<std::int32_t> granted(timing.slots());
   std::vector<std::int32_t> most(granted.size());
-  absl::InlinedVector<const Grant*, 8> counted;
+  std::vector<GrantPtr> counted;
   for (const bool is_fallback : {false, true}) {
     for (const GrantPtr& grant : chain) {
       if (grant->is_fallback() != is_fallback) continue;
       Grant added = *grant;
-      Sharing().for_each_beyond(*grant, counted, [&](const Hop& hop, std::span<const Run> runs) {
+      Sharing().for_each_beyond(*grant, pointers_to(counted), [&](const Hop& hop, std::span<const Run> runs) {
         added.hops[&hop - grant->hops.data()].runs.assign(runs.begin(), runs.end());
       });
       std::vector<std::int32_t> sum = calls_of(added, timing, node, program);
@@ -36,7 +46,7 @@ std::vector<std::int32_t> calls_by(std::span<const GrantPtr> chain, const Timing
       std::ranges::transform(most, sum, most.begin(), std::ranges::max);
       if (is_fallback || is_blind) continue;
       granted = std::move(sum);
-      counted.push_back(grant.get());
+      counted.push_back(std::make_shared<const Grant>(with_calls_only(*grant, program)));
     }
   }
   return most;
