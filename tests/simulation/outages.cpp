@@ -33,11 +33,15 @@ bool cuts_a_drain_short(const ledger::Change& change) {
          });
 }
 
-// A chain that was displaced before it first ran has such a repair too, though no sink has been out.
+// A chain that was displaced before it first ran has such a repair too, though no sink has been out. So has the old
+// spec of one whose new spec has a place, and it is then not displaced.
 bool loses_a_provisional_repair(const ledger::Change& change) {
   const Chain& after = *change.after;
   return change.before && std::ranges::any_of(change.before->grants, [&](const Holding& holding) {
-           return holding.repairs && holding.repairs == after.displacement &&
+           const bool is_of_old_spec = after.duty && after.duty->generation != after.generation &&
+                                       after.duty->generation == holding.generation && holding.phase == Phase::active;
+           return holding.repairs &&
+                  ((after.state == State::displaced && holding.repairs == after.displacement) || is_of_old_spec) &&
                   after.changed_us < holding.repairs->began_us() + kProvisional &&
                   std::ranges::count(after.grants, holding.id, &Holding::id) == 0;
          });
@@ -185,6 +189,8 @@ void Outages::review(Account& account) {
   // Its status has said so. The old spec stops all the same.
   bool has_cause = has_switched(chain) && !is_ready_to_switch(chain);
   if (has_cause) account.cover.reset();
+  // Its failed grant may be gone by the time that a draining one stops.
+  has_cause |= chain.state == State::displaced;
   for (const Breakdown* breakdown : breakdowns_.present()) {
     for (const Holding& holding : chain.grants) {
       has_cause |= !holding.grant->without.empty();
@@ -285,8 +291,9 @@ void Outages::on_change(const ledger::Change& change) {
   const bool is_new = !change.before || change.before->spec_revision != after.spec_revision;
   const bool interrupts = is_new && interrupting_.contains(serial_of(*after.spec));
   if (interrupts) mix_.note(Feature::interrupt, after.id());
-  const bool is_taken_back = after.state == State::displaced && !account.cover &&
-                             (account.out_at + kProvisional > world_.now() || loses_a_provisional_repair(change));
+  const bool is_taken_back =
+      !account.cover && (loses_a_provisional_repair(change) ||
+                         (after.state == State::displaced && account.out_at + kProvisional > world_.now()));
   if (change.before && (cuts_a_drain_short(change) || interrupts || is_taken_back)) {
     account.cover.reset();
     for (auto& [sink, outlet] : account.outlets) allow(account, outlet);
