@@ -136,7 +136,11 @@ class Accounting {
   }
 
   // A source that is out of touch makes a timed change, though the ledger may have dropped that meanwhile.
+  // So does one that has its turn before the news of a retire has come.
   [[nodiscard]] bool is_of_unheard_withdrawal(const Frame& result) const {
+    const auto is_timed = [](const Chain& chain) { return chain.timed.has_value(); };
+    const bool is_just_retired =
+        was_over(result.at, result.at) && had_status(result.at - kLongestWait, result.at, is_timed);
     return had_status(0, result.at, [&](const Chain& chain) {
       if (!chain.timed || !chain.next().spec || result.instance_us < chain.next().at.plant_us) return false;
       const Spec& spec = **chain.next().spec;
@@ -145,7 +149,8 @@ class Accounting {
         return breakdowns_.last_in_touch(source.node, turn_at) < turn_at ||
                breakdowns_.last_in_touch(source.node, result.at) < result.at;
       };
-      return std::ranges::any_of(sources_of(spec), is_out) && leaves_trail(plant_, spec, result.node, result.trail);
+      return (is_just_retired || std::ranges::any_of(sources_of(spec), is_out)) &&
+             leaves_trail(plant_, spec, result.node, result.trail);
     });
   }
 
