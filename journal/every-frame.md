@@ -114,3 +114,60 @@ Seen in earlier campaigns, and not mended:
 - A fallback that is replaced just as its twin's node dies is removed with frames on it, which costs a cycle more than `gap_us`. It should drain.
 - A first trial begins while its sink's agent is out of touch and its path is dead. The sink cannot know of those frames.
 - A follower passes a step of its monotonic clock on to its agents for up to a few heartbeats, and real frames miss meanwhile. The oracle allows that for 0.7 s.
+
+## The seeds of all features
+
+I traced 29 seeds of attached chains, nearly all at 13f5722. They came from the campaign of all features, from seed 9,000,001, from the list above, and from about 2,000 runs
+`--with attached`. I had hoped for one rule behind them. There was none: they had ten causes in the product, and the commonest had four seeds.
+
+| Seeds | Cause | Mend |
+|---|---|---|
+| 9007058, 9009943, 9014278, 3000606 | A put came just before a timed change. The instant is aligned to the present spec's frame rate, so the put moved it, either way, though its spec never had the source. The sources could not follow in time. | The instant goes by the spec that has the source. It moves only when a trial begins, and the sources then have their notice. |
+| 9001886, 3000852 | A follower's clock jumped, and came back only to the edge of the leader's margin. Its agents stayed 20 ms ahead for seconds. | Followers share the agents' rule: a jump gets no margin. |
+| 3000404, 9016712 | A new table starts every grant again. A source that had had its last turn, a period ahead, released that frame once more. The copy was late, and its news overtook the result. | A start never goes back over a release. |
+| 9005552 | A join that lacked an input sent no news, and the sink had not heard of the first instant. | A join gives up at the end of its slots, and says `lost`. |
+| 30 | The sink had not heard of the first instant. The second frame failed, and its news, which needs no slots, came before the first one's result. | Bad news after a gap waits until the frame before it is overdue. |
+| 9001811 | A former camera heard late, and its frame took the stage from the new camera's. The two had different phases, so both were booked. | Only frames of one phase are rivals. In slots that they do share, the former camera gives way. |
+| 9003064 | A graph became a line. Its two cameras had only 100 ms to hear, since the notice went by the new spec alone. | Either spec's cameras count. |
+| 9014351 | A failed timed change was taken back, and a repair began before the instant of the return, so the source had two turns in each period. The spec that was taken back was known by its later generation, and a timed change is older than a put that follows it. | It is known by its last instant. |
+| 9003832 | Two grants of a chain had one process, for different stages. See below. | Calls add up as lanes do. |
+| 9013713 | A fallback that drained kept a notice from its successor further upstream. | Mended with the same fault from real processes. |
+
+Each mend of mine has a unit test, and all nine failed with the mends taken out. Seeds from 3,000,001 are `--with attached`, and 30 is `--with attached protection several_stages`, a few commits later.
+Two of these causes repeat old mistakes of mine: generations do not order specs, and a guess about the instant must not depend on a spec that may never run.
+
+### One process for two stages
+
+A chain counted with the most calls that any one of its grants made in a slot. That is right for one stage on two grants, and wrong for two stages.
+The planner had been taught to count a chain's own calls, but grants that come back from `home` or `former_grants` pass only the ledger's check.
+
+| Option | Verdict |
+|---|---|
+| Teach those two paths as well | The third such patch, and the ledger could still overbook a process. |
+| Add up all of a chain's grants | A move in the same slots, or a standby, would need two processes. |
+| **Count what a grant needs beyond the others, by the rule for lanes** | Chosen, from feature version 2. One fallback counts at a time. |
+
+My first version let the old grant's job stand for the new one's whatever its program. An upgrade then fitted on a node that did not have the new program, the
+ledger turned it away, and the put was planned again for ever, in 3 of about 450 runs. The one run of 250 that had shown it before I landed, I had put down to another's fault.
+
+### Where the oracle was wrong
+
+| Seeds | It now allows |
+|---|---|
+| 9001534 | Any camera of a graph may be the one that is out of touch as a retire ends a timed change. It had looked at the first. |
+| 2006095, 9020855 | The same for a source that has its turn before the news of that retire has come. |
+| 9010701 | A timed retire counts from its instant, for a source that is out of touch. |
+| 9015623, 9011915 | A sink is owed no word of a camera that does not lead to it. |
+| 3001278 | An old spec's repair may be taken back in its two seconds, though the chain is not displaced, since its new spec has a place. |
+| 9020122 | A displaced chain may be out also if its failed grant is gone before a draining one stops. |
+
+### Still open
+
+| Seed | Cause | What would mend it |
+|---|---|---|
+| 9019466 | A first trial begins while the sink's agent is out of touch and the path has just died. | The source could send its instant along the path as soon as it hears. That is a new kind of parcel, and still fails if the path died a moment earlier. |
+| 9018150 | A graph's camera is cut off until the instant, and switches a cycle after the other. | Nothing: see [graph-faults](graph-faults.md#several-real-cameras). |
+| 9018486 | A follower's monotonic clock steps by 14 ms, within the margin of a new leader, so it never comes back. | Compare each answer with the same leader's last. The agents would need that too. Real monotonic clocks do not step. |
+| 2001530 | An agent's clock steps by 56 ms, and one frame in five stays late. | Probably the same. Not shown. |
+| 3001001 | An agent's clock steps by 12 minutes while a program has a turn, so its hang seems old, and the chain is revoked at once. | |
+| 2004795 | A line loses three frames at a time, with no news, beside a bad link. | Not traced. |

@@ -151,8 +151,6 @@ does not allow for. Two were lines beside a step of a controller's clock. Not tr
   its node is called once for an instance, with the twin's inputs. A cure needs a mark on partial results, a sink that waits for a whole one, and a join that pools its grants' inputs or is called twice. Waiting
   makes results later just when a camera has died, so it was not built.
 - A camera that hears of a new spec more than a second late still costs the cycles between. So does an instant that is committed a second after it was named, as when the majority is lost in between.
-- A join that lacks an input sends no news. So if one camera and a sink's agent both hear late of a first instant, that sink is never told of the other cameras' frames before then. A join that gave
-  up at the end of its slots, and said so, would mend that.
 - The ledger drops a link's own fallback when a newer one around a node lists that link, though that one cannot start whole for it. Real processes showed a status that said protected for a second meanwhile.
 - A camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames.
 - A camera that was out of touch through a first trial can start one cycle after its graph's count does.
@@ -169,3 +167,12 @@ pair rightly protects what runs. So the audit begins with a grant that lacks wha
 
 A link's fallback was also dropped as soon as a node's fallback that lists the link was active, though that one cannot start whole for the link alone.
 It now stays until another really stands in. That has no test of its own but `test_real_programs`, which found it.
+
+## A join that gives up
+
+A join that lacked an input used to say nothing, and its sinks went by their forecast. One whose agent had not heard of a first instant has none, so it was never
+told of the other cameras' frames. A real join now sets a timer when an input has to wait, and at the end of its slots sends `lost` on. Simulated frames need none,
+since their sinks only count.
+
+It was also wrong to give a second's notice only where the *new* spec has several cameras. When a graph becomes a line, the camera that stays may hear late, and the
+old join then starves. [every-frame](every-frame.md#the-seeds-of-all-features) has the seeds.
