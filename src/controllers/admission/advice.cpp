@@ -4,8 +4,8 @@
 #include <fmt/ranges.h>
 #include <algorithm>
 
+#include "admission/booking.h"
 #include "admission/make_room.h"
-#include "admission/together.h"
 
 namespace hollowmere::admission {
 namespace {

@@ -5,8 +5,8 @@
 #include <climits>
 
 #include "admission/advice.h"
+#include "admission/booking.h"
 #include "admission/ejections.h"
-#include "admission/together.h"
 #include "model/protection.h"
 
 namespace hollowmere::admission {

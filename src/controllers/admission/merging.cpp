@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <tuple>
 
-#include "admission/together.h"
+#include "admission/booking.h"
 #include "ledger/moves.h"
 #include "model/walk.h"
 #include "planner/grant_search.h"

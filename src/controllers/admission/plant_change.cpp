@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <algorithm>
 
-#include "admission/together.h"
+#include "admission/booking.h"
 #include "admission/ways_around.h"
 #include "analysis/proof.h"
 #include "job_pool/mirror.h"

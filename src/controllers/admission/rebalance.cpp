@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "admission/booking.h"
 #include "admission/holders.h"
-#include "admission/together.h"
 #include "model/walk.h"
 #include "repair/rehearsal.h"
 

@@ -5,7 +5,7 @@
 #include <ranges>
 #include <tuple>
 
-#include "admission/together.h"
+#include "admission/booking.h"
 #include "ledger/home.h"
 #include "planner/grant_search.h"
 #include "repair/protect_again.h"

@@ -175,34 +175,6 @@ class Search {
 
 }  // namespace
 
-bool book_all(planner::Planner& planner, std::span<const GrantPtr> grants) {
-  bool fits = true;
-  for (const GrantPtr& grant : grants) fits &= planner.book(grant);
-  if (!fits) release_all(planner, grants);
-  return fits;
-}
-
-void release_all(planner::Planner& planner, std::span<const GrantPtr> grants) {
-  for (const GrantPtr& grant : grants) planner.release(*grant);
-}
-
-Unbooked::Unbooked(planner::Planner& planner, std::span<const GrantPtr> grants) : planner_(planner) {
-  for (const GrantPtr& grant : grants) {
-    if (planner_.is_booked(*grant)) planner_.release(*grants_.emplace_back(grant));
-  }
-}
-
-Unbooked::~Unbooked() {
-  for (const GrantPtr& grant : grants_) planner_.book(grant);
-}
-
-Grants try_plan(planner::Planner& planner, const Spec& spec, planner::PlanOptions options) {
-  options.explain = false;
-  planner::Plan plan = planner.plan(spec, options);
-  Grants* grants = std::get_if<Grants>(&plan);
-  return grants != nullptr ? std::move(*grants) : Grants();
-}
-
 RefusalPtr place_or_explain(planner::Planner& planner, Applicant& applicant) {
   if (!applicant.grants.empty()) return nullptr;
   planner::Plan plan = planner.plan(*applicant.spec);

@@ -16,6 +16,17 @@ PartIndex named_node(const Plant& plant, std::string_view id, std::string_view f
 PartIndex named_link(const Plant& plant, std::string_view id, std::string_view field);
 std::vector<PartIndex> named_zone(const Plant& plant, std::string_view zone, std::string_view field);
 
+// A link between two zones is in both.
+template <class Visit>
+void for_each_zone_of(const Plant& plant, PartIndex part, Visit visit) {
+  const std::uint32_t index = index_of_part(part);
+  if (!is_link_part(part)) return visit(plant.nodes()[index].zone);
+  const std::string& one = plant.nodes()[plant.links()[index].a].zone;
+  const std::string& other = plant.nodes()[plant.links()[index].b].zone;
+  visit(one);
+  if (other != one) visit(other);
+}
+
 // How people search: anywhere in the name, with no regard to the case of A to Z.
 bool has_in_name(std::string_view name, std::string_view wanted);
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <memory>
 #include <mutex>
 #include <numeric>
@@ -10,6 +11,9 @@
 #include "ledger/tables.h"
 
 namespace hollowmere::api {
+
+// As answers give a share.
+inline double rounded(double share) { return std::round(share * 1000) / 1000; }
 
 // Shares of a resource's capacity. A resource can be full in one slot however low its mean.
 struct Load {
