@@ -85,17 +85,15 @@ void keep_leaving_grants(const Tables& tables, const Chain& chain, std::vector<H
 // Whether better fallbacks of the same grant, which are ready, cover all that this one does.
 bool is_replaced(const Tables& tables, const Chain& chain, const Ranked& fallback) {
   const auto twin = std::ranges::find(chain.grants, fallback.holding->twin, &Holding::id);
-  // A graph's fallback around a node lists the links into it, though it may not start whole for one of them alone.
-  const auto stands_in = [&](const Holding& one, PartIndex part) {
-    if (one.grant->wiring.empty() || twin == chain.grants.end()) return true;
-    return !std::ranges::binary_search(exposure_of(tables, chain, {&*twin, &one}).exposed, part);
+  const auto helps = [&](const Holding& one, PartIndex part) {
+    return twin == chain.grants.end() || stands_in(*tables.plant, *twin->grant, *one.grant, part);
   };
   const auto is_covered = [&](PartIndex part) {
     return std::ranges::any_of(chain.grants, [&](const Holding& other) {
       return other.id > fallback.holding->id && other.twin == fallback.holding->twin && other.phase == Phase::active &&
              std::ranges::binary_search(other.grant->covers, part) &&
              rank(tables, chain, other).grade <= fallback.grade &&
-             (stands_in(other, part) || !stands_in(*fallback.holding, part));
+             (helps(other, part) || !helps(*fallback.holding, part));
     });
   };
   return std::ranges::all_of(fallback.holding->grant->covers, is_covered) &&
