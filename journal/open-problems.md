@@ -21,11 +21,11 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | Problem | Where |
 |---|---|
 | A line can lose one cycle too many when a failure or a second change comes within a period or two of a move. A new pair with a standby says protected a deadline too soon. | [long-campaigns](long-campaigns.md#what-is-left) |
-| A repair's grant and the fallback that carries an attached chain can overrun each other, which cost 32 frames. An agent's clock that stepped by 56 ms left one frame in five late. A sink cannot know of a first trial's frames while it is out of touch and its path is dead. | [every-frame](every-frame.md#the-last-campaign) |
+| A sink cannot know of a first trial's frames while it is out of touch and its path is dead. A monotonic clock that steps by less than a new leader's margin stays ahead, and real frames miss. | [every-frame](every-frame.md#still-open) |
 | A graph's camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames. After a first trial it can start a cycle later than the count. | [graph-faults](graph-faults.md#what-is-open) |
 | Not traced, one seed each: a frame that a sink never heard of, single lost cycles, a jump of plant time, a count that was too low, and a graph that stayed without a sink beside room. | The three pages above |
 | When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. | [graph-faults](graph-faults.md#what-is-open) |
-| A camera that hears of a new spec over a second late starves its graph's join meanwhile. If a sink's agent hears late too, that sink is never told of those frames. | [graph-faults](graph-faults.md#what-is-open) |
+| A camera that hears of a new spec over a second late starves its graph's join meanwhile. | [graph-faults](graph-faults.md#what-is-open) |
 | After all controllers restart with TLS on 2 cores, the handshakes put the last verdict off until 2.6 to 4.1 s, which is past the two seconds. A lone vote on plant time takes 2.7 s. | [roll-call](roll-call.md#again-on-separate-machines), [changed-tests](changed-tests.md) |
 | A false switch that no earlier stall has announced can take the reserve from a real failure's first frames, past their `gap_us`. | [link-notices](link-notices.md#on-separate-machines) |
 | A machine that stalls for 44 ms displaces healthy chains, in 6 of 20 rounds of pauses. So does a link that holds datagrams up for as long. A restart of the controllers forgets the learned wait. | [roll-call](roll-call.md#again-on-separate-machines), [outside-check-4](outside-check-4.md#false-alarms-that-no-stall-explains) |
