@@ -287,6 +287,43 @@ TEST(Batches, OneProcessServesAWholeBatch) {
   EXPECT_EQ(admit_all(desk, spec), 4);
 }
 
+// A program that has lost a process leaves such slots behind.
+TEST(Batches, TooManyCallsInOtherSlotsKeepNoSeatFromAFreeProcess) {
+  const Cell cell(1, 2);
+  Desk desk(cell.sketch.plant());
+  const auto attach = [&](std::int32_t processes) {
+    desk.planner.set_attached(std::make_shared<const AttachedPrograms>(
+        AttachedPrograms{{{.node = cell.edges[0], .name = "surface", .processes = processes}}}));
+  };
+  Spec spec = with_list(camera(cell), {200, 300});
+  spec.attached = true;
+  attach(2);
+  Grant twin = *desk.admit(spec).front();
+  twin.chain = chain_key("twin");
+  twin.hops[2].seats = 0;
+  twin.seats.clear();
+  desk.planner.book(std::make_shared<const Grant>(std::move(twin)));
+  attach(1);
+  EXPECT_GT(admit_all(desk, spec), 1);
+}
+
+TEST(Batches, NoSeatLengthensACallIntoAnotherChainsTurn) {
+  const Cell cell(1, 2);
+  Desk desk(cell.sketch.plant());
+  desk.planner.set_attached(std::make_shared<const AttachedPrograms>(
+      AttachedPrograms{{{.node = cell.edges[0], .name = "surface", .processes = 1}}}));
+  Spec spec = with_list(camera(cell), {200, 400, 400, 400});
+  const Hop simulated = job_of(desk.admit(spec));
+  spec.attached = true;
+  Grant other = *desk.admit(spec).front();
+  ASSERT_EQ(other.hops[2].runs.front().first % 20, simulated.runs.front().first % 20);
+  other.chain = chain_key("other");
+  other.hops = {{other.hops[2].resource, {{other.hops[2].runs.front().first + 2, 2, 1}}}};
+  other.seats.clear();
+  ASSERT_TRUE(desk.planner.book(std::make_shared<const Grant>(std::move(other))));
+  EXPECT_EQ(desk.put(spec).index(), 0);
+}
+
 // The desk proves and books every grant.
 TEST(Batches, RandomPlantsAreNeverOverbookedAndAPlanDependsOnlyOnWhatIsBooked) {
   Timing timing = workshop::kTiming;

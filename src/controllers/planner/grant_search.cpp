@@ -66,7 +66,7 @@ const Route* GrantSearch::any_route(const Spec& spec, SearchFilter filter, bool 
 
 // A job by itself is the quickest, so on an empty plant a batch adds nothing.
 SearchResult GrantSearch::find(const Spec& spec, SearchFilter filter) {
-  const bool takes_seats = std::ranges::any_of(spec.stages, &Stage::can_be_batched);
+  const bool takes_seats = offers_seats_ && std::ranges::any_of(spec.stages, &Stage::can_be_batched);
   if (filter.empty || spec.stages.empty() || (!takes_seats && !bookings_.open_batches().any()))
     return find_alone(spec, filter);
   SearchFilter among = filter;

@@ -47,6 +47,7 @@ class GrantSearch {
   void allow_effort(const Spec& spec, int searches = 1);
   // For the first try of each later search. The grant must outlive those.
   void set_hints(const Hints& hints) { hints_ = hints; }
+  void set_offers_seats(bool offers) { offers_seats_ = offers; }
   SearchResult find(const Spec& spec, SearchFilter filter);
   // A route alone, whatever its time, or none. It is valid until the next call.
   const Route* any_route(const Spec& spec, SearchFilter filter, bool thorough = false);
@@ -91,6 +92,7 @@ class GrantSearch {
   Placer placer_;
   Route route_;
   Hints hints_;
+  bool offers_seats_ = true;
 };
 
 }  // namespace hollowmere::planner

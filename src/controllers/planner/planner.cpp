@@ -14,6 +14,20 @@
 #include "planner/standby.h"
 
 namespace hollowmere::planner {
+namespace {
+
+// The search prices a seat by the lanes that it adds. A call can grow by more, if simulated frames sit in its batch.
+bool has_seat_without_process(Planner& planner, const Plan& plan) {
+  const auto* grants = std::get_if<std::vector<GrantPtr>>(&plan);
+  if (grants == nullptr || std::ranges::all_of(*grants, [](const GrantPtr& one) { return one->seats.empty(); }))
+    return false;
+  bool fits = true;
+  for (const GrantPtr& grant : *grants) fits &= planner.book(grant);
+  for (const GrantPtr& grant : *grants) planner.release(*grant);
+  return !fits;
+}
+
+}  // namespace
 
 class Planner::Impl {
  public:
@@ -243,6 +257,11 @@ Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
     if (in_phase.release_us) return plan(in_phase, options);
   }
   Plan plan = impl_->plan(spec, options);
+  if (spec.attached && has_seat_without_process(*this, plan)) {
+    search().set_offers_seats(false);
+    plan = impl_->plan(spec, options);
+    search().set_offers_seats(true);
+  }
   Refusal* refusal = std::get_if<Refusal>(&plan);
   if (refusal != nullptr && options.explain && refusal->reason != Reason::impossible)
     refusal->message += limits_of_programs(search().plant(), search().bookings().attached(), spec);

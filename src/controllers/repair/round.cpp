@@ -188,7 +188,8 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   trial.undo_to(freed);
   planner::Plan plan = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, share);
   auto* grants = std::get_if<job_pool::Grants>(&plan);
-  if (grants == nullptr) {
+  // The ledger would refuse what does not fit here, and the chain would then be neither placed nor revoked.
+  if (grants == nullptr || !std::ranges::all_of(*grants, [&](const GrantPtr& grant) { return trial.book(grant); })) {
     trial.undo_to(before);
     const std::optional<Need> second = second_need_of(tables, *task.chain);
     if (!second || second->kind == task.need.kind) return false;
@@ -198,7 +199,6 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
     return true;
   }
   task.grants = std::move(*grants);
-  for (const GrantPtr& grant : task.grants) trial.book(grant);
   return true;
 }
 
