@@ -54,6 +54,7 @@ void Havoc::restart(Member member, Micros delay) {
   world_.count("fault: crash");
   group_.crash(member);
   if (world_.percent(tampering_)) tamper(member);
+  restarts_at_[member] = world_.now() + delay;
   later(delay, [this, member] { group_.start(member); });
 }
 
@@ -179,10 +180,13 @@ void Havoc::step_clock() {
   watch_for_lead(member, world_.now() + kSecond);
 }
 
-// Only a leader's clock moves plant time, and a follower's is corrected at the leader's next answer.
+// Only a leader's clock moves plant time, and a follower's is corrected at the leader's next answer. But a leader
+// that has just started takes its time from a follower.
 void Havoc::watch_for_lead(Member member, Micros until) {
-  const bool is_corrected = group_.leader().value_or(member) != member && group_[member].process.running() &&
-                            group_[member].role.leader == group_.leader() && group_.weather() == Weather{};
+  const bool is_corrected =
+      group_.leader().value_or(member) != member && group_[member].process.running() &&
+      group_[member].role.leader == group_.leader() && group_.weather() == Weather{} &&
+      (!restarts_at_.contains(*group_.leader()) || restarts_at_[*group_.leader()] + kSecond < world_.now());
   if (!is_corrected) return world_.count("steps of a clock that may keep plant time");
   if (world_.now() < until) world_.after(kMillisecond, [=, this] { watch_for_lead(member, until); });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "replica/group.h"
@@ -60,7 +61,8 @@ class Havoc {
   Group& group_;
   std::vector<Harm> harms_;
   std::vector<std::vector<Disk>> old_disks_;  // by member
-  unsigned tampering_;                        // the percentage of restarts
+  std::map<Member, Micros> restarts_at_;
+  unsigned tampering_;  // the percentage of restarts
   bool healed_ = false;
 };
 
