@@ -67,6 +67,8 @@ add_test(NAME simulation.shifts
 add_test(NAME simulation.readmissions
          COMMAND simulation --readmissions --runs ${scenes} --reach "chains admitted again by themselves"
                  "revoked chains that had no use for a lower priority's room")
+add_test(NAME simulation.attrition
+         COMMAND simulation --attrition --runs ${scenes} --reach "timed changes that outlived a revocation")
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1 ${sound})
 add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice ${sound})
 
@@ -93,6 +95,9 @@ if(NOT SANITIZE)
   plant_bug(thin_reserve model/reserve.cpp "sums[slot] + amount" "std::max(std::int64_t{sums[slot]}, amount)"
             "overbooks the reserve" --with protection full_plant)
   plant_bug(free_seat model/seats.cpp "lengths[frames % seats - 1]" "lengths[0]" "overbooks" --with batches full_plant)
+  plant_bug(sure_booking ledger/timed.cpp "is_sound && book_all(grants))"
+            "is_sound && (book_all(grants) || (check_failed(__func__, __FILE__, __LINE__), false)))" "check failed"
+            --attrition)
   plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale" ${sound} protection)
   plant_bug(no_quarantine replica/core.cpp "damaged_(stored.hard_state.damaged)"
             "quarantined_(false), damaged_(stored.hard_state.damaged)" "replicas disagree"

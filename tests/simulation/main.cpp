@@ -27,7 +27,7 @@ struct Flag {
 };
 
 // By Kind.
-constexpr std::array<Flag, 10> kFlags{{
+constexpr std::array<Flag, 11> kFlags{{
     {"--mix", "A random subset of all features and faults; the default"},
     {"--drills", "One breakdown, with other faults timed around it"},
     {"--rolling", "One breakdown, while controllers fall silent one after another"},
@@ -38,6 +38,7 @@ constexpr std::array<Flag, 10> kFlags{{
     {"--shifts", "Every chain begins, changes and ends at a set time"},
     {"--readmissions", "Room is freed while revoked chains of several priorities wait for it"},
     {"--haste", "Changes, moves and a breakdown hit one chain within a few periods"},
+    {"--attrition", "The processes of one program die one by one, under timed moves"},
 }};
 
 struct Plan {

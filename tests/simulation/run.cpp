@@ -55,6 +55,7 @@ class Run {
     if (kind == Kind::regions) return play_regions(scene);
     if (kind == Kind::clocks) return play_clock_step(scene);
     if (kind == Kind::shifts) return play_three_shifts(scene);
+    if (kind == Kind::attrition) return play_attrition(scene);
     if (kind == Kind::readmissions) return play_readmissions(scene);
     if (kind == Kind::haste) return play_haste(scene);
     clients_.admit_steady_chains(world_.percent(30) ? kChainsToFill : 8);
@@ -240,6 +241,8 @@ class Run {
   DeliveryReader delivery_reader_{world_, controllers_};
 };
 
+Features features_of(Kind kind) { return kPlain | (kind == Kind::attrition ? bit_of(Feature::attached) : 0); }
+
 Layout plant_for(World& world, const Mix& mix, Kind kind) {
   if (kind == Kind::contest) return Contest::plant(world);
   // A node with one link has one witness, whose word must get through.
@@ -254,7 +257,8 @@ Layout plant_for(World& world, const Mix& mix, Kind kind) {
 
 Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choice& choice,
                      const std::filesystem::path& keep_log_as) {
-  Mix mix(world, ((kind == Kind::mix ? draw_features(world) : kPlain) | choice.with) & ~choice.without, choice.with);
+  Mix mix(world, ((kind == Kind::mix ? draw_features(world) : features_of(kind)) | choice.with) & ~choice.without,
+          choice.with);
   Run run(world, mix, members, plant_for(world, mix, kind));
   run.start();
   kind == Kind::mix ? run.storm() : run.drill(kind);

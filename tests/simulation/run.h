@@ -9,7 +9,19 @@
 namespace hollowmere::simulation {
 
 // In all but the first, a Drill or a scene takes the place of the storm.
-enum class Kind : std::uint8_t { mix, drill, rolling, contest, bad_link, regions, clocks, shifts, readmissions, haste };
+enum class Kind : std::uint8_t {
+  mix,
+  drill,
+  rolling,
+  contest,
+  bad_link,
+  regions,
+  clocks,
+  shifts,
+  readmissions,
+  haste,
+  attrition
+};
 
 // Features that every mix has, and that none has.
 struct Choice {

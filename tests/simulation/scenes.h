@@ -51,5 +51,8 @@ void play_readmissions(const Scene& scene);
 // A few chains are changed, moved and struck again and again, each time while frames of the last change are on their
 // way.
 void play_haste(const Scene& scene);
+// The processes of a program die one by one, so grants that were booked for them no longer fit. No entry may count on
+// booking those again.
+void play_attrition(const Scene& scene);
 
 }  // namespace hollowmere::simulation
