@@ -25,7 +25,9 @@ constexpr Micros kSlot = 125;
 
 // Over the second edge node, so many periods late.
 Install fallback_for(const Way& way, std::int32_t late) {
-  Install install = changed(attached({.edge = kEdge2}).install(0), [&](Grant& grant, Spec&) {
+  Way around = way;
+  around.edge = kEdge2;
+  Install install = changed(around.install(0), [&](Grant& grant, Spec&) {
     for (Hop& hop : std::span(grant.hops).subspan(1)) hop.runs.front().first += late * 80 + 4;
     grant.covers = {node_part(kEdge1)};
     grant.kept_at = 1;
@@ -239,9 +241,8 @@ TEST_P(RealFrames, TheSinkHearsOfEveryPeriodThroughARepairAndOfNoneAfterTheEnd) 
 // The sink's agent has heard of no instant, and the second frame fails before the first one's result has come.
 TEST(RealSinks, BadNewsWaitsForAnEarlierFrameThatWasNotAnnounced) {
   Works works;
-  Install install = changed(attached({.deadline_us = 4 * kPeriod}).install(0), [](Grant& grant, Spec& /*spec*/) {
-    grant.hops.back().runs.front().first += 2 * 80;
-  });
+  Install install = changed(attached({.deadline_us = 4 * kPeriod}).install(0),
+                            [](Grant& grant, Spec& /*spec*/) { grant.hops.back().runs.front().first += 2 * 80; });
   install.holding.phase = Phase::active;
   int turns = 0;
   works.carriers.answer = [&](const Carriers::Called& call) {
@@ -347,6 +348,28 @@ TEST(RealMoves, ALostFrameIsNamedByThePhaseThatItWasSentIn) {
   }
 }
 
+TEST(RealMoves, ALostFrameKeepsThePhaseOfTheLastOneThoughItsGrantGoesAndALaterOneHasAnother) {
+  for (const Micros new_us : {1'000, 9'000}) {
+    Works works;
+    const Way way = attached({.release_us = 5'000, .deadline_us = 10 * kPeriod});
+    works.admit(way);
+    works.rig.run(100 * kMs);
+    works.rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
+    works.rig.run(5 * kPeriod);
+    Way repair = way;
+    repair.id = 2;
+    repair.edge = kEdge2;
+    repair.release_us = static_cast<std::int32_t>(new_us);
+    const Micros old_until_us = works.rig.plant_time();
+    works.rig.send(repair.install(old_until_us));
+    works.rig.send(Remove{1, old_until_us});
+    works.rig.run(300 * kMs);
+    EXPECT_FALSE(works.misses().empty());
+    for (const Carriers::Heard& heard : works.carriers.heard)
+      EXPECT_TRUE(heard.instance_us > old_until_us || heard.instance_us % kPeriod == 5'000) << heard.instance_us;
+  }
+}
+
 TEST(RealSinks, ADutyThatFollowsAnotherTellsOfNoPeriodAgain) {
   Works works;
   const Way way = attached({.deadline_us = 10 * kPeriod});
@@ -422,6 +445,48 @@ TEST(RealFallbacks, ALateOneCarriesTheFramesThatAShortPauseHasCost) {
   works.rig.run(30 * kMs);
   works.rig.at(kEdge1).paused = false;
   works.rig.run(400 * kMs);
+  EXPECT_THAT(works.misses(), IsEmpty());
+}
+
+TEST(RealFallbacks, OneThatIsBeingReplacedDoesNotStandInTheWayOfItsSuccessorUpstream) {
+  Works works;
+  const Way way = attached({.deadline_us = 10 * kPeriod, .protection = Protection::edge});
+  const Install replaced = fallback_for(way, 8);
+  Install successor = changed(fallback_for(way, 4), [](Grant& grant, Spec&) {
+    grant.kept_at = 0;
+    for (Hop& hop : grant.hops) hop.runs.front().first += &hop == grant.hops.data() ? 4 * 80 + 2 : 2;
+  });
+  ++successor.holding.id;
+  works.admit(way);
+  works.start(replaced);
+  works.start(successor);
+  works.rig.send(Update{replaced.holding.id, Phase::draining, 0, works.rig.plant_time()});
+  works.rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
+  works.rig.run(100 * kMs);
+  works.rig.send(Remove{replaced.holding.id, works.rig.plant_time()});
+  works.rig.run(400 * kMs);
+  EXPECT_THAT(works.misses(), IsEmpty());
+}
+
+TEST(RealFallbacks, TheKeptFramesOfAFailureThatLastsGoBeforeThoseOfOneThatIsOver) {
+  Works works;
+  const Way lasting = attached({.deadline_us = 10 * kPeriod, .priority = 1, .protection = Protection::edge});
+  Way brief = lasting;
+  brief.id = brief.generation = 2;
+  brief.chain = "d";
+  brief.release_us = kSlot;
+  for (const Way& way : {lasting, brief}) {
+    works.admit(way);
+    // They need the same slot of the last link.
+    works.start(changed(fallback_for(way, 6), [](Grant& grant, Spec&) { grant.hops.back().runs[0].first = 520; }));
+  }
+  const Micros from_us = works.rig.plant_time() + 100 * kMs;
+  works.carriers.answer = [&](const Carriers::Called& call) {
+    const Micros since_us = call.instance_us - from_us;
+    const bool fails = call.chain == "d" ? since_us > 0 && since_us < 3 * kPeriod : since_us > 2 * kPeriod;
+    return Carriers::Answer{.cause = fails && call.program.node == "edge1" ? Cause::failed : Cause::none};
+  };
+  works.rig.run(500 * kMs);
   EXPECT_THAT(works.misses(), IsEmpty());
 }
 

@@ -113,6 +113,16 @@ TEST_P(Seats, ABatchTakesItsLaneOnlyForAsLongAsItsFramesNeed) {
   EXPECT_THAT(suffering(), testing::Contains(true));
 }
 
+TEST_P(Seats, ABatchThatIsALittleLateDoesNotHurryTheTurnThatIsBookedAfterIt) {
+  carriers.answer = [](const Carriers::Called& call) { return Carriers::Answer{call.chain == "c0" ? 700 : 100}; };
+  seat(1, kEdge1);
+  occupy({kBatchStart + 4, 1, 1}, kEdge1);
+  carriers.set_processes(kEdge1, {attachment::Role::stage, "edge1", "p"}, 1);
+  carriers.calls.clear();
+  EXPECT_THAT(suffering(), Each(false));
+  for (const Carriers::Called& call : carriers.calls) ASSERT_GT(call.allowed_us, 8 * 125);
+}
+
 TEST_P(Seats, ASecondGrantOfAChainBringsNoSecondFrame) {
   seat(6, kEdge1);
   Way copy = ways.back();

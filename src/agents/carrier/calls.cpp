@@ -175,21 +175,25 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                         .output_bytes = most_bytes(flow, place),
                         .origins = std::move(origins)};
   if (stage == 0) return host_.call(program, std::move(turn));
-  const Seating seating{program, window.start_us, window.due_us, flow.grant().hops[frame.hop].seats};
-  seating.seats > 1 ? seated_[seating].push_back(std::move(turn)) : start(seating, {&turn, 1}, now);
+  Seating seating{program, window.start_us, window.due_us};
+  if (const Seat* seat = flow.legs[frame.hop].seat) seating.lengths.assign(seat->lengths.begin(), seat->lengths.end());
+  seating.lengths.size() > 1 ? seated_[seating].push_back(std::move(turn)) : start(seating, {&turn, 1}, now);
 }
 
 // They fill one batch after another, as the ledger has booked them.
 void Calls::start_batches(const Moment& now) {
   for (auto& [seating, turns] : std::exchange(seated_, {})) {
-    for (std::size_t first = 0; first < turns.size(); first += seating.seats)
-      start(seating, std::span(turns).subspan(first, std::min(seating.seats, turns.size() - first)), now);
+    const std::size_t seats = seating.lengths.size();
+    for (std::size_t first = 0; first < turns.size(); first += seats)
+      start(seating, std::span(turns).subspan(first, std::min(seats, turns.size() - first)), now);
   }
 }
 
 void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now) {
+  const Micros own_us =
+      (seating.due_us - seating.start_us) * seating.lengths[turns.size() - 1] / seating.lengths.back();
   const auto batch = std::make_shared<Batch>(
-      Batch{.allowed_us = seating.due_us - now.plant, .due_us = seating.due_us, .open = turns.size()});
+      Batch{.allowed_us = seating.due_us - now.plant, .due_us = seating.start_us + own_us, .open = turns.size()});
   auto& [processes, busy] = crews_[seating.program];
   std::erase_if(busy, [&](const auto& other) { return other->open == 0 || other->due_us <= seating.start_us; });
   // The process that it was booked with has gone. It may wait for another, but not into other chains' slots.

@@ -69,8 +69,8 @@ class Calls {
     std::vector<RunTime> run_times;  // one for each frame, to be filled in when the last is answered
     std::size_t answered = 0;
     Micros allowed_us = 0;  // from the hand-over to the end of its slots
-    Micros due_us = 0;
-    std::size_t open = 0;  // turns that have not ended
+    Micros due_us = 0;      // of those that its own frames need, after which the next batch may be booked
+    std::size_t open = 0;   // turns that have not ended
   };
 
   // Of a stage's program.
@@ -84,7 +84,7 @@ class Calls {
     attachment::Program program;
     Micros start_us = 0;
     Micros due_us = 0;
-    std::size_t seats = 1;
+    std::vector<std::int32_t> lengths{1};  // in slots, for each number of frames
     auto operator<=>(const Seating&) const = default;
   };
 

@@ -29,8 +29,9 @@ void Forecast::install(const Holding& holding, const Way& way, Micros now) {
 
 void Forecast::remove(const Holding& holding, Micros now) {
   Term& term = terms_[holding.generation];
-  term.grants.erase(holding.id);
   term.gone_us = term.cycles.after(now, 2);
+  if (const auto gone = term.grants.extract(holding.id)) term.left_us[gone.mapped().way.phase_us] = term.gone_us;
+  std::erase_if(term.left_us, [&](const auto& left) { return left.second + term.way.deadline_us + kSecond < now; });
   term.follow_grants();
 }
 
@@ -76,7 +77,16 @@ void Forecast::restart(Micros now) {
   }
 }
 
-Forecast::Frame Forecast::frame_of(Revision generation, const Term& term, Micros release_us) {
+// Only a frame shows that the source has taken another phase, so the last one's holds for as long as it can.
+Forecast::Frame Forecast::frame_after(const Frame& last, Revision generation, const Term& term, Micros release_us) {
+  if (generation == last.generation) {
+    const Micros phase_us = last.name_us - last.start_us;
+    const Micros kept_us = term.cycles.first_release(phase_us, Instance(term.cycles, release_us).start_us);
+    const auto has_it = [&](const auto& grant) { return grant.second.way.phase_us == phase_us; };
+    const auto left = term.left_us.find(phase_us);
+    if (std::ranges::any_of(term.grants, has_it) || (left != term.left_us.end() && kept_us < left->second))
+      release_us = kept_us;
+  }
   return {{term.cycles, release_us}, generation, 0, term.period_us, release_us + term.way.deadline_us};
 }
 
@@ -95,7 +105,7 @@ std::optional<Forecast::Frame> Forecast::next(const Frame& last, Micros from_us)
   std::optional<Frame> first;
   for (const auto& [generation, term] : terms_) {
     const Micros release_us = first_release(term, std::max(last.end_us, term.cycles.first_release(0, from_us)));
-    if (release_us < (first ? first->name_us : kNever)) first = frame_of(generation, term, release_us);
+    if (release_us < (first ? first->name_us : kNever)) first = frame_after(last, generation, term, release_us);
   }
   return first;
 }
@@ -105,7 +115,7 @@ std::optional<Forecast::Frame> Forecast::unchanged(const Frame& last, Micros fro
   if (found == terms_.end() || found->second.grants.empty()) return std::nullopt;
   const Term& term = found->second;
   const Micros release_us = term.release_from(std::max(last.end_us, term.cycles.first_release(0, from_us)));
-  return frame_of(last.generation, term, release_us);
+  return frame_after(last, last.generation, term, release_us);
 }
 
 bool Forecast::is_past_its_term(const Frame& frame) const {

@@ -76,6 +76,7 @@ class Forecast {
     std::map<GrantId, Held> grants;
     Way way;  // of the grant that is taken to send, or of the last that it had
     std::optional<Micros> heard_phase_us;
+    std::map<Micros, Micros> left_us;  // by phase: its source has had turns up to then on grants that have gone
     Micros least_phase_us = kNever;
     Micros gone_us = -kNever;  // its source has had turns up to then on grants that have gone
     bool has_duty = false;
@@ -94,7 +95,7 @@ class Forecast {
   };
 
   [[nodiscard]] Micros first_release(const Term& term, Micros from_us) const;
-  static Frame frame_of(Revision generation, const Term& term, Micros release_us);
+  static Frame frame_after(const Frame& last, Revision generation, const Term& term, Micros release_us);
 
   std::map<Revision, Term> terms_;  // by generation
 };

@@ -69,6 +69,8 @@ class Forwarder {
   // Capacity is spent only now, when it is known that the slots are still the grant's. `frame` is the one that goes on.
   Passage take_slots(Flow& flow, const Flow::Held& held, bool host_is_late, protocol::Frame& frame) {
     if (!flow.legs[frame.hop].served.is_new(frame.release_us / flow.period_us)) return Passage::repeated;
+    // A real frame was sent on at the first notice. By now it is better known whether the defect lasts.
+    if (pace_ == Pace::real && frame.release_us <= flow.defect.until_us) frame.urgency = flow.urgency;
     if (!host_is_late && held.due_us <= flow.until_us) {
       const FrameSlots slots(flow, frame, timing_.slot_us);
       const bool may_pass = !flow.is_fallback || arbiter_.admits(flow, held, slots);
