@@ -9,6 +9,8 @@ from checker.rules import Violation
 from checker.specs import mark, period_us
 from checker.statuses import is_live, is_switch, is_waiting, lost_cycles, spec_of
 
+# From a put until its trial has ended, on the slowest plant.
+TRIED_S = 2.7
 # The last delivery report may trail the sinks by this much.
 REPORT_LAG_S = 3
 # A miss is counted this long after its deadline, at the latest.
@@ -54,9 +56,11 @@ def _interruptions(history):
 
 
 def _switches_unready(history, chain_id, start, end):
-    """A timed change is made even if an agent that is cut off could not be told of it."""
-    return any(is_switch(before, status) and not before["next"]["ready"]
-               for cut in history.faults.during(start, end, DEAF)
+    """A timed change is made even if an agent could not be told of it, since it was cut off or no majority worked."""
+    cuts = history.faults.during(start, end, DEAF) + [
+        {"start": since, "end": until} for since, until in history.faults.no_majority
+        if since <= end and start <= until + SETTLING_S]
+    return any(is_switch(before, status) and not before["next"]["ready"] for cut in cuts
                for before, status in pairwise(history.story(chain_id, cut["start"], cut["end"] + SETTLING_S)))
 
 
@@ -128,9 +132,18 @@ def _stalled(history, chain_id, start=-inf, end=inf):
     return history.faults.stall_on(history.story(chain_id, start, end), start, end) >= DROPPED_S
 
 
+def _kept_a_bad_spec(history, chain_id):
+    """Its stages fail on every frame, as they were told to, and a fault in its trial left no spec to go back to."""
+    spec = history.chains[chain_id][-1]["spec"]
+    first = next(one for one in history.chains[chain_id] if one["spec"] == spec and not is_waiting(one))
+    put_at = history.told_at.get(first["revision"], -inf)
+    return (specs.is_doomed(spec) and first["state"] == "admitted"
+            and history.faults.touching(chain_id, put_at, put_at + TRIED_S))
+
+
 def running_chains_deliver(history):
     for chain_id, on_time, _ in _gains_at_rest(history):
-        if on_time <= 0 and history.begin.get("traffic", 1) == 1:
+        if on_time <= 0 and history.begin.get("traffic", 1) == 1 and not _kept_a_bad_spec(history, chain_id):
             yield Violation("on time", f"{chain_id} is running, but nothing reaches its sink")
 
 

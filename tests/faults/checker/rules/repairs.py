@@ -152,7 +152,7 @@ def no_status_counts_on_a_failed_part(history):
         for status in _running_long_after(history, fault):
             grants, its_fallbacks = ([one for one in in_force(some) if not paths.touches(one, parts_of(fault))]
                                      for some in (status["grants"], fallbacks(status)))
-            is_on_a_fallback = all(grant.get("phase") == "installing" for grant in grants)
+            is_on_a_fallback = all(grant.get("phase") in ("installing", "draining") for grant in grants)
             if "exposed" in status and (working := grants + its_fallbacks * is_on_a_fallback):
                 if hidden := paths.vital(working, its_fallbacks) - set(parts_of(status["exposed"])):
                     yield Violation("protected", f"{status['id']} at revision {status['revision']} does not list "
