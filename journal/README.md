@@ -89,7 +89,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 
 ## Speed and scale
 
-- [tree-by-process](tree-by-process.md): folders by process, and indexes with types of their own.
+- [tree-by-process](tree-by-process.md): folders by process, indexes with types of their own, one capacity rule, and why `src/` did not shrink.
 - [controller-shell](controller-shell.md): the controller's threads and connections.
 - [planner-lanes](planner-lanes.md): keeping every search off the thread that applies the log.
 - [http-server](http-server.md): who waits for whom in the HTTP server.

@@ -85,6 +85,11 @@ What stands twice is small. The demo's verdicts on overbooking, delivery and the
 Its own rules are some 45 lines: the last answer for each chain is in the ledger, streams and ledgers agree, and a gap is within `gap_us`. The rest of `lab/demo`
 causes trouble. The manual now says that the demo is no independent check.
 
+Those 45 lines stay, but they no longer stand unchecked. `demo --record` writes its changeover in the one format, and its test holds that against the five rules behind the first three
+verdicts. The first run broke `puts_have_a_cause`: the demo moves a chain back and forth between specs that the checker takes for one. So a recorded run labels each put, as `real_faults.py` does.
+Then 15 small runs at a load of 100 on 32 cores passed all the rules of `calls.py` and `ledger.py`. A record with one revision taken out failed, and so did one with a swollen grant.
+It cost 150 lines in `lab/`. The record lists no faults and no stalls, so the verdicts on time remain the demo's own.
+
 ## What it cost
 
 The review hoped to save 1,200 lines. It grew by about 400 instead. The two had fewer rules in common than their sizes suggested, and graphs, seats,

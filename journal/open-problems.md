@@ -63,14 +63,14 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 | p99 at 20,000 changes a second with 1,000 agents: 36 to 60 ms on one machine, and 125 to 247 on 109. With an MTU of 1,500, losing the leader then starts one election after another. The burst also collapsed twice on a host that withheld much time. | 20 ms on one machine, and 50 ms on a hundred | [agents-in-a-burst](agents-in-a-burst.md#time-slices), [separate-machines](separate-machines.md#the-site-once-more) |
 | p99 to `admitted` among fully protected chains: 7.5 to 9.1 ms, not measured again for 0.3.0 | 5 ms | [Figures](../docs/figures.md#waits) |
 | A controller's memory stays near 950 MiB for 40 minutes, with peaks of 1,317. A slow rise is not ruled out. | Flat, within 1 GiB | [memory](memory.md#why-it-crept-and-where-it-ends) |
-| `src/` has grown from 62,000 lines to 76,000. What is left is mechanisms, and not repetition. | 57,000 | [tree-by-process](tree-by-process.md#size) |
+| `src/` has grown from 62,000 lines to 77,000. What is left is mechanisms, and not repetition. | 57,000 | [tree-by-process](tree-by-process.md#size) |
 
 ## Limits of the design
 
 - Healing's homecoming ends after 2.5 s, which slow programs can pass, and it seeks room for only eight chains ([healing](healing.md#open)).
 - Two programs' turns on one lane can overlap if the host starts the first late: 4 of 16,342 did on a busy machine ([every-frame](every-frame.md#changes-on-full-nodes)).
 - The log goes before event streams only in the host's own queue, and only if that heeds priorities ([overload](overload.md#a-full-link)).
-- The search for contested room [stays among the ledger's rules](ready-now.md#one-of-each-in-the-ledger), since old logs need it there.
+- The search for contested room [stays among the ledger's rules](tree-by-process.md#the-search-for-contested-room), frozen, since old logs replay by its answers.
 - A fork costs a guard that it need not ([graphs](graphs.md#planning-a-series-of-lines)).
 - Nothing shows that an idle program has recovered, and one sick process of two on a node is not named ([sick-programs](sick-programs.md#whose-fault-is-a-failed-frame)).
 - Headers are booked at their worst, 11.4%, where 4.2% could do. Whoever can read a link can copy the mark that filters a flood ([real-hosts](real-hosts.md#headers)).
