@@ -18,7 +18,9 @@ void Dues::note(const ledger::Change& change) {
   if (!before.duty || (after.duty && after.duty->generation == before.duty->generation)) return;
   // A real source has one turn in a frame rate's cycle, so the spec that has begun one keeps it.
   const Micros set_us = switches ? before.next().at.plant_us : 0;
-  const Micros switched_us = before.spec->attached ? Cycles(*before.spec).first_release(0, set_us) : set_us;
+  const auto due_grant = std::ranges::find(before.grants, before.duty->generation, &Holding::generation);
+  const Spec& at_source = before.handover_us == 0 && due_grant != before.grants.end() ? *due_grant->spec : *before.spec;
+  const Micros switched_us = at_source.attached ? Cycles(at_source).first_release(0, set_us) : set_us;
   const Micros until_us = switches            ? switched_us
                           : !after.duty       ? after.changed_us
                           : after.due_us != 0 ? after.due_us
