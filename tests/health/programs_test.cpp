@@ -112,6 +112,7 @@ class SickPrograms : public ::testing::Test {
     Kind kind;
     std::string chain = "c";
     std::uint8_t stage = 1;
+    bool is_on_trial = false;
   };
   static constexpr Micros kPeriod = 100 * kMillisecond;
 
@@ -133,8 +134,10 @@ class SickPrograms : public ::testing::Test {
     std::size_t count = 0;
     for (; periods > 0; --periods) {
       now += kPeriod;
-      for (const auto& [node, kind, chain, stage] : calls)
-        watch.note({{attachment::Role::stage, id_of(node), "find"}, chain_key(chain), now, kPeriod, kind, stage}, now);
+      for (const auto& [node, kind, chain, stage, is_on_trial] : calls)
+        watch.note(
+            {{attachment::Role::stage, id_of(node), "find"}, chain_key(chain), now, kPeriod, kind, stage, is_on_trial},
+            now);
       evidence.hear(*plant, 1, {now, now, {nodes, {}, watch.reports({now, now})}}, plant_time(now));
       for (const AttachedProgram& verdict : judge_programs(*plant, evidence, present, plant_time(now))) {
         present.set(verdict);
@@ -181,6 +184,15 @@ TEST_F(SickPrograms, OneThatFailsWhereAnotherNodeSucceedsHasFailedUntilItRestart
   set(kEdgeA, 1);
   run(1, {});
   EXPECT_EQ(word_on(kEdgeA), kWell);
+}
+
+TEST_F(SickPrograms, ANewSpecsFailuresBeginNoStreakButEndNoneEither) {
+  const Call tried{.node = kEdgeA, .kind = Kind::bad, .is_on_trial = true};
+  EXPECT_EQ(run(20, {tried}), 0);
+  run(1, {{kEdgeA, Kind::good}});
+  EXPECT_EQ(run(3, {{kEdgeA, Kind::bad}}), 0);
+  run(2, {tried});
+  EXPECT_EQ(word_on(kEdgeA), kOnTrial);
 }
 
 TEST_F(SickPrograms, WithoutAnotherNodesWordNoneHasFailed) {

@@ -28,8 +28,10 @@ void Streaks::add(const carrier::TurnEnd& turn, Micros now) {
     return;
   }
   const bool is_good = turn.kind == carrier::TurnEnd::good;
-  // A failure on trial turns its chain to a fallback, but is put down to the new spec, so such failures make no streak.
-  if (!goes_on || record.streak.is_good != is_good || (turn.is_on_trial && !is_good)) {
+  // A failure on trial turns its chain to a fallback, but is put down to the new spec, so such failures begin no
+  // streak.
+  const bool is_excused = turn.is_on_trial && !is_good && record.frames < kFewestFailures;
+  if (!goes_on || record.streak.is_good != is_good || is_excused) {
     keep_if_long(record);
     const Streak last = record.streak;
     record = {{turn.chain, turn.release_us, turn.release_us, is_good, false, turn.stage,
