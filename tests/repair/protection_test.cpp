@@ -3,6 +3,7 @@
 #include "admission/plant_change.h"
 #include "analysis/suggested.h"
 #include "fixture.h"
+#include "repair/protect_again.h"
 #include "repair/what_if.h"
 #include "strategies/plan_put.h"
 
@@ -96,6 +97,14 @@ TEST_F(Protected, OnAFullPlantTheFallbackBecomesTheGrantAndProtectionReturnsWith
     EXPECT_EQ(fallbacks(id), (Grants{{kEdgeC, Phase::active}}));
   }
   EXPECT_EQ(grants("a"), (Grants{{kEdgeA, Phase::active}}));
+}
+
+// The ledger would drop the older one, so nothing that only that one protects may count.
+TEST_F(Protected, AFallbackThatALaterOneReplacesIsNotCopied) {
+  Chain chain = *ledger.find("a");
+  chain.home = grants_of(chain);
+  chain.home.push_back(chain.home.back());
+  EXPECT_EQ(proven_home(ledger.tables(), chain).size(), 2);
 }
 
 TEST_F(Protected, AChainRemembersTheGrantsThatLastProtectedItUntilItIsProtectedAgain) {

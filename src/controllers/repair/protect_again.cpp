@@ -20,7 +20,8 @@ Exposure exposure_with(const Plant& plant, const Spec& spec, const Grants& kept,
   return exposure_of(plant, spec, all);
 }
 
-// Copies of grants that the chain once had. Empty unless their parts are open and they still prove its spec.
+// Copies of grants that the chain once had. Empty unless their parts are open and they still prove its spec,
+// also without the fallbacks that the ledger would let go.
 Grants proven_again(const ledger::Tables& tables, const Chain& chain, const Grants& grants) {
   const auto is_closed = [&](PartIndex part) {
     return !tables.plant->has_part(part) || !tables.health[part].takes_grants();
@@ -30,7 +31,7 @@ Grants proven_again(const ledger::Tables& tables, const Chain& chain, const Gran
     if (keeps_phase && grant->release_us != chain.grants.front().grant->release_us) return {};
     if (any_part(*tables.plant, *grant, is_closed) || !tables.programs->can_run(*grant)) return {};
   }
-  return analysis::copy_grants(*tables.plant, *chain.spec, grants);
+  return analysis::copy_grants(*tables.plant, *chain.spec, ledger::lasting(grants));
 }
 
 Grants if_free(planner::Planner& planner, const Grants& grants) {
