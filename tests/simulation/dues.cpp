@@ -18,9 +18,14 @@ void Dues::note(const ledger::Change& change) {
   if (!before.duty || (after.duty && after.duty->generation == before.duty->generation)) return;
   // A real source has one turn in a frame rate's cycle, so the spec that has begun one keeps it.
   const Micros set_us = switches ? before.next().at.plant_us : 0;
-  const auto due_grant = std::ranges::find(before.grants, before.duty->generation, &Holding::generation);
-  const Spec& at_source = before.handover_us == 0 && due_grant != before.grants.end() ? *due_grant->spec : *before.spec;
-  const Micros switched_us = at_source.attached ? Cycles(at_source).first_release(0, set_us) : set_us;
+  const auto due_grant = std::ranges::find_if(before.grants, [&](const Holding& holding) {
+    return holding.generation == before.duty->generation && holding.phase == Phase::active;
+  });
+  const Spec* at_source = before.handover_us != 0            ? before.spec.get()
+                          : due_grant != before.grants.end() ? due_grant->spec.get()
+                                                             : nullptr;
+  const bool has_turns = at_source != nullptr && at_source->attached;
+  const Micros switched_us = has_turns ? Cycles(*at_source).first_release(0, set_us) : set_us;
   const Micros until_us = switches            ? switched_us
                           : !after.duty       ? after.changed_us
                           : after.due_us != 0 ? after.due_us
