@@ -14,7 +14,7 @@
 #include "format/read.h"
 #include "repair/rehearsal.h"
 #include "repair/what_if.h"
-#include "strategies/plan_put.h"
+#include "workload/plan_put.h"
 
 namespace hollowmere {
 namespace {

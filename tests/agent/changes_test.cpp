@@ -15,7 +15,7 @@
 #include "feed/outlet.h"
 #include "job_pool/mirror.h"
 #include "ledger/handover.h"
-#include "strategies/plan_put.h"
+#include "workload/plan_put.h"
 
 namespace hollowmere::agent {
 namespace {

@@ -5,7 +5,7 @@
 #include "fixture.h"
 #include "repair/protect_again.h"
 #include "repair/what_if.h"
-#include "strategies/plan_put.h"
+#include "workload/plan_put.h"
 
 namespace hollowmere::repair {
 namespace {

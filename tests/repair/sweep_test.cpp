@@ -9,8 +9,8 @@
 #include "repair/connectivity.h"
 #include "repair/rehearsal.h"
 #include "repair/what_if.h"
-#include "strategies/plan_put.h"
 #include "workload/generate.h"
+#include "workload/plan_put.h"
 
 namespace hollowmere::repair {
 namespace {

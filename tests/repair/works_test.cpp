@@ -3,8 +3,8 @@
 #include "fixture.h"
 #include "repair/rehearsal.h"
 #include "repair/what_if.h"
-#include "strategies/plan_put.h"
 #include "workload/generate.h"
+#include "workload/plan_put.h"
 
 namespace hollowmere::repair {
 namespace {
