@@ -75,6 +75,6 @@ Why nothing larger went:
 - **Nothing is dead.** A search for symbols that no object file refers to, and one for names that stand only once, found one function.
 - **No logic is copied.** A search for six equal lines, or lines of equal shape, finds 33 pairs in 773 files. They are declarations, includes and tables of options.
 - **The growth is features.** Since 0.2.0 the planner has gained 2,500 lines, the model 1,600, admission 1,500, the ledger 1,300 and the agents' cores 2,600, mostly for graphs, batches, handovers and healing.
-- **The largest separable mechanisms are promised.** `legacy` has 1,478 lines, and opens the data of 0.1.0. The speed tricks that are left [were measured](threads-and-tricks.md).
+- **The largest separable mechanisms are promised.** `legacy` has 1,478 lines, and opens the data of 0.1.0. The threads and prefetches that are left [were measured](threads-and-tricks.md).
 
 To reach 57,000 would take dropping features that the manual describes. Of the 76,800 lines, 54,100 are code, and the rest is blank lines, comments, includes and namespaces.
