@@ -153,6 +153,8 @@ def no_status_counts_on_a_failed_part(history):
             grants, its_fallbacks = ([one for one in in_force(some) if not paths.touches(one, parts_of(fault))]
                                      for some in (status["grants"], fallbacks(status)))
             is_on_a_fallback = all(grant.get("phase") in ("installing", "draining") for grant in grants)
+            if is_on_a_fallback and not its_fallbacks and "without" in status:
+                continue  # what is left of the old grant still carries the graph
             if "exposed" in status and (working := grants + its_fallbacks * is_on_a_fallback):
                 if hidden := paths.vital(working, its_fallbacks) - set(parts_of(status["exposed"])):
                     yield Violation("protected", f"{status['id']} at revision {status['revision']} does not list "
