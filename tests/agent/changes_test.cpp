@@ -438,6 +438,37 @@ TEST_F(FullLane, ARepairWaitsForTheInstantAtWhichAFailedTimedChangeHandsBack) {
   EXPECT_EQ(chain.grants.back().from_us, back_us);
 }
 
+TEST_F(FullLane, ATimedUpgradeIsTriedHoweverShortlyBeforeItAnotherPutComes) {
+  for (const Micros lead_us : {20 * kMs, 140 * kMs, 400 * kMs, 900 * kMs}) {
+    SCOPED_TRACE(lead_us);
+    const Micros at_us = (rig.plant_time() / kSecond + 3) * kSecond;
+    spec.stages[0].program = "broken";
+    put_at(spec, at_us);
+    run(at_us - lead_us - rig.plant_time());
+    Spec other = spec;
+    ++other.stages[0].out_bytes;
+    ASSERT_TRUE(put(other));
+    run(lead_us + 2 * kSecond);
+    ASSERT_EQ(ledger.find("c")->spec->stages[0].program, "v1");
+    EXPECT_EQ(ledger.find("c")->state, State::running);
+    expect_every_frame("c");
+  }
+}
+
+TEST_F(Changes, ATimedSpecWithNothingToGoBackToRunsOnlyOnceItGivesAResult) {
+  for (const char* program : {"broken", "v1"}) {
+    Spec spec = spec_of(program);
+    spec.stages[0].program = program;
+    attach(kCam, ProgramRole::source, spec.id);
+    attach(kPlc, ProgramRole::sink, spec.id);
+    put_at(spec, (rig.plant_time() / kSecond + 2) * kSecond);
+    run(4 * kSecond);
+  }
+  EXPECT_EQ(ledger.find("broken")->state, State::admitted);
+  EXPECT_EQ(ledger.find("v1")->state, State::running);
+  expect_every_frame("v1");
+}
+
 TEST_F(FullLane, ATimedChangeThatComesNearerLosesNoFrame) {
   spec.stages[0].program = "v2";
   const Micros at_us = (rig.plant_time() / kSecond + 3) * kSecond;
