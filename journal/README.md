@@ -127,6 +127,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [cluster-simulation](cluster-simulation.md): the whole cluster from a seed; the next supersedes its scenes.
 - [mixed-simulation](mixed-simulation.md): one run for all features, and what it finds in 0.2.0.
 - [long-campaigns](long-campaigns.md): what a run costs, and what tens of thousands of them found.
+- [coming-to-rest](coming-to-rest.md): plans that the ledger never took, counts that were off, and a wall clock that was read too seldom.
 - [graph-faults](graph-faults.md): what it found in graphs, and what is open there.
 - [history-checker](history-checker.md): checking recorded histories from outside.
 - [outside-check](outside-check.md): the first release held against its promises, with every finding.

@@ -56,7 +56,7 @@ its grants lost a cycle, and one chain was given new grants without end.
 
 | Not found | Why |
 |---|---|
-| The entry that aborts every controller | It is within reach, but needs one of two processes to die on one node and then the last on another, under a timed move with no third place. 2,500 aimed seeds did not. A ledger test holds it. |
+| The entry that aborts every controller | It is within reach, but needs one of two processes to die on one node and then the last on another, under a timed move with no third place. 2,500 aimed seeds did not. A ledger test holds it, and [a scene](coming-to-rest.md#the-entry-that-aborted-020) finds it. |
 | A loading fallback disables the ready one; a timed switch on a fallback | Aimed runs passed `gap_us` once and twice in 400, but I could not tie those traces to these causes. Unit tests hold them. |
 | Notices starve keep-alives | It takes 10,000 chains through one agent. Real processes only. |
 | Reads and backups with a revoked token; a hung sink that counts as on time | They are in the HTTP server and in the programs' sockets, which are not simulated. |

@@ -23,14 +23,15 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | A line can lose one cycle too many when a failure or a second change comes within a period or two of a move. A new pair with a standby says protected a deadline too soon. | [long-campaigns](long-campaigns.md#what-is-left) |
 | A sink cannot know of a first trial's frames while it is out of touch and its path is dead. A monotonic clock that steps by less than a new leader's margin stays ahead, and real frames miss. | [every-frame](every-frame.md#still-open) |
 | A graph's camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames. After a first trial it can start a cycle later than the count. | [graph-faults](graph-faults.md#what-is-open) |
-| Not traced, one seed each: a frame that a sink never heard of, single lost cycles, a jump of plant time, a count that was too low, and a graph that stayed without a sink beside room. | The three pages above |
+| Not traced, one seed each: a frame that a sink never heard of, and single lost cycles. | The three pages above |
+| A chain's own grants can keep it from being protected again. A large step of an agent's monotonic clock leaves its links `degraded` for 5 s, which can revoke a chain. | [coming-to-rest](coming-to-rest.md#what-is-left) |
 | When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. | [graph-faults](graph-faults.md#what-is-open) |
 | A camera that hears of a new spec over a second late starves its graph's join meanwhile. | [graph-faults](graph-faults.md#what-is-open) |
 | After all controllers restart with TLS on 2 cores, the handshakes put the last verdict off until 2.6 to 4.1 s, which is past the two seconds. A lone vote on plant time takes 2.7 s. | [roll-call](roll-call.md#again-on-separate-machines), [changed-tests](changed-tests.md) |
 | A false switch that no earlier stall has announced can take the reserve from a real failure's first frames, past their `gap_us`. | [link-notices](link-notices.md#on-separate-machines) |
 | A machine that stalls for 44 ms displaces healthy chains, in 6 of 20 rounds of pauses. So does a link that holds datagrams up for as long. A restart of the controllers forgets the learned wait. | [roll-call](roll-call.md#again-on-separate-machines), [outside-check-4](outside-check-4.md#false-alarms-that-no-stall-explains) |
 | An agent passes no frame while it installs one message. With 20,000 grants that takes up to 460 ms on a busy machine, and costs cycles. | [keep-alives-first](keep-alives-first.md#one-verdict-on-20000-chains) |
-| Seen once each: a timed change was made 20 s late, just after the controllers' wall clocks were set right; and a graph on a fallback did not list one of its links as exposed. | [outside-check-4](outside-check-4.md#what-broke) |
+| Seen once: a graph on a fallback did not list one of its links as exposed. | [outside-check-4](outside-check-4.md#what-broke) |
 
 ## Departures that the checks allow
 
@@ -80,7 +81,7 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 ## Not tested
 
 - Batches have run on no GPU, and the warning of real-time throttling has never fired.
-- The simulation has no HTTP server and no programs' sockets, so its rules for a hung process are a second copy. It does not find the entry that aborted 0.2.0 ([mixed-simulation](mixed-simulation.md#what-it-finds-in-020)).
+- The simulation has no HTTP server and no programs' sockets, so its rules for a hung process are a second copy. Only a scene finds the entry that aborted 0.2.0 ([coming-to-rest](coming-to-rest.md#the-entry-that-aborted-020)).
 - Making room, large changeovers and sick controllers [were measured](overload.md#measured) on one machine only.
 - The outside checker cannot keep up with the site, and does not measure its relay's stalls ([outside-check-4](outside-check-4.md#not-tested)).
 - The real faults have not run with the C header or large frames. Healing has not run on separate machines (the same page).

@@ -40,7 +40,7 @@ The counts are the repeat's.
 | 7 | **Healing gives a whole graph the grants that it had without an end**, as its second copy and its fallbacks. The status says that it is protected. One failure then cost a sink 464 cycles, where `gap_us` allowed 4. | Open on 77709fa: four graphs in three runs of the ring |
 | 7 | A graph drops its fallback for a link when one for a node lists that link too. For a second its status says protected, and `verify` says not. | Once, on 77709fa, in CI's run |
 | 7 | A graph that ran on a fallback did not list one of that fallback's links as exposed. | Once, on 5db0b94; not traced |
-| | A timed change was made 20 s late. It was asked for 0.37 s after two controllers' wall clocks, which had been 20 s behind, were set right. | Once, on 5db0b94 |
+| | A timed change was made 20 s late. It was asked for 0.37 s after two controllers' wall clocks, which had been 20 s behind, were set right. | [Mended](coming-to-rest.md#a-timed-change-that-was-20-s-late) |
 | 9 | **`GET /v1/cluster` aborted every controller that was asked**, while an attached graph ran without a camera. It took 40 s of the first run to find. | Mended |
 | 7 | An edge node's agent that was restarted at once cost 3 or 4 cycles, where `gap_us` allowed 0 or 1. That was 6 of 40 gaps. | Not seen again in over 20 restarts |
 | 7 | A graph kept a fallback across a dead part, and its status counted on it. | Mended |
