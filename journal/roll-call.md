@@ -106,11 +106,40 @@ the median 2 to 21 ms below the highest vote each time. A vote can only be too l
 The second change made the order perfect and gained nothing: each controller let in only 90 agents a second. A handshake cost 5.5 ms on its one thread for agents, and 3 ms of that is P-384, which these hosts prefer. It also kept
 an agent on one controller for longer, and the simulation displaced healthy chains in 9 of 200 runs with slow handshakes and a cut. It was taken out again. A controller with two cores now has two such threads.
 
-**So the two seconds are still missed after a restart with TLS**, on 2 cores: 175 handshakes for each controller take 2 s there. A chain whose witnesses are heard early is repaired early.
+So the two seconds were still missed after a restart with TLS, until [handshakes went by rank](#handshakes-by-rank).
 
 With all of that, 20 more rounds on 34 other machines revoked nothing, lost no cycle, let no count fall and did not step plant time. None of the six restarts displaced a chain. Six of the 14 pauses did, 28 to 208 chains each.
 But these machines stalled often, one of them 56 times for over 35 ms, and the meter had a stall on the accused machine in the same second for all but one of those alarms. One of four rounds with no fault of the controllers displaced 19 too.
 The first false alarm after a start always costs displacements, so the aim of none can be shown only on machines that do not stall.
+
+## Handshakes by rank
+
+I logged each step of eight restarts on 34 machines of 2 cores, with 524 agents and an MTU of 1,500. Times are from the controllers' start.
+
+| Step | Before, s | After, s |
+|---|---|---|
+| All agents stand in all three lines | 0.35 | Not read |
+| The controllers have caught up, and have voted on plant time | 0.3 to 0.6 | 0.3 to 0.5 |
+| Half of the agents have a first connection | 0.6 to 0.8 | 0.5 to 0.6 |
+| **The last has** | **1.7 to 2.9** | **1.25 to 1.45** |
+| The stopped node's chains run again | 2.76; 2.94 | 1.66; 1.65; 1.56 |
+| It has `failed` | 2.44; 3.27; 3.45; 2.22 | 2.02; 1.79; 1.83; 1.88 |
+| One controller has done all 524 handshakes | 2.9 to 4.9 | 2.3 to 4.7 |
+
+The first four restarts give the ranges before. The two seconds count from the catching up, so the verdict took 1.3 to 1.55 s of them, where it took up to 3.0.
+
+Neither the agents' pauses between tries nor the vote mattered. Each controller lets in about 120 agents a second, and its cores are full: 55% go to the threads for agents, about half of that
+to P-384, and 20% to the machines' tunnel. A third of the agents each would take 1.45 s. The rest was the order. The controllers start 20 to 40 ms apart, the first got half of all first
+dials, and its last ones were let in no sooner than at their second controller, behind agents that needed nothing.
+
+| Option | Verdict |
+|---|---|
+| A cheaper curve | It would save a quarter of the time. The curve stays the host's policy. |
+| Resuming sessions | It still pays for the key exchange, unless forward secrecy goes, and needs ticket keys that outlive a restart. |
+| A verdict without waiting for all agents | Repairs already go ahead. But a revocation needs every place, and a repair needs each agent on its path, so in effect both wait for the last. |
+| **The greeting says how the agent ranks this controller, and the line goes by rank** | Chosen. It takes one byte of the nonce, so 0.2.0 notices nothing. The head start of 120 ms is gone, and so is its dependence on who starts first. |
+
+In the same step both ends stopped sending the authority's certificate, which the other has. I did not measure that by itself. The cost is still linear: on such cores about 700 agents fit into the two seconds.
 
 ## Controllers that fail in turn
 

@@ -193,6 +193,38 @@ TEST_F(Connections, TellWhichNodesAnAgentSpeaksFor) {
   EXPECT_FALSE(agent.speaks_for("sw") || agent.controller);
 }
 
+TEST_F(Connections, LetAgentsInByRank) {
+  const Credentials agent = with_certificate("agent", {.nodes = {"sw-1"}}, authority_);
+  std::vector<std::string> order;
+  Loop busy;  // until it turns, the line does not move
+  int routed = 0;
+  listener_.emplace(far_loop_, Address{"127.0.0.1", 0}, controller(), [&](Channel) {
+    ++routed;
+    return Route{&busy, far_limits_, [&, place = routed - 1](const ConnectionPtr&) {
+                   return Handlers{.on_frame = [&, place](std::string_view frame) { order.at(place) = frame; }};
+                 }};
+  });
+  const auto dial = [&](Rank rank) {
+    connect(loop_, {"127.0.0.1", listener_->port()}, Channel::agent, agent, limits_, {}, rank)
+        ->send(std::to_string(rank));
+  };
+  dial(3);
+  run_until([&] { return routed == 1; });
+  for (const Rank rank : {2, 0, 1, 0}) dial(rank);
+  for (const Micros until = monotonic_now() + 200 * kMillisecond; monotonic_now() < until;) {
+    for (int turn = 0; turn < 100; ++turn) {
+      loop_.turn(0);
+      far_loop_.turn(0);
+    }
+  }
+  order.resize(5);
+  run_until([&] {
+    busy.turn(0);
+    return std::ranges::count(order, "") == 0;
+  });
+  EXPECT_THAT(order, testing::ElementsAre("3", "0", "0", "1", "2"));
+}
+
 TEST_F(Connections, NeverTakeAnAgentForAPeer) {
   join(controller(), with_certificate("agent", {.nodes = {"sw-1"}}, authority_), Channel::replica);
   expect_refusal();

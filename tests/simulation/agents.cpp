@@ -92,15 +92,16 @@ bool Agents::inject(Host& host, const agent::Fault& fault) {
 
 void Agents::connect(Host& host, Member member) {
   const auto session = host.sessions[member] = std::make_shared<Controllers::Session>();
-  *session = controllers_.connect(
-      member, [&host, member, held = std::weak_ptr(session)](const std::optional<std::string>& frame) {
-        if (held.expired()) return;
-        host.process.give([&host, member, held, frame] {
-          if (held.expired()) return;
-          if (frame) return host.core->on_controller(member, *frame, host.process.now());
-          host.core->on_controller_closed(member, host.process.now());
-        });
-      });
+  *session =
+      controllers_.connect(member, host.core->rank_of(member),
+                           [&host, member, held = std::weak_ptr(session)](const std::optional<std::string>& frame) {
+                             if (held.expired()) return;
+                             host.process.give([&host, member, held, frame] {
+                               if (held.expired()) return;
+                               if (frame) return host.core->on_controller(member, *frame, host.process.now());
+                               host.core->on_controller_closed(member, host.process.now());
+                             });
+                           });
 }
 
 void Agents::turn(std::size_t number) {

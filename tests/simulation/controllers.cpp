@@ -78,11 +78,11 @@ void Controllers::call(Member member, controller::Request request, OnReply on_re
   });
 }
 
-Controllers::Session Controllers::connect(Member member, OnFrame on_frame) {
+Controllers::Session Controllers::connect(Member member, std::uint8_t rank, OnFrame on_frame) {
   const Process& process = group[member].process;
   if (process.up()) {
     shells_[member].sessions.emplace(numbers_ + 1, std::move(on_frame));
-    if (handshake_time_ > 0) shells_[member].handshakes.push_back(numbers_ + 1);
+    if (handshake_time_ > 0) shells_[member].handshakes.emplace(numbers_ + 1, rank);
     shake_hands(member);
   } else {
     world_.after(shells_[member].powered ? kHop : kConnectTimeout,
@@ -127,7 +127,7 @@ void Controllers::read_sockets(Member member) {
   while (process.running() && !shell.is_reading) {
     std::vector<controller::SessionId> readable;
     for (const auto& [id, inputs] : shell.unread) {
-      if (std::ranges::count(shell.handshakes, id) == 0) readable.push_back(id);
+      if (!shell.handshakes.contains(id)) readable.push_back(id);
     }
     if (readable.empty()) return;
     const auto socket = shell.unread.extract(world_.any_of(readable));
@@ -144,10 +144,11 @@ void Controllers::shake_hands(Member member) {
   Shell& shell = shells_[member];
   Process& process = group[member].process;
   if (shell.handshakes.empty() || !process.running() || std::exchange(shell.is_shaking_hands, true)) return;
-  process.give_after(handshake_time_, [this, &shell] {
+  const auto next = std::ranges::min_element(shell.handshakes, {}, [](const auto& each) { return each.second; });
+  process.give_after(handshake_time_, [this, &shell, id = next->first] {
     world_.count("slow handshakes");
     shell.is_shaking_hands = false;
-    shell.handshakes.erase(shell.handshakes.begin());
+    shell.handshakes.erase(id);
   });
 }
 

@@ -31,7 +31,7 @@ class Controllers final : public Tenant {
   Controllers(World& world, const Mix& mix, std::uint32_t members, const PlantPtr& plant, Record& record);
 
   void call(Member member, controller::Request request, OnReply on_reply);
-  Session connect(Member member, OnFrame on_frame);
+  Session connect(Member member, std::uint8_t rank, OnFrame on_frame);
   void send(const Session& session, std::string frame);
   void hang_up(const Session& session);
   // A host acknowledges what it gets, even while its controller is paused.
@@ -69,7 +69,7 @@ class Controllers final : public Tenant {
     std::map<controller::RequestId, OnReply> calls;
     std::map<controller::SessionId, OnFrame> sessions;
     std::map<controller::SessionId, std::vector<Input>> unread;
-    std::vector<controller::SessionId> handshakes;  // that wait, oldest first; their sessions are not read yet
+    std::map<controller::SessionId, std::uint8_t> handshakes;  // that wait, and their ranks; these are not read yet
     bool is_reading = false;
     bool is_shaking_hands = false;
     int cuts = 0;

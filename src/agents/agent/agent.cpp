@@ -347,6 +347,8 @@ void Agent::on_controller(std::uint32_t controller, std::string_view bytes, Micr
 
 std::vector<Datagram> Agent::keep_alives(Micros now) { return parts_->keep_alives(now); }
 
+std::uint8_t Agent::rank_of(std::uint32_t controller) const { return parts_->session.rank_of(controller); }
+
 void Agent::on_controller_closed(std::uint32_t controller, Micros now) {
   parts_->session.failed(controller, host_time(parts_->advance(now).local));
 }

@@ -58,6 +58,9 @@ class Agent {
       std::uint32_t controller, std::string_view bytes, Micros now, absl::FunctionRef<void()> meanwhile = [] {});
   // Those that are due, for a process that is too busy for a poll.
   [[nodiscard]] std::vector<Datagram> keep_alives(Micros now);
+  // Its place in this agent's own order. Controllers that have restarted let agents in one by one, and any one of them
+  // is enough to go on. So each takes those first who rank it first, and all are heard once each has taken its share.
+  [[nodiscard]] std::uint8_t rank_of(std::uint32_t controller) const;
   // The connection has closed, or could not be opened.
   void on_controller_closed(std::uint32_t controller, Micros now);
   // The controller's host has acknowledged all that was sent to it. Without this, a silent connection is soon given up.

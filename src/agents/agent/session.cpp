@@ -21,8 +21,6 @@ constexpr int kPrompt = 1;
 constexpr int kTolerated = timers::kMissedHeartbeats - 1;
 constexpr int kDirect = timers::kDirectEvery / timers::kHeartbeatEvery;
 constexpr int kGivenUp = timers::kConnectionTimeout / timers::kHeartbeatEvery;
-// Longer than the pause between two tries, so that all first choices are in line before any second.
-constexpr Duration kHeadStart = timers::kHeartbeatEvery * 6 / 5;
 
 std::uint64_t lot_of(const Settings& settings, std::uint64_t draw) {
   CHECK(!settings.nodes.empty());
@@ -199,11 +197,8 @@ void Session::choose(HostTime now) {
   if (now >= due + (own_ ? 2 * Duration(settings_.tick_us) : Duration::zero())) subscribe(best);
 }
 
-// Controllers that have restarted let agents in one by one, and any one of them is enough to go on. So each agent gets
-// in line at one before the next, in its own order, and all are heard when each controller has taken its share.
-bool Session::gives_head_start(HostTime now) const {
-  const auto is_new = [&](const Line& line) { return line.open && now - line.opened_at < kHeadStart; };
-  return !is_heard() && std::ranges::any_of(lines_, is_new);
+std::uint8_t Session::rank_of(std::uint32_t controller) const {
+  return static_cast<std::uint8_t>(std::ranges::find(preference_, controller) - preference_.begin());
 }
 
 void Session::dial(HostTime now, Output& output) {
@@ -213,7 +208,7 @@ void Session::dial(HostTime now, Output& output) {
     if (line.unconfirmed >= kGivenUp) failed(controller, kLongAgo);
     if (line.open) continue;
     if (std::exchange(line.connected, false)) output.hang_up.push_back(controller);
-    if (now - line.closed_at < pause || gives_head_start(now)) continue;
+    if (now - line.closed_at < pause) continue;
     line = {.open = true, .connected = true, .opened_at = now};
     output.connect.push_back(controller);
     tell(controller, protocol::Hello{.nodes = settings_.nodes,

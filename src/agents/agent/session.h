@@ -24,6 +24,7 @@ class Session {
   [[nodiscard]] bool expects_table() const { return leaving_ || (had_table_ && served_ && !current()); }
   // It has lost all controllers, and stands in line at one. So do all agents on its host, which will then be busy.
   [[nodiscard]] bool expects_crowd(HostTime now) const;
+  [[nodiscard]] std::uint8_t rank_of(std::uint32_t controller) const;
 
   // Every message from a controller comes here first. Returns whether the agent should act on it, which leaves out
   // all but a rejection from the other controllers. Throws DecodeError if it is out of order.
@@ -74,7 +75,6 @@ class Session {
   [[nodiscard]] bool is_worth_asking(const Line& line, bool preferred) const;
   [[nodiscard]] Duration stretched(Duration duration) const;
   [[nodiscard]] bool is_heard() const;
-  [[nodiscard]] bool gives_head_start(HostTime now) const;
   void dial(HostTime now, Output& output);
   void choose(HostTime now);
   void subscribe(std::uint32_t controller);

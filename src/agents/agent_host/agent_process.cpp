@@ -117,7 +117,7 @@ class AgentProcess {
     };
     handlers.on_close = std::bind_front(&AgentProcess::on_close, this, controller);
     connections_[controller] = net::connect(loop_, options_.controllers[controller], net::Channel::agent, credentials_,
-                                            net::Limits{}, std::move(handlers));
+                                            net::Limits{}, std::move(handlers), agent_.rank_of(controller));
   }
 
   void on_close(std::uint32_t controller, const std::string& why) {

@@ -18,6 +18,9 @@ namespace hollowmere::net {
 // What a connection is for. All share a controller's one port. Only a controller may open any but the first.
 enum class Channel : std::uint8_t { agent, replica, bulk, control };
 
+// When agents stand in line for their handshakes, the lower ranks go first.
+using Rank = std::uint8_t;
+
 struct Limits {
   std::size_t frame_bytes = 64 << 20;    // a longer frame, sent or received, closes the connection
   std::size_t queue_bytes = 96 << 20;    // so does more than this waiting to be sent
@@ -53,7 +56,7 @@ using ConnectionPtr = std::shared_ptr<Connection>;
 
 // Returns at once. The caller has checked the address with Credentials::require_safe.
 ConnectionPtr connect(Loop& loop, const Address& address, Channel channel, const Credentials& credentials,
-                      const Limits& limits, Handlers handlers);
+                      const Limits& limits, Handlers handlers, Rank rank = 0);
 
 // Where an accepted connection will live.
 struct Route {

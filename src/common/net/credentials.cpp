@@ -75,6 +75,8 @@ struct Loaded {
     SSL_CTX* native = cluster.native_handle();
     SSL_CTX_set_max_cert_list(native, kLargestCertificate);
     SSL_CTX_set_num_tickets(native, 0);
+    // The far end has the authority's certificate, and reading it again costs more than a signature.
+    SSL_CTX_set_mode(native, SSL_MODE_NO_AUTO_CHAIN);
     const auto* authorities = X509_STORE_get0_objects(SSL_CTX_get_cert_store(native));
     for (int i = 0; i < sk_X509_OBJECT_num(authorities); ++i) {
       X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(authorities, i));

@@ -11,14 +11,17 @@ namespace {
 
 constexpr std::string_view kMagic = "HMR";
 constexpr char kVersion = 3;
-enum Offset : std::uint8_t { kVersionAt = 3, kChannelAt, kTlsAt, kNonceAt };
+// To release 0.2.0 the rank is a part of the nonce.
+enum Offset : std::uint8_t { kVersionAt = 3, kChannelAt, kTlsAt, kRankAt, kNonceAt };
 
 }  // namespace
 
-std::string make_greeting(Channel channel, bool tls) {
+std::string make_greeting(Channel channel, bool tls, Rank rank) {
   return std::string(kMagic) + kVersion + static_cast<char>(channel) + static_cast<char>(tls) +
-         random_bytes(kGreetingBytes - kNonceAt);
+         static_cast<char>(rank) + random_bytes(kGreetingBytes - kNonceAt);
 }
+
+Rank rank_in(std::string_view greeting) { return static_cast<Rank>(greeting[kRankAt]); }
 
 std::optional<Channel> channel_in(std::string_view greeting) {
   const auto channel = static_cast<Channel>(greeting[kChannelAt]);

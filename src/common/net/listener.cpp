@@ -3,7 +3,7 @@
 #include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/read.hpp>
-#include <deque>
+#include <map>
 
 #include "net/accept.h"
 #include "net/greeting.h"
@@ -70,20 +70,21 @@ class Listener::Acceptor : public std::enable_shared_from_this<Acceptor> {
   void line_up(Newcomer& newcomer) {
     if (!credentials_.tls() || channel_in(newcomer.greeting) != Channel::agent) return hand_over(newcomer);
     if (line_.size() < kLongestLine) {
-      line_.push_back({std::move(newcomer.socket), asio::steady_timer(socket.get_executor()), newcomer.greeting});
+      line_.emplace(rank_in(newcomer.greeting),
+                    Newcomer{std::move(newcomer.socket), asio::steady_timer(socket.get_executor()), newcomer.greeting});
     }
     if (!pausing_) admit_next();
   }
 
   void admit_next() {
-    while (!line_.empty() && has_hung_up(line_.front().socket)) line_.pop_front();
+    while (!line_.empty() && has_hung_up(line_.begin()->second.socket)) line_.erase(line_.begin());
     pausing_ = !line_.empty() && socket.is_open();
     if (!pausing_) return;
     pause_.expires_after(kBetweenHandshakes);
-    hand_over(line_.front(), [self = shared_from_this()] {
+    hand_over(line_.begin()->second, [self = shared_from_this()] {
       self->pause_.async_wait([self](const error_code&) { self->admit_next(); });
     });
-    line_.pop_front();
+    line_.erase(line_.begin());
   }
 
   // `taken` runs here once the connection's own thread has got round to it.
@@ -108,7 +109,7 @@ class Listener::Acceptor : public std::enable_shared_from_this<Acceptor> {
 
   Credentials credentials_;
   std::function<Route(Channel)> route_;
-  std::deque<Newcomer> line_;
+  std::multimap<Rank, Newcomer> line_;
   asio::steady_timer pause_{socket.get_executor()};
   bool pausing_ = false;
 };

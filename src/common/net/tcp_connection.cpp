@@ -37,9 +37,9 @@ constexpr std::size_t kKeptBuffer = 2 << 20;
 }  // namespace
 
 ConnectionPtr connect(Loop& loop, const Address& address, Channel channel, const Credentials& credentials,
-                      const Limits& limits, Handlers handlers) {
+                      const Limits& limits, Handlers handlers, Rank rank) {
   auto made = std::make_shared<TcpConnection>(tcp::socket(loop.context()), credentials, limits, std::move(handlers));
-  made->dial(address, channel);
+  made->dial(address, channel, rank);
   return made;
 }
 
@@ -52,18 +52,18 @@ TcpConnection::TcpConnection(Socket socket, Credentials credentials, const Limit
 
 // Opening.
 
-void TcpConnection::dial(const Address& address, Channel channel) {
+void TcpConnection::dial(const Address& address, Channel channel, Rank rank) {
   dialer_ = true;
   give_up_after(limits_.connect_us, "it does not answer");
   dial_ = Dial::start(socket_.get_executor(), address,
-                      [self = shared_from_this(), channel](Socket socket, const std::string& failure) {
+                      [self = shared_from_this(), channel, rank](Socket socket, const std::string& failure) {
                         if (!socket.is_open()) return self->fail(failure);
                         self->socket_ = std::move(socket);
-                        self->greet(channel);
+                        self->greet(channel, rank);
                       });
 }
 
-void TcpConnection::greet(Channel channel) {
+void TcpConnection::greet(Channel channel, Rank rank) {
   const Continuation prove = [this] { write_all(proof(true), [this] { check_proof([this] { open(); }); }); };
   const Continuation hear_greeting = [this, prove] {
     if (const auto why = mismatch(transcript_, input_)) return fail(*why);
@@ -71,7 +71,7 @@ void TcpConnection::greet(Channel channel) {
     secure(prove);
   };
   tune(channel);
-  transcript_ = make_greeting(channel, credentials_.tls() != nullptr);
+  transcript_ = make_greeting(channel, credentials_.tls() != nullptr, rank);
   write_all(transcript_, [this, hear_greeting] { read_exactly(kGreetingBytes, hear_greeting); });
 }
 

@@ -19,7 +19,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   TcpConnection(Socket socket, Credentials credentials, const Limits& limits, Handlers handlers);
 
   // One of these starts it.
-  void dial(const Address& address, Channel channel);
+  void dial(const Address& address, Channel channel, Rank rank);
   void answer(const std::string& greeting, std::function<Handlers(const ConnectionPtr&)> adopt);
 
   void send(std::string_view frame) override;
@@ -33,7 +33,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   using Continuation = std::function<void()>;
   using Completion = std::function<void(const boost::system::error_code&, std::size_t)>;
 
-  void greet(Channel channel);
+  void greet(Channel channel, Rank rank);
   void tune(Channel channel);
   void secure(Continuation next);
   [[nodiscard]] std::string proof(bool of_dialer) const;
