@@ -115,6 +115,22 @@ TEST(Witness, AccusesAsLongAfterTheLastKeepAliveWhereverItsOwnTicksFall) {
   }
 }
 
+TEST(Witness, OneThatWasLateWithATickAccusesNoSooner) {
+  for (int boots = 0; boots < 20; ++boots) {
+    Rig rig;
+    for (int boot = 0; boot < boots; ++boot) rig.restart(kEdge1);
+    rig.run(50 * kMs);
+    const Micros next_tick = rig.at(kEdge1).agent->next_poll();
+    while (rig.at(kEdge1).agent->next_poll() == next_tick) rig.run(100);
+    rig.run(2 * kMs);
+    rig.at(kSw1).paused = true;
+    rig.run(9 * kMs);
+    rig.at(kSw1).paused = false;
+    stall(rig, kEdge1, 40 * kMs);  // so its next keep-alive is 31 ms late
+    EXPECT_EQ(rig.at(kSw1).agent->counters().silences, 0);
+  }
+}
+
 TEST(Witness, GivesAnUnsteadyHostMoreTimeWithinABoundUntilItIsSteadyAgain) {
   Rig rig;
   rig.run(50 * kMs);

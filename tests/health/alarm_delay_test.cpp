@@ -26,7 +26,7 @@ class AlarmDelays : public ::testing::Test {
     return delay.hold_back(set, health, now).value_or(now) - now;
   }
 
-  AlarmDelay delay;
+  AlarmDelay delay{AlarmDelay::Memory()};
   SharedVector<Health> health;
   PlantTime now{1h};
 };
@@ -45,6 +45,14 @@ TEST_F(AlarmDelays, ASilenceThatItHasSparedOrCouldNotHaveTeachesNothing) {
   for (int stall = 0; stall < 5; ++stall) false_alarm(150ms);
   EXPECT_EQ(least_age(), 0ms);
   for (int stall = 0; stall < 5; ++stall) false_alarm(46ms);
+  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(least_age()), 54ms);
+}
+
+TEST_F(AlarmDelays, AControllerThatWasAwayWaitsTheLongestForAWhileAndLearnsMeanwhile) {
+  delay.expect_stalls(now);
+  EXPECT_EQ(least_age(), 84ms);
+  false_alarm(50ms);
+  now += timers::kUnsettledFor;
   EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(least_age()), 54ms);
 }
 

@@ -145,6 +145,8 @@ void LinkMonitor::judge(const Moment& now) {
     const Micros due = session->due(shared_);
     if (due > time.awake) {
       if (due < awake_ + shared_.tick_us) next_look_ = std::min(next_look_, tick_local_ + due - awake_);
+    } else if (session->due_local(shared_) > now.local) {
+      next_look_ = std::min(next_look_, session->due_local(shared_));
     } else if (session->judge(shared_, time)) {
       has_news_ = true;
       ++silences_;

@@ -204,6 +204,10 @@ Micros LinkSession::due(const MonitorSettings& settings) const {
   return detection_time_after(confirmed_awake_, settings);
 }
 
+Micros LinkSession::due_local(const MonitorSettings& settings) const {
+  return heard_local_ + detection_time_after(0, settings) - settings.tick_us / 10;
+}
+
 Micros LinkSession::stalls_us(const MonitorSettings& settings) const {
   return inner_ ? 0 : std::max(settings.stalls_us, far_stalls_ms_ * kMillisecond);
 }

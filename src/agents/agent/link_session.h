@@ -63,6 +63,8 @@ class LinkSession {
   void note_late_frame(Micros allowed_us, const MonitorSettings& settings, const MonitorTime& now);
   // On the awake clock: when the detection time runs out, unless a host is unsteady.
   [[nodiscard]] Micros due(const MonitorSettings& settings) const;
+  // The same by the local clock, at the earliest. The awake clock catches up after a late tick, and so can run fast.
+  [[nodiscard]] Micros due_local(const MonitorSettings& settings) const;
 
   // Since the last call: when a keep-alive was overdue by even a little. That is too early to tell a controller, but
   // not to use a fallback. Call it at each tick.

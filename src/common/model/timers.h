@@ -19,6 +19,8 @@ inline constexpr Duration kMostPatience = 400ms;
 inline constexpr Duration kAlarmStep = 10ms;
 inline constexpr Duration kAlarmStepFades = 10min;
 inline constexpr Duration kMostAlarmDelay = 4 * kAlarmStep;
+// After its own start or stall it waits the longest for this time, while agents shake hands and take new tables.
+inline constexpr Duration kUnsettledFor = 10s;
 // A link that has been silent for so long is down, and then failed.
 inline constexpr Duration kDownAfter = 270ms;
 inline constexpr Duration kFailAfter = 900ms;

@@ -31,6 +31,7 @@ class Controller::Parts final : private admission::Context {
  public:
   Parts(const Settings& given, delivery::Checkpoint notes)
       : settings(given),
+        monitor(settings.self, settings.members, proposer, standing.clock, {notes.alarm_delay_us, notes.alarm_raised_us}),
         deliveries(settings.self, settings.members,
                    {[this](replica::Member to, delivery::Message message) { send(to, std::move(message)); },
                     [this](delivery::Message message) { send_to_all(std::move(message)); },
@@ -136,7 +137,7 @@ class Controller::Parts final : private admission::Context {
       groomer.tend(*standing.ledger, standing.now, standing.leading(), repairs.is_idle());
       admissions.work();
       if (standing.serving()) reads.work();
-      out_.notes = deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now());
+      out_.notes = notes_of(deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now()));
       free_drained();
       out_.submit = proposer.flush();
       std::ranges::move(standing.ledger->take_chores(), std::back_inserter(out_.chores));
@@ -159,6 +160,13 @@ class Controller::Parts final : private admission::Context {
     return expecting ? std::min(standing.now + kTick, due) : due;
   }
 
+  [[nodiscard]] std::shared_ptr<const delivery::Checkpoint> notes_of(std::shared_ptr<delivery::Checkpoint> counts) const {
+    if (!counts) return nullptr;
+    counts->alarm_delay_us = monitor.learned().extra_us;
+    counts->alarm_raised_us = monitor.learned().raised_us;
+    return counts;
+  }
+
   const Settings settings;
   Standing standing{settings.self};
   Counters counters;
@@ -168,7 +176,7 @@ class Controller::Parts final : private admission::Context {
   FeatureGate features{settings.self, settings.members, kSupportedFeatureVersion, proposer,
                        [this](replica::Member to, FeatureOffer offer) { send(to, offer); }};
   Agreement agreement{settings.self, settings.members, [this](Fingerprint fingerprint) { send_to_all(fingerprint); }};
-  health::Monitor monitor{settings.self, settings.members, proposer, standing.clock};
+  health::Monitor monitor;
   delivery::Collector deliveries;
   feed::Feed feed{proposer,
                   deliveries.store(),
@@ -425,7 +433,7 @@ Micros Controller::next_poll() const {
 const ledger::Ledger* Controller::ledger() const { return parts_->standing.ledger.get(); }
 
 std::shared_ptr<const delivery::Checkpoint> Controller::notes() const {
-  return ledger() != nullptr ? parts_->deliveries.checkpoint() : nullptr;
+  return ledger() != nullptr ? parts_->notes_of(parts_->deliveries.checkpoint()) : nullptr;
 }
 
 const Counters& Controller::counters() const { return parts_->counters; }

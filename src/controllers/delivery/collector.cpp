@@ -91,7 +91,7 @@ void Collector::on_message(std::uint32_t from, const Message& message, const led
   std::visit(Overloaded{answer, adopt, keep, note, [this](const Tally& tally) { take(tally); }}, message);
 }
 
-std::shared_ptr<const Checkpoint> Collector::poll(const ledger::Tables& tables, bool serving, Micros now,
+std::shared_ptr<Checkpoint> Collector::poll(const ledger::Tables& tables, bool serving, Micros now,
                                                   Micros plant_us) {
   plant_us_ = plant_us;
   // A round that nobody waits for gives way to one that somebody does.
@@ -200,8 +200,8 @@ Counts Collector::result(const ledger::Tables& tables) const {
   return counts;
 }
 
-std::shared_ptr<const Checkpoint> Collector::checkpoint() const {
-  return std::make_shared<const Checkpoint>(Checkpoint{saved_.epoch, store_.records_other_than({})});
+std::shared_ptr<Checkpoint> Collector::checkpoint() const {
+  return std::make_shared<Checkpoint>(Checkpoint{saved_.epoch, store_.records_other_than({})});
 }
 
 }  // namespace hollowmere::delivery

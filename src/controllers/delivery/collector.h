@@ -49,10 +49,10 @@ class Collector {
   void on_verdicts(const ledger::Tables& tables, std::span<const PartIndex> parts);
 
   // Gives a checkpoint when it is time to save one, and otherwise null.
-  std::shared_ptr<const Checkpoint> poll(const ledger::Tables& tables, bool serving, Micros now, Micros plant_us);
+  std::shared_ptr<Checkpoint> poll(const ledger::Tables& tables, bool serving, Micros now, Micros plant_us);
   // The one from the poll at that time is on the disk.
   void on_saved(Micros polled);
-  [[nodiscard]] std::shared_ptr<const Checkpoint> checkpoint() const;
+  [[nodiscard]] std::shared_ptr<Checkpoint> checkpoint() const;
   [[nodiscard]] const Store& store() const { return store_; }
 
  private:

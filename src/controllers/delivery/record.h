@@ -29,7 +29,10 @@ struct SinkRecord {
 struct Checkpoint {
   std::uint64_t epoch = 0;  // of its ledger
   std::vector<SinkRecord> records;
-  TAGS(epoch = 1, records = 2);
+  // The controller adds these two, from health::AlarmDelay::Memory.
+  Micros alarm_delay_us = 0;
+  Micros alarm_raised_us = 0;
+  TAGS(epoch = 1, records = 2, alarm_delay_us = 3, alarm_raised_us = 4);
 };
 
 // The rows of each process.

@@ -6,9 +6,11 @@
 
 namespace hollowmere::health {
 
+Duration AlarmDelay::since_raised(PlantTime now) const { return std::chrono::abs(now - plant_time(memory_.raised_us)); }
+
 Duration AlarmDelay::extra_at(PlantTime now) const {
-  const Duration faded = std::chrono::abs(now - raised_at_) / (timers::kAlarmStepFades / timers::kAlarmStep);
-  return std::max(extra_ - faded, Duration::zero());
+  const Duration faded = since_raised(now) / (timers::kAlarmStepFades / timers::kAlarmStep);
+  return std::max(Duration(memory_.extra_us) - faded, Duration::zero());
 }
 
 void AlarmDelay::learn(Duration silence, PlantTime now) {
@@ -16,9 +18,8 @@ void AlarmDelay::learn(Duration silence, PlantTime now) {
   const bool was_alarm = silence + timers::kAlarmStep / 2 >= timers::kLeastPatience + extra_at(now);
   const bool avoidable = silence < timers::kLeastPatience + timers::kMostAlarmDelay;
   // Links that come back together had one cause.
-  if (!was_alarm || !avoidable || std::chrono::abs(now - raised_at_) < timers::kDownAfter) return;
-  extra_ = std::min(extra_at(now) + timers::kAlarmStep, timers::kMostAlarmDelay);
-  raised_at_ = now;
+  if (!was_alarm || !avoidable || since_raised(now) < timers::kDownAfter) return;
+  memory_ = {micros(std::min(extra_at(now) + timers::kAlarmStep, timers::kMostAlarmDelay)), micros(now)};
 }
 
 // A failure's reports gather meanwhile, and all pass with the first. So its repair starts little later than it would.
@@ -27,13 +28,15 @@ std::optional<PlantTime> AlarmDelay::hold_back(ledger::SetHealth& set, const Sha
   const auto is_new_suspicion = [&](const auto& verdict) {
     return verdict.condition == Condition::suspect && !is_silent(present[verdict.part].condition);
   };
+  const bool is_unsettled = std::chrono::abs(now - unsettled_at_) < timers::kUnsettledFor;
+  const Duration extra = is_unsettled ? timers::kMostAlarmDelay : extra_at(now);
   std::optional<PlantTime> due;
   for (const auto& verdict : set.verdicts) {
     if (!is_link_part(verdict.part) || !is_new_suspicion(verdict)) continue;
-    const PlantTime own = plant_time(verdict.since_us) + timers::kLeastPatience + extra_at(now);
+    const PlantTime own = plant_time(verdict.since_us) + timers::kLeastPatience + extra;
     due = std::min(own, due.value_or(own));
   }
-  if (!due || extra_at(now) == Duration::zero()) return std::nullopt;
+  if (!due || extra == Duration::zero()) return std::nullopt;
   if (*due <= now) ruled_at_ = now;
   if (std::chrono::abs(now - ruled_at_) < timers::kMostAlarmDelay) return std::nullopt;
   std::erase_if(set.verdicts, is_new_suspicion);

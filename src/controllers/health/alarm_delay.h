@@ -15,16 +15,28 @@ namespace hollowmere::health {
 // again, so it settles where there is one in timers::kAlarmStepFades. A plant that has none loses no time.
 class AlarmDelay {
  public:
+  // What it has learned, which outlives a restart.
+  struct Memory {
+    Micros extra_us = 0;  // beyond the agents' own patience, when it was last raised
+    Micros raised_us = 0;
+  };
+
+  explicit AlarmDelay(const Memory& memory) : memory_(memory) {}
+  [[nodiscard]] const Memory& memory() const { return memory_; }
+
+  // This controller has started or stalled in a running plant.
+  void expect_stalls(PlantTime now) { unsettled_at_ = now; }
   // A silence that was reported has ended after this long.
   void learn(Duration silence, PlantTime now);
   // Takes new suspicions out of the set unless one is old enough, and then returns when one will be.
   std::optional<PlantTime> hold_back(ledger::SetHealth& set, const SharedVector<Health>& present, PlantTime now);
 
  private:
+  [[nodiscard]] Duration since_raised(PlantTime now) const;
   [[nodiscard]] Duration extra_at(PlantTime now) const;
 
-  Duration extra_{};  // beyond the agents' own patience, when it was last raised
-  PlantTime raised_at_ = plant_time(-kNever);
+  Memory memory_;
+  PlantTime unsettled_at_ = plant_time(-kNever);
   PlantTime ruled_at_ = plant_time(-kNever);  // when a suspicion last passed
 };
 

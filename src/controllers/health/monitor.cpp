@@ -158,7 +158,9 @@ void Monitor::work(const Situation& at) {
     const Duration gap = *now - std::exchange(last_work_, now).value_or(plant_time(-kNever));
     // What was heard would lie in the future.
     if (gap < -timers::kHeartbeatEvery) evidence_ = {};
-    if (std::chrono::abs(gap) > 2 * timers::kHeartbeatEvery || is_deaf_leader(at)) evidence_.call_roll(*now);
+    const bool was_away = std::chrono::abs(gap) > 2 * timers::kHeartbeatEvery;
+    if (was_away || is_deaf_leader(at)) evidence_.call_roll(*now);
+    if (was_away && at.tables->chains.size() > 0) alarm_delay_.expect_stalls(*now);
   }
 
   // A new leader answers at once, since its followers can serve no agent before.

@@ -37,8 +37,8 @@ class Monitor {
   };
 
   // Only this sets the clock.
-  Monitor(replica::Member self, std::uint32_t members, ledger::CommandLog& log, PlantClock& clock)
-      : self_(self), log_(log), clock_(clock), peers_(members) {}
+  Monitor(replica::Member self, std::uint32_t members, ledger::CommandLog& log, PlantClock& clock, const AlarmDelay::Memory& learned = {})
+      : self_(self), log_(log), clock_(clock), alarm_delay_(learned), peers_(members) {}
 
   // It lists only nodes that the agent may speak for. Returns the answer.
   protocol::Ack on_heartbeat(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat);
@@ -57,6 +57,7 @@ class Monitor {
   [[nodiscard]] Output take_output() { return std::exchange(out_, {}); }
 
   [[nodiscard]] Micros heard_us(NodeIndex node) const { return evidence_.of(node).sent_us; }
+  [[nodiscard]] const AlarmDelay::Memory& learned() const { return alarm_delay_.memory(); }
   // As Evidence's `absent_at` and `awaits_answers`.
   [[nodiscard]] std::optional<PlantTime> absent_at(NodeIndex node) const;
   [[nodiscard]] bool awaits_agents(HostTime now) const;
