@@ -9,7 +9,7 @@ was run against a broken build. `tests/simulation` was not read, and [mixed-simu
 | Test | Change | Justified? | What is no longer held |
 |---|---|---|---|
 | `test_dead_regions`, a dead switch (since mended: it waits out the roll call, and has its old assertion) | It may be `unreachable` at first, and not only share its link's condition. | Yes: the cluster has just started, so the [roll call](roll-call.md) may be open. The put must still be refused, and the chain revoked. | The other answer is accepted whether or not a roll call is open. So only `judge_test` now holds that a dead switch is `suspect` with its links. Waiting out the roll call before the stop would bring the old assertion back. |
-| `plant_clock_test`, a lone vote | It may take 3 s, where it was 1 s. The voters now repeat their heartbeats. | Yes: the others may be in line for a handshake, and going on without them set plant time back. The times that result are unchanged, and every other case keeps 1 s. | The product waits 2.7 s in that case, which is past the two seconds. It needs a restart of all controllers, and one agent alone that knows the time. The promises' limits now say so. |
+| `plant_clock_test`, a lone vote | It may take 3 s, where it was 1 s. The voters now repeat their heartbeats. | Yes: the others may be in line for a handshake, and going on without them set plant time back. The times that result are unchanged, and every other case keeps 1 s. | Since mended: the product waits 1.2 s after the last new caller, and the test allows 1.25 s. |
 | `test_changeovers`, advice | Two refusals are now asked for by a dry run. A real put is repeated until its advice comes. | Yes: a change [waits only 10 ms](overload.md#advice) for advice, and the changelog has the step. `apply` must still print it at once. | That one refused put has its advice. For `interrupt_helps` only the dry run is checked. |
 
 ## As strict, for a rule that has changed

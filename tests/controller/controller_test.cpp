@@ -254,6 +254,25 @@ TEST_F(Controllers, ACancelWaitsUntilItsSourcesHaveBeenHeardSinceItCame) {
   EXPECT_EQ(refusal(cancel), std::nullopt);
 }
 
+TEST_F(Controllers, KeepTheWaitThatAFalseAlarmTaughtThemOverARestart) {
+  const auto say = [&](const protocol::ToController& message) { members[0]->on_agent(1, encode(message), now); };
+  say(protocol::Hello{.nodes = {"sw"}, .address = "here", .feature_version = kSupportedFeatureVersion});
+  const Micros ahead_us = 1000 * kSecond;  // so that each word counts as fresh
+  const protocol::LinkReport alarm{.link = ledger().plant().ports(kSwitch).front().link,
+                                   .witness = kSwitch,
+                                   .since_us = ahead_us - 44 * kMillisecond};
+  pass(kSecond);
+  say(protocol::Heartbeat{now, ahead_us, {{kSwitch}, {alarm}}});
+  pass(5 * kMillisecond);
+  say(protocol::Heartbeat{now, ahead_us, {{kSwitch}}});
+
+  Controller restarted(Settings{}, decode<delivery::Checkpoint>(encode(*members[0]->notes())));
+  restarted.on_notice(
+      replica::Snapshot{index, term, std::make_shared<const std::string>(ledger::encode_tables(ledger().tables()))},
+      now);
+  EXPECT_EQ(restarted.poll(now).notes->alarm_delay_us, 10 * kMillisecond);
+}
+
 TEST_F(Controllers, DryRunsWithoutAQuorumLeaveNothingBehind) {
   elect(std::nullopt);
   for (int round = 0; round < 3; ++round) {

@@ -24,7 +24,7 @@ PlantTime after_votes(const std::vector<std::optional<PlantTime>>& votes, std::s
     clock.count_votes(agents, kLogged + (now - kStart), now);
   }
   const bool is_alone = agents > 1 && std::ssize(votes) - std::ranges::count(votes, std::optional<PlantTime>()) == 1;
-  EXPECT_LE(now, kStart + (is_alone ? 3s : 1s));
+  EXPECT_LE(now, kStart + (is_alone ? 1'250ms : 1s));
   return *clock.read(kStart);
 }
 
@@ -35,6 +35,17 @@ TEST(PlantClock, GoesOnFromTheAgentsTimeWhateverOneOfThemSays) {
   EXPECT_EQ(after_votes({kTrue + 1h, std::nullopt}, 100), kLogged);
   EXPECT_EQ(after_votes({kTrue}, 1), kTrue);
   EXPECT_EQ(after_votes({PlantTime(1s), PlantTime(1s)}, 2), kLogged);
+}
+
+TEST(PlantClock, ALoneVoteWaitsForASecondWhileAgentsWithoutAClockGetIn) {
+  PlantClock clock;
+  for (Duration after{}; !clock.is_sure(); after += 100ms) {
+    clock.take_vote(0, kTrue + after, kStart + after);
+    clock.take_vote(10 + after / 1s, std::nullopt, kStart + after);
+    if (after >= 2'500ms) clock.take_vote(1, kTrue + after, kStart + after);
+    clock.count_votes(100, kLogged, kStart + after);
+  }
+  EXPECT_EQ(clock.read(kStart), kTrue);
 }
 
 TEST(PlantClock, HeartbeatsThatHaveWaitedDoNotSetItBack) {
