@@ -31,7 +31,8 @@ class Controller::Parts final : private admission::Context {
  public:
   Parts(const Settings& given, delivery::Checkpoint notes)
       : settings(given),
-        monitor(settings.self, settings.members, proposer, standing.clock, {notes.alarm_delay_us, notes.alarm_raised_us}),
+        monitor(settings.self, settings.members, proposer, standing.clock,
+                {notes.alarm_delay_us, notes.alarm_raised_us}),
         deliveries(settings.self, settings.members,
                    {[this](replica::Member to, delivery::Message message) { send(to, std::move(message)); },
                     [this](delivery::Message message) { send_to_all(std::move(message)); },
@@ -160,7 +161,8 @@ class Controller::Parts final : private admission::Context {
     return expecting ? std::min(standing.now + kTick, due) : due;
   }
 
-  [[nodiscard]] std::shared_ptr<const delivery::Checkpoint> notes_of(std::shared_ptr<delivery::Checkpoint> counts) const {
+  [[nodiscard]] std::shared_ptr<const delivery::Checkpoint> notes_of(
+      std::shared_ptr<delivery::Checkpoint> counts) const {
     if (!counts) return nullptr;
     counts->alarm_delay_us = monitor.learned().extra_us;
     counts->alarm_raised_us = monitor.learned().raised_us;

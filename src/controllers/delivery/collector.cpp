@@ -91,8 +91,7 @@ void Collector::on_message(std::uint32_t from, const Message& message, const led
   std::visit(Overloaded{answer, adopt, keep, note, [this](const Tally& tally) { take(tally); }}, message);
 }
 
-std::shared_ptr<Checkpoint> Collector::poll(const ledger::Tables& tables, bool serving, Micros now,
-                                                  Micros plant_us) {
+std::shared_ptr<Checkpoint> Collector::poll(const ledger::Tables& tables, bool serving, Micros now, Micros plant_us) {
   plant_us_ = plant_us;
   // A round that nobody waits for gives way to one that somebody does.
   if (readers_.empty() && (!next_readers_.empty() || (!round_ && serving && now >= next_round_)))

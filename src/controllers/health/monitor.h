@@ -37,7 +37,8 @@ class Monitor {
   };
 
   // Only this sets the clock.
-  Monitor(replica::Member self, std::uint32_t members, ledger::CommandLog& log, PlantClock& clock, const AlarmDelay::Memory& learned = {})
+  Monitor(replica::Member self, std::uint32_t members, ledger::CommandLog& log, PlantClock& clock,
+          const AlarmDelay::Memory& learned = {})
       : self_(self), log_(log), clock_(clock), alarm_delay_(learned), peers_(members) {}
 
   // It lists only nodes that the agent may speak for. Returns the answer.

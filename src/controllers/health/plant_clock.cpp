@@ -109,7 +109,8 @@ void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now)
   const std::size_t needed = std::clamp<std::size_t>(agents, 1, 2);
   // The rest may be in line for their handshakes. Going on without them would set running chains' time back.
   const bool lacks_votes = confirmed_ < needed && !sorted_offsets(false).empty();
-  const HostTime line_ends_at = std::clamp(last_voter_at_ + kToNextVoter, *closes_at_, *closes_at_ + 2 * timers::kLease);
+  const HostTime line_ends_at =
+      std::clamp(last_voter_at_ + kToNextVoter, *closes_at_, *closes_at_ + 2 * timers::kLease);
   if (now < (lacks_votes ? line_ends_at : *closes_at_) && !all_have_voted) return;
   raise(micros(logged) - micros(now));
   const std::vector<Micros> offsets = sorted_offsets(confirmed_ >= needed);
