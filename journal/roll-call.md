@@ -137,9 +137,12 @@ dials, and its last ones were let in no sooner than at their second controller, 
 | A cheaper curve | It would save a quarter of the time. The curve stays the host's policy. |
 | Resuming sessions | It still pays for the key exchange, unless forward secrecy goes, and needs ticket keys that outlive a restart. |
 | A verdict without waiting for all agents | Repairs already go ahead. But a revocation needs every place, and a repair needs each agent on its path, so in effect both wait for the last. |
-| **The greeting says how the agent ranks this controller, and the line goes by rank** | Chosen. It takes one byte of the nonce, so 0.2.0 notices nothing. The head start of 120 ms is gone, and so is its dependence on who starts first. |
+| **The greeting says how the agent ranks this controller, and the line goes by rank** | Chosen. It takes one byte of the nonce, so 0.2.0 notices nothing. It does not depend on who starts first. |
 
-In the same step both ends stopped sending the authority's certificate, which the other has. I did not measure that by itself. The cost is still linear: on such cores about 700 agents fit into the two seconds.
+I also deleted the head start of 120 ms, and measured the above without it. That was wrong. A try at a host without power lasts a second, and with all tries in step
+an agent could take that long to find a controller again, which `--shifts --seed 119` showed. The head start is back, for that reason alone.
+
+In the same step both ends stopped sending the authority's certificate, which the other has. I did not measure that by itself. The cost is still linear in the number of agents.
 
 ## Controllers that fail in turn
 

@@ -250,16 +250,20 @@ TEST_F(Sessions, IsEasyOnAControllerThatIsDownUnlessItHasNoOther) {
   EXPECT_NEAR(controllers[down].hellos, 150, 55);
 }
 
-TEST_F(Sessions, GetsInLineAtAllRestartedControllersAndRanksTheOneFirstThatItWouldStayWith) {
+TEST_F(Sessions, GetsInLineAtOneRestartedControllerBeforeTheNextUntilOneAnswers) {
   const std::uint32_t first = own();
   all_offer(std::nullopt);
   for (std::uint32_t index = 0; index < controllers.size(); ++index) session.failed(index, now);
+  const auto lines = [&] { return std::ranges::count_if(controllers, &Controller::connected); };
   run(110ms);
-  EXPECT_TRUE(std::ranges::all_of(controllers, &Controller::connected));
-  std::set<int> ranks;
-  for (std::uint32_t index = 0; index < controllers.size(); ++index) ranks.insert(session.rank_of(index));
-  EXPECT_EQ(ranks, (std::set{0, 1, 2, 3, 4}));
+  EXPECT_EQ(lines(), 1);
+  EXPECT_TRUE(controllers[first].connected);
   EXPECT_EQ(session.rank_of(first), 0);
+  run(120ms);
+  EXPECT_EQ(lines(), 2);
+  controllers[first].offer = Offer::none;
+  run(3ms);
+  EXPECT_EQ(lines(), 5);
 }
 
 TEST_F(Sessions, NothingPassesDuringACutAndNoConnectionOutlivesIt) {

@@ -21,6 +21,7 @@ constexpr int kPrompt = 1;
 constexpr int kTolerated = timers::kMissedHeartbeats - 1;
 constexpr int kDirect = timers::kDirectEvery / timers::kHeartbeatEvery;
 constexpr int kGivenUp = timers::kConnectionTimeout / timers::kHeartbeatEvery;
+constexpr Duration kHeadStart = timers::kHeartbeatEvery * 6 / 5;
 
 std::uint64_t lot_of(const Settings& settings, std::uint64_t draw) {
   CHECK(!settings.nodes.empty());
@@ -201,6 +202,12 @@ std::uint8_t Session::rank_of(std::uint32_t controller) const {
   return static_cast<std::uint8_t>(std::ranges::find(preference_, controller) - preference_.begin());
 }
 
+// A try at a host that is off or cut off lasts a second. Tries that are spread out find the first to return sooner.
+bool Session::gives_head_start(HostTime now) const {
+  const auto is_new = [&](const Line& line) { return line.open && now - line.opened_at < kHeadStart; };
+  return !is_heard() && std::ranges::any_of(lines_, is_new);
+}
+
 void Session::dial(HostTime now, Output& output) {
   const Duration pause = stretched(served_ ? timers::kRedialAfter : timers::kHeartbeatEvery / 2);
   for (const std::uint32_t controller : preference_) {
@@ -208,7 +215,7 @@ void Session::dial(HostTime now, Output& output) {
     if (line.unconfirmed >= kGivenUp) failed(controller, kLongAgo);
     if (line.open) continue;
     if (std::exchange(line.connected, false)) output.hang_up.push_back(controller);
-    if (now - line.closed_at < pause) continue;
+    if (now - line.closed_at < pause || gives_head_start(now)) continue;
     line = {.open = true, .connected = true, .opened_at = now};
     output.connect.push_back(controller);
     tell(controller, protocol::Hello{.nodes = settings_.nodes,

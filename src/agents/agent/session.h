@@ -75,6 +75,7 @@ class Session {
   [[nodiscard]] bool is_worth_asking(const Line& line, bool preferred) const;
   [[nodiscard]] Duration stretched(Duration duration) const;
   [[nodiscard]] bool is_heard() const;
+  [[nodiscard]] bool gives_head_start(HostTime now) const;
   void dial(HostTime now, Output& output);
   void choose(HostTime now);
   void subscribe(std::uint32_t controller);
