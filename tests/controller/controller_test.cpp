@@ -254,6 +254,27 @@ TEST_F(Controllers, ACancelWaitsUntilItsSourcesHaveBeenHeardSinceItCame) {
   EXPECT_EQ(refusal(cancel), std::nullopt);
 }
 
+TEST_F(Controllers, ActOnAShortSilenceUnlessTheyHaveJustBeenAway) {
+  const auto say = [&](const protocol::ToController& message) { members[0]->on_agent(1, encode(message), now); };
+  const Micros ahead_us = 1000 * kSecond;  // so that each word counts as fresh
+  const auto acts_on = [&](NodeIndex edge, Micros silence_us) {
+    say(protocol::Heartbeat{
+        now, ahead_us, {{kSwitch}, {{link_to(edge), kSwitch, protocol::LinkState::silent, ahead_us - silence_us}}}});
+    pass(200 * kMillisecond);
+    return is_silent(ledger().tables().health[link_part(link_to(edge))].condition);
+  };
+  say(protocol::Hello{.nodes = {"sw"}, .address = "here", .feature_version = kSupportedFeatureVersion});
+  put(0, "c");
+  pass(100 * kMillisecond);
+  EXPECT_TRUE(acts_on(kEdgeA, 44 * kMillisecond));
+  now += 300 * kMillisecond;
+  pass(10 * kMillisecond);
+  EXPECT_FALSE(acts_on(kEdgeB, 200 * kMillisecond));
+  EXPECT_TRUE(acts_on(kEdgeC, 270 * kMillisecond));
+  pass(11 * kSecond);
+  EXPECT_TRUE(acts_on(kEdgeB, 44 * kMillisecond));
+}
+
 TEST_F(Controllers, KeepTheWaitThatAFalseAlarmTaughtThemOverARestart) {
   const auto say = [&](const protocol::ToController& message) { members[0]->on_agent(1, encode(message), now); };
   say(protocol::Hello{.nodes = {"sw"}, .address = "here", .feature_version = kSupportedFeatureVersion});

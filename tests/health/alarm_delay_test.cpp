@@ -48,9 +48,12 @@ TEST_F(AlarmDelays, ASilenceThatItHasSparedOrCouldNotHaveTeachesNothing) {
   EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(least_age()), 54ms);
 }
 
-TEST_F(AlarmDelays, AControllerThatWasAwayWaitsTheLongestForAWhileAndLearnsMeanwhile) {
+TEST_F(AlarmDelays, AfterTheControllersWereAwayOnlyDownCountsForAWhileAndTheyLearnMeanwhile) {
   delay.expect_stalls(now);
-  EXPECT_EQ(least_age(), 84ms);
+  EXPECT_EQ(least_age(), timers::kFailAfter);
+  ledger::SetHealth set{{{link_part(0), Condition::down, micros(now - timers::kDownAfter)}}};
+  delay.hold_back(set, health, now);
+  EXPECT_EQ(set.verdicts.size(), 1);
   false_alarm(50ms);
   now += timers::kUnsettledFor;
   EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(least_age()), 54ms);

@@ -19,7 +19,7 @@ inline constexpr Duration kMostPatience = 400ms;
 inline constexpr Duration kAlarmStep = 10ms;
 inline constexpr Duration kAlarmStepFades = 10min;
 inline constexpr Duration kMostAlarmDelay = 4 * kAlarmStep;
-// After its own start or stall it waits the longest for this time, while agents shake hands and take new tables.
+// When the controllers have been away, agents shake hands and take new tables for so long. Only `down` counts then.
 inline constexpr Duration kUnsettledFor = 10s;
 // A link that has been silent for so long is down, and then failed.
 inline constexpr Duration kDownAfter = 270ms;

@@ -28,8 +28,9 @@ std::optional<PlantTime> AlarmDelay::hold_back(ledger::SetHealth& set, const Sha
   const auto is_new_suspicion = [&](const auto& verdict) {
     return verdict.condition == Condition::suspect && !is_silent(present[verdict.part].condition);
   };
+  // A witness that still misses its link soon says that it is down, and that passes.
   const bool is_unsettled = std::chrono::abs(now - unsettled_at_) < timers::kUnsettledFor;
-  const Duration extra = is_unsettled ? timers::kMostAlarmDelay : extra_at(now);
+  const Duration extra = is_unsettled ? timers::kFailAfter - timers::kLeastPatience : extra_at(now);
   std::optional<PlantTime> due;
   for (const auto& verdict : set.verdicts) {
     if (!is_link_part(verdict.part) || !is_new_suspicion(verdict)) continue;

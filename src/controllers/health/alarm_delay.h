@@ -24,7 +24,8 @@ class AlarmDelay {
   explicit AlarmDelay(const Memory& memory) : memory_(memory) {}
   [[nodiscard]] const Memory& memory() const { return memory_; }
 
-  // This controller has started or stalled in a running plant.
+  // The controllers are back in a running plant. Its hosts will be busy, and a report may be read long before the word
+  // that ends it.
   void expect_stalls(PlantTime now) { unsettled_at_ = now; }
   // A silence that was reported has ended after this long.
   void learn(Duration silence, PlantTime now);

@@ -158,9 +158,10 @@ void Monitor::work(const Situation& at) {
     const Duration gap = *now - std::exchange(last_work_, now).value_or(plant_time(-kNever));
     // What was heard would lie in the future.
     if (gap < -timers::kHeartbeatEvery) evidence_ = {};
-    const bool was_away = std::chrono::abs(gap) > 2 * timers::kHeartbeatEvery;
-    if (was_away || is_deaf_leader(at)) evidence_.call_roll(*now);
-    if (was_away && at.tables->chains.size() > 0) alarm_delay_.expect_stalls(*now);
+    if (std::chrono::abs(gap) > 2 * timers::kHeartbeatEvery || is_deaf_leader(at)) evidence_.call_roll(*now);
+    if (gap >= timers::kOverdueAfter && at.tables->chains.size() > 0) back_at_ = at.now;
+    // One that only rejoins a working group has upset nobody.
+    if (leads(at) && at.now - back_at_ < timers::kLease) alarm_delay_.expect_stalls(*now);
   }
 
   // A new leader answers at once, since its followers can serve no agent before.

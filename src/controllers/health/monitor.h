@@ -114,6 +114,7 @@ class Monitor {
   HostTime first_ping_ = host_time(kNever);
   HostTime next_ping_ = kLongAgo;
   HostTime next_ruling_ = kLongAgo;
+  HostTime back_at_ = kLongAgo;  // from a start or a stall, in a running plant
   std::optional<PlantTime> last_work_;
   std::pair<replica::Term, TimeSource> announced_;  // as the leader
   bool ruling_ = false;                             // verdicts are on their way into the log
