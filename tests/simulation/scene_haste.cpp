@@ -20,6 +20,7 @@ class Haste {
   void play() {
     if (world_.percent(15)) set_times();
     for (Micros left = world_.between(1, 3); left > 0; --left) {
+      if (world_.percent(12)) delay_the_news();
       change();
       pause();
     }
@@ -68,6 +69,14 @@ class Haste {
     const Revision revision = scene_.record.revision();
     if (world_.percent(30)) world_.run_until(3 * kLongestPause, [&] { return scene_.record.revision() != revision; });
     world_.run_for(world_.spread(100, kLongestPause));
+  }
+
+  void delay_the_news() {
+    const Micros lasts = world_.spread(20 * kMillisecond, 1'200 * kMillisecond);
+    if (world_.percent(80)) return scene_.breakdowns.strike(Kind::cut_management, any_grant(), lasts);
+    change();
+    world_.run_for(world_.spread(100, 10 * kMillisecond));
+    scene_.crash_all_controllers(lasts);
   }
 
   void break_down() {
