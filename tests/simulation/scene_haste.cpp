@@ -18,9 +18,9 @@ class Haste {
   explicit Haste(const Scene& scene) : scene_(scene), world_(scene.world) {}
 
   void play() {
-    if (world_.percent(15)) set_times();
+    if (world_.percent(8)) set_times();
     for (Micros left = world_.between(1, 3); left > 0; --left) {
-      if (world_.percent(12)) delay_the_news();
+      if (world_.percent(5)) delay_the_news();
       change();
       pause();
     }
@@ -28,14 +28,19 @@ class Haste {
     if (world_.percent(30)) change();
     world_.run_until(2 * kSecond, [&] { return scene_.breakdowns.present().empty(); });
     if (!drained_.empty()) scene_.clients.send({ledger::SetMode{drained_, Mode::open}});
-    world_.run_for(world_.spread(20 * kMillisecond, 300 * kMillisecond));
+    world_.run_for(world_.spread(20 * kMillisecond, 2 * kLongestPause));
   }
 
  private:
-  // Null if the chain that it draws has none.
+  // Mostly of a protected chain that is changing. Null if there is none.
   const Holding* any_grant() {
-    const ChainPtr chain = scene_.status(world_.any_of(kIds));
-    return !chain || chain->grants.empty() ? nullptr : &world_.any_of(chain->grants);
+    std::vector<const Holding*> grants;
+    for (const ChainPtr& chain : scene_.record.tables().sorted_chains()) {
+      const bool is_changing = chain->changed_us + kLongestPause > scene_.record.plant_now();
+      const std::size_t weight = !is_changing ? 1 : chain->spec->protection == Protection::none ? 5 : 25;
+      for (const Holding& holding : chain->grants) grants.insert(grants.end(), weight, &holding);
+    }
+    return grants.empty() ? nullptr : world_.any_of(grants);
   }
 
   ledger::Step step_for(const std::string& id) {
@@ -49,7 +54,7 @@ class Haste {
     for (const char* id : kIds) {
       if (world_.percent(50)) scene_.clients.send({ledger::Decide{{step_for(id)}}});
     }
-    if (const Holding* holding = world_.percent(40) ? any_grant() : nullptr) {
+    if (const Holding* holding = world_.percent(60) ? any_grant() : nullptr) {
       drained_.push_back(part_of(world_.any_of(holding->grant->hops).resource));
       scene_.clients.send({ledger::SetMode{{drained_.back()}, Mode::draining}});
     }
@@ -82,7 +87,8 @@ class Haste {
   void break_down() {
     const Kind kind =
         world_.any_of(std::array{Kind::kill, Kind::pause, Kind::silence_node, Kind::silence_link, Kind::one_way});
-    scene_.breakdowns.strike(kind, any_grant(), world_.spread(20 * kMillisecond, 1'200 * kMillisecond));
+    scene_.breakdowns.strike(kind, any_grant(),
+                             world_.spread(20 * kMillisecond, world_.percent(20) ? 2 * kSecond : 300 * kMillisecond));
     world_.run_for(world_.spread(kMillisecond, kLongestPause));
   }
 
