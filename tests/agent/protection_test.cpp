@@ -103,14 +103,16 @@ TEST_P(Fallbacks, OneIsReportedReadyOnlyWhenNoFrameIsLeftThatItCouldNotCarry) {
   const Way way = protected_way(1, "c");
   rig.admit(way);
   rig.run(kSecond);
-  rig.send(fallback_for(way, 4));
+  Install fallback = fallback_for(way, 4);
+  fallback.protects = true;
+  rig.send(fallback);
   rig.run(way.deadline_us - kPeriod);
   EXPECT_EQ(rig.started.back().grant, way.id);
   rig.run(3 * kPeriod);
   EXPECT_EQ(rig.started.back().grant, way.id + 100);
 }
 
-TEST_P(Fallbacks, NorIsANewGrantThatGivesARunningChainItsProtectionBack) {
+TEST_P(Fallbacks, NorIsANewGrantOfAProtectedChain) {
   Way way = protected_way(1, "c");
   rig.admit(way);
   rig.run(kSecond);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "feed/agent_view.h"
 #include "model/graph.h"
 #include "support/small_plant.h"
 
@@ -96,6 +97,16 @@ TEST_F(Feeds, OnlyASubscriberGetsATableAndChanges) {
   say(Unsubscribe{});
   admit("c", kEdgeC);
   EXPECT_EQ(told<Install>(), 0);
+}
+
+TEST_F(Feeds, AGrantProtectsOnlyAChainThatRunsAlready) {
+  Spec spec = chain_spec("a");
+  spec.protection = Protection::edge;
+  admit(spec, grant_on(kEdgeA));
+  const Holding first = ledger.find("a")->grants.front();
+  EXPECT_FALSE(protects(*ledger.find("a"), first));
+  propose({ledger::Started{"a", first.id}}, {});
+  EXPECT_TRUE(protects(*ledger.find("a"), first));
 }
 
 TEST_F(Feeds, AnAgentWhoseRegistrationIsOvertakenIsSentAwayToMakeAnother) {

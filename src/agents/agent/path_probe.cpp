@@ -47,10 +47,7 @@ void PathProbe::follow(const Entry& entry, const Moment& now) {
     expected_until_ = now.local + kExpectFor;
   }
   if (grants_.is_source(entry)) {
-    const Entry* twin = grants_.find(entry.holding.twin);
-    const bool joins = twin != nullptr && twin->holding.phase == Phase::active && twin->holding.start_us < now.plant;
-    Launch& launch =
-        launches_.try_emplace(id, Launch{.is_trial = is_trial, .protects = joins || entry.protects}).first->second;
+    Launch& launch = launches_.try_emplace(id, Launch{.is_trial = is_trial}).first->second;
     // A simulated frame cannot fail, so for its trial it is enough that the source has heard.
     if (is_trial && entry.holding.phase == Phase::active && !entry.holding.spec->attached)
       launch.first_release_us = entry.release_from(now.plant);
@@ -78,12 +75,12 @@ void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
       !entry.has_predecessor)
     session_.send(protocol::Started{entry.holding.spec->id, entry.holding.id, 0, entry.from_us, true});
   // A trial does not end before its instant, or the next change could be set for an earlier one.
-  // And a new way protects its chain only once the frames that left before it have arrived.
+  // And a status may promise a new way's protection only once the frames that left before it have arrived.
   const Micros report_from_us = !first_release_us ? -kNever
                                 : launch.is_trial ? entry.from_us
-                                : launch.protects ? *first_release_us - Cycles(*entry.holding.grant).length_us() +
-                                                        latest_deadline_us(*entry.holding.spec)
-                                                  : -kNever;
+                                : entry.protects  ? *first_release_us - Cycles(*entry.holding.grant).length_us() +
+                                                       latest_deadline_us(*entry.holding.spec)
+                                                 : -kNever;
   // Its clock may yet be corrected meanwhile.
   if (report_from_us > now.plant)
     return schedule(entry.holding.id, launch, now.local + std::min(report_from_us - now.plant, kLongestPause));

@@ -45,7 +45,6 @@ class PathProbe {
     Micros pause_us = 0;
     std::optional<Micros> first_release_us;
     bool is_trial = false;
-    bool protects = false;  // a chain that runs already
   };
 
   void schedule(GrantId grant, Launch& launch, Micros at_local);

@@ -142,7 +142,7 @@ struct Install {
   bool in_flood = false;  // one of so many that its probe wakes nobody, and moves on at each agent's tick
   std::vector<std::string>
       ids;                // of an attached chain: those of the path's nodes, and then of those that it is without
-  bool protects = false;  // its chain runs with less protection than it asks for
+  bool protects = false;  // its chain is running, and has protection or a standby
   TAGS(holding = 1, path = 2, at_us = 3, rescue = 4, in_flood = 5, ids = 10, protects = 11);
 };
 

@@ -68,7 +68,7 @@ std::vector<std::string> ids_for(const Plant& plant, const Grant& grant) {
 
 bool protects(const Chain& chain, const Holding& holding) {
   return chain.state == State::running && holding.generation == chain.generation &&
-         (chain.protection_missing || chain.standby_missing);
+         (chain.spec->protection != Protection::none || chain.spec->standby);
 }
 
 }  // namespace hollowmere::feed
