@@ -120,5 +120,28 @@ TEST_F(Succession, ASecondCopyDoesNotTakeOverWhileItsTwinsFallbackLoads) {
   EXPECT_EQ(chain()->duty->generation, chain()->generation);
 }
 
+// The grants with which a chain was last protected can have both, and it would get them again without end.
+TEST_F(Succession, AFallbackThatIsTooSlowDoesNotReplaceOneThatIsNot) {
+  Spec spec = chain_spec("d", 3'000);
+  spec.protection = Protection::edge;
+  spec.survival_us = 20'000;
+  const auto grant_for = [&](NodeIndex edge, std::int32_t later_by) {
+    Grant grant = *grant_on(edge, 3);
+    if (edge != kEdgeB) {
+      for (Hop& hop : std::span(grant.hops).subspan(1)) hop.runs.front().first += later_by;
+      grant.covers = {node_part(kEdgeB)};
+      grant.kept_at = 1;
+    }
+    bind_to_chain(grant, spec);
+    return std::make_shared<const Grant>(std::move(grant));
+  };
+  apply(
+      request(Put{.spec = share(spec), .grants = {grant_for(kEdgeB, 0), grant_for(kEdgeC, 34), grant_for(kEdgeC, 0)}}));
+  start("d");
+  pass(kSecond);
+  EXPECT_FALSE(ledger.find("d")->protection_missing);
+  EXPECT_LE(ledger.find("d")->gap_us, *spec.survival_us);
+}
+
 }  // namespace
 }  // namespace hollowmere::ledger

@@ -85,8 +85,12 @@ void keep_leaving_grants(const Tables& tables, const Chain& chain, std::vector<H
 // Whether better fallbacks of the same grant, which are ready, cover all that this one does.
 bool is_replaced(const Tables& tables, const Chain& chain, const Ranked& fallback) {
   const auto twin = std::ranges::find(chain.grants, fallback.holding->twin, &Holding::id);
+  // One that is too slow for the survival time replaces only those that have to go.
+  const bool minds_time = chain.spec->survival_us && fallback.is_sound() && tables.has_rules_of(kRelease030);
   const auto helps = [&](const Holding& one, PartIndex part) {
-    return twin == chain.grants.end() || stands_in(*tables.plant, *twin->grant, *one.grant, part);
+    if (twin == chain.grants.end()) return true;
+    return stands_in(*tables.plant, *twin->grant, *one.grant, part) &&
+           (!minds_time || std::ranges::count(exposure_of(tables, chain, {&*twin, &one}).missing, part) == 0);
   };
   const auto is_covered = [&](PartIndex part) {
     return std::ranges::any_of(chain.grants, [&](const Holding& other) {
