@@ -283,6 +283,24 @@ TEST_P(Frames, FramesThatAreOnTheirWayAtAnEditArrive) {
   EXPECT_EQ(missed(narrow.delivery("before")), 0);
 }
 
+TEST(Restart, ANodeTakesOverAGrantThatRunsButIsNotReportedYet) {
+  Rig rig;
+  rig.run(50 * kMs);
+  const Way way{.startup_us = 500 * kMs, .deadline_us = 20 * kPeriod};
+  Install install = way.install(rig.plant_time());
+  install.protects = true;
+  rig.send(install);
+  rig.run(550 * kMs);
+  ASSERT_TRUE(rig.started.empty());
+  rig.restart(kEdge1);
+  rig.run(250 * kMs);
+  ASSERT_FALSE(rig.started.empty());
+  rig.send(way.duty((rig.plant_time() / kPeriod + 1) * kPeriod));
+  rig.run(kSecond);
+  EXPECT_GT(rig.delivery().on_time, 70);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
 // The slot has 1,500 bytes, and a full frame takes 1,542.
 TEST_P(Frames, AFrameIsNeverCut) {
   Install install = Way{.bytes = 1500}.install(rig.plant_time());

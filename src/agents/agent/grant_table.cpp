@@ -87,10 +87,12 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
     entry.holding = std::move(message.holding);
   }
   index(entry, true);
-  // A process that has restarted takes over running grants as they are.
+  // A process that has restarted takes over running grants as they are. One that protects runs before it is reported.
+  const bool may_run =
+      entry.holding.phase != Phase::installing || (entry.protects && !entry.holding.grant->is_fallback());
   Micros loaded_local = -kNever;
   for (const Entry::Load& load : entry.loads) {
-    if (entry.holding.phase == Phase::installing) loaded_local = std::max(loaded_local, load.done_local);
+    if (!may_run) loaded_local = std::max(loaded_local, load.done_local);
   }
   dataplane_.install(entry, loaded_local, now);
   follow_phase(entry, now);
