@@ -164,6 +164,16 @@ TEST_F(Measurement, ARealStepIsFoundLikeASkewAndLastsUntilAControllerHasCorrecte
   }
 }
 
+// The agent takes the step for a stall, and is quiet while it waits for a table.
+TEST_F(Measurement, ALargeStepIsNoDelayOfTheLinks) {
+  rig.answers = [](auto, auto&) { return false; };
+  rig.step_clock(kEdge1, 4 * kSecond);
+  rig.run(350 * kMs);
+  rig.answers = [](auto, auto&) { return true; };
+  rig.run(kSecond);
+  EXPECT_TRUE(stays_up(kSecond));
+}
+
 TEST_F(Measurement, ASinkWhoseClockStepsCountsNoCycleThatWasNotDue) {
   const Micros first = rig.admit({});
   for (const Micros step : {500 * kMs, 5 * kSecond, 3600 * kSecond, -3600 * kSecond}) {

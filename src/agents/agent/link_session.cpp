@@ -102,7 +102,9 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   echo_ = {keep_alive.discriminator, sample.transit_us + sample.corrections_us};
   clock_.add(sample, settings.clock_error_us);
   transit_us_ = sample.transit_us;
-  if (clock_.delay_us() > link_delay_us_ + kBearableDelay) count_error(settings, now);
+  const bool is_far_deaf = keep_alive.deaf_ms >= least_deafness_ms(settings);
+  // The echo of an end that is deaf is old, and may be from before a step of this clock.
+  if (!is_far_deaf && clock_.delay_us() > link_delay_us_ + kBearableDelay) count_error(settings, now);
 
   received_awake_ = now.awake;
   far_stalls_ms_ = keep_alive.stalls_ms;
@@ -112,7 +114,6 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
               sample.transit_us > link_delay_us_ + micros(timers::kMaxLag);
   arrived_local_ = arrival.local;
   note_far_deafness(keep_alive.deaf_ms * kMillisecond, arrival.local, settings);
-  const bool is_far_deaf = keep_alive.deaf_ms >= least_deafness_ms(settings);
   if (is_far_deaf) worked_local_ = std::min(worked_local_, arrival.local - keep_alive.deaf_ms * kMillisecond);
   if (refusing_ || is_far_deaf) return false;
   if (state_ == LinkState::silent) come_up(settings, now);
