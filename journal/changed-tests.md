@@ -157,3 +157,15 @@ chain's new path had failed, so no promise forbids it, and I took the demand out
 
 `AnEditThatKeepsTheGrantLosesNoCycleAndTakesEffect` shortens a deadline so that no frame can keep it, which no planner would admit. It expected misses from the
 edit's instant on. That is the fault of [seed 1727](long-campaigns.md#an-edit-changed-frames-that-had-left), so it now counts them from two seconds later, and requires every cycle of a whole second to miss.
+
+## Counts, clocks and stalls in the simulation's oracle
+
+[coming-to-rest](coming-to-rest.md#where-the-oracle-was-wrong) has the seeds. None has had a second reader.
+
+| Change | Why it follows from the promises | Limit |
+|---|---|---|
+| A step of an agent's clock is a breakdown again if its parts are doubted within the aftermath | The clock is still wrong, so the doubt is the node's own fault. | Until its parts have been well for 0.5 s |
+| A repeated stall excuses a repaired chain that is `displaced` again, as a first stall did | It is a new alarm, with its own two seconds. | 0.5 s, and only a chain whose new grant has started on that host |
+| A trial that a timed retire ends may count until that retire's frame; a timed instant is aligned only to a spec that has turns | The oracle had the instant wrong, by at most a period. | Both bounds move together |
+| A killed sink may lack the cycles of a trial that was undecided | Counts are measured at the sink, and these were in its memory alone. | The cycles by which that chain's duties were backdated. The kill may be at any time of the run |
+| A follower's clock counts as keeping plant time for 1 s after the leader has restarted | That leader takes its time from a follower. | It ends that run's checks of frames and counts, as a leader's step does |

@@ -35,6 +35,7 @@ Behind that, a repair whose plan does not book now counts as having no place. So
 | counted only 97 of 306 (9002144) | A restarted sink counts from its first frame. That came 0.8 s later on a repair's grant, and the wait was in no count. | A new grant ends that grace. I first ended it when the old grant is erased, which changed nothing: removed grants linger for a second. |
 | has not settled (`--haste --with attached`, 6001066, a later build) | A chain was given a copy of its former grants every 160 ms. They held three fallbacks for one node. Only an older one kept the survival time, and the ledger lets that go once the newest runs. | A copy is judged without the fallbacks that later ones replace, as a home was already. |
 | on a failed path after two seconds (10000754, a later build) | A stage failed on every frame, and two puts came. Failures on trial are put down to the new spec, so each trial ended the streak. | A trial begins no streak, but goes on with one of three failures or more. |
+| revoked before its path had time (11002893, a later build) | An agent took a step of its clock for a stall, and was quiet until it had a table. Its neighbours' echo was from before the step, so it measured half of the step as each link's delay. All were `degraded` for 5 s. | The echo of an end that is deaf measures nothing. |
 
 ## A timed change that was 20 s late
 
@@ -63,8 +64,5 @@ seeds find it. Without, 200 of 200 pass. It is a scene, so the mix by itself sti
 
 - A chain can stand in its own way. One that had only a fallback that was too slow stayed unprotected on an empty plant (11003128, a later build). No search found a place beside its own
   grants, and the way back to its former ones is taken only by a chain with no protection to lose. I did not prove that no such place exists.
-- An agent whose monotonic clock steps by seconds takes that for a stall, and sends nothing until it has a table. It goes on hearing its neighbours, whose echo is then from before the
-  step. So it measures half of the step as each link's delay, and calls them all `degraded` for 5 s. That revoked an attached chain 0.4 s after the step (11002893, a later build).
-  A round trip should not count while the other end says that it is deaf. That is not built.
 - A stage that begins to fail less than three frames before a trial is judged only after it.
 - A restarted sink still leaves out up to a second if its old grant comes back within that time. The oracle allows half of that, and no seed has shown it.

@@ -24,7 +24,7 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | A sink cannot know of a first trial's frames while it is out of touch and its path is dead. A monotonic clock that steps by less than a new leader's margin stays ahead, and real frames miss. | [every-frame](every-frame.md#still-open) |
 | A graph's camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames. After a first trial it can start a cycle later than the count. | [graph-faults](graph-faults.md#what-is-open) |
 | Not traced, one seed each: a frame that a sink never heard of, and single lost cycles. | The three pages above |
-| A chain's own grants can keep it from being protected again. A large step of an agent's monotonic clock leaves its links `degraded` for 5 s, which can revoke a chain. | [coming-to-rest](coming-to-rest.md#what-is-left) |
+| A chain's own grants can keep it from being protected again. | [coming-to-rest](coming-to-rest.md#what-is-left) |
 | When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. | [graph-faults](graph-faults.md#what-is-open) |
 | A camera that hears of a new spec over a second late starves its graph's join meanwhile. | [graph-faults](graph-faults.md#what-is-open) |
 | After all controllers restart with TLS on 2 cores, the handshakes put the last verdict off until 2.6 to 4.1 s, which is past the two seconds. A lone vote on plant time takes 2.7 s. | [roll-call](roll-call.md#again-on-separate-machines), [changed-tests](changed-tests.md) |
