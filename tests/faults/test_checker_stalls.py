@@ -11,7 +11,7 @@ class Stalls(ScriptedTest):
         self.script.tell(A, "running", [0])
 
     def test_a_displacement(self):
-        for of, node, seconds, excused in [("agent", "west", 0.044, True), ("agent", "west", 0.043, False),
+        for of, node, seconds, excused in [("agent", "west", 0.034, True), ("agent", "west", 0.033, False),
                                            ("agent", "rack-a", 1, False), ("controller", "west", 1, False),
                                            ("program", "west", 1, False)]:
             self.setUp()

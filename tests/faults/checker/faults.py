@@ -18,7 +18,8 @@ FAINT = "faint"  # its `faint_links` lose or delay more than real frames can bea
 # For so long after a fault has ended, the controllers may still be acting on it.
 SETTLING_S = 2.5
 # The least stalls of an agent that can cause a link to be reported, a part to fail, and simulated frames to be dropped.
-SUSPECT_S, FAILED_S, DROPPED_S = 0.044, 0.89, 0.24
+# A link is reported after 44 ms of silence, and up to 10 ms of those pass between two keep-alives anyway.
+SUSPECT_S, FAILED_S, DROPPED_S = 0.034, 0.89, 0.24
 # And that of an agent or a program which can make a real frame miss a hop that allows 25 ms.
 REAL_FRAME_S = 0.015
 
