@@ -370,6 +370,28 @@ TEST(RealMoves, ALostFrameKeepsThePhaseOfTheLastOneThoughItsGrantGoesAndALaterOn
   }
 }
 
+TEST(RealMoves, ASpecsFirstFrameKeepsItsPhaseThoughItsGrantGoesAtOnce) {
+  Works works;
+  works.admit(attached());
+  const Micros instant_us = (works.rig.plant_time() / kPeriod + 10) * kPeriod;
+  Install leaving = attached().install(0);
+  leaving.holding.phase = Phase::active;
+  leaving.holding.until_us = instant_us;
+  works.rig.send(leaving);
+  const auto send_coming = [&](GrantId id, std::int32_t release_us) {
+    Install coming = attached({.id = id, .generation = 2, .release_us = release_us}).install(works.rig.plant_time());
+    coming.holding.from_us = instant_us;
+    works.rig.send(coming);
+  };
+  send_coming(2, 6'000);
+  works.carriers.delays = [](const auto&) { return std::vector<Micros>{}; };
+  works.rig.run(instant_us + kMs - works.rig.plant_time());
+  works.rig.send(Remove{2, works.rig.plant_time()});
+  send_coming(3, 3'000);
+  works.rig.run(5 * kPeriod);
+  EXPECT_EQ(std::ranges::count(works.carriers.heard, instant_us + 6'000, &Carriers::Heard::instance_us), 1);
+}
+
 TEST(RealSinks, ADutyThatFollowsAnotherTellsOfNoPeriodAgain) {
   Works works;
   const Way way = attached({.deadline_us = 10 * kPeriod});

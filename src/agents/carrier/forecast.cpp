@@ -79,13 +79,18 @@ void Forecast::restart(Micros now) {
 
 // Only a frame shows that the source has taken another phase, so the last one's holds for as long as it can.
 Forecast::Frame Forecast::frame_after(const Frame& last, Revision generation, const Term& term, Micros release_us) {
-  if (generation == last.generation) {
-    const Micros phase_us = last.name_us - last.start_us;
-    const Micros kept_us = term.cycles.first_release(phase_us, Instance(term.cycles, release_us).start_us);
-    const auto has_it = [&](const auto& grant) { return grant.second.way.phase_us == phase_us; };
-    const auto left = term.left_us.find(phase_us);
-    if (std::ranges::any_of(term.grants, has_it) || (left != term.left_us.end() && kept_us < left->second))
-      release_us = kept_us;
+  const Micros start_us = Instance(term.cycles, release_us).start_us;
+  const auto has_last = [&](Micros phase_us) {
+    return generation == last.generation && phase_us == last.name_us - last.start_us;
+  };
+  for (const auto& [phase_us, left_us] : term.left_us) {
+    const Micros kept_us = term.cycles.first_release(phase_us, start_us);
+    // A spec's first turn was on a grant that has gone since, if that was still there.
+    const bool is_first = generation != last.generation && kept_us < term.cycles.after(left_us, -1);
+    if (is_first || (has_last(phase_us) && kept_us < left_us)) release_us = kept_us;
+  }
+  for (const auto& [id, held] : term.grants) {
+    if (has_last(held.way.phase_us)) release_us = term.cycles.first_release(held.way.phase_us, start_us);
   }
   return {{term.cycles, release_us}, generation, 0, term.period_us, release_us + term.way.deadline_us};
 }
