@@ -455,6 +455,21 @@ TEST_F(FullLane, ATimedUpgradeIsTriedHoweverShortlyBeforeItAnotherPutComes) {
   }
 }
 
+TEST_F(FullLane, APutThatATimedChangeWouldSupersedeBeginsIfTheOldSpecFails) {
+  const Micros at_us = (rig.plant_time() / kSecond + 3) * kSecond;
+  spec.stages[0].program = "v3";
+  put_at(spec, at_us);
+  run(at_us - 700 * kMs - rig.plant_time());
+  spec.stages[0].program = "v2";
+  spec.stages[0].on = {kEdge2};
+  ASSERT_TRUE(put(spec));
+  run(50 * kMs);
+  ASSERT_EQ(ledger.find("c")->handover_us, 0);
+  ledger.apply({ledger::SetHealth{{{node_part(kEdge1), Condition::suspect, rig.plant_time()}}}});
+  run(400 * kMs);
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+}
+
 TEST_F(Changes, ATimedSpecWithNothingToGoBackToRunsOnlyOnceItGivesAResult) {
   for (const char* program : {"broken", "v1"}) {
     Spec spec = spec_of(program);

@@ -110,7 +110,8 @@ void begin_trial(const Tables& tables, Chain& chain) {
   const Micros more_us = hear_together ? kLeastNotice - kTimeToHear : hear_in_turn ? kTimeToHear : 0;
   const Micros at_us = next_instant(tables, old_spec, *chain.spec, more_us);
   // A timed change that comes first supersedes it. One that has a trial itself needs a proven spec to go back to.
-  const bool must_end = chain.timed && chain.next().spec && (*chain.next().spec)->attached && chain.duty;
+  const bool must_end = chain.timed && chain.next().spec && (*chain.next().spec)->attached && chain.duty &&
+                        old != chain.grants.end() && rank(tables, chain, *old).grade < Grade::carried;
   const Micros until_us = at_us + (must_end ? trial_us(*chain.spec) + 2 * kTimeToHear : 0);
   if (chain.timed && until_us >= chain.next().at.plant_us) return;
   chain.handover_us = at_us;
