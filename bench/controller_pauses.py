@@ -23,13 +23,13 @@ import argparse
 import http.client
 import json
 import math
+import multiprocessing
 import os
 import random
 import signal
 import ssl
 import subprocess
 import tempfile
-import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -221,9 +221,13 @@ def local(options: argparse.Namespace) -> None:
         options.start = time.time() + REST_S
         rounds = draw_rounds(options, plant, manifest["agents"])
         pids = {agent["nodes"][0]: agent["pid"] for agent in manifest["agents"]}
-        threading.Thread(target=inflict, args=(rounds, controllers, pids), daemon=True).start()
-        report(Api([urlsplit(entry["url"]).netloc for entry in manifest["controllers"]], manifest["ca"],
-                   manifest["token"]), rounds)
+        api = Api([urlsplit(entry["url"]).netloc for entry in manifest["controllers"]], manifest["ca"],
+                  manifest["token"])
+        # In this process, parsing a ledger would hold up the signals and shorten a pause.
+        reader = multiprocessing.get_context("fork").Process(target=report, args=(api, rounds), daemon=True)
+        reader.start()
+        inflict(rounds, controllers, pids)
+        reader.join()
     finally:
         for controller in controllers:
             controller.leave("restart")

@@ -144,6 +144,44 @@ an agent could take that long to find a controller again, which `--shifts --seed
 
 In the same step both ends stopped sending the authority's certificate, which the other has. I did not measure that by itself. The cost is still linear in the number of agents.
 
+**The lone vote** on plant time waited a fixed 2.7 s for a second one. It now waits as the roll call does: until no new agent has called for 1.2 s, and 2.7 s at most.
+
+## False alarms around the controllers' return
+
+On the same machines, 2 of 12 pauses displaced healthy chains. I logged every silence that ended by itself: in the two minutes of pauses there were eight, of 43 to 74 ms, and in the next minute, with no fault, three of 73 to 85 ms.
+So most are the machines' own, and not the pause's. Three changes followed.
+
+| Change | Why |
+|---|---|
+| **The learned wait is kept in each controller's notes.** | It had reached 74 ms before the first restart, which would have hidden all but one or two of the eight. The ledger would have needed a new rule for a number that decides nothing. |
+| **A silence must last 43 ms by the real clock too.** | Some reported silences were over after 41 ms. A witness counts in its own ticks, so that its stall is not held against others, and that clock catches up after a late tick. It then accused up to 9 ms too soon. This is how a stall of 31 ms can fail `test_faults`, and a unit test repeats it. |
+| **For 10 s after the controllers were away, the leader acts only on `down`.** | See below. |
+
+The last began as "wait the full 84 ms". On one overloaded machine that left 3 of 50 rounds with displacements. The log of the worst showed why no wait by the leader's clock will do: it acted on reports
+that were up to 600 ms old and told of 44 ms, while it worked through its backlog. `down` is the witness's own measurement of 270 ms. Silences that are passed over still teach the wait. The price is an
+outage of about 230 ms more for a crash in those 10 s. So the rule is narrow. It needs a gap of 300 ms in a plant that has chains, at a controller that leads within 900 ms of it. A new cluster and a follower that rejoins are not slowed.
+
+I weighed two more, and built neither. Raising the wait at once to the longest false alarm would have hidden no more in that log, and one hiccup would cost 40 ms for half an hour. Letting every agent without a controller announce stalls would slow its switch to a fallback.
+
+| 524 agents, TLS, 3,000 chains, 2 cores for each controller | Rounds | With healthy chains displaced | Revoked; counts that fell; lost cycles | `failed` after a pause; a restart, s |
+|---|---|---|---|---|
+| 34 machines, with the wait of 84 ms and no head start | 20 | 0 | 0; 0; 0 | 0.6 to 1.2; 2.3 to 2.5 |
+| 34 others, the final rules | 20 | 0 | 0; 0; 0 | 0.5 to 0.8; 1.8 to 2.0 |
+| The same, with no fault of the controllers | 16 | 1, with 10 chains | 0; 0; 0 | |
+| One machine of 32 cores at a load of 107 to 171, a tenth of the frames, the wait of 84 ms | 50 | 3 | 0; 0; 0 | Up to 5.0; 4.2 to 5.8 |
+| The same at 109 to 152, the final rules | 50 | 2 | 0; 0; 0 | 0.9 to 3.5; 4.8 to 6.4 |
+
+Catching up took 0.4 to 0.6 s of each restart on the separate machines, so the slower ones only just kept the two seconds. On the one machine the controllers' cores were shared with compilers, and its times say little.
+Both alarms of the last row followed one pause, during which two controllers went on logging. The script's signals had waited for its own reader, so that pause was too short to count as one. The reader now has its own process.
+
+**The rounds are 10 s apart, so the new rule covers nearly all that the script watches.** The row without a fault shows what is left: a stall that is longer than any before it still displaces healthy chains.
+
+An ordinary crash costs what it did. `hollowmere bench --part outage --edge-nodes 40` ran six times before and after, in turn, on three idle machines of 8 cores. The p99 for one node was 80 to 90 ms before, and 80 each time after.
+The other three faults had 90 to 110 ms in both. The simulation broke no rule in 1,500 drills, 1,500 rolling faults, 2,400 scenes and 3,000 mixed runs.
+
+**The judge still has two reasons to wait for an agent,** and I found no one rule for both. `may_be_in_line` is about this controller's own line, and lasts as long as that moves. `may_be_changing_controller` is about another's silence, and lasts 600 ms.
+Making the first depend on the second fails when a relay crashes, since its other agents go on naming it for 300 ms. The other way round, a region that dies with a follower would be judged a lease later. I ran neither.
+
 ## Controllers that fail in turn
 
 `simulation --rolling --controllers 5` failed 6 of seeds 1 to 1,000, which release 0.2.0 had passed. Its longest passing repair took 1,890 ms. There were three causes.
