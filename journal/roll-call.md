@@ -148,12 +148,12 @@ In the same step both ends stopped sending the authority's certificate, which th
 
 ## False alarms around the controllers' return
 
-On the same machines, 2 of 12 pauses displaced healthy chains. I logged every silence that ended by itself: in the two minutes of pauses there were eight, of 43 to 74 ms, and in the next minute, with no fault, three of 73 to 85 ms.
+On the same machines, 2 of 12 pauses displaced healthy chains. I logged every silence that ended by itself: in the two minutes of pauses there were nine, of 43 to 74 ms, and in the next minute, with no fault, three of 73 to 85 ms.
 So most are the machines' own, and not the pause's. Three changes followed.
 
 | Change | Why |
 |---|---|
-| **The learned wait is kept in each controller's notes.** | It had reached 74 ms before the first restart, which would have hidden all but one or two of the eight. The ledger would have needed a new rule for a number that decides nothing. |
+| **The learned wait is kept in each controller's notes.** | It had reached 74 ms before the first restart, which would have hidden all but one or two of the nine. The ledger would have needed a new rule for a number that decides nothing. |
 | **A silence must last 43 ms by the real clock too.** | Some reported silences were over after 41 ms. A witness counts in its own ticks, so that its stall is not held against others, and that clock catches up after a late tick. It then accused up to 9 ms too soon. This is how a stall of 31 ms can fail `test_faults`, and a unit test repeats it. |
 | **For 10 s after the controllers were away, the leader acts only on `down`.** | See below. |
 
