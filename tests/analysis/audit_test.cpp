@@ -64,8 +64,9 @@ RC_GTEST_PROP(Audit, SumsEverySlotAsTheLedgerDoes, ()) {
   for_each_load(*plant, std::vector{&grant},
                 [&](ResourceIndex, auto slots) { sums.assign(slots.begin(), slots.end()); });
   const std::span<const std::int32_t> row = occupancy.row(1);
-  RC_ASSERT(sums.empty() == row.empty());
-  for (std::size_t slot = 0; slot < sums.size(); ++slot) RC_ASSERT(sums[slot] == row[slot % row.size()]);
+  RC_ASSERT(!sums.empty());
+  for (std::size_t slot = 0; slot < sums.size(); ++slot)
+    RC_ASSERT(sums[slot] == (row.empty() ? 0 : row[slot % row.size()]));
 }
 
 }  // namespace
