@@ -33,9 +33,10 @@ Behind that, a repair whose plan does not book now counts as having no place. So
 |---|---|---|
 | not protected again (9000089) | A graph's start was told only by the controller of its first source. After a restore another source took a second to dial that one. With a lasting cut it would never have started. | Once the reports repeat, any controller that has them all tells. Letting all tell at once would put up to five entries in the log for each start. |
 | counted only 97 of 306 (9002144) | A restarted sink counts from its first frame. That came 0.8 s later on a repair's grant, and the wait was in no count. | A new grant ends that grace. I first ended it when the old grant is erased, which changed nothing: removed grants linger for a second. |
-| has not settled (`--haste --with attached`, 6001066, a later build) | A chain was given a copy of its former grants every 160 ms. They held three fallbacks for one node. Only an older one kept the survival time, and the ledger lets that go once the newest runs. | A copy is judged without the fallbacks that later ones replace, as a home was already. |
+| has not settled (`--haste --with attached`, 6001066, a later build) | A chain was given a copy of its former grants every 160 ms. They held three fallbacks for one node. Only an older one kept the survival time, and the ledger lets that go once the newest runs. | A copy is judged without the fallbacks that later ones replace, as a home was already. The ledger has since learned to keep one that the survival time needs. |
 | on a failed path after two seconds (10000754, a later build) | A stage failed on every frame, and two puts came. Failures on trial are put down to the new spec, so each trial ended the streak. | A trial begins no streak, but goes on with one of three failures or more. |
 | revoked before its path had time (11002893, a later build) | An agent took a step of its clock for a stall, and was quiet until it had a table. Its neighbours' echo was from before the step, so it measured half of the step as each link's delay. All were `degraded` for 5 s. | The echo of an end that is deaf measures nothing. |
+| granted on a node that is dead and in doubt (`--haste --with graphs`, 30193, a later build) | A switch was silenced inside a live agent. Its devices were still heard and had yet to report it, so they vouched for it, and a graph's remnant got a grant between them. I first blamed the learned wait. | A switch's own devices are no witnesses for it. |
 
 ## A timed change that was 20 s late
 
@@ -50,7 +51,7 @@ A program of ten lines saw a step 1.46 s late. All readers now ask the kernel. T
 | revoked while a place is in doubt (20000848, 9017368) | A node's clock had stepped by 4 to 5 ms, and was not corrected. Its links noticed only after the oracle had taken the step for over. |
 | on a failed path after two seconds (9010079) | The chain had been repaired, and its new node stalled. The oracle merges a host's stalls, and went by the date of the first. I first suspected the model of a busy agent, which never stalled for over 22 ms. |
 | counted 4, and 3 were due (9012015) | A timed retire ends a trial at the next frame of its rate, and not when the ledger notices. |
-| counted 181 of 182, 174 of 175 (10001093, 11002955, later builds) | The oracle aligned a timed instant to the rate of a spec that was only in line, and had no turns. |
+| counted 181 of 182, and the like (10001093, 11002955, 11004863, later builds) | The oracle aligned a timed instant to the rate of a spec that was only in line, and had no turns. |
 | counted only 24 of 130 (9011915) | The sink was killed while a trial was undecided. Those frames were in its memory alone. A successor could only invent losses for them. |
 | plant time has jumped (9017506) | A follower's monotonic clock stepped while the new leader had no time yet, and took the follower's. |
 

@@ -131,6 +131,14 @@ TEST_F(Verdicts, ADeadSwitchAndItsDevicesAreSuspectWithItsLinks) {
   for (const NodeIndex index : {sw(0), cam(0)}) EXPECT_EQ(node(index), Condition::failed);
 }
 
+TEST_F(Verdicts, ADeviceWhoseAgentLivesOnDoesNotVouchForItsDeadSwitch) {
+  dead[sw(0)] = now;
+  pass(40ms);
+  evidence.hear(plant, sw(0) + 1, {.plant_us = micros(now), .links = {{cam(0)}}}, now);
+  pass(10ms);
+  EXPECT_EQ(node(sw(0)), Condition::suspect);
+}
+
 TEST_F(Verdicts, ALeaderThatHasNeverHeardADeadSwitchDoubtsItWithItsLinks) {
   dead[sw(0)] = now;
   evidence = {};

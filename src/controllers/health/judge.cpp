@@ -161,7 +161,8 @@ class Evaluation {
     Duration longest{};
     for (const NodeIndex node : agent) {
       for (const Plant::Port& port : plant_.ports(node)) {
-        if (share_heartbeat(node, port.to)) continue;
+        // A switch's own devices notice its failure no sooner than other agents, and must not vouch for it meanwhile.
+        if (share_heartbeat(node, port.to) || plant_.home(port.to) == node) continue;
         const Verdict& link = links_[port.link];
         // With no heartbeat to go by, every link must say so.
         const bool may_wait = is_awaited(node);
