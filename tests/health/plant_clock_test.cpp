@@ -117,6 +117,16 @@ TEST(PlantClock, AFollowerWhoseClockHasJumpedComesBackToTheLeadersTimeAndNotToIt
   EXPECT_EQ(clock.read(kStart + 3s), kTrue + 1s);
 }
 
+TEST(PlantClock, AJumpWithinTheLeadersMarginIsTakenBackButANewLeaderMayBeFurtherBehind) {
+  PlantClock clock;
+  clock.hear({micros(kStart), micros(kTrue)}, TimeSource::controller, true, kStart, 1);
+  clock.hear({micros(kStart + 1s), micros(kTrue + 995ms), 20'000}, TimeSource::controller, true, kStart + 1s, 2);
+  EXPECT_EQ(clock.read(kStart + 1s), kTrue + 1s);
+  const HostTime jumped = kStart + 2s + 7ms;
+  clock.hear({micros(jumped), micros(kTrue + 1'995ms), 20'000}, TimeSource::controller, true, jumped, 2);
+  EXPECT_EQ(clock.read(jumped), kTrue + 2s);
+}
+
 TEST(PlantClock, AFirstAnswerThatWasHeldUpIsIgnoredOrMendedByTheNext) {
   PlantClock clock;
   clock.hear({micros(kStart), micros(kTrue)}, TimeSource::controller, true, kStart + 1s);

@@ -239,7 +239,7 @@ class Agent::Parts final : private dataplane::Listener {
   void take(const protocol::Clock& message) {
     require(message.is_valid(), "the time is out of range");
     const Micros before = now_.plant;
-    const bool stepped = clock_.correct(message, now_.local);
+    const bool stepped = clock_.correct(message, now_.local, session.current());
     now_.plant = clock_.at(now_.local);
     tell_time(stepped);
     if (!stepped) return;

@@ -22,8 +22,8 @@ class PlantClock {
   }
 
   // Returns whether a clock that was known has stepped.
-  bool correct(const protocol::Clock& clock, Micros local) {
-    const Micros offset = protocol::followed_offset(offset_, clock, local);
+  bool correct(const protocol::Clock& clock, Micros local, bool is_same_speaker = false) {
+    const Micros offset = follower_.follow(offset_, clock, local, is_same_speaker);
     const bool stepped = offset_ && std::abs(offset - *offset_) > kStep;
     if (stepped || !offset_) latest_ = local + offset;
     offset_ = offset;
@@ -31,6 +31,7 @@ class PlantClock {
   }
 
  private:
+  protocol::ClockFollower follower_;
   std::optional<Micros> offset_;
   Micros latest_ = 0;
 };

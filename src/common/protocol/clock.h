@@ -32,12 +32,28 @@ inline Micros corrected_offset(std::optional<Micros> offset, const Clock& clock,
   return std::clamp(offset.value_or(least), least, most);
 }
 
-// The same, but a clock that has jumped ahead gets no benefit of the speaker's doubt.
-inline Micros followed_offset(std::optional<Micros> offset, const Clock& clock, Micros local_us) {
-  constexpr Micros kMostDrift = kMillisecond;  // between two answers
-  const Micros corrected = corrected_offset(offset, clock, local_us);
-  const bool has_jumped = offset && *offset - corrected > kMostDrift;
-  return has_jumped ? corrected_offset(offset, {clock.echo_local_us, clock.plant_us}, local_us) : corrected;
-}
+// The same for a series of answers. A speaker's doubt excuses only the lead that this clock had when it began to
+// listen, so one that jumps ahead comes back, however small the jump.
+class ClockFollower {
+ public:
+  Micros follow(std::optional<Micros> offset, Clock clock, Micros local_us, bool is_same_speaker) {
+    constexpr Micros kMostDrift = kMillisecond;  // between two answers
+    if (!is_same_speaker) *this = {};
+    // An answer that was overtaken may be from before the speaker's own correction.
+    if (clock.echo_local_us > last_echo_us_) {
+      last_echo_us_ = *clock.echo_local_us;
+      if (lead_us_ == kNever && offset > corrected_offset(offset, clock, local_us) + kMostDrift) lead_us_ = 0;
+      clock.behind_us = std::min(clock.behind_us, lead_us_);
+    }
+    const Micros corrected = corrected_offset(offset, clock, local_us);
+    // Without an echo, a jump does not show.
+    if (clock.echo_local_us) lead_us_ = std::min(lead_us_, corrected - (clock.plant_us - local_us));
+    return corrected;
+  }
+
+ private:
+  Micros lead_us_ = kNever;  // over the speaker, at most
+  Micros last_echo_us_ = -kNever;
+};
 
 }  // namespace hollowmere::protocol

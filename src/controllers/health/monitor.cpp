@@ -126,7 +126,7 @@ void Monitor::take(const Situation& at, replica::Member from, const Pong& pong) 
   // It was meant for an earlier process, whose clock may have been another.
   if (asked > at.now || asked < first_ping_) return;
   const bool from_leader = pong.leader_applied && at.role.leader == from;
-  clock_.hear(pong.clock, pong.source, from_leader, at.now);
+  clock_.hear(pong.clock, pong.source, from_leader, at.now, at.role.term);
   if (pong.resumed_ago_us && is_instant(*pong.resumed_ago_us) && clock_.is_sure())
     clock_.note_resumed(at.now - Duration(*pong.resumed_ago_us));
   if (from_leader) {

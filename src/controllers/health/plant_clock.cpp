@@ -32,7 +32,8 @@ protocol::Clock PlantClock::answer(std::optional<Micros> asked_us, HostTime now)
 
 void PlantClock::raise(Micros offset_us) { offset_us_ = std::max(offset_us_.value_or(offset_us), offset_us); }
 
-void PlantClock::hear(const protocol::Clock& clock, TimeSource source, bool from_leader, HostTime now) {
+void PlantClock::hear(const protocol::Clock& clock, TimeSource source, bool from_leader, HostTime now,
+                      std::uint64_t term) {
   // An answer can be wrong by its round trip, so one that was long on its way must not become the cluster's time.
   const Duration round_trip = now - host_time(clock.echo_local_us.value_or(0));
   if (source < source_ || (source > source_ && round_trip >= timers::kOverdueAfter)) return;
@@ -40,7 +41,8 @@ void PlantClock::hear(const protocol::Clock& clock, TimeSource source, bool from
   const bool is_better = source > source_ || round_trip < best_round_trip_ / 2;
   if (!from_leader && (source == TimeSource::log || !is_better)) return;
   best_round_trip_ = source > source_ ? round_trip : std::min(best_round_trip_, round_trip);
-  offset_us_ = protocol::followed_offset(offset_us_, clock, micros(now));
+  offset_us_ = follower_.follow(offset_us_, clock, micros(now), from_leader && followed_term_ == term);
+  followed_term_ = from_leader ? std::optional(term) : std::nullopt;
   const bool is_outdated = source > source_ || most_offset_us_ < *offset_us_;
   most_offset_us_ = protocol::corrected_offset(is_outdated ? kNever : most_offset_us_, clock, micros(now));
   source_ = source;

@@ -39,8 +39,8 @@ class PlantClock {
   // Another controller did.
   void note_resumed(HostTime then) { resumed_at_ = resumed_at_.value_or(then); }
 
-  // From another controller.
-  void hear(const protocol::Clock& clock, TimeSource source, bool from_leader, HostTime now);
+  // From another controller, in that term.
+  void hear(const protocol::Clock& clock, TimeSource source, bool from_leader, HostTime now, std::uint64_t term = 0);
   // Never behind the log. A log that has no time yet is a new cluster's.
   void lead(PlantTime logged, HostTime now);
 
@@ -64,10 +64,12 @@ class PlantClock {
 
   TimeSource source_ = TimeSource::none;
   std::optional<Micros> offset_us_;
-  Micros most_offset_us_ = -kNever;      // the true one is no greater, once it is sure
-  std::optional<HostTime> settles_at_;   // as a leader that may be behind
-  Duration best_round_trip_{};           // of the answers from that source
-  std::map<std::uint64_t, Vote> votes_;  // by the agent's boot number
+  protocol::ClockFollower follower_;
+  std::optional<std::uint64_t> followed_term_;  // if the last answer was its leader's
+  Micros most_offset_us_ = -kNever;             // the true one is no greater, once it is sure
+  std::optional<HostTime> settles_at_;          // as a leader that may be behind
+  Duration best_round_trip_{};                  // of the answers from that source
+  std::map<std::uint64_t, Vote> votes_;         // by the agent's boot number
   std::size_t confirmed_ = 0;
   std::optional<HostTime> closes_at_;  // once an agent has called
   HostTime last_voter_at_;
