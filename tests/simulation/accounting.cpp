@@ -174,9 +174,13 @@ class Accounting {
   }
 
   // A graph's cameras hear one by one of the repair that ends its outage, and one that is out of touch hears nothing.
+  // One that the graph is without keeps its old phase until the verdict.
   [[nodiscard]] bool may_be_out_of_phase(const Frame& sent) const {
-    const auto is_out = [](const Chain& chain) { return chain.state != State::running; };
-    const Micros from = breakdowns_.last_in_touch(*plant_.find_node(sent.node), sent.at);
+    const NodeIndex camera = *plant_.find_node(sent.node);
+    const auto is_out = [&](const Chain& chain) {
+      return chain.state != State::running || std::ranges::count(chain.without, camera) > 0;
+    };
+    const Micros from = breakdowns_.last_in_touch(camera, sent.at);
     return from < sent.at || had_status(sent.at - kLongestWait, sent.at, is_out);
   }
 
