@@ -133,7 +133,7 @@ I traced 29 seeds of attached chains, nearly all at 13f5722. They came from the 
 | 9003832 | Two grants of a chain had one process, for different stages. See below. | Calls add up as lanes do. |
 | 9013713 | A fallback that drained kept a notice from its successor further upstream. | Mended with the same fault from real processes. |
 
-Each mend of mine has a unit test, and all nine failed with the mends taken out. Seeds from 3,000,001 are `--with attached`, and 30 is `--with attached protection several_stages`, a few commits later.
+Each mend in the table has a unit test, and all nine failed with the mends taken out. Seeds below 9,000,000 and 32001062 are of campaigns that aimed at attached chains, most of them on later commits.
 Two of these causes repeat old mistakes of mine: generations do not order specs, and a guess about the instant must not depend on a spec that may never run.
 
 ### One process for two stages
@@ -150,6 +150,19 @@ The planner had been taught to count a chain's own calls, but grants that come b
 My first version let the old grant's job stand for the new one's whatever its program. An upgrade then fitted on a node that did not have the new program, the
 ledger turned it away, and the put was planned again for ever, in 3 of about 450 runs. The one run of 250 that had shown it before I landed, I had put down to another's fault.
 
+### A step within the margin
+
+With those mended, the commonest cause was a monotonic clock that stepped by 7 to 14 ms soon after an election (9018486, 10000763). The new leader says that it may be
+20 ms behind, so the follower was never set back. Its agents followed it, and one chain lost 50 frames in a row.
+
+| Option | Verdict |
+|---|---|
+| No margin | That set every agent back after a restart of the controllers, which is why it is there. |
+| Call it a jump if the speaker's time falls against this clock | It needs a threshold, and the clock then loses the lead that it rightly had. |
+| **The margin excuses only the lead that the clock had over this speaker before** | Chosen, for agents and followers alike (`ClockFollower`). A new term or a new table begins anew. |
+
+Both seeds pass with it. Seed 2001530 does not, so my guess that it had this cause was wrong.
+
 ### Where the oracle was wrong
 
 | Seeds | It now allows |
@@ -158,6 +171,7 @@ ledger turned it away, and the put was planned again for ever, in 3 of about 450
 | 2006095, 9020855 | The same for a source that has its turn before the news of that retire has come. |
 | 9010701 | A timed retire counts from its instant, for a source that is out of touch. |
 | 9015623, 9011915 | A sink is owed no word of a camera that does not lead to it. |
+| 8000076 | A camera that the status lists in `without` may be out of phase. Its sinks must still hear of each period. |
 | 3001278 | An old spec's repair may be taken back in its two seconds, though the chain is not displaced, since its new spec has a place. |
 | 9020122 | A displaced chain may be out also if its failed grant is gone before a draining one stops. |
 
@@ -167,7 +181,9 @@ ledger turned it away, and the put was planned again for ever, in 3 of about 450
 |---|---|---|
 | 9019466 | A first trial begins while the sink's agent is out of touch and the path has just died. | The source could send its instant along the path as soon as it hears. That is a new kind of parcel, and still fails if the path died a moment earlier. |
 | 9018150 | A graph's camera is cut off until the instant, and switches a cycle after the other. | Nothing: see [graph-faults](graph-faults.md#several-real-cameras). |
-| 9018486 | A follower's monotonic clock steps by 14 ms, within the margin of a new leader, so it never comes back. | Compare each answer with the same leader's last. The agents would need that too. Real monotonic clocks do not step. |
-| 2001530 | An agent's clock steps by 56 ms, and one frame in five stays late. | Probably the same. Not shown. |
-| 3001001 | An agent's clock steps by 12 minutes while a program has a turn, so its hang seems old, and the chain is revoked at once. | |
+| 7000379 | The same, for a second, as a line becomes a graph that can spare that camera. The ledger dates the switch by the last camera, so a sink counts 52 of the old spec's cycles as lost. | Date it by the old spec's cameras alone. Not tried. |
+| 32001062 | A first trial cannot end, since its source is out of touch. Its grants then fail and go, and the sink expects nothing more. | A duty for such a trial. |
+| 6000086 | A false switch starts one fallback, and a real failure another of the same chain, in the same reserve. Three frames are lost. | [The same as between chains](link-notices.md#on-separate-machines). |
+| 2001530 | An agent's clock steps by 56 ms, and one frame in five stays late. | Not traced. |
+| 3001001 | An agent's clock steps by 12 minutes while a program has a turn, so its hang seems old, and the chain is revoked at once. | Real monotonic clocks do not step. |
 | 2004795 | A line loses three frames at a time, with no news, beside a bad link. | Not traced. |
