@@ -470,6 +470,19 @@ TEST_F(FullLane, APutThatATimedChangeWouldSupersedeBeginsIfTheOldSpecFails) {
   EXPECT_EQ(ledger.find("c")->state, State::running);
 }
 
+TEST_F(FullLane, AnEditThatWasPlannedBeforeATimedChangeKeepsItsGrants) {
+  spec.stages[0].program = "v2";
+  put_at(spec, (rig.plant_time() / kSecond + 2) * kSecond);
+  ++spec.priority;
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
+  const ledger::Decide early = lab::plan_put(ledger, planner, std::make_shared<const Spec>(spec));
+  run(3 * kSecond);
+  EXPECT_TRUE(ledger.apply({early}).again);
+  ASSERT_TRUE(put(spec));
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+  EXPECT_EQ(ledger.find("c")->grants.size(), 1);
+}
+
 TEST_F(Changes, ATimedSpecWithNothingToGoBackToRunsOnlyOnceItGivesAResult) {
   for (const char* program : {"broken", "v1"}) {
     Spec spec = spec_of(program);

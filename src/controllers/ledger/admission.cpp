@@ -99,6 +99,7 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector
     if (decide.plant_version != tables_.plant_version) return again;
     const ChainPtr chain = find(put->spec->id);
     if (chain && is_on_trial(*chain) && !decide.at) return Outcome{.again = true, .waits = true};
+    if (put->saw_timed && chain && !chain->timed) return again;
     if (put->keeps.empty() ? put->grants.empty() : decide.at || !can_keep(chain, *put)) return again;
     if (decide.basis && chain && has_unseen_grant(*chain, decide.seen_below)) return again;
     if (!std::ranges::all_of(put->grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); })) {

@@ -30,8 +30,10 @@ struct Put {
   // Grants that the client sent along, such as those of an export. Nobody has proven them.
   Unstored<std::vector<GrantPtr>> suggested;
   std::optional<SpecPtr> if_spec;  // the spec that the chain must have, whatever has become of its grants
+  // It was planned before the chain's timed change. After that it may be only an edit, which keeps the grants.
+  bool saw_timed = false;
 
-  TAGS(spec = 1, if_match = 2, interrupt = 3, grants = 4, refusal = 5, keeps = 6, if_spec = 7);
+  TAGS(spec = 1, if_match = 2, interrupt = 3, grants = 4, refusal = 5, keeps = 6, if_spec = 7, saw_timed = 8);
 };
 
 struct Retire {
