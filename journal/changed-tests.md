@@ -169,3 +169,16 @@ edit's instant on. That is the fault of [seed 1727](long-campaigns.md#an-edit-ch
 | A trial that a timed retire ends may count until that retire's frame; a timed instant is aligned only to a spec that has turns | The oracle had the instant wrong, by at most a period. | Both bounds move together |
 | A killed sink may lack the cycles of a trial that was undecided | Counts are measured at the sink, and these were in its memory alone. | The cycles by which that chain's duties were backdated. The kill may be at any time of the run |
 | A follower's clock counts as keeping plant time for 1 s after the leader has restarted | That leader takes its time from a follower. | It ends that run's checks of frames and counts, as a leader's step does |
+
+## With the seeds of attached chains
+
+[every-frame](every-frame.md#where-the-oracle-was-wrong) has their seeds. All of these are looser than before, and none has had a second reader.
+
+| The simulation now allows | Why | Limit |
+|---|---|---|
+| A sink hears nothing of a camera that does not lead to it | No result of that frame is for this sink. Promise 8 says "each sink", so this is a reading of it. | That camera and sink, by one of the chain's specs at the time. |
+| A timed spec gives results after a retire, if any of its cameras is out of touch, or the retire is new | It widens a real departure: a source has its turn a period ahead, and switches by itself. | Frames from the instant on. 0.5 s for sources that are in touch. |
+| A source that is out of touch goes on past a timed retire, and no sink hears | As after any other retire. | Frames from the instant on, until it is in touch. |
+| A camera in `without` is out of phase | It widens a real departure. | The sink must hear of that period by another camera's name. |
+| An old spec loses cycles when its repair is taken back | Promise 6. | A repair within its own 2 s, and only until a grant delivers. |
+| A displaced chain loses cycles though no broken part touches a grant that it still has | Promise 6. The displacement itself must have a reason. | Only while no grant delivers. |
