@@ -97,7 +97,7 @@ TEST_F(Succession, APeriodWhoseFrameAHandoverWithholdsIsNotDue) {
 TEST_F(Succession, ASecondCopyDoesNotTakeOverWhileItsTwinsFallbackLoads) {
   Put put = from_the_other_camera(kEdgeB, 3);
   Spec spec = *put.spec;
-  spec.protection = Protection::edge;
+  spec.protection = Protection::full;
   Grant fallback = *from_the_other_camera(kEdgeA, 3).grants[0];
   for (Hop& hop : std::span(fallback.hops).subspan(1)) hop.runs.front().first += 6;
   fallback.covers = {node_part(kEdgeB), link_part(link_to(kEdgeB))};
