@@ -72,11 +72,7 @@ The rate of 1 in 1,750 is about that of the first campaign, though of other caus
 
 ## What is left
 
-- A chain with a standby moves to a new pair. The first of the pair is reported at once, so the status says protected while earlier frames are only on the
-  other one's node (8,001,872). Only twins and fallbacks wait a deadline.
-- A handover comes within a period of a move to a later phase, and one period gets no frame (8,002,515).
-- A new spec's node dies while its fallback is installing. With only one link reported, the second copy counts as the grant and needs no fallback, so the
-  spec takes over from an old one that was healthy (8,002,919). Seed 8,004,319 lost one cycle, and was not traced.
+- Three causes that were listed here are [mended](#lost-cycles-of-simulated-frames). Seed 8,004,319 lost one cycle, was not traced, and no longer repeats.
 - A cancel is accepted, and all controllers then stand still until past the instant. The source has switched, and the entry applies afterwards. One seed.
 - Not traced: a fallback's frames were refused their slots after a link failed one way; a frame was refused its slots at a handover just after a pause of all
   controllers; a sink lost two cycles at a retire while its source was cut off. One seed each.
@@ -86,7 +82,7 @@ The rate of 1 in 1,750 is about that of the first campaign, though of other caus
 
 ## All features, after the last fix
 
-`simulation --seed 9000001 --runs 8000` met all 1,482 pairs, and 13 runs broke a rule. That is one in 600, where it had been one in 100. None of these is traced.
+`simulation --seed 9000001 --runs 8000` met all 1,482 pairs, and 13 runs broke a rule. That is one in 600, where it had been one in 100. None was traced then.
 An idle machine makes 60 runs a second on 30 threads, so 200,000 take an hour.
 
 | Seed | Controllers | Message |
@@ -104,3 +100,58 @@ An idle machine makes 60 runs a second on 30 threads, so 200,000 take an hour.
 | 9005552 | 3 | a sink of c18 never heard of frame 3155000, sent at 3161864 |
 | 9006898 | 3 | c2 is not whole again, though there is room |
 | 9007058 | 3 | hot1 lost cycles on a healthy path: 1 between 1871985 and 2900000 |
+
+## Lost cycles of simulated frames
+
+Of the seven seeds above that lost cycles, only two were of chains with simulated frames. With CI's seed and three older ones, I had six to trace. Five had one
+shape: **a rule looked at the grants and the spec of now, while frames of a moment ago were still on their way.**
+
+| Seed | Cause | Now |
+|---|---|---|
+| 1727, 9005136, 9016719 | An edit changed sizes, times and the deadline under frames that had left. | [Below](#an-edit-changed-frames-that-had-left). |
+| 8001872, 22001049 | A chain got a new pair, and said protected while its last frames were only on its old grant. | [Below](#when-a-status-may-promise-a-new-way). |
+| 8002515 | A handover came just after a move to a later phase. The end of the old duty went by the new phase, though the withheld frame was one of the old. Each period of plant time had its frame, so only the count was wrong. | The duty ends at the first release that any of its grants withholds. |
+| 8002919 | A dead node's first link was reported, so the second copy ranked first. It has no fallbacks of its own, so the new spec seemed ready and took over from a healthy one. | A second copy waits for its twin's fallbacks. |
+| 9004677 | A trial's path failed, and the old spec was taken back while its source was cut off. | Not mended. No word can reach that source, and the only other verdict is to revoke the chain. The oracle allowed 160 ms "until the sources have heard", and now waits until they have. The status says `running` meanwhile. |
+| 3000413, `--with attached` | A busy agent was given more datagrams than it could read, for 3 s. Its turns were 160 ms apart, and frames that passed it twice lagged. | Not mended, and not excused. |
+
+### An edit changed frames that had left
+
+In 1727 a job was placed as short, an edit made it long, and it then spent slots before its own run, which were another chain's. A held
+frame now keeps the work that it was placed with. But the chain of 9005136 had no stage. Its frame met a deadline that had been shortened while it was on its way.
+A proof covers one spec on all hops, and agents hear of an edit at different times.
+
+| Option | Judgement |
+|---|---|
+| A frame names its spec | Exact, but the datagram cannot change during an upgrade, and a hop that has not heard of that spec still could not serve it. |
+| An edit that changes a size gets new grants and a handover | A spec that the grants still prove is promised to keep them. |
+| Switch at the edit's instant, by the frame's release | Agents hear after that instant, so frames in between are still mixed. |
+| For a second, each hop takes the smaller work and each sink the later deadline | Chosen. Every frame is then no harder than one of the two specs. It fails only if an agent hears over a second late. |
+
+Real frames never change their size in an edit, and their deadline must hold at once, so they are not eased.
+
+### When a status may promise a new way
+
+Standbys and fallbacks that joined a running twin were already reported a deadline late. My first mend did the same for any new grant of a chain that lacked
+protection. The hasty scene then showed twice that a chain with all its protection has the same fault: it moves off a part to which it is exposed, and
+its status drops that part at once. So the rule is now that **every** new grant of a running chain with protection or a standby is reported a deadline late. The
+controller says which those are, and the agent's own search for a twin is gone. Such a move takes one deadline longer, which its nomination already allowed.
+
+The other way was to add the draining grants to `exposed` in the ledger. That needs a rule for which frames each of them still has alone, and changes the replicated rules.
+The ledger's longer gap for draining grants may be needless now. I did not try to take it out.
+
+The delay had a cost that I had not foreseen. An edge node's agent that restarted within it loaded the program anew, since the grant was still `installing`,
+and dropped frames after the old grant had gone. It now takes such a grant over as it does an active one. Probing again before the report would be truer, but
+adds a round trip at the agents' ticks to every such move.
+
+### A scene for it
+
+Runs of all features show one of these faults in some thousands, too few to tell whether a mend is whole. `--haste` changes five chains again and again, 1 to
+100 ms apart, and strikes the ones that are changing. A run takes about 0.2 s. My first form had one chain in each round and found nothing in 1,100 runs.
+
+| Build and form | Runs | Found |
+|---|---|---|
+| After the first mends, without and with graphs | Stopped, after at least 1,088 and 448 | The two seeds of the exposed part |
+| After the general rule, lines | 3,000 | Nothing |
+| The same, `--with graphs` | 600 | The restart above. And a graph's remnant was granted on a silent switch whose links were suspect while it was not (30193, not traced further). |
+| `--with attached` | One seed | A chain got the same grants every 160 ms, for ever. Those that had last protected it included a slow fallback that was just replacing a quick one on a drained node, and it replaced the quick one each time. One that is too slow for `survival_us` now replaces only those that have to go. |

@@ -18,8 +18,7 @@ else()
   set(drills 1000)
   set(scenes 200)
 endif()
-# Attached chains and graphs have rare faults that are still open (journal/open-problems.md). So one test goes without
-# those two and allows nothing, and the other has everything and allows only the open kind that its seeds show.
+# Attached chains and graphs have rare faults that are still open (journal/open-problems.md), so most seeds go without.
 set(sound --without attached graphs)
 add_test(NAME simulation.promises
          COMMAND simulation --runs ${sound_runs} --threads 8 ${sound} --reach "races lost in the log" "snapshots installed"
@@ -34,8 +33,7 @@ if(NOT SANITIZE)
 endif()
 add_test(NAME simulation.all_features
          COMMAND simulation --runs ${runs} --threads 8 ${all_pairs}
-                 --reach "frames of attached sources accounted for" "batches of attached frames"
-                 --known "cycles on a healthy path")
+                 --reach "frames of attached sources accounted for" "batches of attached frames")
 set_tests_properties(simulation.promises simulation.all_features PROPERTIES PROCESSORS 8 TIMEOUT 1800)
 add_test(NAME simulation.two_seconds
          COMMAND simulation --drills --runs ${drills} --threads 4
@@ -69,6 +67,10 @@ add_test(NAME simulation.readmissions
                  "revoked chains that had no use for a lower priority's room")
 add_test(NAME simulation.attrition
          COMMAND simulation --attrition --runs ${scenes} --reach "timed changes that outlived a revocation")
+add_test(NAME simulation.haste
+         COMMAND simulation --haste --runs ${scenes} --threads 4 --reach "gaps held against gap_us"
+                 "edits that kept their grants" "moves that healed a chain" "timed changes made")
+set_tests_properties(simulation.haste PROPERTIES PROCESSORS 4)
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1 ${sound})
 add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice ${sound})
 

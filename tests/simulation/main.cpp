@@ -55,7 +55,6 @@ struct Plan {
   std::string expect;
   std::string keep_logs;
   std::vector<std::string> reach;
-  std::vector<std::string> known;
 };
 
 thread_local sigjmp_buf after_a_crash;
@@ -137,12 +136,11 @@ class Campaign {
         for (std::size_t b = 0; b < kFeatures; ++b) met_[a][b] += meetings[a] >> b & 1;
       }
       if (violation.empty()) continue;
-      const auto names = [&](const std::string& text) { return violation.find(text) != std::string::npos; };
-      std::ranges::any_of(plan_.known, names) ? ++counts_["violations of a known kind"] : ++violations_;
+      ++violations_;
       fmt::print("--seed {} --controllers {} {}: {}\n", seed, members,
                  kFlags[static_cast<std::size_t>(plan_.kind)].name, violation);
       std::fflush(stdout);
-      if (!plan_.expect.empty() && names(plan_.expect)) caught_ = true;
+      if (!plan_.expect.empty() && violation.find(plan_.expect) != std::string::npos) caught_ = true;
     }
   }
 
@@ -201,7 +199,6 @@ int main(int count, char** arguments) {
   app.add_option("--keep-logs", plan.keep_logs, "A folder for the logs, as tests/replica/logs has them")
       ->check(CLI::ExistingDirectory);
   app.add_option("--reach", plan.reach, "Counts that must not be zero");
-  app.add_option("--known", plan.known, "Violations with such a text are listed, and fail nothing");
   app.add_option("--expect", plan.expect, "Succeed only on a violation with this text, for a planted bug");
   hollowmere::simulation::add_features(app, "--with", plan.choice.with, "Features that every mix has");
   hollowmere::simulation::add_features(app, "--without", plan.choice.without, "Features that no mix has");
