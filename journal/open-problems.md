@@ -20,7 +20,7 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 
 | Problem | Where |
 |---|---|
-| A line can lose one cycle too many when a failure or a second change comes within a period or two of a move. A new pair with a standby says protected a deadline too soon. | [long-campaigns](long-campaigns.md#what-is-left) |
+| An agent that gets more datagrams than it can read makes healthy chains lag, and nothing moves them. Seen once in the simulation. | [long-campaigns](long-campaigns.md#lost-cycles-of-simulated-frames) |
 | A sink cannot know of a first trial's frames while it is out of touch and its path is dead. A monotonic clock that steps by less than a new leader's margin stays ahead, and real frames miss. | [every-frame](every-frame.md#still-open) |
 | A graph's camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames. After a first trial it can start a cycle later than the count. | [graph-faults](graph-faults.md#what-is-open) |
 | Not traced, one seed each: a frame that a sink never heard of, and single lost cycles. | The three pages above |
@@ -43,6 +43,7 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 | 8 | A former camera that hears late goes on beside the new one, and the sink hears of one frame for both. | [every-frame](every-frame.md#what-cannot-be-had) |
 | 8 | A graph's camera can be out of phase after an outage, or while it is out of touch. Its frames then get no word of their own. | [graph-faults](graph-faults.md#several-real-cameras) |
 | 5, 8 | A source that loses touch as a timed change is cancelled, or ended by a retire, switches all the same. So does one whose cancel the controllers apply only after the instant. The chain may lose cycles until it hears. | [every-frame](every-frame.md#what-cannot-be-had), [long-campaigns](long-campaigns.md#what-is-left) |
+| 6 | A failed trial is taken back even if the old source is out of touch. The chain then says `running`, and has no frame until that source hears. | [long-campaigns](long-campaigns.md#lost-cycles-of-simulated-frames) |
 | 5 | A timed change is made even if it is not ready. With all agents cut off from the controllers, that cost a healthy path 21 cycles or more. | [outside-check-4](outside-check-4.md#where-the-product-and-the-promises-words-differ) |
 | 5 | A follower passes a step of its monotonic clock on to its agents, and real frames miss for up to 0.7 s. | [every-frame](every-frame.md#the-last-campaign) |
 | A move loses no cycle | After a move to a shorter deadline the first results can be late, since they stay in order. | [one-instance](one-instance.md#what-cannot-be-had) |
@@ -85,4 +86,4 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 - Making room, large changeovers and sick controllers [were measured](overload.md#measured) on one machine only.
 - The outside checker cannot keep up with the site, and does not measure its relay's stalls ([outside-check-4](outside-check-4.md#not-tested)).
 - The real faults have not run with the C header or large frames. Healing has not run on separate machines (the same page).
-- CI's campaign of all features lets lost cycles on a healthy path pass, by `--known`, since its seed 1727 loses one frame of a line that is edited three times in 8 ms. A step of the leader's clock ends a run's checks of frames and counts ([changed-tests](changed-tests.md#they-follow-from-the-promises)).
+- A step of the leader's clock ends a run's checks of frames and counts ([changed-tests](changed-tests.md#they-follow-from-the-promises)).
