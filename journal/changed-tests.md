@@ -142,8 +142,8 @@ Each is in [open-problems](open-problems.md#departures-that-the-checks-allow).
 
 The other rows are stricter than before.
 
-Three blind spots excuse no known fault, but could hide one. A step of the clock of a controller that may keep plant time ends the checks of frames and counts for every chain. A trial that is
-cut short has no lower bound on its count. And CI's campaign of all features lets four kinds of violation pass in any number, by `--known`.
+Two blind spots excuse no known fault, but could hide one. A step of the clock of a controller that may keep plant time ends the checks of frames and counts for every chain. A trial that is
+cut short has no lower bound on its count.
 
 ## A move whose new path dies
 
@@ -182,3 +182,9 @@ edit's instant on. That is the fault of [seed 1727](long-campaigns.md#an-edit-ch
 | A camera in `without` is out of phase | It widens a real departure. | The sink must hear of that period by another camera's name. |
 | An old spec loses cycles when its repair is taken back | Promise 6. | A repair within its own 2 s, and only until a grant delivers. |
 | A displaced chain loses cycles though no broken part touches a grant that it still has | Promise 6. The displacement itself must have a reason. | Only while no grant delivers. |
+
+## A trial that is taken back while its old source is out of touch
+
+The simulation allowed missed cycles for 160 ms after a change was taken back, "until the old spec's sources have heard". After a trial, it now allows them until those
+sources really are in touch again. That is one chain, whose trial had failed, so its path was not healthy. It does excuse a departure: the status says `running` too soon.
+`OneIsReportedReadyOnlyWhenNoFrameIsLeftThatItCouldNotCarry` now sets the flag that a controller sets, and keeps its limits. Neither had a second reader.
