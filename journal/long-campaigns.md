@@ -113,7 +113,7 @@ shape: **a rule looked at the grants and the spec of now, while frames of a mome
 | 8002515 | A handover came just after a move to a later phase. The end of the old duty went by the new phase, though the withheld frame was one of the old. Each period of plant time had its frame, so only the count was wrong. | The duty ends at the first release that any of its grants withholds. |
 | 8002919 | A dead node's first link was reported, so the second copy ranked first. It has no fallbacks of its own, so the new spec seemed ready and took over from a healthy one. | A second copy waits for its twin's fallbacks. |
 | 9004677 | A trial's path failed, and the old spec was taken back while its source was cut off. | Not mended. No word can reach that source, and the only other verdict is to revoke the chain. The oracle allowed 160 ms "until the sources have heard", and now waits until they have. The status says `running` meanwhile. |
-| 3000413, `--with attached` | A busy agent was given more datagrams than it could read, for 3 s. Its turns were 160 ms apart, and frames that passed it twice lagged. | Not mended, and not excused. |
+| 11007111; 3000413 `--with attached` | A busy agent was given more datagrams than it could read. Its turns grew to 70 and 160 ms apart, and frames that passed it several times lagged by over 250 ms. | Not mended, and not excused. |
 
 ### An edit changed frames that had left
 
@@ -155,3 +155,5 @@ Runs of all features show one of these faults in some thousands, too few to tell
 | After the general rule, lines | 3,000 | Nothing |
 | The same, `--with graphs` | 600 | The restart above. And a graph's remnant was granted on a silent switch whose links were suspect while it was not (30193, not traced further). |
 | `--with attached` | One seed | A chain got the same grants every 160 ms, for ever. Those that had last protected it included a slow fallback that was just replacing a quick one on a drained node, and it replaced the quick one each time. One that is too slow for `survival_us` now replaces only those that have to go. |
+
+After these mends, CI's campaign of all features met all 1,482 pairs in 1,332 runs with no violation, so `--known` is gone. No long campaign was run on that build.
