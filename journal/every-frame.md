@@ -177,6 +177,9 @@ Both seeds pass with it. Seed 2001530 does not, so my guess that it had this cau
 
 ### Still open
 
+After the last mend, `simulation --with attached --seed 8100001 --runs 700` broke no rule, in 1.2 million frames. That is too few runs to show a rate, and far from 200,000.
+These seeds remain.
+
 | Seed | Cause | What would mend it |
 |---|---|---|
 | 9019466 | A first trial begins while the sink's agent is out of touch and the path has just died. | The source could send its instant along the path as soon as it hears. That is a new kind of parcel, and still fails if the path died a moment earlier. |
