@@ -29,7 +29,7 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | A camera that hears of a new spec over a second late starves its graph's join meanwhile. | [graph-faults](graph-faults.md#what-is-open) |
 | After all controllers restart with TLS on 2 cores, 524 agents take 1.3 to 2.0 s of the two seconds. More agents, or cores that are shared, pass them. | [roll-call](roll-call.md#handshakes-by-rank) |
 | A false switch that no earlier stall has announced can take the reserve from a real failure's first frames, past their `gap_us`. | [link-notices](link-notices.md#on-separate-machines) |
-| A machine that stalls for 34 ms, or up to 74 ms after false alarms, displaces healthy chains: once in three minutes on 34 machines. So does a link that holds datagrams up for as long. | [roll-call](roll-call.md#false-alarms-around-the-controllers-return), [outside-check-4](outside-check-4.md#false-alarms-that-no-stall-explains) |
+| A machine that stalls for 34 ms, or up to 74 ms after false alarms, displaces healthy chains: once in three minutes on 34 machines. So does a link that holds datagrams up for as long. On one overloaded machine, 1 of 50 pauses of the controllers did too, by reports that were 0.9 s old. | [roll-call](roll-call.md#false-alarms-around-the-controllers-return), [outside-check-4](outside-check-4.md#false-alarms-that-no-stall-explains) |
 | An agent passes no frame while it installs one message. With 20,000 grants that takes up to 460 ms on a busy machine, and costs cycles. | [keep-alives-first](keep-alives-first.md#one-verdict-on-20000-chains) |
 | Seen once: a graph on a fallback did not list one of its links as exposed. | [outside-check-4](outside-check-4.md#what-broke) |
 

@@ -170,9 +170,11 @@ I weighed two more, and built neither. Raising the wait at once to the longest f
 | The same, with no fault of the controllers | 16 | 1, with 10 chains | 0; 0; 0 | |
 | One machine of 32 cores at a load of 107 to 171, a tenth of the frames, the wait of 84 ms | 50 | 3 | 0; 0; 0 | Up to 5.0; 4.2 to 5.8 |
 | The same at 109 to 152, the final rules | 50 | 2 | 0; 0; 0 | 0.9 to 3.5; 4.8 to 6.4 |
+| Again at 111 to 187, with the script mended | 50 | 1, with 7 chains | 0; 0; 0 | 1.1 to 4.2; 4.5 to over 7 |
 
 Catching up took 0.4 to 0.6 s of each restart on the separate machines, so the slower ones only just kept the two seconds. On the one machine the controllers' cores were shared with compilers, and its times say little.
-Both alarms of the last row followed one pause, during which two controllers went on logging. The script's signals had waited for its own reader, so that pause was too short to count as one. The reader now has its own process.
+Both alarms of the fifth row followed one pause, during which two controllers went on logging. The script's signals had waited for its own reader, so that pause was too short to count as one. The reader now has its own process.
+The last row's alarm came at a load of 187. The leader had read nothing from two witnesses for over 830 ms, and a report that is 900 ms old passes even then, in case its witness has lost the controllers.
 
 **The rounds are 10 s apart, so the new rule covers nearly all that the script watches.** The row without a fault shows what is left: a stall that is longer than any before it still displaces healthy chains.
 
