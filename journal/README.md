@@ -139,4 +139,5 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [outside-check-3](outside-check-3.md): the same for graphs, batches and sick programs together.
 - [one-checker](one-checker.md): one record and one set of rules for all outside checks, and what a stall may excuse.
 - [outside-check-4](outside-check-4.md): everything together, through an upgrade and on separate machines.
+- [repeated-real-faults](repeated-real-faults.md): one real test run hundreds of times, and the dozen rare faults that it showed.
 - [changed-tests](changed-tests.md): a second reading of the tests that were changed for 0.3.0.

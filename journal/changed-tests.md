@@ -148,7 +148,7 @@ cut short has no lower bound on its count.
 ## A move whose new path dies
 
 `test_the_new_path_dies_while_both_grants_run` waited for a revocation. Such a move is now taken back unless it has run, and the test cuts the quorum at just that
-moment, so it waits for either end. It keeps its bound on the cycles. I first also demanded that no cycle be lost, and under ASan three were. That is not traced. The
+moment, so it waits for either end. It keeps its bound on the cycles. I first also demanded that no cycle be lost, and under ASan three were. That is [traced now](repeated-real-faults.md#a-move-whose-new-path-dies). The
 chain's new path had failed, so no promise forbids it, and I took the demand out again.
 
 `NoWayForAStandby` now demands a standby where it had accepted fallbacks alone. Neither had a second reader.
@@ -188,3 +188,18 @@ edit's instant on. That is the fault of [seed 1727](long-campaigns.md#an-edit-ch
 The simulation allowed missed cycles for 160 ms after a change was taken back, "until the old spec's sources have heard". After a trial, it now allows them until those
 sources really are in touch again. That is one chain, whose trial had failed, so its path was not healthy. It does excuse a departure: the status says `running` too soon.
 `OneIsReportedReadyOnlyWhenNoFrameIsLeftThatItCouldNotCarry` now sets the flag that a controller sets, and keeps its limits. Neither had a second reader.
+
+## With the repeated real faults
+
+[repeated-real-faults](repeated-real-faults.md) has the runs. Only the last row has had other readers, two of them.
+
+| Change to the outside checker | Why | Limit |
+|---|---|---|
+| A retire is dated by the leader's stamp. **Stricter too:** frames released before it must be good. | A chain is in force until it is retired, and a sink can hear of that before any stream. | Frames released from 20 ms before the stamp. |
+| A revoked chain that gets its timed put's grant again is no thief. | It held that room before the failure was reported. | The same hops. |
+| A displaced chain that is revoked may lose a draining grant that no fault hit. | One entry revokes a chain and frees its budget. | It has no other grant. The displacement must still have a cause. |
+| A status is not held against a draining grant, nor against an installing one while a torn graph runs on. | Neither is what carries the chain. | Only the list of exposed parts. |
+| A spec whose stages fail on every frame may be `running` with no good result. | `running` means installed and releasing, and the sink hears `failed` for each frame. | It had a trial, and a fault touched the chain within 2.7 s of the put. |
+| **A departure:** the first frames of a new phase may be told under the old phase's names. | The source takes a phase by itself. If a fault takes those frames, no sink can know. | The sink hears a cause in each of those periods. It ends with the first good result, or after 1.5 s. |
+| **A departure:** an unready timed change may also cost cycles when no majority worked. | As for an agent that is cut off. The manual says so. | That change's chain, and `ready` was false. |
+| A stall of 34 ms explains a false alarm, and not only one of 44. | The silence begins with the last keep-alive, up to 10 ms before the stall. | A stall on the chain's own path. |

@@ -28,6 +28,8 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. | [graph-faults](graph-faults.md#what-is-open) |
 | A camera that hears of a new spec over a second late starves its graph's join meanwhile. | [graph-faults](graph-faults.md#what-is-open) |
 | After all controllers restart with TLS on 2 cores, 524 agents take 1.3 to 2.0 s of the two seconds. More agents, or cores that are shared, pass them. | [roll-call](roll-call.md#handshakes-by-rank) |
+| A retire frees a grant that has frames on it but has not been reported as started, which can cost the last frame. | [repeated-real-faults](repeated-real-faults.md#what-is-open) |
+| A move whose report is committed seconds late switches to a path that has died since, and loses up to three cycles before it is taken back. | [repeated-real-faults](repeated-real-faults.md#a-move-whose-new-path-dies) |
 | A false switch that no earlier stall has announced can take the reserve from a real failure's first frames, past their `gap_us`. | [link-notices](link-notices.md#on-separate-machines) |
 | A machine that stalls for 34 ms, or up to 74 ms after false alarms, displaces healthy chains: once in three minutes on 34 machines. So does a link that holds datagrams up for as long. On one overloaded machine, 1 of 50 pauses of the controllers did too, by reports that were 0.9 s old. | [roll-call](roll-call.md#false-alarms-around-the-controllers-return), [outside-check-4](outside-check-4.md#false-alarms-that-no-stall-explains) |
 | An agent passes no frame while it installs one message. With 20,000 grants that takes up to 460 ms on a busy machine, and costs cycles. | [keep-alives-first](keep-alives-first.md#one-verdict-on-20000-chains) |
@@ -40,11 +42,12 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 | Promise | Departure | Where |
 |---|---|---|
 | 6 | Healing moves chains that the failure did not touch: 51 in two minutes on a full ring. None lost a cycle. | [outside-check-4](outside-check-4.md#where-the-product-and-the-promises-words-differ) |
+| 8 | If a fault takes the first frames of a new phase, the sink hears of their periods under the old phase's names. | [changed-tests](changed-tests.md#with-the-repeated-real-faults) |
 | 8 | A former camera that hears late goes on beside the new one, and the sink hears of one frame for both. | [every-frame](every-frame.md#what-cannot-be-had) |
 | 8 | A graph's camera can be out of phase after an outage, or while it is out of touch. Its frames then get no word of their own. | [graph-faults](graph-faults.md#several-real-cameras) |
 | 5, 8 | A source that loses touch as a timed change is cancelled, or ended by a retire, switches all the same. So does one whose cancel the controllers apply only after the instant. The chain may lose cycles until it hears. | [every-frame](every-frame.md#what-cannot-be-had), [long-campaigns](long-campaigns.md#what-is-left) |
 | 6 | A failed trial is taken back even if the old source is out of touch. The chain then says `running`, and has no frame until that source hears. | [long-campaigns](long-campaigns.md#lost-cycles-of-simulated-frames) |
-| 5 | A timed change is made even if it is not ready. With all agents cut off from the controllers, that cost a healthy path 21 cycles or more. | [outside-check-4](outside-check-4.md#where-the-product-and-the-promises-words-differ) |
+| 5 | A timed change is made even if it is not ready. With all agents cut off from the controllers, or no majority, that cost a healthy path 21 cycles or more. | [outside-check-4](outside-check-4.md#where-the-product-and-the-promises-words-differ) |
 | 5 | A follower passes a step of its monotonic clock on to its agents, and real frames miss for up to 0.7 s. | [every-frame](every-frame.md#the-last-campaign) |
 | A move loses no cycle | After a move to a shorter deadline the first results can be late, since they stay in order. | [one-instance](one-instance.md#what-cannot-be-had) |
 | 7 | Busy agents detect a failure later, so a gap can pass `gap_us` and `survival_us`. The simulation allows 100 ms. | [changed-tests](changed-tests.md#with-the-long-campaigns) |

@@ -2,7 +2,7 @@
 
 Everything was run together, from the manual alone, with [the merged checker](one-checker.md): protection, loading, timed changes, making room, batches, graphs,
 real programs and, at the end, healing. Unlike [the third check's](outside-check-3.md) harness, this one is `tests/faults/real_faults.py`, and CI runs it.
-[open-problems](open-problems.md) has what is still open.
+[open-problems](open-problems.md) has what is still open. [repeated-real-faults](repeated-real-faults.md) went on from here.
 
 ## What was run
 
