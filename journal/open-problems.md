@@ -21,7 +21,7 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | Problem | Where |
 |---|---|
 | An agent that gets more datagrams than it can read makes healthy chains lag, and nothing moves them. Seen once in the simulation. | [long-campaigns](long-campaigns.md#lost-cycles-of-simulated-frames) |
-| A sink cannot know of a first trial's frames while it is out of touch and its path is dead. A monotonic clock that steps by less than a new leader's margin stays ahead, and real frames miss. | [every-frame](every-frame.md#still-open) |
+| A sink cannot know of a first trial's frames while it is out of touch and its path is dead. Nor does it hear of them once that trial's grants have failed, while the source is out of touch. An agent's clock that stepped by 56 ms left one frame in five late. | [every-frame](every-frame.md#still-open) |
 | A graph's camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames. After a first trial it can start a cycle later than the count. | [graph-faults](graph-faults.md#what-is-open) |
 | Not traced, one seed each: a frame that a sink never heard of, and single lost cycles. | The three pages above |
 | A chain's own grants can keep it from being protected again. | [coming-to-rest](coming-to-rest.md#what-is-left) |
@@ -44,7 +44,7 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 | 6 | Healing moves chains that the failure did not touch: 51 in two minutes on a full ring. None lost a cycle. | [outside-check-4](outside-check-4.md#where-the-product-and-the-promises-words-differ) |
 | 8 | If a fault takes the first frames of a new phase, the sink hears of their periods under the old phase's names. | [changed-tests](changed-tests.md#with-the-repeated-real-faults) |
 | 8 | A former camera that hears late goes on beside the new one, and the sink hears of one frame for both. | [every-frame](every-frame.md#what-cannot-be-had) |
-| 8 | A graph's camera can be out of phase after an outage, or while it is out of touch. Its frames then get no word of their own. | [graph-faults](graph-faults.md#several-real-cameras) |
+| 8 | A graph's camera can be out of phase after an outage, while it is in `without`, or while it is out of touch. Its frames then get no word of their own. | [graph-faults](graph-faults.md#several-real-cameras) |
 | 5, 8 | A source that loses touch as a timed change is cancelled, or ended by a retire, switches all the same. So does one whose cancel the controllers apply only after the instant. The chain may lose cycles until it hears. | [every-frame](every-frame.md#what-cannot-be-had), [long-campaigns](long-campaigns.md#what-is-left) |
 | 6 | A failed trial is taken back even if the old source is out of touch. The chain then says `running`, and has no frame until that source hears. | [long-campaigns](long-campaigns.md#lost-cycles-of-simulated-frames) |
 | 5 | A timed change is made even if it is not ready. With all agents cut off from the controllers, or no majority, that cost a healthy path 21 cycles or more. | [outside-check-4](outside-check-4.md#where-the-product-and-the-promises-words-differ) |
