@@ -195,7 +195,7 @@ sources really are in touch again. That is one chain, whose trial had failed, so
 
 | Change to the outside checker | Why | Limit |
 |---|---|---|
-| A retire is dated by the leader's stamp. **Stricter too:** frames released before it must be good. | A chain is in force until it is retired, and a sink can hear of that before any stream. | Frames released from 20 ms before the stamp. |
+| A retire is dated by the leader's stamp. **Stricter too:** frames released before it must be good. | A chain is in force until it is retired, and a sink can hear of that before any stream. | Frames released from 20 ms before the stamp. The new demand is not made during a move, where it [does not hold](repeated-real-faults.md#what-is-open). |
 | A revoked chain that gets its timed put's grant again is no thief. | It held that room before the failure was reported. | The same hops. |
 | A displaced chain that is revoked may lose a draining grant that no fault hit. | One entry revokes a chain and frees its budget. | It has no other grant. The displacement must still have a cause. |
 | A status is not held against a draining grant, nor against an installing one while a torn graph runs on. | Neither is what carries the chain. | Only the list of exposed parts. |

@@ -165,7 +165,10 @@ def _story_of(history, entry, start):
     retire = next((status for status in story if status["state"] == "retired"), None)
     released_at = entry["at"] - entry.get("age_us", 0) / 1e6
     if retire and released_at + WAKING_US / 1e6 < (history.stamped_at(retire) or -inf):
-        return story[:story.index(retire)]
+        before = story[:story.index(retire)]
+        # A retire frees a grant that has not been reported as started, though a frame may be on it.
+        if not any(grant.get("phase") == "installing" for status in before[-1:] for grant in status["grants"]):
+            return before
     return story
 
 
