@@ -12,9 +12,12 @@ class HealingTest(harness.TestCase):
     def test_a_full_plant_gets_its_grants_back_and_the_history_says_why(self):
         cluster = self.start(plant(edges=3, lanes=1))
         before = {spec["id"]: cluster.put(spec, wait="running") for spec in (protected("a", 1), protected("b", 9))}
-        agent = cluster.agent(edge_nodes(before["a"])[0])
+        home = edge_nodes(before["a"])[0]
+        agent = cluster.agent(home)
         cluster.kill(agent)
         wait_for(lambda: cluster.status("b").get("protection_missing"), "the spare to be taken")
+        wait_for(lambda: all(hop.get("node") != home for grant in cluster.status("a")["grants"]
+                             for hop in grant["hops"]), "the first grant to be given up")
         cluster.restart(agent)
 
         def places(status):
