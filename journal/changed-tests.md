@@ -195,9 +195,8 @@ A second reader finds that the repeated stall and the instants follow from the p
 | An old spec loses cycles when its repair is taken back | Promise 6. | A repair within its own 2 s, and only until a grant delivers. |
 | A displaced chain loses cycles though no broken part touches a grant that it still has | Promise 6. The displacement itself must have a reason. | Only while no grant delivers. |
 
-A second reader finds that the second and fourth rows excuse real departures from promise 8. The second now covers sources that are in touch. It also passes any earlier timed spec of the chain, even a cancelled one,
-and after a revocation too. It should pass only the spec that the retire ended, for turns within a period of that retire. The other four rows follow from the promises. The third should
-ask that the timed retire was not cancelled.
+A second reader finds that the second and fourth rows excuse real departures from promise 8. The other four follow from the promises. On that reader's word two were narrowed. The second had passed any earlier timed spec,
+also after a revocation, and now passes only the one that the retire ended. It keeps its 0.5 s, where the reader would allow one period. The third now asks that the timed retire still stood.
 
 ## A trial that is taken back while its old source is out of touch
 

@@ -88,10 +88,13 @@ class Accounting {
                (may_be_out_of_phase(sent) && has_heard_of_its_period(log, heard[sink.node], sent)) ||
                breakdowns_.was_broken(sink.node, sent.at - kLongestWait, until);
       };
+      const auto is_due_to_retire = [&](const Chain& chain) {
+        return chain.timed && !chain.next().spec && chain.next().at.plant_us <= sent.instance_us;
+      };
       // For a source that cannot know it, a chain that has let go of its programs is as good as over.
       const auto has_let_go = [&](const Chain& chain) {
         if (from + kLongestWait >= sent.at) return false;
-        if (chain.timed && !chain.next().spec && chain.next().at.plant_us <= sent.instance_us) return true;
+        if (is_due_to_retire(chain) && had_status(sent.at, sent.at, is_due_to_retire)) return true;
         return !chain.spec->attached && chain.duty && chain.duty->generation == chain.generation &&
                (chain.due_us != 0 ? chain.due_us : chain.duty->from_us) <= sent.instance_us;
       };
@@ -138,9 +141,13 @@ class Accounting {
   // A source that is out of touch makes a timed change, though the ledger may have dropped that meanwhile.
   // So does one that has its turn before the news of a retire has come.
   [[nodiscard]] bool is_of_unheard_withdrawal(const Frame& result) const {
-    const auto is_timed = [](const Chain& chain) { return chain.timed.has_value(); };
-    const bool is_just_retired =
-        was_over(result.at, result.at) && had_status(result.at - kLongestWait, result.at, is_timed);
+    const auto is_just_retired = [&](const Chain& chain) {
+      const auto ends_it = [&](const Record::Status& before, const Record::Status& after) {
+        return before.chain.get() == &chain && after.chain->state == State::retired && after.at <= result.at &&
+               result.at <= after.at + kLongestWait;
+      };
+      return std::ranges::adjacent_find(history_, ends_it) != history_.end();
+    };
     return had_status(0, result.at, [&](const Chain& chain) {
       if (!chain.timed || !chain.next().spec || result.instance_us < chain.next().at.plant_us) return false;
       const Spec& spec = **chain.next().spec;
@@ -149,7 +156,7 @@ class Accounting {
         return breakdowns_.last_in_touch(source.node, turn_at) < turn_at ||
                breakdowns_.last_in_touch(source.node, result.at) < result.at;
       };
-      return (is_just_retired || std::ranges::any_of(sources_of(spec), is_out)) &&
+      return (is_just_retired(chain) || std::ranges::any_of(sources_of(spec), is_out)) &&
              leaves_trail(plant_, spec, result.node, result.trail);
     });
   }
