@@ -36,20 +36,39 @@ short.
 
 ## 0.3.0 against 0.2.0
 
-`hollowmere bench --seed 8191` on an idle 32-core AMD EPYC, alternately, at ba0a33d and 796ca03. Every run passed its checks and revoked nothing. The host held up 0.2.0's first run.
-The baseline itself was not run again.
+`hollowmere bench --seed 8377` on an idle 32-core AMD EPYC, alternately, at c9e11ba and 796ca03. Every run passed its checks and revoked nothing.
 
 | | 0.2.0 | 0.3.0 |
 |---|---|---|
-| Chains held: tree | 4,554; 4,545; 4,542 | 4,563; 4,559; 4,531 |
-| Ring | 1,165; 1,165; 1,168 | 1,169; 1,166; 1,169 |
-| Daisy chain | 1,161; 1,170; 1,172 | 1,156; 1,162; 1,165 |
-| Outage p99, ms: a node | 80; 80; 80 | 80; 80; 70 |
-| Eight and the leader | 110; 110; 100 | 110; 90; 100 |
-| A switch | 140; 130; 140 | 130; 130; 140 |
-| Forty nodes | 160; 140; 150 | 130; 160; 150 |
-| p99 to `admitted`, ms | 5.9; 3.5; 3.2 | 2.6; 2.7; 3.5 |
-| Decisions a second, 512 clients | 34,877; 43,841; 41,218 | 37,178; 39,552; 36,294 |
-| Their p99, ms | 101; 83; 84 | 38; 29; 34 |
+| Chains held: tree | 4,501; 4,508; 4,508 | 4,490; 4,491; 4,512 |
+| Ring | 1,151; 1,157; 1,156 | 1,157; 1,165; 1,161 |
+| Daisy chain | 1,156; 1,148; 1,160 | 1,159; 1,145; 1,152 |
+| Outage p99, ms: a node | 80; 80; 80 | 80; 80; 80 |
+| Eight and the leader | 100; 110; 110 | 110; 110; 110 |
+| A switch | 130; 150; 150 | 140; 130; 130 |
+| Forty nodes | 160; 170; 150 | 150; 150; 150 |
+| p99 to `admitted`, ms | 5.7; 4.3; 5.6 | 3.3; 3.1; 3.2 |
+| Decisions a second, 512 clients | 39,026; 38,234; 41,314 | 35,081; 34,768; 35,341 |
+| Their p99, ms | 48; 47; 43 | 36; 37; 36 |
 
-The rate is about a tenth lower, and its tail less than half as long.
+The rate is a tenth lower, and the tails are shorter. Four points of that tenth are [the deleted threads](threads-and-tricks.md#all-deletions-together), and the rest has not been put down to anything.
+An earlier pair, at ba0a33d with seed 8191, had 34,877; 43,841; 41,218 decisions against 37,178; 39,552; 36,294.
+
+## 0.3.0 against the baseline
+
+The same with `--seed 8293`, at c9e11ba and 213c792, on another machine of that kind. So its figures cannot be held against the table above.
+
+| | Baseline | 0.3.0 |
+|---|---|---|
+| Chains held: tree | 4,536; 4,529; 4,513 | 4,562; 4,548; 4,544 |
+| Ring | 1,139; 1,136; 1,129 | 1,153; 1,155; 1,167 |
+| Daisy chain | 1,126; 1,137; 1,128 | 1,155; 1,163; 1,158 |
+| Outage p99, ms: a node | 80; 70; 70 | 80; 80; 70 |
+| Eight and the leader | 220; 220; 230 | 110; 110; 110 |
+| A switch | 110; 110; 120 | 130; 130; 140 |
+| Forty nodes | 100; 120; 130 | 150; 140; 150 |
+| p99 to `admitted`, ms | 2.7; 2.6; 3.4 | 2.7; 3.4; 2.8 |
+| Decisions a second, 512 clients | 33,188; 34,211; 33,731 | 40,975; 36,597; 42,385 |
+| Their p99, ms | 67; 38; 35 | 36; 31; 26 |
+
+Losing the leader costs half of what it did. A switch and forty nodes cost 20 to 30 ms more, as they did in 0.2.0. This workload has no batches, which are where more chains come from.

@@ -20,7 +20,7 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 
 | Problem | Where |
 |---|---|
-| An agent that gets more datagrams than it can read makes healthy chains lag, and nothing moves them. Seen once in the simulation. | [long-campaigns](long-campaigns.md#lost-cycles-of-simulated-frames) |
+| An agent that gets more datagrams than it can read makes healthy chains lag, and nothing moves them. Seen twice in the simulation. | [long-campaigns](long-campaigns.md#lost-cycles-of-simulated-frames) |
 | A sink cannot know of a first trial's frames while it is out of touch and its path is dead. Nor does it hear of them once that trial's grants have failed, while the source is out of touch. An agent's clock that stepped by 56 ms left one frame in five late. | [every-frame](every-frame.md#still-open) |
 | A graph's camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames. After a first trial it can start a cycle later than the count. | [graph-faults](graph-faults.md#what-is-open) |
 | Not traced, one seed each: a frame that a sink never heard of, and single lost cycles. | The three pages above |
@@ -28,8 +28,6 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. | [graph-faults](graph-faults.md#what-is-open) |
 | A camera that hears of a new spec over a second late starves its graph's join meanwhile. | [graph-faults](graph-faults.md#what-is-open) |
 | After all controllers restart with TLS on 2 cores, 524 agents take 1.3 to 2.0 s of the two seconds. More agents, or cores that are shared, pass them. | [roll-call](roll-call.md#handshakes-by-rank) |
-| A retire frees a grant that has frames on it but has not been reported as started, which can cost the last frame. | [repeated-real-faults](repeated-real-faults.md#what-is-open) |
-| A move whose report is committed seconds late switches to a path that has died since, and loses up to three cycles before it is taken back. | [repeated-real-faults](repeated-real-faults.md#a-move-whose-new-path-dies) |
 | A false switch that no earlier stall has announced can take the reserve from a real failure's first frames, past their `gap_us`. | [link-notices](link-notices.md#on-separate-machines) |
 | A machine that stalls for 34 ms, or up to 74 ms after false alarms, displaces healthy chains: once in three minutes on 34 machines. So does a link that holds datagrams up for as long. On one overloaded machine, 1 of 50 pauses of the controllers did too, by reports that were 0.9 s old. | [roll-call](roll-call.md#false-alarms-around-the-controllers-return), [outside-check-4](outside-check-4.md#false-alarms-that-no-stall-explains) |
 | An agent passes no frame while it installs one message. With 20,000 grants that takes up to 460 ms on a busy machine, and costs cycles. | [keep-alives-first](keep-alives-first.md#one-verdict-on-20000-chains) |
@@ -46,6 +44,9 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 | 8 | A former camera that hears late goes on beside the new one, and the sink hears of one frame for both. | [every-frame](every-frame.md#what-cannot-be-had) |
 | 8 | A graph's camera can be out of phase after an outage, while it is in `without`, or while it is out of touch. Its frames then get no word of their own. | [graph-faults](graph-faults.md#several-real-cameras) |
 | 5, 8 | A source that loses touch as a timed change is cancelled, or ended by a retire, switches all the same. So does one whose cancel the controllers apply only after the instant. The chain may lose cycles until it hears. | [every-frame](every-frame.md#what-cannot-be-had), [long-campaigns](long-campaigns.md#what-is-left) |
+| 8 | A source that is in touch can give a timed spec's results for up to 0.5 s after a retire has ended it. | [changed-tests](changed-tests.md#with-the-seeds-of-attached-chains) |
+| 5 | A retire frees a grant that has frames on it but has not been reported as started, which can cost the last frame. | [repeated-real-faults](repeated-real-faults.md#what-is-open) |
+| A move loses no cycle | A move whose report is committed seconds late switches to a path that has died since, and loses up to three cycles before it is taken back. | [repeated-real-faults](repeated-real-faults.md#a-move-whose-new-path-dies) |
 | 6 | A failed trial is taken back even if the old source is out of touch. The chain then says `running`, and has no frame until that source hears. | [long-campaigns](long-campaigns.md#lost-cycles-of-simulated-frames) |
 | 5 | A timed change is made even if it is not ready. With all agents cut off from the controllers, or no majority, that cost a healthy path 21 cycles or more. | [outside-check-4](outside-check-4.md#where-the-product-and-the-promises-words-differ) |
 | 5 | A follower passes a step of its monotonic clock on to its agents, and real frames miss for up to 0.7 s. | [every-frame](every-frame.md#the-last-campaign) |
@@ -60,6 +61,7 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 | Goodput at five times the peak load: 80 to 91% | 90% | [overload](overload.md#from-half-the-peak-to-most-of-it) |
 | The rate on an idle 32 cores is 4% lower without the deleted threads. Huge pages were not measured in a long run, and the planner's value of gaps for batches [is thin](batches.md#from-88-to-96). | No loss, and no trick under 5% | [threads-and-tricks](threads-and-tricks.md#all-deletions-together) |
 | Decisions a second with 512 clients are a tenth below 0.2.0's. | At most 5% | [baseline](baseline.md#030-against-020) |
+| The outage for a switch or 40 nodes is 20 to 30 ms longer than the baseline's. | No longer | [baseline](baseline.md#030-against-the-baseline) |
 | Decisions a second: 1.2 to 1.5 times etcd's puts. The controller's thread is full, and nothing in its profile stands out. | Twice etcd's | [less-work](less-work.md#plain-chains) |
 | Fully protected decisions on 8 cores: 3,600 to 4,100 a second, which is twice 0.2.0's by the same script | 7,000 | [less-work](less-work.md#protected-chains) |
 | Chains held with batches where links run out first: up to 3.5% fewer than with none | Never fewer | [batches](batches.md) |
@@ -89,4 +91,5 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 - Making room, large changeovers and sick controllers [were measured](overload.md#measured) on one machine only.
 - The outside checker cannot keep up with the site, and does not measure its relay's stalls ([outside-check-4](outside-check-4.md#not-tested)).
 - The real faults have not run with the C header or large frames. Healing has not run on separate machines (the same page).
-- A step of the leader's clock ends a run's checks of frames and counts ([changed-tests](changed-tests.md#they-follow-from-the-promises)).
+- A step of the leader's clock, or of a follower's just after the leader has restarted, makes plant time jump and ends a run's checks of frames and counts ([changed-tests](changed-tests.md#they-follow-from-the-promises)).
+- Six excuses of the checks are wider than their reasons. [changed-tests](changed-tests.md) has the narrower rule for each.
