@@ -29,9 +29,10 @@ constexpr std::array kPrograms{"v1", "v2", "v3", "broken"};
 // A controller's ledger, planner and feed, for a rig whose two edge nodes have one lane each.
 class Changes : public testing::Test {
  protected:
-  Changes() {
+  explicit Changes(std::uint32_t feature_version = kSupportedFeatureVersion) {
     ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(rig.plant().layout()), 1, true);
     tables.programs = std::make_shared<const AttachedPrograms>();
+    tables.feature_version = feature_version;
     ledger = ledger::Ledger(std::move(tables));
     const std::array<feed::Order, 2> orders{ledger.tables().plant,
                                             feed::order::Attach{1, {kCam, kSw1, kEdge1, kEdge2, kSw2, kPlc}}};
@@ -199,6 +200,33 @@ TEST_F(FullLane, AnUpgradeSwitchesAtOneInstanceHoweverLateTheSourceHears) {
   expect_every_frame("c");
   expect_one_turn_on_a_lane();
 }
+
+class UnfinishedUpgrade : public Changes, public testing::WithParamInterface<std::tuple<std::int32_t, bool>> {
+ protected:
+  UnfinishedUpgrade() : Changes(1) {}
+};
+
+TEST_P(UnfinishedUpgrade, AChangeOfSizeEndsWithIt) {
+  Spec spec = spec_of("c");
+  spec.release_us = 2'000;
+  spec.standby = std::get<bool>(GetParam());
+  ASSERT_TRUE(put(spec));
+  run(300 * kMs);
+  ASSERT_EQ(ledger.find("c")->state, State::running);
+  spec.bytes = 900;
+  spec.release_us = std::get<std::int32_t>(GetParam());
+  spec.stages[0].program = "v2";
+  ASSERT_TRUE(put(spec));
+  run(kSecond);
+  ledger.apply({ledger::RaiseFeatures{kRelease030}});
+  run(kSecond);
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+  EXPECT_EQ(ledger.find("c")->grants.size(), spec.standby ? 2 : 1);
+  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "v2"));
+  expect_every_frame("c");
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, UnfinishedUpgrade, testing::Combine(testing::Values(2'000, 4'000), testing::Bool()));
 
 TEST_F(FullLane, TheOldProgramKeepsTheChainIfTheNewOneGivesNoResult) {
   change_to("broken", 2 * kSecond);

@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "ledger/authors.h"
 #include "ledger/features.h"
+#include "ledger/handover.h"
 #include "ledger/home.h"
 #include "ledger/lifecycle.h"
 #include "ledger/overlaps.h"
@@ -179,7 +180,12 @@ Outcome Ledger::run(const RaiseFeatures& raise) {
   occupancy_ = occupancy_of(tables_);
   for (const ChainPtr& before : tables_.sorted_chains()) {
     if (before->grants.size() < 2) continue;
-    if (Chain chain = *before; mark_overlaps(occupancy_, chain)) publish(before, std::move(chain));
+    Chain chain = *before;
+    // An attached source has one turn in a period. So a new spec that runs beside the old one may never get a frame.
+    const bool gets_in_line = chain.spec->attached && chain.duty && chain.duty->generation != chain.generation &&
+                              !chain.over() && needs_handover(tables_, chain, *chain.spec);
+    if (gets_in_line) chain.handover_us = 0;
+    if (mark_overlaps(occupancy_, chain) || gets_in_line) publish(before, std::move(chain));
   }
   return {};
 }
