@@ -240,3 +240,8 @@ A second reader judged these, and gave the verdicts from [the dying path](#a-mov
 | The simulation's handshakes | They go by rank, and not by age. | It follows the product, and changes no limit. |
 | `simulation.all_features`, `plant_clock_test`, `test_demo`, `session_test` | No known kind of violation passes. A lone vote has 1.25 s. The outside rules judge the demo. A rank is asserted. | Stricter. |
 | `seats_test`, `real_frames_test`, `alarm_delay_test`, `feed_test`, `programs_test` | Their set-ups take more arguments. | As strict. |
+
+## A standby that its client gives up
+
+An edit that drops `standby` keeps one grant and drains the other, with no change of grants' specs. The checker took the end of that drain for a healthy chain's loss. It now passes a grant
+that has been draining since the put of the present spec, and no other. This has had no second reader.

@@ -91,8 +91,10 @@ in a period. Each turn works for 8 ms. The machine had a load of about 60 on 32 
 |---|---|---|---|---|
 | At normal priority | 100%, 90% | 8,215 and 9,018 | 0 | 4 of 16,342 |
 | Under `chrt -f 5` | 100%, 87% | 8,035 and 8,468 | 0 | 0 of 15,695 |
+| At c9e11ba with seed 5, at normal priority beside six runs of real faults | 100%, 83% | 6,821 and 6,453 | 0, but 7 overran | 12 of 12,492 |
+| The same under `chrt -f 5`, partly beside `make demo` | 100%, 90% | 6,960 and 6,733 | 0 | 0 of 12,855 |
 
-In each of the four overlaps, the first turn had begun 14 to 22 ms late. Nothing makes a turn wait for another program's, since a program that overran could then
+In each of the first run's four overlaps, the first turn had begun 14 to 22 ms late. Nothing makes a turn wait for another program's, since a program that overran could then
 take its neighbour's slots. So one turn at a time holds only while the host is less late than `wcet_us` leaves room for.
 
 ## The last campaign

@@ -24,6 +24,7 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | A sink cannot know of a first trial's frames while it is out of touch and its path is dead. Nor does it hear of them once that trial's grants have failed, while the source is out of touch. An agent's clock that stepped by 56 ms left one frame in five late. | [every-frame](every-frame.md#still-open) |
 | A graph's camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames. After a first trial it can start a cycle later than the count. | [graph-faults](graph-faults.md#what-is-open) |
 | Not traced, one seed each: a frame that a sink never heard of, and single lost cycles. | The three pages above |
+| During an upgrade from 0.2.0, a change of an attached chain's size waits for the upgrade's end, or can count a miss if its phase is earlier. | [repeated-real-faults](repeated-real-faults.md#the-repeat-on-a-quiet-machine) |
 | A chain's own grants can keep it from being protected again. | [coming-to-rest](coming-to-rest.md#what-is-left) |
 | When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. | [graph-faults](graph-faults.md#what-is-open) |
 | A camera that hears of a new spec over a second late starves its graph's join meanwhile. | [graph-faults](graph-faults.md#what-is-open) |
@@ -75,7 +76,7 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 ## Limits of the design
 
 - Healing's homecoming ends after 2.5 s, which slow programs can pass, and it seeks room for only eight chains ([healing](healing.md#open)).
-- Two programs' turns on one lane can overlap if the host starts the first late: 4 of 16,342 did on a busy machine ([every-frame](every-frame.md#changes-on-full-nodes)).
+- Two programs' turns on one lane can overlap if the host starts the first late: 4 of 16,342 and 12 of 12,492 did at normal priority, and none at real-time priority ([every-frame](every-frame.md#changes-on-full-nodes)).
 - The log goes before event streams only in the host's own queue, and only if that heeds priorities ([overload](overload.md#a-full-link)).
 - The search for contested room [stays among the ledger's rules](tree-by-process.md#the-search-for-contested-room), frozen, since old logs replay by its answers.
 - A fork costs a guard that it need not ([graphs](graphs.md#planning-a-series-of-lines)).

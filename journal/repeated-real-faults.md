@@ -80,3 +80,27 @@ printf '%s\n' 'a --plant mill --mix programs --seed 2' 'b --plant mill --mix pro
   'e --plant daisy --seed 6' "f --plant mill --mix edge,roll,edge --program $OLD --next-program $HOLLOWMERE" |
   xargs -P6 -L1 sh -c 'python3 -B real_faults.py here $OUT/$0 "$@" > $OUT/$0.log 2>&1; echo $0 exit $? $(tail -2 $OUT/$0.log)'
 ```
+
+## The repeat on a quiet machine
+
+Those six runs were made again at c9e11ba, side by side at a load of about 10. They had 205 faults, 100,027 requests and 462 timed repairs, of which the longest took 1.47 s. Three broke no rule.
+
+| Run | Finding | Cause |
+|---|---|---|
+| The daisy chain | A healthy chain lost a grant. | The checker's: [its client had given up the standby](changed-tests.md#a-standby-that-its-client-gives-up). |
+| The mill, seed 3 | 14 frames of a graph's camera reached neither sink. | Promise 8, and not mended. That camera's agent was cut off from the controllers while the graph changed its spec without it. |
+| The upgrade | A protected line lost 3 cycles at a `gap_us` of 0. | Its node died just after a timed change, while every process was still 0.2.0. |
+| The upgrade | **A change of an attached line never ended.** The run then timed out, and its last frames went unheard. | Mended, as below. |
+
+Until the upgrade is complete, the ledger lets a new spec run beside the old one. But a new agent gives a source one turn in a period. If the new spec had another size and no earlier phase, the old one
+always took that turn, so the new one never had a result to report. The upgrade's end changed nothing, since only a put began a handover. The simulation has no such mixed cluster, and the test of the upgrade no attached chain.
+
+| Option | Why not |
+|---|---|
+| The old spec yields its turn | A new spec that fails would then stop the chain, with no trial to take it back. |
+| Both get a turn, as in 0.2.0 | Where they share slots, the new one could still lose every time. |
+| **Raising the feature version puts such specs in line** | Built. The old spec runs until then, and the new one gets its trial. |
+
+A change to an earlier phase does end during the upgrade. In the rig every frame was heard, but not all of its cycles were counted as on time. I did not trace that.
+
+`make demo` kept all seven of its promises on that quiet machine: 99.9928% of 7.4 million cycles on healthy paths, and the slowest of 553 repairs in 256 ms.

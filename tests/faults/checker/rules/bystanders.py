@@ -121,6 +121,12 @@ class _Wear:
         return self.hurt.get(status["id"]) == mark(status["spec"]) and self.is_told(status, at)
 
 
+def _was_edited_away(history, grant, status):
+    """It has been draining since the put of the present spec, as a standby does that its client no longer wants."""
+    put = next(one for one in history.chains[status["id"]] if mark(one["spec"]) == mark(status["spec"]))
+    return grant.get("phase") == "draining" and grant in put["grants"]
+
+
 def healthy_chains_keep_their_grants(history):
     """Only a fault on its path may take a chain's grant. A drain, a request for room, the merging of batches, healing
     and the search for missing protection may move it, but never revoke it."""
@@ -143,7 +149,8 @@ def healthy_chains_keep_their_grants(history):
             continue  # only old grants were left to drain, and a revocation frees them too
         # A grant that has not started can be given up, say when its agent is out of reach, if the chain lives on.
         if any("spec" not in grant and not (is_live(status) and grant.get("phase") == "installing")
-               and not _was_only_a_rescue(history, grant, status) for grant in new_grants(status, before)):
+               and not _was_only_a_rescue(history, grant, status) and not _was_edited_away(history, grant, status)
+               for grant in new_grants(status, before)):
             excuses = [fault for fault in history.faults.in_plant + drains * is_live(status)
                        if begun(fault) - 1 < at < fault["end"] + AFTERMATH_S]
             if not (_is_hit(history, before, excuses) or _was_taken_back(history, status, excuses)
