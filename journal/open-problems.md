@@ -32,6 +32,7 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | A false switch that no earlier stall has announced can take the reserve from a real failure's first frames, past their `gap_us`. | [link-notices](link-notices.md#on-separate-machines) |
 | A machine that stalls for 34 ms, or up to 74 ms after false alarms, displaces healthy chains: once in three minutes on 34 machines. So does a link that holds datagrams up for as long. On one overloaded machine, 1 of 50 pauses of the controllers did too, by reports that were 0.9 s old. | [roll-call](roll-call.md#false-alarms-around-the-controllers-return), [outside-check-4](outside-check-4.md#false-alarms-that-no-stall-explains) |
 | An agent passes no frame while it installs one message. With 20,000 grants that takes up to 460 ms on a busy machine, and costs cycles. | [keep-alives-first](keep-alives-first.md#one-verdict-on-20000-chains) |
+| Seen once: the page's row of a protected chain did not end where the chain ran, which failed `test_page_truth`. 216 repeats did not show it, and its record is gone. | Not traced |
 | Seen once: a graph on a fallback did not list one of its links as exposed. | [outside-check-4](outside-check-4.md#what-broke) |
 
 ## Departures that the checks allow

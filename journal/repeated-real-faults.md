@@ -103,4 +103,7 @@ always took that turn, so the new one never had a result to report. The upgrade'
 
 A change to an earlier phase does end during the upgrade. In the rig every frame was heard, but not all of its cycles were counted as on time. I did not trace that.
 
-`make demo` kept all seven of its promises on that quiet machine: 99.9928% of 7.4 million cycles on healthy paths, and the slowest of 553 repairs in 256 ms.
+After that mend the six ran once more, beside a simulation campaign at idle priority: 205 faults, 91,140 requests and 445 repairs, the longest of 1.18 s. Five broke no rule, the upgrade among them,
+though stalls displaced five healthy chains on the tree. The mill with seed 3 broke promise 8 again, at the same cut. For 13 instances a graph's cameras had turns of two specs, and one result was `no_grant`.
+
+`make demo` kept all seven of its promises at c9e11ba: 99.9928% of 7.4 million cycles on healthy paths, and the slowest of 553 repairs in 256 ms.
