@@ -80,7 +80,7 @@ The rate of 1 in 1,750 is about that of the first campaign, though of other caus
 - A controller that has not applied a token's revocation shows that token its own metrics, be it cut off or restarted from an earlier snapshot. No write closes
   that window, since the revocation does not wait for it. Only refusing named tokens without a quorum would, which [was weighed](revoked-tokens.md#calls-that-need-no-quorum).
 
-## All features, after the last fix
+## All features, before these seeds were traced
 
 `simulation --seed 9000001 --runs 8000` met all 1,482 pairs, and 13 runs broke a rule. That is one in 600, where it had been one in 100. None was traced then.
 An idle machine makes 60 runs a second on 30 threads, so 200,000 take an hour.
@@ -157,3 +157,20 @@ Runs of all features show one of these faults in some thousands, too few to tell
 | `--with attached` | One seed | A chain got the same grants every 160 ms, for ever. Those that had last protected it included a slow fallback that was just replacing a quick one on a drained node, and it replaced the quick one each time. One that is too slow for `survival_us` now replaces only those that have to go. |
 
 After these mends, CI's campaign of all features met all 1,482 pairs in 1,332 runs with no violation, so `--known` is gone. No long campaign was run on that build.
+
+## All features, after the last fix
+
+`simulation --seed 40000001 --runs 24000`, in eight parts at 1306c8e, met all 1,482 pairs, and 9 runs broke a rule. That is one in 2,700, where it had been one in 600. Some of that gain is the
+oracle's: [changed-tests](changed-tests.md) has what it now allows. None of these is traced. The three that stay unprotected may be [the chain that stands in its own way](coming-to-rest.md#what-is-left).
+
+| Seed | Controllers | Message |
+|---|---|---|
+| 40002103 | 5 | healing does not come to an end |
+| 40003999 | 5 | c11 lost cycles on a healthy path: 4 between 4890000 and 5400000 |
+| 40004593 | 5 | no progress after healing: hot0 has not settled |
+| 40005400 | 3 | c123 is displaced, though its path is healthy |
+| 40007009 | 5 | steady1 is not protected again, though the plant is empty |
+| 40007658 | 3 | steady3 lost cycles on a healthy path: 51 between -410000 and 9000000 |
+| 40009044 | 3 | steady4 is not protected again, though the plant is empty |
+| 40013758 | 3 | steady1 lost more cycles than its gap_us allows: 1 between 4390000 and 4900000 |
+| 40015897 | 5 | steady0 is not protected again, though the plant is empty |

@@ -3,18 +3,9 @@
 This is the one list of what is known to be wrong, missed or not built, as of 0.3.0. Each line links to its evidence. Take a line out when it is done.
 [Figures](../docs/figures.md) has the current numbers.
 
-## The last simulation campaigns
+## The last simulation campaign
 
-The aim is 200,000 clean runs. Each row is from another commit, and seeds shift with every change. Some violations may be the oracle's fault.
-
-| Campaign | Runs | Broke a rule | Where |
-|---|---|---|---|
-| Lines with simulated frames | 7,000 | 4 | [long-campaigns](long-campaigns.md#the-last-campaigns) |
-| The same, CI's seeds; drills; rolling faults; six scenes | 1,500; 1,000; 1,000; 300 each | 0 | The same |
-| Attached lines | 7,000 | 6 | [every-frame](every-frame.md#the-last-campaign) |
-| Graphs with simulated frames | 1,300 | 0 | [graph-faults](graph-faults.md#campaigns) |
-| Attached graphs | 1,000 | 2 | The same |
-| All features, after the last fix | 8,000 | 13 | [long-campaigns](long-campaigns.md#all-features-after-the-last-fix) |
+The aim is 200,000 clean runs. After the last fix, [9 of 24,000 runs of all features](long-campaigns.md#all-features-after-the-last-fix) broke a rule. Some of those may be the oracle's fault.
 
 ## Promises that are broken in rare cases
 
@@ -23,7 +14,7 @@ The aim is 200,000 clean runs. Each row is from another commit, and seeds shift 
 | An agent that gets more datagrams than it can read makes healthy chains lag, and nothing moves them. Seen twice in the simulation. | [long-campaigns](long-campaigns.md#lost-cycles-of-simulated-frames) |
 | A sink cannot know of a first trial's frames while it is out of touch and its path is dead. Nor does it hear of them once that trial's grants have failed, while the source is out of touch. An agent's clock that stepped by 56 ms left one frame in five late. | [every-frame](every-frame.md#still-open) |
 | A graph's camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames. After a first trial it can start a cycle later than the count. | [graph-faults](graph-faults.md#what-is-open) |
-| Not traced, one seed each: a frame that a sink never heard of, and single lost cycles. | The three pages above |
+| Not traced, one seed each: a frame that a sink never heard of, and single lost cycles. | [every-frame](every-frame.md#still-open) |
 | During an upgrade from 0.2.0, a change of an attached chain's size waits for the upgrade's end, or can count a miss if its phase is earlier. | [repeated-real-faults](repeated-real-faults.md#the-repeat-on-a-quiet-machine) |
 | A chain's own grants can keep it from being protected again. | [coming-to-rest](coming-to-rest.md#what-is-left) |
 | When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. | [graph-faults](graph-faults.md#what-is-open) |
