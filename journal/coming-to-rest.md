@@ -1,6 +1,6 @@
 # Runs that never came to rest, and counts that were off
 
-This goes on from [long-campaigns](long-campaigns.md#all-features-after-the-last-fix), for every message but lost cycles and frames that nobody heard of.
+This goes on from [long-campaigns](long-campaigns.md#all-features-before-these-seeds-were-traced), for every message but lost cycles and frames that nobody heard of.
 No run aborted. Seeds are of the build that ended that page, unless they say otherwise.
 
 ## A plan that the ledger never takes
