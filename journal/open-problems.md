@@ -86,3 +86,16 @@ These promises are broken too. The checks excuse them, so no campaign counts the
 - The real faults have not run with the C header or large frames. Healing has not run on separate machines (the same page).
 - A step of the leader's clock, or of a follower's just after the leader has restarted, makes plant time jump and ends a run's checks of frames and counts ([changed-tests](changed-tests.md#they-follow-from-the-promises)).
 - Six excuses of the checks are wider than their reasons. [changed-tests](changed-tests.md) has the narrower rule for each.
+
+## Code to simplify
+
+| Where | What |
+|---|---|
+| `feed::protects` | It spells out `asks_for_protection`, and should call it. |
+| `Ledger::run(RaiseFeatures)` | It spells out `has_taken_over`, which is private to `lifecycle.cpp`. The simulation never raises the feature version, so this rule meets no other feature there. |
+| `timed_instant`, `begin_trial`, `needs_handover` | Each searches for the old grant that is releasing. One function would do. |
+| `Calls::call` | Each call of a stage allocates `Seating::lengths`, also without a batch. |
+| `has_seat_without_process`, `is_replaced` | The first books and releases an attached plan's seats, and may plan again, where the search should price the call itself. The second computes one exposure again for each part. |
+| `delivery::Checkpoint` | It also carries the learned wait for alarms, which is not a count. |
+| `kUnsettledFor`, `kKeepEdited`, `Put::saw_timed`, `is_of_former_camera` | Two timers and two special cases, for which no simpler rule has been found. |
+| `changes_test.cpp`, `delivery_test.cpp`, `real_frames_test.cpp` in `tests/agent` | The first should give up its rig and its timed changes, the second its restarts, and the third its links' health and its fallbacks. |
