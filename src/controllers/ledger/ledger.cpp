@@ -176,7 +176,12 @@ Outcome Ledger::apply(const Command& command) {
 Outcome Ledger::run(const RaiseFeatures& raise) {
   require_support(raise.version);
   if (raise.version <= tables_.feature_version) return {};
-  tables_.feature_version = raise.version;
+  const std::uint32_t before = std::exchange(tables_.feature_version, raise.version);
+  if (before < kRelease030) adopt_rules_of_030();
+  return {};
+}
+
+void Ledger::adopt_rules_of_030() {
   occupancy_ = occupancy_of(tables_);
   for (const ChainPtr& before : tables_.sorted_chains()) {
     if (before->grants.size() < 2) continue;
@@ -187,7 +192,6 @@ Outcome Ledger::run(const RaiseFeatures& raise) {
     if (gets_in_line) chain.handover_us = 0;
     if (mark_overlaps(occupancy_, chain) || gets_in_line) publish(before, std::move(chain));
   }
-  return {};
 }
 
 View Ledger::view() {

@@ -105,6 +105,7 @@ class Ledger {
   Outcome run(const Repair& repair);
   Outcome run(const SetPlant& set);
   Outcome run(const RaiseFeatures& raise);
+  void adopt_rules_of_030();
   static Outcome run(const Refuse& refuse) { return {.refusal = refuse.refusal}; }
   template <class Other>
   Outcome run(const Other& other) {
