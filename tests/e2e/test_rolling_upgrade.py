@@ -1,6 +1,6 @@
-"""A loaded cluster of the last release is upgraded one process at a time, as docs/upgrading.md says.
+"""A loaded cluster of each earlier release is upgraded one process at a time, as docs/upgrading.md says.
 
-scripts/build-previous-release.sh builds that release.
+scripts/build-previous-release.sh builds those releases.
 """
 import itertools
 import json
@@ -18,7 +18,9 @@ import harness
 import test_real_frames
 from harness import chain, wait_for
 
-PREVIOUS = Path(__file__).parents[2] / "build-previous/hollowmere"
+RELEASE_020 = Path(__file__).parents[2] / "build-previous/hollowmere"
+RELEASE_030 = RELEASE_020.with_name("hollowmere-0.3.0")
+FEATURE_VERSION = 3
 EDGES = ["edge-1", "edge-2", "edge-3"]
 BATCHED = chain("batched", deadline_us=1_000_000, stages=[{"program": "p", "wcet_us": [500, 600], "out_bytes": 64}])
 
@@ -66,11 +68,13 @@ class Load(threading.Thread):
             raise self.error
 
 
-@unittest.skipUnless(PREVIOUS.exists(), "the last release is not built")
+@unittest.skipUnless(RELEASE_020.exists(), "release 0.2.0 is not built")
 class RollingUpgrade(harness.TestCase):
+    previous, previous_version = RELEASE_020, 1
+
     def setUp(self):
         super().setUp()
-        with mock.patch.object(harness, "BINARY", str(PREVIOUS)):
+        with mock.patch.object(harness, "BINARY", str(self.previous)):
             self.cluster = self.start(test_real_frames.plant(), agents=6)
 
     def replace(self, process, program):
@@ -131,6 +135,9 @@ class RollingUpgrade(harness.TestCase):
         self.cluster.get("/v1/chains/batched")  # ledgers are compared at entries of the log, and a read makes one
         return self.cluster.request("GET", "/v1/cluster", None, index).body["counters"]
 
+    def put_a_batch_meanwhile(self):
+        self.assertEqual(self.cluster.put(BATCHED, expect=409)["reason"], "not_upgraded")
+
     def test_it_keeps_deciding_and_carrying(self):
         cluster = self.cluster
         self.admit_steady_chains()
@@ -138,26 +145,26 @@ class RollingUpgrade(harness.TestCase):
         load.start()
         self.addCleanup(load.join)
         self.addCleanup(load.done.set)
-        for index, program in [(0, harness.BINARY), (1, harness.BINARY), (0, PREVIOUS), (2, harness.BINARY),
-                               (0, harness.BINARY)]:
+        for index, program in [(0, harness.BINARY), (1, harness.BINARY), (0, self.previous),
+                               (2, harness.BINARY), (0, harness.BINARY)]:
             load.goes_on()
             self.replace_controller(index, program)
         self.results_flow()
 
-        self.assertEqual(cluster.put(BATCHED, expect=409)["reason"], "not_upgraded")
+        self.put_a_batch_meanwhile()
         for node in ["edge-1", "sw-1", "edge-2", "sw-2", "edge-3"]:
             self.replace_agent(node)
             load.goes_on()
             self.results_flow()
         version, problems = self.summary()
-        self.assertEqual((version, problems["not_upgraded"]), (1, ["cell"]))
+        self.assertEqual((version, problems["not_upgraded"]), (self.previous_version, ["cell"]))
         for level in ("none", "edge", "full"):
             counts = cluster.delivery()[f"steady-{level}"]
             self.assertGreater(counts["on_time"], 0)
             self.assertEqual((counts["missed"]["no_grant"], counts["missed"]["lost"]), (0, 0), counts)
 
         self.replace_agent("cell")
-        wait_for(lambda: self.summary()[0] == 2, "the next feature version")
+        wait_for(lambda: self.summary()[0] == FEATURE_VERSION, "the next feature version")
         load.goes_on()
         self.results_flow()
         load.done.set()
@@ -173,9 +180,9 @@ class RollingUpgrade(harness.TestCase):
             self.assertEqual(self.counters(index)["ledgers_differed"], 0)
 
         for process in (cluster.agent("edge-1"), cluster.controller(0)):
-            pid = self.replace(process, PREVIOUS)
+            pid = self.replace(process, self.previous)
             wait_for(lambda: not harness.alive(pid), "the old program to stop")
-            self.assertIn("the cluster uses feature version 2", Path(process["log"]).read_text())
+            self.assertIn(f"the cluster uses feature version {FEATURE_VERSION}", Path(process["log"]).read_text())
 
     def test_a_backup_leads_back_to_the_last_release(self):
         cluster, backup = self.cluster, self.folder / "before.backup"
@@ -183,13 +190,13 @@ class RollingUpgrade(harness.TestCase):
         backup.write_bytes(cluster.get("/v1/backup"))
         cluster.down()
         harness.run("up", "--dir", cluster.dir)
-        wait_for(lambda: self.summary()[0] == 2, "the next feature version")
+        wait_for(lambda: self.summary()[0] == FEATURE_VERSION, "the next feature version")
         cluster.put(BATCHED)
         cluster.down()
         directories = [controller["data_dir"] for controller in cluster.manifest["controllers"]]
         for directory in directories:
             shutil.move(directory, directory + ".aside")
-        with mock.patch.object(harness, "BINARY", str(PREVIOUS)):
+        with mock.patch.object(harness, "BINARY", str(self.previous)):
             harness.run("init", "--data-dir", directories[0], "--backup", backup)
             harness.run("up", "--dir", cluster.dir)
         cluster.wait_state("kept", "running")
