@@ -43,6 +43,17 @@ TEST(Selector, CanStillNameALabelWithSuchASign) {
   EXPECT_FALSE(Selector(R"(pipe notin (3\",4\"))", "-l").picks(own));
 }
 
+TEST(Selector, KeepsABackslashThatStandsBeforeALetter) {
+  const std::vector<ChainLabel> own = labels(R"({"owner": "CORP\\alice"})");
+  for (const char* text : {R"(owner!=CORP\alice)", R"(owner!=CORP\\alice)", R"(owner notin (bob,CORP\alice))"})
+    EXPECT_FALSE(Selector(text, "-l").picks(own)) << text;
+}
+
+TEST(Selector, NoticesALabelThatItWouldSpareButForItsBackslashes) {
+  const std::vector<ChainLabel> own = labels(R"({"share": "\\\\nas\\line4"})");
+  EXPECT_NE(Selector(R"(share!=\\nas\line4)", "-l").nearly_spares(own), nullptr);
+}
+
 TEST(Labels, AreTextThatASelectorCanName) {
   EXPECT_EQ(labels(R"({"b": "1", "a": "2"})"), labels(R"({"a": "2", "b": "1"})"));
   for (const char* text : {R"(["a"])", R"({"line": 4})", R"({"": "4"})", R"({"a=b": "4"})", R"({"a": "x y"})"})

@@ -28,6 +28,17 @@ TEST(DelayFile, SamplesMeanTheSameHoweverTheyAreSaved) {
   EXPECT_EQ(bins_of("1,7\n2,1100\n3,7", {.column = "2"}), expected);
 }
 
+TEST(DelayFile, AUnitInTheHeadingIsReadOrRefused) {
+  const auto under = [](const std::string& heading) { return bins_of(heading + "\n2\n12\n"); };
+  for (const char* heading : {"latencyMs", "LatencyMS", "rttMillis", "delayMilliSeconds", "Delay (mS)", "delay=ms"})
+    EXPECT_EQ(under(heading), under("latency_ms")) << heading;
+  for (const char* heading : {"latencyUs", "Camera's delay", "delays", "status"})
+    EXPECT_EQ(under(heading), under("latency_us")) << heading;
+  for (const char* heading : {"latencyms", "LATENCYMS", "delay_ms_us"})
+    EXPECT_THAT(complaint([&] { under(heading); }), HasSubstr("--unit")) << heading;
+  EXPECT_EQ(bins_of("latencyms\n2\n12\n", {.unit = "ms"}), under("latency_ms"));
+}
+
 TEST(DelayFile, ABinCountsAtItsUpperEdge) {
   const Bins expected{{20, 90}, {40, 10}};
   EXPECT_EQ(bins_of("10\t90\n20\t0\n30\t10\n40\t0\n", {.histogram = true}), expected);

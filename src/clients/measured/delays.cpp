@@ -1,7 +1,7 @@
 #include "measured/delays.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -17,12 +17,8 @@ namespace {
 
 using Words = std::initializer_list<std::string_view>;
 
-std::vector<std::string> words_of(const std::string& heading) {
-  return absl::StrSplit(heading, absl::ByAnyChar(" _-./()[]{},:\""), absl::SkipEmpty());
-}
-
 bool mentions(const std::string& heading, Words wanted) {
-  const std::vector<std::string> words = words_of(heading);
+  const std::vector<std::string> words = format::words_of(heading);
   return std::ranges::find_first_of(words, wanted) != words.end();
 }
 
@@ -64,11 +60,35 @@ std::size_t delay_column(const Table& table, const DelayHints& hints, std::optio
                                counts ? "" : ", or pass --histogram if they are bins and counts"));
 }
 
-std::string unit_of(const Table& table, std::size_t column, const DelayHints& hints) {
-  std::string headed;
-  for (const std::string& word : words_of(table.heading(column))) {
-    if (format::microseconds_in(word)) headed = word;
+// Empty if it names none.
+std::string unit_in(const std::string& written) {
+  const std::string heading = absl::StrReplaceAll(written, {{"'", ""}});
+  // In "mS", "uSec" and "MilliSeconds" the S starts no word.
+  std::vector<std::string> words = format::words_of(absl::AsciiStrToLower(heading));
+  if (std::ranges::none_of(words, [](const auto& word) { return format::microseconds_in(word).has_value(); }))
+    words = format::words_of(
+        absl::StrReplaceAll(heading, {{"mS", "ms"}, {"uS", "us"}, {"nS", "ns"}, {"iS", "is"}, {"oS", "os"}}));
+  std::string unit;
+  for (const std::string& word : words) {
+    if (!format::microseconds_in(word)) continue;
+    if (!unit.empty() && format::microseconds_in(unit) != format::microseconds_in(word)) return {};
+    unit = word;
   }
+  return unit;
+}
+
+// Such as "latencyms", or a heading with two units.
+bool may_name_a_unit(const std::string& heading) {
+  return std::ranges::any_of(format::words_of(absl::AsciiStrToLower(heading)), [](std::string_view word) {
+    for (; word.size() >= 2; word.remove_prefix(1)) {
+      if (format::microseconds_in(word).value_or(1) != 1) return true;
+    }
+    return false;
+  });
+}
+
+std::string unit_of(const Table& table, std::size_t column, const DelayHints& hints) {
+  const std::string headed = unit_in(table.heading(column));
   if (!hints.unit.empty() && !headed.empty() &&
       format::microseconds_in(hints.unit) != format::microseconds_in(headed)) {
     throw InputError(
@@ -76,6 +96,10 @@ std::string unit_of(const Table& table, std::size_t column, const DelayHints& hi
   }
   if (!hints.unit.empty() || !headed.empty()) return hints.unit.empty() ? headed : hints.unit;
   // Milliseconds read as microseconds would give a profile that is no bound at all.
+  if (may_name_a_unit(table.heading(column))) {
+    throw InputError(fmt::format("the unit in the heading {} is not clear; give it with --unit ns, us, ms or s",
+                                 format::quote(table.heading(column))));
+  }
   table.for_each_row([&](const Table::Row& row) {
     const double delay = table.number(row, column);
     if (delay == std::floor(delay)) return;
@@ -137,7 +161,7 @@ Delays parse_table(std::string_view text, const DelayHints& hints) {
                            .counts = *counts,
                            .unit_us = unit_us,
                            .lower_edges = !is_upper_heading(table.heading(delays)),
-                           .shares = mentions(heading, {"share", "probability", "percent", "%", "ppm"}),
+                           .shares = mentions(heading, {"share", "probability", "percent", "ppm"}),
                            .samples = hints.samples};
   return {{read_histogram(table, form)},
           fmt::format("a histogram with counts in column {} and {} edges {}", *counts + 1,

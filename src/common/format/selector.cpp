@@ -1,6 +1,7 @@
 #include "format/selector.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <algorithm>
 #include <array>
@@ -33,7 +34,8 @@ bool is_stray(char32_t letter) {
          std::ranges::any_of(kBlocks, [&](auto block) { return letter >= block[0] && letter <= block[1]; });
 }
 
-// A backslash makes the next sign part of a label. Throws InputError for a stray one without it.
+// A backslash makes a stray sign or another backslash part of a label, and before any other letter is part of it
+// itself. Throws InputError for a stray sign without it.
 std::string unescaped(std::string_view text, const std::string& field) {
   using boost::locale::conv::utf_to_utf;
   if (find_bad_utf8(text) != std::string_view::npos) throw InputError(field + ": is not UTF-8", field);
@@ -46,6 +48,7 @@ std::string unescaped(std::string_view text, const std::string& field) {
                                    field, quote(text), utf_to_utf<char>(&letter, &letter + 1)),
                        field);
     }
+    if (escaped && letter != '\\' && !is_stray(letter)) plain += U'\\';
     escaped = !escaped && letter == '\\';
     if (!escaped) plain += letter;
   }
@@ -132,7 +135,9 @@ bool Selector::picks(std::span<const ChainLabel> labels) const {
 }
 
 const ChainLabel* Selector::nearly_spares(std::span<const ChainLabel> labels) const {
-  const auto is_like = [](const std::string& a, const std::string& b) { return absl::EqualsIgnoreCase(a, b); };
+  const auto is_like = [](const std::string& a, const std::string& b) {
+    return absl::EqualsIgnoreCase(absl::StrReplaceAll(a, {{"\\", ""}}), absl::StrReplaceAll(b, {{"\\", ""}}));
+  };
   for (const Term& term : terms_) {
     for (const ChainLabel& label : labels) {
       if (term.negated && is_like(label.key, term.key) &&

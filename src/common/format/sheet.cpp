@@ -25,16 +25,6 @@ std::string text_in(std::string_view cell) {
 
 using Words = std::vector<std::string>;
 
-// "CableDelay (µs)" has cable, delay and us.
-Words words_of(std::string_view heading) {
-  std::string spaced;
-  for (const char letter : absl::StrReplaceAll(std::string(heading), {{"µ", "u"}, {"μ", "u"}, {"%", " percent "}})) {
-    if (absl::ascii_isupper(letter) && !spaced.empty() && absl::ascii_islower(spaced.back())) spaced += ' ';
-    spaced += absl::ascii_ispunct(letter) || absl::ascii_isspace(letter) ? ' ' : letter;
-  }
-  return absl::StrSplit(absl::AsciiStrToLower(spaced), ' ', absl::SkipEmpty());
-}
-
 // "Delay (µs)" is delay_us.
 std::string as_field_name(std::string_view heading) {
   const std::string plain = absl::StrReplaceAll(std::string(heading), {{"µ", "u"}, {"μ", "u"}});

@@ -1,6 +1,9 @@
 #include "format/table.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -103,6 +106,15 @@ std::optional<double> microseconds_in(std::string_view unit) {
   return std::nullopt;
 }
 
+std::vector<std::string> words_of(std::string_view heading) {
+  std::string spaced;
+  for (const char letter : absl::StrReplaceAll(std::string(heading), {{"µ", "u"}, {"μ", "u"}, {"%", " percent "}})) {
+    if (absl::ascii_isupper(letter) && !spaced.empty() && absl::ascii_islower(spaced.back())) spaced += ' ';
+    spaced += absl::ascii_ispunct(letter) || absl::ascii_isspace(letter) ? ' ' : letter;
+  }
+  return absl::StrSplit(absl::AsciiStrToLower(spaced), ' ', absl::SkipEmpty());
+}
+
 bool may_mark_thousands(std::string_view cell) {
   const std::size_t mark = cell.find_first_of(".,");
   return mark >= 1 && mark <= 3 && cell.front() != '0' && cell.size() == mark + 4 &&
@@ -171,7 +183,7 @@ void Table::read_header(const Row& data) {
     width = row.size();
     row.resize(columns());
     for (std::size_t column = 0; column < columns(); ++column) {
-      const std::string cell = absl::AsciiStrToLower(std::string(row[column]));
+      const std::string cell(row[column]);
       header_[column] = adds_units ? std::string(trimmed(header_[column] + " " + cell)) : cell;
     }
   }
@@ -264,7 +276,8 @@ void Table::check_width(const Row& row) const {
 }
 
 std::size_t Table::column_named(std::string_view name) const {
-  const auto found = std::ranges::find(header_, absl::AsciiStrToLower(std::string(name)));
+  const auto found = std::ranges::find_if(
+      header_, [&](const std::string& one) { return absl::EqualsIgnoreCase(one, std::string(name)); });
   if (found != header_.end()) return found - header_.begin();
   for (std::size_t column = 0; column < columns(); ++column) {
     if (name == std::to_string(column + 1)) return column;

@@ -27,6 +27,9 @@ struct Precision {
   [[nodiscard]] double step_at(double number) const;
 };
 
+// "CableDelay (µs)" has cable, delay and us.
+std::vector<std::string> words_of(std::string_view heading);
+
 // Such as 10.000 or 10,000, which is ten or ten thousand.
 bool may_mark_thousands(std::string_view cell);
 
@@ -43,7 +46,7 @@ class Table {
   Table(std::string_view text, std::string_view heading);
 
   [[nodiscard]] std::size_t columns() const { return header_.size(); }
-  // Of measurements: in lower case, and empty if there is no header.
+  // Empty if there is no header.
   [[nodiscard]] const std::string& heading(std::size_t column) const { return header_[column]; }
   // The column with this heading, or with this number from 1.
   [[nodiscard]] std::size_t column_named(std::string_view name) const;
