@@ -113,7 +113,7 @@ class ChangeoverTest(harness.TestCase):
         self.assertEqual(changes(self.apply_json(only_if_new)), ["added"])
 
     def test_a_later_change_of_one_id_is_told_against_the_earlier(self):
-        first, second = chain("a"), chain("a", deadline_us=30_000)
+        first, second = ({"op": "put", "chain": spec} for spec in (chain("a"), chain("a", deadline_us=30_000)))
         self.assertEqual(changes(self.apply_json([first, first])), ["added", "unchanged"])
         self.assertRegex(self.apply([second, first]).stdout, r"moved .*20000 -> 30000\n.*moved .*30000 -> 20000")
 

@@ -1,5 +1,3 @@
-#include <filesystem>
-
 #include "base/error.h"
 #include "cli/changeover.h"
 #include "cli/files.h"
@@ -7,6 +5,7 @@
 #include "cli/selection.h"
 #include "cli/terminal.h"
 #include "cli/timed.h"
+#include "cli/undo_file.h"
 #include "controller/request.h"
 #include "format/document.h"
 
@@ -26,11 +25,22 @@ bool interrupts(const client::Changes& changes) {
                              [](const client::Change& change) { return change.spec && change.interrupt; });
 }
 
-client::Changes changes_of(const Arguments& arguments, client::Client& client, const Plant& plant) {
+client::Changes asked_for(const Arguments& arguments, const Plant& plant) {
   if (!arguments.has("--file")) throw InputError("name a file with -f, or give -f - for standard input");
   if (arguments.has("--prune") && !arguments.has("--selector"))
     throw InputError("--prune needs -l, which says what these files are in charge of");
-  client::Changes changes = load_files(arguments, plant);
+  return load_files(arguments, plant);
+}
+
+// The same however much of it has been made.
+std::string identity_of(const Arguments& arguments, const client::Changes& changes, const Plant& plant) {
+  if (!arguments.has("--undo")) return {};
+  return fmt::format("{}\n{}\n{}", arguments.text("--selector"), arguments.has("--prune"),
+                     client::write_changeover({changes.list}, plant));
+}
+
+client::Changes changes_of(const Arguments& arguments, client::Client& client, const Plant& plant,
+                           client::Changes changes) {
   select_changes(arguments, client, plant, arguments.has("--prune"), changes);
   if (arguments.has("--at")) changes.at = wall_time_of(arguments.text("--at"));
   changes.make_room = changes.make_room || arguments.has("--make-room");
@@ -40,44 +50,63 @@ client::Changes changes_of(const Arguments& arguments, client::Client& client, c
   return changes;
 }
 
+// Prints what became of the changes. An error is thrown only if it may be taken to mean that none was made. Otherwise
+// it gives the exit code.
+std::optional<int> make(const Arguments& arguments, Changeover& changeover, Changeover::Patience patience) {
+  try {
+    changeover.apply(patience);
+  } catch (const client::ApiError& error) {
+    if (!changeover.has_been_answered()) throw;
+    changeover.print(arguments.json());
+    complain(harmless(fmt::format("it got only as far as listed: {}. Run it again to finish", error.what())));
+    return error.outcome_unknown() ? kOutcomeUnknown : kFailed;
+  }
+  changeover.print(arguments.json());
+  return std::nullopt;
+}
+
+// The changes have been made, so a failure here is no bad input.
+bool finish_undo(const Arguments& arguments, UndoFile& file, const Changeover& changeover) try {
+  const client::Changes undo = changeover.undo(file.unfinished());
+  if (!file.finish(undo, changeover.changes_some())) return true;
+  remark(fmt::format("`hollowmere apply -f {}` puts things back{}{}.", arguments.text("--undo"),
+                     undo.atomic ? "" : ", one by one",
+                     changeover.is_timed() ? " after the switch, and `hollowmere cancel` before it" : ""));
+  return true;
+} catch (const InputError& error) {
+  complain(error.what());
+  return false;
+}
+
 int apply(const Arguments& arguments) {
-  const Micros timeout_us = arguments.duration("--timeout");
+  const bool waits = !arguments.has("--no-wait");
+  const Changeover::Patience patience{arguments.duration("--timeout"), waits};
   client::Client client(settings_of(arguments));
   const PlantPtr plant = client::fetch_plant(client);
-  Changeover changeover(client, plant, changes_of(arguments, client, *plant));
+  client::Changes changes = asked_for(arguments, *plant);
+  UndoFile undo(arguments.text("--undo"), identity_of(arguments, changes, *plant), plant);
+  Changeover changeover(client, plant, changes_of(arguments, client, *plant, std::move(changes)));
   changeover.require_fresh();
-  // A draft is there in case this command is cut short. The file itself is replaced only if something has changed, so
-  // that a second run does not spoil it.
-  const std::string undo = arguments.text("--undo");
-  const std::string draft = undo + ".draft";
-  if (!undo.empty()) format::save_text(draft, changeover.undo());
-  const bool waits = !arguments.has("--no-wait");
+  if (arguments.has("--undo")) undo.begin(changeover.undo(undo.unfinished()));
   try {
-    changeover.apply(waits ? timeout_us : 0);
+    if (const std::optional<int> code = make(arguments, changeover, patience)) return *code;
   } catch (const client::ApiError& error) {
-    if (!undo.empty() && changeover.is_atomic() && !error.outcome_unknown()) std::filesystem::remove(draft);
+    if (!error.outcome_unknown()) undo.abandon();
     throw;
   }
-  if (waits) changeover.settle();
-  changeover.print(arguments.json());
-  if (!undo.empty() && changeover.changes_some()) {
-    format::save_text(undo, changeover.undo());
-    remark(fmt::format("`hollowmere apply -f {}` puts things back{}.", undo,
-                       changeover.is_timed() ? " after the switch, and `hollowmere cancel` before it" : ""));
-  }
-  if (!undo.empty()) std::filesystem::remove(draft);
+  if (arguments.has("--undo") && !finish_undo(arguments, undo, changeover)) return kFailed;
   const std::size_t late = waits ? changeover.not_running() : 0;
   if (late > 0)
     complain(fmt::format("{} admitted, but not {}; `hollowmere explain CHAIN` says why", counted(late, "chain"),
                          changeover.is_timed() ? "ready" : "running"));
-  return changeover.count(Effect::refused) > 0 ? kRefused : late > 0 ? kFailed : kOk;
+  return changeover.count(Effect::refused) > 0 ? kRefused : late + changeover.count(Effect::kept) > 0 ? kFailed : kOk;
 }
 
 int plan(const Arguments& arguments) {
   if (arguments.has("--plant")) return plan_on_plant(arguments);
   client::Client client(settings_of(arguments));
   const PlantPtr plant = client::fetch_plant(client);
-  client::Changes changes = changes_of(arguments, client, *plant);
+  client::Changes changes = changes_of(arguments, client, *plant, asked_for(arguments, *plant));
   const std::string saved = arguments.text("--save");
   const bool can_be_atomic = changes.list.size() <= controller::kMaxAtomicSteps;
   changes.atomic = changes.atomic || (!saved.empty() && can_be_atomic);
@@ -119,8 +148,7 @@ int retire(const Arguments& arguments) {
       !unknown.empty() && !arguments.has("--ignore-not-found")) {
     throw InputError(fmt::format("no such chain: {}. Nothing was retired", harmless(some_of(unknown))));
   }
-  changeover.apply(0);
-  changeover.print(arguments.json());
+  if (const std::optional<int> code = make(arguments, changeover, {})) return *code;
   return changeover.count(Effect::refused) > 0 ? kRefused : kOk;
 }
 

@@ -1,15 +1,18 @@
 #include "cli/changeover.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 #include <boost/json/serialize.hpp>
 
 #include "base/error.h"
 #include "cli/remote.h"
 #include "cli/selection.h"
+#include "cli/statuses.h"
 #include "cli/terminal.h"
 #include "cli/timed.h"
 #include "cli/wording.h"
 #include "controller/request.h"
+#include "format/text.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -30,19 +33,9 @@ bool lacks_an_end(const json::value& result) {
   return client::flag_of(result, "source_missing") || client::flag_of(result, "sink_missing");
 }
 
-bool is_starting(const json::value& result) {
-  return text_of(result, "state") == "admitted" || text_of(result, "state") == "displaced";
-}
-
 bool is_getting_ready(const json::value& result) {
   const json::value& next = field_of(result, "next");
   return next.is_null() ? is_starting(result) : !client::flag_of(next, "ready");
-}
-
-bool waits_for_its_time(const json::value& status) { return text_of(field_of(status, "next"), "change") == "add"; }
-
-bool is_in_force(const json::value& status) {
-  return text_of(status, "state") == "running" || (is_starting(status) && !waits_for_its_time(status));
 }
 
 bool lacked_room(const json::value& result) {
@@ -55,6 +48,20 @@ bool lacks_advice(const json::value& result) { return lacked_room(result) && fie
 bool holds_an_old_grant(const json::value& result) {
   return std::ranges::any_of(client::list_of(result, "grants"), is_old_grant);
 }
+
+// It keeps its grant and would need as much again, so nothing is gained by interrupting its chain.
+bool holds_the_same(const json::value& before, const json::value& result) {
+  for (const char* name : {"bytes", "sources", "stages"}) {
+    if (field_of(field_of(before, "spec"), name) != field_of(field_of(result, "spec"), name)) return false;
+  }
+  return std::ranges::any_of(client::list_of(result, "grants"), [&](const json::value& grant) {
+    return !is_old_grant(grant) && std::ranges::any_of(client::list_of(before, "grants"), [&](const json::value& old) {
+      return field_of(old, "id") == field_of(grant, "id");
+    });
+  });
+}
+
+bool is_attached(const json::value& status) { return client::flag_of(field_of(status, "spec"), "attached"); }
 
 // A call for each id takes several times as long as one for a list.
 std::vector<json::value> statuses_of(client::Client& client, const std::vector<std::string>& ids, json::array known) {
@@ -83,6 +90,10 @@ bool has_no_old_grant_left(const json::value& before, const json::value& result)
 
 }  // namespace
 
+client::ApiError stale_error(const std::string& message, const json::array& chains) {
+  return client::ApiError({412, json_text({{"reason", "stale_revision"}, {"message", message}, {"chains", chains}})});
+}
+
 Changeover::Changeover(client::Client& client, PlantPtr plant, client::Changes changes)
     : client_(client),
       plant_(std::move(plant)),
@@ -93,8 +104,18 @@ Changeover::Changeover(client::Client& client, PlantPtr plant, client::Changes c
   std::ranges::transform(changes.list, ids.begin(), &client::Change::id);
   std::vector<json::value> statuses = statuses_of(client, ids, std::move(changes.statuses));
   absl::flat_hash_map<std::string_view, Item*> latest;
-  items_.reserve(ids.size());
+  items_.reserve(ids.size() +
+                 std::ranges::count_if(changes.list, [](const auto& one) { return one.next.has_value(); }));
   for (std::size_t i = 0; i < ids.size(); ++i) {
+    if (changes.list[i].next && is_timed() && !changes.list[i].waits()) {
+      throw InputError(fmt::format("chain {} has a timed change of its own in `next`, so it cannot be set for a time",
+                                   format::quote(ids[i])));
+    }
+    if (is_timed()) changes.list[i].next.reset();
+    if (changes.list[i].waits()) {
+      add_later_item(changes.list[i], statuses[i], nullptr);
+      continue;
+    }
     const std::string state = text_of(statuses[i], "state");
     const bool puts = changes.list[i].spec != nullptr;
     // A revoked chain is over, but is listed until it is retired.
@@ -102,6 +123,9 @@ Changeover::Changeover(client::Client& client, PlantPtr plant, client::Changes c
     Item& item = items_.emplace_back(Item{std::move(changes.list[i]), std::move(statuses[i])});
     item.earlier = std::exchange(latest[ids[i]], &item);
     item.was_live = item.earlier != nullptr ? item.earlier->change.spec != nullptr : listed;
+    if (item.change.next)
+      add_later_item({.id = item.change.id, .spec = item.change.next->spec, .next = item.change.next}, item.before,
+                     &item);
   }
   for (const auto& [id, item] : latest) item->last = true;
 }
@@ -110,15 +134,27 @@ void Changeover::require_fresh() {
   json::array stale;
   std::vector<Item*> made;
   bool has_more_to_do = false;
+  require_times_ahead();
   for (Item& item : items_) {
+    if (item.is_later && item.earlier != nullptr) continue;
     client::Change present;
     if (item.change.if_spec || item.change.if_match == 0) pin(present, item.before, *plant_);
     const auto has = [&](const SpecPtr& spec) { return present.if_spec && *present.if_spec == *spec; };
     const auto now = static_cast<Revision>(integer_of(item.before, "revision"));
+    // What this change is to replace is only set for a time, and would still come.
+    const std::optional<client::Next> next =
+        item.change.if_spec || item.change.if_match == 0 ? client::next_of(item.before, *plant_) : std::nullopt;
+    const bool is_early =
+        next && (next->spec ? item.change.if_spec && *item.change.if_spec == *next->spec : !item.change.if_spec);
     const bool as_good_as_new = item.change.if_match == 0 && present.if_match == 0;
     if ((item.change.if_match.value_or(now) == now || as_good_as_new) &&
         (!item.change.if_spec || has(item.change.if_spec))) {
       has_more_to_do = true;
+    } else if (is_early) {
+      throw stale_error(fmt::format("the timed change of chain {} has not been made yet. Nothing was applied; "
+                                    "`hollowmere cancel` takes it back",
+                                    item.change.id),
+                        json::array{item.change.id});
     } else if (item.last && item.earlier == nullptr &&
                (item.change.spec ? has(item.change.spec) : present.if_match == 0)) {
       made.push_back(&item);
@@ -131,9 +167,9 @@ void Changeover::require_fresh() {
     if (!has_more_to_do) stale.emplace_back(item->change.id);
   }
   if (stale.empty()) return;
-  const std::string message = fmt::format("the plan is stale: {} changed since. Nothing was applied; plan again",
-                                          counted(stale.size(), "chain"));
-  throw client::ApiError({412, json_text({{"reason", "stale_revision"}, {"message", message}, {"chains", stale}})});
+  throw stale_error(fmt::format("the plan is stale: {} changed since. Nothing was applied; plan again",
+                                counted(stale.size(), "chain")),
+                    stale);
 }
 
 json::array Changeover::unknown() const {
@@ -148,7 +184,7 @@ json::array Changeover::unknown() const {
 std::vector<Changeover::Item*> Changeover::to_send() {
   std::vector<Item*> items;
   for (Item& item : items_) {
-    if (item.change.spec || item.was_live) items.push_back(&item);
+    if (!item.is_later && (item.change.spec || item.was_live)) items.push_back(&item);
   }
   return items;
 }
@@ -158,6 +194,8 @@ client::Changes Changeover::changes_for(std::span<Item* const> items, bool atomi
   client::Changes changes{.atomic = atomic, .make_room = make_room_, .at = at_};
   for (const Item* item : items) {
     client::Change change = item->change;
+    if (item->is_later) changes.at = change.next->at;
+    change.next.reset();
     change.interrupt &= atomic ? item->interrupts : may_interrupt;
     if (atomic && item->interrupts)
       changes.list.push_back(
@@ -172,6 +210,7 @@ void Changeover::send(std::span<Item* const> items, bool atomic, bool may_interr
       client::body_of(client_.call({"POST", dry_run_ ? "/v1/changeovers?dry_run=true" : "/v1/changeovers",
                                     client::write_changeover(changes_for(items, atomic, may_interrupt), *plant_)}));
   if (dry_run_) moved_.clear();
+  has_been_answered_ |= !dry_run_;
   for (const json::value& id : client::list_of(body, "moved")) moved_.emplace(id.as_string());
   revision_ = integer_of(body, "revision");
   std::size_t place = 0;
@@ -191,20 +230,27 @@ void Changeover::find_interruptions(std::span<Item* const> items, bool atomic) {
     if (item->change.interrupt && item->change.spec && item->was_live && item->earlier == nullptr)
       others.push_back(item);
   }
-  const std::set<std::string> moved = moved_;
-  const bool was_dry_run = std::exchange(dry_run_, true);
+  if (others.empty()) return;
+  // What the dry runs say is no result, also if one of them fails.
+  std::vector<json::value> results;
+  for (const Item* item : items) results.push_back(item->result);
+  const absl::Cleanup restore = [&, moved = moved_, was_dry_run = std::exchange(dry_run_, true)] {
+    dry_run_ = was_dry_run;
+    moved_ = moved;
+    for (std::size_t index = 0; index < items.size(); ++index) items[index]->result = std::move(results[index]);
+  };
   for (int trial = 1; !others.empty(); ++trial) {
     send(items, atomic, false);
     if (select(lacked_room).empty()) break;
-    std::erase_if(others, [&](const Item* item) { return effect_of(*item) == Effect::unchanged; });
+    std::erase_if(others, [&](const Item* item) {
+      return effect_of(*item) == Effect::unchanged || holds_the_same(item->before, item->result);
+    });
     const std::size_t found =
         std::erase_if(others, [](Item* item) { return item->interrupts = lacked_room(item->result); });
     if (!atomic) break;
     if (found > 0 && trial < kMostTrials) continue;
     for (Item* item : std::exchange(others, {})) item->interrupts = true;
   }
-  dry_run_ = was_dry_run;
-  moved_ = moved;
 }
 
 void Changeover::plan() {
@@ -219,30 +265,83 @@ void Changeover::plan() {
     send(items, true);
   }
   keep_if_refused();
+  send_later_items();
 }
 
-void Changeover::apply(Micros timeout_us) {
+void Changeover::apply(Patience patience) {
+  patience_ = patience;
   std::vector<Item*> items = to_send();
-  if (atomic_) {
-    find_interruptions(items, true);
-    try {
-      send(items, true);
-    } catch (const client::ApiError& error) {
-      if (!lacks_advice(error.body())) throw;
-      json::object refusal = error.body();
-      Refusals refusals = advised(items, true);
-      for (const auto& [name, value] : refusals[text_of(refusal, "id")]) refusal[name] = value;
-      throw client::ApiError({error.status(), json::serialize(refusal)});
-    }
-  } else {
-    std::erase_if(items, [](const Item* item) { return item->change.pruned; });
-    send_in_parts(items);
+  const bool prunes_later = !atomic_ || can_prune_later(items);
+  if (prunes_later) std::erase_if(items, [](const Item* item) { return item->change.pruned; });
+  atomic_ ? send_whole(std::move(items)) : send_in_parts(items);
+  end_us_ = monotonic_now() + patience.timeout_us;
+  if (patience.waits) retry_in_freed_room();
+  if (prunes_later) prune();
+  if (patience.waits) {
+    settle();
+  } else if (whole_.size() > 1) {
+    await_trials();
   }
-  end_us_ = monotonic_now() + timeout_us;
-  retry_in_freed_room();
-  if (atomic_) return;
-  prune();
-  add_advice();
+  const auto has_failed = [](const Item* item) { return is_refused(*item) && !is_superseded(item->result); };
+  const bool is_broken = std::ranges::any_of(whole_, has_failed);
+  if (is_broken && !takes_back_) take_back(whole_);
+  if (!atomic_) add_advice();
+  if (is_broken && atomic_ && !takes_back_) {
+    for (Item& item : items_) item.undone |= item.is_later && !item.stands;
+    return;
+  }
+  send_later_items();
+}
+
+void Changeover::send_whole(std::vector<Item*> items) {
+  find_interruptions(items, true);
+  try {
+    send(items, true);
+  } catch (const client::ApiError& error) {
+    if (!lacks_advice(error.body())) throw;
+    json::object refusal = error.body();
+    Refusals refusals = advised(items, true);
+    for (const auto& [name, value] : refusals[text_of(refusal, "id")]) refusal[name] = value;
+    throw client::ApiError({error.status(), json::serialize(refusal)});
+  }
+  whole_ = std::move(items);
+}
+
+// A pruned chain that had to be brought back after a failed trial would have lost its cycles meanwhile. So an atomic
+// changeover prunes after its trials, unless its puts need that room.
+bool Changeover::can_prune_later(std::span<Item* const> items) {
+  std::vector<Item*> others;
+  std::ranges::copy_if(items, std::back_inserter(others), [](const Item* item) { return !item->change.pruned; });
+  const auto has_trial = [](const Item* item) {
+    return item->change.spec && item->was_live && (item->change.spec->attached || is_attached(item->before));
+  };
+  if (is_timed() || others.size() == items.size() || std::ranges::none_of(others, has_trial)) return false;
+  client::Changes changes = changes_for(others, true);
+  changes.make_room = false;
+  const json::value body = client::body_of(
+      client_.call({"POST", "/v1/changeovers?dry_run=true", client::write_changeover(changes, *plant_)}));
+  bool moves = false;
+  for (std::size_t index = 0; const json::value& result : client::list_of(body, "results")) {
+    if (field_of(result, "state").is_null()) return false;
+    moves |= has_trial(others.at(index++)) && is_starting(result);
+  }
+  return moves;
+}
+
+// New specs that may yet fail. Without waiting, only those count whose programs are tried against an old spec's.
+std::vector<Changeover::Item*> Changeover::on_trial() {
+  std::vector<Item*> items = select(is_starting);
+  std::erase_if(items, [&](const Item* item) {
+    const bool has_programs = is_attached(item->result) || is_attached(item->before);
+    const bool may_go_back = holds_an_old_grant(item->result);
+    return is_timed() || !item->change.spec ||
+           !(patience_.waits ? has_programs || may_go_back : has_programs && may_go_back);
+  });
+  return items;
+}
+
+void Changeover::await_trials() {
+  await_none([&] { return on_trial(); }, "pass the trial");
 }
 
 // The answer to a change does not wait for advice, while that to a dry run does.
@@ -273,17 +372,24 @@ void Changeover::add_advice() {
 // A chain that is retired or moved holds its old budget until its last frame is due.
 void Changeover::retry_in_freed_room() {
   while (!select(lacked_room).empty() && !select(holds_an_old_grant).empty() &&
-         await_none(holds_an_old_grant, "make room")) {
+         await_none([&] { return select(holds_an_old_grant); }, "make room")) {
     send_in_parts(select(lacked_room));
   }
 }
 
-// A refused put may be the successor of a pruned chain. So pruning comes last, and the puts that need its room go with
-// it, all or nothing.
+// A put that is refused, or fails its trial, may be the successor of a pruned chain. So pruning comes last, and the
+// puts that need its room go with it, all or nothing.
 void Changeover::prune() {
   std::vector<Item*> items = to_send();
   std::erase_if(items, [](const Item* item) { return !item->change.pruned; });
-  if (items.empty() || count(Effect::refused) == 0) return send_in_parts(items);
+  if (items.empty()) return;
+  mention_missing_ends();
+  await_trials();
+  if (!on_trial().empty()) {
+    for (Item* item : items) item->kept = true;
+    return;
+  }
+  if (count(Effect::refused) == 0 && !atomic_) return send_in_parts(items);
   const std::vector<Item*> waiting = select(lacked_room);
   items.insert(items.end(), waiting.begin(), waiting.end());
   if (waiting.size() < count(Effect::refused) || items.size() > controller::kMaxAtomicSteps) return keep_if_refused();
@@ -292,10 +398,16 @@ void Changeover::prune() {
     find_interruptions(items, true);
     send(items, true);
   } catch (const client::ApiError& error) {
-    if (error.status() != 409) throw;
+    if (error.status() != 409 && error.status() != 412) throw;
     std::ranges::copy(tried, items_.begin());
-    keep_if_refused();
+    for (Item* item : items) {
+      if (!item->change.pruned) continue;
+      item->kept = item->change.id != text_of(error.body(), "id");
+      if (!item->kept) item->result = error.body();
+    }
+    if (!atomic_) return;
   }
+  whole_.insert(whole_.end(), items.begin(), items.end());
 }
 
 void Changeover::keep_if_refused() {
@@ -309,12 +421,7 @@ void Changeover::send_in_parts(std::span<Item* const> items) {
     while (count > 1 &&
            client::write_changeover(changes_for(items.subspan(done, count), false), *plant_).size() > kMostBytes)
       count /= 2;
-    try {
-      send(items.subspan(done, count), false);
-    } catch (const client::ApiError&) {
-      if (done > 0) remark(fmt::format("The first {} of {} changes were decided before this:", done, items.size()));
-      throw;
-    }
+    send(items.subspan(done, count), false);
   }
 }
 
@@ -326,10 +433,25 @@ std::vector<Changeover::Item*> Changeover::select(Test test) {
   return items;
 }
 
-bool Changeover::await_none(Test test, const char* aim) {
+// The result stays that of the spec which this changeover sent.
+void Changeover::follow(Item& item, const json::value& status) const {
+  const bool is_own = spec_in(status) == spec_in(item.result) && text_of(status, "state") != "retired";
+  if (is_own || !item.change.spec) {
+    item.result = status;
+  } else if (text_of(item.result, "state") == "running" && !is_timed()) {
+    item.result.at("grants") = json::array();
+  } else if (const json::value& failure = field_of(status, "failed_change"); !failure.is_null() && !is_timed()) {
+    item.result = failure;
+  } else {
+    item.result = {{"reason", "superseded"},
+                   {"message", "somebody else changed the chain while this spec was starting"}};
+  }
+}
+
+bool Changeover::await_none(absl::FunctionRef<std::vector<Item*>()> awaited, const char* aim) {
   Meter meter;
   const Micros began = monotonic_now();
-  for (std::vector<Item*> waiting; !(waiting = select(test)).empty();) {
+  for (std::vector<Item*> waiting; !(waiting = awaited()).empty();) {
     if (monotonic_now() >= end_us_) return false;
     client_.loop().run_for(std::clamp((monotonic_now() - began) / 4, 5 * kMillisecond, 250 * kMillisecond));
     std::vector<std::string> ids(waiting.size());
@@ -338,58 +460,35 @@ bool Changeover::await_none(Test test, const char* aim) {
                            some_of(json::array(ids.begin(), ids.end()), 3)));
     const std::vector<json::value> statuses = client::fetch_statuses(client_, ids);
     for (std::size_t i = 0; i < waiting.size(); ++i) {
-      if (statuses[i].is_null()) continue;
-      // A put that has been taken back has ended like a refused one.
-      const json::value& failure = field_of(statuses[i], "failed_change");
-      const bool has_failed = !failure.is_null() && field_of(waiting[i]->result, "failed_change").is_null();
-      waiting[i]->result = has_failed ? failure : statuses[i];
+      if (!statuses[i].is_null()) follow(*waiting[i], statuses[i]);
     }
   }
   return true;
 }
 
-void Changeover::settle() {
-  // Only the operator can end that wait.
-  if (const std::vector<Item*> idle = select(lacks_an_end); !is_timed() && !idle.empty()) {
+// Only the operator can end that wait.
+void Changeover::mention_missing_ends() {
+  if (const std::vector<Item*> idle = select(lacks_an_end);
+      patience_.waits && !is_timed() && !idle.empty() && !std::exchange(has_mentioned_ends_, true)) {
     remark(fmt::format("{} {}{}. Waiting for your programs; Ctrl-C leaves the chains admitted.", idle[0]->change.id,
                        note_on(idle[0]->result),
                        idle.size() > 1 ? fmt::format(", and {} more lack one", idle.size() - 1) : ""));
   }
-  is_timed() ? await_none(is_getting_ready, "get ready") : await_none(is_starting, "run");
+}
+
+void Changeover::settle() {
+  mention_missing_ends();
+  await_none([&] { return select(is_timed() ? is_getting_ready : is_starting); }, is_timed() ? "get ready" : "run");
 }
 
 std::string Changeover::pinned() const {
-  std::vector<Item> copies = items_;
-  std::vector<Item*> items;
-  for (Item& item : copies) {
+  client::Changes changes{.atomic = atomic_, .make_room = make_room_, .at = at_};
+  for (Item item : items_) {
+    if (item.is_later && item.earlier != nullptr) continue;
     if (item.earlier == nullptr) pin(item.change, item.before, *plant_);
-    items.push_back(&item);
+    std::ranges::move(changes_for(std::array{&item}, atomic_).list, std::back_inserter(changes.list));
+    changes.list.back().next = item.change.next;
   }
-  return client::write_changeover(changes_for(items, atomic_), *plant_);
-}
-
-// The old grants go along, so that on a full plant each chain finds the very slots that it had.
-std::string Changeover::undo() const {
-  client::Changes changes;
-  for (const Item& item : items_) {
-    const Item* done = item.last ? &item : nullptr;
-    while (done != nullptr && effect_of(*done) == Effect::refused) done = done->earlier;
-    if (done == nullptr || done->kept) continue;
-    const SpecPtr& spec = done->change.spec;
-    client::Change back{item.change.id};
-    try {
-      if (is_in_force(item.before)) back = client::change_to(item.before, *plant_);
-    } catch (const InputError& error) {
-      throw InputError(fmt::format("chain {} could not be put back: {}", item.change.id, error.what()));
-    }
-    if (spec && back.spec ? *spec == *back.spec : spec == back.spec) continue;
-    back.if_spec = spec;
-    if (!spec) back.if_match = 0;
-    back.interrupt = spec && back.spec;
-    changes.list.push_back(std::move(back));
-  }
-  const std::size_t interruptions = std::ranges::count_if(changes.list, &client::Change::interrupt);
-  changes.atomic = changes.list.size() + interruptions <= controller::kMaxAtomicSteps;
   return client::write_changeover(changes, *plant_);
 }
 
@@ -405,10 +504,17 @@ const json::value& Changeover::spec_in(const json::value& status) const {
   return field_of(is_timed() && !field_of(status, "next").is_null() ? field_of(status, "next") : status, "spec");
 }
 
+bool Changeover::is_refused(const Item& item) {
+  return !item.kept && !item.undone && !item.result.is_null() && field_of(item.result, "state").is_null();
+}
+
 Effect Changeover::effect_of(const Item& item) const {
   if (item.kept) return Effect::kept;
-  if (item.result.is_null()) return Effect::absent;
-  if (field_of(item.result, "state").is_null()) return Effect::refused;
+  if (item.undone) return Effect::undone;
+  if (item.result.is_null())
+    return item.change.spec || item.was_live || item.is_later ? Effect::undecided : Effect::absent;
+  if (is_refused(item)) return Effect::refused;
+  if (item.is_later) return item.stands ? Effect::unchanged : Effect::timed;
   if (!item.change.spec) return Effect::retired;
   const json::value& before = status_before(item);
   if (is_timed() && waits_for_its_time(before) && spec_in(item.result) == spec_in(before)) return Effect::unchanged;
@@ -423,12 +529,12 @@ std::size_t Changeover::count(Effect effect) const {
 }
 
 bool Changeover::changes_some() const {
-  return count(Effect::added) + count(Effect::moved) + count(Effect::retired) > 0;
+  return count(Effect::added) + count(Effect::moved) + count(Effect::retired) + count(Effect::timed) > 0;
 }
 
 std::size_t Changeover::not_running() const {
   return std::ranges::count_if(items_, [&](const Item& item) {
-    return item.last && item.change.spec && effect_of(item) != Effect::refused &&
+    return item.last && item.change.spec && !item.undone && !is_refused(item) &&
            (is_timed() ? is_getting_ready(item.result) : text_of(item.result, "state") != "running");
   });
 }

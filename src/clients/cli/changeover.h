@@ -2,6 +2,7 @@
 
 // What `apply`, `plan` and `retire` share: a list of changes, and what became of each.
 
+#include <absl/functional/function_ref.h>
 #include <boost/json/value.hpp>
 #include <set>
 
@@ -12,6 +13,9 @@ namespace hollowmere::cli {
 
 // Between two specs, such as "deadline_us 20000 -> 30000, program surface-v1 -> surface-v2".
 std::string differences(const boost::json::value& before, const boost::json::value& after);
+
+// Like the controller's own answer to a condition that does not hold.
+client::ApiError stale_error(const std::string& message, const boost::json::array& chains);
 
 class Changeover {
  public:
@@ -27,22 +31,38 @@ class Changeover {
   [[nodiscard]] boost::json::array unknown() const;
   // Reserves nothing.
   void plan();
-  // A put that found no room is tried again when the other changes have made theirs, unless the time is up.
-  void apply(Micros timeout_us);
-  // Returns once every admitted chain runs, is ready for its time or is over, or that time is up.
-  void settle();
+  struct Patience {
+    Micros timeout_us = 0;
+    // Until every admitted chain runs, is ready for its time or is over. A put that found no room is then tried again
+    // when the other changes have made theirs. Otherwise it waits only for trials on which other changes depend.
+    bool waits = false;
+  };
+  void apply(Patience patience);
 
   // A changeover that is refused if the spec of any of its chains has changed since it was read.
   [[nodiscard]] std::string pinned() const;
-  // A changeover that takes back every change that has not been refused, unless a spec has changed again.
-  [[nodiscard]] std::string undo() const;
-  [[nodiscard]] bool is_atomic() const { return atomic_; }
+  // A changeover that takes back every change that has not been refused, unless a spec has changed again. So it does
+  // with those that an unfinished run has made, of which it is given the undo.
+  [[nodiscard]] client::Changes undo(const client::Changes& unfinished) const;
   [[nodiscard]] bool is_timed() const { return !at_.empty(); }
 
   // What became of a change, or would.
-  enum class Effect : std::uint8_t { added, moved, retired, unchanged, absent, refused, kept };
+  enum class Effect : std::uint8_t {
+    added,
+    moved,
+    retired,
+    unchanged,
+    absent,
+    refused,
+    kept,
+    timed,
+    undone,
+    undecided
+  };
   [[nodiscard]] std::size_t count(Effect effect) const;
   [[nodiscard]] bool changes_some() const;
+  // Whether any of its calls has been decided.
+  [[nodiscard]] bool has_been_answered() const { return has_been_answered_; }
   // Admitted chains whose last status is not running, or not ready for its time.
   [[nodiscard]] std::size_t not_running() const;
   void print(bool as_json) const;
@@ -50,17 +70,33 @@ class Changeover {
  private:
   struct Item {
     client::Change change;
-    boost::json::value before;      // null if there was no such chain
-    bool was_live = false;          // when this change's turn comes
-    bool last = false;              // no later change names its chain
-    const Item* earlier = nullptr;  // the last change before it that names its chain
-    boost::json::value result;      // null if it was not sent
-    bool interrupts = false;        // it may, and has to
-    bool kept = false;              // it is not pruned, since a put was refused
+    boost::json::value before;  // null if there was no such chain
+    bool was_live = false;      // when this change's turn comes
+    bool last = false;          // no later change names its chain
+    Item* earlier = nullptr;    // the last change before it that names its chain
+    boost::json::value result;  // null if it was not sent
+    bool interrupts = false;    // it may, and has to
+    bool kept = false;          // it is not pruned, since a put was refused
+    bool undone = false;        // it was made, and taken back with the rest of its atomic changeover
+    bool is_later = false;      // it sets the timed change in `change.next`, after all that is made now
+    bool stands = false;        // the chain has that timed change already
   };
 
   using Test = bool (*)(const boost::json::value& result);
 
+  void add_later_item(const client::Change& change, const boost::json::value& status, Item* now);
+  void require_times_ahead() const;
+  void send_whole(std::vector<Item*> items);
+  [[nodiscard]] bool can_prune_later(std::span<Item* const> items);
+  void send_later_items();
+  void await_trials();
+  [[nodiscard]] std::vector<Item*> on_trial();
+  void mention_missing_ends();
+  void settle();
+  void take_back(std::span<Item* const> items);
+  [[nodiscard]] std::optional<client::Change> undo_of(const Item& item) const;
+  [[nodiscard]] static bool is_refused(const Item& item);
+  void follow(Item& item, const boost::json::value& status) const;
   void send_in_parts(std::span<Item* const> items);
   [[nodiscard]] client::Changes changes_for(std::span<Item* const> items, bool atomic, bool may_interrupt = true) const;
   void send(std::span<Item* const> items, bool atomic, bool may_interrupt = true);
@@ -79,8 +115,8 @@ class Changeover {
   [[nodiscard]] Micros gap_of(const Item& item) const;
   // Of the last changes of their chains, those whose results pass.
   [[nodiscard]] std::vector<Item*> select(Test test);
-  // Reads their statuses again until none passes. Returns false if the time is up first.
-  bool await_none(Test test, const char* aim);
+  // Reads the statuses of these again until there are none. Returns false if the time is up first.
+  bool await_none(absl::FunctionRef<std::vector<Item*>()> awaited, const char* aim);
   [[nodiscard]] std::string summary() const;
   void print_table() const;
   void print_refusals() const;
@@ -92,9 +128,14 @@ class Changeover {
   bool make_room_;
   std::string at_;
   bool dry_run_ = false;
+  bool takes_back_ = false;  // another changeover, so a failure of its own is not taken back in turn
+  bool has_been_answered_ = false;
+  bool has_mentioned_ends_ = false;
+  Patience patience_;
   Micros end_us_ = 0;
   Revision revision_ = 0;
   std::vector<Item> items_;
+  std::vector<Item*> whole_;     // those that were made all or nothing
   std::set<std::string> moved_;  // other chains
 };
 

@@ -5,6 +5,7 @@
 
 #include "cli/changeover.h"
 #include "cli/gap.h"
+#include "cli/statuses.h"
 #include "cli/terminal.h"
 #include "cli/timed.h"
 #include "cli/wording.h"
@@ -24,13 +25,16 @@ struct Words {
   const char* done;
   const char* planned;
 };
-constexpr std::array<Words, 7> kWords{{{"added", "add"},
-                                       {"moved", "move"},
-                                       {"retired", "retire"},
-                                       {"unchanged", "unchanged"},
-                                       {"absent", "absent"},
-                                       {"refused", "refused"},
-                                       {"kept", "kept"}}};
+constexpr std::array<Words, 10> kWords{{{"added", "add"},
+                                        {"moved", "move"},
+                                        {"retired", "retire"},
+                                        {"unchanged", "unchanged"},
+                                        {"absent", "absent"},
+                                        {"refused", "refused"},
+                                        {"kept", "kept"},
+                                        {"timed", "timed"},
+                                        {"undone", "undone"},
+                                        {"undecided", "undecided"}}};
 
 const char* word_for(Effect effect, bool dry_run) {
   const Words& words = kWords.at(static_cast<std::size_t>(effect));
@@ -87,8 +91,8 @@ std::string differences(const json::value& before, const json::value& after) {
 
 Micros Changeover::gap_of(const Item& item) const {
   const bool follows_retire = item.earlier != nullptr && effect_of(*item.earlier) == Effect::retired;
-  if (is_timed() || !item.change.spec || !(item.interrupts || follows_retire) || effect_of(item) == Effect::refused ||
-      text_of(item.before, "state") != "running") {
+  if (is_timed() || !item.change.spec || !(item.interrupts || follows_retire) || is_refused(item) || item.undone ||
+      item.is_later || text_of(item.before, "state") != "running") {
     return 0;
   }
   return expected_gap(item.before, item.result, *plant_);
@@ -110,14 +114,15 @@ void Changeover::print_table() const {
   std::size_t rows = 0;
   for (const Item& item : items_) {
     const Effect effect = effect_of(item);
-    const bool stays = effect == Effect::refused || effect == Effect::kept;
+    const bool stays = effect == Effect::refused || effect == Effect::kept || effect == Effect::undecided;
     const json::value& shown = dry_run_ || stays ? item.before : item.result;
     const std::string state = text_of(shown, "state");
     const bool of_note = effect == Effect::refused || (!dry_run_ && item.change.spec && state == "revoked");
     if ((items_.size() > kMostRows && !of_note) || ++rows > kMostRows) continue;
     const std::string detail = effect == Effect::moved
                                    ? differences(field_of(status_before(item), "spec"), spec_in(item.result))
-                                   : text_of(item.result, "advice");
+                               : item.is_later ? "at " + local_time_text(item.change.next->at)
+                                               : text_of(item.result, "advice");
     table.add({item.change.id, word_for(effect, dry_run_ || is_timed()), state.empty() ? "-" : state,
                edge_nodes_of(stays ? item.before : item.result, is_timed() && !dry_run_ && effect <= Effect::moved),
                of_note ? text_of(item.result, "reason") : detail});
@@ -140,7 +145,7 @@ void Changeover::print_refusals() const {
     for (const Item* item : group) ids.emplace_back(item->change.id);
     print_line("");
     print_refusal(some_of(ids), group.front()->result);
-    if (group.front()->was_live && group.front()->change.spec)
+    if (group.front()->was_live && group.front()->change.spec && !is_superseded(group.front()->result))
       say("  {} {} as it was", ids.size() > 1 ? "each" : "it", dry_run_ ? "would stay" : "stays");
   }
 }
@@ -184,10 +189,12 @@ void Changeover::print(bool as_json) const {
   const std::string when = is_timed() ? " for " + local_time_text(at_) : "";
   dry_run_ ? say("Plan{}: {}. Nothing is reserved.", when, summary())
            : say("{}{}: {}.", is_timed() ? "Set" : "Done", when, summary());
-  if (count(Effect::kept) > 0) remark("Nothing is pruned while a spec is refused, since it may be the successor.");
+  if (count(Effect::kept) > 0)
+    remark("Nothing is pruned while a spec is refused or on trial, since it may be the successor.");
+  if (count(Effect::undone) > 0) remark("These changes are all or nothing, so those that were made have been undone.");
   print_gaps();
-  const std::size_t pending =
-      std::ranges::count_if(items_, [](const Item& item) { return field_of(item.result, "next").is_object(); });
+  const std::size_t pending = std::ranges::count_if(
+      items_, [](const Item& item) { return !item.is_later && field_of(item.result, "next").is_object(); });
   if (pending > 0 && !is_timed())
     remark(fmt::format("A change that is set for a time still stands for {}; see `hollowmere get`.",
                        counted(pending, "chain")));

@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 
+#include "base/error.h"
 #include "cli/changeover.h"
 #include "cli/remote.h"
 #include "cli/stamps.h"
@@ -178,10 +179,21 @@ void print_story(json::array entries, bool folds) {
 int history(const Arguments& arguments) {
   std::string target = fmt::format("/v1/history?limit={}", kMostEntries);
   if (arguments.has("CHAIN")) target += "&chain=" + client::escape(arguments.text("CHAIN"));
-  for (const char* name : {"--since", "--until"}) {
-    if (arguments.has(name))
-      target += fmt::format("&{}={}", name + 2, client::escape(wall_time_of(arguments.text(name), Tense::past)));
+  const auto time_of = [&](const char* name) {
+    return arguments.has(name) ? wall_time_of(arguments.text(name), Tense::past) : "";
+  };
+  const std::string since = time_of("--since");
+  std::string until = time_of("--until");
+  const auto ends_first = [&] { return !until.empty() && instant_of(until) < instant_of(since); };
+  // The present shift ends at a time of day that is still to come.
+  if (ends_first() && arguments.text("--until").find(':') != std::string::npos)
+    until = wall_time_of(arguments.text("--until"), Tense::future);
+  if (ends_first()) {
+    throw InputError(
+        fmt::format("--until is {}, which is before --since, {}", local_time_text(until), local_time_text(since)));
   }
+  if (!since.empty()) target += "&since=" + client::escape(since);
+  if (!until.empty()) target += "&until=" + client::escape(until);
   client::Client client(settings_of(arguments));
   json::value story = client::get(client, target);
   if (arguments.json()) {

@@ -121,6 +121,10 @@ std::string wall_time_of(const std::string& text, Tense tense) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", parse(text, tense), absl::UTCTimeZone());
 }
 
+absl::Time instant_of(const std::string& time) {
+  return parse_as(absl::RFC3339_full, time).value_or(absl::InfinitePast());
+}
+
 std::string local_time_text(const std::string& time, const char* form) {
   const std::optional<absl::Time> read = parse_as(absl::RFC3339_full, time);
   if (!read) return time;

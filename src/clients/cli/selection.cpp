@@ -62,8 +62,10 @@ json::array fetch_selected(client::Client& client, const Arguments& arguments) {
   for (const json::value& status : client::list_of(list, "chains")) {
     const std::vector<ChainLabel> labels = labels_of(status);
     if (const ChainLabel* label = selector.nearly_spares(labels)) {
-      throw InputError(fmt::format("-l picks chain {} only because its label {}={} has other capitals; spell it so",
-                                   text_of(status, "id"), label->key, label->value));
+      throw InputError(
+          fmt::format("-l picks chain {} only because its label {}={} has other capitals or backslashes; spell it so, "
+                      "with each backslash doubled",
+                      text_of(status, "id"), label->key, label->value));
     }
   }
   return std::move(list.at("chains").as_array());

@@ -16,6 +16,22 @@ using client::integer_of;
 using client::list_of;
 using client::text_of;
 
+// Times are shown to the second, so that is enough where it tells them apart.
+json::value set_for(const std::string& wanted, const json::array& changeovers, const std::string& known) {
+  json::array near;
+  for (const json::value& one : changeovers) {
+    const absl::Time at = instant_of(text_of(one, "at"));
+    if (at == instant_of(wanted)) return one;
+    if (absl::FromUnixSeconds(absl::ToUnixSeconds(at)) == instant_of(wanted)) near.push_back(one);
+  }
+  if (near.size() == 1) return near.front();
+  if (near.empty())
+    throw InputError(fmt::format("no changeover is set for {}, only for:{}", local_time_text(wanted), known));
+  std::string exact;
+  for (const json::value& one : near) exact += fmt::format("\n  {} for {}", text_of(one, "at"), timed_summary(one));
+  throw InputError("several changeovers are set for that second, so give the exact time of one:" + exact);
+}
+
 int cancel(const Arguments& arguments) {
   if (arguments.has("TIME") && arguments.has("--all")) throw InputError("give a time or --all, not both");
   client::Client client(settings_of(arguments));
@@ -24,11 +40,7 @@ int cancel(const Arguments& arguments) {
   for (const json::value& changeover : changeovers) known += "\n  " + timed_summary(changeover);
   if (changeovers.empty() && !arguments.has("--all")) throw InputError("no changeover is set for a time");
   if (arguments.has("TIME")) {
-    // Times are shown to the second.
-    const std::string wanted = local_time_text(wall_time_of(arguments.text("TIME")));
-    const auto is_other = [&](const json::value& one) { return local_time_text(text_of(one, "at")) != wanted; };
-    changeovers.erase(std::remove_if(changeovers.begin(), changeovers.end(), is_other), changeovers.end());
-    if (changeovers.empty()) throw InputError(fmt::format("no changeover is set for {}, only for:{}", wanted, known));
+    changeovers = json::array(1, set_for(wall_time_of(arguments.text("TIME")), changeovers, known));
   } else if (changeovers.size() > 1 && !arguments.has("--all")) {
     throw InputError("several changeovers are set, so give the time of one, or --all:" + known);
   }

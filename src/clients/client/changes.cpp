@@ -1,7 +1,9 @@
 #include "client/changes.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/time/time.h>
 #include <fmt/format.h>
 #include <algorithm>
 #include <array>
@@ -42,6 +44,25 @@ void set_grants(Change& change, const Fields& fields, const Plant& plant) {
   }
 }
 
+std::optional<Next> read_next(const Fields& owner, const Plant& plant, std::string_view id) {
+  const auto field = owner.find("next");
+  if (!field) return std::nullopt;
+  const Fields fields(*field, {"change", "at", "at_us", "ready", "hindrance", "spec"});
+  const std::size_t kind = fields.get("change").one_of({"add", "move", "retire"});
+  Next next{.at = std::string(fields.get("at").text()), .adds = kind == 0};
+  if (absl::Time time; !absl::ParseTime(absl::RFC3339_full, next.at, &time, nullptr))
+    fields.get("at").must_be("a time such as 2031-05-04T06:00:00Z");
+  if (kind != 2) next.spec = std::make_shared<const Spec>(format::read_spec(fields.get("spec"), plant, id));
+  if (const auto spec = fields.find("spec"); spec && kind == 2) spec->fail("cannot go with a retire");
+  return next;
+}
+
+void set_next(Change& change, const Fields& fields, const Plant& plant) {
+  change.next = read_next(fields, plant, change.id);
+  if (change.waits() && *change.next->spec != *change.spec)
+    fields.get("next").fail("has another spec than the chain that waits for it; edit both alike");
+}
+
 Change put_of(const Fields& status, const Plant& plant) {
   Change change;
   set_spec(change, status.get("spec"), plant);
@@ -52,8 +73,8 @@ Change put_of(const Fields& status, const Plant& plant) {
 Change read_operation(const Field& field, const Plant& plant) {
   const bool puts = Fields(field).get("op").one_of({"put", "retire"}) == 0;
   const Fields fields =
-      puts ? Fields(field, {"op", "chain", "if_match", "if_spec", "interrupt", "grants", "fallbacks", "at_ms"})
-           : Fields(field, {"op", "id", "if_match", "if_spec", "at_ms"});
+      puts ? Fields(field, {"op", "chain", "if_match", "if_spec", "interrupt", "grants", "fallbacks", "at_ms", "next"})
+           : Fields(field, {"op", "id", "if_match", "if_spec", "at_ms", "next"});
   if (const auto at = fields.find("at_ms"); at && at->number(0, 1e12) > 0)
     at->fail("is for `replay`, which keeps time");
   Change change{.interrupt = fields.flag("interrupt")};
@@ -66,6 +87,58 @@ Change read_operation(const Field& field, const Plant& plant) {
   }
   if (const auto spec = fields.find("if_spec"))
     change.if_spec = std::make_shared<const Spec>(format::read_spec(*spec, plant, change.id));
+  set_next(change, fields, plant);
+  return change;
+}
+
+// All but the spec, the grants and the timed change only tell how the chain was doing.
+std::optional<Change> declared_by(const Field& field, const Plant& plant) {
+  const Fields status(field, {"id",
+                              "state",
+                              "revision",
+                              "changed",
+                              "applied",
+                              "spec",
+                              "grants",
+                              "fallbacks",
+                              "exposed",
+                              "gap_us",
+                              "booked_hz",
+                              "wait_us",
+                              "advice",
+                              "next",
+                              "protection_missing",
+                              "failed_change",
+                              "without",
+                              "standby_missing",
+                              "degraded",
+                              "unheard",
+                              "source_missing",
+                              "sink_missing",
+                              "moved",
+                              "reason",
+                              "message",
+                              "resource",
+                              "needed",
+                              "available",
+                              "unit",
+                              "unavoidable",
+                              "best_deadline_us",
+                              "best_survival_us",
+                              "node",
+                              "link",
+                              "field",
+                              "chains",
+                              "make_room_helps",
+                              "interrupt_helps",
+                              "change",
+                              "expected_gap_us"});
+  if (status.get("state").one_of({"retired", "admitted", "running", "displaced", "revoked"}) == 0) return std::nullopt;
+  Change change = put_of(status, plant);
+  if (const auto id = status.find("id"); id && id->text() != change.id)
+    id->fail(fmt::format("is {}, but spec.id is {}", format::quote(id->text()), format::quote(change.id)));
+  set_next(change, status, plant);
+  change.is_declared = true;
   return change;
 }
 
@@ -91,15 +164,25 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
     changes.atomic = changes.atomic || changeover.flag("atomic");
     read_each(changeover.get("changes"),
               [&](const Field& item) { changes.list.push_back(read_operation(item, plant)); });
-  } else if (const auto chains = members.find("chains")) {
-    read_each(*chains, read_item);
+  } else if (members.find("chains") && !members.find("spec")) {
+    const Fields list(field, {"chains", "revision", "total", "next"});
+    if (const auto page = list.find("next"); page && !page->value().is_null())
+      page->fail("says that this is only one page of the list");
+    read_each(list.get("chains"), read_item);
   } else if (members.find("op")) {
     changes.list.push_back(read_operation(field, plant));
   } else if (members.find("spec")) {
-    if (members.get("state").text() == "retired") return;
-    changes.list.push_back(put_of(members, plant));
+    if (std::optional<Change> change = declared_by(field, plant)) changes.list.push_back(std::move(*change));
   } else {
-    set_spec(changes.list.emplace_back(), field, plant);
+    set_spec(changes.list.emplace_back(Change{.is_declared = true}), field, plant);
+  }
+}
+
+void refuse_doubled_ids(const Changes& changes, format::Mistakes& mistakes) {
+  absl::flat_hash_set<std::string_view> declared;
+  for (const Change& change : changes.list) {
+    if (change.is_declared && !declared.insert(change.id).second)
+      mistakes.add(InputError(fmt::format("chain {} is given twice", format::quote(change.id))));
   }
 }
 
@@ -184,10 +267,16 @@ Changes load_changes(std::span<const std::string> paths, const Plant& plant) {
   format::Mistakes mistakes;
   for (const std::string& path : paths) mistakes.attempt([&] { load_changes(path, plant, changes); });
   mistakes.raise();
+  refuse_doubled_ids(changes, mistakes);
+  mistakes.raise();
   return changes;
 }
 
 Change change_to(const boost::json::value& status, const Plant& plant) { return put_of(Fields(Field(status)), plant); }
+
+std::optional<Next> next_of(const boost::json::value& status, const Plant& plant) {
+  return status.is_object() ? read_next(Fields(Field(status)), plant, {}) : std::nullopt;
+}
 
 std::string write_changeover(const Changes& changes, const Plant& plant) {
   std::string text =
@@ -208,6 +297,12 @@ std::string write_changeover(const Changes& changes, const Plant& plant) {
     }
     if (change.if_match) text += fmt::format(R"(,"if_match":{})", *change.if_match);
     if (change.if_spec) format::write_spec(text += R"(,"if_spec":)", *change.if_spec, plant);
+    if (const auto& next = change.next) {
+      text += fmt::format(R"(,"next":{{"change":"{}","at":)", next->adds ? "add" : next->spec ? "move" : "retire");
+      format::write_string(text, next->at);
+      if (next->spec) format::write_spec(text += R"(,"spec":)", *next->spec, plant);
+      text += '}';
+    }
     text += '}';
   });
   return text + "}\n";

@@ -13,6 +13,13 @@
 
 namespace hollowmere::client {
 
+// A chain's timed change, as its status has it.
+struct Next {
+  std::string at;  // in RFC 3339
+  SpecPtr spec;    // null retires it
+  bool adds = false;
+};
+
 struct Change {
   std::string id;
   SpecPtr spec;  // null retires it
@@ -21,6 +28,11 @@ struct Change {
   bool interrupt = false;
   std::string grants;   // the JSON members "grants" and "fallbacks" that it had where the file was made; may be empty
   bool pruned = false;  // no file asks for this retire
+  bool is_declared = false;  // a file says what the chain is, with no `op`, and so may name it only once
+  std::optional<Next> next;  // it is to have this afterwards
+
+  // Nothing is put before its time.
+  [[nodiscard]] bool waits() const { return spec && next && next->adds; }
 };
 
 struct Changes {
@@ -44,7 +56,10 @@ void parse_changes(std::string_view text, std::string_view path, const Plant& pl
 // that no put could.
 Change change_to(const boost::json::value& status, const Plant& plant);
 
-// The body of POST /v1/changeovers, with a line for each change.
+// Throws InputError likewise.
+std::optional<Next> next_of(const boost::json::value& status, const Plant& plant);
+
+// With a line for each change. If none has a `next`, it is a body for POST /v1/changeovers.
 std::string write_changeover(const Changes& changes, const Plant& plant);
 
 }  // namespace hollowmere::client

@@ -1,0 +1,21 @@
+# N108: a failed trial did not stop the rest of its changeover
+
+**Found by** an independent tester that is a model, on 0.3.0. A new model gave no result and was taken back, but `--prune` had retired the old chain,
+and `--atomic` stayed half made.
+
+**Cause.** `apply` pruned as soon as the puts were admitted, before their trials. The ledger takes back only the chain that was tried.
+
+**Fix.** Pruning waits for the trials, also with `--no-wait`, and prunes nothing if they are not over in time. An atomic changeover with a trial sends
+its puts first if a dry run says that they fit without the pruned room. Otherwise it goes in one piece. After a failed trial `apply` sends the undo of
+all that went together, with the old grants.
+
+**Test.** `tests/e2e/test_failed_trials.py`, with real programs. Both tests fail on 0.3.0.
+
+**What cannot be had.** A chain whose room the new specs took has stopped, and has a gap until it is back: both cannot hold one slot. If a third party
+takes that room or changes one of the chains during the trial, the undo is refused whole, and the command lists what stands.
+
+**What is left.** The command does this, and not the ledger. So an atomic changeover that is sent straight to the API, one whose command is killed
+during the trial, and a timed one still keep their other changes after a failed trial. The ledger would have to keep each changeover's old specs and
+room until its last trial ends.
+
+**Cost.** With a trial, an atomic changeover's prune is a second decision. `--no-wait` can take as long as a trial.

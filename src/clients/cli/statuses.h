@@ -1,0 +1,28 @@
+#pragma once
+
+// Questions about a chain's status, or a refusal in its place, as the API gives them.
+
+#include <boost/json/value.hpp>
+
+#include "client/calls.h"
+
+namespace hollowmere::cli {
+
+inline bool is_starting(const boost::json::value& result) {
+  const std::string state = client::text_of(result, "state");
+  return state == "admitted" || state == "displaced";
+}
+
+inline bool waits_for_its_time(const boost::json::value& status) {
+  return client::text_of(client::field_of(status, "next"), "change") == "add";
+}
+
+inline bool is_in_force(const boost::json::value& status) {
+  return client::text_of(status, "state") == "running" || (is_starting(status) && !waits_for_its_time(status));
+}
+
+inline bool is_superseded(const boost::json::value& result) {
+  return client::field_of(result, "state").is_null() && client::text_of(result, "reason") == "superseded";
+}
+
+}  // namespace hollowmere::cli
