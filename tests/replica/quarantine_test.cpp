@@ -172,6 +172,23 @@ TEST_F(Epochs, AnOverrideStartsWithAMajorityOnceOnly) {
   EXPECT_TRUE(tally.settle());
 }
 
+TEST_F(Epochs, AnOverrideEndsWhenItsMemberHearsThatItWasUsed) {
+  begin();
+  crash_all();
+  group.seed(1, {Tally::kLineage.cluster, 2, 9}, bytes_of("recovered"), true);
+  const Disk unused = group[1].disk;
+  group.start_all();
+  ASSERT_TRUE(tally.settle() && tally.commit("afterwards"));
+  restart_with(1, unused);
+  ASSERT_TRUE(tally.settle());
+
+  crash_all();
+  group.start(0);
+  group.start(1);
+  EXPECT_FALSE(anyone_leads_soon());
+  EXPECT_FALSE(group[1].disk.hard_state().founder);
+}
+
 TEST_F(Epochs, AnotherClusterOrATwinEpochIsNeverJoined) {
   begin();
   for (const auto& [lineage, why] : {std::pair(replica::Lineage{8, 5, 1}, "another cluster"),

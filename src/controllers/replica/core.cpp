@@ -43,6 +43,8 @@ bool well_formed(const Header& header, const Body& body) {
 Core::Core(const Options& options, Stored stored, std::uint64_t seed, Micros now)
     : options_(options),
       lineage_(stored.lineage),
+      replaces_(std::move(stored.replaces)),
+      other_members_(stored.other_members),
       random_(seed),
       boot_(random_() | 1),
       now_(now),
@@ -58,7 +60,7 @@ Core::Core(const Options& options, Stored stored, std::uint64_t seed, Micros now
   announce_role();
   if (snapshot_index_ > 0) output_.notices.emplace_back(stored.snapshot);
   for (Entry& entry : stored.entries) log_.put(std::move(entry));
-  if (lineage_.cluster == 0 || (options.members == 1 && snapshot_index_ == 0)) return;
+  if (lineage_.cluster == 0 || other_members_ != 0 || (options.members == 1 && snapshot_index_ == 0)) return;
 
   // A snapshot is saved beside the log, so it can reach the disk before the term in which it came.
   if (stored.snapshot.term > stored.hard_state.term) stored.hard_state = {.term = stored.snapshot.term};
@@ -103,8 +105,10 @@ bool Core::admit(const Header& header) {
     complain(fmt::format("a peer calls itself controller {} of {}, and this is controller {} of {}", header.from,
                          header.members, options_.self, options_.members));
   } else if (theirs == lineage_) {
-    return true;
-  } else if (lineage_.cluster != 0 && theirs.cluster != lineage_.cluster) {
+    return other_members_ == 0;
+  } else if (lineage_.cluster != 0 && theirs.cluster != lineage_.cluster &&
+             std::ranges::count(header.replaces, lineage_.cluster) == 0) {
+    if (std::ranges::count(replaces_, theirs.cluster) > 0 && theirs.epoch < lineage_.epoch) return false;  // it joins
     complain(
         fmt::format("controller {} belongs to another cluster; only one controller may be initialised", header.from));
   } else if (theirs.epoch == lineage_.epoch) {
@@ -134,6 +138,8 @@ void Core::hear(const Header& header) {
   peer.ails = header.ails;
   peer.heard_at = clock_;
 
+  // Only the founder can begin a term or lead the first. So its disk is old, and the override has been used.
+  if (header.term > consensus_->term() || header.leader) founder_ = false;
   if (header.term > consensus_->term()) {
     consensus_->observe(header.from, header.term);
     enter_term();
@@ -205,7 +211,8 @@ void Core::send(Member to, Boot boot, const Body& body) {
   Encoder encoder(bytes);
   encoder.put(kWireVersion);
   encoder.put(Header{lineage_, options_.members, options_.self, boot_, boot, term,
-                     term == consensus_->term() ? leader_ : std::nullopt, recovery(), !self_check_.is_well()});
+                     term == consensus_->term() ? leader_ : std::nullopt, recovery(), !self_check_.is_well(),
+                     replaces_});
   encoder.put(body);
   output_.messages.push_back({to, std::make_shared<const std::string>(std::move(bytes)), is_bulk(body)});
 }
@@ -275,6 +282,12 @@ std::string Core::waiting_for() const {
   if (!quarantined_) return {};
   if (leader_) return fmt::format("catching up with controller {}", *leader_);
   const std::string note = clock_ - complained_at_ < 2 * kComplaintPause ? " (" + complaint_ + ")" : "";
+  if (other_members_ != 0) {
+    return fmt::format(
+        "its data directory belongs to a cluster of {} controllers, not {}; to change the number, "
+        "restore a backup on one of them{}",
+        other_members_, options_.members, note);
+  }
   if (!consensus_)
     return "its data directory is empty, and it waits for a controller that has the cluster's data" + note;
   std::vector<Member> silent;

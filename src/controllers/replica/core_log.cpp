@@ -49,7 +49,13 @@ void Core::on(const Header& header, const Append& append) {
   if (leader_ != header.from) return;
   const Consensus::Fit fit = consensus_->append(header.from, append);
   if (fit.result == Consensus::Fit::contradicts_commit) {
-    CHECK(quarantined_);  // only a member that forgot its term can be following a deposed leader
+    // A member that forgot its term can be following a deposed leader. Any other has the only right log.
+    if (!quarantined_) {
+      complain(
+          fmt::format("controller {} leads without entries that were committed; keep this controller's data "
+                      "directory, stop every controller, and recover from it",
+                      header.from));
+    }
     return;
   }
   if (fit.result == Consensus::Fit::misfit) {

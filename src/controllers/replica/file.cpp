@@ -40,6 +40,12 @@ std::uint64_t File::size() const {
   return status.st_size;
 }
 
+std::string File::identity() const {
+  struct statx status {};
+  if (::statx(descriptor_, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0) fail("read");
+  return fmt::format("{} {}.{:09}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
 void File::read(std::uint64_t offset, std::span<char> bytes) const {
   while (!bytes.empty()) {
     const ssize_t count = ::pread(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
@@ -85,6 +91,12 @@ void File::free_gently() const {
 
 void File::truncate(std::uint64_t size) const {
   if (::ftruncate(descriptor_, static_cast<off_t>(size)) != 0) fail("truncate");
+}
+
+void File::take_owner_of(const File& other) const {
+  struct stat status {};
+  if (::fstat(other.descriptor_, &status) != 0) other.fail("read");
+  if (status.st_uid != ::geteuid() && ::fchown(descriptor_, status.st_uid, status.st_gid) != 0) fail("give away");
 }
 
 // A failed sync is never tried again: the kernel may have dropped the pages, and would then report success.

@@ -18,6 +18,8 @@ class File {
   File& operator=(File&& other) noexcept;
 
   [[nodiscard]] std::uint64_t size() const;
+  // Stays the same when the file is moved or changed. No copy has it, even one that gets a removed file's inode.
+  [[nodiscard]] std::string identity() const;
   // Fills all of `bytes` that lie before the end of the file.
   void read(std::uint64_t offset, std::span<char> bytes) const;
   void write(std::uint64_t offset, std::string_view bytes) const;
@@ -26,6 +28,7 @@ class File {
   // Gives back the blocks of a file that has no name left, a few at a time and for the same reason.
   void free_gently() const;
   void truncate(std::uint64_t size) const;
+  void take_owner_of(const File& other) const;
   void sync_data() const;
   void sync_all() const;
   void rename(std::filesystem::path to);

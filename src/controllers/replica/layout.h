@@ -19,6 +19,7 @@ inline constexpr std::uint32_t kStoreVersion = 4;
 inline constexpr std::uint32_t kFirstTaggedVersion = 4;
 inline constexpr std::string_view kSnapshotName = "snapshot";
 inline constexpr std::string_view kMarkName = "mark";
+inline constexpr std::string_view kFoundingName = "founding";
 inline constexpr std::string_view kNotesName = "notes";  // one frame: the version, and a string
 
 [[nodiscard]] std::string segment_name(std::uint64_t number);

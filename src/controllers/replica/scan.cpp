@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "replica/file.h"
+#include "replica/founding.h"
 
 namespace hollowmere::replica {
 namespace {
@@ -36,6 +37,7 @@ class Scanner {
     join_log_to_snapshot();
     found_.lost_records |= in_hole_;
     stored().hard_state.damaged |= found_.lost_records;
+    check_founding();
     return std::move(found_);
   }
 
@@ -186,6 +188,13 @@ class Scanner {
     if (previous_term_ != snapshot.term) entries.clear();
   }
 
+  void check_founding() {
+    Founding founding = read_founding(directory_, stored().lineage);
+    stored().replaces = std::move(founding.replaces);
+    if (founding.founder && !stored().hard_state.damaged) return;
+    found_.loaded.override_lapsed = std::exchange(stored().hard_state.founder, false);
+  }
+
   fs::path directory_;
   Scan found_;
   bool in_hole_ = false;
@@ -199,7 +208,8 @@ std::vector<fs::path> store_files(const fs::path& directory) {
   std::vector<fs::path> paths;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     const std::string name = entry.path().filename().string();
-    if (name == kSnapshotName || name == kMarkName || name == kNotesName || segment_number(name))
+    if (name == kSnapshotName || name == kMarkName || name == kNotesName || name == kFoundingName ||
+        segment_number(name))
       paths.push_back(entry.path());
   }
   std::ranges::sort(paths);

@@ -12,7 +12,9 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "replica/file.h"
+#include "replica/founding.h"
 #include "replica/scan.h"
+#include "replica/shelving.h"
 
 namespace hollowmere::replica {
 namespace {
@@ -51,15 +53,8 @@ auto with_store_errors(const Work& work) {
 File lock_directory(const fs::path& path) {
   File directory(path, O_RDONLY | O_DIRECTORY);
   directory.lock();
+  finish_replacing(path);
   return directory;
-}
-
-const fs::path& make_directory(const fs::path& path) {
-  if (fs::create_directories(path)) {
-    fs::permissions(path, fs::perms::owner_all);
-    File(path / "..", O_RDONLY).sync_all();
-  }
-  return path;
 }
 
 // The writing side of a locked directory.
@@ -71,9 +66,11 @@ class Directory {
   [[nodiscard]] const fs::path& path() const { return path_; }
 
   Loaded open() {
+    drop_undecided(path_);
     Scan found = scan(path_);
     const Stored& stored = found.loaded.stored;
     if (found.members != 0 && found.members != members_) {
+      if (members_ > 1) return {{.lineage = stored.lineage, .other_members = found.members}};  // until a restore
       throw StoreError(
           fmt::format("{} belongs to a cluster of {} controllers, not {}; to change the number, restore it",
                       path_.string(), found.members, members_));
@@ -84,7 +81,7 @@ class Directory {
     }
     lineage_ = stored.lineage;
     if (lineage_.cluster == 0) {
-      set_aside(store_files(path_), "damaged");
+      set_aside_damaged(path_, store_files(path_));
     } else if (!found.loaded.damage.empty()) {
       rewrite(found);
     } else {
@@ -93,17 +90,30 @@ class Directory {
     return std::move(found.loaded);
   }
 
-  void begin(const Lineage& lineage) {
-    set_aside(store_files(path_), "replaced");
+  // The first record is that of a member that joins, or else follows the seed's snapshot.
+  void begin(const Lineage& lineage, const Record& first, const Seed* seed = nullptr) {
+    replace_files(path_, [&](const fs::path& empty) {
+      Directory next(empty, members_);
+      next.lineage_ = lineage;
+      if (seed != nullptr) {
+        next.save({kGenesisIndex, kGenesisTerm, source_of(seed->state)});
+        if (seed->founder || !seed->replaces.empty()) write_founding(empty, lineage, {seed->founder, seed->replaces});
+      }
+      next.start_segment(first);
+      current_ = next.current_;
+    });
     lineage_ = lineage;
-    log_.reset();
+    log_.emplace(path_ / segment_name(current_.number), O_RDWR);
+    file_bytes_ = current_.bytes;
     mark_.reset();
-    current_ = {};
     const std::lock_guard lock(mutex_);
     closed_.clear();
   }
 
   void append(const Record& record) {
+    // Nothing of the first term is committed without this write.
+    if (record.hard_state.term > kGenesisTerm && !record.hard_state.founder && !std::exchange(is_founded_, true))
+      end_founding(path_);
     if (!log_ || current_.bytes >= kSegmentBytes) return start_segment(record);
     buffer_.clear();
     add_frame(buffer_, {current_.number, current_.bytes}, record);
@@ -162,12 +172,13 @@ class Directory {
   // What could be read goes into one new segment, with the fact of the loss, before the damaged files move away.
   void rewrite(const Scan& found) {
     const Stored& stored = found.loaded.stored;
+    end_founding(path_);
     std::vector<fs::path> old = store_files(path_);
     std::erase(old, path_ / kMarkName);
     if (stored.snapshot.data) std::erase(old, path_ / kSnapshotName);
     current_.number = std::max(found.mark.segment, found.segments.empty() ? 0 : found.segments.back().number);
     start_segment({stored.hard_state, stored.snapshot.index, stored.snapshot.term, stored.entries});
-    set_aside(old, "damaged");
+    set_aside_damaged(path_, old);
   }
 
   void start_segment(const Record& record) {
@@ -206,21 +217,11 @@ class Directory {
     return number;
   }
 
-  void set_aside(const std::vector<fs::path>& files, std::string_view why) {
-    if (files.empty()) return;
-    fs::path aside;
-    for (int number = 1; aside.empty() || fs::exists(aside); ++number)
-      aside = path_ / fmt::format("{}-{}", why, number);
-    make_directory(aside);
-    for (const fs::path& file : files) fs::rename(file, aside / file.filename());
-    File(aside, O_RDONLY).sync_all();
-    directory_.sync_all();
-  }
-
   const fs::path path_;
   const File directory_;
   const std::uint32_t members_;
   Lineage lineage_;  // changes only while no snapshot is being saved
+  bool is_founded_ = false;
 
   std::optional<File> log_;
   std::optional<File> mark_;
@@ -251,8 +252,8 @@ Loaded Store::take_loaded() { return std::exchange(files_->loaded, {}); }
 
 void Store::write(const LogWrite& write) {
   with_store_errors([&] {
-    if (write.join) files_->directory.begin(*write.join);
-    files_->directory.append({write.hard_state, write.covered, write.previous_term, write.entries});
+    const Record record{write.hard_state, write.covered, write.previous_term, write.entries};
+    write.join ? files_->directory.begin(*write.join, record) : files_->directory.append(record);
   });
 }
 
@@ -282,9 +283,7 @@ void seed(const fs::path& directory, const Seed& seed) {
     Lineage lineage = seed.lineage;
     std::random_device entropy;
     if (lineage.origin == 0) lineage.origin = std::uniform_int_distribution<std::uint64_t>(1)(entropy);
-    target.begin(lineage);
-    target.save({kGenesisIndex, kGenesisTerm, source_of(seed.state)});
-    target.append({{.term = kGenesisTerm, .founder = seed.founder}, kGenesisIndex});
+    target.begin(lineage, {{.term = kGenesisTerm, .founder = seed.founder}, kGenesisIndex}, &seed);
   });
 }
 

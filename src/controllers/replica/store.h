@@ -24,6 +24,7 @@ struct StoreError : std::runtime_error {
 struct Loaded {
   Stored stored;
   std::vector<std::string> damage;  // what was found damaged and left out, as sentences for the operator
+  bool override_lapsed = false;     // it was seeded with one, but is a copy or damaged, or its machine has restarted
 };
 
 // Of the notes: formats 1 to 3 have no tags.
@@ -57,16 +58,18 @@ class Store {
 };
 
 struct Seed {
-  Lineage lineage;       // a cluster and an epoch above 0; an origin of 0 is drawn at random
-  Bytes state;           // the state machine's first snapshot
-  bool replace = false;  // set aside what the directory holds, instead of refusing it
-  bool founder = false;  // the override: the first start needs only a majority, instead of every member
+  Lineage lineage;                      // a cluster and an epoch above 0; an origin of 0 is drawn at random
+  Bytes state;                          // the state machine's first snapshot
+  bool replace = false;                 // set aside what the directory holds, instead of refusing it
+  bool founder = false;                 // the override: the first start needs only a majority, instead of every member
+  std::vector<std::uint64_t> replaces;  // see Stored
 };
 
-// Begins a history in the directory of one stopped member. The others start empty, or with an older epoch.
+// Begins a history in the directory of one stopped member. The others start empty, or with an older epoch. If it is
+// interrupted, the directory has either all that it had or the whole new history. The files get the directory's owner.
 void seed(const std::filesystem::path& directory, const Seed& seed);
 
-// Reads the directory of a stopped member and changes nothing.
+// Reads the directory of a stopped member, and changes nothing of what it holds.
 [[nodiscard]] Loaded read_directory(const std::filesystem::path& directory);
 
 }  // namespace hollowmere::replica

@@ -94,7 +94,7 @@ struct Lineage {
 struct HardState {
   Term term = 0;
   std::optional<Member> vote;
-  bool founder = false;  // seeded with an override, and has not yet led: a majority is enough for its first start
+  bool founder = false;  // seeded with an override, and nobody has led since: a majority is enough to start
   bool damaged = false;  // it lost records that it may have confirmed, and has not caught up since
   bool operator==(const HardState&) const = default;
 
@@ -107,6 +107,10 @@ struct Stored {
   HardState hard_state;
   Snapshot snapshot;           // index 0 and null data if there is none
   std::vector<Entry> entries;  // those after the snapshot; the last ones may never have been committed
+  // Other clusters whose members are to join this lineage, since it was restored over one of their directories.
+  std::vector<std::uint64_t> replaces;
+  // If not 0, the directory is one of that many members, and this member has another number. Only its lineage is given.
+  std::uint32_t other_members = 0;
   PACKED_FIELDS;
 };
 

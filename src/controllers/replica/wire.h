@@ -34,8 +34,10 @@ struct Header {
   Term term = 0;     // durable at the sender
   std::optional<Member> leader;
   RecoveryStatus recovery;
-  bool ails = false;  // or nearly
-  TAGS(lineage = 1, members = 2, from = 3, from_boot = 4, to_boot = 5, term = 6, leader = 7, recovery = 8, ails = 9);
+  bool ails = false;                    // or nearly
+  std::vector<std::uint64_t> replaces;  // see Stored
+  TAGS(lineage = 1, members = 2, from = 3, from_boot = 4, to_boot = 5, term = 6, leader = 7, recovery = 8, ails = 9,
+       replaces = 10);
 };
 
 // Just the header. Every member sends something to every other each heartbeat.

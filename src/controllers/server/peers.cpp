@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/error.h"
 #include "base/log.h"
 
 namespace hollowmere::server {
@@ -18,7 +19,8 @@ struct Introduction {
   replica::Member from = 0;
   replica::Member to = 0;
   std::size_t members = 0;
-  TAGS(from = 1, to = 2, members = 3);
+  std::vector<std::string> list;
+  TAGS(from = 1, to = 2, members = 3, list = 4);
 };
 
 }  // namespace
@@ -56,22 +58,25 @@ void Peers::dial(replica::Member peer, Micros now) {
   link.pause = std::clamp(link.pause * 2, kFirstPause, kLongestPause);
   const auto on_open = [this, &link, peer] {
     link.open = true;
-    link.connection->send(encode(Introduction{membership_.self, peer, links_.size()}));
+    Introduction introduction{membership_.self, peer, links_.size()};
+    for (const net::Address& address : membership_.addresses) introduction.list.push_back(address.text());
+    link.connection->send(encode(introduction));
     if (channel_ == net::Channel::replica) log(Level::info, "peer_connected", {{"peer", peer}});
   };
-  link.connection =
-      net::connect(loop_, membership_.addresses[peer], channel_, membership_.credentials, kLimits,
-                   {.on_open = on_open, .on_close = [this, peer](const std::string& why) { on_closed(peer, why); }});
+  link.borrowed = link.borrowed || link.last_failure.empty() ? std::nullopt : vouched_address(peer);  // by turns
+  link.connection = net::connect(
+      loop_, link.borrowed.value_or(membership_.addresses[peer]), channel_, membership_.credentials, kLimits,
+      {.on_open = on_open, .on_close = [this, peer](const std::string& why) { on_closed(peer, why); }});
 }
 
 void Peers::on_closed(replica::Member peer, const std::string& why) {
   Link& link = links_[peer];
   if (link.open) link.pause = kFirstPause;
-  if (channel_ == net::Channel::replica && (link.open || why != link.last_failure)) {
+  if (channel_ == net::Channel::replica && (link.open || (!link.borrowed && why != link.last_failure))) {
     log(Level::warning, "peer_unreachable",
-        {{"peer", peer}, {"address", membership_.addresses[peer].text()}, {"cause", why}});
+        {{"peer", peer}, {"address", link.borrowed.value_or(membership_.addresses[peer]).text()}, {"cause", why}});
   }
-  link.last_failure = why;
+  if (!link.borrowed) link.last_failure = why;
   link.open = false;
   link.connection = nullptr;
 }
@@ -100,6 +105,9 @@ std::optional<replica::Member> Peers::introduced(std::string_view frame) {
   if (peer.members == links_.size() && peer.to == membership_.self && peer.from < peer.members &&
       peer.from != peer.to) {
     links_[peer.from].pause = kFirstPause;  // it is back, so do not keep it waiting
+    if (peer.list.size() != links_.size()) peer.list.clear();
+    links_[peer.from].list = std::move(peer.list);
+    hang_up_on_unvouched();
     return peer.from;
   }
   if (channel_ == net::Channel::replica) {
@@ -110,6 +118,27 @@ std::optional<replica::Member> Peers::introduced(std::string_view frame) {
          {"its_members", peer.members}});
   }
   return std::nullopt;
+}
+
+std::optional<net::Address> Peers::vouched_address(replica::Member peer) const try {
+  if (links_[peer].list.empty()) return std::nullopt;
+  const std::string& claimed = links_[peer].list[peer];
+  const auto agrees = [&](const Link& link) { return !link.list.empty() && link.list[peer] == claimed; };
+  if (claimed == membership_.addresses[peer].text() || std::ranges::count_if(links_, agrees) < 2) return std::nullopt;
+  net::Address address = net::parse_address(claimed, 0);
+  membership_.credentials.require_safe(address);
+  return address;
+} catch (const InputError&) {
+  return std::nullopt;
+}
+
+void Peers::hang_up_on_unvouched() {
+  for (replica::Member peer = 0; peer < links_.size(); ++peer) {
+    const Link& link = links_[peer];
+    if (!link.connection || !link.borrowed || link.borrowed == vouched_address(peer)) continue;
+    link.connection->close();
+    on_closed(peer, "no other controller lists this address any more");
+  }
 }
 
 }  // namespace hollowmere::server

@@ -19,6 +19,10 @@ struct Membership {
 
 // One channel to every other controller, on one loop. It sends on connections that it dials and hears on those that it
 // accepts, so two ends never have to agree on which connection is the live one.
+//
+// While the controllers are restarted with a new list, some still have a replaced member's former entry. Where that
+// fails, they try the address that the member gives for itself, if a third controller's list has it too. So a former
+// machine that comes back is not dialled once all have the new list.
 class Peers {
  public:
   using OnMessage = std::function<void(replica::Member from, std::string_view message)>;
@@ -40,11 +44,15 @@ class Peers {
     Micros dialed_at = 0;
     Micros pause = 0;  // between the starts of two attempts
     std::string last_failure;
+    std::vector<std::string> list;         // the peer's --controllers, as it last told them
+    std::optional<net::Address> borrowed;  // dialled in place of this controller's own entry
   };
 
   void dial(replica::Member peer, Micros now);
   void on_closed(replica::Member peer, const std::string& why);
   std::optional<replica::Member> introduced(std::string_view frame);
+  [[nodiscard]] std::optional<net::Address> vouched_address(replica::Member peer) const;
+  void hang_up_on_unvouched();
 
   net::Loop& loop_;
   net::Channel channel_;

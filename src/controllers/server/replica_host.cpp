@@ -15,6 +15,12 @@ replica::Replica load_replica(replica::Store& store, const Membership& membershi
   }
   replica::Loaded loaded = store.take_loaded();
   for (const std::string& damage : loaded.damage) log(Level::warning, "store_damaged", {{"message", damage}});
+  if (loaded.override_lapsed) {
+    log(Level::warning, "override_lapsed",
+        {{"message",
+          "this directory was recovered, but is now a copy or damaged, or its machine has restarted since; the "
+          "cluster waits for every controller, or for another recover"}});
+  }
   log(Level::info, "store_loaded",
       {{"epoch", loaded.stored.lineage.epoch},
        {"snapshot_index", loaded.stored.snapshot.index},

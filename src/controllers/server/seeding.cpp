@@ -32,11 +32,18 @@ Backup in_new_epoch(Backup state) {
 }
 
 // What the directory holds, which is refused unless it is nothing or is to be replaced.
-replica::Lineage make_way(const fs::path& directory, bool replace) {
+replica::Stored make_way(const fs::path& directory, bool replace) {
   if (!fs::exists(directory)) return {};
-  const replica::Lineage held = replica::read_directory(directory).stored.lineage;
-  if (replace || held.cluster == 0) return held;
+  replica::Stored held = replica::read_directory(directory).stored;
+  if (replace || held.lineage.cluster == 0) return held;
   throw InputError(fmt::format("{} already holds a cluster's data; --replace sets it aside", directory.string()));
+}
+
+// A member that was joining another epoch may have received nothing of it yet.
+InputError no_ledger(const fs::path& directory) {
+  const std::string_view more =
+      fs::exists(directory / "replaced-1") ? ", or move the files of its last replaced-N/ back" : "";
+  return InputError(fmt::format("{} holds no ledger; try another controller's{}", directory.string(), more));
 }
 
 }  // namespace
@@ -56,17 +63,23 @@ Seeded found_cluster(const fs::path& directory, PlantPtr plant, bool replace) {
 }
 
 Seeded restore_cluster(const fs::path& directory, Backup backup, bool replace) {
-  backup.tables.epoch = std::max(backup.tables.epoch, make_way(directory, replace).epoch);
-  return seed(directory, in_new_epoch(std::move(backup)), {.replace = replace});
+  const replica::Stored held = make_way(directory, replace);
+  backup.tables.epoch = std::max(backup.tables.epoch, held.lineage.epoch);
+  // Machines that were set up anew are another cluster than the backup's.
+  replica::Seed how{.replace = replace, .replaces = held.replaces};
+  if (held.lineage.cluster != 0 && held.lineage.cluster != backup.cluster) how.replaces.push_back(held.lineage.cluster);
+  return seed(directory, in_new_epoch(std::move(backup)), std::move(how));
 }
 
 // The log's last entries may never have been committed. Their clients were told that the outcome is unknown, and the
 // ledger rechecks each, so keeping them breaks no promise; dropping them might.
 Salvage salvage(const fs::path& directory) {
   if (!fs::is_directory(directory)) throw InputError(directory.string() + " is not a directory");
-  const auto [stored, damage] = replica::read_directory(directory);
-  if (!stored.snapshot.data) throw InputError(directory.string() + " holds no ledger; try another controller's");
-  Salvage salvaged{.last_term = stored.snapshot.term, .last_index = stored.snapshot.index, .damage = damage};
+  const replica::Loaded loaded = replica::read_directory(directory);
+  const replica::Stored& stored = loaded.stored;
+  if (!stored.snapshot.data) throw no_ledger(directory);
+  Salvage salvaged{.last_term = stored.snapshot.term, .last_index = stored.snapshot.index, .damage = loaded.damage};
+  salvaged.replaces = stored.replaces;
   if (stored.hard_state.damaged) salvaged.damage.emplace_back("it lost records earlier, and has not caught up since");
   if (!stored.entries.empty()) {
     salvaged.last_term = stored.entries.back().term;
@@ -85,7 +98,8 @@ Salvage salvage(const fs::path& directory) {
 }
 
 Seeded recover_cluster(const fs::path& directory, Salvage salvaged) {
-  return seed(directory, in_new_epoch(std::move(salvaged.state)), {.replace = true, .founder = true});
+  return seed(directory, in_new_epoch(std::move(salvaged.state)),
+              {.replace = true, .founder = true, .replaces = std::move(salvaged.replaces)});
 }
 
 }  // namespace hollowmere::server

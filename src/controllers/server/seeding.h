@@ -27,6 +27,7 @@ struct Salvage {
   replica::Term last_term = 0;
   replica::Index last_index = 0;
   std::vector<std::string> damage;
+  std::vector<std::uint64_t> replaces;  // see replica::Stored
 };
 
 // Changes nothing. Throws InputError if the directory holds no ledger.

@@ -1,0 +1,22 @@
+# N1: the override of `recover` came back
+
+**Found by** an independent tester that is a model.
+
+**How it showed.** After a `recover`, the recovered controller came back from a copy of its directory, or with the head of its last log file
+bad. With one empty peer it won an election, and confirmed chains were gone. The one controller that had them aborted.
+
+**Cause.** The right to start with a bare majority was a bit in the log, cleared by a later record. Every state of the directory from before
+that record had it, and only taking office cleared it.
+
+**Fix.** The bit counts only beside the file `founding`, which names its own inode and birth time and the machine's boot id. The file is emptied
+and removed before the first entry can be committed, and when damage is found. A member that hears of a leader or a later term drops the right
+too. A member whose committed log is contradicted says which directory to keep, and no longer aborts.
+
+**Tests.** `NewHistory.*Override*` and its neighbours, `Epochs.AnOverrideEndsWhenItsMemberHearsThatItWasUsed`, and
+`test_ways_back.test_a_copy_of_a_recovered_directory_waits_for_every_controller`.
+
+**Not chosen.** Naming the members that must vote is safe against every kind of copy. But `recover` cannot know who is missing, so the manual's
+command would have needed a new option. Left open by that: a file system that is rolled back in place, while its machine runs, to the moment
+between `recover` and the first start; and a directory that is moved aside then, while a copy of it runs in its place.
+
+**Cost.** After a reboot or a copy between `recover` and the start, `recover` must be run again. So must one that 0.3.0 made and never started.
