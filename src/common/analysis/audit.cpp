@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "analysis/proof.h"
+#include "analysis/service.h"
 #include "analysis/survival.h"
 #include "model/load.h"
 #include "model/programs.h"
@@ -31,7 +32,7 @@ bool check_grant(const Plant& plant, const Holding& holding, Audit& audit) {
   const Spec& spec = *holding.spec;
   const bool legal = !path_fault(plant, spec, *holding.grant);
   if (legal) audit.worst_miss_bound = std::max(audit.worst_miss_bound, miss_bound(plant, spec, *holding.grant));
-  if (const auto fault = proof_fault(plant, spec, *holding.grant)) {
+  if (const auto fault = grant_fault(plant, spec, *holding.grant)) {
     audit.faults.push_back(fmt::format("{}: {}", spec.id, *fault));
   }
   return legal;
@@ -55,6 +56,18 @@ void check_protection(const Plant& plant, const Chain& chain, Audit& audit) {
   audit.faults.push_back(fmt::format("{}: would not survive the loss of {} {}, and its status does not say so",
                                      chain.id(), is_link_part(parts.front()) ? "link" : "node",
                                      plant.part_id(parts.front())));
+}
+
+void check_standby(const Chain& chain, Audit& audit) {
+  if (!holds(chain) || !chain.spec->standby || chain.standby_missing) return;
+  std::vector<const Grant*> grants;
+  for (const Holding& holding : chain.grants) {
+    if (holding.phase == Phase::draining || holding.grant->is_fallback() || *holding.spec != *chain.spec) continue;
+    if (std::ranges::any_of(grants, [&](const Grant* twin) { return has_own_edge_nodes(*holding.grant, *twin); }))
+      return;
+    grants.push_back(holding.grant.get());
+  }
+  audit.faults.push_back(chain.id() + ": has no standby with edge nodes of its own, and its status does not say so");
 }
 
 std::string overbooking(const Plant& plant, ResourceIndex resource, std::size_t slot, std::int64_t amount) {
@@ -114,6 +127,7 @@ Audit audit(const Plant& plant, std::span<const ChainPtr> chains) {
         audit.faults.push_back(fmt::format("{}: {}", chain->id(), fault));
     }
     if (legal.size() - known == chain->grants.size()) check_protection(plant, *chain, audit);
+    check_standby(*chain, audit);
   }
   check_capacity(plant, legal, audit);
   check_memory(plant, legal, audit);

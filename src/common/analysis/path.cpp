@@ -189,6 +189,7 @@ std::optional<std::string> path_fault(const Plant& plant, const Spec& spec, cons
   if (Fault fault = timing_fault(plant, spec, grant)) return fault;
   if (!std::ranges::all_of(ends_of(spec), [&](NodeIndex end) { return is_device(plant, end); }) || grant.hops.empty())
     return "a path leads from a device to a device, over at least one hop";
+  if (grant.hops.size() > kMaxHops) return fmt::format("it has more than {} hops", kMaxHops);
   if (!grant.wiring.empty() && grant.wiring.size() != grant.hops.size())
     return "its hops do not all say what they follow";
   return Follower(plant, spec, grant).follow();

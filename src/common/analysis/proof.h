@@ -12,6 +12,8 @@ namespace hollowmere::analysis {
 
 // The most slots in one hop's runs. It bounds the work of a proof.
 inline constexpr std::int64_t kMaxHopSlots = 1 << 20;
+// Agents take no grant with more than about twice as many.
+inline constexpr std::size_t kMaxHops = 1 << 15;
 
 bool has_labels(const Node& node, const Stage& stage);
 bool allows(const Stage& stage, NodeIndex node);

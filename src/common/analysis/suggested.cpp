@@ -1,9 +1,10 @@
 #include "analysis/suggested.h"
 
 #include <algorithm>
-#include <iterator>
 
+#include "analysis/bounds.h"
 #include "analysis/proof.h"
+#include "analysis/service.h"
 #include "analysis/survival.h"
 #include "model/protection.h"
 #include "model/seats.h"
@@ -11,82 +12,75 @@
 namespace hollowmere::analysis {
 namespace {
 
-bool shares_an_edge_node(const Grant& grant, const Grant& twin) {
-  return std::ranges::any_of(grant.hops, [&](const Hop& hop) {
-    return !is_link_resource(hop.resource) && std::ranges::count(twin.hops, hop.resource, &Hop::resource) > 0;
-  });
-}
-
 bool goes_with(const Plant& plant, const Spec& spec, const Grant& grant, const Grant& first) {
   if (grant.release_us != first.release_us || !std::ranges::includes(first.without, grant.without)) return false;
   // The ledger keeps no second copy for `edge` protection, so one must not count as that.
   if (!grant.is_fallback())
-    return spec.standby ? !shares_an_edge_node(grant, first) : spec.protection != Protection::edge;
+    return spec.standby ? has_own_edge_nodes(grant, first) : spec.protection != Protection::edge;
   const auto is_bypassed = [&](PartIndex part) { return uses(plant, first, part) && !uses(plant, grant, part); };
   return spec.protection != Protection::none && common_hops(first, grant) >= grant.kept_at &&
          std::ranges::is_sorted(grant.covers) && std::ranges::adjacent_find(grant.covers) == grant.covers.end() &&
          std::ranges::all_of(grant.covers, is_bypassed);
 }
 
-// Each part that they do not survive must be one that nothing could.
-std::vector<GrantPtr> if_protected(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants) {
-  std::vector<const Grant*> all;
-  std::ranges::transform(grants, std::back_inserter(all), &GrantPtr::get);
-  const std::vector<PartIndex> missing = exposure_of(plant, spec, all).missing;
-  if (std::ranges::any_of(missing, [&](PartIndex part) { return has_way_around(plant, spec, part); })) return {};
-  std::vector<GrantPtr> marked;
-  for (const GrantPtr& grant : grants) {
-    Grant copy = *grant;
-    copy.unavoidable = missing;
-    marked.push_back(std::make_shared<const Grant>(std::move(copy)));
-  }
-  return marked;
+// Takes no word of the grant's for what follows from the spec.
+Grant bound_to(const Plant& plant, const Spec& spec, Grant grant) {
+  bind_seats(grant, spec, plant);
+  bind_to_chain(grant, spec);
+  grant.books_headers = spec.attached;
+  grant.unavoidable.clear();
+  return grant;
 }
 
-// Null unless the grant proves the spec.
-GrantPtr copy_for(const Plant& plant, const Spec& spec, Grant grant) {
-  bind_seats(grant, spec, plant);
-  if (proof_fault(plant, spec, grant)) return nullptr;
-  bind_to_chain(grant, spec);
-  grant.unavoidable.clear();  // accept_suggested works it out for this spec
-  return std::make_shared<const Grant>(std::move(grant));
+// Of the parts that the grants do not survive, those that nothing could. Their paths must be legal.
+std::vector<PartIndex> unavoidable_for(const Plant& plant, const Spec& spec, const std::vector<Grant>& grants) {
+  if (spec.protection == Protection::none) return {};
+  std::vector<const Grant*> all;
+  all.reserve(grants.size());
+  for (const Grant& grant : grants) all.push_back(&grant);
+  std::vector<PartIndex> parts = exposure_of(plant, spec, all).missing;
+  std::erase_if(parts, [&](PartIndex part) { return has_way_around(plant, spec, part); });
+  return parts;
 }
 
 }  // namespace
 
 std::vector<GrantPtr> accept_suggested(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants) {
-  const std::size_t least = spec.standby ? 2 : 1;
-  if (grants.size() < least || grants[least - 1]->is_fallback()) return {};
-  for (const GrantPtr& grant : grants) {
-    if (grant->cuts_frames || proof_fault(plant, spec, *grant)) return {};
-    if (grant != grants.front() && !goes_with(plant, spec, *grant, *grants.front())) return {};
-  }
-  return spec.protection == Protection::none ? grants : if_protected(plant, spec, grants);
+  return is_within_bounds(plant, spec, grants) ? copy_grants(plant, spec, grants) : std::vector<GrantPtr>();
 }
 
 std::vector<GrantPtr> copy_own_grants(const Plant& plant, const Spec& spec, const Chain& chain,
                                       const absl::flat_hash_set<GrantId>& closed) {
   for (const Revision generation : {chain.timed ? chain.next().generation : 0, chain.generation}) {
-    std::vector<GrantPtr> copies;
+    std::vector<GrantPtr> own;
     for (const Holding& holding : chain.grants) {
       if (holding.generation != generation || holding.phase == Phase::draining || closed.contains(holding.id)) continue;
       // The ends that a graph lacks may be back before the copy takes over.
-      GrantPtr copy = holding.grant->without.empty() ? copy_for(plant, spec, *holding.grant) : nullptr;
-      if (!copy) break;
-      copies.push_back(std::move(copy));
+      if (!holding.grant->without.empty() || grant_fault(plant, spec, bound_to(plant, spec, *holding.grant))) break;
+      own.push_back(holding.grant);
     }
-    if (std::vector<GrantPtr> grants = accept_suggested(plant, spec, copies); !grants.empty()) return grants;
+    if (std::vector<GrantPtr> copies = copy_grants(plant, spec, own); !copies.empty()) return copies;
   }
   return {};
 }
 
-std::vector<GrantPtr> copy_grants(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants) {
-  std::vector<GrantPtr> copies;
+std::vector<GrantPtr> copy_grants(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants,
+                                  std::span<const NodeIndex> may_lack) {
+  const std::size_t least = spec.standby ? 2 : 1;
+  if (grants.size() < least || grants[least - 1]->is_fallback()) return {};
+  std::vector<Grant> bound;
   for (const GrantPtr& grant : grants) {
-    copies.push_back(copy_for(plant, spec, *grant));
-    if (!copies.back()) return {};
+    const Grant& copy = bound.emplace_back(bound_to(plant, spec, *grant));
+    if (copy.cuts_frames || path_fault(plant, spec, copy)) return {};
+    if (bound.size() > 1 && !goes_with(plant, spec, copy, bound.front())) return {};
   }
-  return accept_suggested(plant, spec, copies);
+  const std::vector<PartIndex> unavoidable = unavoidable_for(plant, spec, bound);
+  std::vector<GrantPtr> copies;
+  for (Grant& copy : bound) {
+    copy.unavoidable = unavoidable;
+    copies.push_back(std::make_shared<const Grant>(std::move(copy)));
+  }
+  return service_fault(plant, spec, copies, may_lack) ? std::vector<GrantPtr>() : copies;
 }
 
 }  // namespace hollowmere::analysis

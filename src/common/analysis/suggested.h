@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <span>
 #include <vector>
 
 #include "model/chain.h"
@@ -17,7 +18,8 @@ std::vector<GrantPtr> copy_own_grants(const Plant& plant, const Spec& spec, cons
                                       const absl::flat_hash_set<GrantId>& closed);
 
 // Copies for this spec, of grants that were made at another time or for another id. Empty unless they are all it asks
-// for.
-std::vector<GrantPtr> copy_grants(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants);
+// for, apart from the ends that a graph does without already.
+std::vector<GrantPtr> copy_grants(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants,
+                                  std::span<const NodeIndex> may_lack = {});
 
 }  // namespace hollowmere::analysis

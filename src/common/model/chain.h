@@ -32,6 +32,13 @@ enum class Tenure : std::uint8_t {
   on_trial,  // it releases from `from_us` on, and the source says when results flow
 };
 
+// Why a grant has to be replaced though its path works.
+enum class Flaw : std::uint8_t {
+  none,
+  too_close,  // it is a standby that shares a part with its twin, and need not
+  unfit,      // an earlier release took it, though it proves nothing or does not fit (ledger/mending.cpp)
+};
+
 // Why a chain was moved though its path worked.
 enum class Purpose : std::uint8_t {
   none,
@@ -82,8 +89,10 @@ struct Holding {
   Tenure tenure = Tenure::own;
   bool overbooks = false;           // it is to be replaced, see ledger/overlaps.h
   Purpose purpose = Purpose::none;  // of the move that made it
+  Flaw flaw = Flaw::none;
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9,
-       superseded = 10, avoidable = 11, from_us = 18, until_us = 19, tenure = 50, overbooks = 60, purpose = 61);
+       superseded = 10, avoidable = 11, from_us = 18, until_us = 19, tenure = 50, overbooks = 60, purpose = 61,
+       flaw = 70);
 };
 
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.

@@ -53,16 +53,29 @@ void for_each_draw_beyond(const Grant& grant, std::int32_t slot_us, const Sharin
   for (const Hop& hop : grant.hops) take(hop, hop.runs);
 }
 
-// Calls `visit` with each slot that the draw takes in a row, whose length its period divides.
+// Calls `visit` once with each slot that the draw takes in a row, whose length its period divides.
 template <class Visit>
 void for_each_slot(const Draw& draw, std::size_t row_slots, Visit visit) {
   const auto slots = static_cast<std::uint32_t>(row_slots);
   const auto period = static_cast<std::uint32_t>(draw.period);
   const auto first = static_cast<std::uint32_t>(draw.first);
+  const std::int32_t count = std::min(draw.count, draw.period);
   for (std::uint32_t start = first < period ? first : first % period; start < slots; start += period) {
     std::uint32_t slot = start;
-    for (std::int32_t left = draw.count; left > 0; --left, slot = slot + 1 == slots ? 0 : slot + 1) visit(slot);
+    for (std::int32_t left = count; left > 0; --left, slot = slot + 1 == slots ? 0 : slot + 1) visit(slot);
   }
+}
+
+// The same with what it takes there, in one or two parts. Each whole period of a run's length covers every slot once,
+// so the work does not grow with that length.
+template <class Visit>
+void for_each_amount(Draw draw, std::size_t row_slots, Visit visit) {
+  if (draw.count > draw.period) {
+    const std::int64_t amount = std::int64_t{draw.count / draw.period} * draw.amount;
+    for_each_slot(draw, row_slots, [&](std::uint32_t slot) { visit(slot, amount); });
+    draw.count %= draw.period;
+  }
+  for_each_slot(draw, row_slots, [&, amount = std::int64_t{draw.amount}](std::uint32_t slot) { visit(slot, amount); });
 }
 
 // Gives the most that one of its slots then holds. That is summed in 64 bits, so an overflow shows as overbooking.
@@ -70,8 +83,8 @@ void for_each_slot(const Draw& draw, std::size_t row_slots, Visit visit) {
 template <class Amount>
 std::int64_t add_draw(const Draw& draw, std::int32_t sign, std::span<Amount> row) {
   std::int64_t most = 0;
-  for_each_slot(draw, row.size(), [&most, row, amount = std::int64_t{sign} * draw.amount](std::uint32_t slot) {
-    const std::int64_t sum = row[slot] + amount;
+  for_each_amount(draw, row.size(), [&most, row, sign](std::uint32_t slot, std::int64_t amount) {
+    const std::int64_t sum = row[slot] + sign * amount;
     most = std::max(most, sum);
     row[slot] = static_cast<Amount>(sum);
   });

@@ -68,17 +68,19 @@ bool Occupancy::book(const GrantPtr& grant) {
   bool within = true;
   if (grant->chain == kNoChain) {
     CHECK(!grant->is_fallback() && grant->seats.empty());
-    within = add_beside(*grant, {}, 1);
+    within = add_beside(*grant, {}, 1) == Fill::within;
   } else {
     auto& booked = by_chain_[grant->chain];
     const std::vector<Draw> before = present_draws(grant->chain, booked);
-    within = add_beside(*grant, booked, 1);
+    const Fill fill = add_beside(*grant, booked, 1);
+    within = fill == Fill::within;
     booked.push_back(grant);
     if (!grant->seats.empty()) change_seats(seats_of(std::span(booked).first(booked.size() - 1)), seats_of(booked));
     last_draws_ = draws_of(booked);
     if (last_draws_ != before || !grant->seats.empty()) {
       change_draws(before, last_draws_);
-      within = is_within(*grant);
+      // The reserve may have shrunk, so the rows decide. But a sum that has wrapped can read as anything there.
+      within = is_within(*grant) && (fill != Fill::wrapped || overlooks_wraps_);
     } else if (booked.size() > 1 && !is_blind_) {
       // It must not inherit a slot that its chain overbooks.
       within = within && is_within(*grant);
@@ -194,13 +196,13 @@ bool Occupancy::is_within(const Grant& grant) const {
 bool Occupancy::is_overbooked(const Grant& grant, const Hop& hop) const {
   const Row& row = rows_[hop.resource];
   bool is_over = false;
-  for_each_draw(grant, plant_->timing().slot_us, hop.resource, hop.runs, [&](Draw draw, std::int32_t /*instance*/) {
-    draw.count = std::min(draw.count, row.slots);
-    // As unsigned, a sum that has overflowed still reads as too much.
-    for_each_slot(draw, row.slots, [&](std::uint32_t slot) {
-      is_over |= static_cast<std::uint32_t>(row.amounts[slot]) > static_cast<std::uint32_t>(row.capacity);
-    });
-  });
+  for_each_draw(grant, plant_->timing().slot_us, hop.resource, hop.runs,
+                [&](const Draw& draw, std::int32_t /*instance*/) {
+                  // As unsigned, a sum that has overflowed still reads as too much.
+                  for_each_slot(draw, row.slots, [&](std::uint32_t slot) {
+                    is_over |= static_cast<std::uint32_t>(row.amounts[slot]) > static_cast<std::uint32_t>(row.capacity);
+                  });
+                });
   return is_over;
 }
 
@@ -291,19 +293,20 @@ std::span<const std::int32_t> Occupancy::row(ResourceIndex resource) const {
   }
 }
 
-bool Occupancy::add_beside(const Grant& grant, std::span<const GrantPtr> siblings, std::int32_t sign) {
-  if (grant.is_fallback()) return true;
+Occupancy::Fill Occupancy::add_beside(const Grant& grant, std::span<const GrantPtr> siblings, std::int32_t sign) {
+  if (grant.is_fallback()) return Fill::within;
   absl::InlinedVector<const Grant*, 4> sharers;
   for (const GrantPtr& sibling : siblings) {
     if (!sibling->is_fallback() && can_share(grant, *sibling)) sharers.push_back(sibling.get());
   }
-  bool within = true;
+  Fill fill = Fill::within;
   const auto add = [&](const Hop& /*hop*/, const Draw& draw, std::int32_t /*instance*/) {
     Row& row = rows_[draw.resource];
-    within &= add_draw(draw, sign, row.make_room_for(draw.period)) <= row.capacity;
+    const std::int64_t most = add_draw(draw, sign, row.make_room_for(draw.period));
+    if (most > row.capacity) fill = std::max(fill, most > INT32_MAX ? Fill::wrapped : Fill::over);
   };
   for_each_draw_beyond(grant, plant_->timing().slot_us, sharing(), sharers, add);
-  return within;
+  return fill;
 }
 
 std::span<std::int32_t> Occupancy::Row::make_room_for(std::int32_t period) {

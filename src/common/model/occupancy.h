@@ -22,6 +22,9 @@ class Occupancy {
   // If it `is_blind`, it books as Sharing::blind says.
   explicit Occupancy(PlantPtr plant, bool is_blind = false);
 
+  // The rule of a ledger below feature version 3: a grant may seem to fit because its amounts add up to about 2^32.
+  void overlook_wraps() { overlooks_wraps_ = true; }
+
   // Keeps the bookings. The new plant has the same slots, and keeps the indices of the old one.
   void set_plant(PlantPtr plant);
 
@@ -67,7 +70,9 @@ class Occupancy {
     std::span<std::int32_t> make_room_for(std::int32_t period);
   };
 
-  bool add_beside(const Grant& grant, std::span<const GrantPtr> siblings, std::int32_t sign);
+  enum class Fill : std::uint8_t { within, over, wrapped };  // of the fullest slot
+
+  Fill add_beside(const Grant& grant, std::span<const GrantPtr> siblings, std::int32_t sign);
   std::vector<Draw> present_draws(ChainKey chain, std::span<const GrantPtr> siblings);
   [[nodiscard]] std::vector<Draw> draws_of(std::span<const GrantPtr> siblings) const;
   [[nodiscard]] std::vector<TakenSeat> seats_of(std::span<const GrantPtr> siblings) const;
@@ -81,6 +86,7 @@ class Occupancy {
 
   PlantPtr plant_;
   bool is_blind_;
+  bool overlooks_wraps_ = false;
   std::vector<Row> rows_;
   absl::flat_hash_map<ChainKey, absl::InlinedVector<GrantPtr, 1>> by_chain_;
   absl::flat_hash_map<NodeIndex, Batches> batches_;

@@ -13,7 +13,7 @@ namespace {
 
 void add_to(std::span<std::int32_t> sums, const Draw& draw) {
   static constexpr std::int64_t kCeiling = 1 << 30;  // past any capacity, and safe to add to
-  for_each_slot(draw, sums.size(), [sums, amount = std::int64_t{draw.amount}](std::int32_t slot) {
+  for_each_amount(draw, sums.size(), [sums](std::uint32_t slot, std::int64_t amount) {
     sums[slot] = static_cast<std::int32_t>(std::min(sums[slot] + amount, kCeiling));
   });
 }
@@ -128,16 +128,32 @@ void Reserve::add(std::span<const Draw> draws, std::span<std::int32_t> booked) {
   }
 }
 
+// One pass for each part, since a frame in every slot brings thousands of draws.
+void Reserve::erase_entries(std::span<const Draw> draws) {
+  while (!draws.empty()) {
+    const std::span<const Draw> own = std::ranges::equal_range(draws, draws.front().part, {}, &Draw::part);
+    absl::InlinedVector<std::uint32_t, 16> found(own.size());  // at the first of equal draws: how many of them
+    const auto goes = [&](const Entry& entry) {
+      const std::size_t first = std::ranges::lower_bound(own, entry.draw) - own.begin();
+      if (first == own.size() || first + found[first] == own.size() || own[first + found[first]] != entry.draw)
+        return false;
+      ++found[first];
+      return true;
+    };
+    const auto gone = std::ranges::remove_if(std::ranges::equal_range(entries_, own.front().part, {}, kPartOf), goes);
+    CHECK(gone.size() == own.size());
+    entries_.erase(gone.begin(), gone.end());
+    draws = draws.subspan(own.size());
+  }
+}
+
 // Mostly another part is soon found to draw as much as the slot held.
 void Reserve::remove(std::span<const Draw> draws, std::span<std::int32_t> booked) {
   lengthen(booked.size());
   thread_local std::vector<std::pair<std::int32_t, std::int32_t>> falling;  // slots, with what they held
   falling.clear();
+  erase_entries(draws);
   for (const Draw& draw : draws) {
-    const auto found = std::find_if(std::ranges::lower_bound(entries_, draw.part, {}, kPartOf), entries_.end(),
-                                    [&](const Entry& entry) { return entry.draw == draw; });
-    CHECK(found != entries_.end());
-    entries_.erase(found);
     for_each_slot(draw, most_.size(), [&](std::int32_t slot) {
       if (most_[slot] > 0) falling.emplace_back(slot, most_[slot]);
       set(slot, 0, booked);

@@ -39,6 +39,7 @@ class Reserve {
 
   [[nodiscard]] std::span<const Entry> entries_for(PartIndex part) const;
   [[nodiscard]] Slots slots_of(const Draw& draw) const;
+  void erase_entries(std::span<const Draw> draws);
   void lengthen(std::size_t slots);
   void set(std::int32_t slot, std::int32_t amount, std::span<std::int32_t> booked);
   std::span<const Entry> raise_to_first(std::span<const Entry> entries, Slots changed, std::span<std::int32_t> booked);

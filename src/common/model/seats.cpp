@@ -1,6 +1,7 @@
 #include "model/seats.h"
 
 #include <algorithm>
+#include <iterator>
 #include <numeric>
 #include <tuple>
 
@@ -21,6 +22,10 @@ bool comes_before(const Batch& batch, ProgramKey program, std::int32_t first, st
   if (batch.program != program) return batch.program < program;
   return batch.first != first ? batch.first < first : std::ranges::lexicographical_compare(batch.lengths, lengths);
 }
+
+bool is_in_order(const Batch& a, const Batch& b) { return comes_before(a, b.program, b.first, b.lengths); }
+
+bool is_empty(const Batch& batch) { return batch.frames == 0 && batch.drawn.empty(); }
 
 }  // namespace
 
@@ -101,14 +106,6 @@ std::int32_t Batch::frames_drawn(PartIndex part) const {
   return entry == drawn.end() ? 0 : entry->second;
 }
 
-std::int64_t Batches::lane_slots() const {
-  std::int64_t total = 0;
-  for (const Batch& batch : batches_) {
-    for (const Run& run : lanes_added(batch.lengths, 0, batch.frames)) total += std::int64_t{run.count} * run.amount;
-  }
-  return total;
-}
-
 std::span<const Batch> Batches::of(ProgramKey program) const {
   const auto range = std::ranges::equal_range(batches_, program, {}, &Batch::program);
   return {range.begin(), range.end()};
@@ -132,15 +129,22 @@ const Batch* Batches::find(ProgramKey program, std::int64_t first, std::span<con
 void Batches::take(const TakenSeat& taken, std::int32_t sign, Change& change) {
   make_room_for(taken, change);
   const Seat& seat = *taken.seat;
+  // A short period has a batch in each of its repeats, so they are added and erased all at once.
+  std::vector<Batch> opened;
+  bool has_emptied = false;
   for (std::int32_t first = taken.first % taken.period; first < slots_; first += taken.period) {
-    auto batch = batches_.begin() + static_cast<std::ptrdiff_t>(place_of(seat.program, first, seat.lengths));
-    if (find(seat.program, first, seat.lengths) == nullptr) {
-      CHECK(sign > 0);
-      batch = batches_.insert(batch, {seat.program, first, seat.lengths});
-    }
-    take_in(*batch, taken, sign, change);
-    if (batch->frames == 0 && batch->drawn.empty()) batches_.erase(batch);
+    const Batch* known = find(seat.program, first, seat.lengths);
+    CHECK(known != nullptr || sign > 0);
+    Batch& batch = known != nullptr ? batches_[known - batches_.data()]
+                                    : opened.emplace_back(Batch{seat.program, first, seat.lengths});
+    take_in(batch, taken, sign, change);
+    has_emptied |= is_empty(batch);
   }
+  if (has_emptied) std::erase_if(batches_, is_empty);
+  if (opened.empty()) return;
+  const auto known = std::ssize(batches_);
+  std::ranges::move(opened, std::back_inserter(batches_));
+  std::ranges::inplace_merge(batches_, batches_.begin() + known, is_in_order);
 }
 
 // A draw is removed just as it was added, so the reserve is listed anew with the longer period.
@@ -152,19 +156,21 @@ void Batches::make_room_for(const TakenSeat& taken, Change& change) {
     list_reserve(taken.node, batch, change.removed);
     for (std::int32_t first = batch.first; first < longer; first += slots_) repeated.emplace_back(batch).first = first;
   }
-  std::ranges::sort(repeated,
-                    [](const Batch& a, const Batch& b) { return comes_before(a, b.program, b.first, b.lengths); });
+  std::ranges::sort(repeated, is_in_order);
   batches_ = std::move(repeated);
+  if (slots_ > 0) lane_slots_ *= longer / slots_;
   slots_ = longer;
   for (const Batch& batch : batches_) list_reserve(taken.node, batch, change.added);
 }
 
 // A part's frames come on top of the grants', so with a grant's seat they need the next one's time instead.
-void Batches::take_in(Batch& batch, const TakenSeat& taken, std::int32_t sign, Change& change) const {
+void Batches::take_in(Batch& batch, const TakenSeat& taken, std::int32_t sign, Change& change) {
   std::vector<Draw>& gained = sign > 0 ? change.added : change.removed;
   if (taken.part == kGranted) {
     const std::int32_t before = std::min(batch.frames, batch.frames + sign);
     batch.frames += sign;
+    for (const Run& run : lanes_added(batch.lengths, before, before + 1))
+      lane_slots_ += std::int64_t{sign} * run.count * run.amount;
     list(taken.node, batch, kGranted, {before, before + 1}, gained);
     for (const auto& [part, frames] : batch.drawn) {
       list(taken.node, batch, part, {before, before + 1}, sign > 0 ? change.removed : change.added);

@@ -79,7 +79,7 @@ class Batches {
   // They repeat after so many slots, the least common multiple of the periods that were seated here.
   [[nodiscard]] std::int32_t slots() const { return slots_; }
   // What the grants' frames take in that time.
-  [[nodiscard]] std::int64_t lane_slots() const;
+  [[nodiscard]] std::int64_t lane_slots() const { return lane_slots_; }
   // By program, first slot and lengths. Valid until the next change.
   [[nodiscard]] std::span<const Batch> all() const { return batches_; }
   [[nodiscard]] std::span<const Batch> of(ProgramKey program) const;
@@ -90,12 +90,13 @@ class Batches {
   [[nodiscard]] std::size_t place_of(ProgramKey program, std::int32_t first,
                                      std::span<const std::int32_t> lengths) const;
   void make_room_for(const TakenSeat& taken, Change& change);
-  void take_in(Batch& batch, const TakenSeat& taken, std::int32_t sign, Change& change) const;
+  void take_in(Batch& batch, const TakenSeat& taken, std::int32_t sign, Change& change);
   void list(NodeIndex node, const Batch& batch, PartIndex part, std::pair<std::int32_t, std::int32_t> frames,
             std::vector<Draw>& draws) const;
   void list_reserve(NodeIndex node, const Batch& batch, std::vector<Draw>& draws) const;
 
   std::int32_t slots_ = 0;
+  std::int64_t lane_slots_ = 0;
   std::vector<Batch> batches_;
 };
 

@@ -1,8 +1,10 @@
 #include "admission/edit.h"
 
 #include <algorithm>
+#include <functional>
+#include <tuple>
 
-#include "analysis/proof.h"
+#include "analysis/service.h"
 #include "ledger/ledger.h"
 #include "model/graph.h"
 #include "model/protection.h"
@@ -12,21 +14,49 @@ namespace {
 
 // Other programs would have to be loaded, and other sizes booked.
 bool still_serves(const Plant& plant, const Spec& spec, const Grant& grant) {
-  if (analysis::proof_fault(plant, spec, grant)) return false;
+  if (analysis::grant_fault(plant, spec, grant)) return false;
   Grant rebound = grant;
   bind_to_chain(rebound, spec);
   return rebound.programs == grant.programs;
 }
 
 // What a chain has to survive follows from its level of protection, and from the nodes that its stages may use.
-bool still_protects(const Plant& plant, const Spec& before, const Spec& spec, std::span<const Grant* const> grants) {
-  if (spec.protection == Protection::none) return true;
+bool has_same_ways(const Spec& before, const Spec& spec) {
   const auto same_nodes = [](const Stage& a, const Stage& b) { return a.needs == b.needs && a.on == b.on; };
-  if (spec.protection > before.protection || spec.standby != before.standby ||
-      !std::ranges::equal(spec.stages, before.stages, same_nodes)) {
-    return false;
+  return spec.protection == Protection::none ||
+         (spec.protection <= before.protection && spec.standby == before.standby &&
+          std::ranges::equal(spec.stages, before.stages, same_nodes));
+}
+
+// Whatever would serve the old spec serves this one. The two have the same shape.
+bool asks_no_more(const Spec& before, const Spec& spec) {
+  const auto is_no_harder = [](const Stage& old, Stage stage) {
+    if (stage.wcet_us > old.wcet_us || stage.out_bytes > old.out_bytes) return false;
+    std::tie(stage.wcet_us, stage.out_bytes, stage.startup_us) = std::tie(old.wcet_us, old.out_bytes, old.startup_us);
+    std::tie(stage.name, stage.from) = std::tie(old.name, old.from);
+    return stage == old;
+  };
+  return std::ranges::equal(before.stages, spec.stages, is_no_harder) &&
+         std::ranges::equal(sources_of(before), sources_of(spec), std::greater_equal(), &Source::bytes,
+                            &Source::bytes) &&
+         std::ranges::equal(sinks_of(before), sinks_of(spec), std::less_equal(), &Sink::deadline_us,
+                            &Sink::deadline_us) &&
+         spec.max_miss >= before.max_miss && spec.protection <= before.protection &&
+         (before.standby || !spec.standby) &&
+         spec.survival_us.value_or(INT32_MAX) >= before.survival_us.value_or(INT32_MAX);
+}
+
+// The best grant and its twins. Any others are on their way out.
+std::vector<GrantPtr> family_of(const std::vector<const Holding*>& holdings) {
+  const Holding& best = *holdings.front();
+  std::vector<GrantId> ids;
+  std::vector<GrantPtr> family;
+  for (const Holding* holding : holdings) {
+    if (holding != &best && holding->id != best.twin && std::ranges::count(ids, holding->twin) == 0) continue;
+    ids.push_back(holding->id);
+    family.push_back(holding->grant);
   }
-  return exposure_of(plant, spec, grants).missing.size() <= exposure_of(plant, before, grants).missing.size();
+  return family;
 }
 
 // A graph's grant would also prove a spec with fewer ends or inputs, but goes on serving them. Counts go by a sink's
@@ -57,19 +87,30 @@ bool plan_edit(planner::Planner& planner, const Plant& plant, const Chain& prese
   // Real bytes take another way through the agents, and need their programs.
   if (put.spec->attached != present.spec->attached || changes_real_sizes(*present.spec, *put.spec)) return false;
   if (!has_same_shape(*present.spec, *put.spec)) return false;
+  const Spec& spec = *put.spec;
   std::vector<GrantId> ids = ledger::present_grants(present);
-  const auto grant_of = [&](GrantId id) { return std::ranges::find(present.grants, id, &Holding::id)->grant; };
-  std::vector<const Grant*> grants;
+  std::vector<const Holding*> holdings;
   for (const GrantId id : ids) {
-    if (!still_serves(plant, *put.spec, *grants.emplace_back(grant_of(id).get()))) return false;
+    holdings.push_back(&*std::ranges::find(present.grants, id, &Holding::id));
+    if (!still_serves(plant, spec, *holdings.back()->grant)) return false;
   }
-  if (ids.empty() || !still_protects(plant, *present.spec, *put.spec, grants)) return false;
+  if (ids.empty() || !has_same_ways(*present.spec, spec)) return false;
+  std::vector<GrantPtr> family = family_of(holdings);
   std::vector<GrantPtr> standby;
-  if (put.spec->standby && !present.spec->standby) {
-    planner::Plan plan = planner.plan(*put.spec, {.twin = grant_of(ids.front()), .explain = false});
+  if (spec.standby && !present.spec->standby) {
+    // A second copy would pass for the standby.
+    if (std::ranges::count(family, false, &Grant::is_fallback) > 1) return false;
+    planner::Plan plan = planner.plan(spec, {.twin = family.front(), .explain = false});
     if (std::holds_alternative<Refusal>(plan)) return false;
     standby = std::get<std::vector<GrantPtr>>(std::move(plan));
+    family.insert(family.end(), standby.begin(), standby.end());
   }
+  // A chain that lacks an end or its protection for the moment is proven to get them back only for what it had asked.
+  const bool has_stale_ways = spec.protection != Protection::none && !holdings.front()->avoidable.empty();
+  const bool loses_its_copy = spec.protection != Protection::none && has_twin(*present.spec) && !has_twin(spec);
+  if ((loses_its_copy || !asks_no_more(*present.spec, spec)) &&
+      (has_stale_ways || analysis::service_fault(plant, spec, family)))
+    return false;
   put.keeps = std::move(ids);
   put.grants = std::move(standby);
   return true;

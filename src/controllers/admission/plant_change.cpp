@@ -4,10 +4,11 @@
 #include <algorithm>
 
 #include "admission/booking.h"
-#include "admission/ways_around.h"
-#include "analysis/proof.h"
+#include "analysis/service.h"
 #include "job_pool/mirror.h"
+#include "ledger/ways_around.h"
 #include "model/plant_change.h"
+#include "model/protection.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -35,7 +36,7 @@ std::optional<std::string> break_of(const Plant& present, const Plant& next, con
   PartIndex gone = 0;
   if (any_part(present, grant, [&](PartIndex part) { return !next.has_part(gone = part); }))
     return fmt::format("it uses {}", next.part_id(gone));
-  if (auto fault = analysis::proof_fault(next, *holding.spec, grant)) return fault;
+  if (auto fault = analysis::grant_fault(next, *holding.spec, grant)) return fault;
   for (const Hop& hop : grant.hops) {
     const std::int32_t capacity = next.capacity(hop.resource);
     if (capacity >= present.capacity(hop.resource)) continue;
@@ -47,6 +48,30 @@ std::optional<std::string> break_of(const Plant& present, const Plant& next, con
     const Node& node = next.nodes()[use.node];
     if (const auto used = booked.programs().used_mb(use.node); node.memory_mb && used > *node.memory_mb)
       return fmt::format("{} would hold programs of {} MB in {} MB", node.id, used, *node.memory_mb);
+  }
+  return std::nullopt;
+}
+
+// A failure is noticed later over a longer link, also if every grant still proves its deadline.
+std::optional<std::string> slowdown_of(const Plant& present, const Plant& next, const Spec& spec,
+                                       std::span<const Grant* const> grants) {
+  if (!spec.survival_us || spec.protection == Protection::none) return std::nullopt;
+  const Exposure then = exposure_of(next, spec, grants);
+  if (std::ranges::includes(exposure_of(present, spec, grants).missing, then.missing)) return std::nullopt;
+  return fmt::format("a failure would leave a gap of {} us, and its survival_us is {}", then.gap_us, *spec.survival_us);
+}
+
+// Of its present spec or its timed change.
+std::optional<std::string> slowdown_of(const Plant& present, const Plant& next, const Chain& chain) {
+  for (const Holding& first : chain.grants) {
+    if (!first.spec->survival_us || first.phase == Phase::draining) continue;
+    std::vector<const Grant*> grants;
+    for (const Holding& holding : chain.grants) {
+      if (holding.generation == first.generation && holding.phase != Phase::draining)
+        grants.push_back(holding.grant.get());
+    }
+    if (grants.front() != first.grant.get()) continue;
+    if (auto fault = slowdown_of(present, next, *first.spec, grants)) return fault;
   }
   return std::nullopt;
 }
@@ -81,23 +106,31 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
   const std::vector<PartIndex> altered = sorted_alterations(present, next);
 
   Occupancy booked(tables.plant);
-  std::vector<const Holding*> touched;
-  for (const ChainPtr& chain : altered.empty() ? std::vector<ChainPtr>() : tables.sorted_chains()) {
+  const std::vector<ChainPtr> chains = altered.empty() ? std::vector<ChainPtr>() : tables.sorted_chains();
+  for (const ChainPtr& chain : chains) {
     for (const Holding& holding : chain->grants) {
-      if (touches(present, holding, altered)) booked.book(touched.emplace_back(&holding)->grant);
+      if (touches(present, holding, altered)) booked.book(holding.grant);
     }
   }
   Refusal refusal{Reason::breaks_grants};
-  for (const Holding* holding : touched) {
-    const std::string& id = holding->spec->id;
-    if (!refusal.chains.empty() && refusal.chains.back() == id) continue;
-    const std::optional<std::string> fault = break_of(present, next, booked, *holding);
+  for (const ChainPtr& chain : chains) {
+    std::optional<std::string> fault;
+    for (const Holding& holding : chain->grants) {
+      if (!fault && touches(present, holding, altered)) fault = break_of(present, next, booked, holding);
+    }
+    if (!fault) fault = slowdown_of(present, next, *chain);
     if (!fault) continue;
-    if (refusal.chains.empty()) refusal.message = fmt::format("{} ({})", id, *fault);
-    refusal.chains.push_back(id);
+    if (refusal.chains.empty()) refusal.message = fmt::format("{} ({})", chain->id(), *fault);
+    refusal.chains.push_back(chain->id());
   }
-  if (refusal.chains.empty())
-    return ledger::SetPlant{layout, tables.plant_version, tables.next_grant, changed_ways_around(tables, next)};
+  if (refusal.chains.empty()) {
+    return ledger::SetPlant{.layout = layout,
+                            .plant_version = tables.plant_version,
+                            .proven_below = tables.next_grant,
+                            .ways_around = ledger::changed_ways_around(tables, next),
+                            .proven_at = tables.revision,
+                            .ways_at = tables.has_rules_of(kRelease040) ? tables.revision : 0};
+  }
   refusal.message =
       fmt::format("the change would break {} chain{}, such as {}; drain the parts or move the chains first",
                   refusal.chains.size(), refusal.chains.size() == 1 ? "" : "s", refusal.message);
@@ -126,7 +159,8 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
     const auto breaks = [&](const Holding& holding) {
       return touches(present, holding, altered) && break_of(present, *next, nothing, holding);
     };
-    return std::ranges::none_of(chain->grants, breaks) && book_all(then, grants_of(*chain));
+    return std::ranges::none_of(chain->grants, breaks) && !slowdown_of(present, *next, *chain) &&
+           book_all(then, grants_of(*chain));
   });
 
   // A new grant must hold in both plants, and in the present one beside the old grants.
@@ -135,10 +169,14 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
     const Spec& spec = *chain->spec;
     const auto take = [&](const Grants& grants) {
       const auto holds = [&](const GrantPtr& grant) {
-        return tables.takes_grant(*grant) && !analysis::proof_fault(present, spec, *grant) &&
-               !analysis::proof_fault(*next, spec, *grant);
+        return tables.takes_grant(*grant) && !analysis::grant_fault(present, spec, *grant) &&
+               !analysis::grant_fault(*next, spec, *grant);
       };
-      if (grants.empty() || !std::ranges::all_of(grants, holds) || !book_all(now, grants)) return false;
+      if (grants.empty() || !std::ranges::all_of(grants, holds)) return false;
+      std::vector<const Grant*> all(grants.size());
+      std::ranges::transform(grants, all.begin(), &GrantPtr::get);
+      if (slowdown_of(present, *next, spec, all) || slowdown_of(*next, present, spec, all) || !book_all(now, grants))
+        return false;
       const bool fits = book_all(then, grants);
       fits ? moves.push_back({spec.id, chain->revision, grants}) : release_all(now, grants);
       return fits;
@@ -153,7 +191,8 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
 bool PlantChanges::begin(RequestId id, const ledger::Ledger& ledger, const ledger::SetPlant& change) {
   if (change.plant_version != ledger.tables().plant_version) return false;
   const auto next = std::make_shared<const Plant>(*change.layout);
-  Waiting waiting{next, sorted_alterations(ledger.plant(), *next), change.plant_version, change.proven_below};
+  Waiting waiting{next, sorted_alterations(ledger.plant(), *next), change.plant_version, change.proven_below,
+                  change.proven_at};
   if (waiting.altered.empty()) return false;
   for (const ChainPtr& chain : ledger.chains_on(waiting.altered)) waiting.check(ledger, *chain);
   waiting_.emplace(id, std::move(waiting));
@@ -162,6 +201,7 @@ bool PlantChanges::begin(RequestId id, const ledger::Ledger& ledger, const ledge
 
 void PlantChanges::end(RequestId id, const ledger::Ledger& ledger, ledger::SetPlant& change) {
   change.proven_below = ledger.tables().next_grant;
+  change.proven_at = ledger.tables().revision;
   if (waiting_.extract(id).mapped().spoilt) change.plant_version = kNoPlant;
 }
 
@@ -176,10 +216,11 @@ void PlantChanges::spoil_all() {
 void PlantChanges::Waiting::check(const ledger::Ledger& ledger, const Chain& chain) {
   const Plant& present = ledger.plant();
   const auto breaks = [&](const Holding& holding) {
-    return holding.id >= proven_below && touches(present, holding, altered) &&
+    return (holding.id >= proven_below || chain.spec_revision > proven_at) && touches(present, holding, altered) &&
            break_of(present, *next, ledger.occupancy(), holding);
   };
-  spoilt = spoilt || plant_version != ledger.tables().plant_version || std::ranges::any_of(chain.grants, breaks);
+  spoilt = spoilt || plant_version != ledger.tables().plant_version || std::ranges::any_of(chain.grants, breaks) ||
+           (chain.revision > proven_at && slowdown_of(present, *next, chain));
 }
 
 }  // namespace hollowmere::admission

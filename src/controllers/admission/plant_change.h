@@ -23,7 +23,7 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
 
 // Changes of the plant that are waiting to be proposed. A budget is freed by plant time, but an agent that lags may
 // still hold its last frames, so a change waits for those. It was checked against the grants of a moment ago, and this
-// checks those that are made meanwhile.
+// checks those that are made or edited meanwhile.
 class PlantChanges {
  public:
   // False if the change alters no part that a grant could be on, and need not wait.
@@ -43,6 +43,7 @@ class PlantChanges {
     std::vector<PartIndex> altered;  // ascending
     std::uint64_t plant_version = 0;
     GrantId proven_below = 0;
+    Revision proven_at = 0;
     bool spoilt = false;
 
     void check(const ledger::Ledger& ledger, const Chain& chain);

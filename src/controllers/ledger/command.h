@@ -155,8 +155,9 @@ struct Repair {
     std::optional<RefusalPtr> revocation;
     bool promotes = false;    // failing the grants, the fallback that carries the chain becomes its grant
     Revision generation = 0;  // Need::generation, as it was planned
+    bool gives_up = false;    // it must leave its grants, and there is no place beside them
     TAGS(id = 1, spec_revision = 2, grants = 3, twin = 4, replaces = 5, preempts = 6, revocation = 7, promotes = 8,
-         generation = 18);
+         generation = 18, gives_up = 70);
   };
   std::vector<Item> items;
   std::uint64_t plant_version = 0;
@@ -165,17 +166,22 @@ struct Repair {
 };
 
 struct SetPlant {
-  // A protected chain's new Holding::avoidable.
+  // A grant's new Holding::avoidable and Flaw::too_close. Below feature version 3, the parts are for all of the
+  // chain's.
   struct WaysAround {
     std::string id;
     std::vector<PartIndex> parts;
-    TAGS(id = 1, parts = 2);
+    GrantId grant = 0;
+    bool is_too_close = false;
+    TAGS(id = 1, parts = 2, grant = 3, is_too_close = 4);
   };
   std::shared_ptr<const Layout> layout;  // keeps the indices of the present one
   std::uint64_t plant_version = 0;       // of the present one
   GrantId proven_below = 0;              // earlier grants have been proven against the new layout
   std::vector<WaysAround> ways_around;
-  TAGS(layout = 1, plant_version = 2, proven_below = 3, ways_around = 4);
+  Revision proven_at = 0;  // so have the specs of this revision, since an edit gives an old grant a new one
+  Revision ways_at = 0;    // the ledger works out the ways of the chains that have changed since
+  TAGS(layout = 1, plant_version = 2, proven_below = 3, ways_around = 4, proven_at = 5, ways_at = 6);
 };
 
 // Where an agent receives frames.

@@ -27,22 +27,27 @@ Micros first_expiry(const Chain& chain) {
 }
 
 // False if they overbook it.
-bool book_every_grant(const Tables& tables, Occupancy& occupancy) {
+template <class Test>
+bool book_chains(const Tables& tables, Occupancy& occupancy, Test test) {
   bool fits = true;
   tables.chains.for_each([&](const ChainPtr& chain) {
-    for (const Holding& holding : chain ? chain->grants : std::span<const Holding>())
+    for (const Holding& holding : chain&& test(*chain) ? chain->grants : std::span<const Holding>())
       fits &= occupancy.book(holding.grant);
   });
   return fits;
 }
 
-// Grants from before feature version 2 may put two messages where there is room for one. Those are booked for what
-// they are, past the capacity, until they have been replaced.
-Occupancy occupancy_of(const Tables& tables) {
+// Grants from before feature version 2 may put two messages where there is room for one, and those from before version
+// 3 may not fit at all. They are booked for what they are, past the capacity, until they have been replaced.
+Occupancy occupancy_of(const Tables& tables, bool is_mended) {
   Occupancy occupancy(tables.plant, tables.feature_version < kRelease030);
-  if (book_every_grant(tables, occupancy)) return occupancy;
+  if (!tables.has_rules_of(kRelease040)) occupancy.overlook_wraps();
+  if (book_chains(tables, occupancy, [](const Chain& /*any*/) { return true; }) || !is_mended) return occupancy;
   Occupancy as_admitted(tables.plant, true);
-  if (!book_every_grant(tables, as_admitted)) throw DecodeError("the stored ledger is overbooked");
+  const auto is_fit = [](const Chain& chain) {
+    return std::ranges::count(chain.grants, Flaw::unfit, &Holding::flaw) == 0;
+  };
+  if (!book_chains(tables, as_admitted, is_fit)) throw DecodeError("the stored ledger is overbooked");
   return occupancy;
 }
 
@@ -52,7 +57,7 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
     : tables_(std::move(tables)),
       remembered_(remembered),
       store_(tables_, remembered),
-      occupancy_(occupancy_of(tables_)) {
+      occupancy_(occupancy_of(tables_, tables_.has_rules_of(kRelease040))) {
   tables_.chains.for_each([&](const ChainPtr& chain) {
     if (!chain) return;
     if (expiries_.contains({first_expiry(*chain), chain->revision}))
@@ -177,12 +182,13 @@ Outcome Ledger::run(const RaiseFeatures& raise) {
   require_support(raise.version);
   if (raise.version <= tables_.feature_version) return {};
   const std::uint32_t before = std::exchange(tables_.feature_version, raise.version);
+  if (before < kRelease040) occupancy_ = occupancy_of(tables_, false);
   if (before < kRelease030) adopt_rules_of_030();
+  if (before < kRelease040 && tables_.has_rules_of(kRelease040)) mend_grants();
   return {};
 }
 
 void Ledger::adopt_rules_of_030() {
-  occupancy_ = occupancy_of(tables_);
   for (const ChainPtr& before : tables_.sorted_chains()) {
     if (before->grants.size() < 2) continue;
     Chain chain = *before;
@@ -260,6 +266,11 @@ void Ledger::add_grants(Chain& chain, const std::vector<GrantPtr>& grants, Grant
   for (const GrantPtr& grant : grants) {
     chain.grants.push_back(
         {.id = tables_.next_grant, .generation = chain.generation, .spec = chain.spec, .grant = grant, .twin = twin});
+    // A twin's `unavoidable` is copied from its grant's, and is as far out of date.
+    const auto first = std::ranges::find(chain.grants, twin, &Holding::id);
+    if (first != chain.grants.end() && !grant->is_fallback() && tables_.has_rules_of(kRelease040))
+      std::ranges::set_intersection(grant->unavoidable, first->avoidable,
+                                    std::back_inserter(chain.grants.back().avoidable));
     if (twin == 0) twin = tables_.next_grant;
     ++tables_.next_grant;
   }

@@ -315,7 +315,8 @@ void settle_present(const Tables& tables, Chain& chain) {
     }
     note_exposure(tables, roster, chain);
     if (was_protected && chain.protection_missing) chain.former_grants = staying_grants(chain);
-    chain.standby_missing = chain.spec->standby && (roster.kept < 2 || (is_in_service(chain) && !roster.complete()));
+    chain.standby_missing = chain.spec->standby && (roster.kept < 2 || roster.grants[1].holding->flaw != Flaw::none ||
+                                                    (is_in_service(chain) && !roster.complete()));
     keep_present_grants(chain, roster, tables.time_us, grants);
     correct_causes(tables, roster, grants);
   }
@@ -474,7 +475,7 @@ bool is_consistent(const Chain& chain) {
 
 bool same_status(const Chain& a, const Chain& b) {
   const auto look = [](const Holding& holding) {
-    return std::tie(holding.id, holding.phase, holding.repairs, holding.avoidable, holding.overbooks);
+    return std::tie(holding.id, holding.phase, holding.repairs, holding.avoidable, holding.overbooks, holding.flaw);
   };
   return a.state == b.state && a.standby_missing == b.standby_missing && a.trouble == b.trouble && a.duty == b.duty &&
          a.displacement == b.displacement && a.degraded == b.degraded && a.unheard == b.unheard && a.timed == b.timed &&

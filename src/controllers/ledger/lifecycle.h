@@ -47,6 +47,7 @@ struct Need {
   Revision generation = 0;            // of the last two kinds, whose grants must not be taken for the present spec's
   bool has_lost_a_sink = false;       // of a graph that runs on, in the two seconds after that failure
   bool lacks_standby = false;
+  bool must_leave = false;  // its best grant is unfit, and is given up if there is no place beside it
 
   // It will be placed or revoked within the two seconds, and comes before new requests until then.
   [[nodiscard]] bool is_waiting() const { return kind == path && is_silent(verdict); }

@@ -76,7 +76,7 @@ Need need_of_graph(const Tables& tables, const Chain& chain, Need::Kind kind, co
 std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
   if (tables.closed_parts == 0 && chain.state != State::displaced && !chain.spec->standby && !chain.spec->attached &&
       !chain.protection_missing && !chain.grants.front().grant->cuts_frames && chain.without.empty() &&
-      std::ranges::none_of(chain.grants, &Holding::overbooks)) {
+      chain.grants.front().flaw == Flaw::none && std::ranges::none_of(chain.grants, &Holding::overbooks)) {
     return std::nullopt;
   }
   const Roster roster(tables, chain);
@@ -90,8 +90,13 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
     return Need{Need::carried, verdict, best, first.fallback};
   }
   if (first.grade == Grade::torn) return need_of_graph(tables, chain, Need::branch, best);
-  if (first.should_move())
-    return Need{.kind = first.grade == Grade::degraded ? Need::escape : Need::retreat, .best = best};
+  if (first.should_move()) {
+    // While its own path is in doubt, a search that finds no place shows nothing.
+    const auto is_doubted = [&](PartIndex part) { return tables.health[part].condition > Condition::held; };
+    return Need{.kind = first.grade == Grade::degraded ? Need::escape : Need::retreat,
+                .best = best,
+                .must_leave = best->flaw == Flaw::unfit && !any_part(*tables.plant, *best->grant, is_doubted)};
+  }
   // Until a grant is down the alarm may be false, and other chains of the same failure may be unreported.
   const auto is_suspect = [&](const Holding& holding) {
     return holding.phase != Phase::draining && !chain.is_upcoming(holding) &&

@@ -89,6 +89,8 @@ Outcome Ledger::run(const Repair& repair) {
     if (!before || before->spec_revision != item.spec_revision) continue;
     if (item.revocation) {
       revoke(before, item, is_current);
+    } else if (item.gives_up) {
+      give_up_unfit(before);
     } else if (auto need = need_of(tables_, *before)) {
       if (item.generation != need->generation) need = second_need_of(tables_, *before).value_or(*need);
       const bool waits = !place(before, *need, item);

@@ -37,7 +37,7 @@ bool is_in_vain(const Tables& tables, const Holding& holding) {
 }
 
 Ranked rank_path(const Tables& tables, const Holding& holding) {
-  const bool is_outdated = holding.grant->cuts_frames || holding.overbooks;
+  const bool is_outdated = holding.grant->cuts_frames || holding.overbooks || holding.flaw != Flaw::none;
   Grade worst = holding.superseded ? Grade::evacuated : is_outdated ? Grade::outdated : Grade::good;
   PartIndex worst_part = 0;
   const Plant& plant = *tables.plant;

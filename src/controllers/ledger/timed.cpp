@@ -73,6 +73,8 @@ std::optional<PartIndex> hindrance_of(const Tables& tables, const Chain& chain) 
     // Nothing is out of service, so a suspect path can wait for its verdict.
     const Ranked ranked = rank(tables, chain, holding);
     if (ranked.own_grade > Grade::held && ranked.own_grade != Grade::suspect) return ranked.worst_part;
+    if (holding.flaw != Flaw::none) return part_of(holding.grant->hops.front().resource);
+    if (!holding.avoidable.empty() && tables.has_rules_of(kRelease040)) return holding.avoidable.front();
   }
   const Spec& spec = **chain.next().spec;
   if (grants.size() < (spec.standby ? 2 : 1)) return chain.hindrance;

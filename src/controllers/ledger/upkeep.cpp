@@ -6,7 +6,9 @@
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
 #include "ledger/programs.h"
+#include "ledger/ways_around.h"
 #include "model/plant_change.h"
+#include "model/protection.h"
 
 namespace hollowmere::ledger {
 
@@ -86,6 +88,7 @@ Outcome Ledger::run(const SetPlant& set) {
   const auto next = std::make_shared<const Plant>(*set.layout);
   const std::vector<PartIndex> altered = altered_parts(plant(), *next);
   for (const ChainPtr& chain : chains_on(altered)) {
+    if (chain->spec_revision > set.proven_at && tables_.has_rules_of(kRelease040)) return stale;
     for (const Holding& holding : chain->grants) {
       if (holding.id >= set.proven_below) return stale;
     }
@@ -108,18 +111,51 @@ Outcome Ledger::run(const SetPlant& set) {
   chronicle().record({.kind = HistoryEntry::plant_changed, .parts = altered});
   end_nominations([](const Nomination& /*any*/) { return true; });
   contention_.on_new_plant(*next);
-  for (const auto& [id, parts] : set.ways_around) {
-    const ChainPtr before = find(id);
+  tables_.has_rules_of(kRelease040) ? follow_plant(set, *previous) : mark_ways_of_all_grants(set);
+  count_opening();
+  return {};
+}
+
+// The ways around a part, and the gap that its loss leaves, depend on the plant.
+void Ledger::follow_plant(const SetPlant& set, const Plant& previous) {
+  std::vector<PartIndex> parts = altered_parts(previous, plant());
+  for (NodeIndex node = 0; node < previous.nodes().size(); ++node) {
+    if (previous.home(node) != plant().home(node)) parts.push_back(node_part(node));
+  }
+  std::vector<ChainPtr> chains = chains_on(parts);
+  std::erase_if(chains, [](const ChainPtr& chain) { return chain->spec->protection == Protection::none; });
+  absl::flat_hash_map<std::string_view, std::vector<SetPlant::WaysAround>> known;
+  for (const SetPlant::WaysAround& change : set.ways_around) known[change.id].push_back(change);
+  const auto has_ways = [](const Holding& holding) { return asks_for_protection(*holding.spec); };
+  tables_.chains.for_each([&](const ChainPtr& chain) {
+    if (!chain) return;
+    if (chain->revision > set.ways_at ? std::ranges::any_of(chain->grants, has_ways) : known.contains(chain->id()))
+      chains.push_back(chain);
+  });
+  std::ranges::sort(chains, {}, [](const ChainPtr& chain) { return chain->revision; });
+  chains.erase(std::ranges::unique(chains).begin(), chains.end());
+  Ways ways(plant());
+  for (const ChainPtr& before : chains) {
+    Chain chain = *before;
+    for (const SetPlant::WaysAround& change :
+         before->revision > set.ways_at ? ways.changes_for(chain) : known[before->id()])
+      mark_ways(chain, change);
+    publish(before, std::move(chain));
+  }
+}
+
+// The rule below feature version 3.
+void Ledger::mark_ways_of_all_grants(const SetPlant& set) {
+  for (const SetPlant::WaysAround& ways : set.ways_around) {
+    const ChainPtr before = find(ways.id);
     if (!before) continue;
     Chain chain = *before;
     for (Holding& holding : chain.grants) {
       holding.avoidable.clear();
-      std::ranges::set_intersection(holding.grant->unavoidable, parts, std::back_inserter(holding.avoidable));
+      std::ranges::set_intersection(holding.grant->unavoidable, ways.parts, std::back_inserter(holding.avoidable));
     }
     publish(before, std::move(chain));
   }
-  count_opening();
-  return {};
 }
 
 }  // namespace hollowmere::ledger

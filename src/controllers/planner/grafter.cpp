@@ -90,9 +90,10 @@ void Grafter::describe(const Branch& branch, Fork fork) {
     stage.from.clear();
     // Every input must know when the job starts, so it gets one chance.
     stage.min_inputs = stage.min_inputs > 0 || inputs_of(spec_, job.stage).size() > 1 ? 1 : 0;
-    const bool is_loaded =
-        stage.on.size() == 1 && search_.bookings().programs().find(stage.on.front(), program_key(spec_, job.stage));
-    if (is_loaded && stage.program.empty()) stage.memory_mb = 0;
+    // Under the branch's id its own program counts as another, so it asks only for what it adds.
+    if (stage.on.size() != 1 || !stage.program.empty()) continue;
+    const auto loaded_mb = search_.bookings().programs().find(stage.on.front(), program_key(spec_, job.stage));
+    stage.memory_mb = std::max(0, stage.memory_mb - loaded_mb.value_or(0));
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "analysis/proof.h"
 #include "analysis/rate_advice.h"
+#include "analysis/service.h"
 #include "planner/diagnosis.h"
 #include "planner/graph_search.h"
 #include "planner/missing_programs.h"
@@ -25,6 +26,11 @@ bool has_seat_without_process(Planner& planner, const Plan& plan) {
   for (const GrantPtr& grant : *grants) fits &= planner.book(grant);
   for (const GrantPtr& grant : *grants) planner.release(*grant);
   return !fits;
+}
+
+// Other plans are only a part of what the spec asks for.
+bool is_whole(const PlanOptions& options) {
+  return !options.twin && !options.alone && options.protects.empty() && options.may_lack.empty();
 }
 
 }  // namespace
@@ -261,6 +267,12 @@ Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
     search().set_offers_seats(false);
     plan = impl_->plan(spec, options);
     search().set_offers_seats(true);
+  }
+  const auto* grants = std::get_if<std::vector<GrantPtr>>(&plan);
+  if (grants != nullptr && is_whole(options) && (!spec.attached || books_headers_)) {
+    if (const auto fault = analysis::service_fault(search().plant(), spec, *grants))
+      plan =
+          Refusal{.reason = Reason::search_gave_up, .message = "the best place that was found will not do: " + *fault};
   }
   Refusal* refusal = std::get_if<Refusal>(&plan);
   if (refusal != nullptr && options.explain && refusal->reason != Reason::impossible)

@@ -77,6 +77,8 @@ class Protector {
       const PartIndex part = std::ranges::min(
           parts, {}, [&](PartIndex one) { return std::pair(!is_edge(plant_, one), is_link_part(one)); });
       if (!add_fallback(part, parts)) return contested_.value_or(part);
+      // Another like it would be no more help.
+      if (contains(missing(), part)) return part;
     }
     return std::nullopt;
   }

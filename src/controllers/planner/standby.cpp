@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "analysis/survival.h"
 #include "base/sorted.h"
 #include "model/protection.h"
 #include "planner/graph_search.h"
@@ -53,7 +54,7 @@ Spec shape_of(Spec spec) {
 // Tells what a standby has to share with a twin.
 class Overlap {
  public:
-  Overlap(GrantSearch& search, const Spec& spec) : search_(search), plant_(search.plant()) {
+  Overlap(GrantSearch& search, const Spec& spec) : search_(search), plant_(search.plant()), spec_(spec) {
     for (Line& line : lines_of(spec)) shapes_.push_back(shape_of(std::move(line.spec)));
     // A search that looks for a way around one of these goes through the whole plant.
     for (const Spec& shape : shapes_) {
@@ -97,16 +98,12 @@ class Overlap {
     return shared;
   }
 
-  // Those of the parts that some route does without.
+  // Those of the parts that the topology has a way around, however small or slow that is.
   Parts needless(const Parts& shared) {
     return only(shared, [&](PartIndex part) {
       if (contains(unavoidable_, part)) return false;
       if (contains(avoidable_, part)) return true;
-      const Marking banned(search_.marks(), {part}, kBanned);
-      // In doubt a part counts as avoidable.
-      const bool avoidable = std::ranges::all_of(shapes_, [&](const Spec& shape) {
-        return search_.any_route(shape, kTopology) != nullptr || search_.effort().spent();
-      });
+      const bool avoidable = analysis::has_way_around(plant_, spec_, part);
       (avoidable ? avoidable_ : unavoidable_).push_back(part);
       return avoidable;
     });
@@ -115,6 +112,7 @@ class Overlap {
  private:
   GrantSearch& search_;
   const Plant& plant_;
+  const Spec& spec_;
   std::vector<Spec> shapes_;  // of its paths
   Parts unavoidable_;
   Parts avoidable_;

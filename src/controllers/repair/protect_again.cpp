@@ -31,7 +31,8 @@ Grants proven_again(const ledger::Tables& tables, const Chain& chain, const Gran
     if (keeps_phase && grant->release_us != chain.grants.front().grant->release_us) return {};
     if (any_part(*tables.plant, *grant, is_closed) || !tables.programs->can_run(*grant)) return {};
   }
-  return analysis::copy_grants(*tables.plant, *chain.spec, ledger::lasting(grants));
+  if (grants.empty()) return {};
+  return analysis::copy_grants(*tables.plant, *chain.spec, ledger::lasting(grants), grants.front()->without);
 }
 
 Grants if_free(planner::Planner& planner, const Grants& grants) {

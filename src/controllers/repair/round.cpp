@@ -344,6 +344,8 @@ void Round::write_command(job_pool::Workspace& workspace) {
         task.why = explain(*workspace.view, workspace.planner, chain, task.need);
       if (chain.over() && !task.why) continue;
       item.revocation = revocation_of(task);
+    } else if (task.result != Result::untried && task.need.must_leave) {
+      item.gives_up = true;
     } else if (!item.promotes) {
       continue;
     }

@@ -1,0 +1,39 @@
+#pragma once
+
+// A grant is exposed to a part, or shares it with its standby, only while the topology has no way around that part.
+
+#include <absl/container/btree_map.h>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "ledger/tables.h"
+
+namespace hollowmere::ledger {
+
+// Each question walks the plant, so chains that must get the same answer share it.
+class Ways {
+ public:
+  // The plant must outlive this.
+  explicit Ways(const Plant& plant) : plant_(plant) {}
+
+  // One for each of the chain's grants whose marks are not right for this plant.
+  std::vector<SetPlant::WaysAround> changes_for(const Chain& chain);
+
+ private:
+  using Key = std::tuple<PartIndex, std::vector<NodeIndex>,
+                         std::vector<std::pair<std::vector<std::string>, std::vector<NodeIndex>>>>;
+
+  bool exist(const Spec& spec, PartIndex part);
+  bool is_too_close(const Chain& chain, const Holding& standby);
+
+  const Plant& plant_;
+  absl::btree_map<Key, bool> known_;
+};
+
+// For all chains, in the form that the ledger's feature version takes.
+std::vector<SetPlant::WaysAround> changed_ways_around(const Tables& tables, const Plant& next);
+
+void mark_ways(Chain& chain, const SetPlant::WaysAround& ways);
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,356 @@
+// Grants serve their spec however they came about, and go on doing so when the plant changes.
+
+#include "analysis/service.h"
+#include "analysis/suggested.h"
+#include "bench.h"
+#include "model/protection.h"
+
+namespace hollowmere::admission {
+namespace {
+
+using namespace hollowmere::testing;
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+Spec protected_spec(Protection protection = Protection::edge) {
+  Spec spec = chain_spec("c", 2'000);
+  spec.protection = protection;
+  return spec;
+}
+
+// Its sinks are the PLC and the camera.
+Spec graph_spec() {
+  Spec spec = chain_spec("c", 3'000);
+  spec.other_sinks = {{kCamera}};
+  return spec;
+}
+
+bool has_standby_apart(const Chain& chain) {
+  return chain.grants.size() == 2 && analysis::has_own_edge_nodes(*chain.grants[0].grant, *chain.grants[1].grant);
+}
+
+// Its first link has amounts that add up to 2^32 in each slot, and its job has a seat.
+ledger::Put wrapping_put(const Bench& bench) {
+  Spec spec = chain_spec("odd", 1'000);
+  spec.stages[0].program = "p";
+  spec.stages[0].batch_us = {1'000, 2'000};
+  const GrantPtr grant = altered(grant_on(kEdgeC, 2), [&](Grant& one) {
+    one.hops[2].seats = 2;
+    one.hops[0].runs.push_back({10, 80, 1 << 29});
+    bind_to_chain(one, spec);
+    bind_seats(one, spec, bench.ledger.plant());
+  });
+  return {.spec = share(spec), .grants = {grant}};
+}
+
+TEST(SuppliedGrants, ASumThatWrapsDoesNotFit) {
+  Bench bench;
+  const ledger::Put put = wrapping_put(bench);
+  EXPECT_FALSE(Occupancy(small_plant()).book(put.grants.front()));
+  EXPECT_TRUE(bench.ledger.apply({ledger::Decide{.steps = {put}, .plant_version = 1}}).again);
+}
+
+TEST(SuppliedGrants, AreBoundedBeforeTheyAreBooked) {
+  const Spec spec = chain_spec("c");
+  const auto is_taken = [&](auto edit) {
+    return !analysis::accept_suggested(*small_plant(), spec, {altered(grant_on(kEdgeA), edit)}).empty();
+  };
+  const auto with_run = [](hollowmere::Run run) { return [run](Grant& grant) { grant.hops[0].runs.push_back(run); }; };
+  EXPECT_TRUE(is_taken(with_run({5, 20, 1})));
+  EXPECT_FALSE(is_taken(with_run({5, 1, 125'001})));
+  EXPECT_FALSE(is_taken(with_run({5, 150'000, 1})));
+  EXPECT_FALSE(is_taken(with_run({3'600'000, 1, 1})));
+}
+
+TEST(SuppliedGrants, HaveNoMoreHopsThanAgentsTake) {
+  const Plant plant(ladder_layout());
+  Spec spec = chain_spec("c");
+  spec.stages.clear();
+  spec.deadline_us = 100 * kSecond;
+  const auto is_taken = [&](std::int32_t turns) {
+    Grant grant{0, 10'000, {{link_resource(link_to(kCamera), false), {{0, 1, 1'042}}}}};
+    for (std::int32_t turn = 0; turn < turns; ++turn)
+      grant.hops.push_back({link_resource(*plant.find_link("sw2-sw"), turn % 2 == 1), {{1 + turn, 1, 1'042}}});
+    grant.hops.push_back({link_resource(link_to(kPlc), true), {{1 + turns, 1, 1'042}}});
+    return !analysis::accept_suggested(plant, spec, {std::make_shared<const Grant>(grant)}).empty();
+  };
+  EXPECT_TRUE(is_taken(10));
+  EXPECT_FALSE(is_taken(66'000));
+}
+
+TEST(SuppliedGrants, ALongRunIsBookedInOneStepForEachSlot) {
+  std::size_t steps = 0;
+  std::vector<std::int64_t> row(20);
+  for_each_amount({.period = 10, .first = 8, .count = 1'003, .amount = 2}, row.size(),
+                  [&](std::uint32_t slot, std::int64_t amount) { ++steps, row[slot] += amount; });
+  EXPECT_LE(steps, 2 * row.size());
+  for (std::size_t slot = 0; slot < row.size(); ++slot) EXPECT_EQ(row[slot], (slot + 2) % 10 < 3 ? 202 : 200) << slot;
+}
+
+TEST(SuppliedGrants, MayLeaveOutNoSink) {
+  Bench bench;
+  const Spec spec = graph_spec();
+  const GrantPtr whole = bench.grants_for(spec).front();
+  const GrantPtr part = altered(whole, [&](Grant& grant) {
+    grant.without = {bench.ledger.plant().to(grant.hops.back().resource)};
+    grant.hops.pop_back();
+    grant.wiring.pop_back();
+  });
+  ASSERT_EQ(analysis::grant_fault(bench.ledger.plant(), spec, *part), std::nullopt);
+  EXPECT_THAT(analysis::accept_suggested(bench.ledger.plant(), spec, {part}), IsEmpty());
+  EXPECT_EQ(analysis::accept_suggested(bench.ledger.plant(), spec, {whole}).size(), 1U);
+}
+
+TEST(Protector, StopsIfNoFallbackWouldHelp) {
+  const Spec spec = protected_spec();
+  const GrantPtr late = altered(Bench().grants_for(spec).front(), [](Grant& grant) {
+    grant.hops[3].runs.push_back({3'600'000, 1, 106});
+  });
+  planner::Planner planner(small_plant());
+  planner.book(late);
+  EXPECT_TRUE(std::holds_alternative<Refusal>(planner.plan(spec, {.protects = {late}})));
+}
+
+TEST(Protector, AWayAroundThatIsTooSlowIsARefusal) {
+  Layout layout = small_layout();
+  for (const NodeIndex spare : {kEdgeB, kEdgeC}) layout.links[link_to(spare)].slot_bytes = 4;
+  const RefusalPtr refusal = Bench(layout).put(protected_spec());
+  ASSERT_TRUE(refusal);
+  EXPECT_EQ(refusal->part, node_part(kEdgeA));
+}
+
+TEST(Copies, KeepTheirPacketsHeaders) {
+  Spec spec = chain_spec("c");
+  spec.stages.clear();
+  spec.attached = true;
+  spec.bytes = 108'000;
+  std::vector<GrantPtr> grants = Bench().grants_for(spec);
+  spec.bytes = 100'000;
+  grants = analysis::copy_grants(*small_plant(), spec, grants);
+  ASSERT_EQ(grants.size(), 1U);
+  EXPECT_TRUE(grants.front()->books_headers);
+  spec.bytes = 119'000;
+  EXPECT_THAT(analysis::copy_grants(*small_plant(), spec, grants), IsEmpty());
+}
+
+TEST(Edits, OfASinkThatIsAwayNeedAProof) {
+  Layout layout = small_layout();
+  const auto panel = static_cast<NodeIndex>(layout.nodes.size());
+  layout.nodes.push_back({"hmi"});
+  layout.links.push_back({"to-hmi", panel, kSwitch, 1'000, 1, 125'000});
+  Bench bench(layout);
+  Spec spec = graph_spec();
+  spec.other_sinks = {{panel}};
+  ASSERT_FALSE(bench.put(spec));
+  bench.judge(link_part(link_to(panel)), Condition::failed);
+  ASSERT_EQ(bench.ledger.find("c")->grants.front().grant->without, std::vector{panel});
+  spec.priority = 9;
+  EXPECT_FALSE(bench.put(spec));
+  spec.other_sinks.front().deadline_us = 2'000;
+  EXPECT_TRUE(bench.put(spec));
+}
+
+TEST(Edits, OfASurvivalTimeNeedAProof) {
+  Bench bench;
+  Spec spec = protected_spec();
+  spec.deadline_us = 8'000;
+  spec.stages[0].on = {kEdgeA, kEdgeB};
+  ASSERT_FALSE(bench.put(spec));
+  bench.judge(node_part(edge_of(bench.ledger.find("c")->grants.back())), Condition::failed);
+  ASSERT_TRUE(bench.ledger.find("c")->protection_missing);
+  spec.priority = 9;
+  EXPECT_FALSE(bench.put(spec));
+  spec.survival_us = 0;
+  EXPECT_TRUE(bench.put(spec));
+}
+
+TEST(Edits, DoNotTakeASecondCopyForAStandby) {
+  Bench bench(ladder_layout());
+  ASSERT_FALSE(bench.put(protected_spec(Protection::full)));
+  Spec spec = protected_spec(Protection::none);
+  spec.standby = true;
+  ASSERT_FALSE(bench.put(spec));
+  bench.settle();
+  EXPECT_TRUE(has_standby_apart(*bench.ledger.find("c")));
+}
+
+TEST(Planning, CountsTheMemoryThatAGraphsStageGains) {
+  Layout layout = small_layout();
+  layout.nodes[kEdgeA].memory_mb = 1'000;
+  Bench bench(layout);
+  Spec spec = graph_spec();
+  spec.stages[0].on = {kEdgeA};
+  for (const std::int32_t memory_mb : {500, 1'000, 5'000}) {
+    spec.stages[0].memory_mb = memory_mb;
+    const RefusalPtr refusal = bench.put(spec);
+    EXPECT_EQ(refusal ? refusal->field : "", memory_mb > 1'000 ? "stages[0].memory_mb" : "");
+    bench.settle();
+  }
+}
+
+TEST(PlantChange, IsCheckedAgainAfterAnEdit) {
+  Layout slower = small_layout();
+  slower.links[link_to(kPlc)].delay_us = 15'000;
+  for (const bool is_proposed : {false, true}) {
+    Bench bench;
+    Spec spec = chain_spec("c");
+    ASSERT_FALSE(bench.put(spec));
+    ledger::SetPlant change = bench.checked(slower);
+    PlantChanges waiting;
+    ASSERT_TRUE(waiting.begin(1, bench.ledger, change));
+    if (is_proposed) waiting.end(1, bench.ledger, change);
+    spec.deadline_us = 20'000;
+    ASSERT_FALSE(bench.put(spec));
+    ASSERT_EQ(bench.ledger.tables().next_grant, 2U);
+    waiting.on_change(bench.ledger, *bench.ledger.find("c"));
+    if (!is_proposed) waiting.end(1, bench.ledger, change);
+    EXPECT_TRUE(bench.leader.apply({change}).again);
+    EXPECT_THAT(bench.faults(), IsEmpty());
+  }
+}
+
+TEST(PlantChange, GivesAWayAroundToChainsThatAreTimedOrNew) {
+  Layout layout = small_layout();
+  layout.nodes[kEdgeA].labels = {"gpu"};
+  Layout better = layout;
+  better.nodes[kEdgeB].labels = {"gpu"};
+  Spec spec = protected_spec();
+  spec.stages[0].needs = {"gpu"};
+  for (const bool is_timed : {false, true}) {
+    Bench bench(layout);
+    ASSERT_FALSE(bench.put(chain_spec("c", 2'000)));
+    if (is_timed) {
+      ASSERT_FALSE(bench.put(spec, 3 * kSecond));
+    }
+    const ledger::SetPlant change = bench.checked(better);
+    spec.id = is_timed ? "c" : "d";
+    if (!is_timed) {
+      ASSERT_FALSE(bench.put(spec));
+    }
+    ASSERT_FALSE(bench.leader.apply({change}).again);
+    EXPECT_THAT(bench.faults(), IsEmpty());
+    bench.settle();
+    EXPECT_THAT(bench.faults(), IsEmpty());
+    EXPECT_TRUE(bench.ledger.find(spec.id)->grants.back().grant->is_fallback());
+    spec.id = "c";
+  }
+}
+
+TEST(PlantChange, MovesAStandbyOffACableThatItNeedNoLongerShare) {
+  Layout layout = ladder_layout();
+  layout.links.pop_back();
+  Bench bench(layout);
+  Spec spec = protected_spec(Protection::none);
+  spec.standby = true;
+  ASSERT_FALSE(bench.put(spec));
+  ASSERT_FALSE(bench.leader.apply({bench.checked(ladder_layout())}).again);
+  EXPECT_TRUE(bench.ledger.find("c")->standby_missing);
+  bench.settle();
+  const ChainPtr chain = bench.ledger.find("c");
+  EXPECT_FALSE(chain->standby_missing);
+  ASSERT_TRUE(has_standby_apart(*chain));
+  EXPECT_NE(chain->grants[0].grant->hops.back().resource, chain->grants[1].grant->hops.back().resource);
+}
+
+TEST(PlantChange, KeepsASurvivalTimeAndStatesTheNewGap) {
+  Layout layout = small_layout();
+  layout.profiles = {{.name = "radio", .table = {{60'000, 0}}}};
+  Layout fixed = layout;
+  for (const NodeIndex edge : {kEdgeA, kEdgeB, kEdgeC}) {
+    layout.links[link_to(edge)].jitter = 0;
+    fixed.links[link_to(edge)].delay_us = 60'000;
+  }
+  Bench bench(layout);
+  Spec spec = protected_spec();
+  spec.deadline_us = 500'000;
+  spec.survival_us = 0;
+  ASSERT_FALSE(bench.put(spec));
+  const auto verdict = change_plant(bench.ledger.tables(), fixed);
+  ASSERT_TRUE(std::holds_alternative<RefusalPtr>(verdict));
+  EXPECT_THAT(std::get<RefusalPtr>(verdict)->message, HasSubstr("survival_us"));
+  spec.survival_us.reset();
+  ASSERT_FALSE(bench.put(spec));
+  ASSERT_FALSE(bench.leader.apply({bench.checked(fixed)}).again);
+  EXPECT_GT(bench.ledger.find("c")->gap_us, 0);
+}
+
+// What release 0.3.0 could store. The ledger trusts a planner's proof, so these go straight into it.
+class Mending : public ::testing::Test {
+ protected:
+  void store(const Spec& spec, std::vector<GrantPtr> grants) {
+    for (GrantPtr& grant : grants) grant = altered(grant, [&](Grant& one) { bind_to_chain(one, spec); });
+    ASSERT_FALSE(
+        old.apply({ledger::Decide{.steps = {ledger::Put{.spec = share(spec), .grants = grants}}, .plant_version = 1}})
+            .again);
+    const ChainPtr chain = old.find(spec.id);
+    for (const Holding& holding : chain->grants) old.apply({ledger::Started{spec.id, holding.id, 0}});
+  }
+
+  // It opens before the rise and after it.
+  ledger::Tables upgraded() {
+    ledger::Ledger opened(ledger::decode_tables(encode_tables(old.tables())));
+    opened.apply({ledger::RaiseFeatures{kRelease040}});
+    return ledger::decode_tables(encode_tables(opened.tables()));
+  }
+
+  ledger::Ledger old{[] {
+    ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(ladder_layout()), 1, true);
+    tables.feature_version = kRelease030;
+    return tables;
+  }()};
+};
+
+TEST_F(Mending, AWrappedSumAndWhatItHidAreReplaced) {
+  const auto fill_first_slot = [](Grant& grant) { grant.hops[0].runs.front().amount = 120'000; };
+  store(chain_spec("first"), {altered(grant_on(kEdgeA), fill_first_slot)});
+  const ledger::Put odd = wrapping_put(Bench());
+  store(*odd.spec, {altered(odd.grants.front(), [](Grant& grant) {
+    grant.hops[0].runs.back().count = 70;
+    grant.hops[0].runs.insert(grant.hops[0].runs.end(), {{80, 1, (1 << 29) - 120'000}, {81, 9, 1 << 29}});
+  })});
+  store(chain_spec("second"), {altered(grant_on(kEdgeB), fill_first_slot)});
+  EXPECT_THAT(analysis::audit(old.plant(), old.tables().sorted_chains()).faults, Contains(HasSubstr("overbooked")));
+  Bench bench(upgraded());
+  bench.settle();
+  EXPECT_THAT(bench.faults(), IsEmpty());
+  EXPECT_EQ(bench.ledger.find("first")->grants.front().id, 1U);
+  for (const char* id : {"first", "odd", "second"}) EXPECT_EQ(bench.ledger.find(id)->state, State::running) << id;
+}
+
+TEST_F(Mending, AGrantWithoutAProofIsReplacedOrItsChainRevoked) {
+  const auto end_late = [](Grant& grant) { grant.hops.back().runs.front().first = 45; };
+  store(chain_spec("late"), {altered(grant_on(kEdgeA), end_late)});
+  Spec hopeless = chain_spec("hopeless");
+  hopeless.deadline_us = 5'000;
+  store(hopeless, {grant_on(kEdgeB)});
+  Bench bench(upgraded());
+  bench.leader.mend();
+  EXPECT_EQ(bench.ledger.find("late")->grants.size(), 2U);
+  EXPECT_EQ(bench.ledger.find("late")->state, State::running);
+  bench.settle();
+  EXPECT_THAT(bench.faults(), IsEmpty());
+  EXPECT_EQ(bench.ledger.find("late")->state, State::running);
+  ASSERT_EQ(bench.ledger.find("hopeless")->state, State::revoked);
+  EXPECT_THAT((*bench.ledger.find("hopeless")->trouble)->message, HasSubstr("it may miss 1 of its cycles"));
+}
+
+TEST_F(Mending, AChainGetsTheProtectionThatItAskedFor) {
+  Spec twins = chain_spec("twins", 2'000);
+  twins.standby = true;
+  store(twins, {grant_on(kEdgeA, 2), grant_on(kEdgeA, 2)});
+  store(protected_spec(),
+        {altered(grant_on(kEdgeB, 2), [&](Grant& one) { one.unavoidable = parts_on(old.plant(), one); })});
+  EXPECT_EQ(analysis::audit(old.plant(), old.tables().sorted_chains()).faults.size(), 2U);
+  Bench bench(upgraded());
+  EXPECT_TRUE(bench.ledger.find("twins")->standby_missing);
+  EXPECT_TRUE(bench.ledger.find("c")->protection_missing);
+  bench.settle();
+  EXPECT_TRUE(has_standby_apart(*bench.ledger.find("twins")));
+  EXPECT_FALSE(bench.ledger.find("twins")->standby_missing);
+  EXPECT_FALSE(bench.ledger.find("c")->protection_missing);
+  EXPECT_THAT(bench.faults(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace hollowmere::admission
