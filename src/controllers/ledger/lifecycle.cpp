@@ -272,6 +272,11 @@ bool is_overtaken(const Tables& tables, const Chain& chain, const Holding& holdi
          first_due(chain, holding, tables.time_us) >= chain.next().at.plant_us;
 }
 
+bool lacks_its_standby(const Chain& chain, const Roster& roster) {
+  return chain.spec->standby && (roster.kept < 2 || roster.grants[1].holding->flaw != Flaw::none ||
+                                 (is_in_service(chain) && !roster.complete()));
+}
+
 // The chain is without its upcoming grants.
 void settle_present(const Tables& tables, Chain& chain) {
   // If the grants that it was moving to are lost, it stays.
@@ -315,8 +320,7 @@ void settle_present(const Tables& tables, Chain& chain) {
     }
     note_exposure(tables, roster, chain);
     if (was_protected && chain.protection_missing) chain.former_grants = staying_grants(chain);
-    chain.standby_missing = chain.spec->standby && (roster.kept < 2 || roster.grants[1].holding->flaw != Flaw::none ||
-                                                    (is_in_service(chain) && !roster.complete()));
+    chain.standby_missing = lacks_its_standby(chain, roster);
     keep_present_grants(chain, roster, tables.time_us, grants);
     correct_causes(tables, roster, grants);
   }
@@ -425,7 +429,10 @@ void settle(const Tables& tables, Chain& chain) {
   mark_instants(tables, chain);
   for (Holding& holding : upcoming) holding.from_us = timed_instant(chain);
   chain.grants.insert(std::ranges::partition_point(chain.grants, stays), upcoming.begin(), upcoming.end());
-  if (chain.is_waiting()) note_exposure(tables, Roster(tables, chain), chain);
+  if (!chain.is_waiting()) return;
+  const Roster roster(tables, chain);
+  note_exposure(tables, roster, chain);
+  if (tables.has_rules_of(kRelease040)) chain.standby_missing = !chain.over() && lacks_its_standby(chain, roster);
 }
 
 Micros end_of_duty(const Chain& before, const Chain& after) {
