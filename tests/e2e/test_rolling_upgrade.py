@@ -184,6 +184,10 @@ class RollingUpgrade(harness.TestCase):
             wait_for(lambda: not harness.alive(pid), "the old program to stop")
             self.assertIn(f"the cluster uses feature version {FEATURE_VERSION}", Path(process["log"]).read_text())
 
+    def test_status_tells_of_the_upgrade_while_an_old_controller_leads(self):
+        self.replace_controller((self.cluster.leader() + 1) % 3, harness.BINARY)
+        self.assertIn("the upgrade is not finished", self.cluster.cli("status", expect=1).stdout)
+
     def test_a_backup_leads_back_to_the_last_release(self):
         cluster, backup = self.cluster, self.folder / "before.backup"
         cluster.put(chain("kept", deadline_us=1_000_000), wait="running")

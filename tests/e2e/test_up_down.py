@@ -76,6 +76,16 @@ class UpTest(harness.TestCase):
         self.assertFalse(alive(old))
         self.assertEqual(cluster.put(chain("c1", on=["edge-9"]), wait="running")["state"], "running")
 
+    def test_leaves_an_agent_running_that_lost_one_of_its_nodes(self):
+        cluster = self.start(agents=1)
+        cluster.cli("plant", "-f", self.write("smaller.json", harness.plant(edges=2)))
+        before = pids(cluster.manifest)
+        run("up", "--dir", cluster.dir)
+        self.assertEqual(pids(cluster.manifest), before)
+        cluster.cli("plant", "-f", cluster.plant_file)
+        run("up", "--dir", cluster.dir)
+        self.assertEqual(cluster.put(chain("c1", on=["edge-3"]), wait="running")["state"], "running")
+
     def test_several_at_once_do_not_clash(self):
         clusters = [harness.Cluster(self.folder / str(i), harness.plant(), controllers=1, agents=1) for i in range(4)]
         for cluster in clusters:

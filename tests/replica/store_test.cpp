@@ -120,7 +120,7 @@ TEST_F(Stores, SmallAndLargeWritesMixFreely) {
   EXPECT_TRUE(text_of(load().stored) == text_of(disk.load()));
 }
 
-TEST_F(Stores, NotesLastAsLongAsTheirHistoryAndDamagedOnesHarmNothing) {
+TEST_F(Stores, NotesLastAsLongAsTheirClusterAndDamagedOnesHarmNothing) {
   EXPECT_EQ(Store(directory, 3).read_notes(), std::nullopt);
   for (const char* notes : {"first", "second"}) Store(directory, 3).save_notes(notes);
   EXPECT_EQ(Store(directory, 3).read_notes(), "second");
@@ -130,6 +130,8 @@ TEST_F(Stores, NotesLastAsLongAsTheirHistoryAndDamagedOnesHarmNothing) {
   EXPECT_EQ(store.read_notes(), std::nullopt);
   store.save_notes("third");
   store.write({.join = Lineage{7, 2, 3}});
+  EXPECT_EQ(store.read_notes(), "third");
+  store.write({.join = Lineage{8, 3, 3}});
   EXPECT_EQ(store.read_notes(), std::nullopt);
 }
 

@@ -223,7 +223,9 @@ class Launch {
     for (const Process& agent : std::exchange(manifest_.agents, {})) {
       std::vector<std::string> kept = agent.nodes;
       std::erase_if(kept, [&](const std::string& node) { return unhosted.erase(node) == 0; });
-      if (kept == agent.nodes) {
+      // An agent goes on without a node that was removed, and a restart would cost its other nodes' chains cycles.
+      const bool was_running = std::ranges::count(started_agents_, agent.pid, &Process::pid) == 0;
+      if (kept == agent.nodes || (was_running && !kept.empty())) {
         manifest_.agents.push_back(agent);
         continue;
       }

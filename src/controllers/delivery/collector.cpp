@@ -31,10 +31,7 @@ Collector::Collector(std::uint32_t self, std::uint32_t members, Links links, Che
 
 void Collector::on_snapshot(const ledger::Tables& tables) {
   const std::vector<SinkRecord> records = std::exchange(saved_.records, {});
-  if (std::exchange(saved_.epoch, tables.epoch) != tables.epoch) {
-    store_ = {};
-    return;
-  }
+  saved_.epoch = tables.epoch;  // what was delivered in an earlier one still was
   for (const SinkRecord& record : records) store_.merge(record);
 }
 

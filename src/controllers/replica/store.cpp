@@ -69,6 +69,7 @@ class Directory {
     drop_undecided(path_);
     Scan found = scan(path_);
     const Stored& stored = found.loaded.stored;
+    lineage_ = stored.lineage;
     if (found.members != 0 && found.members != members_) {
       if (members_ > 1) return {{.lineage = stored.lineage, .other_members = found.members}};  // until a restore
       throw StoreError(
@@ -79,7 +80,6 @@ class Directory {
       throw StoreError(fmt::format("{}; a lone controller has no peer to repair it from, so restore a backup",
                                    fmt::join(found.loaded.damage, "; ")));
     }
-    lineage_ = stored.lineage;
     if (lineage_.cluster == 0) {
       set_aside_damaged(path_, store_files(path_));
     } else if (!found.loaded.damage.empty()) {
@@ -98,6 +98,9 @@ class Directory {
       if (seed != nullptr) {
         next.save({kGenesisIndex, kGenesisTerm, source_of(seed->state)});
         if (seed->founder || !seed->replaces.empty()) write_founding(empty, lineage, {seed->founder, seed->replaces});
+      }
+      if (seed != nullptr ? seed->keeps_notes : lineage.cluster == lineage_.cluster) {
+        if (auto notes = scan_notes(path_, Encoding::tagged)) next.save_notes(std::move(*notes));
       }
       next.start_segment(first);
       current_ = next.current_;

@@ -63,6 +63,7 @@ struct Seed {
   bool replace = false;                 // set aside what the directory holds, instead of refusing it
   bool founder = false;                 // the override: the first start needs only a majority, instead of every member
   std::vector<std::uint64_t> replaces;  // see Stored
+  bool keeps_notes = false;             // as a member does that joins another epoch of its cluster
 };
 
 // Begins a history in the directory of one stopped member. The others start empty, or with an older epoch. If it is

@@ -66,7 +66,8 @@ Seeded restore_cluster(const fs::path& directory, Backup backup, bool replace) {
   const replica::Stored held = make_way(directory, replace);
   backup.tables.epoch = std::max(backup.tables.epoch, held.lineage.epoch);
   // Machines that were set up anew are another cluster than the backup's.
-  replica::Seed how{.replace = replace, .replaces = held.replaces};
+  replica::Seed how{
+      .replace = replace, .replaces = held.replaces, .keeps_notes = held.lineage.cluster == backup.cluster};
   if (held.lineage.cluster != 0 && held.lineage.cluster != backup.cluster) how.replaces.push_back(held.lineage.cluster);
   return seed(directory, in_new_epoch(std::move(backup)), std::move(how));
 }
@@ -99,7 +100,7 @@ Salvage salvage(const fs::path& directory) {
 
 Seeded recover_cluster(const fs::path& directory, Salvage salvaged) {
   return seed(directory, in_new_epoch(std::move(salvaged.state)),
-              {.replace = true, .founder = true, .replaces = std::move(salvaged.replaces)});
+              {.replace = true, .founder = true, .replaces = std::move(salvaged.replaces), .keeps_notes = true});
 }
 
 }  // namespace hollowmere::server
