@@ -61,6 +61,42 @@ TEST_F(NamedTokens, GetNothingLaterByHoldingARequestBack) {
   EXPECT_THAT(answer.body, testing::Not(testing::HasSubstr("later")));
 }
 
+TEST_F(NamedTokens, GetNoResultsOfAChangeoverThatTheyAreRevokedDuring) {
+  for (const char* key : {"", "Idempotency-Key: k\r\n"}) {
+    create(ledger::Role::write);
+    const std::string body = R"({"changes": [{"op": "retire", "id": "a"}]})";
+    client_.send(
+        fmt::format("POST /v1/changeovers?wait=running HTTP/1.1\r\nAuthorization: Bearer hm_alice\r\n{}Content-Length: "
+                    "{}\r\n\r\n{}",
+                    key, body.size(), body));
+    if (*key != '\0') service_.take_writes().at(0).done({});
+    const ScriptedService::Write step = service_.take_writes().at(0);
+    service_.lag(ledger::Access{});
+    Client other(server_);
+    other.request("GET", "/v1/ledger");
+    ASSERT_EQ(other.read_answer().status, 200);
+    step.admit();
+    const Answer answer = client_.read_answer();
+    EXPECT_EQ(answer.status, 503) << key;
+    EXPECT_THAT(answer.body, testing::Not(testing::HasSubstr("results")));
+  }
+}
+
+TEST_F(NamedTokens, AFilesTokenThatIsReplacedFinishesNoRequest) {
+  client_.send(fmt::format(
+      "DELETE /v1/chains/a HTTP/1.1\r\n{}Expect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n", kAuthorization));
+  ASSERT_EQ(client_.read_head().status, 100);
+  Client other(server_);
+  other.request("DELETE", "/v1/chains/b");
+  const ScriptedService::Write waiting = service_.take_writes().at(0);
+  server_.set_tokens("secret", "a new reader");
+  EXPECT_FALSE(*waiting.write.token_replaced);
+  server_.set_tokens("another", "");
+  EXPECT_TRUE(*waiting.write.token_replaced);
+  client_.send("0\r\n\r\n");
+  EXPECT_EQ(client_.read_answer().status, 401);
+}
+
 TEST_F(NamedTokens, EndTheirStreamsWhenTheyAreRevoked) {
   create(ledger::Role::read);
   send("GET /v1/events", "hm_alice");

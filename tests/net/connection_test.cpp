@@ -170,6 +170,28 @@ TEST_F(Connections, RefuseAFramePastTheLimit) {
   EXPECT_THAT(*far_.closed, HasSubstr("101 bytes"));
 }
 
+TEST_F(Connections, CarryAFrameThatIsLongerThanTheirLimitsInParts) {
+  limits_.frame_bytes = far_limits_.frame_bytes = 1'000;
+  limits_.queue_bytes = 1'500;
+  join(with_secret("a"), with_secret("b"));
+  for (const std::size_t size : {1'001, 2'000, 300'000}) {
+    const std::vector<std::string> sent{"before", random_bytes(size), "", "after"};
+    for (const std::string& frame : sent) near_.connection->send(frame);
+    run_until([&] { return far_.frames.size() == sent.size() || near_.closed; });
+    loop_.turn(0);
+    ASSERT_EQ(std::exchange(far_.frames, {}), sent) << size;
+  }
+}
+
+TEST_F(Connections, RefuseAFrameWhosePartsPassTheLimit) {
+  limits_.frame_bytes = 100;
+  far_limits_.whole_bytes = 250;
+  join(with_secret("a"), with_secret("b"));
+  near_.connection->send(std::string(251, 'x'));
+  run_until([&] { return far_.closed.has_value(); });
+  EXPECT_THAT(*far_.closed, HasSubstr("more than 250 bytes"));
+}
+
 TEST_F(Connections, NeedTheSameSecret) {
   join(with_secret("a"), with_secret("b", "another-cluster's-secret"));
   expect_refusal();

@@ -355,6 +355,8 @@ void Agent::on_controller_closed(std::uint32_t controller, Micros now) {
 
 void Agent::on_controller_confirmed(std::uint32_t controller) { parts_->session.confirm(controller); }
 
+void Agent::on_controller_progress(std::uint32_t controller) { parts_->session.note_progress(controller); }
+
 void Agent::on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us) {
   parts_->dataplane.on_datagram(from, bytes, parts_->advance(now), waited_us);
 }

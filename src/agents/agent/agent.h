@@ -65,6 +65,8 @@ class Agent {
   void on_controller_closed(std::uint32_t controller, Micros now);
   // The controller's host has acknowledged all that was sent to it. Without this, a silent connection is soon given up.
   void on_controller_confirmed(std::uint32_t controller);
+  // More has come of bytes that are not whole yet.
+  void on_controller_progress(std::uint32_t controller);
   // `from` is the sender's Settings::address. Hand over those that are waiting before each poll.
   // `waited_us` is how long before `now` it came. That may be too little, or negative, but never too much.
   void on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us = 0);

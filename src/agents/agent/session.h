@@ -33,6 +33,8 @@ class Session {
   void failed(std::uint32_t controller, HostTime now);
   // The controller's host has taken in all that was sent. So the connection works, even if the process is paused.
   void confirm(std::uint32_t controller) { lines_[controller].unconfirmed = 0; }
+  // A long message is coming in, and the controller's answers wait behind it.
+  void note_progress(std::uint32_t controller) { lines_[controller].missed = lines_[controller].unconfirmed = 0; }
   // Asks for the whole table again, and acts on nothing that is already on its way.
   void renew();
   // While it is cut, nothing passes either way.

@@ -115,6 +115,7 @@ class AgentProcess {
       agent_.on_controller(controller, frame, monotonic_now(),
                            [this] { socket_.send(agent_.keep_alives(monotonic_now())); });
     };
+    handlers.on_progress = [this, controller] { agent_.on_controller_progress(controller); };
     handlers.on_close = std::bind_front(&AgentProcess::on_close, this, controller);
     connections_[controller] = net::connect(loop_, options_.controllers[controller], net::Channel::agent, credentials_,
                                             net::Limits{}, std::move(handlers), agent_.rank_of(controller));

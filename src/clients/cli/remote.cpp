@@ -23,18 +23,25 @@ std::vector<client::Endpoint> read_endpoints(const std::string& list) {
   return endpoints;
 }
 
-// The options win over the environment as a whole, so that one cluster's token never goes to another.
+// A directory that an option names may be another cluster's than the environment's token. Neither may win then: that
+// token must not go there, nor may the command act with more rights than it has.
 void read_credentials(const Arguments& arguments, Target& target) {
   const bool named = arguments.has("--credentials") || target.local;
   const fs::path directory = named ? arguments.text("--credentials") : environment("HOLLOWMERE_CREDENTIALS");
+  const std::string exported = environment("HOLLOWMERE_TOKEN");
+  const char* option = arguments.has("--credentials") ? "--credentials" : arguments.has("--dir") ? "--dir" : nullptr;
   client::Settings& settings = target.settings;
   if (arguments.has("--token-file")) {
     settings.token = net::read_secret(arguments.text("--token-file"));
+  } else if (!exported.empty() && option == nullptr) {
+    settings.token = exported;
   } else if (!directory.empty()) {
     const bool only_reads = !fs::exists(directory / net::kTokenFile) && fs::exists(directory / net::kReadTokenFile);
     settings.token = net::read_secret(directory / (only_reads ? net::kReadTokenFile : net::kTokenFile));
-  } else if (!named) {
-    settings.token = environment("HOLLOWMERE_TOKEN");
+  }
+  if (!exported.empty() && settings.token != exported && !arguments.has("--token-file")) {
+    throw InputError(
+        fmt::format("HOLLOWMERE_TOKEN and {} give different tokens; unset it, or give --token-file", option));
   }
   if (settings.token.empty()) throw InputError("no token: give --credentials or --token-file, or set HOLLOWMERE_TOKEN");
   if (!named) settings.ca_file = environment("HOLLOWMERE_CA_FILE");

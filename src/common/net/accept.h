@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/log.h"
+#include "net/descriptors.h"
 
 namespace hollowmere::net {
 
@@ -11,7 +12,13 @@ namespace hollowmere::net {
 template <class Acceptor, class Take>
 void accept_each(Acceptor& acceptor, Take take) {
   using Socket = typename Acceptor::protocol_type::socket;
-  acceptor.async_accept([&acceptor, take](const boost::system::error_code& error, Socket socket) {
+  const auto again_after = [&acceptor, take](std::chrono::milliseconds time) {
+    auto pause = std::make_shared<boost::asio::steady_timer>(acceptor.get_executor(), time);
+    pause->async_wait([&acceptor, take, pause](const boost::system::error_code&) { accept_each(acceptor, take); });
+  };
+  if (!acceptor.is_open()) return;
+  if (!has_room_for(Visitor::member, acceptor.native_handle())) return again_after(std::chrono::milliseconds(20));
+  acceptor.async_accept([&acceptor, take, again_after](const boost::system::error_code& error, Socket socket) {
     if (!acceptor.is_open()) return;
     if (!error) {
       take(std::move(socket));
@@ -19,8 +26,7 @@ void accept_each(Acceptor& acceptor, Take take) {
     }
     // Out of descriptors, most likely. Trying again at once would only spin.
     log(Level::warning, "accept_failed", {{"cause", error.message()}});
-    auto pause = std::make_shared<boost::asio::steady_timer>(acceptor.get_executor(), std::chrono::milliseconds(200));
-    pause->async_wait([&acceptor, take, pause](const boost::system::error_code&) { accept_each(acceptor, take); });
+    again_after(std::chrono::milliseconds(200));
   });
 }
 

@@ -22,8 +22,9 @@ enum class Channel : std::uint8_t { agent, replica, bulk, control };
 using Rank = std::uint8_t;
 
 struct Limits {
-  std::size_t frame_bytes = 64 << 20;    // a longer frame, sent or received, closes the connection
-  std::size_t queue_bytes = 96 << 20;    // so does more than this waiting to be sent
+  std::size_t frame_bytes = 64 << 20;    // a longer one is sent in parts; a longer part closes the connection
+  std::size_t whole_bytes = SIZE_MAX;    // so does a frame whose parts add up to more than this
+  std::size_t queue_bytes = 96 << 20;    // and more than this waiting to be sent, beside one frame in parts
   Micros connect_us = kSecond;           // for the name and TCP
   Micros handshake_us = 10 * kSecond;    // for the proofs
   Micros unconfirmed_us = 10 * kSecond;  // how long the far host may take in nothing of what was sent
@@ -33,6 +34,7 @@ struct Handlers {
   std::function<void()> on_open;                         // optional
   std::function<void(std::string_view frame)> on_frame;  // the bytes last only for the call
   std::function<void(const std::string& why)> on_close;  // once, also if it never opened; never from inside send()
+  std::function<void()> on_progress;                     // optional: more of a frame has come, and it is not whole yet
 };
 
 // It stays open until it fails or is closed, whether or not anyone holds it.

@@ -53,7 +53,12 @@ class Listener::Acceptor : public std::enable_shared_from_this<Acceptor> {
   void hear_greeting(tcp::socket accepted) {
     const std::chrono::microseconds limit(Limits{}.handshake_us);
     auto newcomer = std::make_shared<Newcomer>(std::move(accepted), asio::steady_timer(socket.get_executor(), limit));
-    newcomer->patience.async_wait([newcomer](const error_code&) {
+    // Members greet at once, so those that have been silent for longest make way for them.
+    const std::uint64_t number = arrivals_++;
+    silent_.emplace(number, newcomer);
+    if (silent_.size() > open_file_limit() / 4) silent_.extract(silent_.begin()).mapped()->patience.cancel();
+    newcomer->patience.async_wait([self = shared_from_this(), newcomer, number](const error_code&) {
+      self->silent_.erase(number);
       error_code ignored;
       newcomer->socket.close(ignored);
     });
@@ -109,6 +114,8 @@ class Listener::Acceptor : public std::enable_shared_from_this<Acceptor> {
 
   Credentials credentials_;
   std::function<Route(Channel)> route_;
+  std::uint64_t arrivals_ = 0;
+  std::map<std::uint64_t, std::shared_ptr<Newcomer>> silent_;  // by their arrival
   std::multimap<Rank, Newcomer> line_;
   asio::steady_timer pause_{socket.get_executor()};
   bool pausing_ = false;

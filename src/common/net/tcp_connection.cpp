@@ -25,6 +25,8 @@ constexpr std::size_t kLengthBytes = 4;
 // In a length, it marks a controller's list of revoked keys. So an agent, or a controller that has lost its ledger,
 // knows of them as soon as it has reached one controller that does.
 constexpr std::uint32_t kRevocations = 1U << 31;
+// More of this frame follows. Releases up to 0.3.0 close the connection, as they do for any frame that long.
+constexpr std::uint32_t kUnfinished = 1U << 30;
 constexpr std::size_t kKeyDigits = 64;
 constexpr const char* kIsRevoked = "its certificate is revoked";
 constexpr Micros kReviewEvery = kSecond;
@@ -210,16 +212,18 @@ void TcpConnection::deliver() {
   std::string_view rest(input_.data(), filled_);
   while (rest.size() >= kLengthBytes && state_ == State::open && review()) {
     const std::uint32_t head = boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(rest.data()));
-    const std::size_t length = head & ~kRevocations;
+    const std::size_t length = head & ~(kRevocations | kUnfinished);
     if (length > limits_.frame_bytes) return fail(fmt::format("it sent a frame of {} bytes", length));
     if (rest.size() < kLengthBytes + length) break;
     if ((head & kRevocations) != 0) {
       take_revocations(rest.substr(kLengthBytes, length));
-    } else if (!muted_ && handlers_.on_frame) {
-      handlers_.on_frame(rest.substr(kLengthBytes, length));
+    } else {
+      take_frame(rest.substr(kLengthBytes, length), (head & kUnfinished) == 0);
     }
     rest.remove_prefix(kLengthBytes + length);
   }
+  if (rest.size() + parts_.size() > 0 && state_ == State::open && !muted_ && handlers_.on_progress)
+    handlers_.on_progress();
   const bool was_full = filled_ == input_.size();
   filled_ = rest.size();
   if (rest.data() != input_.data()) std::memmove(input_.data(), rest.data(), filled_);
@@ -231,15 +235,31 @@ void TcpConnection::deliver() {
   }
 }
 
+void TcpConnection::take_frame(std::string_view part, bool is_last) {
+  if (parts_.size() + part.size() > limits_.whole_bytes)
+    return fail(fmt::format("it sent a frame of more than {} bytes", limits_.whole_bytes));
+  if (!is_last || !parts_.empty()) parts_ += part;
+  if (!is_last) return;
+  const std::string whole = std::exchange(parts_, {});
+  if (!muted_ && handlers_.on_frame) handlers_.on_frame(whole.empty() ? part : whole);
+}
+
 void TcpConnection::send(std::string_view frame) { queue(frame, 0); }
 
 void TcpConnection::queue(std::string_view frame, std::uint32_t flag) {
   if (state_ == State::closed || muted_) return;
-  if (frame.size() > limits_.frame_bytes) return fail(fmt::format("a frame of {} bytes is too long", frame.size()));
-  if (queued_.size() + writing_.size() + frame.size() > limits_.queue_bytes) return fail("it takes data too slowly");
-  std::array<unsigned char, kLengthBytes> length{};
-  boost::endian::store_little_u32(length.data(), static_cast<std::uint32_t>(frame.size()) | flag);
-  queued_.append(reinterpret_cast<const char*>(length.data()), length.size()).append(frame);
+  // The length of one frame says nothing about how fast the far end reads.
+  if (frame.size() > limits_.frame_bytes && queued_in_parts_ + writing_in_parts_ == 0) queued_in_parts_ = frame.size();
+  if (queued_.size() + writing_.size() + frame.size() > limits_.queue_bytes + queued_in_parts_ + writing_in_parts_)
+    return fail("it takes data too slowly");
+  do {
+    const std::string_view part = frame.substr(0, limits_.frame_bytes);
+    frame.remove_prefix(part.size());
+    std::array<unsigned char, kLengthBytes> length{};
+    boost::endian::store_little_u32(length.data(),
+                                    static_cast<std::uint32_t>(part.size()) | flag | (frame.empty() ? 0 : kUnfinished));
+    queued_.append(reinterpret_cast<const char*>(length.data()), length.size()).append(part);
+  } while (!frame.empty());
   write_queued();
 }
 
@@ -251,9 +271,11 @@ void TcpConnection::write_queued() {
     return;
   }
   writing_.swap(queued_);
+  writing_in_parts_ = std::exchange(queued_in_parts_, 0);
   auto done = [this, self = shared_from_this()](const error_code& error, std::size_t) {
     if (error) return fail(error.message());
     writing_.clear();
+    writing_in_parts_ = 0;
     if (writing_.capacity() > kKeptBuffer) writing_.shrink_to_fit();
     write_queued();
   };

@@ -48,6 +48,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
 
   void read_frames();
   void deliver();
+  void take_frame(std::string_view part, bool is_last);
   void write_queued();
 
   // Goes on with `next` unless the operation failed or the connection was closed meanwhile.
@@ -76,7 +77,10 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   bool muted_ = false;  // its owner has let go of it
   std::string transcript_;
   std::string input_;
-  std::size_t filled_ = 0;  // of input_
+  std::size_t filled_ = 0;           // of input_
+  std::string parts_;                // of a frame that is not whole yet
+  std::size_t queued_in_parts_ = 0;  // of queued_, and then of writing_
+  std::size_t writing_in_parts_ = 0;
   std::string queued_;
   std::string writing_;
 };

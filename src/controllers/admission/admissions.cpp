@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admission/conditions.h"
 #include "admission/make_room.h"
 #include "base/codec.h"
 #include "ledger/features.h"
@@ -33,6 +34,13 @@ std::size_t count_puts(const Decide& decide) { return std::ranges::count_if(deci
 
 Queue::Kind kind_of(const Write& write, std::size_t puts) {
   return write.bulk ? Queue::bulk : puts > 0 ? Queue::with_puts : Queue::without_puts;
+}
+
+// Its own moves have taken the ledger past the revision that it named.
+void hold_to_present_specs(Decide& decide, const ledger::Ledger& ledger) {
+  const std::optional<Revision> revision = std::exchange(decide.if_ledger, std::nullopt);
+  if (!revision) return;
+  for (ledger::Step& step : decide.steps) require_spec_as_of(*revision, ledger.find(id_of(step)), step);
 }
 
 }  // namespace
@@ -155,6 +163,9 @@ void Admissions::plan(Iterator entry) {
   Request& request = *pending.request;
   if (RefusalPtr refusal = ledger::premature(ledger.tables(), request.decide))
     return finish(entry, {std::move(refusal)});
+  if (const PlantPtr& read = pending.write.read_against; read && read != ledger.tables().plant && pending.moved.empty())
+    return finish(entry,
+                  {std::make_shared<const Refusal>(Refusal{.reason = Reason::stale_revision, .field = kReadAgain})});
   ++counters_.plans;
   read_ledger(ledger, request);
   request.decide.basis = pending.caught_up ? std::nullopt : std::optional(ledger.tables().openings);
@@ -263,6 +274,10 @@ bool Admissions::is_key_proposed(const Pending& pending) const {
 }
 
 void Admissions::propose(Iterator entry, ledger::Command command, job_pool::Hold hold) {
+  if (const auto& replaced = entry->second.write.token_replaced; replaced && *replaced) {
+    return finish(entry, {.refusal = make_refusal(Reason::unauthorized, "this token is revoked"),
+                          .moved = std::move(entry->second.moved)});
+  }
   ++proposed_;
   entry->second.enter(RequestState::proposed);
   log_.propose(std::move(command), [this, id = entry->first, hold = std::move(hold)](CommitResult result) {
@@ -285,11 +300,18 @@ void Admissions::on_committed(RequestId id, CommitResult result) {
     if (!result.outcome.again || result.outcome.refusal) return answer(entry, std::move(result.outcome));
     pending.caught_up = true;
     if (pending.request) pending.request->resumes = result.outcome.nominated.value;
-    if (result.outcome.nominated.value) return requeue(entry);
+    if (result.outcome.nominated.value) {
+      hold_to_present_specs(pending.request->decide, context_.ledger());
+      return requeue(entry);
+    }
     if (result.outcome.waits) return defer(entry);
     ++counters_.lost_races;
     if (++pending.races > kMostRaces)
       return finish(entry, {make_refusal(Reason::busy, "other requests kept taking the same slots; try again")});
+  } else if (pending.is_long() && ++pending.races > kMostRaces) {
+    // Each plan starts its time limit again, so nothing else would end it.
+    return finish(entry,
+                  {make_refusal(Reason::timed_out, "the leader never got it; send it there, with the same key")});
   }
   requeue(entry);
 }

@@ -17,6 +17,7 @@ using RequestId = std::uint64_t;
 
 inline constexpr std::size_t kMaxAtomicSteps = 10'000;
 inline constexpr const char* kTooFast = "requests come faster than this controller decides them; try again";
+inline constexpr const char* kReadAgain = "the plant that it was read against";
 
 // A Decide with only moves is answered when they are over, and gives `moved`.
 // Otherwise it is a Decide without plans, a SetMode or a SetPlant. A changeover that is not atomic is one Write for
@@ -34,6 +35,11 @@ struct Write {
   bool draft = false;      // a dry run that explains no refusal, and gives `draft` instead of results
   // May be null. Once it is set, the request is answered `busy` unless its planning has begun.
   std::shared_ptr<const std::atomic<bool>> client_left;
+  // May be null. The ledger does not know the files' tokens, so nothing more is proposed once this is set.
+  std::shared_ptr<const std::atomic<bool>> token_replaced;
+  // May be null. If the ledger has another plant than this when it is planned, it is answered `stale_revision` with
+  // the field kReadAgain, and nothing is decided.
+  PlantPtr read_against;
 };
 
 struct Result {

@@ -8,8 +8,10 @@
 #include <mutex>
 #include <numeric>
 
+#include "admission/conditions.h"
 #include "admission/plan_request.h"
 #include "base/sorted.h"
+#include "net/credentials.h"
 
 namespace hollowmere::api {
 namespace {
@@ -44,10 +46,61 @@ class Batch : public std::enable_shared_from_this<Batch> {
       follower_[std::exchange(last->second, index)] = index;
       waiting_[index] = true;
     }
+    follows_ = waiting_;
+  }
+
+  void begin() {
+    if (!options_.if_match) return draft();
+    // The change that is tested is sent again with the others, and must then be told the same.
+    if (!options_.key) options_.key = "\n" + net::random_bytes(16);
+    // A retry must test the same changes, so their order depends on the request alone.
+    const auto urgency = [&](std::size_t step) {
+      const auto* put = std::get_if<ledger::Put>(&steps_[step]);
+      return waiting_[step] ? -1 : put != nullptr ? put->spec->priority : INT32_MAX;
+    };
+    untested_.assign(order_.begin(), order_.end());
+    std::ranges::stable_sort(untested_, std::greater(), urgency);
+    call_->executor = call_->context.pool;
+    call_->with_ledger([self = shared_from_this()](Call&, const ledger::View& view) {
+      absl::flat_hash_map<std::string_view, ChainPtr> chains;
+      for (const ChainPtr& chain : view->sorted_chains()) chains.emplace(chain->id(), chain);
+      for (const ledger::Step& step : self->steps_) self->before_.push_back(chains[id_of(step)]);
+      self->test_next();
+    });
+  }
+
+ private:
+  // If-Match is tested where it takes effect: with each change in turn, until one has changed the ledger.
+  void test_next() {
+    if (untested_.empty()) return draft();
+    controller::Write write = write_for(untested_.front());
+    untested_.pop_front();
+    write.wait_running = false;
+    std::get<ledger::Decide>(write.command.action).if_ledger = options_.if_match;
+    call_->ask_anyway(std::move(write), [self = shared_from_this()](Call& call, controller::Reply& reply) {
+      const unsigned status = reply.refusal ? status_of(reply.refusal->reason) : 200;
+      const bool has_moved_on = reply.revision > *self->options_.if_match;
+      if (status == 401 || status >= 429 || (status == 412 && has_moved_on && reply.moved.empty()))
+        return call.refuse(*reply.refusal, reply.plant.get(), reply.revision);
+      self->reply_.moved = std::move(reply.moved);
+      has_moved_on ? self->draft() : self->test_next();
+    });
+  }
+
+  controller::Write write_for(std::size_t step) const {
+    WriteOptions own = options_;
+    // No client can send such a key, since a header holds no line break.
+    if (own.key) *own.key += fmt::format("\n{}", step);
+    ledger::Decide decide{.steps = {steps_[step]}, .plant_version = plant_version_};
+    if (!before_.empty() && !follows_[step])
+      admission::require_spec_as_of(*options_.if_match, before_[step], decide.steps[0]);
+    auto write = own.write(std::move(decide), [&] { return describe(steps_[step], plant_.get()); });
+    write.bulk = true;
+    return write;
   }
 
   // The puts are first planned as a whole. Each then goes with the grants that it got, which the ledger checks as ever.
-  void begin() {
+  void draft() {
     ledger::Decide whole;
     std::vector<std::size_t> drafted;
     for (std::size_t step = 0; step < steps_.size(); ++step) {
@@ -67,7 +120,6 @@ class Batch : public std::enable_shared_from_this<Batch> {
     });
   }
 
- private:
   void follow(const ledger::Decide& draft, const std::vector<std::size_t>& drafted) {
     plant_version_ = draft.plant_version;
     for (std::size_t index = 0; index < drafted.size(); ++index) steps_[drafted[index]] = draft.steps[index];
@@ -116,7 +168,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
     count_decision(call_->context, reply);
     reply_.results[step] = reply.refusal ? controller::Result{nullptr, reply.refusal} : std::move(reply.results.at(0));
     // A later step on this id might overtake one whose outcome is unknown, and the rest would only time out too.
-    if (status == 503) reply_.refusal = reply.refusal;
+    if (status == 503 || status == 401) reply_.refusal = reply.refusal;
     reply_.moved.insert(reply_.moved.end(), reply.moved.begin(), reply.moved.end());
     reply_.revision = std::max(reply_.revision, reply.revision);
     // A plant only ever gains parts, so the largest can name those of every result.
@@ -149,13 +201,8 @@ class Batch : public std::enable_shared_from_this<Batch> {
 
   void send(std::size_t step) {
     ++in_flight_;
-    WriteOptions own = options_;
-    // No client can send such a key, since a header holds no line break.
-    if (own.key) *own.key += fmt::format("\n{}", step);
-    auto write = own.write(ledger::Decide{.steps = {steps_[step]}, .plant_version = plant_version_},
-                           [&] { return describe(steps_[step], plant_.get()); });
-    write.bulk = true;
-    call_->sign(write.command);
+    controller::Write write = write_for(step);
+    call_->sign(write);
     call_->context.service.call(std::move(write), [self = shared_from_this(), step](controller::Reply reply) {
       const std::lock_guard lock(self->mutex_);
       self->inbox_.push_back({step, std::move(reply)});
@@ -164,6 +211,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
   }
 
   void finish() {
+    if (call_->turn_away_if_revoked()) return;
     const RefusalPtr untried = make_refusal(Reason::busy, "not tried, since the changeover was cut short");
     for (controller::Result& result : reply_.results) {
       if (!result.status && !result.refusal) result.refusal = untried;
@@ -174,15 +222,18 @@ class Batch : public std::enable_shared_from_this<Batch> {
   }
 
   const CallPtr call_;
-  const WriteOptions options_;
+  WriteOptions options_;
   std::vector<ledger::Step> steps_;
   const PlantPtr plant_;
   const Call::OnReply then_;
 
   std::vector<std::size_t> follower_;  // the next step on the same id
   std::vector<bool> waiting_;          // for an earlier step on the same id
-  std::vector<bool> passed_;           // its turn has come
-  std::vector<int> turns_;             // as admission::turn_of
+  std::vector<bool> follows_;          // such a step, which may have been decided
+  std::vector<ChainPtr> before_;       // with If-Match: each step's chain when the call began
+  std::deque<std::size_t> untested_;
+  std::vector<bool> passed_;  // its turn has come
+  std::vector<int> turns_;    // as admission::turn_of
   std::vector<std::size_t> order_;
   std::deque<std::size_t> ready_;    // passed steps that can be sent now
   std::size_t next_ = 0;             // in order_

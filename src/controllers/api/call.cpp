@@ -121,9 +121,17 @@ void Call::post(Continuation step) {
   executor->post([self = shared_from_this(), step = std::move(step)] { self->run(step); });
 }
 
-void Call::sign(ledger::Command& command) const {
-  command.author = author;
-  command.token = caller.token;
+void Call::sign(controller::Write& write) {
+  write.command.author = author;
+  write.command.token = caller.token;
+  write.token_replaced = caller.is_replaced;
+  has_written_ |= !write.dry_run;
+}
+
+bool Call::turn_away_if_revoked() {
+  if (!context.gate.is_revoked(caller)) return false;
+  turn_away_revoked();
+  return true;
 }
 
 void Call::turn_away_revoked() {
@@ -135,23 +143,25 @@ bool Call::has_lost_its_token() const { return !has_written_ && context.gate.is_
 
 void Call::ask_anyway(controller::Request question, OnReply then) {
   auto* write = std::get_if<controller::Write>(&question);
-  if (write != nullptr) sign(write->command);
+  const bool had_written = has_written_;
+  if (write != nullptr) sign(*write);
   const bool is_logged = write != nullptr && !write->dry_run;
-  has_written_ |= is_logged;
   // The ledger checks a change's token in the log's order. Any other reply can tell of what came after a revocation.
   const bool is_checked = is_logged && !write->wait_running;
-  context.service.call(std::move(question), [self = shared_from_this(), then = std::move(then),
-                                             is_checked](auto reply) mutable {
+  context.service.call(std::move(question), [self = shared_from_this(), then = std::move(then), is_checked,
+                                             had_written](auto reply) mutable {
     // Everything moves on, so that the controller's thread frees none of it.
     const ExecutorPtr executor = self->executor;
-    executor->post([self = std::move(self), then = std::move(then), reply = std::move(reply), is_checked]() mutable {
-      const bool was_refused = reply.refusal && reply.refusal->reason == Reason::unauthorized;
-      if (!is_checked && !was_refused && self->context.gate.is_revoked(self->caller)) return self->turn_away_revoked();
-      if (!self->changes && reply.refusal && status_of(reply.refusal->reason) == 503) {
-        reply.refusal = unanswered_question(reply.refusal->reason);
-      }
-      self->run([&](Call& call) { then(call, reply); });
-    });
+    executor->post(
+        [self = std::move(self), then = std::move(then), reply = std::move(reply), is_checked, had_written]() mutable {
+          const bool was_refused = reply.refusal && reply.refusal->reason == Reason::unauthorized;
+          if (was_refused && (had_written || !reply.moved.empty())) return self->turn_away_revoked();
+          if (!is_checked && !was_refused && self->turn_away_if_revoked()) return;
+          if (!self->changes && reply.refusal && status_of(reply.refusal->reason) == 503) {
+            reply.refusal = unanswered_question(reply.refusal->reason);
+          }
+          self->run([&](Call& call) { then(call, reply); });
+        });
   });
 }
 
@@ -165,7 +175,11 @@ void Call::with_ledger(std::function<void(Call&, const ledger::View&)> then) {
   ask(controller::ReadLedger{}, [then = std::move(then)](Call& call, auto& reply) { then(call, reply.view); });
 }
 
-void Call::with_plant(std::function<void(Call&, const PlantPtr&)> step) {
+void Call::with_plant(ReadInput step) {
+  ask(controller::ReadRevision{}, [step = std::move(step)](Call& call, auto& reply) { step(call, reply.plant); });
+}
+
+void Call::with_plant_at_hand(const ReadInput& step) {
   const PlantPtr tried = context.service.plant();
   std::exception_ptr fault;
   try {
@@ -173,9 +187,9 @@ void Call::with_plant(std::function<void(Call&, const PlantPtr&)> step) {
   } catch (const InputError&) {
     fault = std::current_exception();
   }
-  ask(controller::ReadRevision{}, [tried, fault, step = std::move(step)](Call& call, controller::Reply& reply) {
-    if (reply.plant == tried) std::rethrow_exception(fault);
-    step(call, reply.plant);
+  with_plant([tried, fault, step](Call& call, const PlantPtr& newest) {
+    if (newest == tried) std::rethrow_exception(fault);
+    step(call, newest);
   });
 }
 

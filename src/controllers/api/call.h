@@ -71,17 +71,22 @@ class Call : public std::enable_shared_from_this<Call> {
   void run(const Continuation& step);
   void post(Continuation step);
 
-  // Says in the command who asks for it.
-  void sign(ledger::Command& command) const;
+  // Says in the write who asks for it. Whoever sends one past `ask` must use `turn_away_if_revoked` before answering.
+  void sign(controller::Write& write);
+  // True if that has answered the call.
+  [[nodiscard]] bool turn_away_if_revoked();
   // Goes on with the controller's reply, unless that is a refusal, which is then the answer.
   void ask(controller::Request question, OnReply then);
   // Goes on with any reply.
   void ask_anyway(controller::Request question, OnReply then);
   // Goes on with the ledger as it is now.
   void with_ledger(std::function<void(Call&, const ledger::View&)> then);
-  // For a step that reads input against the plant, and does nothing before it has. This controller's plant may lag,
-  // so an InputError stands only once the plant is known to be the newest; otherwise the step runs again.
-  void with_plant(std::function<void(Call&, const PlantPtr&)> step);
+  // For a step that reads input against the plant. It gets one that is no older than the call.
+  using ReadInput = std::function<void(Call&, const PlantPtr&)>;
+  void with_plant(ReadInput step);
+  // Spares that round trip, with a plant that may lag. The step must do nothing before it has read its input, and name
+  // the plant in its write. It runs again with the newest if it throws InputError.
+  void with_plant_at_hand(const ReadInput& step);
 
   // A revision in `etag` must determine the body, which a client that has it then does not get again.
   void answer(std::string json, std::optional<Revision> etag = {});

@@ -21,11 +21,15 @@ void answer_status(Call& call, controller::Reply& reply) {
   call.answer(std::move(out), status.revision > 0 ? std::optional(status.revision) : std::nullopt);
 }
 
-void decide_step(Call& call, const WriteOptions& options, const ledger::Step& step, const Plant* plant) {
-  controller::Write write = options.write(ledger::Decide{{step}}, [&] { return describe(step, plant); });
-  // A retire frees room, whoever hears of it.
-  if (std::holds_alternative<ledger::Put>(step)) write.client_left = call.request.client_left;
-  decide(call, std::move(write), answer_status);
+void decide_put(const WriteOptions& options, Call& call, const PlantPtr& plant) {
+  auto spec = std::make_shared<const Spec>(format::read_spec(call.json(), *plant, call.id));
+  const ledger::Step step = ledger::Put{std::move(spec), options.if_match, call.target.flag("interrupt")};
+  controller::Write write = options.write(ledger::Decide{{step}}, [&] { return describe(step, plant.get()); });
+  write.client_left = call.request.client_left;
+  write.read_against = plant;
+  decide(call, std::move(write), [options](Call& call, controller::Reply& reply) {
+    must_read_again(reply) ? call.with_plant(std::bind_front(decide_put, options)) : answer_status(call, reply);
+  });
 }
 
 }  // namespace
@@ -38,18 +42,16 @@ void put_chain(Call& call) {
     return call.refuse(Reason::busy, admission::kTooFast);
   }
   const WriteOptions options(call);
-  const bool interrupt = call.target.flag("interrupt");
   require_reachable(chain_id(call), "id");
   call.json();
-  call.with_plant([options, interrupt](Call& call, const PlantPtr& plant) {
-    auto spec = std::make_shared<const Spec>(format::read_spec(call.json(), *plant, call.id));
-    decide_step(call, options, ledger::Put{std::move(spec), options.if_match, interrupt}, plant.get());
-  });
+  call.with_plant_at_hand(std::bind_front(decide_put, options));
 }
 
+// A retire frees room, whoever hears of it, so it goes on if its client leaves.
 void delete_chain(Call& call) {
   const WriteOptions options(call);
-  decide_step(call, options, ledger::Retire{chain_id(call), options.if_match}, nullptr);
+  const ledger::Step step = ledger::Retire{chain_id(call), options.if_match};
+  decide(call, options.write(ledger::Decide{{step}}, [&] { return describe(step, nullptr); }), answer_status);
 }
 
 void get_delivery(Call& call) {

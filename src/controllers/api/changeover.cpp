@@ -144,8 +144,7 @@ void decide_whole(Call& call, const WriteOptions& options, Changeover changeover
   });
 }
 
-// A decision without steps comes first. It settles If-Match and claims the key for the whole body, so that a retry is
-// not found stale because of its own first attempt.
+// A decision without steps comes first. It claims the key for the whole body, and spares a stale one its planning.
 void decide_apart(Call& call, const WriteOptions& options, Changeover changeover, const PlantPtr& plant) {
   if (!options.key && !options.if_match && !changeover.steps.empty()) {
     return decide_each(call, options, std::move(changeover.steps), plant, answer_results);

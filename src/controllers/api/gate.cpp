@@ -18,10 +18,16 @@ bool is_token(std::string_view given, const std::string& token) {
 
 }  // namespace
 
+void Gate::FileToken::replace(std::string next) {
+  if (next == secret) return;
+  *is_replaced = true;
+  *this = {std::move(next)};
+}
+
 void Gate::set_file_tokens(std::string token, std::string read_token) {
   const std::lock_guard lock(mutex_);
-  token_ = std::move(token);
-  read_token_ = std::move(read_token);
+  token_.replace(std::move(token));
+  read_token_.replace(std::move(read_token));
 }
 
 Gate::Caller Gate::identify(std::string_view authorization) const {
@@ -30,8 +36,9 @@ Gate::Caller Gate::identify(std::string_view authorization) const {
   const std::string_view given = format::trimmed(authorization.substr(kScheme.size()));
   {
     const std::lock_guard lock(mutex_);
-    if (is_token(given, token_)) return {Access::admin, std::string(ledger::kFileTokenName)};
-    if (is_token(given, read_token_)) return {Access::read};
+    if (is_token(given, token_.secret))
+      return {.access = Access::admin, .name = std::string(ledger::kFileTokenName), .is_replaced = token_.is_replaced};
+    if (is_token(given, read_token_.secret)) return {.access = Access::read, .is_replaced = read_token_.is_replaced};
   }
   if (!given.starts_with(kTokenPrefix)) return {};
   const ledger::AccessPtr access = service_.access();
@@ -44,7 +51,7 @@ Gate::Caller Gate::identify(std::string_view authorization) const {
 }
 
 bool Gate::is_revoked(const Caller& caller) const {
-  if (!caller.known_to) return false;
+  if (!caller.known_to) return caller.is_replaced && *caller.is_replaced;
   const ledger::AccessPtr access = service_.access();
   return access != caller.known_to && !access->knows(caller.name, caller.token);
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <string_view>
@@ -18,12 +20,15 @@ inline constexpr std::string_view kTokenPrefix = "hm_";
 // Tells who sent a request: by the controller's two token files, or by the ledger's named tokens. For any thread.
 class Gate {
  public:
+  using Flag = std::shared_ptr<std::atomic<bool>>;
+
   struct Caller {
     Access access = Access::anyone;
     std::string name;
     bool may_be_new = false;     // it has a named token that this controller does not know, or not yet
     std::uint64_t token = 0;     // Token::key, of a named one
     ledger::AccessPtr known_to;  // which had it
+    Flag is_replaced;            // of a file's token
   };
 
   explicit Gate(const server::Service& service) : service_(service) {}
@@ -35,10 +40,17 @@ class Gate {
   [[nodiscard]] bool is_revoked(const Caller& caller) const;
 
  private:
+  struct FileToken {
+    std::string secret;
+    Flag is_replaced = std::make_shared<std::atomic<bool>>(false);
+
+    void replace(std::string next);
+  };
+
   const server::Service& service_;
   mutable std::mutex mutex_;
-  std::string token_;
-  std::string read_token_;
+  FileToken token_;
+  FileToken read_token_;
 };
 
 }  // namespace hollowmere::api

@@ -6,7 +6,6 @@
 #include <linux/pkt_sched.h>
 #include <netinet/tcp.h>
 #include <poll.h>
-#include <sys/resource.h>
 
 #include <atomic>
 #include <boost/asio/io_context.hpp>
@@ -20,6 +19,7 @@
 #include <ctime>
 
 #include "base/error.h"
+#include "net/descriptors.h"
 
 namespace hollowmere::api::http {
 
@@ -428,17 +428,14 @@ namespace {
 class Acceptor : public std::enable_shared_from_this<Acceptor> {
  public:
   Acceptor(Executor& thread, const tcp::endpoint& address, std::shared_ptr<Site> site, std::vector<ExecutorPtr> loops)
-      : thread_(thread), acceptor_(thread.context(), address), site_(std::move(site)), loops_(std::move(loops)) {
-    // Clients must not take the descriptors that the store, the peers and the agents need.
-    rlimit files{};
-    getrlimit(RLIMIT_NOFILE, &files);
-    most_connections_ = files.rlim_cur / 2;
-  }
+      : thread_(thread), acceptor_(thread.context(), address), site_(std::move(site)), loops_(std::move(loops)) {}
 
   [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
 
   void accept() {
-    if (site_->connections >= most_connections_) return pause();
+    // Clients must not take the descriptors that the store, the peers and the agents need.
+    if (site_->connections >= most_connections_ || !net::has_room_for(net::Visitor::client, acceptor_.native_handle()))
+      return pause();
     const ExecutorPtr& loop = loops_[turn_++ % loops_.size()];
     acceptor_.async_accept(loop->context(), [self = shared_from_this(), loop](error_code error, tcp::socket socket) {
       if (error) return self->pause();
@@ -458,7 +455,7 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
   std::shared_ptr<Site> site_;
   std::vector<ExecutorPtr> loops_;
   std::size_t turn_ = 0;
-  std::size_t most_connections_ = 0;
+  std::size_t most_connections_ = net::open_file_limit() / 2;
 };
 
 }  // namespace

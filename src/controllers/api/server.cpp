@@ -1,5 +1,6 @@
 #include "api/server.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -55,6 +56,12 @@ std::string message_in(const Target& target) {
                      "message");
   if (format::find_bad_utf8(message) != std::string_view::npos) throw InputError("message: is not UTF-8", "message");
   return std::string(message);
+}
+
+// Some HTTP libraries send an empty object with every call that may have a body.
+bool says_nothing(std::string body) {
+  std::erase_if(body, absl::ascii_isspace);
+  return body.empty() || body == "{}";
 }
 
 // A server that stops waits for its running tasks, so it first tells the long ones to give up.
@@ -212,7 +219,9 @@ class Server::Parts : public http::Handler {
   http::Verdict welcome(const Route& route, const CallPtr& call) {
     call->id = call->target.placeholder(route.path);
     call->changes = route.changes() && !call->target.flag("dry_run");
-    const std::size_t most_bytes = std::min(call->request.content_length.value_or(route.body_limit), route.body_limit);
+    // A body that the call does not take is read too, so that the answer can say what is wrong with it.
+    const std::size_t limit = std::max(route.body_limit, kLightBodyBytes);
+    const std::size_t most_bytes = std::min(call->request.content_length.value_or(limit), limit);
     if (route.weight != Weight::light || most_bytes > kLightBodyBytes) {
       call->tickets.push_back(bytes_for(route).take(most_bytes + kHeavyCallBytes));
     }
@@ -222,8 +231,12 @@ class Server::Parts : public http::Handler {
       return turn_away({Reason::busy, "too many large requests are in progress; try again"});
     }
     if (route.reports_progress) call->progress = long_jobs_.add();
-    return http::Welcome{route.body_limit,
+    return http::Welcome{limit,
                          [this, &route, call](std::string body) {
+                           if (call->turn_away_if_revoked()) return;
+                           if (route.body_limit == 0 && !says_nothing(body))
+                             return call->refuse(Reason::bad_input,
+                                                 "this call takes no body; its options go into the query");
                            call->body = std::move(body);
                            // A body in chunks was counted at the limit until now.
                            if (!call->request.content_length && !call->tickets.empty()) {

@@ -80,6 +80,10 @@ void require_reachable(std::string_view id, const std::string& field) {
   throw InputError(fmt::format("{}: cannot be \"{}\", which browsers take out of a URL", field, id), field);
 }
 
+bool must_read_again(const controller::Reply& reply) {
+  return reply.refusal && reply.refusal->field == admission::kReadAgain;
+}
+
 void count_decision(const Context& context, const controller::Reply& reply) {
   ++(reply.refusal ? context.tally.refused[static_cast<std::size_t>(reply.refusal->reason)] : context.tally.accepted);
 }
@@ -90,7 +94,7 @@ void decide(Call& call, controller::Write write, Call::OnReply then) {
   const bool timed = counted && !write.wait_running;
   call.ask_anyway(std::move(write), [=, then = std::move(then), start = monotonic_now()](Call& call, auto& reply) {
     Tally& tally = call.context.tally;
-    if (counted) count_decision(call.context, reply);
+    if (counted && !must_read_again(reply)) count_decision(call.context, reply);
     if (timed) {
       const Micros took = monotonic_now() - start;
       ++tally.decision_buckets[std::ranges::lower_bound(Tally::kDecisionBounds, took) - Tally::kDecisionBounds.begin()];

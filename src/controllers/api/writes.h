@@ -41,6 +41,9 @@ const std::string& chain_id(const Call& call);
 // For a put. A chain that has such an id already can still be read and retired.
 void require_reachable(std::string_view id, const std::string& field);
 
+// Nothing was decided, since the write was read against an old plant.
+bool must_read_again(const controller::Reply& reply);
+
 // As Call::ask_anyway, and counts the decision.
 void decide(Call& call, controller::Write write, Call::OnReply then);
 void count_decision(const Context& context, const controller::Reply& reply);

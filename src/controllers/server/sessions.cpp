@@ -16,6 +16,9 @@ using controller::SessionId;
 // Of frames that the controller has yet to read, for each thread.
 constexpr std::size_t kMostUnreadBytes = 128 << 20;
 
+// The counts of 100,000 ended graphs with eight sinks and the longest ids take a quarter of this.
+constexpr std::size_t kLongestReport = 1 << 30;
+
 // Why an agent may not send this frame, or nothing.
 std::optional<std::string> trespass(const net::Identity& agent, std::string_view frame) {
   if (agent.every_node) return std::nullopt;
@@ -130,7 +133,9 @@ void Sessions::stop() {
 net::Route Sessions::route() {
   const SessionId session = next_session_++;
   Shard& shard = *shards_[session % shards_.size()];
-  return {&shard.thread.loop(), {}, [&shard, session](const auto& opened) { return shard.adopt(session, opened); }};
+  return {&shard.thread.loop(), {.whole_bytes = kLongestReport}, [&shard, session](const auto& opened) {
+            return shard.adopt(session, opened);
+          }};
 }
 
 void Sessions::send(feed::Orders orders) {
