@@ -79,7 +79,8 @@ bool Ledger::awaits_trial(const Put& put) const {
 std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector<bool>& same) const {
   const Outcome again{.again = true};
   // Its controller may have read it against an old plant, and then even "unchanged" can be wrong.
-  if (decide.basis && decide.plant_version != tables_.plant_version && tables_.has_rules_of(kRelease040)) return again;
+  const bool is_outdated = decide.basis && decide.plant_version != tables_.plant_version;
+  if (is_outdated && std::ranges::count(same, true) > 0 && tables_.has_rules_of(kRelease040)) return again;
   if (decide.if_ledger && *decide.if_ledger != tables_.revision) {
     return Outcome{.refusal = make_refusal(Reason::stale_revision, fmt::format("the ledger is at revision {}, not {}",
                                                                                tables_.revision, *decide.if_ledger))};
