@@ -36,6 +36,8 @@ class Carriers::Machine final : public carrier::Host {
     do {
       for (; !answers_.empty() && answers_.begin()->first <= now; answers_.erase(answers_.begin()))
         core.on_programs({.done = {answers_.begin()->second}}, now);
+      for (; !overruns_.empty() && overruns_.begin()->first <= now; overruns_.erase(overruns_.begin()))
+        core.on_programs({.overruns = {overruns_.begin()->second}}, now);
     } while (core.step(now));
     core.on_programs({.taken = std::exchange(taken_, {})}, now);
     const carrier::Report report = std::exchange(core.report(), {.counters = core.report().counters});
@@ -69,7 +71,8 @@ class Carriers::Machine final : public carrier::Host {
     const Micros at = all_.rig_.now() + answer.after_us;
     attachment::Done done{turn.tag, answer.cause, {}, Duration(answer.after_us)};
     if (at > micros(turn.finish_by)) {
-      done = {turn.tag, Cause::overran};
+      done = {.tag = turn.tag, .cause = Cause::overran, .is_at_work = true};
+      overruns_.emplace(at, attachment::Overrun{turn.tag, Duration(answer.after_us)});
     } else if (answer.cause != Cause::none) {
       done.output = {};
     } else if (turn.stage == 0) {
@@ -93,6 +96,7 @@ class Carriers::Machine final : public carrier::Host {
   Carriers& all_;
   std::string address_;
   std::multimap<Micros, attachment::Done> answers_;
+  std::multimap<Micros, attachment::Overrun> overruns_;
   std::vector<attachment::Taken> taken_;
 
  public:

@@ -115,5 +115,25 @@ TEST(RealJitter, TheProfilesAreAddedOnlyOnRequest) {
 }
 
 // 4 MB take 2,797 slots of these links. The second link has two chances of half that, with a pause between.
+// The stage's only slot is at 2 ms, and the next link's right after it. The host calls it a little late.
+TEST(RealJitter, AHostThatIsALittleLateExcusesOnlyAProgramThatKeepsToItsTime) {
+  for (const Micros needs_us : {900, 1'500, 500'000}) {
+    Works works;
+    works.admit(attached(), changed(attached().install(0), [](Grant& grant, Spec& spec) {
+                  spec.stages[0].wcet_us = 8 * kSlot;
+                  grant.hops[2].runs[0].count = 8;
+                }));
+    works.carriers.is_stalled = [&](NodeIndex node) {
+      return node == kEdge1 && works.rig.plant_time() % kPeriod < 2'200;
+    };
+    works.carriers.answer = [&](const Carriers::Called& call) {
+      return Carriers::Answer{call.program.role == Role::stage ? needs_us : 0};
+    };
+    works.rig.run(100 * kPeriod);
+    EXPECT_NEAR(works.misses()[Cause::overran], needs_us < 1'000 ? 0 : 98, needs_us < 1'000 ? 0 : 2);
+    EXPECT_EQ(works.rig.at(kEdge1).links.programs.at(0).ailment, needs_us < 1'000 ? Ailment::none : Ailment::fails);
+  }
+}
+
 }  // namespace
 }  // namespace hollowmere::agent

@@ -16,6 +16,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "model/timers.h"
 
 namespace hollowmere::agent_host {
 namespace {
@@ -26,6 +27,8 @@ using attachment::Attachments;
 constexpr Micros kRetryAfter = 200;
 // Timers that are due are served for so long before the sockets are read again.
 constexpr Micros kLongestStretch = 200;
+// A stall that ends before the thread was due to wake does not show, so it never sleeps for longer.
+constexpr Micros kLongestSleep = micros(timers::kHungAfter) / 10;
 constexpr int kRealTimePriority = 20;  // below the kernel's interrupt threads
 
 // Where that is allowed, no ordinary process can then make a frame late, and that includes a stage that spins.
@@ -77,6 +80,8 @@ class Runner final : private carrier::Host {
         });
       }
       const Micros now = monotonic_now();
+      const Micros late_us = now - std::exchange(due_, now);
+      if (programs_ != nullptr && late_us > micros(timers::kTick)) programs_->excuse(Duration(late_us));
       socket_.poll(now);
       if (programs_ != nullptr && (ready.programs || micros(programs_->next_poll()) <= now))
         carrier_.on_programs(programs_->poll(host_time(now)), now);
@@ -101,7 +106,8 @@ class Runner final : private carrier::Host {
     until = std::min(until, socket_.next_poll());
     if (has_mail_ || has_report()) until = std::min(until, now + kRetryAfter);
     if (!orders_.empty() || !unanswered_.done.empty() || !unanswered_.taken.empty()) until = now;
-    const Micros wait_us = std::clamp<Micros>(until - now, 0, 3'600 * kSecond);
+    const Micros wait_us = std::clamp<Micros>(until - now, 0, kLongestSleep);
+    due_ += wait_us;
     const timespec timeout{wait_us / kSecond, wait_us % kSecond * 1'000};
     std::array<pollfd, 3> watched{{{mailbox_.bell.get(), POLLIN},
                                    {socket_.descriptor(), POLLIN},
@@ -172,6 +178,7 @@ class Runner final : private carrier::Host {
   attachment::Events unanswered_;
   std::deque<carrier::Order> orders_;
   bool has_mail_ = false;
+  Micros due_ = kNever;  // the next round, unless the thread is held up
   carrier::Carrier carrier_;
 };
 

@@ -271,6 +271,10 @@ Events Attachments::poll(HostTime now) {
   return std::exchange(state_->events, {});
 }
 
+void Attachments::excuse(Duration stall) {
+  for (auto& [program, entry] : state_->entries) entry.crew->excuse(stall);
+}
+
 std::size_t Attachments::ready(const Program& program) const {
   const auto entry = state_->entries.find(program);
   return entry == state_->entries.end() ? 0 : entry->second.announced;

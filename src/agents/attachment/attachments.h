@@ -71,6 +71,7 @@ struct Done {
   Cause cause = Cause::none;
   Buffer output;                     // as long as the program made it
   std::optional<Duration> run_time;  // from the hand-over to the answer, if one came in time
+  bool is_at_work = false;           // it overran in a process, and not while it waited for one
 };
 
 // An answer that came after its turn had ended as `overran`. Only its run time is of use.
@@ -130,6 +131,8 @@ class Attachments {
   [[nodiscard]] int descriptor() const;
   [[nodiscard]] HostTime next_poll() const;
   Events poll(HostTime now);
+  // The agent has stood still for so long, and its programs may have too. That time makes none of them hang.
+  void excuse(Duration stall);
 
   [[nodiscard]] std::size_t ready(const Program& program) const;
 

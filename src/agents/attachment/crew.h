@@ -36,6 +36,8 @@ class Crew {
   // Ends what has run out of time.
   virtual void expire(HostTime now) = 0;
   [[nodiscard]] virtual HostTime next_expiry() const = 0;
+  // Gives the processes that much longer before they count as hung.
+  virtual void excuse(Duration stall) = 0;
 
  protected:
   // Gives what is waiting to the processes that are idle.

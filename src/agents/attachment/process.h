@@ -23,6 +23,7 @@ class Process {
     std::uint64_t tag = 0;
     HostTime began;
     bool is_over = false;  // the caller has been told how it ended
+    Duration excused{};    // the agent's own stalls since it began
 
     [[nodiscard]] HostTime finish_by() const { return host_time(record.finish_by_us); }
   };

@@ -86,6 +86,10 @@ void Reader::expire(HostTime now) {
   process.hangs = !process.is_idle() && behind_since_ && now >= *behind_since_ + timers::kHungAfter;
 }
 
+void Reader::excuse(Duration stall) {
+  if (behind_since_ && !processes_.begin()->second.hangs) *behind_since_ += stall;
+}
+
 HostTime Reader::next_expiry() const {
   HostTime next = host_time(kNever);
   const auto after = [&](HostTime deadline) { next = std::min(next, deadline + Duration(1)); };

@@ -19,6 +19,7 @@ class Reader final : public Crew {
   void leave(int socket) override;
   void expire(HostTime now) override;
   [[nodiscard]] HostTime next_expiry() const override;
+  void excuse(Duration stall) override;
 
  private:
   struct Waiting {

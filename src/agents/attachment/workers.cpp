@@ -14,7 +14,7 @@ Cause cause_of(const Answer& answer, std::size_t room) {
 }
 
 HostTime expiry_of(const Process::Loan& loan) {
-  return loan.is_over ? loan.finish_by() + timers::kHungAfter : loan.finish_by();
+  return loan.is_over ? loan.finish_by() + loan.excused + timers::kHungAfter : loan.finish_by();
 }
 
 }  // namespace
@@ -112,8 +112,18 @@ void Workers::expire(HostTime now) {
   for (auto& [socket, process] : processes_) {
     for (Process::Loan& loan : process.loans()) {
       if (expiry_of(loan) > now) continue;
-      std::exchange(loan.is_over, true) ? void(process.hangs = true) : end(loan.tag, Cause::overran);
+      if (std::exchange(loan.is_over, true)) {
+        process.hangs = true;
+      } else {
+        events_.done.push_back({.tag = loan.tag, .cause = Cause::overran, .is_at_work = true});
+      }
     }
+  }
+}
+
+void Workers::excuse(Duration stall) {
+  for (auto& [socket, process] : processes_) {
+    for (Process::Loan& loan : process.loans()) loan.excused += stall;
   }
 }
 

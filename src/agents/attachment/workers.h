@@ -18,6 +18,7 @@ class Workers final : public Crew {
   void leave(int socket) override;
   void expire(HostTime now) override;
   [[nodiscard]] HostTime next_expiry() const override;
+  void excuse(Duration stall) override;
 
  private:
   using Batch = std::vector<Turn>;

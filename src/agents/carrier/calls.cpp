@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/timers.h"
+
 namespace hollowmere::carrier {
 namespace {
 
@@ -162,7 +164,8 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .due_us = window.due_us,
                      .output_until_us = for_copies_us,
                      .longest_run_us = window.for_all_us - window.start_us,
-                     .was_late = window.finish_us - now.plant < window.due_us - window.start_us,
+                     .called_us = now.plant,
+                     .finish_us = window.finish_us,
                      .is_on_trial = flow.holding.tenure == Tenure::on_trial,
                      .waiting = {frame}};
   if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
@@ -213,11 +216,24 @@ void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, con
   }
 }
 
+// With no slack after a job every call is a little late, so that alone cannot excuse a program which is known to be
+// slow.
+bool Calls::is_host_to_blame(const Call& call, const Moment& now) const {
+  if (call.called_us >= call.finish_us || now.plant - call.finish_us > micros(timers::kMaxLag)) return true;
+  if (call.finish_us - call.called_us >= call.owed_us()) return false;
+  const auto slow = slow_jobs_.find(call.job());
+  return slow == slow_jobs_.end() || now.plant < slow->second.from_us;
+}
+
 void Calls::on_done(attachment::Done done, const Moment& now) {
   const auto found = calls_.find(done.tag);
   if (found == calls_.end() || found->second.fate) return;
   Call& call = found->second;
-  call.fate = fate_of(done.cause, call.was_late);
+  call.fate = fate_of(done.cause, is_host_to_blame(call, now));
+  if (done.is_at_work) {
+    Slowness& slow = slow_jobs_.try_emplace(call.job(), Slowness{call.called_us + call.owed_us()}).first->second;
+    slow.until_us = now.plant + kAwaitOverrun + call.key.period_us;
+  }
   if (call.batch) --call.batch->open;
   if (call.fate == Fate::on_time) call.output = std::move(done.output);
   call.is_nothing = done.cause == Cause::nothing;
@@ -251,6 +267,7 @@ void Calls::answer(const Call& call, protocol::Frame frame) {
 }
 
 void Calls::note_run_time(const Call& call, Duration run_time) {
+  if (micros(run_time) <= call.owed_us()) slow_jobs_.erase(call.job());
   if (!call.batch || ++call.batch->answered < call.batch->run_times.size()) return;
   for (RunTime& one : call.batch->run_times) {
     one.us = micros(run_time);
@@ -266,6 +283,7 @@ void Calls::sweep(Micros now_plant) {
   }
   if (now_plant < swept_us_ + dataplane::kMaxCatchUp) return;
   swept_us_ = now_plant;
+  absl::erase_if(slow_jobs_, [&](const auto& slow) { return slow.second.until_us < now_plant; });
   absl::erase_if(last_turns_,
                  [&](const auto& last) { return last.second.end_us < now_plant - dataplane::kMaxCatchUp; });
 }
@@ -274,6 +292,7 @@ void Calls::clear() {
   calls_.clear();
   by_key_.clear();
   last_turns_.clear();
+  slow_jobs_.clear();
   swept_us_ = -kNever;
   expiries_.clear();
   seated_.clear();

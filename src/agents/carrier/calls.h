@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "carrier/host.h"
@@ -88,6 +89,14 @@ class Calls {
     auto operator<=>(const Seating&) const = default;
   };
 
+  using Job = std::tuple<ChainKey, NodeIndex, std::uint8_t>;  // with the stage, as in Key
+
+  // A job's last turn has taken its program more time than it is owed, or will have unless it answers.
+  struct Slowness {
+    Micros from_us = 0;
+    Micros until_us = 0;  // when that is forgotten
+  };
+
   struct Call {
     Key key;
     attachment::Program program;
@@ -98,12 +107,16 @@ class Calls {
     std::shared_ptr<Batch> batch;
     Micros output_until_us = 0;      // for a copy that comes later
     Micros longest_run_us = kNever;  // the result of a longer one is passed on, but counts against the program
-    bool was_late = false;           // this host left the program less time than it is owed
-    bool is_on_trial = false;        // a failure is then put down to the new spec, and not to the program
+    Micros called_us = 0;
+    Micros finish_us = 0;
+    bool is_on_trial = false;  // a failure is then put down to the new spec, and not to the program
     absl::InlinedVector<protocol::Frame, 1> waiting;
     std::optional<Fate> fate;
     bool is_nothing = false;
     attachment::Buffer output;
+
+    [[nodiscard]] Micros owed_us() const { return due_us - start_us; }
+    [[nodiscard]] Job job() const { return {key.chain, key.node, key.stage}; }
   };
 
   void call(const Flow& flow, const attachment::Program& program, const Message& message,
@@ -111,6 +124,7 @@ class Calls {
   [[nodiscard]] bool has_rival(const Key& key, Micros release_us, const Window& window) const;
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
   void answer(const Call& call, protocol::Frame frame);
+  [[nodiscard]] bool is_host_to_blame(const Call& call, const Moment& now) const;
   void note_run_time(const Call& call, Duration run_time);
 
   Host& host_;
@@ -120,6 +134,7 @@ class Calls {
   absl::btree_map<Key, std::uint64_t> by_key_;
   absl::btree_multimap<Micros, std::uint64_t> expiries_;
   absl::flat_hash_map<std::pair<ChainKey, NodeIndex>, Instance> last_turns_;  // of each source
+  absl::flat_hash_map<Job, Slowness> slow_jobs_;
   Micros swept_us_ = -kNever;
   absl::btree_map<Seating, std::vector<attachment::Turn>> seated_;
   absl::btree_map<attachment::Program, Crew> crews_;
