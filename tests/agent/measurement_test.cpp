@@ -227,5 +227,45 @@ TEST_P(Injected, LossAndDelayActAsRealOnesDo) {
   EXPECT_GT(rig.delivery().host_lag, 30);
 }
 
+TEST_P(Injected, ALinkThatKeepsDroppingOutIsDegradedBetweenItsDropoutsToo) {
+  const auto drop_out = [&] {
+    rig.fault(kSw1, {Fault::Kind::silence, {}, {"l1"}});
+    rig.run(25 * kMs);
+    rig.fault(kSw1, {Fault::Kind::restore, {}, {"l1"}});
+  };
+  const auto is_degraded = [&] { return std::ranges::count(rig.links_in(kSw1, LinkState::degraded), LinkIndex(1)) > 0; };
+  for (const Micros apart : {500 * kMs, 8 * kSecond}) {
+    for (int dropouts = 1; dropouts <= 8; ++dropouts) {
+      drop_out();
+      rig.run(apart);
+      EXPECT_TRUE(dropouts <= 2 ? !is_degraded() : dropouts <= 4 || is_degraded()) << apart << " " << dropouts;
+    }
+    rig.run(80 * kSecond);
+    EXPECT_FALSE(is_degraded());
+  }
+}
+
+TEST_P(Injected, LinksWhoseDelaysAddUpToTooMuchAreDegradedForAsLongAsTheyAreSlow) {
+  rig.admit({.laps = 1});
+  const auto slow_down = [&](Micros delay_us) {
+    rig.fault(kEdge1, {.kind = Fault::Kind::impair, .links = {"l1", "l2"}, .delay_us = delay_us});
+  };
+  const auto degraded = [&] {
+    return rig.links_in(kSw1, LinkState::degraded).size() + rig.links_in(kSw2, LinkState::degraded).size();
+  };
+  for (Micros delay_us = 10 * kMs; delay_us <= 70 * kMs; delay_us += 10 * kMs) {
+    slow_down(delay_us);
+    rig.run(kSecond);
+    EXPECT_TRUE(delay_us > 20 * kMs || degraded() == 0);
+  }
+  EXPECT_GT(degraded(), 0);
+  rig.send(protocol::Remove{1, rig.plant_time()});
+  rig.run(4 * micros(timers::kHoldFor));
+  EXPECT_GT(degraded(), 0);
+  slow_down(0);
+  rig.run(micros(timers::kHoldFor) + kSecond);
+  EXPECT_EQ(degraded(), 0);
+}
+
 }  // namespace
 }  // namespace hollowmere::agent

@@ -20,6 +20,14 @@ constexpr double kBearableLoss = 0.02;
 constexpr double kExcessErrors = 8;
 // A path may cross a link twice, and a frame also waits for ticks.
 constexpr Micros kBearableDelay = micros(timers::kMaxLag) / 3;
+// Delays add up along a path, so any link with this much may be one too many. It must last, unlike a host's stall.
+constexpr Micros kNoticeableDelay = micros(timers::kTick) / 2;
+constexpr Micros kLastingDelay = micros(timers::kMaxLag);
+// A dropout takes several keep-alives in a row. One in this time costs a chain the 0.1% that it may miss.
+constexpr Micros kBearableDropoutEvery = 25 * kSecond;
+constexpr double kExcessDropouts = 3;
+// Random loss, at the most that is bearable, has fifty single losses for each that looks like a dropout.
+constexpr double kDropoutsForEachSingleLoss = 0.1;
 // So the third outage within timers::kFlapWindow overflows.
 constexpr double kExcessOutages = 2;
 constexpr double kLossAverageOver = 256;  // keep-alives
@@ -92,6 +100,7 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   }
   const Micros elapsed_us = now.local - std::exchange(received_local_, now.local);
   outages_.leak(static_cast<double>(elapsed_us) / micros(timers::kFlapWindow));
+  dropouts_.leak(static_cast<double>(elapsed_us) / kBearableDropoutEvery);
   if (!count_losses(keep_alive.sequence, settings, now)) return false;
 
   ClockOffset::Sample sample{.elapsed_us = elapsed_us,
@@ -104,7 +113,7 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   transit_us_ = sample.transit_us;
   const bool is_far_deaf = keep_alive.deaf_ms >= least_deafness_ms(settings);
   // The echo of an end that is deaf is old, and may be from before a step of this clock.
-  if (!is_far_deaf && clock_.delay_us() > link_delay_us_ + kBearableDelay) count_error(settings, now);
+  if (!is_far_deaf && is_too_slow(arrival.frames_lag, settings)) count_error(settings, now);
 
   received_awake_ = now.awake;
   far_stalls_ms_ = keep_alive.stalls_ms;
@@ -138,6 +147,15 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   return enter(stays_bad ? LinkState::degraded : working_state(now), now.local);
 }
 
+// Once chains have suffered, the link stays bad for as long as it is slow. Otherwise they would keep coming back.
+bool LinkSession::is_too_slow(bool frames_lag, const MonitorSettings& settings) {
+  const Micros excess_us = clock_.delay_us() - link_delay_us_;
+  slow_for_us_ = excess_us > kNoticeableDelay ? slow_for_us_ + settings.tick_us : 0;
+  slows_chains_ = slow_for_us_ >= kLastingDelay &&
+                  (slows_chains_ || (frames_lag && excess_us > kNoticeableDelay + stalls_us(settings)));
+  return slows_chains_ || excess_us > kBearableDelay;
+}
+
 void LinkSession::note_lateness(Micros late_us) {
   if (late_us < kLongestWait) lateness_us_ = std::max(lateness_us_, late_us + micros(timers::kSwitchMargin));
 }
@@ -167,6 +185,7 @@ bool LinkSession::count_losses(std::uint16_t sequence, const MonitorSettings& se
   // One that was overtaken was not lost after all. After a long silence the numbers may have come round.
   if (step <= 0 && state_ != LinkState::silent) {
     errors_.leak(1);
+    dropouts_.leak(1);
     loss_ = std::max(0.0, loss_ - 1 / kLossAverageOver);
     return false;
   }
@@ -176,7 +195,21 @@ bool LinkSession::count_losses(std::uint16_t sequence, const MonitorSettings& se
   loss_ += (sent - 1 - sent * loss_) / kLossAverageOver;
   errors_.leak(sent * kBearableLoss);
   if (sent > 1) count_error(settings, now);
+  if (sent > 1) count_dropouts(step - 1, settings, now);
   return true;
+}
+
+// One that was reported as a silence counts as an outage instead. What overflows the socket of a host that has stalled
+// is no loss of the link's.
+void LinkSession::count_dropouts(std::int32_t lost, const MonitorSettings& settings, const MonitorTime& now) {
+  if (lost == 1) return dropouts_.leak(kDropoutsForEachSingleLoss);
+  if (state_ == LinkState::silent || settings.unread_us > 0 ||
+      now.local - settings.resumed_local < 2 * settings.tick_us)
+    return;
+  const Micros apart_us = std::min(now.local - std::exchange(dropout_local_, now.local), kBearableDropoutEvery);
+  // It is not well before it has gone without one for longer than it used to.
+  if (dropouts_.overflows(kExcessDropouts))
+    degraded_until_ = std::max(degraded_until_, now.local + std::max(2 * apart_us, micros(timers::kHoldFor)));
 }
 
 // Those that come in one burst have one cause.
@@ -192,7 +225,9 @@ void LinkSession::note_late_frame(Micros allowed_us, const MonitorSettings& sett
   if (transit_us_ > link_delay_us_ + std::max(allowed_us, micros(timers::kSwitchMargin))) count_error(settings, now);
 }
 
-void LinkSession::degrade(Micros now_local) { degraded_until_ = now_local + micros(timers::kHoldFor); }
+void LinkSession::degrade(Micros now_local) {
+  degraded_until_ = std::max(degraded_until_, now_local + micros(timers::kHoldFor));
+}
 
 // A host that has only stalled sends its frames late, and none is lost. That is no outage.
 void LinkSession::come_up(const MonitorSettings& settings, const MonitorTime& now) {

@@ -89,6 +89,9 @@ class LinkSession {
   [[nodiscard]] Micros stalls_us(const MonitorSettings& settings) const;
   // Returns whether it is newer than all before it.
   bool count_losses(std::uint16_t sequence, const MonitorSettings& settings, const MonitorTime& now);
+  void count_dropouts(std::int32_t lost, const MonitorSettings& settings, const MonitorTime& now);
+  // Whether the latest keep-alive has shown more delay than the link's chains can bear.
+  bool is_too_slow(bool frames_lag, const MonitorSettings& settings);
   void note_lateness(Micros late_us);
   void note_far_deafness(Micros deaf_us, Micros arrived_local, const MonitorSettings& settings);
   void count_error(const MonitorSettings& settings, const MonitorTime& now);
@@ -125,6 +128,10 @@ class LinkSession {
   double loss_ = 0;          // a moving average
   LeakyBucket errors_;
   LeakyBucket outages_;
+  LeakyBucket dropouts_;
+  Micros dropout_local_ = -kNever;  // the last
+  Micros slow_for_us_ = 0;          // every keep-alive has been slow for so long
+  bool slows_chains_ = false;       // and meanwhile frames have come too late for the rest of their way
   Micros error_awake_ = -kNever;
   Micros degraded_until_ = -kNever;  // these two by the local clock
   Micros held_until_ = -kNever;

@@ -35,6 +35,7 @@ struct Arrival {
   // Between the stamps of the two simulated network cards, less the link's delay. They keep the clocks by which
   // nodes serve their slots, and no host's lateness comes between them.
   Micros card_transit_us = 0;
+  bool frames_lag = false;  // as Port::frames_lag
 };
 
 // When a grant's frames have left a part behind.

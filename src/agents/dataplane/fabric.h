@@ -30,8 +30,9 @@ struct Port {
   Port* twin = nullptr;        // the far end, if that is here too
   Channel* channel = nullptr;  // otherwise the way to its agent, if that has an address
   PortIndex number = 0;
-  ResourceIndex out = 0;  // the direction that leaves it
-  bool impaired = false;  // by `loss` or `delay_us`; at both ends, if both are here
+  ResourceIndex out = 0;    // the direction that leaves it
+  bool impaired = false;    // by `loss` or `delay_us`; at both ends, if both are here
+  bool frames_lag = false;  // since the last keep-alive, a simulated frame has come too late for the rest of its way
   double loss = 0;
   Micros delay_us = 0;
   Link link;

@@ -1,5 +1,6 @@
 #include "dataplane/simulated.h"
 
+#include <utility>
 #include <variant>
 
 #include "base/codec.h"
@@ -60,11 +61,13 @@ void SimulatedDataplane::send_notice(ResourceIndex link, Notice notice, const Mo
   if (fabric_.send(*end, notice, now.local)) hand_over(*end->twin, notice, now.local, now);
 }
 
-void SimulatedDataplane::hand_over(const Port& port, const protocol::KeepAlive& keep_alive, Micros arrived_local,
+void SimulatedDataplane::hand_over(Port& port, const protocol::KeepAlive& keep_alive, Micros arrived_local,
                                    const Moment& now) {
   if (port.node->silent || !is_instant(keep_alive.age_us)) return;
   const Micros stamp_us = now.plant - (now.local - arrived_local);
-  listener_.on_keep_alive(port.number, keep_alive, {arrived_local, stamp_us, keep_alive.age_us + port.node->skew_us});
+  listener_.on_keep_alive(
+      port.number, keep_alive,
+      {arrived_local, stamp_us, keep_alive.age_us + port.node->skew_us, std::exchange(port.frames_lag, false)});
 }
 
 void SimulatedDataplane::hand_over(const Port& port, const protocol::Probe& probe, Micros /*arrived_local*/,

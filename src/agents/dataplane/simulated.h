@@ -54,7 +54,7 @@ class SimulatedDataplane : public Dataplane {
 
  private:
   // The record has crossed the link to this port.
-  void hand_over(const Port& port, const protocol::KeepAlive& keep_alive, Micros arrived_local, const Moment& now);
+  void hand_over(Port& port, const protocol::KeepAlive& keep_alive, Micros arrived_local, const Moment& now);
   void hand_over(const Port& port, const protocol::Probe& probe, Micros arrived_local, const Moment& now);
   template <class Notice>
   void hand_over(const Port& port, const Notice& notice, Micros arrived_local, const Moment& now);

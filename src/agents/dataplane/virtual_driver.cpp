@@ -156,7 +156,12 @@ void VirtualDriver::receive_delayed(const Frame& frame, const Moment& now) {
 }
 
 void VirtualDriver::arrive(Flow& flow, const Frame& frame, const Moment& now) {
-  forwarder_.arrive(flow, frame, frame.release_us + frame.age_us, now);
+  const Micros due_us = frame.release_us + frame.age_us;
+  // Each of the hops that are left may keep it for a tick.
+  const Micros ahead_us = std::min(static_cast<Micros>(flow.hops() - frame.hop) * micros(timers::kTick), kMaxLag / 2);
+  if (now.plant - due_us + ahead_us > kMaxLag && flow.places[frame.hop].entry != nullptr)
+    flow.places[frame.hop].entry->frames_lag = true;
+  forwarder_.arrive(flow, frame, due_us, now);
 }
 
 void VirtualDriver::hold(Flow& flow, Frame /*frame*/, const Flow::Held& held) {
