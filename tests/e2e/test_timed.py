@@ -78,14 +78,18 @@ class Timed(harness.TestCase):
         for bad in ("soon", "25:00", "2999-01-01 06:00"):
             cluster.cli("apply", "-f", file, "--at", bad, expect=2)
 
-    def test_it_is_timed_anew_if_plant_time_has_stood_still(self):
+    def test_it_keeps_its_time_of_day_though_everything_has_been_down(self):
         cluster = self.start()
         cluster.cli("apply", "-f", self.changes(chain("c")), "--at", "+1h")
         before = cluster.status("c")["next"]
+        left_us = before["at_us"] - cluster.get("/v1/cluster")["plant_us"]
+        began = time.monotonic()
         cluster.down()
         time.sleep(4)
         cluster.up()
-        wait_for(lambda: cluster.status("c")["next"]["at_us"] < before["at_us"] - 3_500_000, "an earlier instant")
+        passed_us = (time.monotonic() - began) * 1e6
+        now_us = cluster.get("/v1/cluster")["plant_us"]
+        self.assertLess(cluster.status("c")["next"]["at_us"] - now_us, left_us - passed_us + 500_000)
         self.assertNotIn("miss its time of day", cluster.cli("status", expect=None).stdout)
         self.assertEqual(cluster.status("c")["next"]["at"], before["at"])
         self.assertEqual(cluster.status("c")["next"]["change"], "add")

@@ -54,10 +54,17 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
   ledger::Ledger ledger{ledger::genesis(small_plant(), 1, true)};
   delivery::Store counts;
   std::vector<NodeIndex> heard;
-  Feed feed{*this, counts, {[this](std::uint64_t, const Heartbeat& heartbeat) {
-              heard = heartbeat.links.nodes;
-              return Ack{};
-            }}};
+  std::optional<PlantTime> rival_word;
+  std::vector<std::string> second_agents;
+  Feed feed{*this,
+            counts,
+            {[this](std::uint64_t, const Heartbeat& heartbeat) {
+               heard = heartbeat.links.nodes;
+               return Ack{};
+             },
+             {},
+             [this](NodeIndex, const Hello& hello) { return hello.address == "here" ? rival_word : std::nullopt; },
+             [this](std::string name) { second_agents.push_back(std::move(name)); }}};
   Outlet outlet;
   HostTime now;
   PlantTime plant_now{1s};
@@ -116,6 +123,34 @@ TEST_F(Feeds, AnAgentWhoseRegistrationIsOvertakenIsSentAwayToMakeAnother) {
   feed.on_registered({kSwitch});
   say(Heartbeat{});
   EXPECT_THAT(output().close, ElementsAre(1));
+}
+
+TEST_F(Feeds, AnAgentWhoseNodeAnotherGoesOnServingIsNotBelievedAndIsRejected) {
+  propose({ledger::Register{{kSwitch}, "spare"}}, {});
+  rival_word = plant_now;
+  say(Subscribe{1, true});
+  rival_word = plant_now += 300ms;
+  say(Heartbeat{.links = {{kSwitch}}});
+  EXPECT_THAT(heard, ElementsAre());
+  EXPECT_EQ(told<Rejected>(), 1);
+  EXPECT_EQ(ledger.tables().addresses[kSwitch], "spare");
+  EXPECT_THAT(second_agents, ElementsAre("sw from here"));
+}
+
+TEST_F(Feeds, ANewAgentWaitsForItsPredecessorOnlyWhileThatIsConnectedAndHeard) {
+  rival_word = plant_now;
+  propose({ledger::Register{{kSwitch}, "has hung up"}}, {});
+  say(Subscribe{1});
+  EXPECT_EQ(told<Table>(), 1);
+
+  propose({ledger::Register{{kSwitch}, "connected"}}, {});
+  feed.on_frame(2, encode(ToController(
+                       Hello{.nodes = {"sw"}, .address = "connected", .feature_version = kSupportedFeatureVersion})));
+  say(Subscribe{2});
+  EXPECT_EQ(told<Table>(), 0);
+  rival_word.reset();
+  say(Heartbeat{});
+  EXPECT_EQ(told<Table>(), 1);
 }
 
 TEST_F(Feeds, OnlySoundMeasurementsOfTheAgentsOwnHopsAreKept) {

@@ -31,6 +31,12 @@ void judge_controllers(std::vector<Problem>& problems, const controller::Cluster
       if (health_of(cluster.members[index]) == kind) problem.add(fmt::to_string(index));
     }
   }
+  Problem claimed{"node", "second_agent", false, "claimed by a second agent, which was rejected"};
+  for (const health::MemberStatus& member : cluster.members) {
+    if (!member.heard) continue;
+    for (const std::string& name : member.second_agents) claimed.add(name);
+  }
+  problems.push_back(std::move(claimed));
 }
 
 // An open connection outlives its certificate, so nothing else shows the danger until one breaks.

@@ -32,7 +32,7 @@ class Controller::Parts final : private admission::Context {
   Parts(const Settings& given, delivery::Checkpoint notes)
       : settings(given),
         monitor(settings.self, settings.members, proposer, standing.clock,
-                {notes.alarm_delay_us, notes.alarm_raised_us}),
+                {notes.alarm_delay_us, notes.alarm_raised_us}, notes.wall_lead_us),
         deliveries(settings.self, settings.members,
                    {[this](replica::Member to, delivery::Message message) { send(to, std::move(message)); },
                     [this](delivery::Message message) { send_to_all(std::move(message)); },
@@ -166,6 +166,7 @@ class Controller::Parts final : private admission::Context {
     if (!counts) return nullptr;
     counts->alarm_delay_us = monitor.learned().extra_us;
     counts->alarm_raised_us = monitor.learned().raised_us;
+    counts->wall_lead_us = monitor.wall_lead_us();
     return counts;
   }
 
@@ -187,7 +188,12 @@ class Controller::Parts final : private admission::Context {
                    },
                    [this](std::uint64_t boot, const std::vector<NodeIndex>& nodes, protocol::Tallies tallies) {
                      deliveries.on_tallies(boot, nodes, std::move(tallies), standing.plant_now());
-                   }}};
+                   },
+                   [this](NodeIndex node, const protocol::Hello& hello) -> std::optional<PlantTime> {
+                     if (standing.tables().addresses[node] == hello.address) return std::nullopt;
+                     return monitor.word_of_other(node, hello.boot, host_time(standing.now));
+                   },
+                   [this](std::string name) { monitor.note_second_agent(std::move(name), host_time(standing.now)); }}};
   admission::Admissions admissions{*this, proposer, pool, settings.self, settings.members};
   Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
   repair::Service repairs{proposer, pool};
@@ -234,7 +240,8 @@ class Controller::Parts final : private admission::Context {
   [[nodiscard]] health::Monitor::Situation situation() const {
     return {host_time(standing.now), standing.ledger ? &standing.tables() : nullptr,
             standing.role,           standing.applied,
-            standing.caught_up(),    feed.subscribers()};
+            standing.caught_up(),    feed.subscribers(),
+            standing.wall_us};
   }
 
   [[nodiscard]] Cluster describe() const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/tags.h"
@@ -32,7 +33,8 @@ struct Checkpoint {
   // The controller adds these two, from health::AlarmDelay::Memory.
   Micros alarm_delay_us = 0;
   Micros alarm_raised_us = 0;
-  TAGS(epoch = 1, records = 2, alarm_delay_us = 3, alarm_raised_us = 4);
+  std::optional<Micros> wall_lead_us;  // and this, from health::WallClocks
+  TAGS(epoch = 1, records = 2, alarm_delay_us = 3, alarm_raised_us = 4, wall_lead_us = 20);
 };
 
 // The rows of each process.

@@ -10,6 +10,7 @@
 #include "ledger/handover.h"
 #include "model/graph.h"
 #include "model/timers.h"
+#include "net/contact.h"
 
 namespace hollowmere::feed {
 namespace {
@@ -99,6 +100,9 @@ void Feed::hear(Session& session, protocol::Heartbeat heartbeat) {
     std::erase_if(heartbeat.links.nodes,
                   [&](NodeIndex node) { return !std::ranges::binary_search(session.hosted, node); });
   }
+  if (std::ranges::any_of(session.named,
+                          [&](NodeIndex node) { return listeners_.rival(node, session.hello).has_value(); }))
+    heartbeat.links = {};
   const protocol::Ack ack = listeners_.heartbeat(session.hello.boot, heartbeat);
   if (heartbeat.wants_ack) tell(session, ack);
 }
@@ -125,6 +129,7 @@ void Feed::subscribe(Session& session, const protocol::Subscribe& subscription) 
   stop_feeding(session);
   session.subscription = subscription;
   session.confirmed = false;
+  session.waits_since.reset();
   log_.barrier([this, id = session.id, number = subscription.number] { admitting_.emplace_back(id, number); });
 }
 
@@ -136,7 +141,7 @@ Feed::Session* Feed::find_subscriber(SessionId id, std::uint64_t number) {
 }
 
 // Only after the barrier is this controller's plant surely the present one.
-void Feed::admit(Session& session, const ledger::Tables& tables) {
+void Feed::admit(Session& session, const ledger::Tables& tables, PlantTime now) {
   // An agent goes on without a node that a plant change has removed, or that a restored backup lacks.
   if (!session.subscription->had_table) {
     const std::vector<std::string>& names = session.hello.nodes;
@@ -153,10 +158,33 @@ void Feed::admit(Session& session, const ledger::Tables& tables) {
     session.confirmed = true;
     return joining_.push_back(session.id);
   }
+  if (yields(session, tables, now)) return;
   log_.propose({ledger::Register{session.named, session.hello.address}},
                [this, id = session.id, number = session.subscription->number](const ledger::CommitResult&) {
                  admitting_.emplace_back(id, number);
                });
+}
+
+// A node's agent keeps it for as long as it is heard. One that has just died is heard too, so only later words count.
+bool Feed::yields(Session& session, const ledger::Tables& tables, PlantTime now) {
+  for (const NodeIndex node : session.named) {
+    const std::optional<PlantTime> word = listeners_.rival(node, session.hello);
+    if (!word) continue;
+    // After a plain restart the old process has hung up, and there is nothing to wait for.
+    const auto is_holder = [&](const auto& other) { return other.second.hello.address == tables.addresses[node]; };
+    if (!session.subscription->had_table && std::ranges::none_of(sessions_, is_holder)) continue;
+    if (!session.waits_since) session.waits_since = now;
+    if (*word - *session.waits_since < timers::kOverdueAfter) {
+      admitting_.emplace_back(session.id, session.subscription->number);
+      return true;
+    }
+    const std::string& id = plant_->nodes()[node].id;
+    listeners_.second_agent(fmt::format("{} from {}", id, net::address_in(session.hello.address)));
+    reject(session.id, fmt::format("the agent at {} serves node {}; stop that one first if this one is to replace it",
+                                   net::address_in(tables.addresses[node]), id));
+    return true;
+  }
+  return false;
 }
 
 void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
@@ -167,7 +195,7 @@ void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
   starts_.clear();
   for (auto& [id, report] : std::exchange(failures_, {})) propose_failure(ledger, id, std::move(report));
   for (const auto& [id, number] : std::exchange(admitting_, {})) {
-    if (Session* session = find_subscriber(id, number)) admit(*session, ledger.tables());
+    if (Session* session = find_subscriber(id, number)) admit(*session, ledger.tables(), plant_now);
   }
   if (!joining_.empty() && now >= next_join_) join(ledger, now, plant_now);
   for (const SessionId id : std::exchange(old_slices_, {})) {

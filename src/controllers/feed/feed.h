@@ -22,6 +22,11 @@ class Feed {
   struct Listeners {
     std::function<protocol::Ack(std::uint64_t boot, const protocol::Heartbeat&)> heartbeat;
     std::function<void(std::uint64_t boot, const std::vector<NodeIndex>& named, protocol::Tallies)> tallies;
+    // The last word of another agent that is registered for the node, and is heard.
+    std::function<std::optional<PlantTime>(NodeIndex, const protocol::Hello&)> rival = [](NodeIndex, const auto&) {
+      return std::optional<PlantTime>();
+    };
+    std::function<void(std::string node_and_address)> second_agent;
   };
   Feed(ledger::CommandLog& log, const delivery::Store& counts, Listeners listeners)
       : log_(log), counts_(counts), listeners_(std::move(listeners)) {}
@@ -59,6 +64,7 @@ class Feed {
     bool confirmed = false;  // this ledger has all that was committed before the subscription, and its address
     bool fed = false;        // it has its table, and gets every change
     bool slice_is_old = false;
+    std::optional<PlantTime> waits_since;  // for a rival to fall silent
     protocol::TimingsPtr timings;
 
     [[nodiscard]] bool is_registered(const ledger::Tables& tables) const;
@@ -82,7 +88,9 @@ class Feed {
   void subscribe(Session& session, const protocol::Subscribe& subscription);
   // Null if it has closed or subscribed afresh.
   Session* find_subscriber(SessionId id, std::uint64_t number);
-  void admit(Session& session, const ledger::Tables& tables);
+  void admit(Session& session, const ledger::Tables& tables, PlantTime now);
+  // Whether the session must wait for another agent of one of its nodes, or has been rejected for it.
+  bool yields(Session& session, const ledger::Tables& tables, PlantTime now);
   void propose_start(const ledger::Ledger& ledger, Start start, PlantTime now);
   void propose_failure(const ledger::Ledger& ledger, SessionId id, protocol::NoResult report);
   // Whether all of the grant's sources have reported, and it is for this controller to tell. It then has the latest.

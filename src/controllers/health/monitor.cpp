@@ -18,6 +18,8 @@ using protocol::Offer;
 constexpr Duration kRelayEvery = timers::kHeartbeatEvery / 5;
 // Whatever is sent at each heartbeat has stopped if none has come for so long.
 constexpr Duration kStoppedAfter = timers::kHeartbeatEvery + 2 * kRelayEvery;
+constexpr Duration kNameSecondAgentFor = std::chrono::minutes(1);
+constexpr std::size_t kMostSecondAgents = 100;
 
 std::size_t count_agents(const ledger::Tables& tables) {
   absl::flat_hash_set<std::string_view> addresses;
@@ -115,12 +117,15 @@ void Monitor::on_peer(const Situation& at, replica::Member from, PeerMessage mes
 
 void Monitor::pong(const Situation& at, replica::Member to) {
   const std::optional<HostTime> resumed = clock_.resumed_at();
+  const std::optional<PlantTime> by_wall = wall_clocks_.own(at.now);
   out_.to_peers.emplace_back(to, Pong{clock_.answer(peers_[to].echo_us, at.now), clock_.source(),
                                       leads(at) ? std::optional(at.applied) : std::nullopt,
-                                      resumed ? std::optional(micros(at.now - *resumed)) : std::nullopt});
+                                      resumed ? std::optional(micros(at.now - *resumed)) : std::nullopt,
+                                      by_wall ? std::optional(micros(*by_wall)) : std::nullopt});
 }
 
 void Monitor::take(const Situation& at, replica::Member from, const Pong& pong) {
+  if (pong.by_wall_clock_us) wall_clocks_.hear(from, plant_time(*pong.by_wall_clock_us), at.now);
   if (!pong.clock.is_valid() || pong.source == TimeSource::none || pong.source > TimeSource::controller) return;
   const HostTime asked = host_time(pong.clock.echo_local_us.value_or(0));
   // It was meant for an earlier process, whose clock may have been another.
@@ -137,9 +142,15 @@ void Monitor::take(const Situation& at, replica::Member from, const Pong& pong) 
 }
 
 void Monitor::keep_time(const Situation& at) {
-  if (at.caught_up && !clock_.is_sure())
-    clock_.count_votes(count_agents(*at.tables), plant_time(at.tables->time_us), at.now);
-  if (leads(at)) clock_.lead(plant_time(at.tables->time_us), at.now);
+  const PlantTime logged = plant_time(at.tables->time_us);
+  Reckoning wall;
+  if (at.caught_up && !clock_.is_sure()) {
+    if (at.wall_us != 0 && logged != PlantTime()) wall_clocks_.read(*at.tables, at.wall_us, at.now);
+    wall = wall_clocks_.reckon(at.now);
+    clock_.count_votes(count_agents(*at.tables), logged, at.now, wall);
+  }
+  if (leads(at)) clock_.lead(logged, at.now, wall);
+  if (clock_.is_sure() && at.wall_us != 0) wall_clocks_.compare(*clock_.read(at.now), at.wall_us);
 }
 
 // It gets no relays, so all agents seem absent. Its verdicts may still reach the others, who would commit them.
@@ -153,6 +164,7 @@ void Monitor::work(const Situation& at) {
     out_.verdicts.emplace_back(std::move(record)).commit = at.now - ruled_at_;
   keep_time(at);
   relay(at.now);
+  std::erase_if(second_agents_, [&](const auto& each) { return at.now - each.second > kNameSecondAgentFor; });
   const std::optional<PlantTime> now = clock_.read(at.now);
   if (now) {
     const Duration gap = *now - std::exchange(last_work_, now).value_or(plant_time(-kNever));
@@ -199,8 +211,22 @@ void Monitor::rule(const Situation& at, PlantTime now) {
 }
 
 MemberStatus Monitor::own_status(const Situation& at) const {
-  return {true,     at.role.quarantined, at.applied, at.tables != nullptr ? at.tables->revision : 0, at.subscribers,
-          lags(at), at.role.ailment};
+  MemberStatus status{
+      true,     at.role.quarantined, at.applied, at.tables != nullptr ? at.tables->revision : 0, at.subscribers,
+      lags(at), at.role.ailment};
+  for (const auto& [name, rejected_at] : second_agents_) status.second_agents.push_back(name);
+  return status;
+}
+
+std::optional<PlantTime> Monitor::word_of_other(NodeIndex node, std::uint64_t boot, HostTime now) const {
+  const Testimony& last = evidence_.of(node);
+  const std::optional<PlantTime> plant_now = clock_.read(now);
+  const bool is_heard = plant_now && *plant_now - last.sent() < timers::kOverdueAfter;
+  return is_heard && last.boot != boot ? std::optional(last.sent()) : std::nullopt;
+}
+
+void Monitor::note_second_agent(std::string name, HostTime now) {
+  if (second_agents_.size() < kMostSecondAgents) second_agents_[std::move(name)] = now;
 }
 
 std::optional<PlantTime> Monitor::absent_at(NodeIndex node) const { return evidence_.absent_at(node); }

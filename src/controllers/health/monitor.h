@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <map>
 #include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -11,6 +13,7 @@
 #include "health/evidence.h"
 #include "health/peer_messages.h"
 #include "health/verdict_log.h"
+#include "health/wall_clocks.h"
 #include "ledger/command_log.h"
 #include "ledger/tables.h"
 #include "replica/replica.h"
@@ -29,6 +32,7 @@ class Monitor {
     replica::Index applied = 0;
     bool caught_up = false;  // it has a leader, and has applied all that earlier leaders committed
     std::size_t subscribers = 0;
+    Micros wall_us = 0;  // 0 if there is no wall clock
   };
   struct Output {
     std::vector<std::pair<replica::Member, PeerMessage>> to_peers;
@@ -38,8 +42,13 @@ class Monitor {
 
   // Only this sets the clock.
   Monitor(replica::Member self, std::uint32_t members, ledger::CommandLog& log, PlantClock& clock,
-          const AlarmDelay::Memory& learned = {})
-      : self_(self), log_(log), clock_(clock), alarm_delay_(learned), peers_(members) {}
+          const AlarmDelay::Memory& learned = {}, std::optional<Micros> wall_lead_us = std::nullopt)
+      : self_(self),
+        log_(log),
+        clock_(clock),
+        wall_clocks_(self, members, wall_lead_us),
+        alarm_delay_(learned),
+        peers_(members) {}
 
   // It lists only nodes that the agent may speak for. Returns the answer.
   protocol::Ack on_heartbeat(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat);
@@ -59,6 +68,11 @@ class Monitor {
 
   [[nodiscard]] Micros heard_us(NodeIndex node) const { return evidence_.of(node).sent_us; }
   [[nodiscard]] const AlarmDelay::Memory& learned() const { return alarm_delay_.memory(); }
+  [[nodiscard]] std::optional<Micros> wall_lead_us() const { return wall_clocks_.lead_us(); }
+  // When another process last spoke for the node, unless its word is overdue.
+  [[nodiscard]] std::optional<PlantTime> word_of_other(NodeIndex node, std::uint64_t boot, HostTime now) const;
+  // Every controller's status names it for a while.
+  void note_second_agent(std::string name, HostTime now);
   // As Evidence's `absent_at` and `awaits_answers`.
   [[nodiscard]] std::optional<PlantTime> absent_at(NodeIndex node) const;
   [[nodiscard]] bool awaits_agents(HostTime now) const;
@@ -99,12 +113,14 @@ class Monitor {
   replica::Member self_;
   ledger::CommandLog& log_;
   PlantClock& clock_;
+  WallClocks wall_clocks_;
   Evidence evidence_;
   AlarmDelay alarm_delay_;
   HostTime held_until_ = host_time(kNever);
   std::vector<Peer> peers_;
-  std::deque<Mark> marks_;      // oldest first
-  replica::Index overdue_ = 0;  // of the last mark that has grown old
+  std::deque<Mark> marks_;                         // oldest first
+  replica::Index overdue_ = 0;                     // of the last mark that has grown old
+  std::map<std::string, HostTime> second_agents_;  // with the time of their rejection
   Relay relay_;
   absl::flat_hash_map<NodeIndex, HostTime> relayed_at_;  // by others, for each agent's first node
   HostTime next_relay_ = kLongAgo;

@@ -59,7 +59,7 @@ void PlantClock::settle(HostTime now) {
   settles_at_.reset();
 }
 
-void PlantClock::lead(PlantTime logged, HostTime now) {
+void PlantClock::lead(PlantTime logged, HostTime now, const Reckoning& wall) {
   if (is_sure() || logged == PlantTime()) {
     source_ = TimeSource::controller;
     settle(now);
@@ -68,6 +68,7 @@ void PlantClock::lead(PlantTime logged, HostTime now) {
     if (!waiting_since_) waiting_since_ = now;
     if (closes_at_ || now - *waiting_since_ < timers::kOverdueAfter) return;
     source_ = TimeSource::log;
+    if (wall.time) raise(micros(*wall.time) - micros(now));
   }
   raise(micros(logged) - micros(now));
 }
@@ -98,7 +99,7 @@ std::vector<Micros> PlantClock::sorted_offsets(bool only_confirmed) const {
   return all;
 }
 
-void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now) {
+void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now, const Reckoning& wall) {
   // A first count that comes after the close may follow a stall too, and the votes would then be a backlog's.
   const HostTime last_count = std::exchange(counted_at_, now).value_or(closes_at_.value_or(now));
   const bool was_stalled = now - last_count >= timers::kOverdueAfter;
@@ -114,14 +115,18 @@ void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now)
   const HostTime line_ends_at =
       std::clamp(last_voter_at_ + kToNextVoter, *closes_at_, *closes_at_ + 2 * timers::kLease);
   if (now < (lacks_votes ? line_ends_at : *closes_at_) && !all_have_voted) return;
-  raise(micros(logged) - micros(now));
   const std::vector<Micros> offsets = sorted_offsets(confirmed_ >= needed);
+  if (offsets.size() < needed && wall.is_awaited) return;
+  raise(micros(logged) - micros(now));
   if (offsets.size() >= needed) {
     raise(offsets[(offsets.size() - 1) / 2]);
     // Two heartbeats may have waited equally long. But none makes a clock seem ahead, so a time that many have reached
     // holds.
     const std::vector<Micros> all = sorted_offsets(false);
     if (all.size() >= kQuorum) raise(all[all.size() - std::max(kQuorum, all.size() / 4)]);
+    most_offset_us_ = *offset_us_ + micros(kAgreement);
+  } else if (wall.time >= logged) {
+    raise(micros(*wall.time) - micros(now));
     most_offset_us_ = *offset_us_ + micros(kAgreement);
   } else {
     resumed_at_ = now;

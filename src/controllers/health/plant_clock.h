@@ -13,15 +13,21 @@ namespace hollowmere::health {
 // Where a controller has its plant time from. The better source is the greater.
 enum class TimeSource : std::uint8_t {
   none,
-  log,         // the last entry. It is behind by however long all controllers were down, so no agent is told of it
+  log,         // the last entry, or the wall clocks. The agents may know better, so none is told of it
   agents,      // their vote
   controller,  // one that has kept it, or has led since the vote
+};
+
+// What the wall clocks say (health/wall_clocks.h).
+struct Reckoning {
+  std::optional<PlantTime> time;
+  bool is_awaited = false;  // more of them are about to be heard
 };
 
 // A controller's plant time, as an offset from the host's monotonic clock. Followers go by the leader's.
 //
 // After all controllers restart, only the agents know the time, and their chains run by it. They then vote once, and
-// the median wins.
+// the median wins. If they have restarted too, the wall clocks tell how long that has taken.
 //
 // A time that was read over the network is behind by its journey. Whoever passes it on says by how much at most, so
 // that no agent is set back for it. Within that margin, a new leader follows the agents' median once more.
@@ -34,7 +40,7 @@ class PlantClock {
   // Whether agents may go by it.
   [[nodiscard]] bool is_sure() const { return source_ >= TimeSource::agents; }
 
-  // When it went on from the log because no agent knew the time, if it has. Plant time has then stood still.
+  // When it went on from the log because no other clock knew the time, if it has. Plant time has then stood still.
   [[nodiscard]] std::optional<HostTime> resumed_at() const { return resumed_at_; }
   // Another controller did.
   void note_resumed(HostTime then) { resumed_at_ = resumed_at_.value_or(then); }
@@ -42,12 +48,12 @@ class PlantClock {
   // From another controller, in that term.
   void hear(const protocol::Clock& clock, TimeSource source, bool from_leader, HostTime now, std::uint64_t term = 0);
   // Never behind the log. A log that has no time yet is a new cluster's.
-  void lead(PlantTime logged, HostTime now);
+  void lead(PlantTime logged, HostTime now, const Reckoning& wall = {});
 
   // From an agent, which may have no clock yet.
   void take_vote(std::uint64_t boot, std::optional<PlantTime> vote, HostTime now);
   // Sets the clock if the vote is over. The ledger knows of so many agents.
-  void count_votes(std::size_t agents, PlantTime logged, HostTime now);
+  void count_votes(std::size_t agents, PlantTime logged, HostTime now, const Reckoning& wall = {});
 
  private:
   // A heartbeat may have waited for long, behind a handshake or in a paused controller's socket. Two that come apart

@@ -4,6 +4,8 @@
 
 #include <cstddef>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "base/tags.h"
 #include "model/chain.h"
@@ -19,7 +21,8 @@ struct MemberStatus {
   std::size_t agents = 0;  // that subscribe to it
   bool lags = false;
   replica::Ailment ailment = replica::Ailment::none;
-  TAGS(heard = 1, quarantined = 2, applied = 3, revision = 4, agents = 5, lags = 6, ailment = 7);
+  std::vector<std::string> second_agents;  // that it has rejected of late, each as a node and an address
+  TAGS(heard = 1, quarantined = 2, applied = 3, revision = 4, agents = 5, lags = 6, ailment = 7, second_agents = 8);
 };
 
 struct AgentStatus {

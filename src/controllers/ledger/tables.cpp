@@ -29,15 +29,17 @@ struct Head {
   std::uint64_t history_count = 0;
   AttachedProgramsPtr programs;
   std::optional<BelowPromisePtr> below_promise;
+  Micros wall_us = 0;
   TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7,
-       reliefs = 8, nominations = 9, access = 20, history_count = 21, programs = 25, below_promise = 60);
+       reliefs = 8, nominations = 9, access = 20, history_count = 21, programs = 25, below_promise = 60, wall_us = 64);
 };
 
 // Of a Head or of Tables.
 template <class Self>
 auto head_of(Self& self) {
   return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings,
-                  self.feature_version, self.reliefs, self.nominations, self.access, self.programs, self.below_promise);
+                  self.feature_version, self.reliefs, self.nominations, self.access, self.programs, self.below_promise,
+                  self.wall_us);
 }
 
 template <class T>

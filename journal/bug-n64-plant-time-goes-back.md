@@ -1,0 +1,20 @@
+# N64: plant time went back at a restart
+
+**Found by** two independent testers that are models.
+
+**How it showed.** After `down` and `up`, instances were named twice. A timed change that had been made was undone for a second. The one agent
+that had outlived a loss of power was set back, and forgot the outage.
+
+**Cause.** Unless two agents knew the time, it went on from the last entry of the log, which the agents had run past.
+
+**Fix.** Each controller saves by how much its own wall clock is ahead of plant time. When no agents know the time, the controllers tell each other
+what their wall clocks make of it, and take the latest time that a second one bears out. A controller with nothing saved, as after a restore,
+goes by the wall time that snapshots and backups now hold. For a backup of 0.3.0 it uses a timed change, or else the last change of a chain.
+
+**Tests.** `WallClocks.*`, and `test_interruptions.test_no_instance_is_named_twice_though_the_agents_outlast_the_log_and_then_stop_too`.
+
+**Not chosen.** A margin on top of the log's time cannot work: chains run on without controllers for any length of time, and agents have no disk.
+
+**What is left.** If no two controllers' wall clocks have kept time through the outage, nothing knows how long it was, and plant time goes on from the log.
+
+**Cost.** New fields in the notes, the snapshot and the controllers' pongs. A restart with a controller missing waits up to 300 ms for it.

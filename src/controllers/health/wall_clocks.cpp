@@ -1,0 +1,58 @@
+#include "health/wall_clocks.h"
+
+#include <algorithm>
+
+#include "model/timers.h"
+
+namespace hollowmere::health {
+namespace {
+
+// Clocks that differ by more do not bear each other out.
+constexpr Micros kMostDisagreement = 60 * kSecond;
+
+// Snapshots and backups before release 0.4.0 lack the wall time. A timed change has both times. Failing that, the last
+// change of a chain was no later than the snapshot, so it errs towards the future.
+std::optional<Micros> lead_in(const ledger::Tables& tables) {
+  if (tables.wall_us != 0) return tables.wall_us - tables.time_us;
+  Micros changed_us = 0;
+  for (const ChainPtr& chain : tables.sorted_chains()) {
+    if (chain->timed) return chain->next().at.wall_us - chain->next().at.plant_us;
+    changed_us = std::max(changed_us, chain->changed.wall_us);
+  }
+  return changed_us != 0 ? std::optional(changed_us - tables.time_us) : std::nullopt;
+}
+
+}  // namespace
+
+void WallClocks::read(const ledger::Tables& tables, Micros wall_us, HostTime now) {
+  if (read_at_) return;
+  read_at_ = now;
+  if (const auto lead_us = lead_us_ ? lead_us_ : lead_in(tables)) hear(self_, plant_time(wall_us - *lead_us), now);
+}
+
+std::optional<PlantTime> WallClocks::own(HostTime now) const {
+  const std::optional<Micros>& offset_us = offsets_[self_];
+  return offset_us ? std::optional(plant_time(micros(now) + *offset_us)) : std::nullopt;
+}
+
+// A reading is behind by its journey, so the latest is the best.
+void WallClocks::hear(std::uint32_t member, PlantTime reading, HostTime now) {
+  if (!is_instant(micros(reading))) return;
+  offsets_[member] = std::max(offsets_[member].value_or(-kNever), micros(reading) - micros(now));
+}
+
+Reckoning WallClocks::reckon(HostTime now) const {
+  std::vector<Micros> known;
+  for (const std::optional<Micros>& offset_us : offsets_) {
+    if (offset_us) known.push_back(*offset_us);
+  }
+  std::ranges::sort(known, std::greater());
+  Reckoning reckoning{.is_awaited =
+                          read_at_ && known.size() < offsets_.size() && now - *read_at_ < timers::kOverdueAfter};
+  const auto pair = std::ranges::adjacent_find(known, [](Micros a, Micros b) { return a - b <= kMostDisagreement; });
+  if (pair != known.end()) reckoning.time = plant_time(micros(now) + pair[1]);
+  if (offsets_.size() == 1) reckoning.time = own(now);
+  return reckoning;
+}
+
+}  // namespace hollowmere::health

@@ -1,0 +1,65 @@
+#include "health/wall_clocks.h"
+
+#include <gtest/gtest.h>
+
+#include "support/small_plant.h"
+
+namespace hollowmere::health {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr HostTime kStart(100s);
+constexpr PlantTime kLogged(5s);
+constexpr PlantTime kTrue(60s);
+constexpr Micros kLead = 1'800'000'000 * kSecond;
+
+ledger::Tables logged() {
+  ledger::Tables tables = ledger::genesis(testing::small_plant(), 1);
+  tables.time_us = micros(kLogged);
+  tables.wall_us = kLead + micros(kLogged);
+  return tables;
+}
+
+// All processes have restarted. Returns the time at the start, by a controller whose own wall clock is right.
+PlantTime resumed(const std::vector<PlantTime>& others, std::optional<PlantTime> agents = std::nullopt) {
+  WallClocks wall(0, 3, std::nullopt);
+  wall.read(logged(), kLead + micros(kTrue), kStart);
+  PlantClock clock;
+  for (Duration after{}; !clock.is_sure(); after += 50ms) {
+    for (std::uint32_t other = 0; other < others.size() && after >= 250ms; ++other)
+      wall.hear(other + 1, others[other] + after, kStart + after);
+    for (const std::uint64_t boot : {1, 2})
+      clock.take_vote(boot, agents ? std::optional(*agents + after) : std::nullopt, kStart + after);
+    clock.count_votes(2, kLogged + after, kStart + after, wall.reckon(kStart + after));
+  }
+  return *clock.read(kStart);
+}
+
+TEST(WallClocks, TellHowLongEverythingWasDownWhateverOneOfThemSays) {
+  EXPECT_EQ(resumed({kTrue, kTrue}), kTrue);
+  EXPECT_EQ(resumed({kTrue}), kTrue);
+  for (const Duration error : {Duration(-24h), Duration(-3s), Duration(3s), Duration(24h)})
+    EXPECT_EQ(resumed({kTrue, kTrue + error}), kTrue);
+}
+
+TEST(WallClocks, CountForNothingAloneOrAgainstAgentsThatKnowTheTime) {
+  EXPECT_EQ(resumed({kTrue + 24h}), kLogged);
+  EXPECT_EQ(resumed({kTrue, kTrue}, kTrue - 20s), kTrue - 20s);
+}
+
+TEST(WallClocks, NeedNotAgreeWithTheLastLeaders) {
+  const Micros own_lead_us = kLead + micros(24h);
+  WallClocks before(0, 1, std::nullopt);
+  before.compare(kLogged, own_lead_us + micros(kLogged));
+  WallClocks after(0, 1, before.lead_us());
+  after.read(logged(), own_lead_us + micros(kTrue), kStart);
+  EXPECT_EQ(after.reckon(kStart).time, kTrue);
+}
+
+TEST(WallClocks, ASnapshotHasTheLeaders) {
+  EXPECT_EQ(ledger::decode_tables(ledger::encode_tables(logged())).wall_us, logged().wall_us);
+}
+
+}  // namespace
+}  // namespace hollowmere::health
