@@ -233,7 +233,9 @@ TEST_P(Injected, ALinkThatKeepsDroppingOutIsDegradedBetweenItsDropoutsToo) {
     rig.run(25 * kMs);
     rig.fault(kSw1, {Fault::Kind::restore, {}, {"l1"}});
   };
-  const auto is_degraded = [&] { return std::ranges::count(rig.links_in(kSw1, LinkState::degraded), LinkIndex(1)) > 0; };
+  const auto is_degraded = [&] {
+    return std::ranges::count(rig.links_in(kSw1, LinkState::degraded), LinkIndex(1)) > 0;
+  };
   for (const Micros apart : {500 * kMs, 8 * kSecond}) {
     for (int dropouts = 1; dropouts <= 8; ++dropouts) {
       drop_out();
