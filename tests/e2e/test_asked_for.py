@@ -100,6 +100,14 @@ class Times(Commands):
         self.cluster.cli("cancel", second + "Z")
         self.assertEqual(self.wishes(), {})
 
+    def test_the_time_in_a_file_is_kept_or_refused(self):
+        self.apply(chain("a"))
+        at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 3600))
+        file = self.write("end.json", {"at": at, "changes": [{"op": "retire", "id": "a"}]})
+        self.assertIn("--at differs", self.cluster.cli("retire", "-f", file, "--at", "+2h", expect=2).stderr)
+        self.cluster.cli("retire", "-f", file)
+        self.assertEqual(self.wishes()["a"][1]["change"], "retire")
+
     def test_history_tells_of_the_present_shift(self):
         self.apply(chain("weld"))
         since, until = (time.strftime("%H:%MZ", time.gmtime(time.time() + hours * 3600)) for hours in (-3, 5))

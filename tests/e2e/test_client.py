@@ -110,6 +110,52 @@ class ClientTest(harness.TestCase):
                 self.assertTrue(line.isprintable(), repr(line))
         self.assertEqual(json.loads(self.run_at([listed], "get", "-o", "json").stdout)["chains"][0]["id"], text)
 
+    def serve_by_hand(self, respond):
+        """`respond` gets the path of each GET but /healthz, and the socket's file."""
+        server = self.enterContext(StandIn(None, self.keys))
+        ready = server.RequestHandlerClass.do_GET
+        server.RequestHandlerClass.do_GET = lambda one: (
+            ready(one) if one.path.startswith("/healthz") else respond(one.path, one.wfile))
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
+        self.addCleanup(server.shutdown)
+        return f"127.0.0.1:{server.server_port}"
+
+    def serve_events(self, events):
+        """`events` gives the status and the lines of each stream, which then stays open and silent."""
+        def respond(path, out):
+            status, lines = events() if path.startswith("/v1/events") else (None, [])
+            if status == 200:
+                out.write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")
+                for line in lines:
+                    out.write(b"%x\r\n%s\n\r\n" % (len(line) + 1, line))
+            else:
+                body = b'{"revision": 9, "chains": [{"id": "listed", "revision": 9}]}'
+                out.write(b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%s" % (status or 200, len(body), body))
+        return self.serve_by_hand(respond)
+
+    def watched(self, endpoints):
+        return json.loads(self.run_at(endpoints, "watch", "--after", 1, "--count", 1, "-o", "json").stdout)["id"]
+
+    def test_a_watch_resumes_a_stream_that_has_fallen_silent(self):
+        streams = iter([[], [b'{"id":"told","revision":2}']])
+        self.assertEqual(self.watched([self.serve_events(lambda: (200, next(streams)))]), "told")
+
+    def test_a_watch_asks_every_controller_before_it_skips_revisions(self):
+        restarted = [self.serve_events(lambda: (410, [])) for _ in range(2)]
+        whole = self.serve_events(lambda: (200, [b'{"id":"told","revision":2}']))
+        self.assertEqual({self.watched([*restarted, whole]) for _ in range(10)}, {"told"})
+        self.assertEqual(self.watched([*restarted, self.silent()]), "listed")
+
+    def test_an_answer_that_keeps_coming_is_not_given_up(self):
+        def respond(_, out):
+            body = b'{"chains": []' + b" " * 30 + b"}"
+            out.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(body))
+            for byte in body:
+                time.sleep(0.1)
+                out.write(bytes([byte]))
+        self.run_at([self.serve_by_hand(respond)], "get", "-o", "json", "--request-timeout", "3s")
+
     def test_bad_endpoints_are_refused(self):
         for endpoint in ("ftp://127.0.0.1:1", "127.0.0.1:0", "http://127.0.0.1:1/v1", "http://user@127.0.0.1:1"):
             self.assertIn("not an endpoint", self.run_at([endpoint], "get", expect=2).stderr)

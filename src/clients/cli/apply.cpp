@@ -17,6 +17,11 @@ using Effect = Changeover::Effect;
 client::Changes load_files(const Arguments& arguments, const Plant& plant) {
   client::Changes changes = load_chain_files(arguments, plant);
   changes.atomic = changes.atomic || arguments.has("--atomic");
+  if (!arguments.has("--at")) return changes;
+  const std::string at = wall_time_of(arguments.text("--at"));
+  if (!changes.at.empty() && instant_of(changes.at) != instant_of(at))
+    throw InputError(fmt::format("--at differs from the file's own time, which is {}", local_time_text(changes.at)));
+  changes.at = at;
   return changes;
 }
 
@@ -42,7 +47,6 @@ std::string identity_of(const Arguments& arguments, const client::Changes& chang
 client::Changes changes_of(const Arguments& arguments, client::Client& client, const Plant& plant,
                            client::Changes changes) {
   select_changes(arguments, client, plant, arguments.has("--prune"), changes);
-  if (arguments.has("--at")) changes.at = wall_time_of(arguments.text("--at"));
   changes.make_room = changes.make_room || arguments.has("--make-room");
   for (client::Change& change : changes.list) change.interrupt = change.interrupt || arguments.has("--interrupt");
   if (!changes.at.empty() && interrupts(changes))
@@ -135,7 +139,6 @@ int retire(const Arguments& arguments) {
   const PlantPtr plant = client::fetch_plant(client);
   client::Changes changes = load_files(arguments, *plant);
   select_changes(arguments, client, *plant, false, changes);
-  changes.at = arguments.has("--at") ? wall_time_of(arguments.text("--at")) : "";
   for (client::Change& change : changes.list) change = {change.id};
   if (selects && !arguments.has("--file")) {
     changes.statuses = fetch_selected(client, arguments);

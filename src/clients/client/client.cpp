@@ -19,6 +19,8 @@ constexpr Micros kProbeTimeout = 3 * kSecond;
 // How long a probe may go without a good answer. It doubles for a call each time that it is moved, so that long work
 // on a starved machine ends somewhere.
 constexpr Micros kFirstTolerance = 150 * kMillisecond;
+// A stream has a bookmark every second.
+constexpr Micros kStreamSilence = 5 * kSecond;
 constexpr Micros kShunFor = 300 * kMillisecond;
 constexpr Micros kLongestBackoff = 200 * kMillisecond;
 constexpr Micros kWorthTelling = 2 * kSecond;
@@ -53,6 +55,8 @@ struct Client::Call {
   Response failure{0, "", false};
   ConnectionPtr connection;
   std::list<CallPtr>::iterator place;
+  bool was_moved = false;   // away from a slow controller, since another had answered
+  std::size_t lacking = 0;  // of a stream: the controllers in a row that could not give it, from a 410 on
 };
 
 bool Request::changes() const {
@@ -169,6 +173,7 @@ ConnectionPtr Client::take_connection(Peer& peer) {
 void Client::attempt(Peer& peer, const CallPtr& call) {
   if (peer.calls.empty()) peer.quiet_since = monotonic_now();
   if (needs_extra_handshake(peer)) next_handshake_ = monotonic_now() + kTick;
+  if (call->on_line) call->give_up_at = monotonic_now() + kStreamSilence;
   call->connection = take_connection(peer);
   call->place = peer.calls.insert(peer.calls.end(), call);
   // The peer's list owns the call, and a connection calls no handler once it is abandoned.
@@ -192,7 +197,8 @@ void Client::take_progress(Call& call, std::string_view progress) const {
   if (settings_.on_progress) settings_.on_progress(done, total);
 }
 
-void Client::take_lines(Peer& peer, const Call& call, std::string& body) {
+void Client::take_lines(Peer& peer, Call& call, std::string& body) {
+  call.lacking = 0;
   peer.quiet_since = peer.ready_at = monotonic_now();
   std::size_t start = 0;
   for (std::size_t end = 0; (end = body.find('\n', start)) != std::string::npos; start = end + 1) {
@@ -214,6 +220,13 @@ void Client::answered(Peer& peer, const CallPtr& call, Response response) {
     peer.probed_at.reset();
   }
   const bool again = response.status == 0 || response.status == 429 || response.status == 503;
+  // A controller that has restarted keeps fewer revisions than the others.
+  if (call->on_line && (response.status == 410 || (call->lacking > 0 && again))) {
+    if (response.status == 410) call->failure = std::move(response);
+    if (++call->lacking < peers_.size()) return attempt(peers_[(&peer - peers_.data() + 1) % peers_.size()], call);
+    finish(call, std::move(call->failure));
+    return dispatch();
+  }
   again ? retry(call, std::move(response)) : finish(call, std::move(response));
   dispatch();
 }
@@ -241,11 +254,11 @@ void Client::abandon(Peer& peer, const CallPtr& call, const std::string& why) {
 }
 
 void Client::retry(const CallPtr& call, Response failure) {
-  if (weight_of(failure) >= weight_of(call->failure)) call->failure = std::move(failure);
+  if (call->on_line || weight_of(failure) >= weight_of(call->failure)) call->failure = std::move(failure);
   const auto rounds = static_cast<Micros>(++call->failures / peers_.size());
   const Micros backoff = rounds == 0 ? 0 : std::min(kMillisecond << std::min<Micros>(rounds, 10), kLongestBackoff);
   const Micros when = monotonic_now() + backoff;
-  const bool nobody_there = !settings_.wait_for_controllers && !call->failure.sent && rounds > 0;
+  const bool nobody_there = !settings_.wait_for_controllers && !call->failure.sent && !call->was_moved && rounds > 0;
   if (call->on_line || nobody_there || when >= call->give_up_at) return finish(call, std::move(call->failure));
   if (settings_.on_delay && when - (call->give_up_at - settings_.patience_us) > kWorthTelling) {
     std::exchange(settings_.on_delay, nullptr)(call->failure);
@@ -307,11 +320,16 @@ void Client::leave_if_silent(Peer& peer, Micros now) {
   }
   std::vector<CallPtr> leaving;
   std::ranges::copy_if(peer.calls, std::back_inserter(leaving), [&](const CallPtr& call) {
+    const Micros still_for = call->connection->flowed_at() == 0 ? kNever : now - call->connection->flowed_at();
+    if (now >= call->give_up_at && still_for >= (call->on_line ? kStreamSilence : settings_.patience_us)) return true;
+    // On a slow link the probes wait behind a long answer.
+    if (!call->on_line && still_for < kProbeTimeout) return false;
     // One that is not even connected has no work under way that leaving would waste.
-    return now >= call->give_up_at || doubted_for > (call->connection->connected() ? call->tolerance : 0);
+    return doubted_for > (call->connection->connected() ? call->tolerance : 0);
   });
   for (const CallPtr& call : leaving) {
     call->tolerance *= 2;
+    call->was_moved = true;
     abandon(peer, call, "no answer in time");
   }
 }

@@ -58,7 +58,8 @@ class Client {
   Response call(const Request& request);
   // Opens connections ahead of a burst, so that its first requests do not wait for handshakes.
   void warm_up();
-  // One attempt, with no time limit: `done` is told why the stream ended, and the caller resumes it.
+  // `done` is told why the stream ended, and the caller resumes it. One that is silent for seconds has ended, and it is
+  // a 410 only if no controller that answers has anything else.
   void stream(const std::string& target, OnLine on_line, Done done);
 
   [[nodiscard]] Loop& loop() { return *loop_; }
@@ -94,7 +95,7 @@ class Client {
   [[nodiscard]] ConnectionPtr take_connection(Peer& peer);
   void attempt(Peer& peer, const CallPtr& call);
   void take_progress(Call& call, std::string_view progress) const;
-  static void take_lines(Peer& peer, const Call& call, std::string& body);
+  static void take_lines(Peer& peer, Call& call, std::string& body);
   void answered(Peer& peer, const CallPtr& call, Response response);
   void abandon(Peer& peer, const CallPtr& call, const std::string& why);
   void retry(const CallPtr& call, Response failure);

@@ -43,6 +43,7 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
     done_ = std::move(done);
     on_progress_ = std::move(on_progress);
     sent_ = false;
+    flowed_at_ = 0;
     socket_.is_open() ? write() : dial();
   }
 
@@ -58,6 +59,7 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
   }
 
   [[nodiscard]] bool connected() const override { return socket_.is_open(); }
+  [[nodiscard]] Micros flowed_at() const override { return flowed_at_; }
 
  private:
   // A completion handler that goes on with `step` unless the exchange has failed or was abandoned.
@@ -117,8 +119,12 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
     auto next = [self = shared_from_this()](error_code /*error*/, std::size_t /*bytes*/) {
       if (!self->abandoned_) self->read();
     };
-    tls_ ? asio::async_write(*tls_, asio::buffer(*request_), std::move(next))
-         : asio::async_write(socket_, asio::buffer(*request_), std::move(next));
+    const auto more = [this](error_code error, std::size_t written) {
+      if (written > 0 && written < request_->size()) flowed_at_ = monotonic_now();
+      return error ? 0 : kLargeRead;
+    };
+    tls_ ? asio::async_write(*tls_, asio::buffer(*request_), more, std::move(next))
+         : asio::async_write(socket_, asio::buffer(*request_), more, std::move(next));
   }
 
   void read() {
@@ -128,7 +134,10 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
 
   void take() {
     auto& message = parser_->get();
-    if (on_part_ && parser_->is_header_done() && message.result_int() == 200) on_part_(message.body());
+    if (parser_->is_header_done() && message.result_int() == 200) {
+      if (on_part_) on_part_(message.body());
+      flowed_at_ = monotonic_now();
+    }
     if (!goes_on(message.body().size() > kMaxBody ? http::error::body_limit : error_code())) return;
     if (!parser_->is_done()) {
       if (on_part_ || message.body().size() > kSmallRead) buffer_.reserve(kLargeRead);
@@ -165,6 +174,7 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
   OnPart on_part_;
   OnProgress on_progress_;
   std::function<void(Response)> done_;
+  Micros flowed_at_ = 0;
   bool sent_ = false;
   bool abandoned_ = false;
 };

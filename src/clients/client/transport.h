@@ -46,6 +46,8 @@ class Connection {
   virtual void abandon() = 0;
   // False until TCP has connected. Nothing of the exchange has been sent then.
   [[nodiscard]] virtual bool connected() const = 0;
+  // When a long request or the body of its 200 last got further; 0 if neither has.
+  [[nodiscard]] virtual Micros flowed_at() const = 0;
 };
 
 using ConnectionPtr = std::shared_ptr<Connection>;

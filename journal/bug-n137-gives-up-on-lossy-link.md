@@ -1,0 +1,11 @@
+# N137: a command gave up in a second while two controllers worked
+
+**Found by** an independent tester that is a model, on 0.3.0. With one controller down and 10% loss, 6 to 14 of 500 commands said that none could be
+reached.
+
+**Cause.** An attempt whose first packet was lost was left because another controller had answered a probe, and then counted as one that was turned
+down.
+
+**Fix.** A call that has been moved knows that somebody is there, and keeps its whole patience.
+
+**Test.** The original script, which needs a lossy namespace: 0 of 500 commands gave up. CI has no test of it.

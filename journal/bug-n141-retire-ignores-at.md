@@ -1,0 +1,11 @@
+# N141: `retire -f` ignored its file's time
+
+**Found by** an independent tester that is a model, on 0.3.0. A chain that the file ended tomorrow was retired at once.
+
+**Cause.** `--at` overwrote the file's `at`, also when it was not given.
+
+**Fix.** All commands take the time from one place. An `--at` that differs from the file's is an error.
+
+**Test.** `test_the_time_in_a_file_is_kept_or_refused` in `tests/e2e/test_asked_for.py`.
+
+**What is left.** The same find says that `schedule` ignores a file's `atomic`. That is open.
