@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <list>
+#include <thread>
 
 #include "api/executor.h"
 #include "base/error.h"
@@ -215,6 +216,17 @@ TEST(HttpTimeouts, AClientThatStopsHalfwayIsDropped) {
     client.send(start);
     EXPECT_EQ(client.read_to_end(), "");
   }
+}
+
+TEST(HttpTimeouts, AnAnswerMayTakeLongerThanAConnectionMayBeIdle) {
+  ScriptedService service;
+  const Server server(service, test_settings(500 * kMillisecond));
+  Client client(server);
+  client.request("PUT", "/v1/chains/a?wait=running", spec_text("a"));
+  const ScriptedService::Write write = service.take_writes().at(0);
+  std::this_thread::sleep_for(std::chrono::milliseconds(21 * 500));
+  write.admit();
+  EXPECT_EQ(client.read_answer().status, 200);
 }
 
 TEST(HttpLifetime, RepliesThatComeAfterTheServerHasGoneAreDropped) {

@@ -150,6 +150,16 @@ TEST_F(Connections, GoOnWithTheOldFilesUnlessTheNewOnesWouldDo) {
   EXPECT_TRUE(agent.reload());
 }
 
+TEST_F(Connections, GoOnWithTheOldFilesIfTheNewOnesAreAnotherClusters) {
+  const Credentials agent = with_certificate("agent", {.nodes = {"sw"}}, authority_);
+  with_certificate("agent", {.nodes = {"sw"}}, authority_);
+  with_secret("agent", "another-cluster's-secret");
+  EXPECT_THAT([&] { agent.reload(); }, testing::ThrowsMessage<InputError>(HasSubstr("secret")));
+  authority_ = make_authority(1);
+  with_certificate("agent", {.nodes = {"sw"}}, authority_);
+  EXPECT_THAT([&] { agent.reload(); }, testing::ThrowsMessage<InputError>(HasSubstr("none of the authorities")));
+}
+
 TEST_F(Connections, CloseRatherThanWaitForAStalledReader) {
   limits_.queue_bytes = 1 << 20;
   join(with_secret("a"), with_secret("b"));

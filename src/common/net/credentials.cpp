@@ -16,6 +16,7 @@
 #include <list>
 #include <mutex>
 #include <set>
+#include <span>
 #include <sstream>
 
 #include "base/check.h"
@@ -32,15 +33,6 @@ namespace ssl = boost::asio::ssl;
 constexpr std::size_t kShortestSecret = 16;
 constexpr std::size_t kLongestSecret = 1024;
 constexpr long kLargestCertificate = 4 << 20;  // one agent may host a whole site
-
-void require_private(const fs::path& file) {
-  std::error_code error;
-  const fs::perms mode = fs::status(file, error).permissions();
-  if (error) throw InputError(fmt::format("cannot read {}: {}", file.string(), error.message()));
-  if ((mode & (fs::perms::others_read | fs::perms::others_write)) != fs::perms::none) {
-    throw InputError(fmt::format("{0} is open to every user of this machine; run: chmod 600 {0}", file.string()));
-  }
-}
 
 struct Files {
   std::string authorities;
@@ -164,6 +156,17 @@ bool Credentials::reload() const {
   const std::string name = (directory_ / kCertificateFile).string();
   if (const char* why = distrust_of(loaded->cluster))
     throw InputError(fmt::format("{} does not vouch for {}: {}", kAuthorityFile, name, why));
+  const auto authorities = [](const Loaded& one) {
+    return std::span(one.certificates).first(one.certificates.size() - 1);
+  };
+  const auto key = &Certificate::key_sha256;
+  const auto known = authorities(*present);
+  if (std::ranges::find_first_of(known, authorities(*loaded), {}, key, key) == known.end())
+    throw InputError(
+        fmt::format("{} has none of the authorities that it had; is it another cluster's?", kAuthorityFile));
+  if (read_secret(directory_ / kSecretFile) != secret_)
+    throw InputError(
+        fmt::format("{} is another one; that takes a restart of every process", (directory_ / kSecretFile).string()));
   if (loaded->identity.controller != identity_->controller ||
       !std::ranges::includes(loaded->identity.nodes, identity_->nodes))
     throw InputError(name + " is another process's, or names fewer nodes; that takes a restart");
@@ -208,6 +211,15 @@ std::vector<Certificate> Credentials::in_use() const {
   std::ranges::sort(all, {}, fields);
   all.erase(std::ranges::unique(all, {}, fields).begin(), all.end());
   return all;
+}
+
+void require_private(const fs::path& file) {
+  std::error_code error;
+  const fs::perms mode = fs::status(file, error).permissions();
+  if (error) throw InputError(fmt::format("cannot read {}: {}", file.string(), error.message()));
+  if ((mode & (fs::perms::others_read | fs::perms::others_write)) != fs::perms::none) {
+    throw InputError(fmt::format("{0} is open to every user of this machine; run: chmod 600 {0}", file.string()));
+  }
 }
 
 std::string read_whole(const fs::path& file) {

@@ -88,6 +88,8 @@ class Credentials {
   std::shared_ptr<const Identity> identity_;
 };
 
+// Throws InputError if every user may read or write it.
+void require_private(const std::filesystem::path& file);
 // Throws InputError.
 std::string read_whole(const std::filesystem::path& file);
 

@@ -23,19 +23,30 @@ std::string as_file_name(const std::string& name) {
     const bool plain = absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.' || c >= 0x80;
     escaped += plain ? std::string(1, static_cast<char>(c)) : fmt::format("%{:02X}", c);
   }
-  return escaped;
+  // A file's name has at most 255 bytes.
+  constexpr std::size_t kLongest = 249;
+  if (escaped.size() <= kLongest) return escaped;
+  std::size_t kept = kLongest - 17;
+  while ((escaped[kept] & 0xC0) == 0x80) --kept;
+  return escaped.substr(0, kept) + '~' + sha256_of(name).substr(0, 16);
 }
 
 }  // namespace
 
 Issuer::Issuer(fs::path root, int days) : root_(std::move(root)), days_(days) {
   const fs::path folder = root_ / kAuthorityFolder;
+  if (!exists(root_) && fs::exists(root_) && !folders().empty()) {
+    throw InputError(
+        fmt::format("{} has certificates, but not their authority. Put {} back, or name an empty directory",
+                    root_.string(), folder.string()));
+  }
   make_loopback_credentials(folder);
   if (!fs::exists(folder / kAuthorityFile)) {
     const Issued made = make_authority(kAuthorityDays);
     write_private(folder / kAuthorityKeyFile, made.key);
     write_private(folder / kAuthorityFile, made.certificate);
   }
+  require_private(folder / kAuthorityKeyFile);
   authority_ = {read_whole(folder / kAuthorityFile), read_whole(folder / kAuthorityKeyFile)};
 }
 

@@ -251,7 +251,9 @@ void Call::answer_list(http::Response start, std::string_view key, std::size_t c
   const auto listing = std::make_shared<Listing>(Listing{count, std::move(write_item)});
   if (listing->write_piece(start.body)) return answer(std::move(start));
   ++context.tally.answers.at(start.status);
+  // The rest goes at the reader's pace, on the pool, so it keeps only its share of the memory.
   executor = context.pool;
+  tickets.resize(std::min<std::size_t>(tickets.size(), 1));
   exchange.begin(std::move(start), [self = shared_from_this(), listing] { self->continue_list(listing); });
 }
 

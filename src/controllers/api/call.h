@@ -62,7 +62,7 @@ class Call : public std::enable_shared_from_this<Call> {
   std::string body;
   ExecutorPtr executor;
   job_pool::ProgressPtr progress;              // set if the call may take long
-  std::vector<std::shared_ptr<void>> tickets;  // its shares of the server's bounds
+  std::vector<std::shared_ptr<void>> tickets;  // its shares of the server's bounds; first that of memory
 
   // Parses the body the first time.
   const boost::json::value& json();

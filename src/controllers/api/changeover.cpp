@@ -80,7 +80,7 @@ Changeover read_changeover(const boost::json::value& value, const Plant& plant, 
   if (const auto at = body.find("at")) {
     if (body.find("atomic") && !changeover.atomic) at->fail("makes a changeover atomic");
     changeover.atomic = true;
-    changeover.at = {.wall_us = parse_wall_time(at->text())};
+    changeover.at = {.wall_us = parse_time_to_set(at->text())};
   }
   const format::Items changes =
       body.get("changes").items(changeover.atomic ? controller::kMaxAtomicSteps : kMaxChanges);

@@ -171,7 +171,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
         continue;
       }
       error_code error;
-      input_.consume(parser_->put(input_.data(), error));
+      try {
+        input_.consume(parser_->put(input_.data(), error));
+      } catch (const std::length_error&) {
+        return reject(413, "a field of the trailer is too large");
+      }
       if (error == beast::http::error::need_more) {
         // The parser would wait without end for a chunk's size line or its trailer.
         if (input_.size() > kMaxHeadBytes) return reject(413, "the framing of the body is too large");
@@ -213,6 +217,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
       const auto self = weak.lock();
       if (!self) return;
       if (self->asked_at_ == asked_at && self->has_closed_its_end()) *self->client_left_ = true;
+      // The call has its own limits, and a model may take longer to load than a connection may be idle.
+      if (self->asked_at_ == asked_at && !*self->client_left_) self->allow(kIdleTimeouts);
       self->look_for_client_later();
     });
   }

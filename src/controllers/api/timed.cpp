@@ -35,13 +35,18 @@ struct Changeover {
 Micros parse_wall_time(std::string_view text) {
   absl::Time time;
   if (!absl::ParseTime(absl::RFC3339_full, std::string(text), &time, nullptr) || time <= absl::UnixEpoch() ||
-      time == absl::InfiniteFuture()) {
+      time >= absl::FromUnixMicros(kNever)) {
     throw InputError("at: must be a time with its zone, such as 2031-05-04T06:00:00+02:00, not " + format::quote(text),
                      "at");
   }
-  if (time - wall_now() > absl::Microseconds(kLongestNotice))
-    throw InputError(fmt::format("at: {} is more than 31 days away", format::quote(text)), "at");
   return absl::ToUnixMillis(time) * kMillisecond;
+}
+
+Micros parse_time_to_set(std::string_view text) {
+  const Micros wall_us = parse_wall_time(text);
+  if (wall_us - wall_now_us() > kLongestNotice)
+    throw InputError(fmt::format("at: {} is more than 31 days away", format::quote(text)), "at");
+  return wall_us;
 }
 
 // The read comes first, since a controller knows plant time only once it has caught up.

@@ -13,6 +13,8 @@ namespace hollowmere::api {
 
 // Microseconds since 1970, cut to the millisecond that is shown. Throws InputError, naming `at`.
 Micros parse_wall_time(std::string_view text);
+// The same, and also if it is too far away for a new changeover.
+Micros parse_time_to_set(std::string_view text);
 
 // Goes on with the instant of plant time for it: the first start of a hyperperiod that is not earlier.
 void with_instant(Call& call, Micros wall_us, std::function<void(Call&, const Instant&)> then);
