@@ -46,9 +46,11 @@ const drawChangeover = (changeover) => html("div", { class: "changeover", "data-
     .map((kind) => html("p", {}, `${count(changeover[`${kind}_count`])} to ${kind}: `, drawChains(changeover, kind))),
   drawProspect(changeover));
 
-export function showChangeovers({ changeovers, revision, now }) {
+export function showChangeovers({ changeovers, revision, epoch, now }) {
+  // A restore may have undone them.
+  for (const [at, one] of known) if (one.epoch !== epoch) known.delete(at);
   const seen = new Date(Math.min(Date.parse(now), ...changeovers.map(({ at }) => Date.parse(at))) - 60_000).toISOString();
-  for (const changeover of changeovers) known.set(changeover.at, { ...changeover, revision, seen });
+  for (const changeover of changeovers) known.set(changeover.at, { ...changeover, revision, epoch, seen });
   for (const [at, one] of known) {
     if (one.revision < revision && !one.endedMs) {
       Object.assign(one, { endedMs: performance.now(), end: "It is no longer set." });

@@ -8,9 +8,10 @@ const RATE_WINDOW_MS = 5000;
 const SHOWN_PARTS = 5;
 const samples = [];
 
-function revisionsPerSecond(revision) {
+function revisionsPerSecond({ revision, epoch }) {
   const now = performance.now();
-  samples.push({ now, revision });
+  if (samples[0]?.epoch !== epoch) samples.length = 0;
+  samples.push({ now, revision, epoch });
   while (now - samples[0].now > RATE_WINDOW_MS) samples.shift();
   return samples.length < 2 ? 0 : Math.round((1000 * (revision - samples[0].revision)) / (now - samples[0].now));
 }
@@ -61,7 +62,7 @@ export function showStatus(cluster) {
   const { name, description = "", nodes, links } = cluster.plant;
   show(byId("plant-name"), [name, plural(nodes, "node"), plural(links, "link")].filter(Boolean).join(" · "), (text) => text);
   show(byId("plant-description"), description, (text) => text);
-  const rate = revisionsPerSecond(cluster.revision);
+  const rate = revisionsPerSecond(cluster);
   const figures = [
     [`${cluster.chains.running === 1 ? "chain" : "chains"} running`, cluster.chains.running, "", "#state=running"],
     ["protected", cluster.protected_chains],

@@ -52,37 +52,23 @@ class RevokedTokens(harness.TestCase):
         self.assertEqual(self.cluster.get("/v1/ledger")["chains"], [])
         self.assertNotIn("cordoned", json.dumps(self.cluster.get("/v1/cluster")))
 
-    def test_a_cut_off_follower_can_be_watched_and_tells_nothing_that_came_later(self):
+    def test_a_cut_off_follower_tells_a_named_token_nothing(self):
         old = self.create("old", "read")
         wait_for(lambda: self.ask(old, "GET", "/v1/ledger") == 200, "the token to work")
         self.fault("cut peers")
         leader = self.cluster.leader()
         self.assertEqual(self.cluster.request("DELETE", "/v1/tokens/old", None, leader).status, 200)
-        later = self.cluster.request("PUT", "/v1/chains/newcomer?wait=running", chain("newcomer"), leader)
-        self.assertEqual(later.status, 200)
-        key = {"name": "newcomer", "key_sha256": "1" * 64}
-        self.assertEqual(self.cluster.request("POST", "/v1/certificates/revoked", key, leader).status, 200)
-        for path in "/metrics", "/v1/certificates", "/v1/activity", "/v1/cluster":
-            answer = self.cluster.request("GET", path, None, self.follower, {"Authorization": "Bearer " + old})
-            self.assertEqual(answer.status, 200)
-            self.assertNotIn("newcomer", str(answer.body))
-        self.assertEqual(set(answer.body["chains"].values()), {0})
-        self.assertLess(answer.body["revision"], later.body["revision"])
+        paths = ["/metrics", "/v1/certificates", "/v1/activity", "/v1/cluster", "/v1/timings"]
+        with ThreadPoolExecutor(len(paths)) as pool:
+            self.assertEqual(set(pool.map(lambda path: self.ask(old, "GET", path), paths)), {503})
+        self.assertEqual({self.ask(self.cluster.read_token, "GET", path) for path in paths[:4]}, {200})
         self.fault("restore")
         wait_for(lambda: self.ask(old, "GET", "/metrics") == 401, "the revocation")
 
-    def test_a_controller_that_restarts_alone_knows_which_tokens_stand(self):
-        old, new = self.create("old", "read"), self.create("new", "read")
+    def test_a_controller_that_restarts_alone_can_be_watched_only_with_a_files_token(self):
+        old = self.create("old", "read")
         self.cluster.cli("token", "revoke", "old")
-
-        def knows_after_a_restart():
-            wait_for(lambda: self.ask(old, "GET", "/metrics") == 401, "the revocation")
-            self.cluster.down()
-            self.cluster.restart(self.cluster.controller(self.follower))
-            wait_for(lambda: self.ask(self.cluster.token, "GET", "/metrics") == 200, "the controller")
-            if (self.ask(new, "GET", "/metrics"), self.ask(old, "GET", "/metrics")) == (200, 503):
-                return True
-            self.cluster.down()  # it was stopped before its snapshot was on the disk
-            self.cluster.up()
-
-        wait_for(knows_after_a_restart, "metrics for the new token alone, with no quorum")
+        self.cluster.down()
+        self.cluster.restart(self.cluster.controller(self.follower))
+        wait_for(lambda: self.ask(self.cluster.read_token, "GET", "/metrics") == 200, "the controller")
+        self.assertEqual(self.ask(old, "GET", "/metrics"), 503)

@@ -10,6 +10,13 @@ std::vector<Route> with_messages(std::vector<Route> routes) {
   return routes;
 }
 
+// For a call that needs no quorum. A named token does, since this controller may not have heard of its revocation.
+template <void (*Handle)(Call&)>
+void local(Call& call) {
+  if (!call.caller.known_to) return Handle(call);
+  call.ask(controller::ReadRevision{}, [](Call& call, controller::Reply& /*reply*/) { Handle(call); });
+}
+
 }  // namespace
 
 std::span<const Route> routes() {
@@ -31,8 +38,8 @@ std::span<const Route> routes() {
       {"GET",    "/v1/ledger",              get_ledger,       read,   heavy},
       {"GET",    "/v1/events",              get_events,       read,   light, {"after"}},
       {"GET",    "/v1/delivery",            get_delivery,     read,   heavy},
-      {"GET",    "/v1/timings",             get_timings,      read,   heavy},
-      {"GET",    "/v1/cluster",             get_cluster,      read,   heavy},
+      {"GET",    "/v1/timings",             local<get_timings>, read,   heavy},
+      {"GET",    "/v1/cluster",             local<get_cluster>, read,   heavy},
       {"GET",    "/v1/chains/{id}/explain", explain_chain,    read,   heavy},
       {"GET",    "/v1/maintenance",         get_maintenance,  read,   search, {"node", "link"}, 0, true},
       {"POST",   "/v1/maintenance",         post_maintenance, full,   huge,  {}, kSmall, true},
@@ -47,15 +54,15 @@ std::span<const Route> routes() {
       {"GET",    "/v1/links/{id}",          get_link,         read,   heavy},
       {"GET",    "/v1/parts",               list_parts,       read,   heavy, {"zone", "contains"}},
       {"GET",    "/v1/zones",               get_zones,        read,   heavy},
-      {"GET",    "/v1/activity",            get_activity,     read,   heavy, {"limit", "failover"}},
+      {"GET",    "/v1/activity",            local<get_activity>, read,   heavy, {"limit", "failover"}},
       {"GET",    "/v1/history",             get_history,      read,   huge,  {"since", "until", "chain", "limit"}},
       {"GET",    "/v1/tokens",              list_tokens,      admin,  heavy},
       {"PUT",    "/v1/tokens/{id}",         put_token,        admin,  light, {}, kSmall},
       {"DELETE", "/v1/tokens/{id}",         delete_token,     admin,  light},
-      {"GET",    "/v1/certificates",        list_certificates, read,  heavy},
+      {"GET",    "/v1/certificates",        local<list_certificates>, read,  heavy},
       {"POST",   "/v1/certificates/revoked", post_revocation, admin,  light, {}, kSmall},
       {"GET",    "/v1/openapi.json",        get_openapi,      read,   light},
-      {"GET",    "/metrics",                get_metrics,      read,   heavy},
+      {"GET",    "/metrics",                local<get_metrics>, read,   heavy},
       // The page's files hold no data, and a browser cannot send a token for them.
       {"GET",    "/",                       get_asset,        anyone, light},
       {"GET",    "/page/{file}",            get_asset,        anyone, light},
