@@ -27,18 +27,6 @@ bool has_sane_runs(const Plant& plant, const Spec& spec, const Grant& grant) {
   });
 }
 
-// Each run is booked in every period of a row, once for each part that a fallback covers, and compared with the others.
-std::int64_t steps_to_book(const Plant& plant, const Grant& grant) {
-  const std::int64_t period = std::max(1, grant.period_us / plant.timing().slot_us);
-  const std::int64_t repeats = plant.timing().slots() / period * std::max<std::int64_t>(1, std::ssize(grant.covers));
-  std::int64_t steps = 0;
-  for (const Hop& hop : grant.hops) {
-    for (const Run& run : hop.runs)
-      steps += run.count + repeats * std::min<std::int64_t>(run.count, period) + std::ssize(hop.runs);
-  }
-  return steps;
-}
-
 // On each path, a hop's chances are weighed against those of the hop before. The path must be legal.
 std::int64_t steps_to_prove(const Plant& plant, const Spec& spec, const Grant& grant) {
   struct Reached {
@@ -59,6 +47,18 @@ std::int64_t steps_to_prove(const Plant& plant, const Spec& spec, const Grant& g
 }
 
 }  // namespace
+
+// Each run is booked in every period of a row, once for each part that a fallback covers, and compared with the others.
+std::int64_t steps_to_book(const Plant& plant, const Grant& grant) {
+  const std::int64_t period = std::max(1, grant.period_us / plant.timing().slot_us);
+  const std::int64_t repeats = plant.timing().slots() / period * std::max<std::int64_t>(1, std::ssize(grant.covers));
+  std::int64_t steps = 0;
+  for (const Hop& hop : grant.hops) {
+    for (const Run& run : hop.runs)
+      steps += run.count + repeats * std::min<std::int64_t>(run.count, period) + std::ssize(hop.runs);
+  }
+  return steps;
+}
 
 bool is_within_bounds(const Plant& plant, const Spec& spec, std::span<const GrantPtr> grants) {
   std::size_t hops = 0;

@@ -3,10 +3,10 @@
 
 #include "base/check.h"
 #include "base/sorted.h"
+#include "format/listed_grants.h"
 #include "format/read.h"
 #include "format/text.h"
 #include "model/graph.h"
-#include "model/pattern.h"
 #include "model/protection.h"
 #include "model/seats.h"
 
@@ -127,8 +127,8 @@ Holding read_holding(const Fields& fields, const Plant& plant, const Chain& chai
     holding.generation = chain.generation - 1;
   }
   holding.grant = read_grant(fields, plant, *holding.spec);
-  if (const Rate& rate = holding.spec->rate)
-    holding.grant = std::make_shared<const Grant>(from_first_instance(*holding.grant, rate));
+  if (holding.spec->rate)
+    holding.grant = std::make_shared<const Grant>(from_first_listed(*holding.grant, *holding.spec, plant));
   return holding;
 }
 
@@ -157,11 +157,12 @@ void read_holdings(const Field& list, const Plant& plant, Chain& chain, Read rea
   for (std::size_t index = 0; index < items.size();) {
     Holding holding = read(Fields(items[index]), plant, chain);
     if (const Rate& rate = holding.spec->rate) {
-      for (const Grant& instance : instances_of(*holding.grant)) {
+      for (const Grant& instance : listed_instances(*holding.grant, *holding.spec, plant)) {
         if (index == items.size()) list.fail(fmt::format("must list {} instances of each grant", rate.instances));
         const Field item = items[index++];
-        const GrantPtr listed = read_grant(Fields(item), plant, *holding.spec);
-        if (listed->release_us != instance.release_us || listed->hops != instance.hops)
+        const Grant listed =
+            without_leaps_in_joins(*read_grant(Fields(item), plant, *holding.spec), *holding.spec, plant);
+        if (listed.release_us != instance.release_us || listed.hops != instance.hops)
           item.fail(fmt::format("does not fit {} evenly spread instances of one grant", rate.instances));
       }
     } else {

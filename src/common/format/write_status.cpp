@@ -3,9 +3,9 @@
 #include <ranges>
 
 #include "analysis/rate_advice.h"
+#include "format/listed_grants.h"
 #include "format/put.h"
 #include "format/write.h"
-#include "model/pattern.h"
 
 namespace hollowmere::format {
 namespace {
@@ -89,7 +89,7 @@ void write_holdings(std::string& out, const Chain& chain, const Plant& plant, bo
       return close_grant(out, chain, holding, standby, plant);
     }
     int index = 0;
-    for (const Grant& instance : instances_of(*holding.grant)) {
+    for (const Grant& instance : listed_instances(*holding.grant, *holding.spec, plant)) {
       if (index > 0) out += ',';
       open_grant(out, instance, plant);
       put(out, R"(,"instance":)", index++);

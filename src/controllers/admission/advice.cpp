@@ -29,9 +29,14 @@ void name_holders(const Holders& holders, const Spec& spec, Refusal& refusal) {
   if (chains.size() > names.size()) refusal.message += fmt::format(" and {} more", chains.size() - names.size());
 }
 
+// Its timed change keeps its grants.
 bool fits_without_itself(planner::Planner& planner, const Spec& spec, const Chain& present) {
-  const Unbooked own(planner, hollowmere::grants_of(present));
-  return !try_plan(planner, spec).empty();
+  Grants interrupted;
+  for (const Holding& holding : present.grants) {
+    if (!present.is_upcoming(holding)) interrupted.push_back(holding.grant);
+  }
+  const Unbooked own(planner, interrupted);
+  return !try_plan(planner, spec, {.is_new_spec = true}).empty();
 }
 
 }  // namespace
@@ -56,8 +61,9 @@ void advise(planner::Planner& planner, const Holders& holders, Request& request,
     refusal.make_room_helps =
         with_room && !with_room->decide.moves.empty() && !std::get<ledger::Put>(with_room->decide.steps[index]).refusal;
     const ChainPtr& present = request.present[index];
-    refusal.interrupt_helps = tries && steps.size() == 1 && !request.decide.changeover && !put->interrupt && present &&
-                              !present->grants.empty() && fits_without_itself(planner, *put->spec, *present);
+    refusal.interrupt_helps = tries && steps.size() == 1 && !request.decide.changeover && !request.decide.at &&
+                              !put->interrupt && present && !present->grants.empty() &&
+                              fits_without_itself(planner, *put->spec, *present);
     if (request.decide.at) refusal.message += "; a timed change must fit beside all that runs until then";
     if (refusal.make_room_helps) refusal.message += "; it would fit with make_room";
     if (refusal.interrupt_helps) refusal.message += "; it would fit with interrupt, at the cost of a gap";

@@ -10,6 +10,7 @@
 #include "admission/together.h"
 #include "analysis/suggested.h"
 #include "model/protection.h"
+#include "planner/grant_search.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -18,7 +19,12 @@ namespace {
 class Attempt {
  public:
   Attempt(planner::Planner& planner, const Request& request, job_pool::Progress& progress)
-      : planner_(planner), request_(request), progress_(progress), own_nominations_(planner, request.nominated) {}
+      : planner_(planner), request_(request), progress_(progress), own_nominations_(planner, request.nominated) {
+    planner_.search().effort().heed(&progress.abandoned);
+  }
+  ~Attempt() { planner_.search().effort().heed(nullptr); }
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
 
   // False if the put still needs a place.
   bool edit(ledger::Put& put, const ChainPtr& present) {

@@ -9,6 +9,7 @@
 #include "analysis/service.h"
 #include "planner/diagnosis.h"
 #include "planner/graph_search.h"
+#include "planner/impossibility.h"
 #include "planner/missing_programs.h"
 #include "planner/own_slots.h"
 #include "planner/protection.h"
@@ -69,28 +70,52 @@ class Planner::Impl {
 
   Impl& empty() {
     if (!empty_) empty_ = std::make_unique<Impl>(plant_);
+    empty_->search_.effort().heed(search_.effort().heeded());
     return *empty_;
   }
 
-  // A refusal for room says that the chain would fit on the empty plant. For one path the diagnosis has shown that.
-  // Several grants or branches can be in each other's way, which shows only by planning them all.
+  // A refusal for room says that the chain would fit on the empty plant, and `impossible` that it would not. For one
+  // path the diagnosis has shown that. Several grants or branches can be in each other's way, which shows only by
+  // planning them all.
   Refusal checked_on_empty_plant(const Spec& spec, Refusal refusal) {
-    empty().allow_effort(spec, {});
-    Plan healthy = empty().plan_as(spec, {}, Detail::full);
+    if (refusal.reason == Reason::impossible && is_impossible(empty().search_, spec, std::nullopt)) return refusal;
+    Plan healthy = empty().plan_fully(spec, {});
     if (Refusal* cause = std::get_if<Refusal>(&healthy)) {
+      const std::optional<PartIndex> unsurvived = cause->field == "protection" ? cause->part : std::nullopt;
       // What is on offer is so beside the other chains.
       if (refusal.best_survival_us || cause->best_survival_us) *cause = refusal;
       cause->best_deadline_us = std::max(cause->best_deadline_us, refusal.best_deadline_us);
-      if (cause->reason != Reason::no_room) return std::move(*cause);
-      cause->reason = Reason::impossible;
-      cause->message = "even on an empty plant, " + cause->message;
+      if (cause->reason != Reason::no_room && cause->reason != Reason::impossible) return std::move(*cause);
+      if (!is_impossible(empty().search_, spec, unsurvived)) {
+        cause->reason = Reason::search_gave_up;
+        cause->message = "the search found no way even on an empty plant, though there may be one: " + cause->message;
+      } else if (std::exchange(cause->reason, Reason::impossible) == Reason::no_room) {
+        cause->message = "even on an empty plant, " + cause->message;
+      }
       return std::move(*cause);
+    }
+    if (refusal.reason == Reason::impossible) {
+      refusal = {
+          .reason = Reason::search_gave_up,
+          .message = "it would fit on an empty plant, but no standby was found apart from the places that are free now",
+          .best_deadline_us = refusal.best_deadline_us,
+          .field = "standby"};
     }
     if (search_.marks().any_closed() && !fits_when_empty(spec)) {
       refusal.reason = Reason::path_unhealthy;
       refusal.message += "; it needs parts that are failed, doubted or cordoned";
     }
     return refusal;
+  }
+
+  // A search that looks for an offer can come upon another first grant, which may stand in the way of its protection.
+  // Offers are confirmed without that, so the request for one must be admitted in the same way.
+  Plan plan_fully(const Spec& spec, const PlanOptions& options) {
+    allow_effort(spec, options);
+    Plan plan = plan_as(spec, options, Detail::full);
+    if (std::holds_alternative<Grants>(plan) || !asks_for_protection(spec)) return plan;
+    std::optional<Grants> grants = try_as(spec, options);
+    return grants ? Plan(std::move(*grants)) : plan;
   }
 
   std::optional<Grants> try_as(const Spec& spec, const PlanOptions& options, std::int64_t effort_divisor = 1) {
@@ -139,11 +164,12 @@ class Planner::Impl {
         std::ranges::all_of(search_.bookings().booked_for(chain_key(spec.id)), in_phase))
       return diagnose(search_, spec, {}, Detail::none);
     allow_effort(spec, options);
-    Plan plan = plan_as(spec, options, options.explain ? Detail::full : Detail::none);
+    Plan plan = options.explain ? plan_fully(spec, options) : plan_as(spec, options, Detail::none);
     const bool is_one_path = is_line(spec) && !asks_for_protection(spec);
-    if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && refusal->reason == Reason::no_room &&
-                                                        options.explain && !is_one_path && !options.twin &&
-                                                        options.may_lack.empty())
+    const bool is_checked = options.explain && !is_one_path && !options.twin && options.may_lack.empty();
+    if (Refusal* refusal = std::get_if<Refusal>(&plan);
+        refusal != nullptr && is_checked &&
+        (refusal->reason == Reason::no_room || refusal->reason == Reason::impossible))
       *refusal = checked_on_empty_plant(spec, std::move(*refusal));
     if (Refusal* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && refusal->best_deadline_us) {
       refusal->best_deadline_us = confirm_offer(spec, options, *refusal->best_deadline_us);

@@ -7,6 +7,7 @@
 #include <iterator>
 #include <utility>
 
+#include "analysis/bounds.h"
 #include "base/sorted.h"
 #include "model/protection.h"
 #include "model/remnant.h"
@@ -29,6 +30,8 @@ constexpr std::size_t kLargeBay = 24;
 constexpr Micros kWantedLateness = 40 * kMillisecond;
 constexpr double kMostSpared = 0.4;
 constexpr std::int32_t kSurvivalSteps = 16;
+// For one first grant's trial bookings that fail. Past it, a way is tried only at its latest and its earliest start.
+constexpr std::int64_t kMostWastedSteps = 1 << 23;
 
 bool contains(const Parts& parts, PartIndex part) { return std::ranges::binary_search(parts, part); }
 
@@ -95,8 +98,12 @@ class Protector {
   [[nodiscard]] Detours detours() const { return {search_, spec_, grants_}; }
 
   bool take(const GrantPtr& grant) {
-    if (!grant) return false;
-    if (!search_.bookings().book(grant)) return search_.bookings().release(*grant), false;
+    if (!grant || search_.effort().is_abandoned()) return false;
+    if (!search_.bookings().book(grant)) {
+      search_.bookings().release(*grant);
+      wasted_steps_ += analysis::steps_to_book(plant_, *grant);
+      return false;
+    }
     grants_.push_back(grant);
     return true;
   }
@@ -191,7 +198,9 @@ class Protector {
     if (!stands_in(plant_, twin(), prompt, part)) return false;
     const std::int32_t wanted = pays_for_short_gaps_ || !reuses_a_job(prompt) ? periods(gap_of(prompt)) : least;
     for (std::int32_t late = std::min(wanted, most); late >= std::min(least, wanted); --late) {
-      if (take(detours().proven(detours().as_fallback(way, covers, late)))) return true;
+      const GrantPtr fallback = detours().proven(detours().as_fallback(way, covers, late));
+      if (take(fallback)) return true;
+      if (fallback && wasted_steps_ > kMostWastedSteps) late = std::min(late, std::min(least, wanted) + 1);
     }
     return false;
   }
@@ -224,6 +233,7 @@ class Protector {
   // Where racing plans overbook a batch of the first grant. No fallback that keeps that seat fits, so it is to blame.
   std::optional<PartIndex> contested_;
   bool pays_for_short_gaps_ = false;
+  std::int64_t wasted_steps_ = 0;
 };
 
 std::string describe(const Plant& plant, PartIndex part) {
