@@ -78,7 +78,7 @@ TEST(Overlap, TwoCamerasInOneSlotAddUp) {
   EXPECT_FALSE(occupancy.book(bound(grant, spec)));
 }
 
-void expect_replaced_after_the_upgrade(const Put& put) {
+void expect_replaced(const Put& put, std::uint32_t feature_version) {
   Ledger old(at_version(kRelease020));
   const auto start = [](Ledger& ledger, auto apply) {
     const ChainPtr chain = ledger.find("a");
@@ -86,11 +86,12 @@ void expect_replaced_after_the_upgrade(const Put& put) {
   };
   ASSERT_FALSE(old.apply({Decide{.steps = {put}, .plant_version = 1}}).again);
   start(old, [&](const Command& command) { old.apply(command); });
-  old.apply({RaiseFeatures{kRelease030}});
+  old.apply({RaiseFeatures{feature_version}});
   EXPECT_THAT(analysis::audit(old.plant(), old.tables().sorted_chains()).faults, Contains(HasSubstr("overbooked")));
 
   Ledger ledger(decode_tables(encode_tables(old.tables())));
   Leader leader(ledger, 1);
+  leader.grooms = feature_version < kRelease030;
   for (int round = 0; round < 3; ++round) {
     leader.mend();
     start(ledger, [&](const Command& command) { leader.apply(command); });
@@ -101,11 +102,14 @@ void expect_replaced_after_the_upgrade(const Put& put) {
   EXPECT_THAT(analysis::audit(ledger.plant(), ledger.tables().sorted_chains()).faults, IsEmpty());
 }
 
-TEST(Overlap, AStoredCopyOpensAndIsReplacedWhileItsChainRunsOn) {
-  expect_replaced_after_the_upgrade(overlapping_put());
-}
+TEST(Overlap, AStoredCopyOpensAndIsReplacedWhileItsChainRunsOn) { expect_replaced(overlapping_put(), kRelease030); }
 
-TEST(Overlap, SoIsAStoredFallback) { expect_replaced_after_the_upgrade(put_with_overlapping_fallbacks()); }
+TEST(Overlap, SoIsAStoredFallback) { expect_replaced(put_with_overlapping_fallbacks(), kRelease030); }
+
+TEST(Overlap, NeitherWaitsForTheEndOfTheUpgrade) {
+  expect_replaced(overlapping_put(), kRelease020);
+  expect_replaced(put_with_overlapping_fallbacks(), kRelease020);
+}
 
 }  // namespace
 }  // namespace hollowmere::repair
