@@ -1,6 +1,7 @@
 """A restore or an override begins a new history, while agents, clients and controllers hold things of the old one."""
 from __future__ import annotations
 
+import hashlib
 from pathlib import Path
 
 import harness
@@ -30,3 +31,55 @@ class NewEpochs(harness.TestCase):
             run(command, "--data-dir", cluster.controller(index)["data_dir"], *options)
             run("up", "--dir", cluster.dir)
             self.assertGreaterEqual(cluster.delivery()["weld"]["cycles"], before)
+
+    def restore(self, backup: Path, index: int) -> None:
+        """The agents run on."""
+        for process in self.cluster.manifest["controllers"]:
+            self.cluster.kill(process)
+        run("init", "--data-dir", self.cluster.controller(index)["data_dir"], "--replace", "--backup", backup)
+        for process in self.cluster.manifest["controllers"]:
+            self.cluster.restart(process)
+
+    def test_an_old_version_of_the_plant_never_matches_again(self) -> None:
+        cluster, backup = self.cluster, self.back_up()
+        old = cluster.call("PUT", "/v1/plant", harness.plant(lanes=3))["version"]
+        self.restore(backup, 0)
+        cluster.call("PUT", "/v1/plant", harness.plant(lanes=4))
+        self.assertEqual(cluster.request("PUT", "/v1/plant", harness.plant(), 0, {"If-Match": str(old)}).status, 412)
+
+    def test_revocations_outlive_any_number_of_restores(self) -> None:
+        cluster, early = self.cluster, self.back_up("early")
+        for name, digit in (("kept", "1"), ("stolen", "2"), ("renewed", "3")):
+            cluster.call("PUT", f"/v1/tokens/{name}", {"role": "write", "sha256": digit * 64})
+        late = self.back_up("late")
+        for name in ("stolen", "renewed"):
+            cluster.call("DELETE", f"/v1/tokens/{name}")
+        cluster.call("PUT", "/v1/tokens/renewed", {"role": "write", "sha256": "4" * 64})
+        cluster.call("POST", "/v1/certificates/revoked", {"key_sha256": "5" * 64, "name": "agent-old"})
+        for backup, tokens in ((late, ["kept"]), (early, []), (late, ["kept"])):
+            index = cluster.leader()  # a follower may not have the last entry on its disk yet
+            self.restore(backup, index)
+            self.assertEqual([token["name"] for token in cluster.get("/v1/tokens")["tokens"]], tokens)
+            self.assertEqual([key["key_sha256"] for key in cluster.get("/v1/certificates")["revoked"]], ["5" * 64])
+
+    def test_keys_of_large_statuses_are_backed_up_and_sent_in_little_space(self) -> None:
+        cluster = self.cluster
+        times = {hashlib.sha256(bytes([n])).hexdigest() * 3: 100 for n in range(64)}
+        specs = [chain(name, stages=[{"wcet_us": 100, "out_bytes": 8, "wcet_us_on": times}]) for name in "ab"]
+        body = {"atomic": True, "changes": [{"op": "put", "chain": spec} for spec in specs]}
+
+        def apply(key: int, index: int) -> harness.Json:
+            def attempt() -> harness.Reply | bool:
+                reply = cluster.request("POST", "/v1/changeovers", body, index, {"Idempotency-Key": str(key)})
+                return reply.status == 200 and reply
+            return wait_for(attempt, "a decision").body
+
+        first = apply(0, 0)
+        for key in range(1, 100):
+            apply(key, 0)
+        backup = self.back_up()
+        self.assertLess(backup.stat().st_size, 500_000)  # the statuses add up to 5 MB
+        self.restore(backup, 0)
+        cluster.get("/v1/ledger")
+        cluster.wait_ready()
+        self.assertEqual(apply(0, 2), first)

@@ -85,6 +85,29 @@ TEST_F(Feeds, AnAgentHoldsTheNextVersionBackUntilItSaysSoOrHasFailed) {
   EXPECT_THAT(feed.nodes_below(present + 1, ledger.tables()), ElementsAre(kSwitch));
 }
 
+TEST_F(Feeds, AnAgentThatHangsHoldsNoUpgradeBackOnceItsNodeHasFailedOrHasAnother) {
+  const std::uint32_t next = kSupportedFeatureVersion + 1;
+  ledger.apply({ledger::Register{{kSwitch}, "here"}});
+  EXPECT_THAT(feed.nodes_below(next, ledger.tables()), ElementsAre(kSwitch));
+  ledger.apply({ledger::SetHealth{{{node_part(kSwitch), Condition::failed}}}});
+  EXPECT_THAT(feed.nodes_below(next, ledger.tables()), ElementsAre());
+  feed.on_frame(2, encode(ToController(Hello{.nodes = {"sw"}, .address = "there", .feature_version = next})));
+  ledger.apply({ledger::Register{{kSwitch}, "there"}});
+  ledger.apply({ledger::SetHealth{{{node_part(kSwitch), Condition::healthy}}}});
+  EXPECT_THAT(feed.nodes_below(next, ledger.tables()), ElementsAre());
+}
+
+TEST_F(Feeds, AnAddressFromBeforeARestoreIsMarkedUntilItsAgentIsBack) {
+  ledger.apply({ledger::Register{{kSwitch}, "here"}});
+  ledger::Tables restored = ledger::decode_tables(ledger::encode_tables(ledger.tables()));
+  ledger::begin_epoch(restored, 2, 1'000);
+  ledger = ledger::Ledger(ledger::decode_tables(ledger::save_tables(restored)));
+  const auto is_marked = [&] { return slice_for(*ledger.view(), std::array{kEdgeA}).ports.at(0).is_inherited; };
+  EXPECT_TRUE(is_marked());
+  say(Subscribe{1});
+  EXPECT_FALSE(is_marked());
+}
+
 TEST_F(Feeds, AHeartbeatNeedsNoSubscriptionAndCountsOnlyForTheAgentsOwnNodes) {
   say(Heartbeat{.links = {{kSwitch, kCamera, kEdgeA, 99}}});
   EXPECT_THAT(heard, ElementsAre(kSwitch, kCamera));

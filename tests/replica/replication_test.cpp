@@ -120,6 +120,18 @@ TEST(Replication, InAHurryOnlyALeaderThatHasBeenSteadyIsGivenUpSooner) {
   EXPECT_TRUE(replaces(run, 70 * kMillisecond, true));
 }
 
+TEST(Replication, NobodyLeadsWhileTheOnlyFollowersDiskIsStuck) {
+  Running run({.members = 3});
+  ASSERT_EQ(run.group.leader(), 0U);
+  run.group.crash(2);
+  run.group[1].sync_time = 60 * kSecond;
+  run.group[0].replica->submit(run.group[0].role.term, bytes_of("never confirmed"));
+  run.world.run_for(6 * kSecond);
+  EXPECT_FALSE(run.world.run_until(10 * kSecond, [&] { return run.group.leader().has_value(); }));
+  run.group[1].sync_time = 300;
+  EXPECT_TRUE(run.world.run_until(60 * kSecond, [&] { return run.group.leader().has_value(); }));
+}
+
 TEST(Replication, ALeaderWhoseApplierIsStuckGivesUpOfficeAndDoesNotStandAgain) {
   Running run({.members = 3});
   const auto run_appliers = [&](Member from) {

@@ -17,6 +17,19 @@ void append(History& history, Revision first, Revision last) {
   for (const ledger::Chore& chore : history.take_chores()) chore();
 }
 
+TEST(History, LetsGoOfLargeStatusesSoon) {
+  History history(250'000);
+  Spec large;
+  large.stages.resize(8, {.wcet_us_on = std::vector<LabelledTime>(64)});
+  const auto spec = std::make_shared<const Spec>(large);
+  for (Revision revision = 1; revision <= 4'096; ++revision) {
+    history.append({std::make_shared<const Chain>(Chain{.spec = spec, .revision = revision})});
+    for (const ledger::Chore& chore : history.take_chores()) chore();
+  }
+  EXPECT_LT(spec.use_count(), 1'100);
+  EXPECT_EQ(*history.read(0, 1)->at(0)->spec, large);
+}
+
 TEST(History, KeepsWhatItPromisesAndSaysWhenMoreIsAsked) {
   History history(5000);
   for (Revision last = 700; last <= 70'000; last += 700) {

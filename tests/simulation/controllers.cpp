@@ -198,7 +198,7 @@ void Controllers::turn(Member member) {
   }
   if (outbox.compact) {
     host.process.give_after(world_.spread(100, 20 * kMillisecond), [&host, compact = std::move(*outbox.compact)] {
-      host.replica->compact(compact.index, replica::source_of(bytes_of(ledger::encode_tables(*compact.view))));
+      host.replica->compact(compact.index, replica::source_of(bytes_of(ledger::save_tables(*compact.view))));
     });
   }
   const Micros due = std::min(shells_[member].core->next_poll(), micros(shells_[member].outlet.next_due()));

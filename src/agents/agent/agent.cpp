@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <absl/container/flat_hash_map.h>
 #include <algorithm>
 #include <utility>
 
@@ -249,7 +250,13 @@ class Agent::Parts final : private dataplane::Listener {
     grants.on_clock_step(now_);
   }
 
-  void take(const protocol::Slice& slice) {
+  void take(protocol::Slice slice) {
+    const auto known = std::exchange(far_addresses_, {});
+    for (protocol::Slice::Port& port : slice.ports) {
+      if (const auto found = known.find(port.link.id); port.is_inherited && found != known.end())
+        port.far_address = found->second;
+      if (!port.far_address.empty()) far_addresses_.emplace(port.link.id, port.far_address);
+    }
     dataplane.configure(slice, now_);
     grants.set_nodes(slice);
     programs_.set_nodes(slice);
@@ -325,6 +332,7 @@ class Agent::Parts final : private dataplane::Listener {
   std::optional<absl::FunctionRef<void()>> meanwhile_;
 
   bool all_know_new_records_ = false;
+  absl::flat_hash_map<std::string, std::string> far_addresses_;  // by link
   bool has_slice_ = false;
   bool has_table_ = false;
   Micros table_local_ = 0;

@@ -37,6 +37,11 @@ int report(const Arguments& arguments, const server::Seeded& seeded, std::string
         seeded.chains);
     print_line(next_step);
   }
+  if (seeded.lacks_revocations) {
+    fmt::print(stderr,
+               "The directory had no whole ledger of this cluster, so revoke again the tokens and certificates that "
+               "were revoked since the backup.\n");
+  }
   return kOk;
 }
 

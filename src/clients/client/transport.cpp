@@ -106,10 +106,15 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
     tls_->async_handshake(asio::ssl::stream_base::client, then(&BeastConnection::write));
   }
 
+  // A backup is as large as the ledger, which is in the controller's memory.
+  [[nodiscard]] std::size_t most_bytes() const {
+    return request_->starts_with("GET /v1/backup ") ? std::numeric_limits<std::size_t>::max() : kMaxBody;
+  }
+
   void expect_response() {
     parser_.emplace();
     parser_->eager(!on_part_);  // an eager parser waits for the next chunk before it hands one over
-    parser_->body_limit(on_part_ ? std::numeric_limits<std::uint64_t>::max() : kMaxBody);
+    parser_->body_limit(on_part_ ? std::numeric_limits<std::uint64_t>::max() : most_bytes());
   }
 
   void write() {
@@ -138,7 +143,7 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
       if (on_part_) on_part_(message.body());
       flowed_at_ = monotonic_now();
     }
-    if (!goes_on(message.body().size() > kMaxBody ? http::error::body_limit : error_code())) return;
+    if (!goes_on(message.body().size() > most_bytes() ? http::error::body_limit : error_code())) return;
     if (!parser_->is_done()) {
       if (on_part_ || message.body().size() > kSmallRead) buffer_.reserve(kLargeRead);
       return read();

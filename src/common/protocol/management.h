@@ -122,8 +122,9 @@ struct Slice {
     NodeIndex node = 0;
     LinkIndex index = 0;
     Link link;
-    std::string far_address;  // empty while the far node's agent has never been heard
-    TAGS(node = 1, index = 2, link = 3, far_address = 4);
+    std::string far_address;    // empty while the far node's agent has never been heard
+    bool is_inherited = false;  // the address is from a restored ledger, so one that the agent knows already is newer
+    TAGS(node = 1, index = 2, link = 3, far_address = 4, is_inherited = 5);
   };
 
   Timing timing;

@@ -26,7 +26,9 @@ protocol::Slice slice_for(const ledger::Tables& tables, std::span<const NodeInde
   for (const NodeIndex node : hosted) {
     slice.nodes.push_back({node, plant.nodes()[node]});
     for (const Plant::Port& port : plant.ports(node)) {
-      slice.ports.push_back({node, port.link, plant.links()[port.link], tables.addresses[plant.home(port.to)]});
+      const NodeIndex far = plant.home(port.to);
+      slice.ports.push_back(
+          {node, port.link, plant.links()[port.link], tables.addresses[far], tables.is_inherited(far)});
     }
   }
   return slice;

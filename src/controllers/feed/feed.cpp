@@ -23,7 +23,8 @@ constexpr std::size_t kNodesJoinedAtOnce = 1'300;
 }  // namespace
 
 bool Feed::Session::is_registered(const ledger::Tables& tables) const {
-  return std::ranges::all_of(named, [&](NodeIndex node) { return tables.addresses[node] == hello.address; });
+  return std::ranges::all_of(
+      named, [&](NodeIndex node) { return tables.addresses[node] == hello.address && !tables.is_inherited(node); });
 }
 
 void Feed::on_frame(SessionId id, std::string_view bytes) try {
@@ -72,14 +73,17 @@ void Feed::reject_if_old(const Session& session) {
 std::vector<NodeIndex> Feed::nodes_below(std::uint32_t version, const ledger::Tables& tables) const {
   std::vector<std::optional<std::uint32_t>> least(tables.addresses.size());
   for (const auto& [id, session] : sessions_) {
-    for (const NodeIndex node : session.named)
-      least[node] = std::min(least[node].value_or(version), session.hello.feature_version);
+    for (const NodeIndex node : session.named) {
+      // An agent that hangs keeps its connections, also once another has taken its place.
+      if (tables.addresses[node].empty() || tables.addresses[node] == session.hello.address)
+        least[node] = std::min(least[node].value_or(version), session.hello.feature_version);
+    }
   }
   std::vector<NodeIndex> nodes;
   for (NodeIndex node = 0; node < least.size(); ++node) {
-    const bool may_run = !tables.addresses[node].empty() && tables.plant->has_part(node_part(node)) &&
-                         tables.health[node_part(node)].condition != Condition::failed;
-    if (least[node] ? *least[node] < version : may_run) nodes.push_back(node);
+    if (!tables.plant->has_part(node_part(node)) || tables.health[node_part(node)].condition == Condition::failed)
+      continue;
+    if (least[node] ? *least[node] < version : !tables.addresses[node].empty()) nodes.push_back(node);
   }
   return nodes;
 }

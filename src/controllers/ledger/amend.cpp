@@ -65,6 +65,7 @@ Outcome amend(Tables& tables, const Chronicle& chronicle, const NoteGaps& note) 
 Outcome amend(Tables& tables, const Chronicle& /*chronicle*/, const Register& agent) {
   for (const NodeIndex node : agent.nodes) {
     if (node < tables.addresses.size()) tables.addresses.edit(node) = agent.address;
+    std::erase(tables.inherited, node);
   }
   return {};
 }

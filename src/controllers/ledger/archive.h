@@ -46,6 +46,40 @@ class Archive {
     }
   }
 
+  // Writes the pages as they are, so it takes about as many bytes as memory. `between` is called after each page.
+  void save(Encoder& out, const std::function<void()>& between) const {
+    const std::size_t first = begin_position() / kPage * kPage;
+    out.put(begin_position() - first);
+    out.put(end_position() - first);
+    for (std::size_t begin = first; begin < end_position(); begin += kPage) {
+      const std::size_t end = std::min(begin + kPage, end_position());
+      page_of(begin).save(end - begin, out);
+      for (std::size_t at = begin; at < end; ++at) out.put(at < begin_position() ? Label() : label(at));
+      between();
+    }
+  }
+
+  // Into a new archive. The positions are not those of the one that was saved. Throws DecodeError.
+  void load(Decoder& in) {
+    const auto forgotten = in.get<std::size_t>();
+    const auto end = in.get<std::size_t>();
+    if (forgotten > end) throw DecodeError("an archive ends before it begins");
+    while (end_position() < end) {
+      const std::size_t count = std::min(kPage, end - end_position());
+      Encodings encodings(in);
+      if (encodings.size() < count) throw DecodeError("a page lacks items");
+      const auto page = std::make_shared<Page>(std::move(encodings));
+      if (count == kPage) {
+        pages_.push_back(page);
+        ++next_to_pack_;
+      }
+      for (std::size_t at = 0; at < count; ++at) {
+        count == kPage ? labels_.push_back(in.get<Label>()) : push_back(in.get<Label>(), page->item(at));
+      }
+    }
+    while (begin_position() < forgotten) pop_front();
+  }
+
   // A copy for any thread to read, and for none to change.
   [[nodiscard]] Archive freeze() {
     Archive frozen;

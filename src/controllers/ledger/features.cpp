@@ -23,12 +23,18 @@ RefusalPtr premature(const Tables& tables, const Decide& decide) {
     return !stage.batch_us.empty() ||
            std::ranges::any_of(stage.wcet_us_on, [](const auto& on) { return !on.batch_us.empty(); });
   };
+  // An older controller skips what it does not know of a spec, and so would also find a condition met that is not.
+  std::vector<SpecPtr> specs;
   for (const Step& step : decide.steps) {
-    const Put* put = std::get_if<Put>(&step);
-    if (put == nullptr || !(has_graph_form(*put->spec) || std::ranges::any_of(put->spec->stages, has_list))) continue;
+    if (const Put* put = std::get_if<Put>(&step)) specs.push_back(put->spec);
+    if (const auto wanted = std::visit([](const auto& change) { return change.if_spec; }, step))
+      specs.push_back(*wanted);
+  }
+  for (const SpecPtr& spec : specs) {
+    if (!has_graph_form(*spec) && std::ranges::none_of(spec->stages, has_list)) continue;
     return make_refusal(Reason::not_upgraded,
                         fmt::format("{} needs {}, which work once every controller and agent runs release 0.3.0",
-                                    put->spec->id, has_graph_form(*put->spec) ? "graphs" : "batches"));
+                                    spec->id, has_graph_form(*spec) ? "graphs" : "batches"));
   }
   return nullptr;
 }

@@ -215,7 +215,8 @@ View Ledger::view() {
                                                tables_.addresses.freeze(),
                                                tables_.closed_parts,
                                                tables_.changeovers.freeze(),
-                                               tables_.changeover_statuses,
+                                               tables_.changeover_statuses.freeze(),
+                                               tables_.inherited,
                                                tables_.ended.freeze(),
                                                tables_.feature_version,
                                                tables_.reliefs,
@@ -320,7 +321,8 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
 void Ledger::remember(const Claim& claim, const Outcome& outcome) {
   shard(claim)[{claim.key_high, claim.key_low}] = tables_.decisions.end_position();
   tables_.add_decision(claim, outcome);
-  while (tables_.changeover_statuses > remembered_ && tables_.changeovers.size() > 1) tables_.forget_changeover();
+  while (tables_.changeover_statuses.size() > remembered_ && tables_.changeovers.size() > 1)
+    tables_.forget_changeover();
   if (tables_.decisions.size() <= remembered_) return;
   const Claim oldest = tables_.decisions.label(tables_.decisions.begin_position());
   shard(oldest).erase(Key{oldest.key_high, oldest.key_low});

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-#include <cstdint>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -12,6 +10,7 @@
 
 #include "base/codec.h"
 #include "base/prefetch.h"
+#include "ledger/encodings.h"
 #include "model/chain.h"
 
 namespace hollowmere::ledger {
@@ -29,28 +28,14 @@ void prefetch_whole(std::span<const ChainPtr> statuses);
 void prefetch_whole(std::span<const Outcome> outcomes);
 void prefetch_whole(std::span<const HistoryEntry> entries);
 
-// A page of encodings. They are compressed a few at a time, so that reading one takes microseconds.
-class Encodings {
- public:
-  // `append` is called for each position in turn.
-  explicit Encodings(const std::function<void(std::size_t at, std::string& out)>& append);
-
-  // Valid until this thread's next call.
-  [[nodiscard]] std::string_view operator[](std::size_t at) const;
-
- private:
-  static constexpr std::size_t kGroup = 32;
-
-  std::uint64_t serial_;
-  std::string compressed_;
-  std::array<std::uint32_t, kPage / kGroup + 1> group_bounds_{};
-  std::array<std::uint32_t, kPage> ends_{};  // within their groups
-};
-
 // Items that one thread writes once and any may read. When it is full, a chore can swap them for their encodings.
 template <class Item>
 class Page {
  public:
+  Page() = default;
+  // A full one.
+  explicit Page(Encodings packed) : loose_(), packed_(std::make_unique<const Encodings>(std::move(packed))) {}
+
   // No lock is needed: no reader reaches this far, and no chore exists before the page is full.
   void fill(std::size_t at, Item item) { loose_[at] = std::move(item); }
 
@@ -58,13 +43,24 @@ class Page {
     std::unique_lock lock(mutex_);
     if (!packed_) return loose_[at];
     lock.unlock();
-    return decode<Item>((*packed_)[at]);
+    std::string bytes;
+    packed_->append_to(bytes, at);
+    return decode<Item>(bytes);
   }
 
   // Appends the item's encoding.
   void write(std::size_t at, std::string& out) const {
     const std::lock_guard lock(mutex_);
-    packed_ ? void(out += (*packed_)[at]) : Encoder(out).put(loose_[at]);
+    packed_ ? packed_->append_to(out, at) : Encoder(out).put(loose_[at]);
+  }
+
+  // As Encodings, with at least the first `count` items.
+  void save(std::size_t count, Encoder& out) const {
+    std::unique_lock lock(mutex_);
+    const Encodings* packed = packed_.get();
+    lock.unlock();
+    if (packed != nullptr) return packed->save(out);
+    Encodings(count, [this](std::size_t at, std::string& bytes) { write(at, bytes); }).save(out);
   }
 
   // It does not keep the page alive, so chores that pile up take little memory.
@@ -77,7 +73,7 @@ class Page {
  private:
   // Readers wait only for the swap.
   void pack() {
-    auto packed = std::make_unique<const Encodings>([this](std::size_t at, std::string& out) {
+    auto packed = std::make_unique<const Encodings>(kPage, [this](std::size_t at, std::string& out) {
       if constexpr (requires { prefetch_whole(std::span<const Item>()); }) {
         if (at % kWave == 0) prefetch_whole(std::span<const Item>(loose_).subspan(at, kWave));
       }

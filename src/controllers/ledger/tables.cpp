@@ -29,9 +29,12 @@ struct Head {
   std::uint64_t history_count = 0;
   AttachedProgramsPtr programs;
   std::optional<BelowPromisePtr> below_promise;
+  std::vector<NodeIndex> inherited;
+  bool in_pages = false;  // the long lists follow as save_tables writes them
   Micros wall_us = 0;
   TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7,
-       reliefs = 8, nominations = 9, access = 20, history_count = 21, programs = 25, below_promise = 60, wall_us = 64);
+       reliefs = 8, nominations = 9, access = 20, history_count = 21, programs = 25, below_promise = 60, wall_us = 64,
+       inherited = 100, in_pages = 101);
 };
 
 // Of a Head or of Tables.
@@ -39,7 +42,7 @@ template <class Self>
 auto head_of(Self& self) {
   return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings,
                   self.feature_version, self.reliefs, self.nominations, self.access, self.programs, self.below_promise,
-                  self.wall_us);
+                  self.wall_us, self.inherited);
 }
 
 template <class T>
@@ -65,11 +68,11 @@ ChainPtr read_chain(Decoder& in) {
 }
 
 // Null if the decision is no changeover, or its results are forgotten.
-const Outcome* changeover_at(const Tables& tables, std::size_t position) {
+const KeptChangeover* changeover_at(const Tables& tables, std::size_t position) {
   const auto& kept = tables.changeovers;
   const std::size_t at = *std::ranges::partition_point(std::views::iota(kept.begin_position(), kept.end_position()),
                                                        [&](std::size_t one) { return kept[one].position < position; });
-  return at < kept.end_position() && kept[at].position == position ? kept[at].outcome.get() : nullptr;
+  return at < kept.end_position() && kept[at].position == position ? &kept[at] : nullptr;
 }
 
 // Keeps a ledger that is being read small.
@@ -77,13 +80,77 @@ void do_chores(Tables& tables) {
   for (const Chore& chore : tables.take_chores()) chore();
 }
 
+void put_front(Encoder& out, const Tables& tables, bool in_pages) {
+  Head head{.history_count = tables.history.count, .in_pages = in_pages};
+  head_of(head) = head_of(tables);
+  out.put(kVersion);
+  out.put(head);
+  out.put(tables.plant->layout());
+  put_all(out, tables.health);
+  put_all(out, tables.addresses);
+}
+
+// The long lists, as encode_tables writes them.
+void read_items(Decoder& in, Tables& tables) {
+  read_all(in, [&] { tables.chains.push_back(read_chain(in)); });
+  const auto blank = std::make_shared<const Chain>(Chain{std::make_shared<const Spec>()});
+  read_all(in, [&] {
+    const ChainPtr chain = in.get<bool>() ? read_chain(in) : blank;
+    tables.retired.push_back(chain->id(), chain);
+    do_chores(tables);
+  });
+  read_all(in, [&] {
+    const auto claim = in.get<Claim>();
+    tables.add_decision(claim, in.get<Outcome>());
+    do_chores(tables);
+  });
+  read_all(in, [&] { tables.ended.push_back(in.get<EndedDuty>()); });
+  for (std::size_t topic = 0; tables.history.count > 0 && topic < History::kTopics; ++topic) {
+    in.read(tables.history.forgotten_us[topic]);
+    read_all(in, [&] {
+      const auto label = in.get<History::Label>();
+      tables.history.topics[topic].push_back(label, in.get<HistoryEntry>());
+      do_chores(tables);
+    });
+  }
+}
+
+// The same, as save_tables writes them.
+void read_pages(Decoder& in, Tables& tables) {
+  Archive<std::monostate, ChainPtr> chains;
+  chains.load(in);
+  for (std::string bytes; chains.size() > 0; chains.pop_front(), bytes.clear()) {
+    chains.write_item(chains.begin_position(), bytes);
+    Decoder item(bytes);
+    tables.chains.push_back(read_chain(item));
+  }
+  tables.retired.load(in);
+  tables.decisions.load(in);
+  tables.changeover_statuses.load(in);
+  std::size_t next = tables.changeover_statuses.begin_position();
+  read_all(in, [&] {
+    const KeptChangeover kept{tables.decisions.begin_position() + in.get<std::size_t>(), next, in.get<std::size_t>(),
+                              in.get<std::shared_ptr<const Outcome>>()};
+    if (kept.count > tables.changeover_statuses.end_position() - next) throw DecodeError("a changeover lacks results");
+    tables.changeovers.push_back(kept);
+    next += kept.count;
+  });
+  read_all(in, [&] { tables.ended.push_back(in.get<EndedDuty>()); });
+  for (std::size_t topic = 0; topic < History::kTopics; ++topic) {
+    in.read(tables.history.forgotten_us[topic]);
+    tables.history.topics[topic].load(in);
+  }
+}
+
 }  // namespace
 
 void Tables::add_decision(const Claim& claim, Outcome outcome) {
   if (outcome.statuses.size() < 2) return decisions.push_back(claim, std::move(outcome));
   const Revision made = outcome.revision;
-  changeover_statuses += outcome.statuses.size();
-  changeovers.push_back({decisions.end_position(), std::make_shared<const Outcome>(std::move(outcome))});
+  std::vector<ChainPtr> statuses = std::exchange(outcome.statuses, {});
+  changeovers.push_back({decisions.end_position(), changeover_statuses.end_position(), statuses.size(),
+                         std::make_shared<const Outcome>(std::move(outcome))});
+  for (ChainPtr& status : statuses) changeover_statuses.push_back({}, std::move(status));
   const RefusalPtr forgotten =
       make_refusal(Reason::history_gone,
                    fmt::format("this changeover was made at revision {}; its results are no longer kept", made));
@@ -91,8 +158,12 @@ void Tables::add_decision(const Claim& claim, Outcome outcome) {
 }
 
 Outcome Tables::outcome_at(std::size_t position) const {
-  const Outcome* whole = changeover_at(*this, position);
-  return whole != nullptr ? *whole : decisions.item(position);
+  const KeptChangeover* kept = changeover_at(*this, position);
+  if (kept == nullptr) return decisions.item(position);
+  Outcome whole = *kept->outcome;
+  for (std::size_t step = 0; step < kept->count; ++step)
+    whole.statuses.push_back(changeover_statuses.item(kept->first + step));
+  return whole;
 }
 
 void Tables::forget_decision() {
@@ -103,7 +174,8 @@ void Tables::forget_decision() {
 }
 
 void Tables::forget_changeover() {
-  changeover_statuses -= changeovers[changeovers.begin_position()].outcome->statuses.size();
+  for (std::size_t left = changeovers[changeovers.begin_position()].count; left > 0; --left)
+    changeover_statuses.pop_front();
   changeovers.pop_front();
 }
 
@@ -157,6 +229,7 @@ std::vector<Chore> Tables::take_chores() {
   std::vector<Chore> chores;
   retired.take_chores(chores);
   decisions.take_chores(chores);
+  changeover_statuses.take_chores(chores);
   for (auto& entries : history.topics) entries.take_chores(chores);
   return chores;
 }
@@ -179,6 +252,11 @@ void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor) {
   tables.nominations.clear();
   tables.revision = std::max(tables.revision, floor);
   tables.next_grant = std::max(tables.next_grant, floor);
+  tables.plant_version = std::max(tables.plant_version, floor);
+  tables.inherited.clear();
+  for (NodeIndex node = 0; node < tables.addresses.size(); ++node) {
+    if (!tables.addresses[node].empty()) tables.inherited.push_back(node);
+  }
   // A client may hold a later revision of a chain from the old history. Its status must not seem to go backwards.
   const auto renumbered = [&](const ChainPtr& before) {
     auto chain = std::make_shared<Chain>(*before);
@@ -189,6 +267,7 @@ void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor) {
   for (std::size_t position = retired.begin_position(); position < retired.end_position(); ++position) {
     const std::string& id = retired.label(position);
     tables.retired.push_back(id, id.empty() ? retired.item(position) : renumbered(retired.item(position)));
+    do_chores(tables);
   }
   for (std::size_t position = 0; position < tables.chains.end_position(); ++position) {
     if (const ChainPtr chain = tables.chains[position]) tables.chains.edit(position) = renumbered(chain);
@@ -217,13 +296,7 @@ void encode_tables(const Tables& tables, const std::function<void(std::string_vi
       piece.clear();
     }
   };
-  Head head{.history_count = tables.history.count};
-  head_of(head) = head_of(tables);
-  out.put(kVersion);
-  out.put(head);
-  out.put(tables.plant->layout());
-  put_all(out, tables.health);
-  put_all(out, tables.addresses);
+  put_front(out, tables, false);
   const std::vector<ChainPtr> chains = tables.sorted_chains();
   put_each(0, chains.size(), [&](std::size_t position) { out.put(chains[position]); });
   put_each(tables.retired.begin_position(), tables.retired.end_position(), [&](std::size_t position) {
@@ -233,8 +306,8 @@ void encode_tables(const Tables& tables, const std::function<void(std::string_vi
   });
   put_each(tables.decisions.begin_position(), tables.decisions.end_position(), [&](std::size_t position) {
     out.put(tables.decisions.label(position));
-    const Outcome* whole = changeover_at(tables, position);
-    whole != nullptr ? out.put(*whole) : tables.decisions.write_item(position, piece);
+    changeover_at(tables, position) != nullptr ? out.put(tables.outcome_at(position))
+                                               : tables.decisions.write_item(position, piece);
   });
   put_each(form == Form::snapshot ? tables.ended.begin_position() : tables.ended.end_position(),
            tables.ended.end_position(), [&](std::size_t position) { out.put(tables.ended[position]); });
@@ -247,6 +320,43 @@ void encode_tables(const Tables& tables, const std::function<void(std::string_vi
     });
   }
   take_piece(piece);
+}
+
+void save_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece, Form form) {
+  if (!tables.has_rules_of(kRelease040)) return encode_tables(tables, take_piece, form);
+  std::string piece;
+  Encoder out(piece);
+  const auto between = [&] {
+    if (piece.size() < kPieceBytes) return;
+    take_piece(piece);
+    piece.clear();
+  };
+  put_front(out, tables, true);
+  Archive<std::monostate, ChainPtr> chains;
+  for (ChainPtr& chain : tables.sorted_chains()) chains.push_back({}, std::move(chain));
+  chains.save(out, between);
+  tables.retired.save(out, between);
+  tables.decisions.save(out, between);
+  tables.changeover_statuses.save(out, between);
+  out.put(tables.changeovers.size());
+  tables.changeovers.for_each([&](const KeptChangeover& kept) {
+    out.put(kept.position - tables.decisions.begin_position());
+    out.put(kept.count);
+    out.put(kept.outcome);
+    between();
+  });
+  form == Form::snapshot ? put_all(out, tables.ended) : out.put(std::size_t{0});
+  for (std::size_t topic = 0; topic < History::kTopics; ++topic) {
+    out.put(tables.history.forgotten_us[topic]);
+    tables.history.topics[topic].save(out, between);
+  }
+  take_piece(piece);
+}
+
+std::string save_tables(const Tables& tables) {
+  std::string bytes;
+  save_tables(tables, [&](std::string_view piece) { bytes += piece; });
+  return bytes;
 }
 
 Tables decode_tables(std::string_view bytes) {
@@ -268,28 +378,8 @@ Tables decode_tables(std::string_view bytes) {
     tables.set_health(tables.health.size() - 1, in.get<Health>());
   });
   read_all(in, [&] { tables.addresses.push_back(in.get<std::string>()); });
-  read_all(in, [&] { tables.chains.push_back(read_chain(in)); });
-  const auto blank = std::make_shared<const Chain>(Chain{std::make_shared<const Spec>()});
-  read_all(in, [&] {
-    const ChainPtr chain = in.get<bool>() ? read_chain(in) : blank;
-    tables.retired.push_back(chain->id(), chain);
-    do_chores(tables);
-  });
-  read_all(in, [&] {
-    const auto claim = in.get<Claim>();
-    tables.add_decision(claim, in.get<Outcome>());
-    do_chores(tables);
-  });
-  read_all(in, [&] { tables.ended.push_back(in.get<EndedDuty>()); });
   tables.history.count = head.history_count;
-  for (std::size_t topic = 0; tables.history.count > 0 && topic < History::kTopics; ++topic) {
-    in.read(tables.history.forgotten_us[topic]);
-    read_all(in, [&] {
-      const auto label = in.get<History::Label>();
-      tables.history.topics[topic].push_back(label, in.get<HistoryEntry>());
-      do_chores(tables);
-    });
-  }
+  head.in_pages ? read_pages(in, tables) : read_items(in, tables);
   if (!in.done() || tables.health.size() != tables.plant->part_bound() ||
       tables.addresses.size() != tables.plant->nodes().size()) {
     throw DecodeError("the ledger's tables do not match its plant");

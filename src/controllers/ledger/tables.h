@@ -1,10 +1,12 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
 #include "base/shared_vector.h"
@@ -21,7 +23,9 @@ namespace hollowmere::ledger {
 // key, which then only keeps the changeover from being made twice.
 struct KeptChangeover {
   std::size_t position = 0;  // of its key
-  std::shared_ptr<const Outcome> outcome;
+  std::size_t first = 0;     // the position of its first status in `changeover_statuses`
+  std::size_t count = 0;
+  std::shared_ptr<const Outcome> outcome;  // without the statuses
 };
 
 // For a sink that was out of touch or dead, and whose cycles must still be counted. It decides nothing.
@@ -50,7 +54,9 @@ struct Tables {
 
   std::size_t closed_parts = 0;              // how many take no grants; usually none, which saves looking at each
   SharedVector<KeptChangeover> changeovers;  // oldest first; `decisions` has only their revisions
-  std::size_t changeover_statuses = 0;
+  Archive<std::monostate, ChainPtr> changeover_statuses;
+  // The nodes whose address is from before this epoch, ascending. Their agents may have been restarted since.
+  std::vector<NodeIndex> inherited;
   SharedVector<EndedDuty> ended;           // oldest first
   std::uint32_t feature_version = 1;       // see features.h
   std::uint64_t reliefs = 0;               // counts the openings that might help a displaced chain that is waiting
@@ -68,6 +74,8 @@ struct Tables {
   // Each forgets the oldest.
   void forget_decision();
   void forget_changeover();
+
+  [[nodiscard]] bool is_inherited(NodeIndex node) const { return std::ranges::binary_search(inherited, node); }
 
   void set_health(PartIndex part, const Health& value);
   // Of a node or a link, or of one stage's program on a node.
@@ -92,8 +100,9 @@ using View = std::shared_ptr<const Tables>;
 // unless `without_agents`.
 Tables genesis(PlantPtr plant, std::uint64_t epoch, bool without_agents = false);
 
-// Starts a new history after a restore or an override. Revisions and grant ids jump to at least `floor`, which the
-// caller sets above any that the old history can have reached, so that no one goes on from one of those.
+// Starts a new history after a restore or an override. Revisions, grant ids and the plant's version jump to at least
+// `floor`, which the caller sets above any that the old history can have reached, so that no one goes on from one of
+// those.
 void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor);
 
 // A backup begins a new history, so it needs no ended duties.
@@ -104,7 +113,12 @@ std::string encode_tables(const Tables& tables, Form form = Form::snapshot);
 // The same bytes, a piece at a time.
 void encode_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece,
                    Form form = Form::snapshot);
-// Throws DecodeError.
+// For a disk or a peer. Its size, and the memory and time that reading it takes, are in proportion to the ledger's size
+// in memory. Until every controller has release 0.4.0 it is what encode_tables gives.
+void save_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece,
+                 Form form = Form::snapshot);
+std::string save_tables(const Tables& tables);
+// Reads both. Throws DecodeError.
 Tables decode_tables(std::string_view bytes);
 
 }  // namespace hollowmere::ledger

@@ -14,7 +14,6 @@ namespace {
 
 constexpr Micros kComplaintPause = 10 * kSecond;
 constexpr std::size_t kMaxDeferred = 256;  // more gather only behind a stuck disk, and any may be lost
-constexpr std::uint64_t kMaxTransferBytes = std::uint64_t{4} << 30;
 
 bool is_bulk(const Body& body) {
   const auto* chunk = std::get_if<Chunk>(&body);
@@ -24,8 +23,8 @@ bool is_bulk(const Body& body) {
 bool well_formed(const Header& header, const Body& body) {
   if (const auto* chunk = std::get_if<Chunk>(&body)) {
     const Transfer& transfer = chunk->transfer;
-    return transfer.size <= kMaxTransferBytes && chunk->offset <= transfer.size &&
-           chunk->bytes.size() <= transfer.size - chunk->offset && transfer.term > 0 && transfer.term <= header.term &&
+    return chunk->offset <= transfer.size && chunk->bytes.size() <= transfer.size - chunk->offset &&
+           transfer.term > 0 && transfer.term <= header.term &&
            transfer.index >= kGenesisIndex + (transfer.snapshot ? 0 : 1);
   }
   const auto* append = std::get_if<Append>(&body);
@@ -211,8 +210,8 @@ void Core::send(Member to, Boot boot, const Body& body) {
   Encoder encoder(bytes);
   encoder.put(kWireVersion);
   encoder.put(Header{lineage_, options_.members, options_.self, boot_, boot, term,
-                     term == consensus_->term() ? leader_ : std::nullopt, recovery(), !self_check_.is_well(),
-                     replaces_});
+                     term == consensus_->term() ? leader_ : std::nullopt, recovery(), !self_check_.is_well(), replaces_,
+                     disk_is_stuck()});
   encoder.put(body);
   output_.messages.push_back({to, std::make_shared<const std::string>(std::move(bytes)), is_bulk(body)});
 }

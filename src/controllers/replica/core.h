@@ -93,6 +93,7 @@ class Core {
   void take_office();
   [[nodiscard]] bool stands_aside() const;
   [[nodiscard]] Micros deference() const { return stands_aside() ? 2 * options_.election_timeout : 0; }
+  [[nodiscard]] bool disk_is_stuck() const;
   [[nodiscard]] bool fit_to_campaign() const;
   [[nodiscard]] std::optional<std::string_view> unfit_to_lead() const;
   [[nodiscard]] Micros random_below(Micros limit) { return static_cast<Micros>(random_() % limit); }

@@ -105,6 +105,8 @@ bool Core::stands_aside() const {
   return std::ranges::count_if(peers_, is_well) > options_.members / 2;
 }
 
+bool Core::disk_is_stuck() const { return writes_.busy_for(now_) >= kStuckDisk; }
+
 // A member that has just started has yet to load its ledger and hear any agent, so it leads only if it must.
 bool Core::fit_to_campaign() const {
   const auto settled =
@@ -115,7 +117,7 @@ bool Core::fit_to_campaign() const {
 
 std::optional<std::string_view> Core::unfit_to_lead() const {
   if (options_.members == 1) return std::nullopt;
-  if (writes_.busy_for(now_) >= kStuckDisk) return "the disk is stuck";
+  if (disk_is_stuck()) return "the disk is stuck";
   if (clock_ >= applier_stuck_at_) return "the thread that applies the log is stuck";
   if (stands_aside() && clock_ >= leads_until_)
     return self_check_.ailment() == Ailment::starved ? "its host gives it too little processor time"

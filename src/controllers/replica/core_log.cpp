@@ -31,7 +31,7 @@ bool Core::counts(const Peer& peer, const Header& header) {
 // it.
 void Core::attend(const Header& header) {
   Peer& peer = peers_[header.from];
-  if (header.leader == options_.self && counts(peer, header)) peer.followed_at = clock_;
+  if (header.leader == options_.self && counts(peer, header) && !header.is_stuck) peer.followed_at = clock_;
   if (!header.recovery.quarantined || peer.progress->barrier() != 0) return;
   submit(consensus_->term(), std::make_shared<const std::string>());
   peer.progress->set_barrier(log_.last());

@@ -114,7 +114,7 @@ ChunkAck Reassembly::add(const Chunk& chunk) {
   if (chunk.transfer != transfer_ || (taken_ && !transfer_.snapshot)) {
     *this = {};
     transfer_ = chunk.transfer;
-    bytes_.reserve(transfer_.size);
+    bytes_.reserve(std::min<std::uint64_t>(transfer_.size, 4ULL << 30));  // so far on the sender's word alone
   }
   if (taken_) return {chunk.round, transfer_.size};
   if (chunk.offset == bytes_.size()) bytes_.append(chunk.bytes);

@@ -36,8 +36,9 @@ struct Header {
   RecoveryStatus recovery;
   bool ails = false;                    // or nearly
   std::vector<std::uint64_t> replaces;  // see Stored
+  bool is_stuck = false;                // in a write, so it confirms nothing
   TAGS(lineage = 1, members = 2, from = 3, from_boot = 4, to_boot = 5, term = 6, leader = 7, recovery = 8, ails = 9,
-       replaces = 10);
+       replaces = 10, is_stuck = 11);
 };
 
 // Just the header. Every member sends something to every other each heartbeat.

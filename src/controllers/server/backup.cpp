@@ -30,7 +30,8 @@ std::uint64_t word_at(std::string_view bytes, std::size_t offset) {
 std::string encode_backup(std::uint64_t cluster, const ledger::Tables& tables) {
   std::string bytes(kFirstLine);
   append_word(bytes, cluster);
-  bytes += ledger::encode_tables(tables, ledger::Form::backup);
+  ledger::save_tables(
+      tables, [&](std::string_view piece) { bytes += piece; }, ledger::Form::backup);
   append_word(bytes, XXH3_64bits(bytes.data(), bytes.size()));
   return bytes;
 }

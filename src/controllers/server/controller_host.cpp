@@ -206,7 +206,7 @@ void ControllerHost::take_snapshot(controller::Outbox::Compact compact) {
   auto state = std::make_shared<replica::Source::element_type>([index, view = std::move(compact.view)](auto& sink) {
     const Micros began = monotonic_now();
     std::size_t bytes = 0;
-    ledger::encode_tables(*view, [&](std::string_view piece) {
+    ledger::save_tables(*view, [&](std::string_view piece) {
       sink(piece);
       bytes += piece.size();
     });

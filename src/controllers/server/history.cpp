@@ -5,10 +5,26 @@
 #include "base/check.h"
 
 namespace hollowmere::server {
+namespace {
+
+// Counts its parts that take up to a few hundred bytes each.
+std::size_t weight_of(const Chain& status) {
+  constexpr std::size_t kRunsInAPart = 16;
+  std::size_t weight = status.spec->labels.size();
+  for (const Stage& stage : status.spec->stages)
+    weight += 1 + stage.needs.size() + stage.on.size() / kRunsInAPart + stage.wcet_us_on.size();
+  for (const Holding& holding : status.grants) {
+    for (const Hop& hop : holding.grant->hops) weight += 1 + hop.runs.size() / kRunsInAPart;
+  }
+  return weight;
+}
+
+}  // namespace
 
 void History::restart(Revision revision) {
   const std::lock_guard lock(mutex_);
   chunks_.clear();
+  loose_.clear();
   base_ = revision;
   size_ = 0;
 }
@@ -17,10 +33,19 @@ void History::append(std::vector<ChainPtr> events) {
   const std::lock_guard lock(mutex_);
   for (ChainPtr& event : events) {
     CHECK(event->revision == base_ + size_ + 1);
-    if (size_ % kChunk == 0) chunks_.push_back(std::make_shared<Chunk>());
+    if (size_ % kChunk == 0) {
+      chunks_.push_back(std::make_shared<Chunk>());
+      loose_.emplace_back(Chunk::packing(chunks_.back()), 0);
+    }
+    loose_.back().second += weight_of(*event);
     chunks_.back()->fill(size_++ % kChunk, std::move(event));
-    if (size_ % kChunk == 0 && size_ > kLoose)
-      chores_.push_back(Chunk::packing(chunks_[(size_ - kLoose) / kChunk - 1]));
+    if (size_ % kChunk != 0) continue;
+    std::size_t weight = 0;
+    for (const auto& chunk : loose_) weight += chunk.second;
+    for (; loose_.size() > kLooseChunks || weight > kLooseWeight; loose_.pop_front()) {
+      weight -= loose_.front().second;
+      chores_.push_back(std::move(loose_.front().first));
+    }
   }
   for (; size_ >= kept_ + kChunk; size_ -= kChunk, base_ += kChunk) chunks_.pop_front();
 }

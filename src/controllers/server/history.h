@@ -31,12 +31,14 @@ class History {
 
  private:
   static constexpr std::size_t kChunk = ledger::kPage;
-  // Watchers that keep up read no further back than this.
-  static constexpr std::size_t kLoose = 32 * kChunk;
+  // Watchers that keep up read no further back than this many chunks. Fewer stay unpacked if their statuses are large.
+  static constexpr std::size_t kLooseChunks = 32;
+  static constexpr std::size_t kLooseWeight = 500'000;
   using Chunk = ledger::Page<ChainPtr>;
 
   std::size_t kept_;
   std::vector<ledger::Chore> chores_;
+  std::deque<std::pair<ledger::Chore, std::size_t>> loose_;  // for each unpacked chunk: its packing, and its weight
   mutable std::mutex mutex_;
   std::deque<std::shared_ptr<Chunk>> chunks_;
   Revision base_ = 0;     // the first chunk begins after it

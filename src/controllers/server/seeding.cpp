@@ -4,11 +4,13 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "base/wall_clock.h"
 #include "controller/log_entry.h"
 #include "legacy/upgrade.h"
 #include "net/credentials.h"
 #include "replica/store.h"
+#include "server/revocations.h"
 
 namespace hollowmere::server {
 namespace {
@@ -20,7 +22,7 @@ constexpr std::int64_t kLastEpoch = (std::int64_t{1} << 53) - (std::int64_t{1} <
 
 Seeded seed(const fs::path& directory, const Backup& state, replica::Seed how) {
   how.lineage = {state.cluster, state.tables.epoch};
-  how.state = std::make_shared<const std::string>(ledger::encode_tables(state.tables));
+  how.state = std::make_shared<const std::string>(ledger::save_tables(state.tables));
   replica::seed(directory, how);
   return {how.lineage, state.tables.revision, state.tables.sorted_chains().size()};
 }
@@ -69,7 +71,19 @@ Seeded restore_cluster(const fs::path& directory, Backup backup, bool replace) {
   replica::Seed how{
       .replace = replace, .replaces = held.replaces, .keeps_notes = held.lineage.cluster == backup.cluster};
   if (held.lineage.cluster != 0 && held.lineage.cluster != backup.cluster) how.replaces.push_back(held.lineage.cluster);
-  return seed(directory, in_new_epoch(std::move(backup)), std::move(how));
+  bool knows_revocations = false;
+  if (held.snapshot.data) {
+    try {
+      const Salvage replaced = salvage(directory);
+      keep_revocations(replaced.state.tables, backup.tables);
+      knows_revocations = replaced.state.cluster == backup.cluster && replaced.damage.empty();
+    } catch (const DecodeError& error) {  // a restore is also the way out of a ledger that cannot be loaded
+      log(Level::warning, "replaced_ledger_unreadable", {{"cause", error.what()}});
+    }
+  }
+  Seeded seeded = seed(directory, in_new_epoch(std::move(backup)), std::move(how));
+  seeded.lacks_revocations = !knows_revocations;
+  return seeded;
 }
 
 // The log's last entries may never have been committed. Their clients were told that the outcome is unknown, and the
@@ -93,8 +107,9 @@ Salvage salvage(const fs::path& directory) {
   ledger::Ledger ledger(ledger::decode_tables(*std::get<replica::Snapshot>(history.front()).data));
   for (const replica::Notice& notice : history) {
     if (const auto* entry = std::get_if<replica::Entry>(&notice)) controller::apply_entry(ledger, *entry->data);
+    for (const ledger::Chore& chore : ledger.take_chores()) chore();
   }
-  salvaged.state = {stored.lineage.cluster, ledger::decode_tables(ledger::encode_tables(ledger.tables()))};
+  salvaged.state = {stored.lineage.cluster, ledger::decode_tables(ledger::save_tables(ledger.tables()))};
   return salvaged;
 }
 

@@ -15,6 +15,7 @@ struct Seeded {
   replica::Lineage lineage;
   Revision revision = 0;
   std::size_t chains = 0;
+  bool lacks_revocations = false;  // restored where the cluster's own ledger could not be read whole
 };
 
 // These throw InputError if the directory holds a cluster's data, unless told to `replace` it.

@@ -1,0 +1,43 @@
+// An agent runs on while its controllers are restored from a backup.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+#include "rig.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using namespace protocol;
+
+class Restore : public testing::Test {
+ protected:
+  Restore() { rig.run(50 * kMillisecond); }
+
+  // Tells the first switch that all its neighbours are where only the other switch is.
+  void give_dead_addresses(bool is_inherited) {
+    Slice slice = rig.slice_for(rig.at(kSw1));
+    for (Slice::Port& port : slice.ports) {
+      port.far_address = Rig::address_of(rig.at(kSw2));
+      port.is_inherited = is_inherited;
+    }
+    rig.at(kSw1).frames.emplace_back(rig.at(kSw1).controller, encode(ToAgent(slice)));
+    rig.run(kSecond);
+  }
+
+  Rig rig;
+};
+
+TEST_F(Restore, AnAddressFromTheBackupDoesNotReplaceOneThatWorks) {
+  rig.admit({});
+  give_dead_addresses(true);
+  EXPECT_THAT(rig.silences(), testing::IsEmpty());
+  EXPECT_GT(rig.delivery().on_time, 90);
+  EXPECT_EQ(rig.delivery().cycles(), rig.delivery().on_time);
+  give_dead_addresses(false);
+  EXPECT_THAT(rig.silences(), testing::Not(testing::IsEmpty()));
+}
+
+}  // namespace
+}  // namespace hollowmere::agent
