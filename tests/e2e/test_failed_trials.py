@@ -20,7 +20,7 @@ def simulated(name, wcet_us=1000, **fields):
     return harness.chain(name, wcet_us, ["edge-3"], source="cam-2", deadline_us=1_000_000, labels=LINE, **fields)
 
 
-class FailedTrials(harness.TestCase):
+class Line(harness.TestCase):
     def setUp(self):
         super().setUp()
         layout = plant()
@@ -45,6 +45,8 @@ class FailedTrials(harness.TestCase):
         statuses = self.cluster.get("/v1/chains")["chains"]
         return {status["id"]: status["spec"] for status in statuses if status["state"] != "retired"}
 
+
+class FailedTrials(Line):
     def test_nothing_is_pruned_before_the_trial_has_passed(self):
         grants = [grant["id"] for grant in self.cluster.status("old")["grants"]]
         for options in ([], ["--no-wait"], ["--atomic"], ["--atomic", "--no-wait"]):
