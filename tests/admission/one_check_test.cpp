@@ -120,6 +120,22 @@ TEST(Protector, AWayAroundThatIsTooSlowIsARefusal) {
   EXPECT_EQ(refusal->part, node_part(kEdgeA));
 }
 
+TEST(Protector, KeepsTheWholeGapWithinTheSurvivalTime) {
+  int admitted = 0;
+  for (const std::int32_t deadline_us : {8'000, 20'000, 40'000}) {
+    for (std::int32_t survival_us = 0; survival_us <= 80'000; survival_us += 10'000) {
+      Bench bench;
+      Spec spec = protected_spec();
+      spec.deadline_us = deadline_us;
+      spec.survival_us = survival_us;
+      if (bench.put(spec)) continue;
+      ++admitted;
+      EXPECT_LE(bench.ledger.find("c")->gap_us, survival_us) << deadline_us;
+    }
+  }
+  EXPECT_GT(admitted, 10);
+}
+
 TEST(Copies, KeepTheirPacketsHeaders) {
   Spec spec = chain_spec("c");
   spec.stages.clear();

@@ -72,7 +72,9 @@ std::vector<PartIndex> unsurvived_parts(const Plant& plant, const Chain& chain) 
   // While a graph takes an end back, it is judged for the ends that it has so far.
   std::ranges::stable_partition(grants, [&](const Grant* grant) { return grant->without == chain.without; });
   std::vector<PartIndex> parts = exposure_of(plant, *chain.spec, grants).missing;
-  std::erase_if(parts, [&](PartIndex part) { return !has_way_around(plant, *chain.spec, part); });
+  std::erase_if(parts, [&](PartIndex part) {
+    return !is_named_by(chain.spec->protection, plant, part) || !has_way_around(plant, *chain.spec, part);
+  });
   return parts;
 }
 

@@ -207,7 +207,8 @@ Exposure exposure_of(const Plant& plant, const Spec& spec, std::span<const Grant
       exposure.exposed.push_back(part);
     }
     const bool survives = gap && *gap <= spec.survival_us.value_or(INT32_MAX);
-    if (!survives && is_named_by(spec.protection, plant, part) && !contains((*first)->unavoidable, part))
+    // The link to an edge node starts that node's fallback, a little later. The survival time bounds that gap too.
+    if (!survives && (gap || is_named_by(spec.protection, plant, part)) && !contains((*first)->unavoidable, part))
       exposure.missing.push_back(part);
   }
   return exposure;

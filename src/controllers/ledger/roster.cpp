@@ -183,6 +183,9 @@ Exposure exposure_of(const Tables& tables, const Chain& chain, const std::vector
   std::vector<const Grant*> grants(family.size());
   std::ranges::transform(family, grants.begin(), [](const Holding* holding) { return holding->grant.get(); });
   Exposure exposure = exposure_of(*tables.plant, *chain.spec, grants);
+  if (!tables.has_rules_of(kRelease040))
+    std::erase_if(exposure.missing,
+                  [&](PartIndex part) { return !is_named_by(chain.spec->protection, *tables.plant, part); });
   if (!family.empty())
     std::ranges::set_intersection(exposure.exposed, family.front()->avoidable, std::back_inserter(exposure.missing));
   return exposure;

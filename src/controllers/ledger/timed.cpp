@@ -80,6 +80,8 @@ std::optional<PartIndex> hindrance_of(const Tables& tables, const Chain& chain) 
   if (grants.size() < (spec.standby ? 2 : 1)) return chain.hindrance;
   std::vector<PartIndex> missing;
   if (spec.protection != Protection::none) missing = exposure_of(*tables.plant, spec, grants).missing;
+  if (!tables.has_rules_of(kRelease040))
+    std::erase_if(missing, [&](PartIndex part) { return !is_named_by(spec.protection, *tables.plant, part); });
   for (const NodeIndex end : best_upcoming(chain)->grant->without) missing.push_back(node_part(end));
   return missing.empty() ? std::nullopt : std::optional(missing.front());
 }
