@@ -168,6 +168,21 @@ TEST_P(Detection, ALinkFlapsForAWhileAfterItsThirdOutage) {
   EXPECT_TRUE(rig.links_in(kSw1, LinkState::held).empty());
 }
 
+TEST(Witness, CountsEachRestartOfItsNeighbourAsAnOutageHoweverQuick) {
+  for (const Micros away : {0 * kMs, 100 * kMs}) {
+    Rig rig;
+    rig.run(500 * kMs);
+    for (int restarts = 0; restarts < 3; ++restarts) {
+      EXPECT_TRUE(rig.links_in(kSw1, LinkState::held).empty());
+      rig.at(kEdge1).paused = true;
+      rig.run(away);
+      rig.restart(kEdge1);
+      rig.run(900 * kMs);
+    }
+    EXPECT_EQ(rig.links_in(kSw1, LinkState::held), std::vector<LinkIndex>{1}) << away;
+  }
+}
+
 TEST(Witness, IsNoSlowerAfterASingleStallOrAfterFaults) {
   Rig rig;
   rig.run(50 * kMs);

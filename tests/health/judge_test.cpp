@@ -54,7 +54,7 @@ class Verdicts : public ::testing::Test {
     }
   }
 
-  void beat(NodeIndex home) {
+  void beat(NodeIndex home, Duration journey = {}) {
     protocol::LinkReports links{home == sw(home / 3) ? std::vector<NodeIndex>{home, home + 2} : std::vector{home}};
     for (const Plant::Port& port : plant.ports(home)) {
       std::optional<PlantTime> since;
@@ -66,7 +66,8 @@ class Verdicts : public ::testing::Test {
         links.reports.push_back({port.link, home, LinkState::silent, micros(*since)});
       }
     }
-    evidence.hear(plant, home + 1, {.plant_us = micros(now), .links = links, .controller = controllers[home]}, now);
+    evidence.hear(plant, home + 1, {.plant_us = micros(now), .links = links, .controller = controllers[home]},
+                  now + journey);
   }
 
   void kill(std::initializer_list<NodeIndex> cells) {
@@ -472,6 +473,43 @@ TEST_F(Verdicts, ANodeSpeaksOnlyOfItsOwnLinks) {
   EXPECT_FALSE(counts({edge_link(0), sw(0)}));
   EXPECT_FALSE(counts({99, edge(0)}));
   EXPECT_TRUE(counts({edge_link(0), edge(0)}));
+}
+
+TEST_F(Verdicts, HeartbeatsThatAllComeLateDoNotPutOffAVerdictForGood) {
+  dead[edge(0)] = now;
+  for (const PlantTime end = now + 1'500ms; now < end;) {
+    now += 100ms;
+    for (NodeIndex home = 0; home < plant.nodes().size(); ++home) {
+      if (plant.home(home) == home && !dead.contains(home)) beat(home, 250ms);
+    }
+    for (const auto& [part, condition, since_us] : judge(plant, evidence, health, now + 250ms).verdicts)
+      health.edit(part) = {.condition = condition, .since_us = since_us};
+  }
+  EXPECT_EQ(node(edge(0)), Condition::failed);
+  EXPECT_EQ(count(Condition::healthy), health.size() - 2);
+}
+
+TEST_F(Verdicts, ANodeThatDiesJustBeforeTheWholePlantIsUnheardLikeTheRest) {
+  dead[edge(0)] = now;
+  pass(150ms);
+  EXPECT_EQ(node(edge(0)), Condition::suspect);
+  kill({0, 1, 2, 3, 4, 5});
+  pass(1s);
+  EXPECT_EQ(count(Condition::unheard), plant.nodes().size());
+}
+
+TEST_F(Verdicts, ARestartDoesNotEndTheSilenceTowardsANeighbourThatIsOutOfTouch) {
+  out_of_touch = {sw(0)};
+  pass(2s);
+  dead[sw(1)] = now;
+  pass(500ms);
+  dead.clear();
+  says[{sw(1), ring_link(0)}] = LinkState::starting;
+  pass(300ms);
+  EXPECT_EQ(node(sw(1)), Condition::healthy);
+  EXPECT_EQ(link(ring_link(0)), Condition::down);
+  pass(110ms);
+  EXPECT_EQ(link(ring_link(0)), Condition::failed);
 }
 
 }  // namespace

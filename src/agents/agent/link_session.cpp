@@ -67,6 +67,9 @@ LinkSession::LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link
 void LinkSession::succeed(const LinkSession& old) {
   heard_local_ = old.heard_local_;
   defect_from_ = std::min(old.defect_from_, old.far_missed_local_);
+  confirmed_process_ = old.confirmed_process_;
+  outages_ = old.outages_;
+  received_local_ = old.received_local_;
 }
 
 protocol::KeepAlive LinkSession::keep_alive(const MonitorSettings& settings, const MonitorTime& now) const {
@@ -125,7 +128,10 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   note_far_deafness(keep_alive.deaf_ms * kMillisecond, arrival.local, settings);
   if (is_far_deaf) worked_local_ = std::min(worked_local_, arrival.local - keep_alive.deaf_ms * kMillisecond);
   if (refusing_ || is_far_deaf) return false;
-  if (state_ == LinkState::silent) come_up(settings, now);
+  const bool has_restarted =
+      std::exchange(confirmed_process_, keep_alive.discriminator).value_or(keep_alive.discriminator) !=
+      keep_alive.discriminator;
+  if (state_ == LinkState::silent || has_restarted) come_up(has_restarted, settings, now);
   const Micros missed = missed_at(heard_local_, settings);
   const bool has_lost = static_cast<std::uint16_t>(sequence_ - confirmed_sequence_) != 1;
   lateness_us_ -= lateness_us_ * settings.tick_us / micros(timers::kFlapWindow);
@@ -230,8 +236,9 @@ void LinkSession::degrade(Micros now_local) {
 }
 
 // A host that has only stalled sends its frames late, and none is lost. That is no outage.
-void LinkSession::come_up(const MonitorSettings& settings, const MonitorTime& now) {
-  const bool lost_frames = static_cast<std::uint16_t>(sequence_ - confirmed_sequence_) >= settings.detect_multiplier ||
+void LinkSession::come_up(bool has_restarted, const MonitorSettings& settings, const MonitorTime& now) {
+  const bool lost_frames = has_restarted ||
+                           static_cast<std::uint16_t>(sequence_ - confirmed_sequence_) >= settings.detect_multiplier ||
                            now.awake - confirmed_awake_ > micros(timers::kMaxLag);
   if (lost_frames && outages_.overflows(kExcessOutages)) held_until_ = now.local + micros(timers::kHoldFor);
 }

@@ -95,7 +95,7 @@ class LinkSession {
   void note_lateness(Micros late_us);
   void note_far_deafness(Micros deaf_us, Micros arrived_local, const MonitorSettings& settings);
   void count_error(const MonitorSettings& settings, const MonitorTime& now);
-  void come_up(const MonitorSettings& settings, const MonitorTime& now);
+  void come_up(bool has_restarted, const MonitorSettings& settings, const MonitorTime& now);
   bool enter(protocol::LinkState state, Micros since_local);
   [[nodiscard]] protocol::LinkState working_state(const MonitorTime& now) const;
 
@@ -121,6 +121,7 @@ class LinkSession {
   Micros received_awake_;
   Micros received_local_;
   std::optional<protocol::KeepAlive::Echo> echo_;
+  std::optional<std::uint16_t> confirmed_process_;  // the other end's discriminator, when the link last worked
   Micros link_delay_us_;
   Micros transit_us_ = 0;    // of the last keep-alive
   ClockOffset clock_;        // of the two hosts

@@ -72,7 +72,10 @@ void Evidence::note_return(const Testimony& last, PlantTime now) {
   const auto is_absent = [&](const Testimony& each) {
     return each.exists() && now - each.sent() >= timers::kOverdueAfter;
   };
-  if (is_informed() && 2 * std::ranges::count_if(nodes_, is_absent) > std::ranges::count_if(nodes_, &Testimony::exists))
+  // Words that all come late, but keep coming, are no return. The roll call would never end.
+  const bool was_away = now - last.read_at >= timers::kOverdueAfter;
+  if (was_away && is_informed() &&
+      2 * std::ranges::count_if(nodes_, is_absent) > std::ranges::count_if(nodes_, &Testimony::exists))
     call_roll(now);
   if (last.sent() < roll_called_ && (!is_informed() || now - last_answer_ < timers::kLease)) last_answer_ = now;
 }
@@ -129,6 +132,7 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
       last = std::move(word);
     }
     last.node = node;
+    last.read_at = now;
     last.boot = boot;
     last.local_us = heartbeat.local_us;
     last.sent_us = sent_us;

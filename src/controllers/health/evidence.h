@@ -22,6 +22,7 @@ struct Testimony {
   AttachedPrograms programs;
   Micros local_us = 0;      // orders those of one boot, which come by several ways
   bool has_called = false;  // its agent has had a connection to this controller
+  PlantTime read_at;
 
   [[nodiscard]] bool exists() const { return sent_us != -kNever; }
   [[nodiscard]] PlantTime sent() const { return plant_time(sent_us); }

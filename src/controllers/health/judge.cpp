@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <algorithm>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "model/timers.h"
@@ -104,7 +105,22 @@ class Evaluation {
       const std::optional<Verdict> word = word_of(end, link, was);
       if (word && (!worst || word->condition > worst->condition)) worst = word;
     }
-    return worst.value_or(was);
+    return worst ? *worst : judge_unkeyed(link, was);
+  }
+
+  // An agent that has restarted has a new key, and a neighbour that is out of touch cannot learn it. So their link has
+  // been silent since the old process was missed.
+  [[nodiscard]] Verdict judge_unkeyed(LinkIndex link, const Verdict& was) const {
+    const Link& ends = plant_.links()[link];
+    for (const auto& [end, other] : {std::pair(ends.a, ends.b), std::pair(ends.b, ends.a)}) {
+      const Verdict silence = is_silent(was.condition) ? was : present(node_part(end));
+      if (!is_silent(silence.condition) || !is_starting(end, link) || !is_informed() || !evidence_.of(other).exists() ||
+          is_heard(other))
+        continue;
+      if (!is_out_of_touch(present(node_part(other)).condition)) return silence;
+      return {std::max(silence.condition, condition_after(evidence_.of(end).sent() - silence.since)), silence.since};
+    }
+    return was;
   }
 
   [[nodiscard]] std::optional<Verdict> word_of(NodeIndex end, LinkIndex link, const Verdict& was) const {
@@ -277,6 +293,8 @@ class Evaluation {
   [[nodiscard]] Verdict judge_node(NodeIndex node) const {
     const Verdict link = best_link(node);
     const Verdict own = is_alive(node) ? Verdict{Condition::healthy, now_} : judge_silent_node(node);
+    // The doubt about its links has lost its witnesses, so it would never end.
+    if (own.condition == Condition::unheard && link.condition != Condition::failed) return own;
     return silence_of(link.condition) > own.condition ? link : own;
   }
 
