@@ -105,6 +105,19 @@ class Controllers : public ::testing::Test {
   std::vector<std::tuple<replica::Member, replica::Member, std::string>> delayed;
 };
 
+TEST_F(Controllers, OneThatHearsNoOtherDoesNotGoOnNamingItsLastLeader) {
+  const auto leader_after = [&](Micros deaf_us) {
+    now += deaf_us;
+    ask(1, ReadCluster{});
+    return members[1]->poll(now).replies.at(0).second.cluster->role.leader;
+  };
+  pass(200 * kMillisecond);
+  EXPECT_EQ(leader_after(kSecond), 0);
+  EXPECT_EQ(leader_after(2 * kSecond), std::nullopt);
+  pass(200 * kMillisecond);
+  EXPECT_EQ(leader_after(0), 0);
+}
+
 TEST_F(Controllers, RaiseTheFeatureVersionThatAllOfThemSupport) {
   ledger::Tables earlier = ledger::genesis(small_plant(), 1, true);
   earlier.feature_version = 0;

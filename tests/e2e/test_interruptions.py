@@ -1,4 +1,5 @@
-"""Machines that stand still, lose power, or come back after they have been replaced."""
+"""Machines that stand still, lose power, cannot log, or come back after they have been replaced."""
+import fcntl
 import json
 import os
 import signal
@@ -67,6 +68,20 @@ class Interruptions(harness.TestCase):
         wait_for(lambda: alive(old["pid"]) != (spare.poll() is None), "one of them to end")
         cluster.put(harness.chain("c", on=["edge-1"], readmit=True))
         cluster.wait_state("c", "running")
+
+    def test_an_agent_whose_log_is_not_read_goes_on_serving(self):
+        cluster = self.start(controllers=1, agents=6)
+        agent = cluster.agent("edge-1")
+        cluster.kill(agent)
+        unread, log = os.pipe()
+        self.addCleanup(os.close, unread)
+        self.addCleanup(os.close, log)
+        os.write(log, bytes(fcntl.fcntl(log, fcntl.F_GETPIPE_SZ)))
+        wait_for(lambda: cluster.get("/v1/nodes/edge-1")["condition"] == "failed", "the node to fail")
+        again = subprocess.Popen(agent["argv"], stderr=log)
+        self.addCleanup(again.wait)
+        self.addCleanup(again.kill)
+        wait_for(lambda: cluster.get("/v1/nodes/edge-1")["condition"] == "healthy", "the node to return")
 
     def test_a_pause_of_the_machine_during_a_turn_is_no_hang(self):
         self.run_programs(controllers=1, agents=1)

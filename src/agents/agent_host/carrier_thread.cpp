@@ -1,5 +1,6 @@
 #include "agent_host/carrier_thread.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sys/eventfd.h>
@@ -145,10 +146,10 @@ class Runner final : private carrier::Host {
   void obey_next() {
     if (const auto* slice = std::get_if<protocol::Slice>(&orders_.front())) {
       std::vector<std::string> contacts;
+      absl::flat_hash_set<NodeIndex> here;
+      for (const auto& hosted : slice->nodes) here.insert(hosted.index);
       for (const auto& port : slice->ports) {
-        const NodeIndex far = port.node == port.link.a ? port.link.b : port.link.a;
-        if (std::ranges::count(slice->nodes, far, &protocol::Slice::Hosted::index) == 0)
-          contacts.push_back(port.far_address);
+        if (!here.contains(port.node == port.link.a ? port.link.b : port.link.a)) contacts.push_back(port.far_address);
       }
       socket_.set_neighbours(contacts);
       if (programs_ != nullptr) programs_->set_nodes(nodes_with_programs(*slice));

@@ -5,10 +5,12 @@
 #include <grp.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
+#include <pthread.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 #include <sys/xattr.h>
+#include <algorithm>
 #include <array>
 #include <system_error>
 
@@ -19,6 +21,9 @@ namespace hollowmere::attachment {
 namespace {
 
 namespace fs = std::filesystem;
+
+// The caller has keep-alives or frames to send, and each link takes the file system tens of microseconds.
+constexpr std::size_t kMostLinksAtOnce = 100;
 
 Descriptor new_socket() { return Descriptor(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); }
 
@@ -79,10 +84,19 @@ Descriptor Listener::accept() const {
 }
 
 void Listener::set_nodes(const std::vector<std::string>& nodes) {
-  for (const std::string& node : nodes) {
-    if (!has(node)) link(node);
-  }
+  std::vector<std::string> fresh;
+  std::ranges::copy_if(nodes, std::back_inserter(fresh), [this](const std::string& node) { return !has(node); });
   nodes_ = {nodes.begin(), nodes.end()};
+  if (fresh.size() <= kMostLinksAtOnce) {
+    for (const std::string& node : fresh) link(node);
+    return;
+  }
+  std::erase_if(linking_, [](const auto& job) { return job.wait_for(Duration()) == std::future_status::ready; });
+  linking_.push_back(std::async(std::launch::async, [this, fresh = std::move(fresh)] {
+    const sched_param ordinary{};  // the caller may have real-time priority
+    pthread_setschedparam(pthread_self(), SCHED_OTHER, &ordinary);
+    for (const std::string& node : fresh) link(node);
+  }));
 }
 
 void Listener::link(const std::string& node) const {

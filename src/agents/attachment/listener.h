@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <filesystem>
+#include <future>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,8 @@ class Listener {
   [[nodiscard]] int descriptor() const { return socket_.get(); }
   [[nodiscard]] Descriptor accept() const;
 
-  // The link of a node that has left stays, since its new agent may have replaced it already.
+  // The link of a node that has left stays, since its new agent may have replaced it already. Very many new
+  // ones are made in the background.
   void set_nodes(const std::vector<std::string>& nodes);
   [[nodiscard]] bool has(const std::string& node) const { return nodes_.contains(node); }
 
@@ -29,6 +31,7 @@ class Listener {
   std::filesystem::path path_;
   Descriptor socket_;
   absl::flat_hash_set<std::string> nodes_;
+  std::vector<std::future<void>> linking_;
 };
 
 }  // namespace hollowmere::attachment

@@ -15,6 +15,7 @@
 #include "feed/feed.h"
 #include "health/monitor.h"
 #include "ledger/features.h"
+#include "model/timers.h"
 #include "repair/service.h"
 
 namespace hollowmere::controller {
@@ -93,6 +94,7 @@ class Controller::Parts final : private admission::Context {
   }
 
   void on_gossip(replica::Member from, Gossip gossip) {
+    last_gossip_ = standing.now;
     std::visit(
         Overloaded{[&](Proposal& proposal) { proposer.on_proposal(std::move(proposal)); },
                    [&](FeatureOffer offer) { features.on_offer(from, offer, standing.now); },
@@ -251,7 +253,9 @@ class Controller::Parts final : private admission::Context {
                     .members = monitor.members(situation()),
                     .counters = counters};
     if (const auto now = standing.clock.read(host_time(standing.now))) cluster.plant_us = micros(*now);
-    if (!standing.serving()) cluster.role.leader.reset();
+    // The thread that brings the others' messages also brings the role, so if it is stuck that is out of date.
+    if (!standing.serving() || standing.now - last_gossip_ > micros(timers::kConnectionTimeout))
+      cluster.role.leader.reset();
     return cluster;
   }
 
@@ -379,6 +383,7 @@ class Controller::Parts final : private admission::Context {
   std::size_t log_bytes_ = 0;
   std::size_t log_entries_ = 0;
   Micros next_chores_ = 0;
+  Micros last_gossip_ = kNever;
   bool freeing_ = false;
   bool has_retimed_ = false;
 };

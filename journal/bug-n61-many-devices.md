@@ -1,0 +1,17 @@
+# N61: adding very many devices to a switch revoked a healthy chain
+
+**Found by** an independent tester that is a model. **Partly fixed.**
+
+**How it showed.** A change of the plant added 60,000 devices to one switch. Its agent stood still for 2.6 s, and its chain was revoked.
+
+**Cause.** Most of that time went on making a link to the programs' socket for each device, on the thread that sends the keep-alives. The rest goes on
+building the tables of 120,000 ports in one step. An agent with attached programs also compared each port with each node.
+
+**Fix.** More than 100 new links are made on a thread of their own, and the comparison uses a set.
+
+**What is left.** The tables are still built in one step. With 60,000 devices the chain was no longer revoked, but missed 80 cycles in one run.
+The dataplane, the link monitor and the carrier would each have to build theirs beside the old ones.
+
+**Test.** None in CI. The stall depends on the machine's speed, so a test that is expected to fail would pass by chance, and a larger one needs gigabytes.
+
+**Cost.** A program on one of so many new devices finds its socket a moment later.
