@@ -18,3 +18,6 @@ goes by the wall time that snapshots and backups now hold. For a backup of 0.3.0
 **What is left.** If no two controllers' wall clocks have kept time through the outage, nothing knows how long it was, and plant time goes on from the log.
 
 **Cost.** New fields in the notes, the snapshot and the controllers' pongs. A restart with a controller missing waits up to 300 ms for it.
+
+**What failed.** In the simulation every controller's wall clock jumped by minutes at each start. In two seeds of 1,000, two jumped alike, which no
+controller can tell from a long outage. Now only one of them jumps, and all still lie years apart and run backwards.
