@@ -90,13 +90,15 @@ TEST(Offer, OfADeadlineIsAdmitted) {
     "links": [{"id": "a", "a": "s2", "b": "s1", "mbps": 10000, "delay_us": 700},
               {"id": "b", "a": "s2", "b": "e0", "mbps": 10000, "delay_us": 700},
               {"id": "c", "a": "s2", "b": "d1", "mbps": 10000}, {"id": "d", "a": "d1", "b": "s2", "mbps": 10000}]})"));
-  Spec spec = bench.spec(R"({"id": "c5", "deadline_us": 7874, "source": "d1", "sink": "d1", "bytes": 0,
-    "rate_hz": 59.94, "protection": "full", "survival_us": 10000,
-    "stages": [{"wcet_us": [525, 682], "out_bytes": 1500, "program": "p0"}]})");
-  const RefusalPtr refusal = bench.put(spec);
+  const auto within = [&](std::int32_t deadline_us) {
+    return bench.spec(R"({"id": "c5", "source": "d1", "sink": "d1", "bytes": 0, "rate_hz": 59.94, "protection": "full",
+      "stages": [{"wcet_us": [525, 682], "out_bytes": 1500, "program": "p0"}], "survival_us": 10000, "deadline_us": )" +
+                      std::to_string(deadline_us) + "}");
+  };
+  const RefusalPtr refusal = bench.put(within(7'874));
   ASSERT_TRUE(refusal && refusal->best_deadline_us);
-  spec.deadline_us = *refusal->best_deadline_us;
-  EXPECT_FALSE(bench.put(spec));
+  const RefusalPtr again = bench.put(within(*refusal->best_deadline_us));
+  EXPECT_FALSE(again) << again->message;
 }
 
 TEST(Advice, ToInterruptDoesNotCountOnATimedChangesRoom) {

@@ -138,6 +138,14 @@ class RollingUpgrade(harness.TestCase):
     def put_a_batch_meanwhile(self):
         self.assertEqual(self.cluster.put(BATCHED, expect=409)["reason"], "not_upgraded")
 
+    def has_room_for_headers(self):
+        """Release 0.2.0 booked none, so its grant is replaced after the rise. No other fault may show meanwhile."""
+        files = [self.write(f"now-{name}.json", self.cluster.get(f"/v1/{name}")) for name in ("plant", "ledger")]
+        faults = set(json.loads(harness.run("verify", *files, "-o", "json", expect=None).stdout)["faults"])
+        allowed = {"steady-real: its links have no room for the headers of its packets"}
+        self.assertLessEqual(faults, allowed if self.previous_version == 1 else set())
+        return not faults
+
     def test_it_keeps_deciding_and_carrying(self):
         cluster = self.cluster
         self.admit_steady_chains()
@@ -170,6 +178,7 @@ class RollingUpgrade(harness.TestCase):
         load.done.set()
         load.join()
         cluster.put(BATCHED, wait="running")
+        wait_for(self.has_room_for_headers, "the real frames' grant from release 0.2.0 to be replaced")
         found = {status["id"]: status["spec"] for status in cluster.verify()["chains"] if status["state"] != "retired"}
         self.assertEqual({name: found.get(name) for name in load.told}, load.told)
         instances = [line["instance"] for line in self.heard()]
