@@ -11,7 +11,7 @@ that had outlived a loss of power was set back, and forgot the outage.
 what their wall clocks make of it, and take the latest time that a second one bears out. A controller with nothing saved, as after a restore,
 goes by the wall time that snapshots and backups now hold. For a backup of 0.3.0 it uses a timed change, or else the last change of a chain.
 
-**Tests.** `WallClocks.*`, and `test_interruptions.test_no_instance_is_named_twice_though_the_agents_outlast_the_log_and_then_stop_too`.
+**Tests.** `WallClocks.*`, `test_interruptions.test_plant_time_does_not_go_back_to_that_of_a_restored_backup`, and `test_interruptions.test_no_instance_is_named_twice_though_the_agents_outlast_the_log_and_then_stop_too`.
 
 **Not chosen.** A margin on top of the log's time cannot work: chains run on without controllers for any length of time, and agents have no disk.
 

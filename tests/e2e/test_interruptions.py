@@ -50,6 +50,17 @@ class Interruptions(harness.TestCase):
         instances = [one["instance"] for one in self.heard()]
         self.assertEqual(instances, sorted(set(instances)))
 
+    def test_plant_time_does_not_go_back_to_that_of_a_restored_backup(self):
+        cluster = self.start(agents=1)
+        backup = self.folder / "backup"
+        cluster.cli("backup", backup)
+        first_us = cluster.get("/v1/cluster")["plant_us"]
+        last_us = wait_for(lambda: (now := cluster.get("/v1/cluster")["plant_us"]) > first_us + 3_000_000 and now)
+        cluster.down()
+        harness.run("init", "--data-dir", cluster.controller(0)["data_dir"], "--backup", backup, "--replace")
+        cluster.up()
+        self.assertGreater(cluster.get("/v1/cluster")["plant_us"], last_us)
+
     def test_an_agent_that_wakes_after_a_spare_has_taken_its_node_is_rejected_and_named(self):
         cluster = self.start(agents=6)
         old = cluster.agent("edge-1")

@@ -65,7 +65,7 @@ struct Tables {
   History history;
   AttachedProgramsPtr programs = std::make_shared<const AttachedPrograms>();
   std::optional<BelowPromisePtr> below_promise;
-  Micros wall_us = 0;  // the leader's wall clock at `time_us`; not stored, so 0 until the next entry
+  Micros wall_us = 0;  // the leader's wall clock at `time_us`; 0 in a snapshot from before 0.4.0
 
   [[nodiscard]] bool has_rules_of(std::uint32_t release) const { return feature_version >= release; }
 
