@@ -56,9 +56,10 @@ class NewEpochs(harness.TestCase):
             cluster.call("DELETE", f"/v1/tokens/{name}")
         cluster.call("PUT", "/v1/tokens/renewed", {"role": "write", "sha256": "4" * 64})
         cluster.call("POST", "/v1/certificates/revoked", {"key_sha256": "5" * 64, "name": "agent-old"})
+        directory = Path(cluster.controller(0)["data_dir"])
+        wait_for(lambda: any(b"agent-old" in log.read_bytes() for log in directory.glob("log-*")), "its disk")
         for backup, tokens in ((late, ["kept"]), (early, []), (late, ["kept"])):
-            index = cluster.leader()  # a follower may not have the last entry on its disk yet
-            self.restore(backup, index)
+            self.restore(backup, 0)
             self.assertEqual([token["name"] for token in cluster.get("/v1/tokens")["tokens"]], tokens)
             self.assertEqual([key["key_sha256"] for key in cluster.get("/v1/certificates")["revoked"]], ["5" * 64])
 

@@ -197,6 +197,16 @@ class RollingUpgrade(harness.TestCase):
         self.replace_controller((self.cluster.leader() + 1) % 3, harness.BINARY)
         self.assertIn("the upgrade is not finished", self.cluster.cli("status", expect=1).stdout)
 
+    def test_a_refused_retire_is_refused_by_the_old_controllers_too(self):
+        cluster = self.cluster
+        single = chain("batched", stages=[{"program": "p", "wcet_us": 500, "out_bytes": 64}], deadline_us=1_000_000)
+        cluster.put(single, wait="running")
+        self.replace_controller(2, harness.BINARY)
+        for atomic in (True, False):
+            cluster.request("POST", "/v1/changeovers",
+                            {"atomic": atomic, "changes": [{"op": "retire", "id": "batched", "if_spec": BATCHED}]}, 2)
+            self.assertNotEqual(cluster.status("batched")["state"], "retired")
+
     def test_a_backup_leads_back_to_the_last_release(self):
         cluster, backup = self.cluster, self.folder / "before.backup"
         cluster.put(chain("kept", deadline_us=1_000_000), wait="running")

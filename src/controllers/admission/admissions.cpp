@@ -107,6 +107,10 @@ void Admissions::start(Iterator entry) {
   if (pending.request) return plan(entry);
   if (!pending.moved.empty())
     return finish(entry, {.revision = context_.ledger().tables().revision, .moved = std::move(pending.moved)});
+  if (const auto* retires = std::get_if<Decide>(&pending.write.command.action)) {
+    if (RefusalPtr refusal = ledger::premature(context_.ledger().tables(), *retires))
+      return finish(entry, {std::move(refusal)});
+  }
   if (auto* change = std::get_if<ledger::SetPlant>(&pending.write.command.action)) {
     if (plant_changes_.has(id)) {
       plant_changes_.end(id, context_.ledger(), *change);
