@@ -39,5 +39,21 @@ TEST_F(Restore, AnAddressFromTheBackupDoesNotReplaceOneThatWorks) {
   EXPECT_THAT(rig.silences(), testing::Not(testing::IsEmpty()));
 }
 
+TEST_F(Restore, AGenerationThatBeginsASecondTimeIsCountedAgain) {
+  const Way way{.generation = 2};
+  const Micros first = rig.admit(way);
+  rig.run(kSecond);
+  // The backup has the grant, and no duty yet.
+  const Table restored{.epoch = 2, .at_us = rig.plant_time(), .grants = {rig.grants.at(way.id)}};
+  rig.at(kPlc).frames.emplace_back(rig.at(kPlc).controller, encode(ToAgent(restored)));
+  rig.run(kSecond);
+  rig.send(way.duty(first));
+  rig.run(kSecond);
+  const Delivery before = rig.delivery();
+  rig.run(kSecond);
+  EXPECT_NEAR(rig.delivery().on_time - before.on_time, 100, 1);
+  EXPECT_EQ(rig.delivery().cycles(), rig.delivery().on_time);
+}
+
 }  // namespace
 }  // namespace hollowmere::agent

@@ -82,6 +82,9 @@ void Sinks::arrive(Key key, Micros release_us, protocol::Fate fate, Micros now) 
 
 void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   Account& account = account_of({message.duty.generation, message.duty.index.value_or(0)}, now);
+  // A restored ledger may come to a generation again that it had ended for being ahead of the backup.
+  if (!message.is_tentative && std::exchange(account.is_inherited, false) && account.log && account.log->ended())
+    close(account, now);
   if (account.log) return account.log->set_deadline(message.duty.deadline_us);
   account.row = row_id(message.chain, message.duty.index);
   if (message.is_tentative) {
@@ -112,9 +115,15 @@ void Sinks::end(const protocol::EndDuty& message) {
   for (std::size_t sink = 0; sink < kMaxSinks; ++sink) {
     const auto found = accounts_.find({message.generation, sink});
     if (found == accounts_.end()) continue;
+    found->second.is_inherited = false;
     found->second.tentative_until_us = message.until_us;
     if (found->second.log) found->second.log->end(message.until_us);
   }
+}
+
+void Sinks::set_epoch(std::uint64_t epoch) {
+  if (std::exchange(epoch_, epoch) == epoch) return;
+  for (auto& [key, account] : accounts_) account.is_inherited = account.log.has_value();
 }
 
 void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_us, Micros now) {

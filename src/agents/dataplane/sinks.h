@@ -26,6 +26,8 @@ class Sinks {
   void prefetch(Key key) const { accounts_.prefetch(key); }
 
   void begin(const protocol::BeginDuty& message, Micros now);
+  // Before a table's duties.
+  void set_epoch(std::uint64_t epoch);
   void end(const protocol::EndDuty& message);
   // Ends every duty but these, which are in force.
   void keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_us, Micros now);
@@ -52,6 +54,7 @@ class Sinks {
     Cycles cycles;
     std::vector<Arrivals> early;  // while there is no log
     std::string row;
+    bool is_inherited = false;  // its log is from an earlier epoch, and this one has not spoken of it
     std::optional<CycleLog> log;
     Micros until_us = kNever;       // its source may have passed to another spec then, which the ledger will tell
     std::optional<Duty> tentative;  // it begins with the first frame
@@ -74,6 +77,7 @@ class Sinks {
   absl::flat_hash_map<std::string, Past> past_;
   absl::btree_map<std::uint64_t, std::string> past_order_;
   std::uint64_t stamp_ = 0;
+  std::uint64_t epoch_ = 0;
   Micros watching_since_ = kNever;  // the first table, or the last step of the clock
 };
 
