@@ -36,10 +36,11 @@ bool is_same_failure(const Outage& last, const HistoryEntry& entry, const Plant&
          (last.cause == entry.parts.front() || is_end_of(entry.parts.front(), *last.cause, plant));
 }
 
+// It stays on the fallback until the programs of its new grant have loaded.
 bool leaves_fallback(const Outage& last, const HistoryEntry& entry) {
   return entry.kind == HistoryEntry::moved && entry.parts.empty() && entry.purpose == Purpose::none &&
          last.on_fallback && !last.via && entry.was_on == last.went_to &&
-         entry.plant_us - last.to_us < micros(timers::kPromise);
+         entry.plant_us - last.to_us < micros(timers::kPromise) + startup_of(*last.spec);
 }
 
 void note_cause(Outage& outage, const HistoryEntry& entry) {
