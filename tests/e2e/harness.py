@@ -256,10 +256,17 @@ class Cluster:
 
 
 class TestCase(unittest.TestCase):
-    """Gives each test a folder, and stops its clusters whatever happens."""
+    """Gives each test a folder, which is kept if it fails, and stops its clusters whatever happens."""
 
-    def setUp(self) -> None:
-        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="hollowmere-test-")))
+    def run(self, result: unittest.TestResult | None = None) -> unittest.TestResult | None:
+        result = result or self.defaultTestResult()
+        before = len(result.failures) + len(result.errors)
+        with tempfile.TemporaryDirectory(prefix="hollowmere-test-") as folder:
+            self.folder = Path(folder)
+            super().run(result)
+            if len(result.failures) + len(result.errors) > before:
+                print(f"The files and logs of {self.id()} are in {shutil.move(folder, folder + '-failed')}")
+        return result
 
     def start(self, layout: Json | Path | None = None, **options: Any) -> Cluster:
         return self.enterContext(Cluster(Path(tempfile.mkdtemp(dir=self.folder)), layout or plant(), **options))
