@@ -16,6 +16,18 @@ export TSAN_OPTIONS="log_path='$reports/thread':second_deadlock_stack=1"
 status=0
 ctest --test-dir "$build" --output-on-failure --no-tests=error --timeout 1200 "${@:2}" || status=$?
 
+# With HOLLOWMERE_NO_SKIPS set, a test may not skip itself for lack of a tool or a right.
+if [[ -n ${HOLLOWMERE_NO_SKIPS-} ]]; then
+  excused="a sanitizer |this machine is too busy "
+  [[ $(git rev-parse --is-shallow-repository) == false ]] || excused+="|release "
+  skipped=$(grep -aE "(^|\.\.\. )skipped ['\"]|^\[  SKIPPED \] .* ms\)" "$build/Testing/Temporary/LastTest.log" |
+    grep -avE "skipped '($excused)" || true)
+  if [[ -n $skipped ]]; then
+    printf 'These tests have skipped themselves:\n%s\n' "$skipped"
+    status=1
+  fi
+fi
+
 shopt -s nullglob
 for report in "$reports"/*; do
   echo "A sanitizer reported in $report:"

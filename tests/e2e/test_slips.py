@@ -55,7 +55,8 @@ class Slips(harness.TestCase):
         self.assertIn("is empty", harness.run("schedule", EXAMPLES / "plant.json", self.write("none.jsonl", ""),
                                               expect=2).stderr)
 
-    @unittest.skipIf(harness.SANITIZED or not shutil.which("strace"), "it needs strace, which sanitizers do not bear")
+    @unittest.skipIf(harness.SANITIZED, "a sanitizer does not bear strace")
+    @unittest.skipUnless(shutil.which("strace"), "strace is not installed")
     def test_a_backup_is_saved_only_once_its_folder_is_synced(self):
         cluster = self.start(controllers=1)
         traced = subprocess.run(["strace", "-y", "-e", "trace=fsync,/^rename", harness.BINARY, "backup",
