@@ -47,6 +47,17 @@ class ExportTest(harness.TestCase):
         self.assertEqual(self.windows([moving, other], "--link", "in"),
                          once + [(name, start + 1e6, end + 1e6) for name, start, end in once])
 
+    def test_two_grants_of_a_chain_take_turns_with_different_messages(self):
+        chain = status("a", 458, [[[[1, 1, 500]], [[3, 1, 500]]]] * 2)
+        chain["grants"][1]["spec"] = {**chain["spec"], "source": "cam-2"}
+        chain["grants"][1]["hops"][0] = {"link": "in-2", "from": "cam-2", "runs": [[1, 1, 500]]}
+        plant = {**PLANT, "nodes": [*PLANT["nodes"], {"id": "cam-2", "kind": "device"}],
+                 "links": [*PLANT["links"], {"id": "in-2", "a": "cam-2", "b": "sw", "mbps": 1000, "delay_us": 2}]}
+        files = self.write("plant.json", plant), self.write("ledger.json", {"chains": [chain]})
+        rows = rows_of(harness.run("export", *files, "--link", "out").stdout)
+        self.assertEqual([(float(row["start_ns"]), float(row["end_ns"])) for row in rows[:2]],
+                         [(60000, 64000), (64000, 68000)])
+
     def test_slots_that_are_held_whole_are_one_window_even_across_the_cycles_end(self):
         chains = [status("a", 3000, [[[[49, 1, 2500], [50, 1, 2500]], [[52, 2, 2500]]]])]
         self.assertEqual(self.windows(chains, "--node", "cam"), [("a", 980e3, 1020e3), ("a", 1980e3, 2020e3)])

@@ -23,12 +23,13 @@ struct Use {
   Run run;
   const Holding* holding = nullptr;
   std::uint32_t hop = 0;
+  Message message = Message::none;
 };
 
-// Where two grants of a chain name the same slot for the same instance, the instance passes once.
+// Where two grants of a chain name the same slot for the same instance and message, that message passes once.
 auto passage_of(const Use& use) {
   const Grant& grant = *use.holding->grant;
-  return std::tie(use.slot, use.holding->spec->id, grant.period_us, grant.release_us, use.run.first);
+  return std::tie(use.slot, use.holding->spec->id, grant.period_us, grant.release_us, use.run.first, use.message);
 }
 
 // Consecutive slots that are held whole become one run, since a frame may lie across them.
@@ -57,19 +58,20 @@ class Builder {
     const std::int32_t capacity = plant_.capacity(table_.resource);
     const std::vector<Seat>& seats = holding.grant->seats;
     const auto seat = std::ranges::find(seats, hop, &Seat::hop);
+    const Message message = walk(*holding.spec, *holding.grant)[hop].message;
     for (const Run& run : joined_runs(holding.grant->hops[hop], capacity)) {
       const bool unbroken = !is_link_resource(table_.resource) || run.amount == capacity;
       room -= slots / period * (unbroken ? 1 : run.count);
       if (room < 0) throw TooLarge(fmt::format("the timetables have over {} windows", kMaxWindows));
       for (std::int64_t origin = 0; origin < slots; origin += period) {
-        const Use use{(origin + run.first) % slots, run, &holding, hop};
+        const Use use{(origin + run.first) % slots, run, &holding, hop, message};
         if (seat != seats.end()) {
           seated_[{use.slot, seat->program, seat->lengths}].push_back(use);
         } else if (unbroken) {
           add_unbroken(use);
         }
         for (std::int32_t slot = run.first; !unbroken && slot - run.first < run.count; ++slot) {
-          shares_.push_back({(origin + slot) % slots, {slot, 1, run.amount}, &holding, hop});
+          shares_.push_back({(origin + slot) % slots, {slot, 1, run.amount}, &holding, hop, message});
         }
       }
     }
@@ -116,16 +118,13 @@ class Builder {
   }
 
   void fill_batches(std::vector<Use>& uses, const std::vector<std::int32_t>& lengths) {
-    const auto frame_of = [](const Use& use) {
-      return std::pair(passage_of(use), walk(*use.holding->spec, *use.holding->grant)[use.hop].message);
-    };
-    std::ranges::stable_sort(uses, {}, frame_of);
+    std::ranges::stable_sort(uses, {}, passage_of);
     const double start = static_cast<double>(uses.front().slot) * slot_ns_;
     for (auto first = uses.begin(); first != uses.end(); ++batches_) {
       auto last = first;
       std::size_t frames = 0;
       for (; last != uses.end() && frames < lengths.size(); ++frames)
-        last = std::ranges::upper_bound(last, uses.end(), frame_of(*last), {}, frame_of);
+        last = std::ranges::upper_bound(last, uses.end(), passage_of(*last), {}, passage_of);
       for (; first != last; ++first)
         table_.windows.push_back(
             {start, start + lengths[frames - 1] * slot_ns_, first->holding, first->hop, 0, batches_ + 1});
