@@ -22,16 +22,23 @@ class ParcelWatch {
     // Those may have come before the carrier was to tell of any again.
     const bool is_unanswered = now - received_us_ > 2 * kTellOfParcelsEvery;
     // After a stall of this host they are read all at once, and before the parcels that wait too.
-    const bool is_new = now - std::exchange(asked_us_, now) > kTellOfParcelsEvery / 2;
-    if (is_unanswered && is_new && unanswered_ < kMostUnanswered) ++unanswered_;
+    const Micros before_us = std::exchange(asked_us_, now);
+    const bool is_new = now - before_us > kTellOfParcelsEvery / 2;
+    if (is_unanswered && is_new && unanswered_ < kMostUnanswered) {
+      if (unanswered_ == 0) first_us_ = now;
+      // A slow chain sends few. This one's parcels may yet come, but those of the reports before it are lost.
+      unanswered_ = unanswered_ >= 2 && before_us - first_us_ >= kBearableOutage ? kMostUnanswered : unanswered_ + 1;
+    }
     return unanswered_ == kMostUnanswered;
   }
 
  private:
-  static constexpr int kMostUnanswered = 6;  // a single outage of half a second is no reason to leave a link
+  static constexpr Micros kBearableOutage = 500 * kMillisecond;  // a single one is no reason to leave a link
+  static constexpr int kMostUnanswered = 1 + kBearableOutage / kTellOfParcelsEvery;
 
   Micros received_us_ = -kNever;
   Micros asked_us_ = -kNever;
+  Micros first_us_ = 0;  // of those that are unanswered
   int unanswered_ = 0;
 };
 
