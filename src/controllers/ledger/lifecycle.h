@@ -43,7 +43,7 @@ struct Need {
   // How far the verdict on a lost path has come: suspect, down or failed. Healthy if no verdict is on its way.
   Condition verdict = Condition::healthy;
   const Holding* best = nullptr;      // into the chain; null if it has no grant left
-  const Holding* fallback = nullptr;  // that carries it
+  const Holding* fallback = nullptr;  // that carries it, or on which it could escape
   Revision generation = 0;            // of the last two kinds, whose grants must not be taken for the present spec's
   bool has_lost_a_sink = false;       // of a graph that runs on, in the two seconds after that failure
   bool lacks_standby = false;
@@ -57,6 +57,8 @@ struct Need {
   // A sink gets nothing, so it has a displaced chain's turn, and its right to a lower priority's new place.
   [[nodiscard]] bool is_outage() const { return kind == path || has_lost_a_sink; }
   [[nodiscard]] bool has_last_resort() const { return is_outage() && is_final(); }
+  // Its fallback becomes its grant if there is no free room.
+  [[nodiscard]] bool may_promote() const { return fallback != nullptr && (kind == escape || is_final()); }
   // Whatever else a graph that runs may need, what it lacks comes first.
   [[nodiscard]] bool mends_a_graph() const {
     return kind == branch || (kind > branch && kind <= regrowth && !best->grant->without.empty());

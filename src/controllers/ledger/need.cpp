@@ -47,6 +47,16 @@ Condition verdict_on(const Tables& tables, const Chain& chain, const Roster& ros
   return in_doubt ? Condition::down : Condition::failed;
 }
 
+// A fallback that avoids the degraded links of its grant.
+const Holding* way_off_its_link(const Tables& tables, const Chain& chain, const Ranked& ranked) {
+  if (ranked.grade != Grade::degraded || ranked.worst_program || !tables.has_rules_of(kRelease040)) return nullptr;
+  const auto found = std::ranges::find_if(chain.grants, [&](const Holding& other) {
+    return other.grant->is_fallback() && other.twin == ranked.holding->id && other.phase != Phase::draining &&
+           rank(tables, chain, other).grade == Grade::good && tables.takes_grant(*other.grant);
+  });
+  return found != chain.grants.end() ? &*found : nullptr;
+}
+
 bool touches(const Plant& plant, PartIndex part, NodeIndex node) {
   if (!is_link_part(part)) return index_of_part(part) == node;
   const Link& link = plant.links()[index_of_part(part)];
@@ -95,6 +105,7 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
     const auto is_doubted = [&](PartIndex part) { return tables.health[part].condition > Condition::held; };
     return Need{.kind = first.grade == Grade::degraded ? Need::escape : Need::retreat,
                 .best = best,
+                .fallback = way_off_its_link(tables, chain, first),
                 .must_leave = best->flaw == Flaw::unfit && !any_part(*tables.plant, *best->grant, is_doubted)};
   }
   // Until a grant is down the alarm may be false, and other chains of the same failure may be unreported.

@@ -94,7 +94,7 @@ Outcome Ledger::run(const Repair& repair) {
     } else if (auto need = need_of(tables_, *before)) {
       if (item.generation != need->generation) need = second_need_of(tables_, *before).value_or(*need);
       const bool waits = !place(before, *need, item);
-      if (item.promotes && need->kind == Need::carried && need->is_final() && find(item.id) == before) {
+      if (item.promotes && need->may_promote() && find(item.id) == before) {
         promote(before, *need);
       } else {
         outcome.waits |= waits;

@@ -60,6 +60,11 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   }
   if (need.kind == Need::protection) return protect_again(tables, planner, chain, need, explain, twin);
   planner::Plan plan = planner.plan(spec, options);
+  // Protection does nothing against a link that loses frames, so a chain leaves that alone rather than not at all.
+  if (need.kind == Need::escape && std::holds_alternative<Refusal>(plan) && asks_for_protection(spec)) {
+    options.alone = true;
+    return planner.plan(spec, options);
+  }
   // A timed change that has lost its path takes one alone rather than none, and goes on looking for the rest.
   if (need.kind == Need::upcoming && std::holds_alternative<Refusal>(plan) && asks_for_protection(spec) &&
       !ledger::upcoming_works(tables, chain)) {
@@ -330,7 +335,7 @@ void Round::write_command(job_pool::Workspace& workspace) {
     const Chain& chain = *task.chain;
     ledger::Repair::Item item{
         .id = chain.id(), .spec_revision = chain.spec_revision, .generation = task.need.generation};
-    item.promotes = task.result != Result::untried && task.need.kind == Need::carried && task.need.is_final();
+    item.promotes = task.result != Result::untried && task.need.may_promote();
     if (task.result == Result::placed) {
       item.grants = task.grants;
       item.replaces = task.replaces;

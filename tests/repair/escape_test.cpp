@@ -1,0 +1,59 @@
+// A protected chain on a degraded link, where no other place has room for its protection too.
+
+#include "fixture.h"
+
+namespace hollowmere::repair {
+namespace {
+
+class Escape : public RepairTest {
+ protected:
+  // Its fallback is on edge-c.
+  void run_protected(const std::string& id, NodeIndex edge) {
+    Spec spec = chain_spec(id);
+    spec.protection = Protection::edge;
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    for (const NodeIndex other : {kEdgeA, kEdgeB, kEdgeC}) planner.set_open(node_part(other), other == edge);
+    job_pool::Grants all = std::get<job_pool::Grants>(planner.plan(chain_spec(id)));
+    planner.book(all.front());
+    planner.set_open(node_part(kEdgeC), true);
+    std::ranges::copy(std::get<job_pool::Grants>(planner.plan(spec, {.protects = all})), std::back_inserter(all));
+    leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = all}}, .plant_version = 1}});
+    start(id);
+  }
+
+  void expect_it_leaves_for(NodeIndex edge) {
+    judge_and_mend(kEdgeA, Condition::degraded);
+    ASSERT_EQ(grants("a"), (Grants{{edge, Phase::installing}, {kEdgeA, Phase::active}}));
+    start("a");
+    const ChainPtr chain = ledger.find("a");
+    EXPECT_EQ(chain->state, State::running);
+    EXPECT_EQ(chain->degraded, std::nullopt);
+    EXPECT_TRUE(chain->protection_missing);
+  }
+};
+
+TEST_F(Escape, ItGoesAloneToFreeRoom) {
+  run_protected("a", kEdgeA);
+  run_protected("b", kEdgeB);
+  retire("b");
+  leader.apply({SetMode{{node_part(kEdgeC)}, Mode::cordoned}});
+  expect_it_leaves_for(kEdgeB);
+}
+
+TEST_F(Escape, OnAFullPlantItsFallbackBecomesItsGrant) {
+  run_protected("a", kEdgeA);
+  run_protected("b", kEdgeB);
+  expect_it_leaves_for(kEdgeC);
+  EXPECT_EQ(grants("b"), (Grants{{kEdgeB, Phase::active}}));
+}
+
+TEST_F(Escape, ItKeepsItsProtectionWhereThereIsRoom) {
+  run_protected("a", kEdgeA);
+  judge_and_mend(kEdgeA, Condition::degraded);
+  start("a");
+  EXPECT_EQ(ledger.find("a")->degraded, std::nullopt);
+  EXPECT_FALSE(ledger.find("a")->protection_missing);
+}
+
+}  // namespace
+}  // namespace hollowmere::repair
