@@ -20,6 +20,9 @@ SimulatedDataplane::SimulatedDataplane(std::uint64_t seed, double traffic, Liste
 
 void SimulatedDataplane::configure(const protocol::Slice& slice, const Moment& now) {
   take_in();
+  for (const auto& hosted : slice.nodes) {
+    if (fabric_.node(hosted.index) == nullptr) sinks_.adopt(hosted.index, now.plant);
+  }
   fabric_.configure(slice, now);
   flows_.resolve(now);
 }

@@ -30,6 +30,10 @@ Sinks::Account& Sinks::account_of(Key key, Micros now) {
   return entry->second;
 }
 
+void Sinks::adopt(NodeIndex node, Micros now) {
+  if (watching_since_ != kNever) adopted_us_[node] = now;
+}
+
 void Sinks::expect(const Holding& holding, std::size_t sink, Micros now) {
   // A grant that has yet to start has sent nothing, however long its news took, and whenever its duty is dated.
   const Micros watched_from_us = holding.phase == Phase::installing ? std::min(watching_since_, now) : now;
@@ -102,6 +106,8 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
 }
 
 void Sinks::open(Account& account, const Duty& duty, Micros now) {
+  if (const auto adopted = adopted_us_.find(duty.sink); adopted != adopted_us_.end())
+    account.watched_from_us = std::max(account.watched_from_us, adopted->second);
   account.log.emplace(duty, account.watched_from_us);
   if (account.came_running && account.watched_from_us <= watching_since_) account.log->join(watching_since_);
   for (const auto& [first_us, last_us, fate] : std::exchange(account.early, {})) {
@@ -152,6 +158,7 @@ void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_
 
 void Sinks::step(Micros from_us, Micros to_us) {
   watching_since_ = to_us;
+  for (auto& [node, since_us] : adopted_us_) since_us = std::min(since_us, to_us);
   for (const Key& key : keys_where(accounts_, [](const Account&) { return true; })) {
     Account& account = accounts_.at(key);
     if (account.watched_from_us <= to_us && to_us < from_us) {

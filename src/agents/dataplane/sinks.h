@@ -17,6 +17,8 @@ class Sinks {
  public:
   using Key = std::pair<Revision, std::size_t>;  // a generation, and the index of one of its sinks
 
+  // A change of the plant has brought the node here from another process, which has counted its cycles until now.
+  void adopt(NodeIndex node, Micros now);
   // A grant of the generation ends here, or no longer does. Its frames may come before their duty.
   void expect(const Holding& holding, std::size_t sink, Micros now);
   void unexpect(Key key);
@@ -78,6 +80,7 @@ class Sinks {
   absl::btree_map<std::uint64_t, std::string> past_order_;
   std::uint64_t stamp_ = 0;
   std::uint64_t epoch_ = 0;
+  absl::flat_hash_map<NodeIndex, Micros> adopted_us_;
   Micros watching_since_ = kNever;  // the first table, or the last step of the clock
 };
 

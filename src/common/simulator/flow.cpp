@@ -66,7 +66,9 @@ Flow::Leg Flow::leg_of(const Grant& grant, const WalkedHop& hop) const {
   const std::int32_t slot_us = plant_.timing().slot_us;
   Leg leg{.hop = hop.hop, .clock_ahead_us = clock_ahead_us(at), .message = hop.message};
   leg.after.assign(hop.after().begin(), hop.after().end());
-  const std::array touched{node_part(at), part_of(hop.resource), node_part(to)};
+  // A device stops with the agent in which it lives.
+  const std::array touched{node_part(at), part_of(hop.resource), node_part(to), node_part(plant_.home(at)),
+                           node_part(plant_.home(to))};
   leg.fails = settings_.failure && std::ranges::count(touched, settings_.failure->part) > 0;
   if (hop.is_job()) {
     const Stage& stage = spec_.stages[hop.stage()];

@@ -9,6 +9,7 @@
 #include "admission/edit.h"
 #include "admission/together.h"
 #include "analysis/suggested.h"
+#include "model/hosts.h"
 #include "model/protection.h"
 #include "planner/grant_search.h"
 
@@ -144,6 +145,7 @@ void note_exposure(const Plant& plant, Chain& chain) {
   for (const Holding& holding : chain.grants) grants.push_back(holding.grant.get());
   Exposure exposure = exposure_of(plant, *chain.spec, grants);
   chain.exposed = std::move(exposure.exposed);
+  expose_hosts(plant, chain);
   chain.gap_us = exposure.gap_us;
 }
 

@@ -7,6 +7,7 @@
 #include "analysis/service.h"
 #include "job_pool/mirror.h"
 #include "ledger/ways_around.h"
+#include "model/graph.h"
 #include "model/plant_change.h"
 #include "model/protection.h"
 
@@ -76,6 +77,23 @@ std::optional<std::string> slowdown_of(const Plant& present, const Plant& next, 
   return std::nullopt;
 }
 
+// A device's program attaches to the agent in which the device lives, and cannot follow it to another.
+std::optional<std::string> eviction_of(const ledger::Tables& tables, const Plant& next, const Chain& chain) {
+  const Plant& present = *tables.plant;
+  for (const Holding& holding : chain.grants) {
+    if (!holding.spec->attached || holding.phase == Phase::draining) continue;
+    for (const NodeIndex end : ends_of(*holding.spec)) {
+      if (!present.has_part(node_part(end)) || !next.has_part(node_part(end))) continue;
+      const NodeIndex from = present.home(end);
+      const NodeIndex to = next.home(end);
+      if (to < present.nodes().size() && tables.addresses[to] == tables.addresses[from]) continue;
+      return fmt::format("{} would leave the agent of {}, which has its program, for that of {}; retire the chain",
+                         present.nodes()[end].id, present.nodes()[from].id, next.nodes()[to].id);
+    }
+  }
+  return std::nullopt;
+}
+
 // In the next plant, as if the leaving chains still had those of their grants whose parts are there.
 Grants plan_beside(planner::Planner& planner, const Plant& next, const Spec& spec,
                    const std::vector<ChainPtr>& leaving) {
@@ -119,6 +137,7 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
       if (!fault && touches(present, holding, altered)) fault = break_of(present, next, booked, holding);
     }
     if (!fault) fault = slowdown_of(present, next, *chain);
+    if (!fault) fault = eviction_of(tables, next, *chain);
     if (!fault) continue;
     if (refusal.chains.empty()) refusal.message = fmt::format("{} ({})", chain->id(), *fault);
     refusal.chains.push_back(chain->id());
@@ -153,6 +172,9 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
 
   // Where a part shrinks, the higher priorities stay.
   std::vector<ChainPtr> chains = tables.sorted_chains();
+  if (std::ranges::any_of(chains,
+                          [&](const ChainPtr& chain) { return eviction_of(tables, *next, *chain).has_value(); }))
+    return std::nullopt;
   std::ranges::stable_sort(chains, std::greater(), [](const ChainPtr& chain) { return chain->spec->priority; });
   const Occupancy nothing(tables.plant);
   std::erase_if(chains, [&](const ChainPtr& chain) {
@@ -194,7 +216,11 @@ bool PlantChanges::begin(RequestId id, const ledger::Ledger& ledger, const ledge
   Waiting waiting{next, sorted_alterations(ledger.plant(), *next), change.plant_version, change.proven_below,
                   change.proven_at};
   if (waiting.altered.empty()) return false;
-  for (const ChainPtr& chain : ledger.chains_on(waiting.altered)) waiting.check(ledger, *chain);
+  std::vector<PartIndex> parts = waiting.altered;
+  for (NodeIndex node = 0; node < ledger.plant().nodes().size(); ++node) {
+    if (ledger.plant().home(node) != next->home(node)) parts.push_back(node_part(node));
+  }
+  for (const ChainPtr& chain : ledger.chains_on(parts)) waiting.check(ledger, *chain);
   waiting_.emplace(id, std::move(waiting));
   return true;
 }
@@ -220,7 +246,8 @@ void PlantChanges::Waiting::check(const ledger::Ledger& ledger, const Chain& cha
            break_of(present, *next, ledger.occupancy(), holding);
   };
   spoilt = spoilt || plant_version != ledger.tables().plant_version || std::ranges::any_of(chain.grants, breaks) ||
-           (chain.revision > proven_at && slowdown_of(present, *next, chain));
+           (chain.revision > proven_at &&
+            (slowdown_of(present, *next, chain) || eviction_of(ledger.tables(), *next, chain)));
 }
 
 }  // namespace hollowmere::admission

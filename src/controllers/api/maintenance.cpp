@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/sorted.h"
 #include "format/read.h"
+#include "model/hosts.h"
 #include "repair/what_if.h"
 
 namespace hollowmere::api {
@@ -31,10 +32,26 @@ bool is_changing_grants(const ChainPtr& chain) {
   return std::ranges::any_of(chain->grants, [](const Holding& holding) { return holding.phase != Phase::active; });
 }
 
+// A chain also depends on the switch in whose agent its source or sink lives.
+void add_hosted(const ledger::Tables& tables, const std::vector<PartIndex>& parts,
+                absl::flat_hash_map<PartIndex, std::vector<ChainPtr>>& riders) {
+  if (std::ranges::all_of(parts, is_link_part)) return;
+  const PartSet wanted(*tables.plant, parts);
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    if (!chain) return;
+    for (const NodeIndex device : devices_off_their_hosts(*tables.plant, *chain)) {
+      const PartIndex host = node_part(tables.plant->home(device));
+      if (wanted.has(host) && (riders[host].empty() || riders[host].back() != chain)) riders[host].push_back(chain);
+    }
+  });
+  for (auto& [part, chains] : riders) std::ranges::sort(chains, {}, &Chain::id);
+}
+
 // Says which chains are still on the parts, and which of those on draining ones have nowhere else to go.
 void answer_progress(Call& call, const ledger::Tables& tables, const std::vector<PartIndex>& parts, bool just_begun) {
   const Plant& plant = *tables.plant;
   auto riders = chains_by_part(tables, parts);
+  add_hosted(tables, parts, riders);
   std::vector<PartIndex> draining;
   std::ranges::copy_if(parts, std::back_inserter(draining), [&](PartIndex part) {
     return tables.health[part].mode == Mode::draining && riders.contains(part);

@@ -6,6 +6,7 @@
 #include "ledger/handover.h"
 #include "ledger/roster.h"
 #include "ledger/timed.h"
+#include "model/hosts.h"
 #include "model/protection.h"
 #include "model/timers.h"
 
@@ -429,10 +430,12 @@ void settle(const Tables& tables, Chain& chain) {
   mark_instants(tables, chain);
   for (Holding& holding : upcoming) holding.from_us = timed_instant(chain);
   chain.grants.insert(std::ranges::partition_point(chain.grants, stays), upcoming.begin(), upcoming.end());
-  if (!chain.is_waiting()) return;
-  const Roster roster(tables, chain);
-  note_exposure(tables, roster, chain);
-  if (tables.has_rules_of(kRelease040)) chain.standby_missing = !chain.over() && lacks_its_standby(chain, roster);
+  if (chain.is_waiting()) {
+    const Roster roster(tables, chain);
+    note_exposure(tables, roster, chain);
+    if (tables.has_rules_of(kRelease040)) chain.standby_missing = !chain.over() && lacks_its_standby(chain, roster);
+  }
+  if (tables.has_rules_of(kRelease040)) expose_hosts(*tables.plant, chain);
 }
 
 Micros end_of_duty(const Chain& before, const Chain& after) {

@@ -1,9 +1,11 @@
 #include "repair/what_if.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <fmt/core.h>
 #include <algorithm>
 #include <optional>
 
+#include "model/hosts.h"
 #include "model/protection.h"
 #include "model/walk.h"
 #include "repair/connectivity.h"
@@ -58,6 +60,19 @@ void mark_unavoidable(const PlantPtr& plant, const std::vector<PartIndex>& silen
   for (Forecast::Loss& loss : lost) loss.unavoidable = left.why_cut_off(*loss.chain->spec).has_value();
 }
 
+// Why no move can free the chain of these parts, although its path avoids them.
+RefusalPtr tie_to(const Plant& plant, const Chain& chain, const std::vector<PartIndex>& parts) {
+  for (const NodeIndex device : devices_off_their_hosts(plant, chain)) {
+    const PartIndex host = node_part(plant.home(device));
+    if (std::ranges::count(parts, host) == 0) continue;
+    Refusal refusal{.reason = Reason::path_unhealthy, .part = host};
+    refusal.message = fmt::format("its path avoids {0}, but {1} lives in the agent of {0} and stops with it",
+                                  plant.part_id(host), plant.nodes()[device].id);
+    return std::make_shared<const Refusal>(std::move(refusal));
+  }
+  return nullptr;
+}
+
 Forecast forecast_drain(Rehearsal& rehearsal, const std::vector<PartIndex>& parts, job_pool::Progress& progress) {
   const ledger::Ledger& ledger = rehearsal.ledger();
   const std::vector<ChainPtr> riders = ledger.chains_on(parts);
@@ -65,9 +80,15 @@ Forecast forecast_drain(Rehearsal& rehearsal, const std::vector<PartIndex>& part
   const std::vector<ChainPtr> left = ledger.chains_on(parts);
   absl::flat_hash_set<std::string_view> stuck;
   Forecast forecast;
+  ledger.tables().chains.for_each([&](const ChainPtr& chain) {
+    if (RefusalPtr why = chain ? tie_to(ledger.plant(), *chain, parts) : nullptr) {
+      stuck.insert(chain->id());
+      forecast.lost.push_back({chain, std::move(why)});
+    }
+  });
   for (const ChainPtr& chain : left) {
     const auto need = need_of(ledger.tables(), *chain);
-    if (!need || progress.abandoned) continue;
+    if (!need || stuck.contains(chain->id()) || progress.abandoned) continue;
     RefusalPtr why;
     if (stuck.size() < Rehearsal::kMostExplained) why = explain(ledger.tables(), rehearsal.planner(), *chain, *need);
     if (!why) why = make_refusal(Reason::no_room, "there is no room elsewhere now");
