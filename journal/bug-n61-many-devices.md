@@ -12,6 +12,6 @@ building the tables of 120,000 ports in one step. An agent with attached program
 **What is left.** The tables are still built in one step. With 60,000 devices the chain was no longer revoked, but missed 80 cycles in one run.
 The dataplane, the link monitor and the carrier would each have to build theirs beside the old ones.
 
-**Test.** None in CI. The stall depends on the machine's speed, so a test that is expected to fail would pass by chance, and a larger one needs gigabytes.
+**Test.** `test_open_health.test_adding_very_many_devices_to_a_switch_costs_no_cycle` shows what is left. The part that is fixed has no test of its own.
 
 **Cost.** A program on one of so many new devices finds its socket a moment later.
