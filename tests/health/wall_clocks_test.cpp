@@ -61,5 +61,20 @@ TEST(WallClocks, ASnapshotHasTheLeaders) {
   EXPECT_EQ(ledger::decode_tables(ledger::encode_tables(logged())).wall_us, logged().wall_us);
 }
 
+TEST(WallClocks, TheOnlyOneWaitsForAgentsThatMayStillKnowTheTime) {
+  const auto time_if_agents_call_after = [](Duration silence) {
+    PlantClock clock;
+    for (Duration after{}; after < 5s; after += 100ms) {
+      const Reckoning wall{.time = kTrue + 24h + after, .is_alone = true};
+      if (after >= silence) clock.take_vote(1, kTrue + after, kStart + after);
+      clock.count_votes(1, kLogged, kStart + after, wall);
+      clock.lead(kLogged, kStart + after, wall);
+    }
+    return clock.read(kStart);
+  };
+  EXPECT_EQ(time_if_agents_call_after(2s), kTrue);
+  EXPECT_EQ(time_if_agents_call_after(1h), kTrue + 24h);
+}
+
 }  // namespace
 }  // namespace hollowmere::health

@@ -175,8 +175,9 @@ void Controllers::turn(Member member) {
   shake_hands(member);
   read_sockets(member);
   // Wall clocks lie years apart and run backwards, which must change nothing but the stamps. One also jumps at
-  // each start. Two that jumped alike would pass for a long outage.
-  const Micros wall_us = 100'000'000 * kSecond * (member + 1) - (member == 0 ? host.process.now() : world_.now());
+  // each start. Two that jumped alike, or the only one, would pass for a long outage.
+  const bool jumps = member == 0 && shells_.size() > 1;
+  const Micros wall_us = 100'000'000 * kSecond * (member + 1) - (jumps ? host.process.now() : world_.now());
   controller::Outbox outbox = shells_[member].core->poll(host.process.now(), wall_us);
   if (outbox.submit) host.replica->submit(outbox.submit->term, std::move(outbox.submit->entry));
   host.replica->applier_ran(host.process.now());

@@ -16,6 +16,8 @@ constexpr Duration kAgreement = std::chrono::milliseconds(20);
 constexpr Duration kToImprove = timers::kHeartbeatEvery * 3 / 2;
 // While agents stand in line, the next gets in within this time, even if its first try was lost.
 constexpr Duration kToNextVoter = timers::kLease + timers::kOverdueAfter;
+// An agent gives up a dead connection, and dials again.
+constexpr Duration kToCall = timers::kConnectionTimeout + 2 * timers::kRedialAfter;
 // A leader has several heartbeats from each agent by then.
 constexpr Duration kToSettle = 4 * timers::kDirectEvery;
 
@@ -68,8 +70,11 @@ void PlantClock::lead(PlantTime logged, HostTime now, const Reckoning& wall) {
     if (!waiting_since_) waiting_since_ = now;
     if (closes_at_ || now - *waiting_since_ < timers::kOverdueAfter) return;
     source_ = TimeSource::log;
-    if (wall.time) raise(micros(*wall.time) - micros(now));
   }
+  // Plant time never comes back, so a clock that nothing bears out waits until running agents would have called.
+  if (source_ == TimeSource::log && wall.time &&
+      (!wall.is_alone || (!closes_at_ && now - waiting_since_.value_or(now) >= kToCall)))
+    raise(micros(*wall.time) - micros(now));
   raise(micros(logged) - micros(now));
 }
 

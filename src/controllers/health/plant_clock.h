@@ -22,6 +22,7 @@ enum class TimeSource : std::uint8_t {
 struct Reckoning {
   std::optional<PlantTime> time;
   bool is_awaited = false;  // more of them are about to be heard
+  bool is_alone = false;    // the plant has one controller, so no other clock bears it out
 };
 
 // A controller's plant time, as an offset from the host's monotonic clock. Followers go by the leader's.

@@ -51,7 +51,8 @@ Reckoning WallClocks::reckon(HostTime now) const {
                           read_at_ && known.size() < offsets_.size() && now - *read_at_ < timers::kOverdueAfter};
   const auto pair = std::ranges::adjacent_find(known, [](Micros a, Micros b) { return a - b <= kMostDisagreement; });
   if (pair != known.end()) reckoning.time = plant_time(micros(now) + pair[1]);
-  if (offsets_.size() == 1) reckoning.time = own(now);
+  reckoning.is_alone = offsets_.size() == 1;
+  if (reckoning.is_alone) reckoning.time = own(now);
   return reckoning;
 }
 
