@@ -60,6 +60,17 @@ class SdkTest(harness.TestCase):
                 return any(not one.cause and one.payload == payload for one in iter(lambda: sink.next(0), None))
             wait_for(arrives, f"{payload!r} to arrive")
 
+    def test_a_bad_length_leaves_the_turn_open(self):
+        source, sink = self.attach("source", "cam-1", "c"), self.attach("sink", "plc-1", "c")
+        self.cluster.put(harness.chain("c", attached=True, stages=[], deadline_us=1_000_000))
+
+        def is_told():
+            if turn := source.next(0.1):
+                self.assertRaises(Exception, turn.done, 8 / 2)
+                turn.fail()
+            return any(one.cause == "failed" for one in iter(lambda: sink.next(0), None))
+        wait_for(is_told, "the sink to hear of the failure")
+
     def test_a_forked_worker_keeps_no_name_taken(self):
         sink = self.attach("sink", "plc-1", "c")
         worker = os.fork()
