@@ -78,10 +78,13 @@ struct hm_origin {
 enum hm_kind { HM_ATTACH = 1, HM_ATTACHED, HM_REFUSED, HM_READY, HM_TURN, HM_DONE, HM_RESULT };
 enum hm_outcome { HM_MADE, HM_GAVE_UP, HM_HAD_NOTHING, HM_TOOK_LATE };
 enum { HM_VERSION = 1, HM_TEXT_BYTES = 256, HM_MEMORY_BYTES = 1 << 29 };
+/* As `details`: it maps both files whole, whatever their size. Others are given only the first HM_MEMORY_BYTES, and get
+ * a batch that needs more in several parts. */
+enum { HM_MAPS_ALL = 2 };
 
 struct hm_attach_record {
   uint32_t kind, version, role;
-  uint32_t details; /* 0 for hm_agent_records that end with `text`, and otherwise 1 */
+  uint32_t details; /* 0 for hm_agent_records that end with `text`, and otherwise 1 or HM_MAPS_ALL */
   char node[HM_TEXT_BYTES], name[HM_TEXT_BYTES];
 };
 
@@ -121,6 +124,7 @@ struct hm_program {
   pid_t attached_by;
   int64_t retry_at_us;
   void* memory[2];
+  size_t memory_bytes[2];
 };
 
 static inline int64_t hm_now_us(void) {
@@ -148,7 +152,7 @@ static inline int hm_open(struct hm_program* self, enum hm_role role, const char
   self->attach.kind = HM_ATTACH;
   self->attach.version = HM_VERSION;
   self->attach.role = role;
-  self->attach.details = 1;
+  self->attach.details = sizeof(size_t) >= 8 ? HM_MAPS_ALL : 1;
   memcpy(self->attach.node, node, strlen(node));
   memcpy(self->attach.name, name, strlen(name));
   if (given && *given) return snprintf(self->path, sizeof self->path, "%s", given) < (int)sizeof self->path;
@@ -167,7 +171,7 @@ static inline void hm_close(struct hm_program* self) {
   self->socket = -1;
   self->taken = self->ended = 0;
   for (int i = 0; i < 2; ++i) {
-    if (self->memory[i]) munmap(self->memory[i], HM_MEMORY_BYTES);
+    if (self->memory[i]) munmap(self->memory[i], self->memory_bytes[i]);
     self->memory[i] = NULL;
   }
 }
@@ -243,12 +247,12 @@ static inline void hm_connect_(struct hm_program* self) {
 }
 
 /* After mlockall(MCL_FUTURE), a new mapping is filled, or refused as too large. One that grows stays as it is. */
-static inline void* hm_map_sparse_(int file, int protection) {
+static inline void* hm_map_sparse_(int file, size_t bytes, int protection) {
   const long may_move = 1; /* MREMAP_MAYMOVE, hidden like mremap() */
   void* page = mmap(NULL, 1, protection, MAP_SHARED, file, 0);
   if (page == MAP_FAILED) return NULL;
   munlock(page, 1);
-  const long grown = syscall(SYS_mremap, page, 1L, (long)HM_MEMORY_BYTES, may_move);
+  const long grown = syscall(SYS_mremap, page, 1L, (long)bytes, may_move);
   if (grown == -1) munmap(page, 1);
   return grown == -1 ? NULL : (void*)grown;
 }
@@ -262,7 +266,9 @@ static inline void hm_map_(struct hm_program* self, const struct cmsghdr* rights
   }
   memcpy(files, CMSG_DATA(rights), sizeof files);
   for (int i = 0; i < 2; ++i) {
-    self->memory[i] = hm_map_sparse_(files[i], i == 0 ? PROT_READ : PROT_READ | PROT_WRITE);
+    self->memory_bytes[i] =
+        self->attach.details == HM_MAPS_ALL ? (size_t)lseek(files[i], 0, SEEK_END) : (size_t)HM_MEMORY_BYTES;
+    self->memory[i] = hm_map_sparse_(files[i], self->memory_bytes[i], i == 0 ? PROT_READ : PROT_READ | PROT_WRITE);
     if (i == 1) fcntl(files[i], add_seals, future_write);
     close(files[i]);
   }

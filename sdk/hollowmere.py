@@ -25,6 +25,7 @@ _ATTACH, _ATTACHED, _REFUSED, _READY, _TURN, _DONE, _RESULT = range(1, 8)
 _CAUSES = (None, "absent", "overran", "failed", "too_large", "late", "lost", "no_grant", "nothing")
 _MADE, _GAVE_UP, _HAD_NOTHING, _TOOK_LATE = range(4)
 _VERSION = 1
+_DETAILS = 2 if struct.calcsize("P") >= 8 else 1  # 2 asks for more memory than a 32-bit process can map
 _ADD_SEALS, _SEAL_FUTURE_WRITE = 1033, 16  # not every build of Python names them
 _RETRY_S = 0.05
 _REST_OF_BATCH_MS = 10
@@ -113,10 +114,11 @@ class _Connection:
         return _ORIGIN_RECORD.iter_unpack(self.input_at(record.origins_offset, size))
 
     def answer(self, number: int, outcome: int, length: int = 0) -> None:
+        record = _ANSWER_RECORD.pack(_DONE, outcome, number, length)  # a bad length leaves the turn open
         if self.owed.pop(number, None) is None:
             return
         try:
-            self.socket.send(_ANSWER_RECORD.pack(_DONE, outcome, number, length), socket.MSG_NOSIGNAL)
+            self.socket.send(record, socket.MSG_NOSIGNAL)
         except OSError:
             pass  # the next read finds out that the agent has gone
 
@@ -219,7 +221,7 @@ class Program(Generic[_Item]):
         self.path = given or os.path.join(folder, "programs", node.replace("/", "%2F") + ".sock")
         self.problem: str | None = None  # why it is not attached
         self._item: Callable[[_Connection, _Record], _Item] = item
-        self._attach = _ATTACH_RECORD.pack(_ATTACH, _VERSION, role, 1, node.encode(), name.encode())
+        self._attach = _ATTACH_RECORD.pack(_ATTACH, _VERSION, role, _DETAILS, node.encode(), name.encode())
         self._connection: _Connection | None = None
         self._retry_at = 0.0
         _programs.add(self)

@@ -167,6 +167,84 @@ TEST_F(Attached, AStageThatIsALittleTooSlowForItsFullLaneLosesOnlyAsMuch) {
   EXPECT_GE(good, 85);
 }
 
+TEST_F(Attached, ATurnIsNotDroppedForTheTimeThatAnotherChainsFramesTake) {
+  hm_program& stage = attach(kStage);
+  call(kStage, 1, 25ms);
+  call(kStage, 2, 45ms);
+  agent->call(kStage, {.tag = 3, .instance = {"small"}, .stage = 1, .finish_by = now + 49ms}, now);
+  for (int large = 0; large < 2; ++large) {
+    take(stage);
+    hm_done(&stage, 0);
+    EXPECT_EQ(ends(poll(20ms)), (Ends{{large + 1, Cause::none}}));
+  }
+  EXPECT_STREQ(take(stage).chain, "small");
+}
+
+TEST_F(Attached, ASourceThatWaitsForItsReleaseGetsEachTurn) {
+  hm_program& camera = attach(kSource);
+  const auto call_at = [&](std::uint64_t tag, Duration time) {
+    agent->call(kSource, {.tag = tag, .instance = {"c1"}, .finish_by = now + time}, now);
+  };
+  call_at(1, 21ms);
+  call_at(2, 41ms);
+  call_at(3, 52ms);
+  for (std::uint64_t tag = 1; tag <= 3; ++tag) {
+    take(camera);
+    hm_done(&camera, 0);
+    EXPECT_EQ(ends(poll(tag < 3 ? 20ms : 11ms)), (Ends{{tag, Cause::none}}));
+  }
+}
+
+// By whether the program maps as little as those of release 0.3.0 do.
+class LargeRooms : public Attached, public testing::WithParamInterface<bool> {
+ protected:
+  LargeRooms() {
+    if (GetParam()) stage.attach.details = 1;
+    greet(stage);
+  }
+  void call_large(std::uint32_t frames_after = 0) {
+    agent->call(kStage, {.finish_by = now + 1ms, .output_bytes = kLargestFrame, .frames_after = frames_after}, now);
+  }
+
+  hm_program& stage = open(kStage);
+};
+INSTANTIATE_TEST_SUITE_P(MapsLittle, LargeRooms, testing::Bool());
+
+TEST_P(LargeRooms, OutputsThatAreKeptLeaveRoomForTheNextTurn) {
+  std::vector<Done> kept;
+  for (int frame = 0; frame < 300; ++frame) {
+    call_large();
+    const hm_turn turn = take(stage);
+    ASSERT_NE(turn.output, nullptr) << frame;
+    *static_cast<char*>(turn.output) = static_cast<char>(frame);
+    hm_done(&stage, 1);
+    kept.push_back(poll().done.at(0));
+  }
+  for (int frame = 0; frame < 300; ++frame) ASSERT_EQ(*kept[frame].output.data(), static_cast<std::byte>(frame));
+}
+
+TEST_P(LargeRooms, FramesThatWaitForTheirSlotsLeaveRoomForOneThatIsDue) {
+  std::vector<Buffer> waiting;
+  for (int frame = 0; frame < 20; ++frame) waiting.push_back(agent->buffer_for(kStage, kLargestFrame));
+  agent->call(kStage, {.finish_by = now + 1ms, .input = filled(Buffer(3), "due")}, now);
+  const hm_turn turn = take(stage);
+  EXPECT_EQ(text(turn.input, turn.input_length), "due");
+}
+
+TEST_P(LargeRooms, TheLargestBatchLosesNoFrame) {
+  for (std::uint32_t left = HM_MOST_FRAMES; left-- > 0;) call_large(left);
+  std::array<hm_turn, HM_MOST_FRAMES> turns{};
+  std::vector<std::size_t> batches;
+  Ends all;
+  while (const std::size_t frames = hm_next_batch(&stage, turns.data(), turns.size(), 0)) {
+    batches.push_back(frames);
+    for (std::size_t frame = 0; frame < frames; ++frame) hm_done(&stage, 0);
+    std::ranges::copy(ends(poll()), std::back_inserter(all));
+  }
+  EXPECT_EQ(all, Ends(HM_MOST_FRAMES, {0, Cause::none}));
+  EXPECT_EQ(batches.size() > 1, GetParam());
+}
+
 TEST_F(Attached, AProgramSeesOnlyItsOwnDataAndCannotChangeItsInput) {
   hm_program& stage = attach(kStage);
   hm_program& other = attach(kOther);

@@ -8,14 +8,13 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <cstdint>
+#include <utility>
 
-#include "../../../sdk/hollowmere.h"
 #include "base/check.h"
 
 namespace hollowmere::attachment {
 namespace {
 
-constexpr std::size_t kBytes = HM_MEMORY_BYTES;
 constexpr std::size_t kPage = 4096;
 
 }  // namespace
@@ -27,15 +26,16 @@ Buffer Buffer::first(std::size_t size) const {
   return {data_, size};
 }
 
-std::shared_ptr<Arena> Arena::make() {
+std::shared_ptr<Arena> Arena::make(std::size_t bytes) {
   Descriptor file(memfd_create("hollowmere-frames", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  if (!file || ftruncate(file.get(), kBytes) != 0 || fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW) != 0) {
+  if (!file || ftruncate(file.get(), static_cast<off_t>(bytes)) != 0 ||
+      fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW) != 0) {
     return nullptr;
   }
-  void* memory = mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (memory == MAP_FAILED) return nullptr;
-  madvise(memory, kBytes, MADV_DONTDUMP);
-  return std::shared_ptr<Arena>(new Arena(std::move(file), static_cast<std::byte*>(memory)));
+  madvise(memory, bytes, MADV_DONTDUMP);
+  return std::shared_ptr<Arena>(new Arena(std::move(file), static_cast<std::byte*>(memory), bytes));
 }
 
 // Freeing all that a program may have touched takes up to 0.2 s, which other chains' frames cannot wait for.
@@ -48,42 +48,47 @@ struct Arena::Sweeper {
   boost::asio::thread_pool thread{1};
 };
 
-Arena::Arena(Descriptor file, std::byte* memory) : file_(std::move(file)), memory_(memory) {
+Arena::Arena(Descriptor file, std::byte* memory, std::size_t size)
+    : file_(std::move(file)), memory_(memory), size_(size), free_{{0, size}} {
   static const auto kSweeper = std::make_shared<Sweeper>();
   sweeper_ = kSweeper;
 }
 
 Arena::~Arena() {
-  boost::asio::post(sweeper_->thread, [file = std::move(file_), memory = memory_] { munmap(memory, kBytes); });
+  boost::asio::post(sweeper_->thread,
+                    [file = std::move(file_), memory = memory_, size = size_] { munmap(memory, size); });
 }
 
 bool Arena::seal() const { return fcntl(file_.get(), F_ADD_SEALS, F_SEAL_FUTURE_WRITE) == 0; }
 
 bool Arena::is_sealed() const { return (fcntl(file_.get(), F_GET_SEALS) & F_SEAL_FUTURE_WRITE) != 0; }
 
-std::optional<Buffer> Arena::allocate(std::size_t size) {
+std::optional<Buffer> Arena::allocate(std::size_t size, std::size_t limit) {
   if (size > kLargestFrame) return std::nullopt;
-  const std::size_t room = std::bit_ceil(std::max(size, kPage));
-  std::vector<std::byte*>& spare = free_.at(std::bit_width(room));
+  const std::size_t room = (std::max<std::size_t>(size, 1) + kPage - 1) / kPage * kPage;
   std::unique_lock lock(mutex_);
-  if (spare.empty()) {
-    if (room > kBytes - used_) return std::nullopt;
-    spare.push_back(memory_ + used_);
-    used_ += room;
-  }
-  std::byte* start = spare.back();
-  spare.pop_back();
+  const auto found = std::ranges::find_if(free_, [&](const auto& one) { return one.second - one.first >= room; });
+  if (found == free_.end() || found->first + room > limit) return std::nullopt;
+  auto stretch = free_.extract(found);
+  const std::size_t offset = std::exchange(stretch.key(), stretch.key() + room);
+  if (stretch.key() < stretch.mapped()) free_.insert(std::move(stretch));
   lock.unlock();
-  const auto give_back = [self = shared_from_this(), &spare](std::byte* freed) {
-    const std::scoped_lock held(self->mutex_);
-    spare.push_back(freed);
-  };
-  return Buffer(std::shared_ptr<std::byte[]>(start, give_back), size);
+  const auto release = [self = shared_from_this(), offset, room](std::byte*) { self->give_back(offset, room); };
+  return Buffer(std::shared_ptr<std::byte[]>(memory_ + offset, release), size);
 }
 
-std::optional<std::size_t> Arena::offset_of(const Buffer& buffer) const {
+void Arena::give_back(std::size_t offset, std::size_t room) {
+  const std::scoped_lock lock(mutex_);
+  std::size_t end = offset + room;
+  if (const auto after = free_.extract(end)) end = after.mapped();
+  const auto next = free_.lower_bound(offset);
+  const bool joins = next != free_.begin() && std::prev(next)->second == offset;
+  (joins ? std::prev(next)->second : free_[offset]) = end;
+}
+
+std::optional<std::size_t> Arena::offset_of(const Buffer& buffer, std::size_t limit) const {
   const std::size_t offset = std::bit_cast<std::uintptr_t>(buffer.data()) - std::bit_cast<std::uintptr_t>(memory_);
-  return offset < kBytes ? std::optional(offset) : std::nullopt;
+  return offset < size_ && offset + buffer.size() <= limit ? std::optional(offset) : std::nullopt;
 }
 
 }  // namespace hollowmere::attachment

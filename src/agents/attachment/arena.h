@@ -1,11 +1,10 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <vector>
 
 #include "attachment/buffer.h"
 #include "base/descriptor.h"
@@ -17,31 +16,34 @@ namespace hollowmere::attachment {
 class Arena : public std::enable_shared_from_this<Arena> {
  public:
   // Null if the machine has no descriptor or address space left.
-  static std::shared_ptr<Arena> make();
+  static std::shared_ptr<Arena> make(std::size_t bytes);
   ~Arena();
 
   [[nodiscard]] int descriptor() const { return file_.get(); }
+  [[nodiscard]] std::size_t size() const { return size_; }
 
   // From now on only the mappings that exist can write. Nobody can punch holes either, which would make the agent's
   // reads wait for a lock in the kernel. Sealing takes that lock too, so a program that has the file seals it itself.
   [[nodiscard]] bool seal() const;
   [[nodiscard]] bool is_sealed() const;
 
-  // Nothing if it is full, or if the size is above kLargestFrame.
-  std::optional<Buffer> allocate(std::size_t size);
-  [[nodiscard]] std::optional<std::size_t> offset_of(const Buffer& buffer) const;
+  // At the lowest place that is free. Nothing if that would end after `limit`, or if the size is above kLargestFrame.
+  std::optional<Buffer> allocate(std::size_t size, std::size_t limit);
+  // Nothing unless it lies in here, and ends by `limit`.
+  [[nodiscard]] std::optional<std::size_t> offset_of(const Buffer& buffer, std::size_t limit) const;
 
  private:
   struct Sweeper;
 
-  Arena(Descriptor file, std::byte* memory);
+  Arena(Descriptor file, std::byte* memory, std::size_t size);
+  void give_back(std::size_t offset, std::size_t room);
 
   std::shared_ptr<Sweeper> sweeper_;
   Descriptor file_;
   std::byte* memory_;
-  std::mutex mutex_;  // a buffer's last copy may go on any of the agent's threads
-  std::size_t used_ = 0;
-  std::array<std::vector<std::byte*>, 32> free_;  // by the logarithm of their size; the warmest last
+  std::size_t size_;
+  std::mutex mutex_;                         // a buffer's last copy may go on any of the agent's threads
+  std::map<std::size_t, std::size_t> free_;  // the start and the end of each stretch
 };
 
 }  // namespace hollowmere::attachment

@@ -210,7 +210,7 @@ class Attachments::State {
     const auto [entry, is_new] = entries.try_emplace(program);
     if (is_new) entry->second.crew = new_crew(program.role, peer.uid, events);
     try {
-      entry->second.crew->join(socket, greeting.takes_details);
+      entry->second.crew->join(socket, greeting);
     } catch (const InputError&) {
       entry->second.crew->leave(socket);
       settle(entry);

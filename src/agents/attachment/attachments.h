@@ -62,7 +62,8 @@ struct Turn {
   Buffer input;                  // the first of its origins' that has come
   std::size_t output_bytes = 0;  // the most that it may write
   std::vector<Origin> origins;
-  std::uint32_t frames_after = 0;  // so many of the next turns for this program are in the same batch
+  std::uint32_t frames_after = 0;     // so many of the next turns for this program are in the same batch
+  Duration booked = Duration::max();  // the slots of a stage's batch
 };
 
 // How a turn ended.

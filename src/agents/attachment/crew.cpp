@@ -6,13 +6,13 @@
 
 namespace hollowmere::attachment {
 
-void Crew::join(int socket, bool takes_details) {
+void Crew::join(int socket, const Attach& greeting) {
   if (!inputs_) {
-    inputs_ = Arena::make();
+    inputs_ = Arena::make(greeting.reach);
     if (!inputs_) throw InputError("the agent has no memory or open files left");
     if (!inputs_->seal()) throw InputError("the agent cannot seal memory, which takes Linux 5.1 or later");
   }
-  processes_.try_emplace(socket, socket, takes_details, inputs_);
+  processes_.try_emplace(socket, socket, greeting, inputs_);
 }
 
 void Crew::on_ready(int socket, HostTime now) {
@@ -30,7 +30,9 @@ bool Crew::hangs() const {
 }
 
 Buffer Crew::buffer(std::size_t size) {
-  std::optional<Buffer> shared = inputs_->allocate(size);
+  std::size_t limit = inputs_->size();
+  for (const auto& [socket, process] : processes_) limit = std::min(limit, process.room_to_keep());
+  std::optional<Buffer> shared = inputs_->allocate(size, limit);
   return shared ? std::move(*shared) : Buffer(size);
 }
 

@@ -18,7 +18,7 @@ class Crew {
   Crew(uid_t user, Events& events) : events_(events), user_(user) {}
   virtual ~Crew() = default;
 
-  void join(int socket, bool takes_details);
+  void join(int socket, const Attach& greeting);
   void on_ready(int socket, HostTime now);
   virtual void on_answer(int socket, const Answer& answer, HostTime now) = 0;
   virtual void leave(int socket) = 0;
@@ -31,6 +31,7 @@ class Crew {
   // None is ready, and one would be if it answered.
   [[nodiscard]] bool hangs() const;
 
+  // For a frame that may have to wait.
   Buffer buffer(std::size_t size);
 
   // Ends what has run out of time.

@@ -10,8 +10,12 @@
 
 namespace hollowmere::attachment {
 
-Process::Process(int socket, bool takes_details, std::shared_ptr<Arena> inputs)
-    : socket_(socket), takes_details_(takes_details), inputs_(std::move(inputs)), outputs_(Arena::make()) {
+Process::Process(int socket, const Attach& greeting, std::shared_ptr<Arena> inputs)
+    : socket_(socket),
+      takes_details_(greeting.takes_details),
+      reach_(greeting.reach),
+      inputs_(std::move(inputs)),
+      outputs_(Arena::make(reach_)) {
   if (!outputs_) throw InputError("the agent has no memory or open files left");
   const std::array files{inputs_->descriptor(), outputs_->descriptor()};
   if (!send_record(socket, record_of(HM_ATTACHED), false, files))
@@ -27,18 +31,18 @@ void Process::on_ready() {
 // Returns where the process finds them.
 std::optional<std::size_t> Process::share(const Buffer& bytes, Loan& loan) {
   if (bytes.size() == 0) return 0;
-  std::optional<Buffer> shared = inputs_->offset_of(bytes) ? bytes : inputs_->allocate(bytes.size());
+  std::optional<Buffer> shared = inputs_->offset_of(bytes, reach_) ? bytes : inputs_->allocate(bytes.size(), reach_);
   if (!shared) return std::nullopt;
   if (shared->data() != bytes.data()) std::ranges::copy(bytes.bytes(), shared->data());
-  return inputs_->offset_of(loan.inputs.emplace_back(std::move(*shared)));
+  return inputs_->offset_of(loan.inputs.emplace_back(std::move(*shared)), reach_);
 }
 
 std::optional<Process::Loan> Process::prepare(const hm_agent_record& record, const Buffer& input,
                                               std::span<const Origin> origins, std::size_t output_bytes) {
   Loan loan{record};
   const std::optional<std::size_t> input_offset = share(input, loan);
-  const std::optional<Buffer> output = outputs_->allocate(output_bytes);
-  const std::optional<Buffer> table = inputs_->allocate(origins.size() * sizeof(hm_origin_record));
+  const std::optional<Buffer> output = outputs_->allocate(output_bytes, reach_);
+  const std::optional<Buffer> table = inputs_->allocate(origins.size() * sizeof(hm_origin_record), reach_);
   if (!input_offset || !output || !table) return std::nullopt;
   for (std::byte* next = table->data(); const Origin& origin : takes_details_ ? origins : origins.first(0)) {
     const std::optional<std::size_t> offset =
@@ -51,9 +55,9 @@ std::optional<Process::Loan> Process::prepare(const hm_agent_record& record, con
   loan.output = *output;
   loan.record.input_offset = *input_offset;
   loan.record.input_length = input.size();
-  loan.record.output_offset = outputs_->offset_of(*output).value_or(0);
+  loan.record.output_offset = outputs_->offset_of(*output, reach_).value_or(0);
   loan.record.output_capacity = output->size();
-  loan.record.origins_offset = inputs_->offset_of(*table).value_or(0);
+  loan.record.origins_offset = inputs_->offset_of(*table, reach_).value_or(0);
   loan.record.origin_count = origins.size();
   return loan;
 }
@@ -72,6 +76,14 @@ Process::Loan Process::take_back(std::uint64_t number) {
   loans_.erase(found);
   hangs = false;
   return loan;
+}
+
+Buffer Process::output_of(const Loan& loan, std::size_t length) const {
+  Buffer made = loan.output.first(length);
+  if (outputs_->offset_of(loan.output, room_to_keep())) return made;
+  Buffer copy(length);
+  std::ranges::copy(made.bytes(), copy.data());
+  return copy;
 }
 
 bool Process::has_read_all() const {

@@ -29,11 +29,14 @@ class Process {
   };
 
   // Sends it the memory. `inputs` is shared by the processes of one program.
-  Process(int socket, bool takes_details, std::shared_ptr<Arena> inputs);
+  Process(int socket, const Attach& greeting, std::shared_ptr<Arena> inputs);
 
   void on_ready();
   [[nodiscard]] bool has_mapped() const { return has_mapped_; }
   [[nodiscard]] bool is_idle() const { return has_mapped_ && loans_.empty(); }
+
+  // Frames that wait stay within so much of either memory. The rest is for those that the process works on.
+  [[nodiscard]] std::size_t room_to_keep() const { return reach_ / 2; }
 
   // Puts a frame where the process can see it. Nothing if there is no room.
   std::optional<Loan> prepare(const hm_agent_record& record, const Buffer& input, std::span<const Origin> origins,
@@ -41,6 +44,8 @@ class Process {
   // False if the process has gone.
   bool lend(Loan loan);
   Loan take_back(std::uint64_t number);
+  // The start of its output, which may be kept for long.
+  [[nodiscard]] Buffer output_of(const Loan& loan, std::size_t length) const;
   [[nodiscard]] std::span<Loan> loans() { return loans_; }
   [[nodiscard]] std::span<const Loan> loans() const { return loans_; }
   // Whether it has taken all that it was sent from its socket.
@@ -54,6 +59,7 @@ class Process {
 
   int socket_;
   bool takes_details_;
+  std::size_t reach_;
   bool has_mapped_ = false;
   std::shared_ptr<Arena> inputs_;
   std::shared_ptr<Arena> outputs_;

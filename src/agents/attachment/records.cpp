@@ -14,6 +14,9 @@ namespace {
 
 static_assert(static_cast<int>(Role::sink) == HM_SINK && static_cast<int>(Cause::nothing) == HM_NOTHING);
 
+// Half of it holds the largest batch.
+constexpr std::size_t kWideReach = 2 * kLargestFrame * HM_MOST_FRAMES;
+
 template <typename Record>
 Record copy_of(std::string_view bytes) {
   Record record;
@@ -35,7 +38,9 @@ Attach read_attach(const hm_attach_record& record) {
   Program program{static_cast<Role>(record.role), name_in(record.node), name_in(record.name)};
   // No spec could call it, so it would wait for ever.
   if (const char* fault = format::name_fault(program.name)) throw InputError(fmt::format("the name {}", fault));
-  return {std::move(program), record.details != 0};
+  // Only a stage has many frames at once.
+  const bool is_wide = record.details == HM_MAPS_ALL && record.role == HM_STAGE;
+  return {std::move(program), record.details != 0, is_wide ? kWideReach : std::size_t{HM_MEMORY_BYTES}};
 }
 
 Answer read_answer(const hm_answer_record& record) {

@@ -15,6 +15,7 @@ namespace hollowmere::attachment {
 struct Attach {
   Program program;
   bool takes_details = false;
+  std::size_t reach = HM_MEMORY_BYTES;  // how much of each memory the process is to use
 };
 
 struct Ready {};

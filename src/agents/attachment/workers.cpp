@@ -7,6 +7,8 @@
 namespace hollowmere::attachment {
 namespace {
 
+constexpr std::size_t kMostRemembered = 4'096;
+
 Cause cause_of(const Answer& answer, std::size_t room) {
   if (answer.outcome == HM_HAD_NOTHING) return Cause::nothing;
   if (answer.outcome != HM_MADE) return Cause::failed;
@@ -19,10 +21,21 @@ HostTime expiry_of(const Process::Loan& loan) {
 
 }  // namespace
 
+template <class Test>
+void Workers::enqueue(Batch batch, Test is_over) {
+  for (const Turn& turn : batch) {
+    if (is_over(turn)) end(turn.tag, Cause::overran);
+  }
+  std::erase_if(batch, is_over);
+  if (batch.empty()) return;
+  const HostTime earliest = std::ranges::min_element(batch, {}, &Turn::finish_by)->finish_by;
+  waiting_.emplace(earliest, std::move(batch));
+}
+
 void Workers::call(Turn turn, HostTime now) {
   if (ready() == 0) return end(turn.tag, hangs() ? Cause::overran : Cause::absent);
   if (gathering_.emplace_back(std::move(turn)).frames_after > 0) return;
-  enqueue(std::exchange(gathering_, {}), now);
+  enqueue(std::exchange(gathering_, {}), [&](const Turn& one) { return one.finish_by <= now; });
   hand_out(now);
 }
 
@@ -34,14 +47,25 @@ void Workers::on_answer(int socket, const Answer& answer, HostTime now) {
   if (loan.is_over) {
     events_.overruns.push_back({loan.tag, now - loan.began});
   } else {
-    const Buffer output = cause == Cause::none ? loan.output.first(answer.length) : Buffer();
+    const Buffer output = cause == Cause::none ? process.output_of(loan, answer.length) : Buffer();
     events_.done.push_back({loan.tag, cause, output, now - loan.began});
   }
+  if (run_times_.size() >= kMostRemembered) run_times_.clear();
+  auto& run_times = run_times_[{loan.record.text, loan.record.stage}];
+  run_times = {now - loan.began, run_times[0]};
   if (!process.is_idle()) return;
-  run_times_ = {now - loan.began, run_times_[0]};
   // A turn that starts too late to finish makes the next one late too, and on a full lane that would never end.
-  drop_overdue(now + std::ranges::min(run_times_));
+  for (auto& [finish_by, batch] : std::exchange(waiting_, {}))
+    enqueue(std::move(batch), [&](const Turn& turn) { return turn.finish_by < now + least_time_for(turn); });
   hand_out(now);
+}
+
+// A stage has no claim to a turn that its booked time no longer fits, but gets it if its own frames have taken less.
+// A source books no time, and may spend a whole period waiting for its release.
+Duration Workers::least_time_for(const Turn& turn) const {
+  const auto known = run_times_.find({turn.instance.chain, turn.stage});
+  if (turn.stage == 0 || known == run_times_.end()) return {};
+  return std::min(turn.booked, std::ranges::min(known->second));
 }
 
 void Workers::leave(int socket) {
@@ -56,26 +80,16 @@ void Workers::leave(int socket) {
   }
 }
 
-void Workers::enqueue(Batch batch, HostTime now) {
-  const auto is_overdue = [&](const Turn& turn) { return turn.finish_by <= now; };
-  for (const Turn& turn : batch) {
-    if (is_overdue(turn)) end(turn.tag, Cause::overran);
-  }
-  std::erase_if(batch, is_overdue);
-  if (batch.empty()) return;
-  const HostTime earliest = std::ranges::min_element(batch, {}, &Turn::finish_by)->finish_by;
-  waiting_.emplace(earliest, std::move(batch));
-}
-
 void Workers::drop_overdue(HostTime time) {
   while (!waiting_.empty() && waiting_.begin()->first <= time)
-    enqueue(std::move(waiting_.extract(waiting_.begin()).mapped()), time);
+    enqueue(std::move(waiting_.extract(waiting_.begin()).mapped()),
+            [&](const Turn& turn) { return turn.finish_by <= time; });
 }
 
 void Workers::hand_out(HostTime now) {
   drop_overdue(now);
   for (Process* process = best_idle(); process != nullptr && !waiting_.empty(); process = best_idle())
-    lend(*process, waiting_.extract(waiting_.begin()).mapped(), now);
+    lend(*process, std::move(waiting_.extract(waiting_.begin()).mapped()), now);
 }
 
 // One whose GPU has gone bad gives up at once, and would otherwise take its healthy neighbours' frames.
@@ -87,9 +101,11 @@ Process* Workers::best_idle() {
   return best;
 }
 
-void Workers::lend(Process& process, const Batch& batch, HostTime now) {
+// The frames that the process's memory has no room for wait until it has answered the others.
+void Workers::lend(Process& process, Batch batch, HostTime now) {
   std::vector<Process::Loan> loans;
-  for (const Turn& turn : batch) {
+  Batch rest;
+  for (Turn& turn : batch) {
     hm_agent_record record = record_of(HM_TURN, turn.instance, turn.finish_by);
     record.stage = turn.stage;
     if (std::optional<Process::Loan> loan = process.prepare(record, turn.input, turn.origins, turn.output_bytes)) {
@@ -97,9 +113,10 @@ void Workers::lend(Process& process, const Batch& batch, HostTime now) {
       loan->began = now;
       loans.push_back(std::move(*loan));
     } else {
-      end(turn.tag, Cause::too_large);
+      loans.empty() ? end(turn.tag, Cause::late) : rest.push_back(std::move(turn));
     }
   }
+  enqueue(std::move(rest), [](const Turn&) { return false; });
   for (std::size_t left = loans.size(); Process::Loan & loan : loans) {
     const std::uint64_t tag = loan.tag;
     loan.record.frames_after = --left;

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <array>
 #include <map>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "attachment/crew.h"
@@ -23,16 +26,19 @@ class Workers final : public Crew {
  private:
   using Batch = std::vector<Turn>;
 
-  void enqueue(Batch batch, HostTime now);
+  // Ends the turns for which `is_over` holds, and the rest wait.
+  template <class Test>
+  void enqueue(Batch batch, Test is_over);
   // Ends the waiting turns that are due by then.
   void drop_overdue(HostTime time);
+  [[nodiscard]] Duration least_time_for(const Turn& turn) const;
   void hand_out(HostTime now) override;
   Process* best_idle();
-  void lend(Process& process, const Batch& batch, HostTime now);
+  void lend(Process& process, Batch batch, HostTime now);
   void end(std::uint64_t tag, Cause cause) { events_.done.push_back({.tag = tag, .cause = cause}); }
 
-  // Of the last two batches. The shorter is what the next is taken to need, since one slow run says little.
-  std::array<Duration, 2> run_times_{};
+  // The last two of each chain's stage.
+  absl::flat_hash_map<std::pair<std::string, std::int32_t>, std::array<Duration, 2>> run_times_;
   Batch gathering_;
   std::multimap<HostTime, Batch> waiting_;  // by the earliest finish_by
 };
