@@ -29,7 +29,8 @@ constexpr std::array kPrograms{"v1", "v2", "v3", "broken"};
 // A controller's ledger, planner and feed, for a rig whose two edge nodes have one lane each.
 class Changes : public testing::Test {
  protected:
-  explicit Changes(std::uint32_t feature_version = kSupportedFeatureVersion) {
+  explicit Changes(std::uint32_t feature_version = kSupportedFeatureVersion, bool one_process = false)
+      : rig(one_process, 0, {}, 1) {
     ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(rig.plant().layout()), 1, true);
     tables.programs = std::make_shared<const AttachedPrograms>();
     tables.feature_version = feature_version;
@@ -78,6 +79,18 @@ class Changes : public testing::Test {
   }
 
   void retire(const std::string& id) { ledger.apply({ledger::Decide{{ledger::Retire{id}}}}); }
+
+  [[nodiscard]] NodeIndex edge() const { return ledger.find("c")->grants.at(0).grant->programs.at(0).node; }
+
+  void drain(NodeIndex node) {
+    ledger.apply({ledger::SetMode{{node_part(node)}, Mode::draining}});
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    const ChainPtr chain = ledger.find("c");
+    const ledger::Repair::Item item{.id = "c",
+                                    .spec_revision = chain->spec_revision,
+                                    .grants = std::get<std::vector<GrantPtr>>(planner.plan(*chain->spec))};
+    ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  }
 
   void run(Micros duration) {
     for (Micros left = duration; left > 0; left -= kMs) {
@@ -149,7 +162,7 @@ class Changes : public testing::Test {
     return programs;
   }
 
-  Rig rig{false, 0, {}, 1};
+  Rig rig;
   Carriers carriers{rig};
   ledger::Ledger ledger{ledger::genesis(std::make_shared<const Plant>(rig.plant().layout()), 1)};
   Micros run_us = 1'800;
@@ -292,20 +305,129 @@ TEST_F(Changes, ADrainEndsThoughTheFramesFailOnEveryNode) {
   carriers.answer = [](const auto& call) {
     return Carriers::Answer{0, call.program.role == Role::stage ? Cause::failed : Cause::none};
   };
-  const auto edge = [&] { return ledger.find("c")->grants.at(0).grant->programs.at(0).node; };
   const NodeIndex first = edge();
-  ledger.apply({ledger::SetMode{{node_part(first)}, Mode::draining}});
-  planner::Planner planner = job_pool::planner_for(ledger.tables());
-  const ChainPtr chain = ledger.find("c");
-  const ledger::Repair::Item item{.id = "c",
-                                  .spec_revision = chain->spec_revision,
-                                  .grants = std::get<std::vector<GrantPtr>>(planner.plan(*chain->spec))};
-  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  drain(first);
   run(600 * kMs);
   EXPECT_EQ(ledger.find("c")->grants.size(), 2);
   run(kSecond);
   EXPECT_EQ(ledger.find("c")->grants.size(), 1);
   EXPECT_NE(edge(), first);
+}
+
+// What a new grant must show before the old one goes. All nodes are in one agent.
+class Proofs : public Changes {
+ protected:
+  Proofs() : Changes(kSupportedFeatureVersion, true) {
+    carriers.answer = [this](const Carriers::Called& call) {
+      const bool is_broken = call.program.name == "broken" || call.program.node == broken_node;
+      if (call.program.role == Role::stage) return Carriers::Answer{0, is_broken ? Cause::failed : Cause::none};
+      return Carriers::Answer{0, call.instance_us / kPeriod % sends_every == 0 ? camera : Cause::nothing};
+    };
+  }
+
+  void add_display(Message from) {
+    spec.other_sinks = {{.node = kCam, .from = from}};
+    attach(kCam, ProgramRole::sink, "c");
+  }
+  void begin() {
+    ASSERT_TRUE(put(spec));
+    run(2 * kSecond);
+    ASSERT_EQ(ledger.find("c")->state, State::running);
+  }
+  // Gives the program that has the chain after that time.
+  std::string upgrade_to(const char* program, Micros wait_us) {
+    spec.stages[0].program = program;
+    EXPECT_TRUE(put(spec));
+    run(wait_us);
+    EXPECT_EQ(ledger.find("c")->state, State::running);
+    return ledger.find("c")->spec->stages[0].program;
+  }
+  void expect_drain_to_wait_for_a_sound_model() {
+    const NodeIndex first = edge();
+    broken_node = first == kEdge1 ? "edge2" : "edge1";
+    drain(first);
+    run(4 * kSecond);
+    ASSERT_EQ(ledger.find("c")->grants.size(), 2);
+    broken_node.clear();
+    run(2 * kSecond);
+    EXPECT_EQ(ledger.find("c")->grants.size(), 1);
+    EXPECT_NE(edge(), first);
+  }
+
+  Spec spec = spec_of("c");
+  int sends_every = 1;
+  Cause camera = Cause::none;
+  std::string broken_node;
+};
+
+class RareFrames : public Proofs, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(OneIn, RareFrames, testing::Values(2, 120));
+
+TEST_P(RareFrames, OnlyThoseThatAreSentDecideATrial) {
+  sends_every = GetParam();
+  begin();
+  EXPECT_EQ(upgrade_to("broken", 5 * kSecond), "v1");
+  EXPECT_EQ(upgrade_to("v2", 2 * kSecond), "v2");
+  const Delivery delivery = rig.delivery();
+  EXPECT_EQ(delivery.cycles() - delivery.on_time,
+            std::ranges::count(heard("c"), Cause::failed, &Carriers::Heard::cause));
+}
+
+TEST_P(RareFrames, OnlyThoseThatAreSentEndADrain) {
+  sends_every = GetParam();
+  begin();
+  expect_drain_to_wait_for_a_sound_model();
+}
+
+TEST_F(Proofs, ATrialWaitsForACameraThatHasNothing) {
+  camera = Cause::nothing;
+  begin();
+  spec.stages[0].program = "v2";
+  ASSERT_TRUE(put(spec));
+  run(3 * kSecond);
+  EXPECT_TRUE(ledger::is_on_trial(*ledger.find("c")));
+  camera = Cause::none;
+  run(kSecond);
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+  EXPECT_FALSE(ledger.find("c")->failed_change);
+  const Delivery delivery = rig.delivery();
+  EXPECT_EQ(delivery.cycles(), delivery.on_time);
+}
+
+TEST_F(Proofs, AFirstSpecThatFailsOnEachFrameDoesNotRunByItsSkippedPeriods) {
+  sends_every = 2;
+  spec.stages[0].program = "broken";
+  ASSERT_TRUE(put(spec));
+  run(2 * kSecond);
+  EXPECT_EQ(ledger.find("c")->state, State::admitted);
+}
+
+TEST_F(Proofs, OneSinksResultDoesNotAnswerForAnother) {
+  add_display(sent_by(kCam));
+  begin();
+  EXPECT_EQ(upgrade_to("broken", 2 * kSecond), "v1");
+  expect_drain_to_wait_for_a_sound_model();
+}
+
+TEST_F(Proofs, ASpecThatGivesNoneOfItsSinksAResultIsTakenBack) {
+  add_display(made_by(0));
+  begin();
+  camera = Cause::too_large;
+  EXPECT_EQ(upgrade_to("v2", 2 * kSecond), "v1");
+}
+
+TEST_F(Proofs, ACameraThatFailsAnywayKeepsNoOtherSinkFromANewSpec) {
+  spec.other_sources = {{kPlc, 100}};
+  spec.stages[0].from = {sent_by(kCam)};
+  spec.sink = kCam;
+  spec.other_sinks = {{.node = kPlc, .from = sent_by(kPlc)}};
+  attach(kPlc, ProgramRole::sink, "c");
+  std::string failing = "plc";
+  carriers.answer = [&](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.node == failing ? Cause::failed : Cause::none};
+  };
+  begin();
+  EXPECT_EQ(upgrade_to("v2", 3 * kSecond), "v2");
 }
 
 // The second camera is the PLC, which is in another agent.
@@ -324,6 +446,27 @@ TEST_F(TwoCameras, TheySwitchAtOneInstance) {
   run(kSecond);
   EXPECT_EQ(ledger.find("c")->state, State::running);
   expect_every_frame("c");
+}
+
+TEST_F(TwoCameras, ANewSpecWaitsForOneThatCannotBeToldToStop) {
+  spec.other_sources = {{kPlc, 500}};
+  spec.stages[0].min_inputs = 1;
+  ASSERT_TRUE(put(spec));
+  run(kSecond);
+  const auto set_second = [&](Condition condition) {
+    ledger.apply({ledger::SetHealth{{{node_part(kPlc), condition, rig.plant_time()}}}});
+  };
+  set_second(Condition::unreachable);
+  spec.other_sources.clear();
+  spec.stages[0].min_inputs = 0;
+  spec.stages[0].program = "v2";
+  ASSERT_TRUE(put(spec));
+  run(3 * kSecond);
+  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1"));
+  set_second(Condition::healthy);
+  run(2 * kSecond);
+  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "v2"));
+  EXPECT_EQ(ledger.find("c")->state, State::running);
 }
 
 TEST_F(TwoCameras, TheOldOneGoesOnWhileTheNewOneCannotHear) {

@@ -184,6 +184,40 @@ TEST_P(Graphs, AJoinNeedsAllOfItsInputs) {
   EXPECT_THAT(misses(), Each(about(30)));
 }
 
+class RealJoins : public Graphs {
+ protected:
+  // What the sinks hear while the two cameras answer so, and whether the stage is called.
+  std::pair<Cause, bool> with_cameras(Cause first, Cause second) {
+    carriers.answer = [=](const Carriers::Called& call) {
+      return Carriers::Answer{0, call.program.node == "cam"   ? first
+                                 : call.program.node == "plc" ? second
+                                                              : Cause::none};
+    };
+    rig.run(5 * kPeriod);
+    carriers.calls.clear();
+    rig.run(5 * kPeriod);
+    return {carriers.heard.back().cause,
+            std::ranges::any_of(carriers.calls, [](const auto& call) { return call.program.name == "p"; })};
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Attached, RealJoins, testing::Values(true));
+
+TEST_P(RealJoins, ASkippedInputIsNotOneOfThoseThatItNeeds) {
+  admit({});
+  EXPECT_EQ(with_cameras(Cause::none, Cause::nothing), std::pair(Cause::nothing, false));
+  EXPECT_EQ(with_cameras(Cause::nothing, Cause::none), std::pair(Cause::nothing, false));
+  rig.run(kSecond);
+  EXPECT_THAT(misses(), Each(0));
+}
+
+TEST_P(RealJoins, ASkippedInputHidesNoFailureOfAnother) {
+  admit({.min_inputs = 1});
+  EXPECT_EQ(with_cameras(Cause::none, Cause::nothing), std::pair(Cause::none, true));
+  EXPECT_EQ(with_cameras(Cause::absent, Cause::nothing), std::pair(Cause::nothing, false));
+  EXPECT_EQ(with_cameras(Cause::failed, Cause::nothing), std::pair(Cause::failed, false));
+  EXPECT_EQ(carriers.heard.back().stage, 0);
+}
+
 // The sink's agent has heard of no instant, so it expects nothing.
 TEST_P(Graphs, AJoinThatLacksAnInputTellsTheSinkOfTheFramesThatCame) {
   rig.fault(kCam, {.nodes = {"cam"}});

@@ -303,14 +303,36 @@ TEST(RealMoves, TheSinkSeesEachInstanceOnceWhateverThePhases) {
           works.rig.send(EndDuty{"c", 1, first_us});
           works.rig.send(way.duty(first_us));
         }
-        works.drain(1);
+        // As the ledger does, it names an instant for which the camera has had no turn yet.
+        works.rig.send(Update{1, Phase::draining, 0, works.rig.plant_time() + 2 * kPeriod});
+        works.rig.run(3 * kPeriod + kMs);
+        works.rig.send(Remove{1, works.rig.plant_time()});
         works.rig.run(400 * kMs);
         EXPECT_THAT(works.misses(), IsEmpty());
+        for (const Carriers::Heard& heard : works.carriers.heard) ASSERT_LE(heard.at_us - heard.instance_us, kPeriod);
         EXPECT_EQ(works.counted_misses(), 0);
         EXPECT_FALSE(works.was_called_twice(Role::source));
       }
     }
   }
+}
+
+// The camera has its turn at the old release for as long as the old grant is held.
+TEST(RealMoves, AResultIsJudgedFromTheReleaseOfItsPictureWhicheverGrantBringsIt) {
+  Works works;
+  works.admit(attached());
+  works.rig.run(100 * kMs);
+  works.rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
+  works.start(attached({.id = 2, .edge = kEdge2, .release_us = 8'000}).install(0));
+  works.rig.run(10 * kPeriod);
+  works.drain(1);
+  works.rig.run(500 * kMs);
+  for (const Carriers::Heard& heard : works.carriers.heard)
+    ASSERT_TRUE(heard.cause != Cause::none || heard.at_us - heard.instance_us <= kPeriod) << heard.instance_us;
+  std::map<Cause, int> misses = works.misses();
+  EXPECT_GE(misses[Cause::late], 10);
+  EXPECT_NEAR(works.counted_misses(), misses[Cause::late] + misses[Cause::lost], 1);
+  EXPECT_EQ(works.carriers.heard.back().cause, Cause::none);
 }
 
 TEST(RealMoves, AfterAChangeOfPeriodTheSinkFollowsTheNewOne) {

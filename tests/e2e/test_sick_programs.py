@@ -66,6 +66,18 @@ class SickPrograms(harness.TestCase):
         self.assertNotEqual(self.hear(None)[-1]["node"], node)
         self.assertEqual([entry for entry in self.story("displaced") if entry["state"] == "revoked"], [])
 
+    def test_a_trial_that_waits_for_a_frame_gives_way_to_a_newer_put(self):
+        self.begin()
+        self.set_mood("cam-1", "skips")
+        self.hear("nothing")
+        for size in (200, 300):
+            self.cluster.put(chain() | {"bytes": size})
+            self.hear("nothing", count=10)
+            self.assertEqual(self.cluster.status("c")["state"], "admitted")
+        self.set_mood("cam-1", "")
+        wait_for(lambda: self.cluster.status("c")["state"] == "running", "the trial's end")
+        self.assertEqual(self.cluster.status("c")["spec"]["bytes"], 300)
+
     def test_a_chain_leaves_a_stage_that_fails_overruns_or_hangs(self):
         node = self.begin()
         self.assertEqual({(one["program"], one["node"]) for one in self.hear(None)}, {("model", node)})

@@ -22,9 +22,9 @@ constexpr std::uint32_t kForEachBranch = protocol::kMaxPlaces;
 
 // At a sink. A fallback carries nothing until a part fails, so it need not show a result. If it does show one, that
 // passes its twin's trial: the spec is on trial, and not the path.
-bool counts_as_flowing(const GrantTable::Entry& entry, const GrantTable& grants,
+bool counts_as_flowing(const GrantTable::Entry& entry, NodeIndex sink, const GrantTable& grants,
                        const dataplane::Dataplane& dataplane) {
-  const auto has_result = [&](const GrantTable::Entry* one) { return dataplane.is_flowing(one->holding.id); };
+  const auto has_result = [&](const GrantTable::Entry* one) { return dataplane.is_flowing(one->holding.id, sink); };
   const Holding& holding = entry.holding;
   if (holding.grant->is_fallback() || has_result(&entry)) return true;
   return holding.tenure == Tenure::on_trial && std::ranges::any_of(grants.fallbacks_of(holding.id), has_result);
@@ -127,8 +127,10 @@ void PathProbe::pass(const Entry& entry, Probe probe, const Moment& now) {
     if (behind > branch.hops.size() || !dataplane_.is_running(node_after(behind))) return;
     if (behind == branch.hops.size()) {
       probe.answer = true;
-      probe.flowing = !branch.ends_at_sink || counts_as_flowing(entry, grants_, dataplane_);
-      if (auto report = probe.flowing ? std::nullopt : trials_.ask(entry, now.plant)) session_.send(std::move(*report));
+      const NodeIndex end = node_after(behind);
+      probe.flowing = !branch.ends_at_sink || counts_as_flowing(entry, end, grants_, dataplane_);
+      if (auto report = probe.flowing ? std::nullopt : trials_.ask(entry, end, now.plant))
+        session_.send(std::move(*report));
     }
     if (probe.answer && behind == 0) return start(entry, number, probe.flowing ? Answer::flowing : Answer::ready, now);
 

@@ -11,6 +11,8 @@ namespace {
 
 using protocol::Fate;
 
+constexpr std::int64_t kFewestFailures = 3;
+
 bool is_on_trial(const GrantTable::Entry* entry) {
   return entry != nullptr && entry->holding.tenure == Tenure::on_trial;
 }
@@ -32,26 +34,33 @@ std::string describe(const Spec& spec, Fate fate, std::optional<std::uint8_t> cu
 
 void Trials::note(std::span<const carrier::Outcome> outcomes, const GrantTable& grants) {
   for (const carrier::Outcome& outcome : outcomes) {
-    if (outcome.fate == Fate::on_time || !is_on_trial(grants.find(outcome.grant))) continue;
-    Trial& trial = trials_[outcome.grant];
+    const GrantTable::Entry* entry = grants.find(outcome.grant);
+    if (!is_on_trial(entry)) continue;
+    const Sinks sinks = sinks_of(*entry->holding.spec);
+    if (outcome.sink >= sinks.size()) continue;
+    Trial& trial = trials_[{outcome.grant, sinks[outcome.sink].node}];
+    if (outcome.is_nothing) trial.skipped_us = std::max(trial.skipped_us, outcome.release_us);
+    if (outcome.is_nothing || outcome.fate == Fate::on_time) continue;
+    ++trial.failures;
     trial.fate = outcome.fate;
     trial.culprit = outcome.culprit;
   }
 }
 
-std::optional<protocol::NoResult> Trials::ask(const GrantTable::Entry& entry, Micros now) {
+std::optional<protocol::NoResult> Trials::ask(const GrantTable::Entry& entry, NodeIndex sink, Micros now) {
   if (!is_on_trial(&entry)) return std::nullopt;
   const Holding& holding = entry.holding;
   const Spec& spec = *holding.spec;
-  Trial& trial = trials_[holding.id];
+  Trial& trial = trials_[{holding.id, sink}];
   if (now - std::exchange(trial.asked_us, now) > micros(timers::kOverdueAfter)) trial.began_us = now;
   const Micros lasted_us = now - std::max(trial.began_us, holding.from_us);
   if (lasted_us < trial_us(spec)) return std::nullopt;
+  if (trial.failures < kFewestFailures && now < trial.skipped_us + trial_us(spec)) return std::nullopt;
   return protocol::NoResult{spec.id, holding.id, describe(spec, trial.fate, trial.culprit)};
 }
 
 void Trials::sweep(const GrantTable& grants) {
-  absl::erase_if(trials_, [&](const auto& trial) { return !is_on_trial(grants.find(trial.first)); });
+  absl::erase_if(trials_, [&](const auto& trial) { return !is_on_trial(grants.find(trial.first.first)); });
 }
 
 }  // namespace hollowmere::agent

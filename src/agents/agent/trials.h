@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "agent/grant_table.h"
 #include "carrier/orders.h"
@@ -10,12 +11,12 @@
 namespace hollowmere::agent {
 
 // Judges, at its sink, a new spec that is on trial and has given no good result yet. Its source probes only once it has
-// switched, so the time runs while probes keep coming.
+// switched, so the time runs while probes keep coming. While its programs skip periods, only failed frames end it.
 class Trials {
  public:
   void note(std::span<const carrier::Outcome> outcomes, const GrantTable& grants);
   // For each probe that finds no result. Once the grant has had its time, it gives the report for the controller.
-  std::optional<protocol::NoResult> ask(const GrantTable::Entry& entry, Micros now);
+  std::optional<protocol::NoResult> ask(const GrantTable::Entry& entry, NodeIndex sink, Micros now);
   // Forgets those that are over.
   void sweep(const GrantTable& grants);
 
@@ -25,9 +26,11 @@ class Trials {
     Micros asked_us = -kNever;
     protocol::Fate fate = protocol::Fate::lost;  // of its last frame
     std::optional<std::uint8_t> culprit;
+    std::int64_t failures = 0;
+    Micros skipped_us = -kNever;  // the last release with nothing to send
   };
 
-  absl::btree_map<GrantId, Trial> trials_;
+  absl::btree_map<std::pair<GrantId, NodeIndex>, Trial> trials_;  // for each sink
 };
 
 }  // namespace hollowmere::agent

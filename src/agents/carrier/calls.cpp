@@ -20,6 +20,8 @@ Fate fate_of(Cause cause, bool host_was_late) {
       return Fate::absent;
     case Cause::overran:
       return host_was_late ? Fate::host_lag : Fate::overran;
+    case Cause::late:
+      return Fate::host_lag;
     case Cause::too_large:
       return Fate::too_large;
     default:
@@ -74,6 +76,21 @@ std::size_t keep_one_instance(Message& message, std::span<Message> inputs) {
   return count_of(taken_us);
 }
 
+// The stage has too few inputs. That is no miss if all that could have come were skipped.
+void explain_lack(Message& message, std::span<const Message> inputs, std::size_t carried) {
+  const auto has_failed = [](const Message& input) {
+    return !input.is_alive() && (input.cause() != Cause::absent || input.culprit() != 0);
+  };
+  if (const auto failed = std::ranges::find_if(inputs, has_failed); failed != inputs.end()) {
+    message.label.culprit = failed->label.culprit;
+    return message.drop(failed->label.frame.fate);
+  }
+  // With none at all, they have been let go.
+  if (inputs.size() < carried) return message.drop(inputs.empty() ? Fate::host_lag : Fate::lost);
+  message.label.culprit = kNothing;
+  message.payload = {};
+}
+
 }  // namespace
 
 void Calls::call_source(const Flow& flow, Message message, Micros finish_us, const Moment& now) {
@@ -94,14 +111,14 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
     return answered_.emplace_back(Answered{std::move(message)}).message.drop(Fate::no_grant);
   const std::size_t stage = stage_of(flow.places[hop + 1].message);
   std::vector<attachment::Origin> origins = origins_of(flow, stage, inputs);
-  const auto first = std::ranges::find(origins, Cause::none, &attachment::Origin::cause);
-  if (first == origins.end()) {
-    if (!message.is_nothing()) message.drop(Fate::host_lag);  // its inputs have been let go
+  const std::size_t usable = std::ranges::count(origins, Cause::none, &attachment::Origin::cause);
+  if (usable < inputs_needed(*flow.holding.spec, stage)) {
+    explain_lack(message, inputs, flow.legs[hop].inputs);
     report_.turns.push_back({stage_on(flow, hop), flow.grant().chain, message.label.taken_us, flow.period_us,
                              TurnEnd::spared, static_cast<std::uint8_t>(stage + 1)});
     return answered_.push_back({std::move(message)});
   }
-  message.payload = first->input;
+  message.payload = std::ranges::find(origins, Cause::none, &attachment::Origin::cause)->input;
   call(flow, stage_on(flow, hop), message, std::move(origins), window, now);
 }
 
@@ -211,6 +228,7 @@ void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, con
                                 .program = call.program.name,
                                 .node = call.key.node,
                                 .frames = static_cast<std::uint8_t>(turns.size())});
+    turn.booked = Duration(own_us);
     turn.frames_after = turns.size() - batch->run_times.size();
     host_.call(seating.program, std::move(turn));
   }

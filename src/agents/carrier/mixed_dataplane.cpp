@@ -1,19 +1,12 @@
 #include "carrier/mixed_dataplane.h"
 
-#include <algorithm>
-
-#include "model/timers.h"
+#include <utility>
 
 namespace hollowmere::carrier {
 
 void MixedDataplane::configure(const protocol::Slice& slice, const Moment& now) {
   SimulatedDataplane::configure(slice, now);
   orders_.emplace_back(slice);
-}
-
-bool MixedDataplane::is_flowing(GrantId grant) const {
-  const auto found = grants_.find(grant);
-  return found == grants_.end() || found->second.is_flowing;
 }
 
 void MixedDataplane::send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) {
@@ -34,7 +27,7 @@ void MixedDataplane::install(const protocol::Install& install, Micros loaded_loc
   const Holding& holding = install.holding;
   if (!holding.spec->attached) return;
   Attached& grant = grants_[holding.id];
-  grant.has_other_sinks = !holding.spec->other_sinks.empty();
+  proofs_.install(install);
   if (holding.spec->protection != Protection::none && !std::exchange(grant.is_protected, true)) ++protected_;
   orders_.emplace_back(install);
 }
@@ -59,6 +52,7 @@ void MixedDataplane::remove(GrantId grant, Micros at_us, const Moment& now) {
   SimulatedDataplane::remove(grant, at_us, now);
   const auto removed = grants_.extract(grant);
   if (!removed) return;
+  proofs_.remove(grant);
   if (removed.mapped().is_protected) --protected_;
   orders_.emplace_back(protocol::Remove{grant, at_us});
 }
@@ -100,27 +94,10 @@ void MixedDataplane::note(const PortUse& use, const Moment& now) {
   fabric().send(*port, protocol::ParcelsSent{index_of_resource(use.port)}, now.local);
 }
 
-// A chain whose frames fail on every node must still be able to leave one. By this time the controllers have taken the
-// new grant away, if they only wanted to know whether the frames succeed there.
-bool MixedDataplane::does_no_worse(Attached& grant, const Outcome& outcome) {
-  const auto duty = duties_.find(outcome.generation);
-  if (duty == duties_.end()) return false;
-  Micros& last_good_us = duty->second.last_good_us;
-  if (outcome.fate == protocol::Fate::on_time) last_good_us = std::max(last_good_us, outcome.release_us);
-  if (outcome.fate <= protocol::Fate::absent || outcome.fate == protocol::Fate::on_time) return false;
-  grant.failing_since_us = std::min(grant.failing_since_us, outcome.release_us);
-  return outcome.release_us - std::max(grant.failing_since_us, last_good_us) > micros(timers::kFailAfter);
-}
-
 void MixedDataplane::count(const std::vector<Outcome>& outcomes, const Moment& now) {
   for (const Outcome& outcome : outcomes) {
     sinks().arrive({outcome.generation, outcome.sink}, outcome.release_us, outcome.fate, now.plant);
-    const auto found = grants_.find(outcome.grant);
-    if (found == grants_.end()) continue;
-    // One camera's or display's program must not keep the other sinks from a grant that works.
-    const bool fails_at_an_end = outcome.fate >= protocol::Fate::absent && outcome.culprit.value_or(0) == 0;
-    found->second.is_flowing |= does_no_worse(found->second, outcome) || outcome.fate == protocol::Fate::on_time ||
-                                (found->second.has_other_sinks && fails_at_an_end);
+    proofs_.note(outcome, duties_.contains(outcome.generation));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "carrier/orders.h"
+#include "carrier/proofs.h"
 #include "dataplane/simulated.h"
 
 namespace hollowmere::carrier {
@@ -18,7 +19,9 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   using SimulatedDataplane::SimulatedDataplane;
 
   void configure(const protocol::Slice& slice, const Moment& now) override;
-  [[nodiscard]] bool is_flowing(GrantId grant) const override;
+  [[nodiscard]] bool is_flowing(GrantId grant, NodeIndex sink) const override {
+    return proofs_.is_flowing(grant, sink);
+  }
   void send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) override;
   void send(ResourceIndex link, protocol::LinkNotice notice, const Moment& now) override;
 
@@ -44,18 +47,13 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
 
  private:
   struct Attached {
-    bool is_flowing = false;
     bool is_protected = false;
-    bool has_other_sinks = false;
-    Micros failing_since_us = kNever;  // the first of its releases on which a program has failed
   };
   struct AttachedDuty {
     std::string chain;
-    Micros last_good_us = -kNever;  // release
   };
 
-  bool does_no_worse(Attached& grant, const Outcome& outcome);
-
+  Proofs proofs_;
   absl::flat_hash_map<GrantId, Attached> grants_;
   std::size_t protected_ = 0;
   absl::btree_map<Revision, AttachedDuty> duties_;

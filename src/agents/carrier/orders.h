@@ -50,6 +50,9 @@ struct Outcome {
   protocol::Fate fate = protocol::Fate::lost;
   std::optional<std::uint8_t> culprit;  // if a source or a stage is at fault, numbered as in attachment::Turn
   std::uint8_t sink = 0;                // its index in the spec
+  bool is_nothing = false;              // a program has skipped the period
+  // It kept to its grant's times, but with a picture that was taken for another grant's release.
+  bool is_borrowed = false;
 };
 
 // What a link's profile is meant to bound: how long after its slots and its `delay_us` a message was whole at the far

@@ -119,19 +119,23 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   const Label& label = message.label;
   const std::size_t place = label.frame.hop;
   const Revision generation = flow.holding.generation;
-  const Forecast::Frame frame{{Cycles(flow), label.taken_us},
-                              generation,
-                              label.frame.grant,
-                              flow.period_us,
-                              label.frame.release_us + flow.places[place].deadline_us};
-  if (message.is_alive() && now.plant > frame.deadline_us) message.drop(Fate::jitter);
+  const Micros deadline_us = flow.places[place].deadline_us;
+  const Forecast::Frame frame{
+      {Cycles(flow), label.taken_us}, generation, label.frame.grant, flow.period_us, label.taken_us + deadline_us};
+  if (message.is_alive() && now.plant > label.frame.release_us + deadline_us) message.drop(Fate::jitter);
   const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
   if (message.is_alive() && found == outlets_.end()) message.drop(Fate::no_grant);
   // The sink has heard by now that it is lost, and no declared jitter explains that.
   if (found != outlets_.end() && label.frame.fate == Fate::jitter && !frame.follows(found->second.last))
     message.drop(Fate::host_lag);
-  const Outcome outcome{label.frame.grant, generation,        label.frame.release_us,
-                        label.frame.fate,  message.culprit(), static_cast<std::uint8_t>(flow.places[place].sink)};
+  const Outcome outcome{.grant = label.frame.grant,
+                        .generation = generation,
+                        .release_us = label.frame.release_us,
+                        .fate = label.frame.fate,
+                        .culprit = message.culprit(),
+                        .sink = static_cast<std::uint8_t>(flow.places[place].sink),
+                        .is_nothing = message.is_nothing(),
+                        .is_borrowed = message.is_alive() && label.taken_us != label.frame.release_us};
   if (!message.is_alive()) report_.outcomes.push_back(outcome);
   if (found == outlets_.end()) return;
 
@@ -140,7 +144,12 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (outcome.fate == Fate::absent && outcome.culprit == 0 && !outlet.forecast.has_begun(generation)) return;
   outlet.forecast.hear(frame);
   const bool is_alive = message.is_alive();
-  const ReceiptPtr receipt = take(outlet, {frame, message, origins_of(flow, message)}, now);
+  // Its grant has a later phase than the picture, for whose own release the chain has no way.
+  const bool is_stale = is_alive && now.plant > frame.deadline_us;
+  if (is_stale) message.drop(Fate::jitter);
+  Word word{frame, message, origins_of(flow, message)};
+  if (is_stale) word.receipt->fate = Fate::no_grant;
+  const ReceiptPtr receipt = take(outlet, std::move(word), now);
   if (is_alive) receipt->copies.push_back(outcome);
   count(*receipt);
   advance(outlet, now);
@@ -150,8 +159,9 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
 Outlets::ReceiptPtr Outlets::take(Outlet& outlet, Word word, const Moment& now) {
   if (!is_news(outlet, word, now)) {
     const auto later = outlet.receipts.lower_bound(word.frame.end_us);
-    return later != outlet.receipts.begin() ? std::prev(later)->second
-                                            : std::make_shared<Receipt>(Receipt{Fate::on_time});
+    if (later != outlet.receipts.begin()) return std::prev(later)->second;
+    word.receipt->fate = word.receipt->fate.value_or(Fate::on_time);
+    return word.receipt;
   }
   const auto known = std::ranges::find_if(outlet.waiting, [&](const auto& entry) {
     return entry.first == word.frame.name_us || entry.second.frame.has_cycle_of(word.frame);
@@ -245,7 +255,7 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
   const bool is_told = node != nullptr && !node->silent && is_news(outlet, word, now);
   if (frame.follows(outlet.last)) outlet.last = frame;
   outlet.receipts[frame.name_us] = word.receipt;
-  if (!is_told || !word.message.is_alive()) word.receipt->fate = Fate::host_lag;
+  if (!is_told || !word.message.is_alive()) word.receipt->fate = word.receipt->fate.value_or(Fate::host_lag);
   if (!is_told) return count(*word.receipt);
   ++tags_;
   if (word.message.is_alive()) {

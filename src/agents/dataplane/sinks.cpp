@@ -51,12 +51,25 @@ void Sinks::note_terms(const Holding& holding) {
   for (std::size_t sink = 0; sink <= holding.spec->other_sinks.size(); ++sink) {
     const auto found = accounts_.find({holding.generation, sink});
     if (found == accounts_.end() || holding.phase == Phase::draining) continue;
-    found->second.until_us = holding.until_us != 0 ? holding.until_us : kNever;
+    const Micros until_us = holding.until_us != 0 ? holding.until_us : kNever;
+    if (std::exchange(found->second.until_us, until_us) < until_us) take_back_trials(found->first);
     if (holding.tenure != Tenure::on_trial || !holding.spec->attached) continue;
-    for (const auto& [key, account] : accounts_) {
+    for (auto& [key, account] : accounts_) {
       const bool is_its_own = account.row == holding.spec->id || account.row == row_id(holding.spec->id, sink);
-      if (is_its_own && key.second == sink && account.log && !account.log->ended()) found->second.tried_for = key.first;
+      if (!is_its_own || key.second != sink || !account.log || account.log->ended()) continue;
+      found->second.tried_for = key.first;
+      account.has_trial = true;
     }
+  }
+}
+
+// The spec has its source again, so the periods of a trial stay its own, and count as what the sink got in them.
+void Sinks::take_back_trials(Key key) {
+  std::optional<CycleLog>& log = accounts_.at(key).log;
+  if (!log || !std::exchange(accounts_.at(key).has_trial, false)) return;
+  for (auto& [tried, account] : accounts_) {
+    if (account.tried_for == key.first && tried.second == key.second && !std::exchange(account.is_taken_back, true))
+      record_early(account, *log, kNever);
   }
 }
 
@@ -68,9 +81,8 @@ void Sinks::arrive(Key key, Micros release_us, protocol::Fate fate, Micros now) 
     account.log->end(account.tentative_until_us);
   }
   if (account.log) return account.log->record(release_us, fate, now);
-  // If the trial fails, its periods stay the old spec's, and these are the causes of their misses.
   if (const auto old = accounts_.find({account.tried_for, key.second});
-      old != accounts_.end() && old->second.log && fate != protocol::Fate::on_time)
+      old != accounts_.end() && old->second.log && account.is_taken_back)
     old->second.log->record(release_us, fate, now);
   if (!account.early.empty()) {
     auto& [first_us, last_us, their_fate] = account.early.back();
@@ -105,16 +117,21 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   open(account, message.duty, now);
 }
 
+void Sinks::record_early(const Account& account, CycleLog& log, Micros now) {
+  for (const auto& [first_us, last_us, fate] : account.early) {
+    for (Micros at_us = first_us; at_us < last_us; at_us = account.cycles.after(at_us, 1))
+      log.record(at_us, fate, std::min(now, at_us));
+    log.record(last_us, fate, std::min(now, last_us));
+  }
+}
+
 void Sinks::open(Account& account, const Duty& duty, Micros now) {
   if (const auto adopted = adopted_us_.find(duty.sink); adopted != adopted_us_.end())
     account.watched_from_us = std::max(account.watched_from_us, adopted->second);
   account.log.emplace(duty, account.watched_from_us);
   if (account.came_running && account.watched_from_us <= watching_since_) account.log->join(watching_since_);
-  for (const auto& [first_us, last_us, fate] : std::exchange(account.early, {})) {
-    for (Micros at_us = first_us; at_us < last_us; at_us = account.cycles.after(at_us, 1))
-      account.log->record(at_us, fate, std::min(now, at_us));
-    account.log->record(last_us, fate, std::min(now, last_us));
-  }
+  record_early(account, *account.log, now);
+  account.early = {};
 }
 
 void Sinks::end(const protocol::EndDuty& message) {

@@ -61,8 +61,10 @@ class Sinks {
     Micros until_us = kNever;       // its source may have passed to another spec then, which the ledger will tell
     std::optional<Duty> tentative;  // it begins with the first frame
     Micros tentative_until_us = kNever;
-    Revision tried_for = 0;     // while it is on trial: the generation that has the duty
-    bool came_running = false;  // one of its grants had started when this sink heard of it
+    Revision tried_for = 0;      // while it is on trial: the generation that has the duty
+    bool is_taken_back = false;  // so its cycles are that generation's
+    bool has_trial = false;      // another generation is tried for this one
+    bool came_running = false;   // one of its grants had started when this sink heard of it
   };
 
   struct Past {
@@ -72,6 +74,8 @@ class Sinks {
   };
 
   Account& account_of(Key key, Micros now);
+  static void record_early(const Account& account, CycleLog& log, Micros now);
+  void take_back_trials(Key key);
   void open(Account& account, const Duty& duty, Micros now);
   void close(Account& account, Micros now);
 

@@ -40,6 +40,18 @@ bool has_other_source(const Spec& old, const Spec& spec) {
   return sources_of(spec).size() == 1 && std::ranges::count(sources_of(old), spec.source, &Source::node) == 0;
 }
 
+// It cannot be told to stop, and would go on sending frames of its spec that no sink hears of.
+bool has_deaf_source(const Tables& tables, const Chain& chain) {
+  return tables.has_rules_of(kRelease040) && std::ranges::any_of(chain.grants, [&](const Holding& old) {
+           const auto is_deaf = [&](const Source& source) {
+             return is_out_of_touch(tables.health[node_part(source.node)].condition) &&
+                    std::ranges::count(old.grant->without, source.node) == 0;
+           };
+           return old.spec->attached && old.generation != chain.generation && is_releasing(chain, old) &&
+                  std::ranges::any_of(sources_of(*old.spec), is_deaf) && rank(tables, chain, old).works();
+         });
+}
+
 // The first start of a cycle of the old spec at which the new one can take over. No program minds if a simulated source
 // hears of it late.
 Micros next_instant(const Tables& tables, const Spec& old, const Spec& spec, Micros more_us = 0) {
@@ -100,7 +112,26 @@ RefusalPtr no_result(std::string_view cause) {
                       fmt::format("the new spec gave no good result, so the old one keeps the chain: {}", cause));
 }
 
+std::vector<FailTrial> trials_to_supersede(const Ledger& ledger, const Decide& waiting) {
+  std::vector<FailTrial> failures;
+  for (const auto& step : waiting.steps) {
+    const Put* put = std::get_if<Put>(&step);
+    const ChainPtr chain = put != nullptr ? ledger.find(put->spec->id) : nullptr;
+    if (!chain || !is_on_trial(*chain) || !chain->spec->attached || *chain->spec == *put->spec) continue;
+    const Tables& tables = ledger.tables();
+    const auto is_heard = [&](NodeIndex end) { return tables.health[node_part(end)].condition == Condition::healthy; };
+    const auto tried = std::ranges::find(chain->grants, Tenure::on_trial, &Holding::tenure);
+    if (tried != chain->grants.end() && tables.time_us > *chain->handover_us + trial_us(*chain->spec) + kSecond &&
+        std::ranges::all_of(ends_of(*chain->spec), [&](NodeIndex end) {
+          return is_heard(end) || std::ranges::count(tried->grant->without, end) > 0;
+        }))
+      failures.push_back({chain->id(), tried->id, "a newer put came before it had a frame to work on"});
+  }
+  return failures;
+}
+
 void begin_trial(const Tables& tables, Chain& chain) {
+  if (has_deaf_source(tables, chain)) return;
   const auto old = std::ranges::find_if(chain.grants, [&](const Holding& one) { return is_releasing(chain, one); });
   const Spec& old_spec = old != chain.grants.end() ? *old->spec : *chain.spec;
   const bool hear_in_turn = has_other_source(old_spec, *chain.spec);

@@ -11,11 +11,14 @@
 
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "ledger/command.h"
 #include "ledger/tables.h"
 
 namespace hollowmere::ledger {
+
+class Ledger;
 
 // Simulated frames from different sources share no slot, and no program sees them. Such grants simply overlap, and only
 // the sink's duty passes at one instance. An attached chain's first spec has a handover too, from nothing, so that no
@@ -39,10 +42,12 @@ inline bool is_interrupted(const Chain& chain, Micros now_us) {
 }
 // Whether a source's report on that grant changes anything.
 bool is_news(const Chain& chain, const Holding& holding, const Started& started);
+// A trial stays open for as long as its source skips every period, which must not keep a newer put waiting.
+std::vector<FailTrial> trials_to_supersede(const Ledger& ledger, const Decide& waiting);
 // What a client is told of a change that is taken back for that cause.
 RefusalPtr no_result(std::string_view cause);
 
-// For a chain whose new grants are ready.
+// For a chain whose new grants are ready. It waits while no controller reaches a source that has to stop.
 void begin_trial(const Tables& tables, Chain& chain);
 // The new source has heard, and switches then.
 void release_old_sources(const Tables& tables, Chain& chain, Micros switched_us);

@@ -1,0 +1,13 @@
+# N67: a spec that gave no sink a result passed its trial
+
+An independent tester that is a model found it. A graph with two sinks kept a new spec in which every frame of its only camera was too large.
+
+**Cause.** With several sinks, any failure of a source or a sink counted as flowing, so that one bad camera could not hold up the others.
+
+**Fix.** A failing source is excused only if the graph's shape lets another sink do without it. A source or a sink that is attached and fails is also
+excused only if that sink got no results from the old grants either.
+
+**Test.** `Proofs.ASpecThatGivesNoneOfItsSinksAResultIsTakenBack` in `agent_test`.
+
+**What is left.** A probe's answer has one bit, so no agent knows what another's sinks get. A *first* spec whose independent branches all fail at
+their cameras is still called `running`.

@@ -1,0 +1,125 @@
+#include "carrier/proofs.h"
+
+#include <algorithm>
+#include <span>
+
+#include "model/remnant.h"
+#include "model/timers.h"
+
+namespace hollowmere::carrier {
+namespace {
+
+using protocol::Fate;
+
+constexpr Micros kFailAfter = micros(timers::kFailAfter);
+
+bool is_programs_doing(Fate fate) { return fate >= Fate::absent && fate != Fate::on_time; }
+
+bool comes_without(const Spec& spec, Message message, std::span<const NodeIndex> sources) {
+  if (is_from_source(message)) return std::ranges::count(sources, source_of(message)) == 0;
+  const std::size_t inputs = std::ranges::count_if(inputs_of(spec, stage_of(message)),
+                                                   [&](Message input) { return comes_without(spec, input, sources); });
+  return inputs >= inputs_needed(spec, stage_of(message));
+}
+
+void add_sources(const Spec& spec, Message message, Ends& sources) {
+  if (is_from_source(message)) return sources.push_back(source_of(message));
+  for (const Message input : inputs_of(spec, stage_of(message))) add_sources(spec, input, sources);
+}
+
+// Whether failing sources can starve that sink and leave another its results.
+bool can_starve_alone(const Spec& spec, std::size_t sink) {
+  const Sinks sinks = sinks_of(spec);
+  const auto starves_alone = [&](std::span<const NodeIndex> failing) {
+    const auto is_served = [&](const Sink& one) { return comes_without(spec, one.from, failing); };
+    return !is_served(sinks[sink]) && std::ranges::any_of(sinks, is_served);
+  };
+  Ends own;
+  add_sources(spec, sinks[sink].from, own);
+  return starves_alone(own) || std::ranges::any_of(sources_of(spec), [&](const Source& source) {
+           return starves_alone({&source.node, 1});
+         });
+}
+
+}  // namespace
+
+void Proofs::install(const protocol::Install& install) {
+  const Holding& holding = install.holding;
+  chains_[holding.id] = holding.grant->chain;
+  Held& held = grants_[{holding.grant->chain, holding.id}];
+  held.holding = holding;
+  held.is_rescue |= install.rescue && holding.tenure == Tenure::own;
+  if (!held.ends.empty()) return;
+  for (const Sink& sink : sinks_of(*holding.spec)) held.ends.push_back({sink.node});
+}
+
+void Proofs::remove(GrantId grant) {
+  if (const auto chain = chains_.extract(grant)) grants_.erase({chain.mapped(), grant});
+}
+
+bool Proofs::is_flowing(GrantId grant, NodeIndex sink) const {
+  const auto chain = chains_.find(grant);
+  if (chain == chains_.end()) return true;
+  return std::ranges::any_of(grants_.at({chain->second, grant}).ends,
+                             [&](const End& end) { return end.node == sink && end.is_flowing; });
+}
+
+Proofs::Before Proofs::before(const Holding& holding, NodeIndex sink) const {
+  Before before;
+  const ChainKey chain = holding.grant->chain;
+  for (auto older = grants_.lower_bound({chain, 0}); older->first.second < holding.id; ++older) {
+    const Holding& other = older->second.holding;
+    const auto end = std::ranges::find(older->second.ends, sink, &End::node);
+    if (end == older->second.ends.end()) continue;
+    before.has_grant |= other.id != holding.twin && !other.grant->is_fallback();
+    before.gets_results |= end->last_good_us != -kNever && end->last_failed_us < end->last_good_us + kFailAfter;
+    before.last_good_us = std::max(before.last_good_us, end->last_good_us);
+  }
+  return before;
+}
+
+// `end` is without the outcome.
+bool Proofs::is_enough(const Held& held, const End& end, const Outcome& outcome, bool is_due) const {
+  const Spec& spec = *held.holding.spec;
+  const bool has_come = outcome.fate == Fate::on_time || outcome.is_borrowed;
+  if (has_come && !outcome.is_nothing) return true;
+  const Before old = before(held.holding, end.node);
+  if (has_come) {
+    const bool is_idle = end.skipping_since_us <= outcome.release_us - trial_us(spec) && !end.has_failed_stage;
+    return held.is_rescue || (!old.has_grant && is_idle);
+  }
+  if (!is_programs_doing(outcome.fate)) return false;
+  // One camera's or display's program must not keep the other sinks from a grant that works.
+  if (outcome.fate == Fate::absent || held.is_rescue || !old.gets_results) {
+    if (outcome.culprit == 0 && can_starve_alone(spec, outcome.sink)) return true;
+    const bool is_moot = outcome.is_nothing && old.gets_results && !held.is_rescue;
+    if (!outcome.culprit && held.ends.size() > 1 && !is_moot) return true;
+  }
+  // A chain whose frames fail on every node must still be able to leave one. By this time the controllers have taken
+  // the new grant away, if they only wanted to know whether the frames succeed there. The older grants may have yet to
+  // answer for this frame, so it goes by the one before.
+  return outcome.fate != Fate::absent && is_due && end.failing_since_us != kNever &&
+         end.last_failed_us - std::max(end.failing_since_us, old.last_good_us) > kFailAfter;
+}
+
+void Proofs::note(const Outcome& outcome, bool is_due) {
+  const auto chain = chains_.find(outcome.grant);
+  if (chain == chains_.end()) return;
+  Held& held = grants_.at({chain->second, outcome.grant});
+  if (outcome.sink >= held.ends.size()) return;
+  End& end = held.ends[outcome.sink];
+  end.is_flowing = end.is_flowing || is_enough(held, end, outcome, is_due);
+  if (outcome.is_nothing) {
+    end.skipping_since_us = std::min(end.skipping_since_us, outcome.release_us);
+  } else if (outcome.fate == Fate::on_time) {
+    end.last_good_us = std::max(end.last_good_us, outcome.release_us);
+    end.failing_since_us = kNever;
+  } else if (is_programs_doing(outcome.fate)) {
+    end.last_failed_us = std::max(end.last_failed_us, outcome.release_us);
+    if (outcome.fate != Fate::absent) end.failing_since_us = std::min(end.failing_since_us, outcome.release_us);
+    end.has_failed_stage |= outcome.fate != Fate::absent && outcome.culprit > 0;
+    end.skipping_since_us = kNever;
+  }
+}
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <utility>
+
+#include "carrier/orders.h"
+
+namespace hollowmere::carrier {
+
+// Whether an attached chain's grant has shown, to each of its sinks in this process, that it may carry the chain. That
+// takes a good result, unless the sink loses nothing by the grant: it has no older one, or gets nothing from that
+// either. A skipped period shows nothing of the stages, so it never lets a grant take another's place.
+class Proofs {
+ public:
+  void install(const protocol::Install& install);
+  void remove(GrantId grant);
+  // `is_due` if its spec is the one that the sink's cycles are counted for.
+  void note(const Outcome& outcome, bool is_due);
+  // True of a grant that it does not have.
+  [[nodiscard]] bool is_flowing(GrantId grant, NodeIndex sink) const;
+
+ private:
+  // The instants are releases.
+  struct End {
+    NodeIndex node = 0;
+    bool is_flowing = false;
+    bool has_failed_stage = false;
+    Micros last_good_us = -kNever;
+    Micros last_failed_us = -kNever;    // by a program's doing, as the next
+    Micros failing_since_us = kNever;   // since the last good one
+    Micros skipping_since_us = kNever;  // with no such failure in between
+  };
+  struct Held {
+    Holding holding;
+    bool is_rescue = false;
+    absl::InlinedVector<End, 1> ends;  // in the spec's order
+  };
+  // How a sink fares on the grants that one is to replace.
+  struct Before {
+    bool has_grant = false;
+    bool gets_results = false;
+    Micros last_good_us = -kNever;
+  };
+
+  [[nodiscard]] Before before(const Holding& holding, NodeIndex sink) const;
+  [[nodiscard]] bool is_enough(const Held& held, const End& end, const Outcome& outcome, bool is_due) const;
+
+  absl::flat_hash_map<GrantId, ChainKey> chains_;
+  absl::btree_map<std::pair<ChainKey, GrantId>, Held> grants_;
+};
+
+}  // namespace hollowmere::carrier
