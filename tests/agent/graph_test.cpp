@@ -89,7 +89,7 @@ class Graphs : public testing::TestWithParam<bool> {
   std::vector<Delivery> sinks() {
     std::vector<Delivery> rows;
     for (const NodeIndex node : {kPlc, kCam}) rows.push_back(rig.at(node).agent->tallies(rig.now()).at(0));
-    return by_chain(rows).at(0).sinks.value;
+    return by_chain(rows, [](std::string_view, bool) { return SpecPtr(); }).at(0).sinks.value;
   }
   std::vector<int> misses() {
     std::vector<int> counts;
@@ -134,7 +134,7 @@ TEST_P(Graphs, ASinkThatNoGrantReachesCountsWhatWasDueBeforeItHeardOfItsDutyButO
     rig.send(late);
     rig.send(end);
     rig.run(3 * kSecond);
-    EXPECT_EQ(rig.delivery(row_id("c", 1)).lost, 50);
+    EXPECT_EQ(rig.delivery(row_id("c", 1, kPlc)).lost, 50);
   }
 }
 
@@ -175,7 +175,7 @@ TEST_P(Graphs, ALineOfTheSameChainSharesItsSlots) {
   const Delivery delivery = rig.delivery();
   EXPECT_GT(delivery.on_time, 40);
   EXPECT_EQ(delivery.cycles(), delivery.on_time);
-  EXPECT_EQ(rig.delivery(row_id("c", 1)).no_grant, 0);
+  EXPECT_EQ(rig.delivery(row_id("c", 1, kPlc)).no_grant, 0);
 }
 
 TEST_P(Graphs, AJoinNeedsAllOfItsInputs) {

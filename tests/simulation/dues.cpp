@@ -39,7 +39,7 @@ void Dues::note(const ledger::Change& change) {
                               ? std::ranges::max(duties, {}, &Duty::deadline_us).deadline_us
                               : 0;
   for (const Duty& duty : duties) {
-    Due& due = account.rows[row_id(after.id(), duty.index)];
+    Due& due = account.rows[row_id(after.id(), duty.index, duty.sink)];
     due.sinks.insert(duty.sink);
     due.shortest_period_us = std::min<Micros>(due.shortest_period_us, duty.period_us);
     // The cycles of a trial are not the old spec's.
@@ -54,7 +54,7 @@ void Dues::note(const ledger::Change& change) {
   const std::int64_t tried = Cycles(*before.spec).between(*before.handover_us, until_us) + 1;
   for (std::uint8_t sink = 0; sink < sinks_of(*before.spec).size(); ++sink) {
     const auto index = has_graph_form(*before.spec) ? std::optional(sink) : std::nullopt;
-    account.rows[row_id(after.id(), index)].most += std::max<std::int64_t>(0, tried);
+    account.rows[row_id(after.id(), index, sinks_of(*before.spec)[sink].node)].most += std::max<std::int64_t>(0, tried);
   }
 }
 

@@ -138,7 +138,7 @@ void CycleLog::rewind(Micros to_us) {
 }
 
 Delivery CycleLog::tally(Micros now, Micros known_us) const {
-  if (closed_by(now) < joining_until_ && !ended()) return {};
+  if (closed_by(now) < joining_until_ && !ended()) return {.sink = duty_.sink};
   // A good period need not wait for the lag that a miss is allowed.
   const std::int64_t due = std::min(end_, ended_by(now - duty_.deadline_us));
   std::int64_t counted = std::max(base_, std::min(end_, closed_by(now)));
@@ -147,6 +147,7 @@ Delivery CycleLog::tally(Micros now, Micros known_us) const {
   Sum sum = sum_before(counted);
   if (known_us < now && !ended()) sum.retract(std::max<std::int64_t>(0, counted - ended_by(known_us)));
   sum.close_gap();
+  sum.before_gap.sink = duty_.sink;
   return sum.before_gap;
 }
 

@@ -54,10 +54,12 @@ void Sinks::note_terms(const Holding& holding) {
     const Micros until_us = holding.until_us != 0 ? holding.until_us : kNever;
     if (std::exchange(found->second.until_us, until_us) < until_us) take_back_trials(found->first);
     if (holding.tenure != Tenure::on_trial || !holding.spec->attached) continue;
+    const NodeIndex node = sinks_of(*holding.spec)[sink].node;
     for (auto& [key, account] : accounts_) {
-      const bool is_its_own = account.row == holding.spec->id || account.row == row_id(holding.spec->id, sink);
-      if (!is_its_own || key.second != sink || !account.log || account.log->ended()) continue;
-      found->second.tried_for = key.first;
+      if (!account.log || account.log->ended()) continue;
+      const Duty& duty = account.log->duty();
+      if (duty.sink != node || account.row != row_id(holding.spec->id, duty.index, node)) continue;
+      found->second.tried_for = key;
       account.has_trial = true;
     }
   }
@@ -68,8 +70,7 @@ void Sinks::take_back_trials(Key key) {
   std::optional<CycleLog>& log = accounts_.at(key).log;
   if (!log || !std::exchange(accounts_.at(key).has_trial, false)) return;
   for (auto& [tried, account] : accounts_) {
-    if (account.tried_for == key.first && tried.second == key.second && !std::exchange(account.is_taken_back, true))
-      record_early(account, *log, kNever);
+    if (account.tried_for == key && !std::exchange(account.is_taken_back, true)) record_early(account, *log, kNever);
   }
 }
 
@@ -81,7 +82,7 @@ void Sinks::arrive(Key key, Micros release_us, protocol::Fate fate, Micros now) 
     account.log->end(account.tentative_until_us);
   }
   if (account.log) return account.log->record(release_us, fate, now);
-  if (const auto old = accounts_.find({account.tried_for, key.second});
+  if (const auto old = accounts_.find(account.tried_for);
       old != accounts_.end() && old->second.log && account.is_taken_back)
     old->second.log->record(release_us, fate, now);
   if (!account.early.empty()) {
@@ -102,7 +103,7 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   if (!message.is_tentative && std::exchange(account.is_inherited, false) && account.log && account.log->ended())
     close(account, now);
   if (account.log) return account.log->set_deadline(message.duty.deadline_us);
-  account.row = row_id(message.chain, message.duty.index);
+  account.row = row_id(message.chain, message.duty.index, message.duty.sink);
   if (message.is_tentative) {
     Duty duty = message.duty;
     if (account.early.empty()) return void(account.tentative = duty);
@@ -154,7 +155,7 @@ void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_
   absl::flat_hash_map<std::string, const Duty*> kept;
   for (const protocol::BeginDuty& begin : duties) {
     const Duty& duty = begin.duty;
-    kept.emplace(row_id(begin.chain, duty.index), &duty);
+    kept.emplace(row_id(begin.chain, duty.index, duty.sink), &duty);
     const auto found = accounts_.find({duty.generation, duty.index.value_or(0)});
     if (found == accounts_.end() || !found->second.log) continue;
     Account& account = found->second;

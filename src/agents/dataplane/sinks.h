@@ -61,7 +61,7 @@ class Sinks {
     Micros until_us = kNever;       // its source may have passed to another spec then, which the ledger will tell
     std::optional<Duty> tentative;  // it begins with the first frame
     Micros tentative_until_us = kNever;
-    Revision tried_for = 0;      // while it is on trial: the generation that has the duty
+    Key tried_for;               // while it is on trial: the account that has the duty
     bool is_taken_back = false;  // so its cycles are that generation's
     bool has_trial = false;      // another generation is tried for this one
     bool came_running = false;   // one of its grants had started when this sink heard of it

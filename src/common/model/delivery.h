@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <algorithm>
 #include <array>
 #include <cstdint>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "base/tags.h"
+#include "model/spec.h"
 
 namespace hollowmere {
 
@@ -29,8 +31,11 @@ struct Delivery {
   std::uint64_t overran = 0;
   std::uint64_t failed = 0;
   std::uint64_t too_large = 0;
-  // Of a graph, as users see it: in the spec's order, and the counts above are the first's.
+  // Where they were counted; for a line, last. The rows of release 0.3.0 lack it.
+  std::optional<NodeIndex> sink = std::nullopt;
+  // Of a graph, as users see it: in the spec's order. The counts above are of whichever was the first at the time.
   Unstored<std::vector<Delivery>> sinks = {};
+  Unstored<std::vector<Delivery>> former_sinks = {};
 
   [[nodiscard]] std::uint64_t cycles() const;
   // On time in at least 99.9% of its cycles.
@@ -38,13 +43,20 @@ struct Delivery {
   void add(const Delivery& other);
 
   TAGS(id = 1, on_time = 2, jitter = 3, no_grant = 4, host_lag = 5, lost = 6, longest_gap_cycles = 7, absent = 8,
-       overran = 9, failed = 10, too_large = 11);
+       overran = 9, failed = 10, too_large = 11, sink = 12);
 };
 
-// Agents and controllers count a graph's sinks in rows of their own, which sort right after their chain's id.
-std::string row_id(std::string_view chain, std::optional<std::uint8_t> sink);
-// Both are sorted by id.
-std::vector<Delivery> by_chain(std::vector<Delivery> rows);
+// Agents and controllers count a line in a row with its id, and a graph in one for each sink and place in the spec.
+std::string row_id(std::string_view chain, std::optional<std::uint8_t> index, NodeIndex sink);
+// As release 0.3.0 names it. That may also be another chain's id.
+std::string former_row_id(std::string_view chain, std::optional<std::uint8_t> index);
+
+// Null if there is no such chain. A retired one costs more to find.
+using FindSpec = absl::FunctionRef<SpecPtr(std::string_view id, bool even_retired)>;
+// Sorted by id.
+std::vector<Delivery> by_chain(std::vector<Delivery> rows, FindSpec find_spec);
+// Of a graph's counts, or the line's own. Nothing counted if it has no such sink.
+Delivery counts_at(const Delivery& chain, NodeIndex sink);
 
 struct MissCause {
   const char* name;
@@ -73,6 +85,7 @@ inline void Delivery::add(const Delivery& other) {
   on_time += other.on_time;
   for (const MissCause& cause : kMissCauses) this->*cause.count += other.*cause.count;
   longest_gap_cycles = std::max(longest_gap_cycles, other.longest_gap_cycles);
+  if (other.sink) sink = other.sink;
 }
 
 }  // namespace hollowmere

@@ -12,11 +12,13 @@ Delivery greater_of(const Delivery& one, const Delivery& other) {
   Delivery row{.id = one.id, .on_time = std::max(one.on_time, other.on_time)};
   for (const MissCause& cause : kMissCauses) row.*cause.count = std::max(one.*cause.count, other.*cause.count);
   row.longest_gap_cycles = std::max(one.longest_gap_cycles, other.longest_gap_cycles);
+  row.sink = other.sink ? other.sink : one.sink;
   return row;
 }
 
 Delivery followed_by(const Delivery& told, const Delivery& fresh) {
   Delivery row = told;
+  if (fresh.sink) row.sink = fresh.sink;
   std::uint64_t untold = fresh.cycles() - std::min(fresh.cycles(), told.cycles());
   const auto raise = [&](std::uint64_t Delivery::*count) {
     const std::uint64_t step = std::min(untold, fresh.*count - std::min(fresh.*count, told.*count));

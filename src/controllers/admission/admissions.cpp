@@ -6,6 +6,7 @@
 #include "admission/make_room.h"
 #include "base/codec.h"
 #include "ledger/features.h"
+#include "ledger/handover.h"
 #include "model/timers.h"
 
 namespace hollowmere::admission {
@@ -228,7 +229,11 @@ void Admissions::on_planned(RequestId id, job_pool::Hold hold, const std::shared
   if (!hold || (previewed == nullptr && !context_.serving())) return requeue(entry);
   const Decide& decide = pending.request->decide;
   if (previewed == nullptr) {
-    if (context_.ledger().must_wait(decide)) return defer(entry);
+    if (context_.ledger().must_wait(decide)) {
+      for (ledger::FailTrial& failure : ledger::trials_to_supersede(context_.ledger(), decide))
+        log_.propose({std::move(failure)}, {});
+      return defer(entry);
+    }
     // A retry may have been refused for the room that its own first attempt holds.
     if (ledger::first_refused(decide) != nullptr && is_key_proposed(pending)) return defer(entry);
     if (const auto deferral = deferrals_.of(*pending.request, pending.arrived)) return defer(entry, *deferral);

@@ -1,5 +1,6 @@
 // The calls on one chain, and what the sinks measured.
 
+#include "api/counts.h"
 #include "api/json.h"
 #include "api/routes.h"
 #include "api/writes.h"
@@ -58,7 +59,7 @@ void get_delivery(Call& call) {
   call.ask(controller::ReadDelivery{.lasting = true}, [](Call& call, controller::Reply& reply) {
     call.answer(json([&](Object& out) {
       out.add("unheard_agents", reply.unheard_agents);
-      format::write_deliveries(out.key("chains"), by_chain(delivery::add_up(reply.tallies)));
+      format::write_deliveries(out.key("chains"), deliveries_in(reply));
     }));
   });
 }

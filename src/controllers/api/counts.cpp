@@ -1,5 +1,6 @@
 #include "api/counts.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <algorithm>
 #include <utility>
 
@@ -58,6 +59,25 @@ void note_misses(const Context& context, const controller::Reply& reply) {
 
 }  // namespace
 
+std::vector<Delivery> deliveries_in(const controller::Reply& reply) {
+  // Most plants need neither.
+  absl::flat_hash_map<std::string_view, SpecPtr> live;
+  absl::flat_hash_map<std::string, std::size_t> retired;
+  return by_chain(delivery::add_up(reply.tallies), [&](std::string_view id, bool even_retired) -> SpecPtr {
+    if (!reply.view) return nullptr;
+    if (live.empty()) for_each_chain(*reply.view, [&](const Chain& chain) { live.emplace(chain.id(), chain.spec); });
+    if (const auto found = live.find(id); found != live.end()) return found->second;
+    if (!even_retired) return nullptr;
+    const auto& archive = reply.view->retired;
+    if (retired.empty()) {
+      for (std::size_t at = archive.begin_position(); at < archive.end_position(); ++at)
+        retired[archive.label(at)] = at;
+    }
+    const auto found = retired.find(std::string(id));
+    return found == retired.end() ? nullptr : archive.item(found->second)->spec;
+  });
+}
+
 std::shared_ptr<const Counts> CountsCache::find() {
   const std::lock_guard lock(mutex_);
   return monotonic_now() < good_until_us_ ? counts_ : nullptr;
@@ -92,7 +112,7 @@ void watch_counts(const Context& context, std::size_t chains) {
   context.pool->post_after(pause, [&context, chains] {
     ask(context, controller::ReadDelivery{}, [&context, chains](const controller::Reply& reply) {
       if (reply.refusal) return watch_counts(context, chains);
-      std::vector<Delivery> deliveries = by_chain(delivery::add_up(reply.tallies));
+      std::vector<Delivery> deliveries = deliveries_in(reply);
       const std::size_t counted = deliveries.size();
       context.counts.note(std::move(deliveries));
       ask(context, controller::ReadCluster{}, [&context, counted](const controller::Reply& cluster) {
@@ -106,8 +126,8 @@ void watch_counts(const Context& context, std::size_t chains) {
 void with_recent_counts(Call& call, std::function<void(Call&, const Counts&)> then) {
   if (const auto counts = call.context.counts.find()) return then(call, *counts);
   call.ask_anyway(controller::ReadDelivery{}, [then = std::move(then)](Call& call, controller::Reply& reply) {
-    const auto counts = std::make_shared<const Counts>(
-        Counts{reply.refusal, by_chain(delivery::add_up(reply.tallies)), reply.unheard_agents});
+    const auto counts =
+        std::make_shared<const Counts>(Counts{reply.refusal, deliveries_in(reply), reply.unheard_agents});
     call.context.counts.keep(counts);
     then(call, *counts);
   });

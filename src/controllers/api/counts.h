@@ -15,6 +15,9 @@ struct Counts {
   std::size_t unheard_agents = 0;
 };
 
+// One for each chain, sorted by id.
+std::vector<Delivery> deliveries_in(const controller::Reply& reply);
+
 // Asking for the sinks' counts has every agent send all of its own, so calls that only show them share an answer.
 class CountsCache {
  public:

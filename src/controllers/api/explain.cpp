@@ -170,11 +170,7 @@ void add_measured(Object& out, const std::vector<Delivery>& deliveries, const Sp
   const Sinks sinks = sinks_of(spec);
   if (sinks.size() == 1) return;
   measured.objects("sinks", sinks, [&](Object& entry, const Sink& sink) {
-    const std::size_t index = &sink - sinks.data();
-    add_counts(entry.add("sink", plant.nodes()[sink.node].id), index == 0 ? *seen
-                                                               : index < seen->sinks.value.size()
-                                                                   ? seen->sinks.value[index]
-                                                                   : Delivery());
+    add_counts(entry.add("sink", plant.nodes()[sink.node].id), counts_at(*seen, sink.node));
   });
 }
 

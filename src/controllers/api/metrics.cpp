@@ -218,6 +218,7 @@ void add_delivery(Exposition& out, const Counts& reply) {
   for (const Delivery& chain : reply.deliveries) {
     for (const Delivery& sink : chain.sinks.value.empty() ? std::span(&chain, 1) : std::span(chain.sinks.value))
       all.add(sink);
+    for (const Delivery& sink : chain.former_sinks.value) all.add(sink);
   }
   // A gauge, since a sink's counts go when its agent restarts or forgets a retired chain.
   auto&& cycles = out.gauge("cycles", "Cycles that the sinks have counted: on time, or missed for the cause given.");

@@ -10,10 +10,8 @@ namespace {
 
 std::uint64_t missed_by(const Delivery& delivery) { return delivery.cycles() - delivery.on_time; }
 
-// The first sink of a graph goes by the chain's id, as its counts do.
-std::string key_of(const std::string& id, std::size_t sink) {
-  return sink == 0 ? id : row_id(id, static_cast<std::uint8_t>(sink));
-}
+// The chain's own counts go by its id.
+std::string key_of(const std::string& id, NodeIndex sink) { return row_id(id, 0, sink); }
 
 }  // namespace
 
@@ -45,8 +43,9 @@ void RecentMisses::add(std::span<const Delivery> before, std::span<const Deliver
     while (earlier != before.end() && earlier->id < is.id) ++earlier;
     const Delivery& was = earlier != before.end() && earlier->id == is.id ? *earlier : none;
     add(is.id, was, is, now);
-    for (std::size_t sink = 1; sink < is.sinks.value.size(); ++sink)
-      add(key_of(is.id, sink), sink < was.sinks.value.size() ? was.sinks.value[sink] : none, is.sinks.value[sink], now);
+    for (const Delivery& sink : is.sinks.value) {
+      if (sink.sink) add(key_of(is.id, *sink.sink), counts_at(was, *sink.sink), sink, now);
+    }
   }
   for (auto& [id, trail] : trails_) {
     std::erase_if(trail.stretches, [&](const Stretch& stretch) { return now - stretch.read_us >= kWindow; });
@@ -86,8 +85,9 @@ bool RecentMisses::Trail::is_below_promise(Micros cycle_us, Micros read_us, Micr
 
 std::optional<Micros> RecentMisses::below_promise_until(const Chain& chain) const {
   int longest_s = 0;
-  for (std::size_t sink = 0; !chain.over() && sink < sinks_of(*chain.spec).size(); ++sink) {
-    const auto trail = trails_.find(key_of(chain.id(), sink));
+  if (chain.over()) return std::nullopt;
+  for (const Sink& sink : sinks_of(*chain.spec)) {
+    const auto trail = trails_.find(chain.spec->other_sinks.empty() ? chain.id() : key_of(chain.id(), sink.node));
     if (trail == trails_.end()) continue;
     const auto is_below = [&](int seconds) {
       return trail->second.is_below_promise(Cycles(*chain.spec).length_us(), last_read_us_, seconds * kSecond);

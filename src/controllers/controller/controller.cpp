@@ -274,7 +274,9 @@ class Controller::Parts final : private admission::Context {
         admissions.add(id, std::move(*dry_run));
       } else if (const auto* counts_read = std::get_if<ReadDelivery>(&request)) {
         deliveries.read(counts_read->lasting, [this, id = id](const delivery::Counts& counts) {
-          reply(id, {.tallies = counts.tallies, .unheard_agents = counts.unheard_agents});
+          reply(id, {.view = standing.ledger ? standing.ledger->view() : nullptr,
+                     .tallies = counts.tallies,
+                     .unheard_agents = counts.unheard_agents});
         });
       } else if (const auto* wanted = std::get_if<ReadChain>(&request)) {
         Result result{standing.ledger->find(wanted->id)};

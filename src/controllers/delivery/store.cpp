@@ -50,8 +50,14 @@ struct Unobserved {
       return static_cast<std::uint64_t>(std::max<Micros>(0, ended_by(std::min(until_us, to_us)) - ended_by(from_us)));
     };
     const std::uint64_t cycles = periods_since(std::max(record.silent_us, record.presumed_us));
-    if (cycles > 0)
-      lost.push_back({.id = chain, .lost = cycles, .longest_gap_cycles = periods_since(record.silent_us)});
+    if (cycles == 0) return;
+    Delivery& row = lost.emplace_back(Delivery{
+        .id = former_row_id(chain, duty.index), .lost = cycles, .longest_gap_cycles = periods_since(record.silent_us)});
+    // A process of release 0.3.0 may come back, and go on with its own rows.
+    const auto own = std::ranges::lower_bound(*record.chains, row.id, {}, &Delivery::id);
+    if (own != record.chains->end() && own->id == row.id && !own->sink) return;
+    row.id = row_id(chain, duty.index, duty.sink);
+    row.sink = duty.sink;
   }
 
   SinkRecord record;
@@ -135,7 +141,7 @@ std::vector<SinkRecord> Store::presume_lost(const ledger::Tables& tables, const 
       if (!tables.plant->has_part(node_part(duty.sink))) continue;
       const auto found = by_node.find(tables.plant->home(duty.sink));
       if (found == by_node.end() || !is_counted(chain)) continue;
-      for (Unobserved* time : found->second) time->add(row_id(chain, duty.index), duty, until_us);
+      for (Unobserved* time : found->second) time->add(chain, duty, until_us);
     }
   };
   tables.chains.for_each([&](const ChainPtr& chain) {
