@@ -7,12 +7,16 @@ deadline of 40 ms.
 the result by the picture, but took its deadline from the grant that brought it.
 
 **Fix.** The deadline counts from the picture's release. A copy that keeps to its grant's times and misses that deadline is told as `late`, and
-counted as `no_grant`, since `jitter` would be no lost cycle.
+counted as `no_grant`, since `jitter` would be no lost cycle. It still shows that its grant works, or a grant with a later phase could never start.
 
-**Test.** `RealMoves.AResultIsJudgedFromTheReleaseOfItsPictureWhicheverGrantBringsIt` in `agent_test`.
+With only that, the simulation lost a cycle in moves (seeds 54 and 78), where stale results had hidden it. A new grant with an earlier phase took the
+camera's turn and was then withdrawn. And a camera that heard late of the old grant's end had already had a turn for it. So the turn now stays with
+the old grant until that stops, and a new one with an earlier phase proves itself on the picture of the cycle before. From feature version 3, the old
+grant of such a move stops half a second later.
 
-**What would have failed.** Simply dropping such a copy keeps a grant with a later phase from ever starting, since the old one takes every turn. So
-the copy still shows that its grant works.
+**Test.** `AResultIsJudgedFromTheReleaseOfItsPictureWhicheverGrantBringsIt` and `ABrokenGrantWithAnEarlierPhaseCostsTheOldOneNothing` in `agent_test`.
+`TheSinkSeesEachInstanceOnceWhateverThePhases` stopped its old grant with no notice, and took a result of 13 ms as good for a deadline of 10 ms. It
+now gives two periods' notice, and checks each result's age.
 
-**Cost.** Such a repair now misses the cycles until the old grant is gone, which were wrong answers before. While a drain to an *earlier* phase waits
-for a broken model, the old grant's results can be late in the same way.
+**Cost.** A repair to a later phase misses the cycles until the old grant is gone, which were wrong answers before. A move that changes an attached
+chain's phase takes half a second longer.

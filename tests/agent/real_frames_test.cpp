@@ -335,6 +335,20 @@ TEST(RealMoves, AResultIsJudgedFromTheReleaseOfItsPictureWhicheverGrantBringsIt)
   EXPECT_EQ(works.carriers.heard.back().cause, Cause::none);
 }
 
+TEST(RealMoves, ABrokenGrantWithAnEarlierPhaseCostsTheOldOneNothing) {
+  Works works;
+  works.admit(attached({.release_us = 8'000}));
+  works.carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.node == "edge2" ? Cause::failed : Cause::none};
+  };
+  works.rig.send(attached({.id = 2, .edge = kEdge2}).install(works.rig.plant_time()));
+  works.rig.run(500 * kMs);
+  works.rig.send(Remove{2, works.rig.plant_time()});
+  works.rig.run(500 * kMs);
+  EXPECT_THAT(works.misses(), IsEmpty());
+  EXPECT_EQ(works.counted_misses(), 0);
+}
+
 TEST(RealMoves, AfterAChangeOfPeriodTheSinkFollowsTheNewOne) {
   Works works;
   works.admit(attached());

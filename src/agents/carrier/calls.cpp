@@ -100,6 +100,19 @@ void Calls::call_source(const Flow& flow, Message message, Micros finish_us, con
   call(flow, source, message, {}, {release_us - flow.period_us / 2, release_us, finish_us}, now);
 }
 
+void Calls::borrow_frame(const Flow& flow, const protocol::Frame& frame) {
+  const Cycles cycles(flow);
+  const auto known = by_key_.find({.chain = flow.grant().chain,
+                                   .cycle_us = cycles.start_of(cycles.containing(frame.release_us) - 1),
+                                   .period_us = flow.period_us,
+                                   .node = flow.path[frame.hop],
+                                   .stage = 0,
+                                   .generation_or_bytes = most_bytes(flow, frame.hop)});
+  if (known == by_key_.end()) return;
+  Call& call = calls_.at(known->second);
+  call.fate ? answer(call, frame) : call.waiting.push_back(frame);
+}
+
 void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> inputs, const Window& window,
                        const Moment& now) {
   const std::uint32_t hop = message.label.frame.hop;
@@ -150,14 +163,13 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   const bool is_source = program.role == attachment::Role::source;
   const std::size_t place = is_source ? frame.hop : frame.hop + 1;  // of its output
   const std::size_t stage = is_source ? 0 : stage_of(flow.places[place].message) + 1;
-  const Micros cycle_us = frame.release_us - flow.release_us;
+  const Instance instance(Cycles(flow), message.label.taken_us);
   const Key key{.chain = flow.grant().chain,
-                .cycle_us = cycle_us,
+                .cycle_us = instance.start_us,
                 .period_us = flow.period_us,
                 .node = flow.path[place],
                 .stage = static_cast<std::uint8_t>(stage),
                 .generation_or_bytes = stage == 0 ? most_bytes(flow, place) : flow.holding.generation};
-  const Instance instance(Cycles(flow), frame.release_us);
   if (is_source && !by_key_.contains(key)) {
     Instance& last = last_turns_[{key.chain, key.node}];
     if (!instance.follows(last)) return;

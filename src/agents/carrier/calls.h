@@ -34,6 +34,8 @@ class Calls {
   void inherit(const Flow& flow, const Moment& now);
   // The message will be among `take_answered`, with the program's output or its fault. Its hop does not change.
   void call_source(const Flow& flow, Message message, Micros finish_us, const Moment& now);
+  // The same with what its source has sent in the cycle before, if anything. It gets no turn for this.
+  void borrow_frame(const Flow& flow, const protocol::Frame& frame);
   // At a join, `inputs` are those that have come, each with its place. Otherwise the message is the only one.
   void call_stage(const Flow& flow, Message message, std::vector<Message> inputs, const Window& window,
                   const Moment& now);

@@ -29,6 +29,19 @@ Micros first_turn(const dataplane::Flows& flows, const Flow& flow) {
   return turn_us;
 }
 
+// In a move to an earlier phase, the turn stays with the old grant until that stops. Its results would otherwise be
+// stale, and the new grant may yet fail or be withdrawn.
+bool leaves_turn_to_older(const dataplane::Flows& flows, Flow& flow, Micros release_us) {
+  if (flow.has_own_turns || !flow.holding.spec->other_sources.empty()) return false;
+  const bool leaves = std::ranges::any_of(flows.all(), [&](const Flow* older) {
+    return older->holding.generation == flow.holding.generation && older->holding.id < flow.holding.id &&
+           (older->has_released || older->next_release_us != kNever) && older->release_us > flow.release_us &&
+           Cycles(flow).first_release(older->release_us, release_us) < std::min(older->stop_us, older->until_us);
+  });
+  flow.has_own_turns = !leaves;
+  return leaves;
+}
+
 // A camera that hears late goes on past its instant. The slots that it shares are then the next camera's.
 bool is_of_former_camera(const Flow& flow, Micros release_us) {
   const Holding& own = flow.holding;
@@ -87,7 +100,8 @@ void Carrier::take(const protocol::Install& install) {
     });
   }
   flows_.install(install, -kNever, now_);
-  const Flow& flow = *flows_.find(grant);
+  Flow& flow = *flows_.find(grant);
+  flow.has_own_turns |= install.rescue;
   if (!has_served_) calls_.inherit(flow, now_);
   outlets_.install(flow, now_);
 }
@@ -153,6 +167,7 @@ void Carrier::run(CallSource task) {
   for (const protocol::PlaceIndex place : flow->sources) {
     const Frame frame{.grant = task.grant, .hop = place, .release_us = task.release_us};
     if (!is_due || flow_at_place(frame) == nullptr) continue;
+    if (leaves_turn_to_older(flows_, *flow, task.release_us)) return calls_.borrow_frame(*flow, frame);
     calls_.call_source(*flow, {{frame}}, std::max(task.release_us, last_chance(*flow, frame, place, slot_us())), now_);
   }
 }

@@ -130,7 +130,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
     message.drop(Fate::host_lag);
   const Outcome outcome{.grant = label.frame.grant,
                         .generation = generation,
-                        .release_us = label.frame.release_us,
+                        .release_us = frame.end_us <= label.frame.release_us ? label.taken_us : label.frame.release_us,
                         .fate = label.frame.fate,
                         .culprit = message.culprit(),
                         .sink = static_cast<std::uint8_t>(flow.places[place].sink),

@@ -74,6 +74,11 @@ bool needs_handover(const Tables& tables, const Chain& before, const Spec& spec)
          });
 }
 
+Micros notice_of_phase(const Tables& tables, const Holding& old, const Holding& next) {
+  const bool shifts = old.spec->attached && old.grant->release_us != next.grant->release_us;
+  return shifts && tables.has_rules_of(kRelease040) ? kLeastNotice / 2 : 0;
+}
+
 Micros timed_instant(const Chain& chain) {
   const Micros at_us = chain.next().at.plant_us;
   const Spec* spec = chain.spec.get();
@@ -117,7 +122,8 @@ std::vector<FailTrial> trials_to_supersede(const Ledger& ledger, const Decide& w
   for (const auto& step : waiting.steps) {
     const Put* put = std::get_if<Put>(&step);
     const ChainPtr chain = put != nullptr ? ledger.find(put->spec->id) : nullptr;
-    if (!chain || !is_on_trial(*chain) || !chain->spec->attached || *chain->spec == *put->spec) continue;
+    if (!chain || !chain->duty || !is_on_trial(*chain) || !chain->spec->attached || *chain->spec == *put->spec)
+      continue;
     const Tables& tables = ledger.tables();
     const auto is_heard = [&](NodeIndex end) { return tables.health[node_part(end)].condition == Condition::healthy; };
     const auto tried = std::ranges::find(chain->grants, Tenure::on_trial, &Holding::tenure);
