@@ -314,6 +314,57 @@ TEST_F(Changes, ADrainEndsThoughTheFramesFailOnEveryNode) {
   EXPECT_NE(edge(), first);
 }
 
+TEST_F(Changes, AResultNamesOnlyTheStagesThatItsFrameHasPassed) {
+  Spec spec = spec_of("c");
+  spec.stages.resize(3, spec.stages[0]);
+  spec.stages[1].program = "v2";
+  spec.stages[1].from = {sent_by(kCam)};
+  spec.stages[2].program = "v3";
+  spec.stages[2].from = {made_by(0), made_by(1)};
+  spec.stages[2].min_inputs = 1;
+  ASSERT_TRUE(put(spec));
+  run(500 * kMs);
+  EXPECT_THAT(heard("c").back().programs, testing::ElementsAre("v1", "v2", "v3"));
+  carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.name == "v2" ? Cause::failed : Cause::none};
+  };
+  run(100 * kMs);
+  EXPECT_EQ(heard("c").back().cause, Cause::none);
+  EXPECT_THAT(heard("c").back().programs, testing::ElementsAre("v1", "v3"));
+}
+
+TEST_F(Changes, AnotherNameForAStagesInputHasATrial) {
+  Spec spec = spec_of("c");
+  spec.stages[0].name = "top";
+  spec.stages.push_back({.wcet_us = 2'000, .out_bytes = 8, .program = "v2"});
+  ASSERT_TRUE(put(spec));
+  run(500 * kMs);
+  spec.stages[0].name = "upper";
+  ASSERT_TRUE(put(spec));
+  EXPECT_TRUE(ledger.find("c")->handover_us);
+}
+
+TEST_F(FullLane, NoFrameOfASpecThatIsTakenBackIsHeldAgainstItsProgram) {
+  change_to("broken", 2 * kSecond);
+  for (const carrier::TurnEnd& turn : carriers.reported.turns)
+    ASSERT_TRUE(turn.kind != carrier::TurnEnd::bad || turn.is_on_trial) << turn.release_us;
+}
+
+TEST_F(Changes, TheCyclesAfterATimedSwitchAreDueThoughItsGrantNeverStarts) {
+  Spec spec = spec_of("c");
+  ASSERT_TRUE(put(spec));
+  run(500 * kMs);
+  spec.attached = false;
+  spec.stages[0].program = "v2";
+  spec.stages[0].startup_us = 60 * kSecond;
+  put_at(spec, (rig.plant_time() / kPeriod + 120) * kPeriod);
+  run(3'200 * kMs);
+  EXPECT_NEAR(rig.delivery().lost, 170, 10);
+  retire("c");
+  run(2 * kSecond);
+  EXPECT_NEAR(rig.delivery().lost, 200, 10);
+}
+
 // What a new grant must show before the old one goes. All nodes are in one agent.
 class Proofs : public Changes {
  protected:

@@ -428,6 +428,44 @@ TEST(RealMoves, ASpecsFirstFrameKeepsItsPhaseThoughItsGrantGoesAtOnce) {
   EXPECT_EQ(std::ranges::count(works.carriers.heard, instant_us + 6'000, &Carriers::Heard::instance_us), 1);
 }
 
+// Its releases are three seconds into a period of four.
+class SlowChain : public testing::Test, protected Works {
+ protected:
+  static constexpr Micros kCycle = 4 * kSecond;
+
+  SlowChain() {
+    send_active(way);
+    rig.send(way.duty(rig.plant_time() / kCycle * kCycle + kCycle + way.release_us));
+    run_to(kCycle - 1);
+    rig.run(kCycle);
+    carriers.heard.clear();
+  }
+  void send_active(const Way& one) {
+    Install install = one.install(rig.plant_time());
+    install.holding.phase = Phase::active;
+    rig.send(install);
+  }
+  void run_to(Micros phase_us) { rig.run((phase_us - rig.plant_time() % kCycle + kCycle) % kCycle); }
+
+  Way way = attached({.release_us = 3 * kSecond, .period_us = kCycle});
+};
+
+TEST_F(SlowChain, ItsSinkHearsOfAFrameThatIsLost) {
+  rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
+  rig.run(kCycle);
+  EXPECT_THAT(carriers.heard, ElementsAre(testing::Field(&Carriers::Heard::cause, Cause::lost)));
+}
+
+TEST_F(SlowChain, ARestartedAgentTellsOfAFrameThatIsReleasedAfterItIsBack) {
+  std::tie(way.id, way.edge) = std::pair(2, kEdge2);
+  send_active(way);
+  rig.run(kSecond);
+  rig.restart(kPlc);
+  carriers.restart(kPlc);
+  run_to(kCycle - kPeriod);
+  EXPECT_THAT(carriers.heard, ElementsAre(testing::Field(&Carriers::Heard::cause, Cause::none)));
+}
+
 TEST(RealSinks, ADutyThatFollowsAnotherTellsOfNoPeriodAgain) {
   Works works;
   const Way way = attached({.deadline_us = 10 * kPeriod});

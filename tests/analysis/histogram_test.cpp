@@ -83,5 +83,14 @@ TEST(Breach, AProfileThatWasFittedHoldsForLaterSamples) {
   EXPECT_TRUE(find_breach(stalls(2, 3'000, 1), fitted, 0));
 }
 
+TEST(Overruns, ANodesJitterExcusesALongRunNowAndThenButNotTheUsualOne) {
+  const Jitter loose{.table = {{5'000, 0}}};
+  Histogram measured;
+  for (int run = 0; run < 100; ++run) measured.add(run % 5 == 0 ? 6'500 : 4'000, 1);
+  EXPECT_FALSE(find_overrun(measured, loose, 5'000));
+  for (int run = 0; run < 100; ++run) measured.add(6'500, 1);
+  EXPECT_TRUE(find_overrun(measured, loose, 5'000));
+}
+
 }  // namespace
 }  // namespace hollowmere::analysis

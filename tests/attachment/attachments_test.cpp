@@ -394,6 +394,25 @@ TEST_F(Attached, ASinkThatStopsReadingMissesItsResultsHangsAndIsToldSo) {
   EXPECT_EQ(result.cause, HM_OK);
 }
 
+TEST_F(Attached, ASinkThatAnswersButIsASecondBehindCountsAsHungUntilItHasCaughtUp) {
+  go_ahead_of_the_sink();
+  hm_program& sink = attach(kSink);
+  std::vector<bool> hangs;
+  const auto read_one = [&](Duration time) {
+    take(sink);
+    hm_done(&sink, 0);
+    for (const Presence& presence : poll(time).presence) hangs.push_back(presence.hangs);
+  };
+  for (std::uint64_t tag = 0; tag < 80; tag += 2) {
+    deliver(tag, 50ms);
+    deliver(tag + 1, 50ms);
+    read_one(100ms);
+  }
+  EXPECT_THAT(hangs, ElementsAre(true));
+  for (int left = 40; left > 0; --left) read_one(1ms);
+  EXPECT_THAT(hangs, ElementsAre(true, false));
+}
+
 TEST_F(Attached, ASinkThatHangsGivesWayToAnother) {
   go_ahead_of_the_sink();
   hm_program& hung = attach(kSink);

@@ -122,6 +122,18 @@ TEST_F(Counting, ALateTallyTakesNothingBack) {
   for (std::uint32_t member = 0; member < 3; ++member) EXPECT_EQ(read(member).cycles(), 201);
 }
 
+TEST_F(Counting, ASinkThatIsOutOfTouchLosesNothingUntilItsNeighboursMissIt) {
+  pass(kSecond);
+  tally(7, 0, {.on_time = 100});
+  const Micros last_word_us = now();
+  pass(10 * kSecond);
+  const std::array parts{node_part(kSwitch), link_part(ledger.plant().ports(kSwitch).back().link)};
+  apply({SetHealth{{{parts[0], Condition::down, last_word_us}, {parts[1], Condition::down, now()}}}});
+  for (auto& controller : controllers) controller->on_verdicts(ledger.tables(), parts);
+  pass(500 * kMillisecond);
+  EXPECT_EQ(read(0).lost, 50);
+}
+
 TEST_F(Counting, ASinkLosesTheCyclesFromItsSilenceUntilAnotherProcessHasIt) {
   pass(kSecond);
   tally(7, 0, {.on_time = 100});

@@ -15,6 +15,9 @@ void Dues::note(const ledger::Change& change) {
   account.switched_unready |= switches && !is_ready_to_switch(before);
   if (after.duty && after.due_us != 0 && (!before.duty || before.duty->generation != after.duty->generation))
     account.backdated += cycles_ended_by(*after.duty, after.changed_us) + 1;
+  // A spec that was due from an instant, and has not started, has lost its cycles since.
+  if (!before.duty && before.due_us != 0 && !before.over() && (after.over() || after.generation != before.generation))
+    allow(account, before, Cycles(*before.spec).between(before.due_us, after.changed_us) + 1);
   if (!before.duty || (after.duty && after.duty->generation == before.duty->generation)) return;
   // A real source has one turn in a frame rate's cycle, so the spec that has begun one keeps it.
   const Micros set_us = switches ? before.next().at.plant_us : 0;
@@ -51,10 +54,14 @@ void Dues::note(const ledger::Change& change) {
   }
   // Those of a trial that is cut short count from its first frame.
   if (after.duty || before.handover_us.value_or(0) == 0 || !before.spec->attached) return;
-  const std::int64_t tried = Cycles(*before.spec).between(*before.handover_us, until_us) + 1;
-  for (std::uint8_t sink = 0; sink < sinks_of(*before.spec).size(); ++sink) {
-    const auto index = has_graph_form(*before.spec) ? std::optional(sink) : std::nullopt;
-    account.rows[row_id(after.id(), index, sinks_of(*before.spec)[sink].node)].most += std::max<std::int64_t>(0, tried);
+  allow(account, before, Cycles(*before.spec).between(*before.handover_us, until_us) + 1);
+}
+
+void Dues::allow(Account& account, const Chain& chain, std::int64_t cycles) {
+  const Sinks sinks = sinks_of(*chain.spec);
+  for (std::uint8_t sink = 0; sink < sinks.size(); ++sink) {
+    const auto index = has_graph_form(*chain.spec) ? std::optional(sink) : std::nullopt;
+    account.rows[row_id(chain.id(), index, sinks[sink].node)].most += std::max<std::int64_t>(0, cycles);
   }
 }
 

@@ -35,6 +35,8 @@ class Dues {
     bool over = false;
   };
 
+  static void allow(Account& account, const Chain& chain, std::int64_t cycles);
+
   std::map<std::string, Account> accounts_;
   std::map<std::string, std::int64_t> kept_;  // by row
 };

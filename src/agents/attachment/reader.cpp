@@ -28,8 +28,9 @@ void Reader::deliver(Result result, HostTime now) {
 void Reader::on_answer(int socket, const Answer& answer, HostTime now) {
   const Process::Loan loan = processes_.at(socket).take_back(answer.number);
   if (!loan.is_over) events_.taken.push_back({loan.tag, answer.outcome == HM_TOOK_LATE ? Cause::overran : Cause::none});
-  behind_since_.reset();
   hand_out(now);
+  behind_since_ = waiting_.empty() ? std::nullopt : waiting_.front().missed;
+  judge(now);
 }
 
 void Reader::leave(int socket) {
@@ -39,7 +40,7 @@ void Reader::leave(int socket) {
     if (!loan.is_over) events_.taken.push_back({loan.tag, Cause::absent});
   }
   for (const Waiting& one : std::exchange(waiting_, {})) {
-    if (!one.is_over) events_.taken.push_back({one.result.tag, Cause::absent});
+    if (!one.missed) events_.taken.push_back({one.result.tag, Cause::absent});
   }
 }
 
@@ -47,24 +48,25 @@ void Reader::hand_out(HostTime now) {
   mark_overdue(now);
   Process& process = processes_.begin()->second;
   for (; process.is_idle() && !waiting_.empty(); waiting_.pop_front()) {
-    const auto& [result, skipped, is_over] = waiting_.front();
+    const auto& [result, skipped, missed] = waiting_.front();
     hm_agent_record record = record_of(HM_RESULT, result.instance, result.deadline);
     record.cause = static_cast<std::uint32_t>(result.cause);
     record.stage = result.stage ? *result.stage : -1;
     record.skipped = skipped;
     if (std::optional<Process::Loan> loan = process.prepare(record, result.payload, result.origins, 0)) {
       loan->tag = result.tag;
-      loan->is_over = is_over;
+      loan->is_over = missed.has_value();
       if (process.lend(std::move(*loan))) continue;
     }
     (waiting_.size() > 1 ? waiting_[1].skipped : skipped_) += skipped + 1;
-    if (!is_over) miss(result.tag, now);
+    if (!missed) miss(result.tag, now);
   }
 }
 
 void Reader::mark_overdue(HostTime now) {
-  for (auto& [result, skipped, is_over] : waiting_) {
-    if (result.deadline >= now || std::exchange(is_over, true)) continue;
+  for (auto& [result, skipped, missed] : waiting_) {
+    if (result.deadline >= now || missed) continue;
+    missed = now;
     if (result.cause == Cause::none || result.cause == Cause::nothing) result.cause = Cause::late;
     result.payload = {};
     miss(result.tag, now);
@@ -83,6 +85,11 @@ void Reader::expire(HostTime now) {
     if (loan.finish_by() >= now || std::exchange(loan.is_over, true)) continue;
     process.has_read_all() ? events_.taken.push_back({loan.tag}) : miss(loan.tag, now);
   }
+  judge(now);
+}
+
+void Reader::judge(HostTime now) {
+  Process& process = processes_.begin()->second;
   process.hangs = !process.is_idle() && behind_since_ && now >= *behind_since_ + timers::kHungAfter;
 }
 
@@ -94,7 +101,7 @@ HostTime Reader::next_expiry() const {
   HostTime next = host_time(kNever);
   const auto after = [&](HostTime deadline) { next = std::min(next, deadline + Duration(1)); };
   for (const Waiting& one : waiting_) {
-    if (!one.is_over) after(one.result.deadline);
+    if (!one.missed) after(one.result.deadline);
   }
   for (const auto& [socket, process] : processes_) {
     for (const Process::Loan& loan : process.loans()) {

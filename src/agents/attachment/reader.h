@@ -24,17 +24,18 @@ class Reader final : public Crew {
  private:
   struct Waiting {
     Result result;
-    std::uint32_t skipped = 0;  // just before it
-    bool is_over = false;       // the caller has been told how it ended
+    std::uint32_t skipped = 0;       // just before it
+    std::optional<HostTime> missed;  // when the caller was told so
   };
 
   void hand_out(HostTime now) override;
   void mark_overdue(HostTime now);
+  void judge(HostTime now);
   void miss(std::uint64_t tag, HostTime now);
 
   std::deque<Waiting> waiting_;
   std::uint32_t skipped_ = 0;
-  std::optional<HostTime> behind_since_;  // the first miss since its last answer
+  std::optional<HostTime> behind_since_;  // the first miss that it has yet to catch up with
 };
 
 }  // namespace hollowmere::attachment

@@ -29,6 +29,11 @@ Fate fate_of(Cause cause, bool host_was_late) {
   }
 }
 
+// A spec that is taken back releases a few more frames.
+bool is_tried(const Holding& holding) {
+  return holding.tenure == Tenure::on_trial || (holding.phase == Phase::draining && holding.until_us != 0);
+}
+
 // The id of the node that sends or makes the message. Those that the grant is without come after its places.
 std::string maker_of(const Flow& flow, hollowmere::Message message) {
   const auto place = std::ranges::find(flow.places, message, &Flow::Place::message);
@@ -74,6 +79,17 @@ std::size_t keep_one_instance(Message& message, std::span<Message> inputs) {
     if (input.is_alive() && input.label.taken_us != taken_us) input.drop(Fate::no_grant);
   }
   return count_of(taken_us);
+}
+
+// Those before the stage that none of its inputs has passed.
+StageSet spared_by(const Flow& flow, std::size_t stage, std::span<const Message> inputs) {
+  const Spec& spec = *flow.holding.spec;
+  StageSet passed = StageSet{1} << stage;
+  for (const Message& input : inputs) {
+    if (input.cause() == Cause::none)
+      passed |= stages_behind(spec, flow.places[input.label.frame.hop].message) & ~input.spared;
+  }
+  return stages_behind(spec, made_by(stage)) & ~passed;
 }
 
 // The stage has too few inputs. That is no miss if all that could have come were skipped.
@@ -131,6 +147,7 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
                              TurnEnd::spared, static_cast<std::uint8_t>(stage + 1)});
     return answered_.push_back({std::move(message)});
   }
+  if (origins.size() > 1) message.spared = spared_by(flow, stage, inputs);
   message.payload = std::ranges::find(origins, Cause::none, &attachment::Origin::cause)->input;
   call(flow, stage_on(flow, hop), message, std::move(origins), window, now);
 }
@@ -195,7 +212,8 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .longest_run_us = window.for_all_us - window.start_us,
                      .called_us = now.plant,
                      .finish_us = window.finish_us,
-                     .is_on_trial = flow.holding.tenure == Tenure::on_trial,
+                     .is_on_trial = is_tried(flow.holding),
+                     .spared = message.spared,
                      .waiting = {frame}};
   if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
   const Micros taken_us = message.label.taken_us;
@@ -292,8 +310,8 @@ void Calls::on_presence(const attachment::Presence& presence) {
 
 void Calls::answer(const Call& call, protocol::Frame frame) {
   frame.fate = *call.fate;
-  answered_.push_back(
-      {{{frame, call.taken_us, call.is_nothing ? kNothing : call.key.stage}, call.output}, call.key.stage == 0});
+  answered_.push_back({{{frame, call.taken_us, call.is_nothing ? kNothing : call.key.stage}, call.output, call.spared},
+                       call.key.stage == 0});
 }
 
 void Calls::note_run_time(const Call& call, Duration run_time) {

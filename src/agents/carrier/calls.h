@@ -112,6 +112,7 @@ class Calls {
     Micros called_us = 0;
     Micros finish_us = 0;
     bool is_on_trial = false;  // a failure is then put down to the new spec, and not to the program
+    StageSet spared = 0;
     absl::InlinedVector<protocol::Frame, 1> waiting;
     std::optional<Fate> fate;
     bool is_nothing = false;

@@ -244,7 +244,7 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
   if (frame.fate == Fate::on_time && now_.plant <= deadline_us) {
     message = inbox_.add(*flow, head, payload);
   } else if (head.same_as != 0 || head.offset + payload.size() == head.size) {
-    message = Message{head.label};
+    message = Message{head.label, {}, head.same_as == 0 ? head.same_hop : 0};
   }
   if (message && !is_lost_on(*entry)) cross(*flow, std::move(*message), came_us + head.injected_us + entry->delay_us);
 }
@@ -365,8 +365,10 @@ void Carrier::send_piece(Flow& flow, Depart task) {
     head.injected_us = std::min(head.injected_us, kMostInjected);
   }
   if (port.twin != nullptr)
-    return cross(flow, {head.label, std::move(task.message.payload)}, now_.plant + head.injected_us);
+    return cross(flow, {head.label, std::move(task.message.payload), task.message.spared},
+                 now_.plant + head.injected_us);
   if (head.same_as != 0) return transmit(port, head, {});
+  head.same_hop = task.message.spared;
 
   const std::size_t end = task.pieces[task.sent++].end;
   do {
@@ -385,7 +387,8 @@ void Carrier::pass_news(Flow& flow, Message message) {
   const Flow::Leg& leg = flow.legs[message.label.frame.hop++];
   if (leg.node == nullptr) return;
   if (leg.is_link && is_lost_on(*leg.port)) return;
-  if (leg.is_link && leg.port->twin == nullptr) return transmit(*leg.port, {message.label}, {});
+  if (leg.is_link && leg.port->twin == nullptr)
+    return transmit(*leg.port, {.label = message.label, .same_hop = message.spared}, {});
   schedule(now_.plant, Arrive{std::move(message), now_.plant});
 }
 

@@ -178,6 +178,18 @@ Micros Forecast::longest_deadline_us() const {
   return longest_us;
 }
 
+Micros Forecast::least_phase_us() const {
+  Micros least_us = kNever;
+  for (const auto& [generation, term] : terms_) least_us = std::min({least_us, term.least_phase_us, term.way.phase_us});
+  return terms_.empty() ? 0 : least_us;
+}
+
+Micros Forecast::longest_cycle_us() const {
+  Micros longest_us = 0;
+  for (const auto& [generation, term] : terms_) longest_us = std::max<Micros>(longest_us, term.period_us);
+  return longest_us;
+}
+
 Micros Forecast::forget(Micros before_us) {
   std::erase_if(terms_, [&](const auto& entry) { return entry.second.over_us() < before_us; });
   Micros next_us = kNever;

@@ -57,6 +57,9 @@ class Forecast {
   [[nodiscard]] bool is_superseded(const Frame& frame, Revision other) const;
   [[nodiscard]] bool has_begun(Revision generation) const;
   [[nodiscard]] Micros longest_deadline_us() const;
+  // How soon after its start a cycle may have its release, and how late.
+  [[nodiscard]] Micros least_phase_us() const;
+  [[nodiscard]] Micros longest_cycle_us() const;
 
   // Forgets the specs that were over before then. Returns when the next one is.
   Micros forget(Micros before_us);

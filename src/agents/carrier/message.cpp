@@ -32,4 +32,11 @@ std::optional<std::uint8_t> Message::culprit() const {
   return fate >= Fate::absent && fate <= Fate::too_large ? std::optional(label.culprit) : std::nullopt;
 }
 
+StageSet stages_behind(const Spec& spec, hollowmere::Message message) {
+  if (is_from_source(message)) return 0;
+  StageSet stages = StageSet{1} << stage_of(message);
+  for (const hollowmere::Message input : inputs_of(spec, stage_of(message))) stages |= stages_behind(spec, input);
+  return stages;
+}
+
 }  // namespace hollowmere::carrier

@@ -30,10 +30,15 @@ struct Label {
   PACKED_FIELDS;
 };
 
+// A bit for each of a spec's stages.
+using StageSet = std::uint32_t;
+static_assert(kMaxGraphStages <= 32);
+
 // Once it is dropped, only the news goes on.
 struct Message {
   Label label;
   attachment::Buffer payload;
+  StageSet spared = 0;  // that lead to it, and that a join has done without
 
   [[nodiscard]] bool is_alive() const { return label.frame.fate == Fate::on_time; }
   [[nodiscard]] bool is_nothing() const { return is_alive() && label.culprit == kNothing; }
@@ -56,10 +61,10 @@ struct ParcelHead {
   std::uint32_t offset = 0;
   // Grants of a chain that share a link's slots pass it once. The later one then names the earlier, and has no bytes.
   GrantId same_as = 0;
-  std::uint32_t same_hop = 0;
-  Micros injected_us = 0;    // the receiver holds the message for so long
-  ResourceIndex link = 0;    // that it crosses
-  std::uint32_t number = 0;  // among that link's parcels
+  std::uint32_t same_hop = 0;  // without `same_as`, it has Message::spared, which release 0.3.0 ignores
+  Micros injected_us = 0;      // the receiver holds the message for so long
+  ResourceIndex link = 0;      // that it crosses
+  std::uint32_t number = 0;    // among that link's parcels
   PACKED_FIELDS;
 };
 
@@ -76,6 +81,9 @@ inline Micros deadline_of(const Flow& flow, const Label& label) { return label.f
 inline std::size_t most_bytes(const Flow& flow, std::size_t place) {
   return bytes_of(*flow.holding.spec, flow.places[place].message);
 }
+
+// The stage that makes it, and all that lead to that.
+StageSet stages_behind(const Spec& spec, hollowmere::Message message);
 
 inline std::string id_at(const Flow& flow, std::size_t place) { return place < flow.ids.size() ? flow.ids[place] : ""; }
 

@@ -20,16 +20,13 @@ std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& mess
   std::vector<attachment::Origin> origins;
   const std::size_t passed = message.cause() == Cause::none ? SIZE_MAX : message.culprit().value_or(0);
   const Spec& spec = *flow.holding.spec;
-  Messages behind{flow.places[message.label.frame.hop].message};
-  for (std::size_t stage = spec.stages.size(); stage-- > 0;) {
+  const StageSet behind = stages_behind(spec, flow.places[message.label.frame.hop].message) & ~message.spared;
+  for (std::size_t stage = 0; stage < std::min(passed, spec.stages.size()); ++stage) {
     const auto place = std::ranges::find(flow.places, made_by(stage), &Flow::Place::message);
-    if (place == flow.places.end() || std::ranges::count(behind, made_by(stage)) == 0) continue;
-    std::ranges::copy(inputs_of(spec, stage), std::back_inserter(behind));
-    if (stage < passed)
-      origins.push_back(
-          {spec.stages[stage].program, id_at(flow, place - flow.places.begin()), static_cast<std::uint8_t>(stage + 1)});
+    if (place == flow.places.end() || (behind >> stage & 1) == 0) continue;
+    origins.push_back(
+        {spec.stages[stage].program, id_at(flow, place - flow.places.begin()), static_cast<std::uint8_t>(stage + 1)});
   }
-  std::ranges::reverse(origins);
   return origins;
 }
 
@@ -56,9 +53,10 @@ Outlets::Outlet& Outlets::outlet_of(Key key) {
   return outlet;
 }
 
-Micros Outlets::began_us(const Moment& now) {
+// No process tells of a cycle before its release. So an earlier one has told of none that starts from then on.
+Micros Outlets::untold_from_us(const Outlet& outlet, const Moment& now) {
   if (!began_local_) began_local_ = now.local;
-  return now.plant - (now.local - *began_local_);
+  return now.plant - (now.local - *began_local_) - outlet.forecast.least_phase_us();
 }
 
 std::vector<std::pair<NodeIndex, Forecast::Way>> Outlets::ways_of(const Flow& flow) const {
@@ -109,7 +107,8 @@ void Outlets::end(const protocol::EndDuty& end, const Moment& now) {
 bool Outlets::is_news(const Outlet& outlet, const Word& word, const Moment& now) {
   const Forecast::Frame& frame = word.frame;
   // The process before this one may have called it lost, or have had another copy.
-  if (frame.start_us < began_us(now) && (!word.message.is_alive() || outlet.forecast.chances_of(frame).has_other_grant))
+  if (frame.start_us < untold_from_us(outlet, now) &&
+      (!word.message.is_alive() || outlet.forecast.chances_of(frame).has_other_grant))
     return false;
   // A former camera that has heard late does not bring the old spec back.
   return frame.follows(outlet.last) && !outlet.forecast.is_superseded(frame, outlet.serving);
@@ -223,8 +222,8 @@ Outlets::Next Outlets::next_word(const Outlet& outlet, Micros from_us) {
 // Tells all that is decided, sets the timer, and erases an outlet that has long had nothing to tell.
 void Outlets::advance(Outlet& outlet, const Moment& now) {
   const Micros deadline_us = outlet.forecast.longest_deadline_us();
-  const Micros memory_us = deadline_us + kMostCatchUp;
-  const Micros from_us = std::max(now.plant - memory_us, began_us(now));
+  const Micros memory_us = outlet.forecast.longest_cycle_us() + deadline_us + kMostCatchUp;
+  const Micros from_us = std::max(now.plant - memory_us, untold_from_us(outlet, now));
   Next next = next_word(outlet, from_us);
   for (; next.at_us <= now.plant; next = next_word(outlet, from_us)) {
     if (!next.missing) {

@@ -76,7 +76,7 @@ class Outlets {
   // To each of its spec's sinks that is here.
   [[nodiscard]] std::vector<std::pair<NodeIndex, Forecast::Way>> ways_of(const Flow& flow) const;
   Outlet& outlet_of(Key key);
-  [[nodiscard]] Micros began_us(const Moment& now);
+  [[nodiscard]] Micros untold_from_us(const Outlet& outlet, const Moment& now);
   bool is_news(const Outlet& outlet, const Word& word, const Moment& now);
   ReceiptPtr take(Outlet& outlet, Word word, const Moment& now);
   static Next next_word(const Outlet& outlet, Micros from_us);

@@ -1,6 +1,7 @@
 #include "dataplane/sinks.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 #include "model/graph.h"
@@ -160,7 +161,10 @@ void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_
     if (found == accounts_.end() || !found->second.log) continue;
     Account& account = found->second;
     account.log->set_deadline(duty.deadline_us);
-    if (account.log->duty() == duty && !account.log->ended()) continue;
+    // A duty that was only awaited may have begun in another phase.
+    Duty known = account.log->duty();
+    if (std::abs(known.from_us - duty.from_us) < duty.period_us) known.from_us = duty.from_us;
+    if (known == duty && !account.log->ended()) continue;
     // Only a ledger restored from a backup takes up a generation again.
     account.log->end_unknown(now);
     close(account, now);

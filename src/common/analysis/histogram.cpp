@@ -116,4 +116,13 @@ std::optional<Breach> find_breach(const Histogram& measured, const Jitter& profi
   return surest;
 }
 
+std::optional<Breach> find_overrun(const Histogram& measured, const Jitter& profile, Micros wcet_us) {
+  constexpr std::int64_t kFewestLonger = 10;
+  if (const std::optional<Breach> breach = find_breach(measured, profile, wcet_us)) return breach;
+  std::int64_t longer = 0;
+  for (const Histogram::Bin& bin : measured.bins) longer += shortest_in(bin.index) > wcet_us ? bin.count : 0;
+  if (longer < kFewestLonger || 2 * longer <= measured.samples()) return std::nullopt;
+  return Breach{wcet_us, longer, 0};
+}
+
 }  // namespace hollowmere::analysis

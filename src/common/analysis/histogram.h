@@ -59,5 +59,8 @@ struct Breach {
 // profile is true and blocks are independent, one call in a billion finds one, however the samples of a block depend
 // on each other. Where the profile allows no longer time at all, one sample is enough.
 std::optional<Breach> find_breach(const Histogram& measured, const Jitter& profile, Micros allowance_us);
+// For a stage's run times. They include its host's delays, so its node's profile excuses a longer one now and then. It
+// books no time, and cannot excuse the usual one.
+std::optional<Breach> find_overrun(const Histogram& measured, const Jitter& profile, Micros wcet_us);
 
 }  // namespace hollowmere::analysis

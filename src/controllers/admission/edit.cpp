@@ -71,6 +71,11 @@ bool has_same_shape(const Spec& before, const Spec& spec) {
     if (inputs_of(before, stage) != inputs_of(spec, stage) ||
         inputs_needed(before, stage) != inputs_needed(spec, stage))
       return false;
+    // A program finds its inputs by their names, so another name needs a trial.
+    const auto is_renamed = [&](Message input) {
+      return !is_from_source(input) && before.stages[stage_of(input)].name != spec.stages[stage_of(input)].name;
+    };
+    if (spec.attached && std::ranges::any_of(inputs_of(spec, stage), is_renamed)) return false;
   }
   return true;
 }

@@ -78,7 +78,8 @@ std::vector<Comparison> compare_timings(const controller::Reply& reply, const Ce
       }
       // A link is timed by two clocks, and the proof allows for their difference apart from the profile.
       const Micros allowance_us = is_link_resource(resource) ? plant.timing().clock_error_us : one.wcet_us;
-      one.breach = analysis::find_breach(measured.recent, *one.profile, allowance_us);
+      one.breach = (one.is_stage() ? analysis::find_overrun : analysis::find_breach)(measured.recent, *one.profile,
+                                                                                     allowance_us);
       all.push_back(one);
     }
   }

@@ -24,14 +24,23 @@ bool is_sound(const SinkRecord& record) {
          std::ranges::adjacent_find(*record.chains, std::greater_equal(), &Delivery::id) == record.chains->end();
 }
 
+// A verdict is dated by the agent's last word. One that is out of touch works on, until its neighbours miss it too.
+Micros silent_since(NodeIndex node, const ledger::Tables& tables) {
+  Micros since_us = tables.health[node_part(node)].since_us;
+  for (const Plant::Port& port : tables.plant->ports(node)) {
+    const Health& link = tables.health[link_part(port.link)];
+    if (is_silent(link.condition)) since_us = std::max(since_us, link.since_us);
+  }
+  return since_us;
+}
+
 // When the last of its nodes fell silent, or kNever unless the ledger has given up all of them.
 Micros given_up_since(const SinkRecord& record, const ledger::Tables& tables) {
   Micros since_us = 0;
   for (const NodeIndex node : record.nodes) {
     if (!tables.plant->has_part(node_part(node))) continue;
-    const Health& health = tables.health[node_part(node)];
-    if (health.condition < Condition::down) return kNever;
-    since_us = std::max(since_us, health.since_us);
+    if (tables.health[node_part(node)].condition < Condition::down) return kNever;
+    since_us = std::max(since_us, silent_since(node, tables));
   }
   return since_us;
 }
@@ -103,7 +112,8 @@ void Store::note_silences(const ledger::Tables& tables, std::span<const PartInde
     const Health& health = tables.health[part];
     if (!is_silent(health.condition) && health.condition != Condition::unheard) continue;
     Entry& entry = entries_.at(latest_.at(index_of_part(part)));
-    entry.record.silent_us = std::max({entry.record.silent_us, entry.record.counted_us + 1, health.since_us});
+    entry.record.silent_us =
+        std::max({entry.record.silent_us, entry.record.counted_us + 1, silent_since(index_of_part(part), tables)});
     entry.checksum = checksum(entry.record);
   }
 }

@@ -136,16 +136,20 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
     const auto update = [&] { return protocol::Update{holding.id, holding.phase, holding.start_us, holding.stop_us}; };
     tell_hosts(followers_of(*plant_, holding), update, hold, now);
   }
-  if (before->duty == after.duty) return;
+  if (before->duty != after.duty) tell_duties(*before, after, hold, now);
+  tell_awaited_duty(*before, after, hold, now);
+}
+
+void Outlet::tell_duties(const Chain& before, const Chain& after, Duration hold, HostTime now) {
   const auto end = [&] {
-    return protocol::EndDuty{after.id(), before->duty->generation, ledger::end_of_duty(*before, after)};
+    return protocol::EndDuty{after.id(), before.duty->generation, ledger::end_of_duty(before, after)};
   };
-  if (before->duty && (!after.duty || after.duty->generation != before->duty->generation)) {
+  if (before.duty && (!after.duty || after.duty->generation != before.duty->generation)) {
     Ends sinks;
-    for (const Duty& duty : duties_of(*before->duty)) sinks.push_back(duty.sink);
+    for (const Duty& duty : duties_of(*before.duty)) sinks.push_back(duty.sink);
     tell_hosts(sinks, end, hold, now);
   }
-  if (const auto trial = ledger::cut_short(*before, after)) {
+  if (const auto trial = ledger::cut_short(before, after)) {
     for (const Duty& duty : duties_of(trial->duty)) {
       const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, true, 0, true}; };
       const auto cut = [&] { return protocol::EndDuty{after.id(), duty.generation, trial->until_us}; };
@@ -154,11 +158,27 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
     }
   }
   if (!after.duty) return;
-  const Micros tried_from_us = before && !before->duty ? before->handover_us.value_or(0) : 0;
+  const Micros tried_from_us = !before.duty ? before.handover_us.value_or(0) : 0;
   for (const Duty& duty : duties_of(*after.duty)) {
     const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, is_attached_duty(after), tried_from_us}; };
     tell_hosts({&duty.sink, 1}, begin, hold, now);
   }
+}
+
+void Outlet::tell_awaited_duty(const Chain& before, const Chain& after, Duration hold, HostTime now) {
+  const std::optional<Duty> was = ledger::awaited_duty(before);
+  const std::optional<Duty> is = after.duty ? after.duty : ledger::awaited_duty(after);
+  if (was && is && was->generation == is->generation) return;
+  const auto tell_sinks = [&](const Duty& whole, const auto& message_for) {
+    for (const Duty& duty : duties_of(whole))
+      tell_hosts(
+          {&duty.sink, 1}, [&] { return message_for(duty); }, hold, now);
+  };
+  if (was)
+    tell_sinks(*was, [&](const Duty& duty) {
+      return protocol::EndDuty{after.id(), duty.generation, after.changed_us};
+    });
+  if (is && !after.duty) tell_sinks(*is, [&](const Duty& duty) { return protocol::BeginDuty{after.id(), duty}; });
 }
 
 Outlet::Output Outlet::take_output(HostTime now) {

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/prefetch.h"
 #include "feed/agent_view.h"
+#include "ledger/handover.h"
 #include "ledger/prefetch.h"
 
 namespace hollowmere::feed {
@@ -28,9 +29,11 @@ void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& draft
             {holding, path, chain.changed_us, rescue, false, ids_for(plant, *holding.grant), protects(chain, holding)});
     }
   }
-  if (!chain.duty) return;
-  for (const Duty& duty : duties_of(*chain.duty)) {
-    if (Draft* sink = drafts[duty.sink]) sink->table.duties.push_back({chain.id(), duty, is_attached_duty(chain)});
+  const std::optional<Duty> due = chain.duty ? chain.duty : ledger::awaited_duty(chain);
+  if (!due) return;
+  for (const Duty& duty : duties_of(*due)) {
+    if (Draft* sink = drafts[duty.sink])
+      sink->table.duties.push_back({chain.id(), duty, chain.duty && is_attached_duty(chain)});
   }
 }
 

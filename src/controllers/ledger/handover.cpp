@@ -112,6 +112,14 @@ std::optional<CutTrial> cut_short(const Chain& before, const Chain& after) {
   return CutTrial{*passed.duty, end_of_duty(passed, after)};
 }
 
+std::optional<Duty> awaited_duty(const Chain& chain) {
+  if (chain.duty || chain.due_us == 0 || chain.over() || chain.is_waiting()) return std::nullopt;
+  const auto own = std::ranges::find(chain.grants, chain.generation, &Holding::generation);
+  Chain started = chain;
+  take_over(started, {.start_us = own != chain.grants.end() ? own->grant->release_us : 0}, chain.due_us);
+  return started.duty;
+}
+
 RefusalPtr no_result(std::string_view cause) {
   return make_refusal(Reason::no_result,
                       fmt::format("the new spec gave no good result, so the old one keeps the chain: {}", cause));

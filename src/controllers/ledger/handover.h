@@ -44,6 +44,9 @@ std::optional<CutTrial> cut_short(const Chain& before, const Chain& after);
 inline bool is_interrupted(const Chain& chain, Micros now_us) {
   return chain.state == State::retired && chain.due_us != 0 && chain.due_us == now_us && !chain.duty;
 }
+// Its spec is due since an instant, as after a timed change, and has yet to start. The ledger will then date its duty
+// back, but its sinks must count the outage meanwhile, also if it never does start.
+std::optional<Duty> awaited_duty(const Chain& chain);
 // Whether a source's report on that grant changes anything.
 bool is_news(const Chain& chain, const Holding& holding, const Started& started);
 // A trial stays open for as long as its source skips every period, which must not keep a newer put waiting.
