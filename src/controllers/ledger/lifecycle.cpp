@@ -41,7 +41,8 @@ bool is_still_needed(const Chain& chain, const Ranked& ranked) {
              ranked.fallback->grant->covers.end();
 }
 
-void keep_present_grants(const Chain& chain, const Roster& roster, Micros now, std::vector<Holding>& grants) {
+void keep_present_grants(const Tables& tables, const Chain& chain, const Roster& roster, Micros now,
+                         std::vector<Holding>& grants) {
   const bool is_relieved = is_idle(chain) && roster.works();
   for (std::size_t index = 0; index < roster.grants.size(); ++index) {
     const Ranked& ranked = roster.grants[index];
@@ -55,7 +56,8 @@ void keep_present_grants(const Chain& chain, const Roster& roster, Micros now, s
         // The kept grant may have another phase, so they overlap by whole periods.
         const Micros started =
             std::max({now, roster.grants[0].holding->start_us, roster.grants[roster.kept - 1].holding->start_us});
-        grants.push_back(drained_from(holding, started + 2 * Cycles(*holding.grant).length_us()));
+        grants.push_back(drained_from(holding, started + 2 * Cycles(*holding.grant).length_us() +
+                                                   notice_of_phase(tables, holding, *roster.grants[0].holding)));
         continue;
       }
     }
@@ -322,7 +324,7 @@ void settle_present(const Tables& tables, Chain& chain) {
     note_exposure(tables, roster, chain);
     if (was_protected && chain.protection_missing) chain.former_grants = staying_grants(chain);
     chain.standby_missing = lacks_its_standby(chain, roster);
-    keep_present_grants(chain, roster, tables.time_us, grants);
+    keep_present_grants(tables, chain, roster, tables.time_us, grants);
     correct_causes(tables, roster, grants);
   }
   if (!chain.protection_missing) chain.former_grants.clear();
