@@ -11,8 +11,9 @@ counted as `no_grant`, since `jitter` would be no lost cycle. It still shows tha
 
 With only that, the simulation lost a cycle in moves (seeds 54 and 78), where stale results had hidden it. A new grant with an earlier phase took the
 camera's turn and was then withdrawn. And a camera that heard late of the old grant's end had already had a turn for it. So the turn now stays with
-the old grant until that stops, and a new one with an earlier phase proves itself on the picture of the cycle before. From feature version 3, the old
-grant of such a move stops half a second later.
+the old grant until that is told to stop, and a new one with an earlier phase proves itself on the picture of the cycle before. From feature version
+3, the old grant of such a move is held half a second longer. My first version left it the turn for that time too, which cost cycles when its program
+was sick (seeds 123 and 171).
 
 **Test.** `AResultIsJudgedFromTheReleaseOfItsPictureWhicheverGrantBringsIt` and `ABrokenGrantWithAnEarlierPhaseCostsTheOldOneNothing` in `agent_test`.
 `TheSinkSeesEachInstanceOnceWhateverThePhases` stopped its old grant with no notice, and took a result of 13 ms as good for a deadline of 10 ms. It

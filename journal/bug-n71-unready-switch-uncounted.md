@@ -8,8 +8,9 @@ time.
 **Fix.** The feed tells the sinks of the *awaited* duty of a chain that is due from an instant and has none yet. The real duty then repeats it. The
 ledger decides nothing new.
 
-**Test.** `Changes.TheCyclesAfterATimedSwitchAreDueThoughItsGrantNeverStarts` in `agent_test`. The simulation's upper bound on counts now includes
+**Test.** `SimulatedChanges.TheCyclesAfterATimedSwitchAreDueThoughItsGrantNeverStarts` in `agent_test`. The simulation's upper bound on counts now includes
 those cycles.
 
 **What is left.** If the reserved grants are lost altogether, the ledger keeps no instant, so the time until the repair or the revocation is still
 left out.
+An attached chain that goes on trial at such a switch keeps its old duty, so its cycles are counted only when the trial has ended.

@@ -29,8 +29,9 @@ constexpr std::array kPrograms{"v1", "v2", "v3", "broken"};
 // A controller's ledger, planner and feed, for a rig whose two edge nodes have one lane each.
 class Changes : public testing::Test {
  protected:
-  explicit Changes(std::uint32_t feature_version = kSupportedFeatureVersion, bool one_process = false)
-      : rig(one_process, 0, {}, 1) {
+  explicit Changes(std::uint32_t feature_version = kSupportedFeatureVersion, bool one_process = false,
+                   double traffic = 0)
+      : rig(one_process, traffic, {}, 1) {
     ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(rig.plant().layout()), 1, true);
     tables.programs = std::make_shared<const AttachedPrograms>();
     tables.feature_version = feature_version;
@@ -350,13 +351,19 @@ TEST_F(FullLane, NoFrameOfASpecThatIsTakenBackIsHeldAgainstItsProgram) {
     ASSERT_TRUE(turn.kind != carrier::TurnEnd::bad || turn.is_on_trial) << turn.release_us;
 }
 
-TEST_F(Changes, TheCyclesAfterATimedSwitchAreDueThoughItsGrantNeverStarts) {
+class SimulatedChanges : public Changes {
+ protected:
+  SimulatedChanges() : Changes(kSupportedFeatureVersion, false, 1) {}
+};
+
+TEST_F(SimulatedChanges, TheCyclesAfterATimedSwitchAreDueThoughItsGrantNeverStarts) {
   Spec spec = spec_of("c");
+  spec.attached = false;
+  spec.stages[0].on = {kEdge1};
   ASSERT_TRUE(put(spec));
   run(500 * kMs);
-  spec.attached = false;
-  spec.stages[0].program = "v2";
-  spec.stages[0].startup_us = 60 * kSecond;
+  rig.at(kEdge2).paused = true;
+  spec.stages[0].on = {kEdge2};
   put_at(spec, (rig.plant_time() / kPeriod + 120) * kPeriod);
   run(3'200 * kMs);
   EXPECT_NEAR(rig.delivery().lost, 170, 10);

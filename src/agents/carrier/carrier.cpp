@@ -29,14 +29,21 @@ Micros first_turn(const dataplane::Flows& flows, const Flow& flow) {
   return turn_us;
 }
 
-// In a move to an earlier phase, the turn stays with the old grant until that stops. Its results would otherwise be
-// stale, and the new grant may yet fail or be withdrawn.
-bool leaves_turn_to_older(const dataplane::Flows& flows, Flow& flow, Micros release_us) {
-  if (flow.has_own_turns || !flow.holding.spec->other_sources.empty()) return false;
-  const bool leaves = std::ranges::any_of(flows.all(), [&](const Flow* older) {
-    return older->holding.generation == flow.holding.generation && older->holding.id < flow.holding.id &&
-           (older->has_released || older->next_release_us != kNever) && older->release_us > flow.release_us &&
-           Cycles(flow).first_release(older->release_us, release_us) < std::min(older->stop_us, older->until_us);
+// A move to another phase has one picture in each cycle, which would be stale on the later grant. So the turn stays
+// with the old grant while the new one may yet fail or be withdrawn, and passes when the old one is told to stop.
+bool has_turn_before(const Flow& one, const Flow& other) {
+  return one.stop_us != other.stop_us ? one.stop_us > other.stop_us : one.holding.id < other.holding.id;
+}
+
+bool leaves_turn(const dataplane::Flows& flows, Flow& flow, Micros release_us) {
+  const Cycles cycles(flow);
+  const bool ends_soon = flow.stop_us < cycles.after(release_us, 3) + kSecond;
+  if ((flow.has_own_turns && !ends_soon) || !flow.holding.spec->other_sources.empty()) return false;
+  const bool leaves = std::ranges::any_of(flows.all(), [&](const Flow* later) {
+    if (later->holding.generation != flow.holding.generation || later->release_us <= flow.release_us) return false;
+    const Micros its_us = cycles.first_release(later->release_us, release_us);
+    return later->next_release_us <= its_us && its_us < later->stop_us && !later->removed() &&
+           has_turn_before(*later, flow);
   });
   flow.has_own_turns = !leaves;
   return leaves;
@@ -167,7 +174,7 @@ void Carrier::run(CallSource task) {
   for (const protocol::PlaceIndex place : flow->sources) {
     const Frame frame{.grant = task.grant, .hop = place, .release_us = task.release_us};
     if (!is_due || flow_at_place(frame) == nullptr) continue;
-    if (leaves_turn_to_older(flows_, *flow, task.release_us)) return calls_.borrow_frame(*flow, frame);
+    if (leaves_turn(flows_, *flow, task.release_us)) return calls_.borrow_frame(*flow, frame);
     calls_.call_source(*flow, {{frame}}, std::max(task.release_us, last_chance(*flow, frame, place, slot_us())), now_);
   }
 }

@@ -110,7 +110,7 @@ struct Flow {
   std::uint8_t sinks_here = 0;  // a bit for each that has been expected
   bool is_fallback = false;
   bool has_released = false;   // since it was last started
-  bool has_own_turns = false;  // of a real source: it no longer leaves them to an older grant
+  bool has_own_turns = false;  // of a real source: it leaves none to another grant, until it is to stop
   bool is_long = false;        // a tick's wait at each link would make its frames lag too far, so they wait for none
   Holding holding;
   std::vector<Run> runs;  // of the legs that are here

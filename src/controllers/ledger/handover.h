@@ -27,8 +27,8 @@ bool needs_handover(const Tables& tables, const Chain& before, const Spec& spec)
 // Its source may have switched or not, so it takes no further put until the trial is over.
 inline bool is_on_trial(const Chain& chain) { return chain.handover_us.value_or(0) != 0; }
 
-// What a real source needs to hear that its turns pass to a grant with another phase. A frame that it has taken for the
-// old one would be stale on the new.
+// What a real source needs to hear that its turns pass to a grant with another phase. The old one must still carry
+// the frames that were taken for it meanwhile.
 Micros notice_of_phase(const Tables& tables, const Holding& old, const Holding& next);
 
 // When the present spec stops for its timed change. A frame rate's cycle that has begun by then is still its own.
