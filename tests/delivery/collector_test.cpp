@@ -122,6 +122,15 @@ TEST_F(Counting, ALateTallyTakesNothingBack) {
   for (std::uint32_t member = 0; member < 3; ++member) EXPECT_EQ(read(member).cycles(), 201);
 }
 
+TEST_F(Counting, ASinkLosesTheCyclesForWhichItsNewProcessWaitedForTheControllers) {
+  pass(kSecond);
+  tally(7, 0, {.on_time = 100});
+  pass(10 * kSecond);
+  controllers[0]->on_tallies(8, {kSwitch}, {.from_us = now(), .at_us = now(), .waited_us = 8 * kSecond}, now());
+  deliver();
+  for (const std::uint32_t member : {0, 1, 0}) EXPECT_EQ(read(member).lost, 800);
+}
+
 TEST_F(Counting, ASinkThatIsOutOfTouchLosesNothingUntilItsNeighboursMissIt) {
   pass(kSecond);
   tally(7, 0, {.on_time = 100});

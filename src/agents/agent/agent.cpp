@@ -45,7 +45,9 @@ class Agent::Parts final : private dataplane::Listener {
   Parts(Settings given, Micros now)
       : settings(std::move(given)),
         now_{.local = now},
-        next_tick_(now + static_cast<Micros>(simulator::mix(settings.boot) % settings.tick_us)) {}
+        next_tick_(now + static_cast<Micros>(simulator::mix(settings.boot) % settings.tick_us)) {
+    started_local_ = now;
+  }
 
   // A host's clock that steps back is not followed, or nothing would happen until it had caught up.
   const Moment& advance(Micros host_now) {
@@ -278,7 +280,10 @@ class Agent::Parts final : private dataplane::Listener {
     for (protocol::Install& install : table.grants) take(std::move(install));
     dataplane.set_duties(table, now_);
     ++tables_;
-    if (!std::exchange(has_table_, true)) counting_from_ = now_.plant;
+    if (!std::exchange(has_table_, true)) {
+      counting_from_ = now_.plant;
+      waited_us_ = now_.local - started_local_;
+    }
     session.note_news();
     table_local_ = now_.local;
     stale_until_ = -kNever;
@@ -316,7 +321,8 @@ class Agent::Parts final : private dataplane::Listener {
     told_ = rows;
     // Otherwise the question was slow, or this clock has jumped ahead and the controller will drop the answer.
     if (now_.plant - micros(timers::kMaxLag) <= ask.plant_us) told_on_time_ = rows;
-    session.send(protocol::Tallies{ask.query, std::move(rows), counting_from_, now_.plant, settings.traffic});
+    session.send(
+        protocol::Tallies{ask.query, std::move(rows), counting_from_, now_.plant, settings.traffic, waited_us_});
   }
 
   ProgramWatch programs_;
@@ -337,6 +343,8 @@ class Agent::Parts final : private dataplane::Listener {
   bool has_table_ = false;
   Micros table_local_ = 0;
   Micros counting_from_ = 0;
+  Micros started_local_ = 0;
+  Micros waited_us_ = 0;  // for its first table
   std::vector<Delivery> told_;
   std::vector<Delivery> told_on_time_;
   Micros stale_until_ = -kNever;

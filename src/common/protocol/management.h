@@ -77,8 +77,9 @@ struct Tallies {
   std::vector<Delivery> chains;
   Micros from_us = 0;  // its first Table
   Micros at_us = 0;
-  double traffic = 1;  // the share of chains that it counts
-  TAGS(query = 1, chains = 2, from_us = 3, at_us = 4, traffic = 5);
+  double traffic = 1;    // the share of chains that it counts
+  Micros waited_us = 0;  // from its start until its first Table
+  TAGS(query = 1, chains = 2, from_us = 3, at_us = 4, traffic = 5, waited_us = 20);
 };
 
 using ToController = std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies, Timings, NoResult>;

@@ -53,7 +53,8 @@ void Collector::on_tallies(std::uint64_t boot, std::vector<NodeIndex> nodes, pro
                .nodes = std::move(nodes),
                .from_us = tallies.from_us,
                .counted_us = tallies.at_us,
-               .chains = std::make_shared<const std::vector<Delivery>>(store_.follow(boot, std::move(tallies.chains)))},
+               .chains = std::make_shared<const std::vector<Delivery>>(store_.follow(boot, std::move(tallies.chains))),
+               .waited_us = tallies.waited_us},
               tallies.traffic};
   take(tally);
   links_.send_to_all(std::move(tally));

@@ -10,6 +10,7 @@ namespace hollowmere::delivery {
 SinkRecord merge(const SinkRecord& one, const SinkRecord& other) {
   const auto& [earlier, later] = std::minmax(one, other, [](auto& a, auto& b) { return a.counted_us < b.counted_us; });
   SinkRecord merged = later;
+  merged.waited_us = std::max(one.waited_us, other.waited_us);
   merged.silent_us = std::max(one.silent_us, other.silent_us);
   merged.presumed_us = std::max(one.presumed_us, other.presumed_us);
   merged.chains =

@@ -23,7 +23,8 @@ struct SinkRecord {
   Micros silent_us = 0;          // when it fell silent, if that is later than its last tally
   Micros presumed_us = 0;        // the cycles of its silence have been added up to here, as lost
   std::shared_ptr<const std::vector<Delivery>> chains = std::make_shared<const std::vector<Delivery>>();  // by id
-  TAGS(boot = 1, nodes = 2, from_us = 3, counted_us = 4, silent_us = 5, presumed_us = 6, chains = 7);
+  Micros waited_us = 0;  // for its first table, before `from_us`
+  TAGS(boot = 1, nodes = 2, from_us = 3, counted_us = 4, silent_us = 5, presumed_us = 6, chains = 7, waited_us = 20);
 };
 
 // What each controller keeps on its disk.

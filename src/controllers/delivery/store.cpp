@@ -18,9 +18,13 @@ constexpr std::size_t kMostProcesses = 16'384;
 // An agent's controller may be behind this one, so a tally does not prove that it has heard of every earlier end.
 constexpr Micros kMostLag = 5 * kSecond;
 
+// An agent that waits longer for its first table is not just starting together with its controllers.
+constexpr Micros kLongestStart = 3 * kSecond;
+
 bool is_sound(const SinkRecord& record) {
-  return std::ranges::all_of(std::array{record.from_us, record.counted_us, record.silent_us, record.presumed_us},
-                             [](Micros time) { return is_instant(time); }) &&
+  return std::ranges::all_of(
+             std::array{record.from_us, record.counted_us, record.silent_us, record.presumed_us, record.waited_us},
+             [](Micros time) { return is_instant(time); }) &&
          std::ranges::adjacent_find(*record.chains, std::greater_equal(), &Delivery::id) == record.chains->end();
 }
 
@@ -99,8 +103,10 @@ void Store::find_successors() {
     for (const NodeIndex node : entry->record.nodes) {
       const auto [latest, is_first] = latest_.try_emplace(node, entry->record.boot);
       if (is_first) continue;
-      Micros& replaced_us = entries_.at(std::exchange(latest->second, entry->record.boot)).replaced_us;
-      replaced_us = std::min(replaced_us, entry->record.from_us);
+      const SinkRecord& next = entry->record;
+      Entry& former = entries_.at(std::exchange(latest->second, next.boot));
+      former.replaced_us = std::min(former.replaced_us, next.from_us);
+      if (next.waited_us > kLongestStart) former.vacant_us = std::min(former.vacant_us, next.from_us - next.waited_us);
     }
   }
 }
@@ -130,10 +136,11 @@ std::vector<SinkRecord> Store::presume_lost(const ledger::Tables& tables, const 
   Micros earliest_us = kNever;
   for (const auto& [boot, entry] : entries_) {
     // A process that was replaced with no verdict in between, as by `down` and `up`, missed nothing that was due.
+    // But no verdict is made while the controllers are away, and its successor then waits for them.
     const SinkRecord& record = entry.record;
     const Micros since_us = entry.replaced_us == kNever            ? given_up_since(record, tables)
                             : record.silent_us > record.counted_us ? record.silent_us
-                                                                   : kNever;
+                                                                   : entry.vacant_us;
     const Micros silent_us = std::max({since_us, record.silent_us, record.counted_us + 1});
     const Micros from_us = std::max(silent_us, record.presumed_us);
     const Micros to_us = std::min(

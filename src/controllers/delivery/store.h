@@ -48,6 +48,7 @@ class Store {
     SinkRecord record;
     std::uint64_t checksum = 0;
     Micros replaced_us = kNever;  // when another process took over one of its nodes
+    Micros vacant_us = kNever;    // since when that one had run without a table, if that was long
   };
 
   void find_successors();
