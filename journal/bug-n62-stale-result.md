@@ -15,9 +15,12 @@ the old grant until that is told to stop, and a new one with an earlier phase pr
 3, the old grant of such a move is held half a second longer. My first version left it the turn for that time too, which cost cycles when its program
 was sick (seeds 123 and 171).
 
+A repair has the turns as soon as it runs, or its chain would be `running` and late until the old path's verdict (seed 373). And two grants that share a link's
+slots share its bytes only if they carry the same picture (seed 294).
+
 **Test.** `AResultIsJudgedFromTheReleaseOfItsPictureWhicheverGrantBringsIt` and `ABrokenGrantWithAnEarlierPhaseCostsTheOldOneNothing` in `agent_test`.
 `TheSinkSeesEachInstanceOnceWhateverThePhases` stopped its old grant with no notice, and took a result of 13 ms as good for a deadline of 10 ms. It
 now gives two periods' notice, and checks each result's age.
 
-**Cost.** A repair to a later phase misses the cycles until the old grant is gone, which were wrong answers before. A move that changes an attached
+**Cost.** A repair to a later phase misses the cycles until it runs, which were wrong answers before. A move that changes an attached
 chain's phase takes half a second longer.

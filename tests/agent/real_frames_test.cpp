@@ -335,6 +335,20 @@ TEST(RealMoves, AResultIsJudgedFromTheReleaseOfItsPictureWhicheverGrantBringsIt)
   EXPECT_EQ(works.carriers.heard.back().cause, Cause::none);
 }
 
+TEST(RealMoves, ARepairWithALaterPhaseHasTheTurnsOnceItRunsThoughTheOldGrantIsHeld) {
+  Works works;
+  works.admit(attached());
+  works.rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
+  Install repair = attached({.id = 2, .edge = kEdge2, .release_us = 8'000}).install(0);
+  repair.rescue = true;
+  repair.holding.repairs = Displacement{node_part(kEdge1)};
+  works.start(repair);
+  works.rig.run(5 * kPeriod);
+  works.carriers.heard.clear();
+  works.rig.run(300 * kMs);
+  EXPECT_THAT(works.misses(), IsEmpty());
+}
+
 TEST(RealMoves, ABrokenGrantWithAnEarlierPhaseCostsTheOldOneNothing) {
   Works works;
   works.admit(attached({.release_us = 8'000}));

@@ -29,10 +29,14 @@ Micros first_turn(const dataplane::Flows& flows, const Flow& flow) {
   return turn_us;
 }
 
+// The grant that it has replaced is held until the verdict on its path.
+bool has_repaired(const Flow& flow) { return flow.holding.repairs && flow.holding.phase == Phase::active; }
+
 // A move to another phase has one picture in each cycle, which would be stale on the later grant. So the turn stays
 // with the old grant while the new one may yet fail or be withdrawn, and passes when the old one is told to stop.
 bool has_turn_before(const Flow& one, const Flow& other) {
-  return one.stop_us != other.stop_us ? one.stop_us > other.stop_us : one.holding.id < other.holding.id;
+  if (one.stop_us != other.stop_us) return one.stop_us > other.stop_us;
+  return one.holding.id < other.holding.id ? !has_repaired(other) : has_repaired(one);
 }
 
 bool leaves_turn(const dataplane::Flows& flows, Flow& flow, Micros release_us) {
@@ -108,6 +112,9 @@ void Carrier::take(const protocol::Install& install) {
   }
   flows_.install(install, -kNever, now_);
   Flow& flow = *flows_.find(grant);
+  if (has_repaired(flow) && !flow.sources.empty()) {
+    for (Flow* other : flows_.all()) other->has_own_turns &= other->holding.generation != flow.holding.generation;
+  }
   flow.has_own_turns |= install.rescue;
   if (!has_served_) calls_.inherit(flow, now_);
   outlets_.install(flow, now_);
@@ -345,13 +352,15 @@ void Carrier::share_crossing(const Flow& flow, Depart& task, bool has_own_slots)
   const auto has_same_bytes = [&](const Crossing& earlier) {
     const Flow* other = earlier.frame.release_us == frame.release_us ? flow_at_hop(earlier.frame) : nullptr;
     return other != nullptr && other->siblings == flow.siblings && earlier.size == task.message.payload.size() &&
+           earlier.taken_us == task.message.label.taken_us &&
            other->legs[earlier.frame.hop].port == flow.legs[frame.hop].port &&
            other->places[earlier.frame.hop + 1].message == message &&
            (is_from_source(message) || other->holding.generation == flow.holding.generation);
   };
   const auto earlier = has_own_slots ? crossings_.end() : std::ranges::find_if(crossings_, has_same_bytes);
   if (earlier == crossings_.end())
-    return crossings_.push_back({deadline_of(flow, task.message.label), frame, task.message.payload.size()});
+    return crossings_.push_back(
+        {deadline_of(flow, task.message.label), frame, task.message.payload.size(), task.message.label.taken_us});
   task.head.same_as = earlier->frame.grant;
   task.head.same_hop = earlier->frame.hop + 1;
 }

@@ -85,6 +85,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
     Micros until_us = 0;
     protocol::Frame frame;
     std::size_t size = 0;
+    Micros taken_us = 0;
   };
 
   void set_time(Micros now) { now_ = {now, now + clock_.offset_us}; }

@@ -23,8 +23,12 @@ class CycleLog {
 
   [[nodiscard]] const Duty& duty() const { return duty_; }
 
-  // An edit that keeps the grants may change this.
-  void set_deadline(std::int32_t deadline_us) { duty_.deadline_us = deadline_us; }
+  // An edit that keeps the grants may change the deadline. A duty that was only awaited learns its first release.
+  void follow(const Duty& duty) {
+    duty_.deadline_us = duty.deadline_us;
+    if (duty.from_us > duty_.from_us && duty.from_us - duty_.from_us <= Cycles(duty).length_us())
+      duty_.from_us = duty.from_us;
+  }
 
   void record(Micros release_us, protocol::Fate fate, Micros now);
   // Periods that do not end by then were not due, even if they have been counted.

@@ -1,7 +1,6 @@
 #include "dataplane/sinks.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 #include "model/graph.h"
@@ -103,7 +102,7 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   // A restored ledger may come to a generation again that it had ended for being ahead of the backup.
   if (!message.is_tentative && std::exchange(account.is_inherited, false) && account.log && account.log->ended())
     close(account, now);
-  if (account.log) return account.log->set_deadline(message.duty.deadline_us);
+  if (account.log) return account.log->follow(message.duty);
   account.row = row_id(message.chain, message.duty.index, message.duty.sink);
   if (message.is_tentative) {
     Duty duty = message.duty;
@@ -160,11 +159,8 @@ void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_
     const auto found = accounts_.find({duty.generation, duty.index.value_or(0)});
     if (found == accounts_.end() || !found->second.log) continue;
     Account& account = found->second;
-    account.log->set_deadline(duty.deadline_us);
-    // A duty that was only awaited may have begun in another phase.
-    Duty known = account.log->duty();
-    if (std::abs(known.from_us - duty.from_us) < duty.period_us) known.from_us = duty.from_us;
-    if (known == duty && !account.log->ended()) continue;
+    account.log->follow(duty);
+    if (account.log->duty() == duty && !account.log->ended()) continue;
     // Only a ledger restored from a backup takes up a generation again.
     account.log->end_unknown(now);
     close(account, now);

@@ -230,8 +230,12 @@ void Admissions::on_planned(RequestId id, job_pool::Hold hold, const std::shared
   const Decide& decide = pending.request->decide;
   if (previewed == nullptr) {
     if (context_.ledger().must_wait(decide)) {
-      for (ledger::FailTrial& failure : ledger::trials_to_supersede(context_.ledger(), decide))
-        log_.propose({std::move(failure)}, {});
+      // The trial's end may be on its way, as after the controllers' own outage.
+      pending.blocked_since = std::min(pending.blocked_since, context_.now());
+      if (context_.now() - pending.blocked_since > kSecond) {
+        for (ledger::FailTrial& failure : ledger::trials_to_supersede(context_.ledger(), decide))
+          log_.propose({std::move(failure)}, {});
+      }
       return defer(entry);
     }
     // A retry may have been refused for the room that its own first attempt holds.

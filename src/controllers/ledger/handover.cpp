@@ -114,9 +114,9 @@ std::optional<CutTrial> cut_short(const Chain& before, const Chain& after) {
 
 std::optional<Duty> awaited_duty(const Chain& chain) {
   if (chain.duty || chain.due_us == 0 || chain.over() || chain.is_waiting()) return std::nullopt;
-  const auto own = std::ranges::find(chain.grants, chain.generation, &Holding::generation);
   Chain started = chain;
-  take_over(started, {.start_us = own != chain.grants.end() ? own->grant->release_us : 0}, chain.due_us);
+  take_over(started, {}, chain.due_us);
+  started.duty->from_us = chain.due_us;
   return started.duty;
 }
 
