@@ -19,3 +19,6 @@ during the trial, and a timed one still keep their other changes after a failed 
 room until its last trial ends.
 
 **Cost.** With a trial, an atomic changeover's prune is a second decision. `--no-wait` can take as long as a trial.
+
+**The retest** by a second independent tester, a model, found that one unchanged chain whose camera was off held back every prune. A chain that was
+waiting before the command is no trial of it now.

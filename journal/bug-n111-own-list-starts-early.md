@@ -15,3 +15,8 @@ Both fail on 0.3.0.
 plant.
 
 **Cost.** The API takes one time in a call, so `--atomic` covers what runs now and each time by itself.
+
+**The retest** by a second independent tester, a model, broke this fix three ways. A saved plan wrote the `next` that it had called unchanged, and so
+set a cancelled changeover again or overwrote a colleague's. A prune went before a timed successor that was then refused. And a timed move went
+without its grants, and took another's room on a full plant. Now a plan saves only the timed changes that it would make, they are set before the prune
+with their own grants, and a refused one undoes an atomic changeover. The first two have tests in the same file.

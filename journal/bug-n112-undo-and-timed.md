@@ -11,4 +11,7 @@ changeover ended, in `next`, which is set again [as for a saved list](bug-n111-o
 **Test.** `test_the_undo_of_a_timed_changeover_waits_for_the_switch` and `test_an_undo_sets_the_timed_changes_again_that_were_ended` in
 `tests/e2e/test_asked_for.py`. Both fail on 0.3.0.
 
-**Cost.** The timed changes are a second decision. If their room has been taken, the rest is put back and they are listed as refused.
+**Cost.** The timed changes are a second decision.
+
+**The retest** found that the timed change was refused for the room of the very chain that the undo had retired, which still drained. It is now tried
+again when that is gone, and if it is refused for good the undo is taken back. `test_an_undo_sets_a_timed_change_in_the_room_that_it_frees` has that.

@@ -87,6 +87,23 @@ class Files(Commands):
             self.assertIn("stale", self.apply([listed, chain("new")], expect=3).stderr)
         self.assertEqual(self.wishes(), before)
 
+    def test_a_saved_plan_leaves_a_timed_change_alone_that_it_called_unchanged(self):
+        listed = self.write("list.json", self.set_a_changeover())
+        self.cluster.cli("plan", "-f", listed, "--save", self.folder / "plan.json")
+        self.cluster.cli("cancel")
+        before = self.wishes()
+        self.cluster.cli("apply", "-f", self.folder / "plan.json")
+        self.assertEqual(self.wishes(), before)
+
+    def test_nothing_is_pruned_beside_a_timed_spec_that_is_refused(self):
+        self.apply(on_line("old"))
+        before, late = self.wishes(), on_line("late", deadline_us=1)
+        at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 3600))
+        listed = {"op": "put", "chain": late, "next": {"change": "add", "at": at, "spec": late}}
+        for options in ([], ["--atomic"]):
+            self.apply(listed, "--prune", "-l", "line=4", *options, expect=3)
+            self.assertEqual(self.wishes(), before)
+
 
 class Times(Commands):
     def test_cancel_takes_back_one_changeover(self):
@@ -175,6 +192,23 @@ class Undo(Commands):
         self.assertEqual(self.cluster.get("/v1/changeovers")["changeovers"], [])
         self.put_back()
         self.assertEqual(self.wishes(), before)
+
+    def test_an_undo_sets_a_timed_change_in_the_room_that_it_frees(self):
+        self.cluster = self.start(harness.plant(edges=1, lanes=1), controllers=1, agents=1, traffic=0)
+        self.apply(on_line("tomorrow", 6000, deadline_us=1_000_000), "--at", "+12h")
+        before = self.wishes()
+        self.apply(on_line("today", 6000, deadline_us=1_000_000), "--prune", "-l", "line=4", *self.undo)
+        self.put_back()
+        self.assertEqual(self.wishes(), before)
+
+    def test_the_undo_of_a_put_that_a_colleague_has_edited_is_stale(self):
+        self.apply([loading("v1"), chain("gate")])
+        before = self.wishes()
+        child = self.begin_apply([loading("v2", 50_000_000), chain("gate", priority=1)], "--atomic", *self.undo)
+        wait_for(lambda: self.wishes() != before, "the put")
+        self.cluster.put(loading("v2", 50_000_000, priority=7))
+        child.communicate()
+        self.assertIn("stale", self.put_back(expect=3).stderr)
 
     def test_an_undo_interrupts_no_chain_that_keeps_its_grant(self):
         def filling(name, wcet_us, node, **fields):

@@ -57,6 +57,12 @@ class FailedTrials(Line):
         self.assertEqual(self.apply([weld("better"), simulated("edited")], *PRUNE, "--atomic", expect=0),
                          {"weld": "moved", "edited": "unchanged", "old": "retired"})
 
+    def test_an_unchanged_chain_that_lacks_its_camera_holds_no_prune_back(self):
+        idle = {**weld("good"), "id": "idle", "source": "cam-2"}
+        self.cluster.put(idle)
+        changes = self.apply([weld("good"), idle, simulated("edited")], *PRUNE, "--timeout", "1s", expect=5)
+        self.assertEqual(changes["old"], "retired")
+
     def test_an_atomic_changeover_is_taken_back_whole(self):
         before = self.specs()
         changeover = [weld("bad"), simulated("edited", priority=7), simulated("new", self.large_us)]

@@ -124,8 +124,11 @@ Changeover::Changeover(client::Client& client, PlantPtr plant, client::Changes c
     item.earlier = std::exchange(latest[ids[i]], &item);
     item.was_live = item.earlier != nullptr ? item.earlier->change.spec != nullptr : listed;
     if (item.change.next)
-      add_later_item({.id = item.change.id, .spec = item.change.next->spec, .next = item.change.next}, item.before,
-                     &item);
+      add_later_item({.id = item.change.id,
+                      .spec = item.change.next->spec,
+                      .grants = item.change.next->grants,
+                      .next = item.change.next},
+                     item.before, &item);
   }
   for (const auto& [id, item] : latest) item->last = true;
 }
@@ -133,7 +136,7 @@ Changeover::Changeover(client::Client& client, PlantPtr plant, client::Changes c
 void Changeover::require_fresh() {
   json::array stale;
   std::vector<Item*> made;
-  bool has_more_to_do = false;
+  bool has_more_to_do = has_times_to_set();
   require_times_ahead();
   for (Item& item : items_) {
     if (item.is_later && item.earlier != nullptr) continue;
@@ -264,8 +267,8 @@ void Changeover::plan() {
     find_interruptions(items, true);
     send(items, true);
   }
-  keep_if_refused();
   send_later_items();
+  keep_if_refused();
 }
 
 void Changeover::apply(Patience patience) {
@@ -276,21 +279,41 @@ void Changeover::apply(Patience patience) {
   atomic_ ? send_whole(std::move(items)) : send_in_parts(items);
   end_us_ = monotonic_now() + patience.timeout_us;
   if (patience.waits) retry_in_freed_room();
+  if (has_times_to_set()) set_times();
   if (prunes_later) prune();
   if (patience.waits) {
     settle();
   } else if (whole_.size() > 1) {
     await_trials();
   }
-  const auto has_failed = [](const Item* item) { return is_refused(*item) && !is_superseded(item->result); };
-  const bool is_broken = std::ranges::any_of(whole_, has_failed);
-  if (is_broken && !takes_back_) take_back(whole_);
+  if (is_broken()) take_back(whole_);
   if (!atomic_) add_advice();
-  if (is_broken && atomic_ && !takes_back_) {
+}
+
+bool Changeover::is_broken() const {
+  return !takes_back_ &&
+         std::ranges::any_of(whole_, [](const Item* item) { return has_no_effect(*item) && is_refused(*item); });
+}
+
+// A timed spec may be the successor of a pruned chain too, so this comes before the prune.
+void Changeover::set_times() {
+  if (atomic_) await_trials();
+  if (is_broken()) {
     for (Item& item : items_) item.undone |= item.is_later && !item.stands;
     return;
   }
   send_later_items();
+  const auto waits_for_room = [](const Item& item) { return item.is_later && lacked_room(item.result); };
+  if (std::ranges::any_of(items_, waits_for_room) && !select(holds_an_old_grant).empty() &&
+      await_none([&] { return select(holds_an_old_grant); }, "make room")) {
+    for (Item& item : items_) {
+      if (waits_for_room(item)) item.result = nullptr;
+    }
+    send_later_items();
+  }
+  for (Item& item : items_) {
+    if (item.is_later && atomic_) whole_.push_back(&item);
+  }
 }
 
 void Changeover::send_whole(std::vector<Item*> items) {
@@ -315,15 +338,18 @@ bool Changeover::can_prune_later(std::span<Item* const> items) {
   const auto has_trial = [](const Item* item) {
     return item->change.spec && item->was_live && (item->change.spec->attached || is_attached(item->before));
   };
-  if (is_timed() || others.size() == items.size() || std::ranges::none_of(others, has_trial)) return false;
+  if (is_timed() || others.size() == items.size() || (std::ranges::none_of(others, has_trial) && !has_times_to_set()))
+    return false;
   client::Changes changes = changes_for(others, true);
   changes.make_room = false;
   const json::value body = client::body_of(
       client_.call({"POST", "/v1/changeovers?dry_run=true", client::write_changeover(changes, *plant_)}));
-  bool moves = false;
+  bool moves = has_times_to_set();
   for (std::size_t index = 0; const json::value& result : client::list_of(body, "results")) {
     if (field_of(result, "state").is_null()) return false;
-    moves |= has_trial(others.at(index++)) && is_starting(result);
+    const Item* item = others.at(index++);
+    moves |=
+        has_trial(item) && (field_of(result, "spec") != field_of(item->before, "spec") || holds_an_old_grant(result));
   }
   return moves;
 }
@@ -334,7 +360,8 @@ std::vector<Changeover::Item*> Changeover::on_trial() {
   std::erase_if(items, [&](const Item* item) {
     const bool has_programs = is_attached(item->result) || is_attached(item->before);
     const bool may_go_back = holds_an_old_grant(item->result);
-    return is_timed() || !item->change.spec ||
+    const bool was_waiting_before = effect_of(*item) == Effect::unchanged && !may_go_back;
+    return is_timed() || !item->change.spec || was_waiting_before ||
            !(patience_.waits ? has_programs || may_go_back : has_programs && may_go_back);
   });
   return items;
@@ -484,7 +511,10 @@ void Changeover::settle() {
 std::string Changeover::pinned() const {
   client::Changes changes{.atomic = atomic_, .make_room = make_room_, .at = at_};
   for (Item item : items_) {
-    if (item.is_later && item.earlier != nullptr) continue;
+    if (item.is_later && item.earlier != nullptr && !field_of(item.before, "next").is_null())
+      throw InputError(
+          fmt::format("a saved plan cannot replace the timed change of chain {}; cancel that first", item.change.id));
+    if (item.is_later && (item.earlier != nullptr || item.stands)) continue;
     if (item.earlier == nullptr) pin(item.change, item.before, *plant_);
     std::ranges::move(changes_for(std::array{&item}, atomic_).list, std::back_inserter(changes.list));
     changes.list.back().next = item.change.next;
@@ -508,6 +538,11 @@ bool Changeover::is_refused(const Item& item) {
   return !item.kept && !item.undone && !item.result.is_null() && field_of(item.result, "state").is_null();
 }
 
+// A put that somebody has superseded was made, and a part of it may have stayed.
+bool Changeover::has_no_effect(const Item& item) {
+  return item.kept || item.undone || (is_refused(item) && !is_superseded(item.result));
+}
+
 Effect Changeover::effect_of(const Item& item) const {
   if (item.kept) return Effect::kept;
   if (item.undone) return Effect::undone;
@@ -529,7 +564,8 @@ std::size_t Changeover::count(Effect effect) const {
 }
 
 bool Changeover::changes_some() const {
-  return count(Effect::added) + count(Effect::moved) + count(Effect::retired) + count(Effect::timed) > 0;
+  return count(Effect::added) + count(Effect::moved) + count(Effect::retired) + count(Effect::timed) > 0 ||
+         std::ranges::any_of(items_, is_superseded, &Item::result);
 }
 
 std::size_t Changeover::not_running() const {

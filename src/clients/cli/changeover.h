@@ -88,7 +88,11 @@ class Changeover {
   void require_times_ahead() const;
   void send_whole(std::vector<Item*> items);
   [[nodiscard]] bool can_prune_later(std::span<Item* const> items);
+  [[nodiscard]] bool has_times_to_set() const;
+  void set_times();
   void send_later_items();
+  // A part of what went all or nothing has failed since.
+  [[nodiscard]] bool is_broken() const;
   void await_trials();
   [[nodiscard]] std::vector<Item*> on_trial();
   void mention_missing_ends();
@@ -96,6 +100,7 @@ class Changeover {
   void take_back(std::span<Item* const> items);
   [[nodiscard]] std::optional<client::Change> undo_of(const Item& item) const;
   [[nodiscard]] static bool is_refused(const Item& item);
+  [[nodiscard]] static bool has_no_effect(const Item& item);
   void follow(Item& item, const boost::json::value& status) const;
   void send_in_parts(std::span<Item* const> items);
   [[nodiscard]] client::Changes changes_for(std::span<Item* const> items, bool atomic, bool may_interrupt = true) const;

@@ -18,7 +18,6 @@ bool are_same(const SpecPtr& a, const SpecPtr& b) { return a && b ? *a == *b : a
 
 // The old grants go along, so that on a full plant each chain finds the very slots that it had.
 std::optional<client::Change> Changeover::undo_of(const Item& item) const try {
-  const auto has_no_effect = [&](const Item& one) { return one.kept || one.undone || is_refused(one); };
   if (item.is_later) {
     if (item.stands || has_no_effect(item)) return std::nullopt;
     if (is_in_force(item.before) || waits_for_its_time(item.before))
@@ -27,7 +26,7 @@ std::optional<client::Change> Changeover::undo_of(const Item& item) const try {
                                    : std::optional(client::Change{.id = item.change.id, .if_spec = item.change.spec});
   }
   const Item* done = item.last ? &item : nullptr;
-  while (done != nullptr && is_refused(*done)) done = done->earlier;
+  while (done != nullptr && is_refused(*done) && has_no_effect(*done)) done = done->earlier;
   if (done == nullptr || has_no_effect(*done)) return std::nullopt;
   const SpecPtr& spec = done->change.spec;
   client::Change back =
@@ -49,7 +48,7 @@ client::Changes Changeover::undo(const client::Changes& unfinished) const {
   absl::flat_hash_set<std::string_view> known;
   for (const Item& item : items_) {
     std::optional<client::Change> back = undo_of(item);
-    if (back || (!item.is_later && (item.kept || item.undone || is_refused(item)))) known.insert(item.change.id);
+    if (back || (!item.is_later && has_no_effect(item))) known.insert(item.change.id);
     if (back) changes.list.push_back(std::move(*back));
   }
   for (const client::Change& back : unfinished.list) {
@@ -82,6 +81,8 @@ void Changeover::take_back(std::span<Item* const> items) {
       item->result = done.result;
       for (; item != nullptr; item = item->earlier) item->undone = true;
     }
+    for (Item* item : items)
+      item->undone |= item->is_later && !is_refused(*item) && item->earlier != nullptr && item->earlier->undone;
     if (back.count(Effect::refused) > 0)
       remark("Not all of the changeover could be taken back. What stands is listed.");
   } catch (const InputError& error) {

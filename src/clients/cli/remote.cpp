@@ -53,7 +53,8 @@ void read_credentials(const Arguments& arguments, Target& target) {
 // The API's own advice, to retry with the same key, has been followed by now.
 std::string message_of(const client::ApiError& error) {
   const std::string reason = text_of(error.body(), "reason");
-  if (reason == "no_quorum") return "no majority of the controllers answers; `hollowmere status` shows which";
+  if (reason == "no_quorum")
+    return "no majority of the controllers answers; `hollowmere status` shows which, to the token in `read-token`";
   return reason == "unreachable" ? fmt::format("no controller can be reached: {}", error.what()) : error.what();
 }
 

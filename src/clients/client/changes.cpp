@@ -44,16 +44,36 @@ void set_grants(Change& change, const Fields& fields, const Plant& plant) {
   }
 }
 
+// Those of a status's grants and fallbacks that are for its timed change, as they would be listed after it.
+boost::json::value upcoming_of(const Fields& status) {
+  boost::json::object lists;
+  for (const char* key : {"grants", "fallbacks"}) {
+    const auto listed = status.find(key);
+    if (!listed || !listed->value().is_array()) continue;
+    boost::json::array& kept = lists[key].emplace_array();
+    for (const boost::json::value& grant : listed->value().get_array()) {
+      if (grant.is_object() && grant.get_object().contains("upcoming"))
+        kept.emplace_back(grant).get_object().erase("spec");
+    }
+  }
+  return lists;
+}
+
 std::optional<Next> read_next(const Fields& owner, const Plant& plant, std::string_view id) {
   const auto field = owner.find("next");
   if (!field) return std::nullopt;
-  const Fields fields(*field, {"change", "at", "at_us", "ready", "hindrance", "spec"});
+  const Fields fields(*field, {"change", "at", "at_us", "ready", "hindrance", "spec", "grants", "fallbacks"});
   const std::size_t kind = fields.get("change").one_of({"add", "move", "retire"});
   Next next{.at = std::string(fields.get("at").text()), .adds = kind == 0};
   if (absl::Time time; !absl::ParseTime(absl::RFC3339_full, next.at, &time, nullptr))
     fields.get("at").must_be("a time such as 2031-05-04T06:00:00Z");
   if (kind != 2) next.spec = std::make_shared<const Spec>(format::read_spec(fields.get("spec"), plant, id));
   if (const auto spec = fields.find("spec"); spec && kind == 2) spec->fail("cannot go with a retire");
+  if (!next.spec) return next;
+  const boost::json::value upcoming = upcoming_of(owner);
+  Change put{.spec = next.spec};
+  set_grants(put, fields.find("grants") ? fields : Fields(Field(upcoming)), plant);
+  next.grants = std::move(put.grants);
   return next;
 }
 
@@ -301,7 +321,7 @@ std::string write_changeover(const Changes& changes, const Plant& plant) {
       text += fmt::format(R"(,"next":{{"change":"{}","at":)", next->adds ? "add" : next->spec ? "move" : "retire");
       format::write_string(text, next->at);
       if (next->spec) format::write_spec(text += R"(,"spec":)", *next->spec, plant);
-      text += '}';
+      text += next->grants + '}';
     }
     text += '}';
   });

@@ -18,6 +18,7 @@ struct Next {
   std::string at;  // in RFC 3339
   SpecPtr spec;    // null retires it
   bool adds = false;
+  std::string grants;  // as Change::grants
 };
 
 struct Change {
