@@ -167,6 +167,8 @@ static inline int hm_open(struct hm_program* self, enum hm_role role, const char
 
 /* Leaves the agent. A later hm_next() attaches again. */
 static inline void hm_close(struct hm_program* self) {
+  /* A forked child may have a copy of the socket. The place is its parent's alone to give up. */
+  if (self->socket >= 0 && self->attached_by == getpid()) shutdown(self->socket, SHUT_RDWR);
   if (self->socket >= 0) close(self->socket);
   self->socket = -1;
   self->taken = self->ended = 0;

@@ -28,6 +28,8 @@ constexpr std::size_t kMostStrangers = 128;
 // Attaching makes and maps two files. A program that does it in a loop must get only a small share of the thread.
 constexpr Duration kBetweenAccepts{kMillisecond};
 constexpr Duration kBetweenWarnings{kSecond};
+// A process that takes longer to answer its welcome hangs.
+constexpr auto kToGetReady = std::chrono::seconds(1);
 constexpr HostTime kNoTime = host_time(kNever);
 // In an event of epoll, beside the socket: it is the process that has ended.
 constexpr std::uint64_t kExit = std::uint64_t{1} << 32;
@@ -143,6 +145,7 @@ class Attachments::State {
     Descriptor socket;
     std::optional<Entries::iterator> entry;
     Descriptor process;  // none if the kernel does not let the agent see it
+    HostTime welcomed{};
   };
 
   [[nodiscard]] bool watch(int operation, int socket, std::uint32_t what) const {
@@ -206,7 +209,7 @@ class Attachments::State {
     if (connections_.size() - strangers_.size() >= kMostProcesses) throw InputError("too many processes are attached");
     const int socket = connection.socket.get();
     const ucred peer = peer_of(socket);
-    make_way(program, peer.uid);
+    make_way(program, peer.uid, now);
     const auto [entry, is_new] = entries.try_emplace(program);
     if (is_new) entry->second.crew = new_crew(program.role, peer.uid, events);
     try {
@@ -217,6 +220,7 @@ class Attachments::State {
       throw;
     }
     connection.entry = entry;
+    connection.welcomed = now;
     std::erase(strangers_, socket);
     connection.process = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, peer.pid, 0)));
     epoll_event exit{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = kExit | socket}};
@@ -229,14 +233,15 @@ class Attachments::State {
   }
 
   // A source or a sink has one process, which keeps the name for as long as it answers.
-  void make_way(const Program& program, uid_t user) {
+  void make_way(const Program& program, uid_t user, HostTime now) {
     const auto entry = entries.find(program);
     if (entry == entries.end()) return;
     const Crew& crew = *entry->second.crew;
+    const bool never_began = crew.ready() == 0 && now - connections_.at(crew.first_socket()).welcomed > kToGetReady;
+    if (program.role != Role::stage && (crew.hangs() || never_began))
+      return drop(crew.first_socket(), "it stopped answering, and another process has taken its name");
     if (user != crew.user()) throw InputError("another user's process is attached under that name");
-    if (program.role == Role::stage) return;
-    if (!crew.hangs()) throw InputError("another process is attached under that name");
-    drop(crew.first_socket(), "it stopped answering, and another process has taken its name");
+    if (program.role != Role::stage) throw InputError("another process is attached under that name");
   }
 
   void drop(int socket, std::string_view why) {
