@@ -8,4 +8,5 @@ down.
 
 **Fix.** A call that has been moved knows that somebody is there, and keeps its whole patience.
 
-**Test.** The original script, which needs a lossy namespace: 0 of 500 commands gave up. CI has no test of it.
+**Test.** `test_client.test_a_lost_first_packet_is_no_sign_that_nobody_is_there`, where a full backlog drops the packet. In the original script, with its
+lossy namespace, 0 of 500 commands gave up.

@@ -156,6 +156,31 @@ class ClientTest(harness.TestCase):
                 out.write(bytes([byte]))
         self.run_at([self.serve_by_hand(respond)], "get", "-o", "json", "--request-timeout", "3s")
 
+    def test_a_lost_first_packet_is_no_sign_that_nobody_is_there(self):
+        lossy = self.enterContext(StandIn(lambda: DONE, self.keys))
+        lossy.socket.listen(0)
+        blocker = socket.create_connection(lossy.server_address)  # the kernel drops every further SYN
+        brief = self.enterContext(socket.socket())
+        brief.bind(("127.0.0.1", 0))
+
+        def answer_one_probe_and_mend_the_link():
+            time.sleep(0.7)
+            brief.listen()
+            with brief.accept()[0] as probe:
+                brief.close()
+                if b"/healthz" in probe.recv(4096):
+                    probe.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+            time.sleep(0.2)
+            blocker.close()
+            lossy.socket.listen(8)
+            threading.Thread(target=lossy.serve_forever, args=[0.02], daemon=True).start()
+            self.addCleanup(lossy.shutdown)
+
+        endpoints = [f"127.0.0.1:{one.getsockname()[1]}" for one in (lossy.socket, brief)]
+        threading.Thread(target=answer_one_probe_and_mend_the_link, daemon=True).start()
+        self.run_at(endpoints)
+        self.assertEqual(len(set(self.keys)), 1)
+
     def test_bad_endpoints_are_refused(self):
         for endpoint in ("ftp://127.0.0.1:1", "127.0.0.1:0", "http://127.0.0.1:1/v1", "http://user@127.0.0.1:1"):
             self.assertIn("not an endpoint", self.run_at([endpoint], "get", expect=2).stderr)
