@@ -36,8 +36,11 @@ void PathProbe::follow(const Entry& entry, const Moment& now) {
   const GrantId id = entry.holding.id;
   const bool is_trial = entry.holding.tenure == Tenure::on_trial && !entry.holding.grant->is_fallback();
   const bool is_over = entry.holding.phase != Phase::installing && !is_trial;
+  // An agent that was out of touch may have missed the whole trial. What it reported in line began no release.
+  const bool is_own = entry.holding.tenure == Tenure::own && !entry.holding.grant->is_fallback();
   if (const auto known = launches_.find(id);
-      known != launches_.end() && (is_over || is_trial != known->second.is_trial)) {
+      known != launches_.end() &&
+      (is_over || is_trial != known->second.is_trial || (is_own && known->second.is_in_line))) {
     repeats_.erase({known->second.next_local, id});
     launches_.erase(known);
   }
@@ -48,6 +51,7 @@ void PathProbe::follow(const Entry& entry, const Moment& now) {
   }
   if (grants_.is_source(entry)) {
     Launch& launch = launches_.try_emplace(id, Launch{.is_trial = is_trial}).first->second;
+    launch.is_in_line = entry.holding.tenure == Tenure::in_line;
     // A simulated frame cannot fail, so for its trial it is enough that the source has heard.
     if (is_trial && entry.holding.phase == Phase::active && !entry.holding.spec->attached)
       launch.first_release_us = entry.release_from(now.plant);

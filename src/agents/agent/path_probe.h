@@ -45,6 +45,7 @@ class PathProbe {
     Micros pause_us = 0;
     std::optional<Micros> first_release_us;
     bool is_trial = false;
+    bool is_in_line = false;
   };
 
   void schedule(GrantId grant, Launch& launch, Micros at_local);

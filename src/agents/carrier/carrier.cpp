@@ -243,8 +243,9 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
   if (port != nullptr && port->channel != nullptr && port->channel->address() == from &&
       note_use({port->out, false}).losses.arrive(head.number))
     report_.lossy_ports.push_back(port->out);
-  const Flow* flow = flow_at_place(frame);
+  Flow* flow = flow_at_place(frame);
   if (flow == nullptr) return;
+  flow->parcel_local = now_.local;
   const Port* entry = flow->places[frame.hop].entry;
   if (entry == nullptr || entry->channel == nullptr || entry->channel->address() != from)
     throw DecodeError("a parcel is from the wrong neighbour");

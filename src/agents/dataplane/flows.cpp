@@ -38,6 +38,12 @@ std::int64_t depth_of(const Spec& spec, const Grant& grant) {
   return depths.empty() ? 0 : std::ranges::max(depths);
 }
 
+// A neighbour that is out of touch goes on sending a removed grant's frames, and a sibling's copy may only name them.
+bool carries_for_a_sibling(const Flow& flow, const Moment& now) {
+  return flow.parcel_local > now.local - Cycles(flow).length_us() - micros(timers::kMaxLag) &&
+         !std::ranges::all_of(flow.siblings->flows, &Flow::removed);
+}
+
 void ease(Flow& flow, std::span<const Flow::Place> places, std::span<const Flow::Leg> legs) {
   for (std::size_t place = 0; place < places.size(); ++place)
     flow.places[place].deadline_us = std::max(flow.places[place].deadline_us, places[place].deadline_us);
@@ -244,7 +250,8 @@ void Flows::remove(GrantId grant, Micros at_us, const Moment& now) {
 void Flows::sweep(const Moment& now) {
   for (; !removed_.empty() && removed_.front().first < now.local - kKeepRemoved; removed_.pop_front()) {
     const Flow* flow = find(removed_.front().second);
-    if (flow != nullptr && flow->removed()) erase(*flow);
+    if (flow == nullptr || !flow->removed()) continue;
+    carries_for_a_sibling(*flow, now) ? void(removed_.emplace_back(now.local, flow->holding.id)) : erase(*flow);
   }
   for (; !edited_.empty() && edited_.front().first < now.local - kKeepEdited; edited_.pop_front()) {
     Flow* flow = find(edited_.front().second);

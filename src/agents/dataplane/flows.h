@@ -101,6 +101,7 @@ struct Flow {
   Micros stop_us = kNever;       // nothing is released from then on
   Micros until_us = kNever;      // the budget is the grant's own until then
   Micros loaded_local = 0;
+  Micros parcel_local = -kNever;       // when a neighbour last sent a parcel on it
   std::optional<Micros> edited_local;  // while simulated frames of an earlier spec may be on their way
   std::int32_t release_us = 0;
   std::int32_t period_us = 0;
