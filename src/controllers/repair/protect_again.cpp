@@ -85,6 +85,15 @@ Grants former_standby(const ledger::Tables& tables, planner::Planner& planner, c
   return had_twin && pair.size() == 1 ? pair : Grants();
 }
 
+// Those of the fallbacks that last protected this grant whose room is free.
+Grants former_fallbacks(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+                        const Grant& twin) {
+  Grants former = proven_again(tables, chain, chain.former_grants);
+  if (former.empty() || !is_same_way(*former.front(), twin)) return {};
+  std::erase_if(former, [&](const GrantPtr& one) { return !one->is_fallback() || !Trial(planner).book(one); });
+  return if_free(planner, former);
+}
+
 planner::Plan standby_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                             const GrantPtr& twin, bool explain) {
   planner::Plan plan = planner.plan(*chain.spec, {.twin = twin, .explain = explain});
@@ -97,7 +106,13 @@ planner::Plan standby_again(const ledger::Tables& tables, planner::Planner& plan
 
 Grants proven_home(const ledger::Tables& tables, const Chain& chain) {
   if (chain.home.empty() || chain.home.front()->without.size() > chain.without.size()) return {};
-  return proven_again(tables, chain, chain.home);
+  // It may have been hurt while its standby was being replaced. Of the two, the ledger would keep only the first.
+  Grants home;
+  std::size_t copies = 0;
+  for (const GrantPtr& grant : chain.home) {
+    if (grant->is_fallback() || ++copies <= 2) home.push_back(grant);
+  }
+  return proven_again(tables, chain, home);
 }
 
 Grants free_home(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain) {
@@ -130,8 +145,12 @@ planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& plan
         spec, {.release_us = need.best->grant->release_us, .may_lack = need.best->grant->without, .explain = explain});
     if (std::holds_alternative<Grants>(moved)) return moved;
     if (Grants grants = by_example(tables, planner, chain); !grants.empty()) return grants;
-    // With one grant alone, it has no protection to lose on the way.
-    if (sound.size() == 1 && !need.lacks_standby) {
+    if (!need.lacks_standby) {
+      if (Grants grants = former_fallbacks(tables, planner, chain, *need.best->grant);
+          !grants.empty() && exposure_with(*tables.plant, spec, kept, grants).missing.empty()) {
+        twin = need.best->id;
+        return grants;
+      }
       if (Grants grants = way_back(tables, planner, chain, need.best->grant); !grants.empty()) return grants;
     }
     // Fallbacks that are too slow are better than none.

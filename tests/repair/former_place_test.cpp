@@ -1,0 +1,79 @@
+// What a chain once held shows it a way that the search misses.
+
+#include <gmock/gmock.h>
+
+#include "fixture.h"
+#include "repair/protect_again.h"
+
+namespace hollowmere::repair {
+namespace {
+
+class FormerPlace : public RepairTest {
+ protected:
+  FormerPlace() {
+    spec.protection = Protection::edge;
+    leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = place(kEdgeA, kEdgeC)}}, .plant_version = 1}});
+    start("c");
+    chain = *ledger.find("c");
+  }
+
+  // A grant and its fallback, as on an empty plant.
+  job_pool::Grants place(NodeIndex edge, NodeIndex spare) {
+    planner::Planner planner(ledger.tables().plant);
+    for (const NodeIndex other : {kEdgeA, kEdgeB, kEdgeC}) planner.set_open(node_part(other), other == edge);
+    job_pool::Grants grants = std::get<job_pool::Grants>(planner.plan(chain_spec("c")));
+    planner.book(grants.front());
+    planner.set_open(node_part(spare), true);
+    std::ranges::copy(std::get<job_pool::Grants>(planner.plan(spec, {.protects = grants})), std::back_inserter(grants));
+    return grants;
+  }
+
+  // The edge nodes of the grants that it gets from a planner whose searches all fail.
+  std::vector<NodeIndex> offered() {
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    for (const NodeIndex edge : {kEdgeA, kEdgeB, kEdgeC}) planner.set_open(node_part(edge), false);
+    const Need need{.kind = Need::protection, .best = chain.grants.data()};
+    const planner::Plan plan = protect_again(ledger.tables(), planner, chain, need, false, twin);
+    const auto* grants = std::get_if<job_pool::Grants>(&plan);
+    return edges_of(grants != nullptr ? *grants : job_pool::Grants());
+  }
+
+  static std::vector<NodeIndex> edges_of(const job_pool::Grants& grants) {
+    std::vector<NodeIndex> edges;
+    for (const GrantPtr& grant : grants) edges.push_back(edge_of({.grant = grant}));
+    return edges;
+  }
+
+  Spec spec = chain_spec("c");
+  Chain chain;
+  GrantId twin = 0;
+};
+
+TEST_F(FormerPlace, AChainLeavesAGrantThatHoldsItsFallbacksRoomThoughItHasSomeProtectionThere) {
+  chain.former_grants = place(kEdgeB, kEdgeA);
+  EXPECT_EQ(offered(), std::vector{kEdgeB});
+  EXPECT_EQ(twin, 0U);
+}
+
+TEST_F(FormerPlace, AFormerFallbackIsTakenThoughAnotherHasLostItsRoom) {
+  run_on(kEdgeB, "other", 5);
+  Grant for_link = *place(kEdgeA, kEdgeB).back();
+  for_link.covers = {link_part(link_to(kEdgeA))};
+  chain.former_grants = place(kEdgeA, kEdgeC);
+  chain.former_grants.push_back(std::make_shared<const Grant>(std::move(for_link)));
+  chain.grants.pop_back();
+  EXPECT_EQ(offered(), std::vector{kEdgeC});
+  EXPECT_EQ(twin, chain.grants.front().id);
+}
+
+// The ledger would let the third go at once, and the chain would be sent home again and again.
+TEST_F(FormerPlace, AHomeHasOneStandbyThoughAnotherWasAboutToReplaceIt) {
+  spec = chain_spec("c");
+  spec.standby = true;
+  chain.spec = share(spec);
+  chain.home = {grant_on(kEdgeA), grant_on(kEdgeB), grant_on(kEdgeC)};
+  EXPECT_EQ(edges_of(proven_home(ledger.tables(), chain)), (std::vector{kEdgeA, kEdgeB}));
+}
+
+}  // namespace
+}  // namespace hollowmere::repair
